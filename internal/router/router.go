@@ -44,10 +44,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	group, serveContext := errgroup.WithContext(serveContext)
 	group.Go(func() error { return self.Serve(serveContext) })
 	group.Go(func() error { return role.keeper.Run(serveContext) })
-	group.Go(func() error {
-		role.dispatcher.Run(serveContext)
-		return nil
-	})
+	group.Go(func() error { return role.dispatcher.Run(serveContext) })
 	group.Go(func() error {
 		role.api.Serve(serveContext, listener.(*net.TCPListener))
 		return nil

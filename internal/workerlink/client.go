@@ -21,6 +21,7 @@ type Receiver interface {
 	// HandleAccept receives the labels of a spilled stream.
 	HandleAccept(streamID StreamID, accept *workerv1.Accept)
 	// HandleTokens receives the UTF-8 text of a stream's next tokenCount tokens.
+	// text stays valid until HandleBatchEnd returns.
 	HandleTokens(streamID StreamID, text []byte, tokenCount int)
 	// HandleEnd receives a stream's last event.
 	HandleEnd(streamID StreamID, end *workerv1.End)

@@ -2,8 +2,8 @@
 // Stream on an upstream: a worker of this site, or a peer, which is a router of
 // another site. A stream whose upstream fails resumes on another one.
 //
-// A stream has no goroutine. Each upstream's reader appends tokens to the
-// streams' sinks and passes those streams to the flushers, which write once for
+// A stream has no goroutine. Each upstream's reader buffers tokens in their
+// streams and passes those streams to the flushers, which write once for
 // each. Tokens that arrive while a stream waits for a flusher share its write,
 // so the cost of a token falls as the router approaches saturation.
 //
@@ -34,6 +34,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/node"
+	"github.com/gulmora/gulmora/internal/rawsocket"
 	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/transport"
 	"github.com/gulmora/gulmora/internal/workerlink"
@@ -57,7 +58,11 @@ type Dispatcher struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	flushQueue      chan *Stream // Heads of lists linked by Stream.nextToFlush.
+	flusherCount int
+	flushQueue   chan *flushList
+	// unflushedStreamCount is the streams in flushQueue and in the flushers' current lists.
+	unflushedStreamCount atomic.Int64
+
 	streamQueued    chan struct{}
 	registryChanged chan struct{}
 	isDraining      atomic.Bool
@@ -84,7 +89,8 @@ func New(router *node.Node, config Config, lease Lease) *Dispatcher {
 		lease:           lease,
 		dialer:          router.Dialer,
 		logger:          router.Logger,
-		flushQueue:      make(chan *Stream, flushQueueCapacity),
+		flusherCount:    runtime.GOMAXPROCS(0),
+		flushQueue:      make(chan *flushList, flushQueueCapacity),
 		streamQueued:    make(chan struct{}, 1),
 		registryChanged: make(chan struct{}, 1),
 		sessions:        map[*spillSession]struct{}{},
@@ -97,17 +103,25 @@ func New(router *node.Node, config Config, lease Lease) *Dispatcher {
 }
 
 // Run keeps the upstreams connected and serves streams until ctx ends.
-func (d *Dispatcher) Run(ctx context.Context) {
+func (d *Dispatcher) Run(ctx context.Context) error {
 	var flushers, tasks sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		flushers.Go(d.runFlusher)
+	defer flushers.Wait()
+	defer close(d.flushQueue)
+	for range d.flusherCount {
+		yielder, err := rawsocket.NewYielder()
+		if err != nil {
+			return err
+		}
+		flushers.Go(func() {
+			defer yielder.Close()
+			d.runFlusher(yielder)
+		})
 	}
 	tasks.Go(func() { d.maintainConnections(ctx) })
 	tasks.Go(func() { d.retryQueuedStreams(ctx) })
 	tasks.Go(func() { d.runMonitor(ctx) })
 	tasks.Wait()
-	close(d.flushQueue)
-	flushers.Wait()
+	return nil
 }
 
 // Start runs a client's request, and takes ownership of it. If isStreamed is

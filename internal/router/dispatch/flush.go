@@ -1,5 +1,12 @@
 package dispatch
 
+import (
+	"sync"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/rawsocket"
+)
+
 const (
 	// flushListLimit trades the cost of waking a flusher against the delay of the
 	// last stream in its list, which is about 10 µs for each stream before it.
@@ -7,50 +14,81 @@ const (
 	// flushQueueCapacity exceeds the streams of one router, each of which is in
 	// one list at most. A full queue would only pause the upstreams' readers.
 	flushQueueCapacity = 1 << 16
+	// flushTimeSlice is how long a flusher runs before it lets requests and frames in.
+	flushTimeSlice = 2 * time.Millisecond
+	// saturationStreamCount is the number of streams that wait for each flusher of
+	// a saturated router, which merges a stream's waiting tokens into one event.
+	saturationStreamCount = 1024
 )
 
-// flushList collects streams that have unsent tokens, without allocating.
+// flushList is streams that have unsent tokens.
 type flushList struct {
-	head, tail *Stream
-	length     int
+	streams [flushListLimit]*Stream
+	length  int
 }
 
-func (l *flushList) appendStream(stream *Stream, queue chan<- *Stream) {
-	if l.head == nil {
-		l.head = stream
-	} else {
-		l.tail.nextToFlush = stream
-	}
-	l.tail = stream
-	if l.length++; l.length == flushListLimit {
-		l.submitTo(queue)
-	}
-}
+var flushLists = sync.Pool{New: func() any { return new(flushList) }}
 
-func (l *flushList) submitTo(queue chan<- *Stream) {
-	if l.head != nil {
-		queue <- l.head
-		*l = flushList{}
+func (u *upstream) scheduleFlush(stream *Stream) {
+	if u.frame.flushList == nil {
+		u.frame.flushList = flushLists.Get().(*flushList)
+	}
+	list := u.frame.flushList
+	list.streams[list.length] = stream
+	if list.length++; list.length == flushListLimit {
+		u.submitFlushList()
 	}
 }
 
-func (d *Dispatcher) runFlusher() {
-	for stream := range d.flushQueue {
-		flushCount := 0
-		for ; stream != nil; flushCount++ {
-			stream = stream.flushAndUnlink()
+func (u *upstream) submitFlushList() {
+	if list := u.frame.flushList; list != nil {
+		u.frame.flushList = nil
+		u.dispatcher.unflushedStreamCount.Add(int64(list.length))
+		u.dispatcher.flushQueue <- list
+	}
+}
+
+func (d *Dispatcher) isSaturated() bool {
+	return int(d.unflushedStreamCount.Load()) >= saturationStreamCount*d.flusherCount
+}
+
+// runFlusher has the lowest priority in the process. A saturated router then
+// reads its links and its new requests promptly, and tokens wait in the flush
+// queue alone, where they share writes.
+func (d *Dispatcher) runFlusher(yielder *rawsocket.Yielder) {
+	for list := range d.flushQueue {
+		if isQueueEmpty := d.flushForTimeSlice(list); !isQueueEmpty {
+			yielder.Yield()
 		}
-		d.metrics.flushes.Add(float64(flushCount))
 	}
 }
 
-// flushAndUnlink returns the next stream of the flush list.
-func (s *Stream) flushAndUnlink() (next *Stream) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	next, s.nextToFlush, s.isFlushPending = s.nextToFlush, nil, false
-	if !s.isDone {
-		s.flush()
+// flushForTimeSlice flushes list, and then queued lists until flushTimeSlice has passed.
+func (d *Dispatcher) flushForTimeSlice(list *flushList) (isQueueEmpty bool) {
+	for startedAt := time.Now(); list != nil; {
+		d.flushStreams(list)
+		if time.Since(startedAt) >= flushTimeSlice {
+			return false
+		}
+		select {
+		case list = <-d.flushQueue:
+		default:
+			list = nil
+		}
 	}
-	return next
+	return true
+}
+
+func (d *Dispatcher) flushStreams(list *flushList) {
+	for _, stream := range list.streams[:list.length] {
+		stream.mutex.Lock()
+		if stream.isFlushPending = false; !stream.isDone {
+			stream.flush()
+		}
+		stream.mutex.Unlock()
+	}
+	d.unflushedStreamCount.Add(-int64(list.length))
+	d.metrics.flushes.Add(float64(list.length))
+	*list = flushList{}
+	flushLists.Put(list)
 }

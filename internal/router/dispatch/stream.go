@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"bytes"
 	"container/list"
 	"context"
 	"sync"
@@ -15,41 +14,42 @@ import (
 // a request that crashes engines cannot reach every worker.
 const maxFailureCount = 4
 
-// Stream is one request, from its admission to its last event.
+// Stream is one request, from its admission to its last event. mutex guards the
+// fields that change, except queuedAt.
 type Stream struct {
-	dispatcher *Dispatcher
-	isStreamed bool
-	// isFromPeer forbids a second hop.
-	isFromPeer bool
-	// nextToFlush belongs to the flush list that holds the stream.
-	nextToFlush *Stream
-	// queuedAt is guarded by Dispatcher.mutex.
-	queuedAt time.Time
-
-	mutex     sync.Mutex
-	request   *workerv1.Request
-	sink      Sink
-	startedAt time.Time
-	// label changes with each attempt until isPinned, and never afterward.
-	label      Label
-	isPinned   bool
-	hasBegun   bool // sink.Begin was called.
-	isDone     bool
-	tokenCount int
-	// needsHold means that this router admitted the stream before clients could
-	// see its epoch.
-	needsHold bool
-	hold      *hold
-	// isFlushPending is true while a flush list holds the stream.
-	isFlushPending bool
-	// lastProgressAt is the time of the last token, or of the attempt's start.
-	lastProgressAt  time.Time
-	lastKeepAliveAt time.Time
-
-	// The current attempt. upstream is nil and id is 0 between attempts.
-	upstream         *upstream
+	// The fields that each token touches come first, to share cache lines.
+	mutex sync.Mutex
+	// id identifies the current attempt, and is 0 between attempts.
 	id               workerlink.StreamID
 	attemptHasTokens bool
+	isStreamed       bool
+	isDone           bool
+	// isFlushPending is true while a flush list holds the stream.
+	isFlushPending bool
+	tokenCount     int
+	// lastProgressAt is the time of the last token, or of the attempt's start.
+	lastProgressAt time.Time
+	hold           *hold
+	pending        pendingTokens
+	sink           Sink
+
+	dispatcher *Dispatcher
+	// isFromPeer forbids a second hop.
+	isFromPeer bool
+	// queuedAt is guarded by Dispatcher.mutex.
+	queuedAt  time.Time
+	request   *workerv1.Request
+	startedAt time.Time
+	// label changes with each attempt until isPinned, and never afterward.
+	label    Label
+	isPinned bool
+	hasBegun bool // sink.Begin was called.
+	// needsHold means that this router admitted the stream before clients could
+	// see its epoch.
+	needsHold       bool
+	lastKeepAliveAt time.Time
+	// upstream is nil between attempts.
+	upstream *upstream
 
 	// The search for an upstream. A token resets the first three fields.
 	excluded      []*upstream
@@ -139,35 +139,6 @@ func (s *Stream) beginResponse() {
 	}
 }
 
-// deliverTokens reports whether the caller must add the stream to a flush list.
-func (s *Stream) deliverTokens(text []byte, tokenCount int) (needsFlush bool) {
-	s.tokenCount += tokenCount
-	isFirst := !s.attemptHasTokens
-	if isFirst {
-		s.attemptHasTokens = true
-		s.excluded, s.failureCount, s.routeDeadline = nil, 0, time.Time{}
-		s.beginResponse()
-	}
-	if s.hold != nil {
-		s.hold.tokens = append(s.hold.tokens, heldTokens{bytes.Clone(text), tokenCount})
-		return false
-	}
-	s.sink.AppendTokens(text, tokenCount)
-	if isFirst {
-		s.flush()
-		return false
-	}
-	needsFlush = s.isStreamed && !s.isFlushPending
-	s.isFlushPending = s.isStreamed
-	return needsFlush
-}
-
-func (s *Stream) flush() {
-	if s.isStreamed && !s.sink.Flush() {
-		s.fail(failureClientTooSlow)
-	}
-}
-
 // handleEnd applies the last event of the current attempt.
 func (s *Stream) handleEnd(end *workerv1.End) {
 	source := s.upstream
@@ -235,11 +206,13 @@ func (s *Stream) detachUpstream() {
 }
 
 func (s *Stream) finish(end *workerv1.End) {
+	s.movePendingToSink()
 	s.sink.Finish(end)
 	s.releaseResources()
 }
 
 func (s *Stream) fail(failure *Failure) {
+	s.movePendingToSink()
 	s.sink.Fail(failure)
 	s.releaseResources()
 }

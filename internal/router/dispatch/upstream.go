@@ -32,12 +32,7 @@ type upstream struct {
 	observations balance.Observations
 
 	// frame belongs to the goroutine that runs client.
-	frame struct {
-		receivedAt   time.Time // Zero before the frame's first token.
-		tokenCount   int
-		flushList    flushList
-		observations balance.Observations
-	}
+	frame frameState
 }
 
 func (d *Dispatcher) newUpstream(member core.Member, client *workerlink.Client) *upstream {
@@ -97,6 +92,7 @@ func (u *upstream) resumeStreams() {
 
 // HandleAccept implements workerlink.Receiver.
 func (u *upstream) HandleAccept(streamID workerlink.StreamID, accept *workerv1.Accept) {
+	u.deliverTokenEvents()
 	stream := u.lockStream(streamID)
 	if stream == nil {
 		return
@@ -108,46 +104,11 @@ func (u *upstream) HandleAccept(streamID workerlink.StreamID, accept *workerv1.A
 	}
 }
 
-// HandleTokens implements workerlink.Receiver.
-func (u *upstream) HandleTokens(streamID workerlink.StreamID, text []byte, tokenCount int) {
-	stream := u.lockStream(streamID)
-	if stream == nil {
-		return
-	}
-	if u.frame.receivedAt.IsZero() {
-		u.frame.receivedAt = time.Now()
-	}
-	signal := balance.TokenInterval
-	if !stream.attemptHasTokens {
-		signal = balance.FirstToken
-	}
-	u.frame.observations.Record(signal, u.frame.receivedAt.Sub(stream.lastProgressAt))
-	u.frame.tokenCount += tokenCount
-	stream.lastProgressAt = u.frame.receivedAt
-	needsFlush := stream.deliverTokens(text, tokenCount)
-	stream.mutex.Unlock()
-	if needsFlush {
-		u.frame.flushList.appendStream(stream, u.dispatcher.flushQueue)
-	}
-}
-
 // HandleEnd implements workerlink.Receiver.
 func (u *upstream) HandleEnd(streamID workerlink.StreamID, end *workerv1.End) {
+	u.deliverTokenEvents()
 	if stream := u.lockStream(streamID); stream != nil {
 		defer stream.mutex.Unlock()
 		stream.handleEnd(end)
 	}
-}
-
-// HandleBatchEnd implements workerlink.Receiver.
-func (u *upstream) HandleBatchEnd() {
-	if u.frame.receivedAt.IsZero() {
-		return
-	}
-	u.frame.flushList.submitTo(u.dispatcher.flushQueue)
-	u.dispatcher.metrics.tokens.Add(float64(u.frame.tokenCount))
-	u.frame.receivedAt, u.frame.tokenCount = time.Time{}, 0
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.frame.observations.MoveTo(&u.observations)
 }
