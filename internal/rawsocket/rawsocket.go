@@ -13,6 +13,11 @@ import (
 
 // Conn is a net.Conn. Deadlines apply as usual.
 type Conn struct {
+	// closeMutex keeps descriptor open during TryWrite.
+	closeMutex sync.Mutex
+	isClosed   bool
+	descriptor uintptr
+
 	net.Conn
 	raw            syscall.RawConn
 	reader, writer operation
@@ -25,19 +30,25 @@ type operation struct {
 	// attempt is the callback for syscall.RawConn.
 	attempt func(descriptor uintptr) (isDone bool)
 
-	buffer     []byte
-	isBlocking bool
-	byteCount  int
-	errno      syscall.Errno
+	buffer    []byte
+	byteCount int
+	errno     syscall.Errno
 }
 
 // Wrap takes ownership of conn.
 func Wrap(conn *net.TCPConn) *Conn {
-	wrapped := &Conn{Conn: conn}
-	wrapped.raw, _ = conn.SyscallConn() // Fails only for a nil conn.
-	wrapped.reader.bindSystemCall("read", receiveBytes)
-	wrapped.writer.bindSystemCall("write", sendBytes)
+	wrapped := &Conn{}
+	wrapped.Init(conn)
 	return wrapped
+}
+
+// Init is Wrap for a Conn that is embedded in another struct.
+func (c *Conn) Init(conn *net.TCPConn) {
+	c.Conn = conn
+	c.raw, _ = conn.SyscallConn() // Fails only for a nil conn.
+	c.isClosed = c.raw.Control(func(descriptor uintptr) { c.descriptor = descriptor }) != nil
+	c.reader.bindSystemCall("read", receiveBytes)
+	c.writer.bindSystemCall("write", sendBytes)
 }
 
 func (o *operation) bindSystemCall(name string, call func(descriptor uintptr, buffer []byte) (int, syscall.Errno)) {
@@ -46,23 +57,30 @@ func (o *operation) bindSystemCall(name string, call func(descriptor uintptr, bu
 		for o.errno = syscall.EINTR; o.errno == syscall.EINTR; {
 			o.byteCount, o.errno = call(descriptor, o.buffer)
 		}
-		return o.errno != syscall.EAGAIN || !o.isBlocking
+		return o.errno != syscall.EAGAIN
 	}
 }
 
 // transferBytes makes one successful system call through poll, which is
 // syscall.RawConn's Read or Write.
-func (o *operation) transferBytes(poll func(func(uintptr) bool) error, buffer []byte, isBlocking bool) (int, error) {
-	o.buffer, o.isBlocking = buffer, isBlocking
+func (o *operation) transferBytes(poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
+	o.buffer = buffer
 	err := poll(o.attempt)
 	o.buffer = nil
-	switch {
-	case err != nil || o.errno == syscall.EAGAIN:
+	if err != nil {
 		return 0, err
-	case o.errno != 0:
-		return 0, &net.OpError{Op: o.name, Net: "tcp", Err: o.errno}
 	}
-	return o.byteCount, nil
+	return convertResult(o.name, o.byteCount, o.errno)
+}
+
+func convertResult(operationName string, byteCount int, errno syscall.Errno) (int, error) {
+	switch errno {
+	case 0:
+		return byteCount, nil
+	case syscall.EAGAIN, syscall.EINTR:
+		return 0, nil
+	}
+	return 0, &net.OpError{Op: operationName, Net: "tcp", Err: errno}
 }
 
 // Read implements net.Conn.
@@ -72,7 +90,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	}
 	c.reader.mutex.Lock()
 	defer c.reader.mutex.Unlock()
-	byteCount, err := c.reader.transferBytes(c.raw.Read, buffer, true)
+	byteCount, err := c.reader.transferBytes(c.raw.Read, buffer)
 	if byteCount == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -85,17 +103,31 @@ func (c *Conn) Write(data []byte) (writtenCount int, err error) {
 	defer c.writer.mutex.Unlock()
 	for writtenCount < len(data) && err == nil {
 		var byteCount int
-		byteCount, err = c.writer.transferBytes(c.raw.Write, data[writtenCount:], true)
+		byteCount, err = c.writer.transferBytes(c.raw.Write, data[writtenCount:])
 		writtenCount += byteCount
 	}
 	return writtenCount, err
 }
 
-// TryWrite writes as much of data as the kernel accepts at once, which may be nothing.
+// TryWrite writes as much of data as the kernel accepts at once, which may be
+// nothing. It ignores deadlines, and must not overlap a Write. It bypasses
+// syscall.RawConn, whose objects cost several cache misses on a seldom used Conn.
 func (c *Conn) TryWrite(data []byte) (int, error) {
-	c.writer.mutex.Lock()
-	defer c.writer.mutex.Unlock()
-	return c.writer.transferBytes(c.raw.Write, data, false)
+	c.closeMutex.Lock()
+	defer c.closeMutex.Unlock()
+	if c.isClosed {
+		return 0, net.ErrClosed
+	}
+	byteCount, errno := sendBytes(c.descriptor, data)
+	return convertResult("write", byteCount, errno)
+}
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	c.closeMutex.Lock()
+	c.isClosed = true
+	c.closeMutex.Unlock()
+	return c.Conn.Close()
 }
 
 // CloseWrite shuts down the sending direction.

@@ -4,22 +4,18 @@ import (
 	"bytes"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 )
 
 const (
 	lineEnd   = "\r\n"
 	lastChunk = "0\r\n\r\n"
-	// pooledBufferLimit is the largest buffer that writeBuffers keeps, in bytes.
-	pooledBufferLimit = 64 << 10
 )
-
-var writeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // reusedConn is a connection that has been hijacked. Reads return first the bytes
 // of the next request that were read in the meantime.
@@ -66,14 +62,17 @@ func (c *reusedConn) waitForRequest() error {
 
 // hijackedWriter is the responseWriter for HTTP/1.1.
 type hijackedWriter struct {
-	server *Server
-	conn   *reusedConn
+	// output and socket are copies of conn's fields, which save each write a cache miss.
+	output io.Writer
+	socket *socket
 	// isLast means that the client asked to close the connection after the response.
 	isLast    bool
 	isChunked bool
 	// head is the status line and the headers, until they go with the first write.
-	head  []byte
-	ended chan struct{}
+	head   []byte
+	ended  chan struct{}
+	server *Server
+	conn   *reusedConn
 }
 
 func (s *Server) hijackConnection(writer http.ResponseWriter, request *http.Request) (*hijackedWriter, error) {
@@ -85,7 +84,7 @@ func (s *Server) hijackConnection(writer http.ResponseWriter, request *http.Requ
 	buffered, _ := buffers.Peek(buffers.Reader.Buffered())
 	conn.unread = slices.Concat(buffered, conn.unread)
 	conn.socket.isNonBlocking.Store(true)
-	return &hijackedWriter{server: s, conn: conn, isLast: request.Close, ended: make(chan struct{})}, nil
+	return &hijackedWriter{server: s, conn: conn, output: conn.Conn, socket: conn.socket, isLast: request.Close, ended: make(chan struct{})}, nil
 }
 
 // run watches for a disconnect until the response ends, and then waits for the
@@ -96,7 +95,7 @@ func (w *hijackedWriter) run(cancelStream func()) {
 		cancelStream()
 	}
 	<-w.ended
-	w.conn.socket.restoreBlocking()
+	w.socket.restoreBlocking()
 	if err != nil || w.isLast {
 		_ = w.conn.Close()
 		return
@@ -120,23 +119,21 @@ func (w *hijackedWriter) writeHeader(status int, header http.Header) {
 }
 
 func (w *hijackedWriter) writeBody(body []byte, isEnd bool) {
-	buffer := writeBuffers.Get().(*bytes.Buffer)
-	buffer.Write(w.head)
+	buffer := acquireBuffer()
+	output := append(buffer.data, w.head...)
 	w.head = nil
 	if w.isChunked && len(body) > 0 {
-		buffer.Write(append(strconv.AppendInt(buffer.AvailableBuffer(), int64(len(body)), 16), lineEnd...))
-		buffer.Write(body)
-		buffer.WriteString(lineEnd)
+		output = append(strconv.AppendInt(output, int64(len(body)), 16), lineEnd...)
+		output = append(append(output, body...), lineEnd...)
 	} else {
-		buffer.Write(body)
+		output = append(output, body...)
 	}
 	if w.isChunked && isEnd {
-		buffer.WriteString(lastChunk)
+		output = append(output, lastChunk...)
 	}
-	_, _ = w.conn.Write(buffer.Bytes()) // run sees a failed connection.
-	if buffer.Reset(); buffer.Cap() <= pooledBufferLimit {
-		writeBuffers.Put(buffer)
-	}
+	_, _ = w.output.Write(output) // run sees a failed connection.
+	buffer.data = output
+	releaseBuffer(buffer)
 	if isEnd {
 		w.endResponse()
 	}
@@ -151,4 +148,4 @@ func (w *hijackedWriter) endResponse() {
 	close(w.ended)
 }
 
-func (w *hijackedWriter) getBacklogSize() int { return w.conn.socket.getBacklogSize() }
+func (w *hijackedWriter) getBacklogSize() int { return w.socket.getBacklogSize() }

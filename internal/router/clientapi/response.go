@@ -26,17 +26,19 @@ type responseWriter interface {
 
 // response is the dispatch.Sink of a client's completion.
 type response struct {
-	server       *Server
-	call         *call
-	endpoint     workerv1.Endpoint
-	isStreamed   bool
-	includeUsage bool
-	reservedSize units.Bytes
+	// The fields that each write touches come first, to share cache lines.
+	writer     responseWriter
+	encoder    openaiwire.Encoder
+	unsent     *pooledBuffer // Nil while nothing is buffered.
+	tokenCount int
+	server     *Server
 
-	writer        responseWriter
-	encoder       openaiwire.Encoder
+	call          *call
+	endpoint      workerv1.Endpoint
+	isStreamed    bool
+	includeUsage  bool
 	hasSentHeader bool
-	unsent        []byte
+	reservedSize  units.Bytes
 }
 
 // reserveMemory changes the response's share of Limits.RequestMemory to size. A
@@ -83,12 +85,29 @@ func (r *response) newLabeledHeader() http.Header {
 	}
 }
 
-func (r *response) AppendTokens(text []byte, tokenCount int) {
-	r.call.tokenCount += tokenCount
-	r.unsent = r.encoder.AppendText(r.unsent, text)
+func (r *response) getUnsent() *pooledBuffer {
+	if r.unsent == nil {
+		r.unsent = acquireBuffer()
+	}
+	return r.unsent
 }
 
-func (r *response) AppendKeepAlive() { r.unsent = append(r.unsent, openaiwire.KeepAlive...) }
+func (r *response) writeUnsent(isEnd bool) {
+	r.writer.writeBody(r.unsent.data, isEnd)
+	releaseBuffer(r.unsent)
+	r.unsent = nil
+}
+
+func (r *response) AppendTokens(text []byte, tokenCount int) {
+	r.tokenCount += tokenCount
+	unsent := r.getUnsent()
+	unsent.data = r.encoder.AppendText(unsent.data, text)
+}
+
+func (r *response) AppendKeepAlive() {
+	unsent := r.getUnsent()
+	unsent.data = append(unsent.data, openaiwire.KeepAlive...)
+}
 
 // Flush judges the backlog of earlier writes, so that one large write after a
 // pause of the router does not count against the client.
@@ -96,30 +115,30 @@ func (r *response) Flush() bool {
 	if r.writer.getBacklogSize() > int(r.server.options.Limits.BacklogSize) {
 		return false
 	}
-	if len(r.unsent) > 0 {
-		r.writer.writeBody(r.unsent, false)
-		r.unsent = resetBuffer(r.unsent)
+	if r.unsent != nil {
+		r.writeUnsent(false)
 	}
 	return true
 }
 
 func (r *response) Finish(end *workerv1.End) {
-	r.unsent = r.encoder.AppendEnd(r.unsent, end)
+	unsent := r.getUnsent()
+	unsent.data = r.encoder.AppendEnd(unsent.data, end)
 	if !r.hasSentHeader {
 		header := r.newLabeledHeader()
-		setJSONHeaders(header, r.unsent)
+		setJSONHeaders(header, unsent.data)
 		r.writer.writeHeader(http.StatusOK, header)
 	}
 	r.endResponse(nil)
 }
 
 func (r *response) Fail(failure *dispatch.Failure) {
-	converted := convertFailure(failure)
+	converted, unsent := convertFailure(failure), r.getUnsent()
 	if r.hasSentHeader {
-		r.unsent = converted.AppendEvent(r.unsent)
+		unsent.data = converted.AppendEvent(unsent.data)
 	} else {
 		header := http.Header{headerRequestID: {r.call.requestID}}
-		r.unsent = converted.encodeResponse(header)
+		unsent.data = append(unsent.data[:0], converted.encodeResponse(header)...)
 		r.writer.writeHeader(converted.status, header)
 	}
 	r.endResponse(converted)
@@ -127,8 +146,9 @@ func (r *response) Fail(failure *dispatch.Failure) {
 
 func (r *response) endResponse(failure *apiError) {
 	r.reserveMemory(0)
+	r.call.tokenCount = r.tokenCount
 	r.server.recordOutcome(r.call, failure)
-	r.writer.writeBody(r.unsent, true)
+	r.writeUnsent(true)
 }
 
 // resetBuffer empties buffer for reuse, or drops it if a burst has enlarged it.

@@ -13,17 +13,18 @@ import (
 // what the kernel does not accept goes to a backlog, which a goroutine sends.
 // The mode is beneath TLS, so it makes tls.Conn.Write non-blocking too.
 type socket struct {
-	*rawsocket.Conn
-	set *socketSet
-
 	isNonBlocking atomic.Bool
 	isClosed      atomic.Bool
 	// backlogSize is len(backlog) plus the bytes that sendBacklog is writing.
 	// sendBacklog runs exactly while it is positive.
 	backlogSize atomic.Int64
-	sender      sync.WaitGroup
+	// mutex guards backlog. It and the fields around it are those that each write
+	// touches, and share a cache line.
+	mutex sync.Mutex
+	rawsocket.Conn
 
-	mutex   sync.Mutex
+	set     *socketSet
+	sender  sync.WaitGroup
 	backlog []byte
 }
 

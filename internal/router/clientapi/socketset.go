@@ -9,8 +9,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/gulmora/gulmora/internal/rawsocket"
 )
 
 const (
@@ -54,7 +52,8 @@ func (s *socketSet) acceptSocket(listener *net.TCPListener) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	accepted := &socket{Conn: rawsocket.Wrap(conn), set: s}
+	accepted := &socket{set: s}
+	accepted.Init(conn)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sockets[accepted] = struct{}{}
