@@ -95,6 +95,7 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &stream{streamKey: key, table: t, instance: instance, requestID: request.RequestId, cancel: cancel}
+	started.tokens = key.session.NewTokenWriter(key.streamID, request)
 	t.open[key] = started
 	instance.streamCount++
 	t.publishLoadLocked()
@@ -181,6 +182,7 @@ func (t *streamTable) isShuttingDown() bool {
 // stream implements engine.Sink.
 type stream struct {
 	streamKey
+	tokens    workerlink.TokenWriter
 	table     *streamTable
 	instance  *loadedInstance
 	requestID string
@@ -188,7 +190,7 @@ type stream struct {
 }
 
 func (s *stream) WriteTokens(text []byte, tokenCount int) {
-	s.session.SendTokens(s.streamID, text, tokenCount)
+	s.tokens.WriteTokens(text, tokenCount)
 	s.table.metrics.tokens.Add(float64(tokenCount))
 }
 

@@ -23,7 +23,7 @@ func BenchmarkTokenFrames(b *testing.B) {
 			text := []byte("abcdef ")
 			for b.Loop() {
 				for streamID := range StreamID(tokenCount) {
-					session.SendTokens(streamID, text, 1)
+					queueTokens(session, streamID, text, 1)
 				}
 				session.Flush()
 				for remaining := tokenCount; remaining > 0; {

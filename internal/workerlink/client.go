@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +15,8 @@ import (
 // DefaultSilenceTimeout suits a link inside a site. It detects a frozen worker
 // within 1.25 s, or 2 s if the worker had no streams.
 const DefaultSilenceTimeout = 4 * busyHeartbeatInterval
+
+var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Receiver handles what a Session sends. Events of a cancelled stream may still
 // arrive.
@@ -44,9 +47,14 @@ func NewClient(conn net.Conn, silenceTimeout time.Duration) *Client {
 // Start opens a stream. It does not retain request. After an error nothing was
 // sent, and other streams are unaffected.
 func (c *Client) Start(streamID StreamID, request *workerv1.Request) error {
-	payload, err := proto.Marshal(request)
+	buffer := requestBuffers.Get().(*[]byte)
+	defer requestBuffers.Put(buffer)
+	payload, err := proto.MarshalOptions{}.MarshalAppend((*buffer)[:0], request)
 	if err != nil {
 		return fmt.Errorf("encode request: %w", err)
+	}
+	if cap(payload) <= retainedBufferLimit {
+		*buffer = payload
 	}
 	// The other half of the queue is reserved for events that cannot be refused.
 	if err := c.tryEnqueue(event{kind: eventStart, streamID: streamID, payload: payload}, queueLimit/2); err != nil {

@@ -43,8 +43,10 @@ type link struct {
 
 	// heartbeatDue makes the next flush send a frame even without events.
 	heartbeatDue atomic.Bool
-	flushSignal  chan struct{}
-	closed       chan struct{}
+	// needsFlush is set by each event that may not wait, and cleared by Flush.
+	needsFlush  atomic.Bool
+	flushSignal chan struct{}
+	closed      chan struct{}
 
 	mutex sync.Mutex
 	// pending is the next frame: batchHeaderSize reserved bytes, then events.
@@ -72,6 +74,12 @@ func (l *link) SendState(message proto.Message) {
 
 // Flush sends all queued events in one frame, without waiting for the write.
 func (l *link) Flush() {
+	if l.needsFlush.Load() && l.needsFlush.Swap(false) {
+		l.wakeWriter()
+	}
+}
+
+func (l *link) wakeWriter() {
 	select {
 	case l.flushSignal <- struct{}{}:
 	default:
@@ -105,6 +113,9 @@ func (l *link) tryEnqueue(e event, byteLimit int) error {
 		return ErrQueueFull
 	}
 	l.pending = appendEvent(l.pending, e)
+	if !e.mayWait && !l.needsFlush.Load() {
+		l.needsFlush.Store(true)
+	}
 	return nil
 }
 

@@ -46,6 +46,33 @@ func startPair(t *testing.T, receiver Receiver, handler Handler) (*Client, *Sess
 	return client, session
 }
 
+func queueTokens(session *Session, streamID StreamID, text []byte, tokenCount int) {
+	writer := session.NewTokenWriter(streamID, nil)
+	writer.WriteTokens(text, tokenCount)
+}
+
+func TestUnstreamedTokensWaitForTheNextFrame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var receiver recorder
+		_, session := startPair(t, &receiver, &recorder{})
+		session.SetLoad(2)
+		unstreamed := session.NewTokenWriter(1, &workerv1.Request{Unstreamed: true})
+		runStep := func(text string, duration time.Duration) []string {
+			receiver.calls = nil
+			unstreamed.WriteTokens([]byte(text), 1)
+			session.Flush()
+			time.Sleep(duration)
+			synctest.Wait()
+			return receiver.calls
+		}
+		require.Equal(t, []string{"[tokens 1 a 1]", "[batch]"}, runStep("a", 0), "the first token")
+		require.Empty(t, runStep("b", busyHeartbeatInterval/2))
+		require.Equal(t, []string{"[tokens 1 b 1]", "[tokens 1 c 1]", "[batch]"}, runStep("c", busyHeartbeatInterval/2), "the heartbeat")
+		queueTokens(session, 2, []byte("x"), 1)
+		require.Equal(t, []string{"[tokens 2 x 1]", "[tokens 1 d 1]", "[batch]"}, runStep("d", 0), "a streamed token's frame")
+	})
+}
+
 func TestEventsArriveInOrderWithOneFramePerFlush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var receiver, handler recorder
@@ -56,8 +83,8 @@ func TestEventsArriveInOrderWithOneFramePerFlush(t *testing.T) {
 		synctest.Wait()
 		receiver.calls = nil // The idle Session's answers.
 		session.SendAccept(1, &workerv1.Accept{Epoch: 7})
-		session.SendTokens(1, []byte("a"), 1)
-		session.SendTokens(2, []byte("bc"), 2)
+		queueTokens(session, 1, []byte("a"), 1)
+		queueTokens(session, 2, []byte("bc"), 2)
 		session.SendEnd(1, NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, "bad\xff"))
 		for range 3 {
 			session.Flush()
@@ -114,7 +141,7 @@ func TestSlowFrameIsNotSilence(t *testing.T) {
 		conn, peer := net.Pipe()
 		go func() {
 			defer peer.Close()
-			for _, value := range frame.Append(nil, frameBatch, appendEvent(make([]byte, loadSize), event{eventTokens, 1, 1, []byte("a")})) {
+			for _, value := range frame.Append(nil, frameBatch, appendEvent(make([]byte, loadSize), event{kind: eventTokens, streamID: 1, tokenCount: 1, payload: []byte("a")})) {
 				time.Sleep(DefaultSilenceTimeout / 2)
 				_, _ = peer.Write([]byte{value})
 			}
@@ -136,7 +163,7 @@ func TestFullQueueRefusesStartsButClosesASession(t *testing.T) {
 
 	session := NewSession(peer)
 	for range 4 {
-		session.SendTokens(1, large, 1)
+		queueTokens(session, 1, large, 1)
 	}
 	require.ErrorIs(t, session.Run(t.Context(), &recorder{}), ErrQueueFull)
 }
@@ -164,7 +191,7 @@ func TestTokensAllocateNothing(t *testing.T) {
 		text := []byte("abcdef ")
 		require.Zero(t, testing.AllocsPerRun(200, func() {
 			for streamID := range StreamID(600) {
-				session.SendTokens(streamID, text, 1)
+				queueTokens(session, streamID, text, 1)
 			}
 			session.Flush()
 			<-receiver.batches
@@ -174,7 +201,7 @@ func TestTokensAllocateNothing(t *testing.T) {
 
 func FuzzDecodeFrames(f *testing.F) {
 	for kind := eventState; kind <= eventEnd; kind++ {
-		f.Add(frame.Append(nil, frameBatch, appendEvent(make([]byte, loadSize), event{kind, 300, 1, []byte{8, 5}})))
+		f.Add(frame.Append(nil, frameBatch, appendEvent(make([]byte, loadSize), event{kind: kind, streamID: 300, tokenCount: 1, payload: []byte{8, 5}})))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for _, run := range []func(context.Context, net.Conn) error{

@@ -25,13 +25,13 @@ type liveness struct {
 
 // SinceLastReceive returns the time since bytes last arrived from the peer.
 func (l *link) SinceLastReceive() time.Duration {
-	return time.Since(l.source.createdAt) - time.Duration(l.source.lastReadOffset.Load())
+	return time.Since(l.source.getLastReadTime())
 }
 
 // IsSilent reports whether no byte has arrived for timeout, plus the longer
 // heartbeat interval of a peer whose load is 0.
-func (l *link) IsSilent(timeout time.Duration) bool {
-	return l.SinceLastReceive() > timeout+l.getIdleAllowance()
+func (l *link) IsSilent(now time.Time, timeout time.Duration) bool {
+	return now.Sub(l.source.getLastReadTime()) > timeout+l.getIdleAllowance()
 }
 
 func (l *link) getIdleAllowance() time.Duration {
@@ -43,7 +43,7 @@ func (l *link) getIdleAllowance() time.Duration {
 
 func (l *link) sendHeartbeat() {
 	l.heartbeatDue.Store(true)
-	l.Flush()
+	l.wakeWriter()
 }
 
 // monitorPeer returns when the link must close. It measures silence in checks,
@@ -87,6 +87,10 @@ type activityReader struct {
 	createdAt time.Time
 	// lastReadOffset is in nanoseconds after createdAt.
 	lastReadOffset atomic.Int64
+}
+
+func (r *activityReader) getLastReadTime() time.Time {
+	return r.createdAt.Add(time.Duration(r.lastReadOffset.Load()))
 }
 
 func (r *activityReader) Read(buffer []byte) (int, error) {

@@ -30,8 +30,8 @@ type Handler interface {
 	HandleState(encoded []byte) error
 }
 
-// Session is the end of a link that serves streams. SendAccept, SendTokens and
-// SendEnd only queue their events: call Flush after each batch of them.
+// Session is the end of a link that serves streams. SendAccept, SendEnd and a
+// TokenWriter only queue their events: call Flush after each batch of them.
 type Session struct {
 	*link
 	loadFlushScheduled atomic.Bool
@@ -54,18 +54,13 @@ func (s *Session) SetLoad(streamCount int) {
 func (s *Session) flushLoad() {
 	s.loadFlushScheduled.Store(false)
 	if s.localLoad.Load() != s.sentLoad.Load() {
-		s.Flush()
+		s.wakeWriter()
 	}
 }
 
 // SendAccept queues the labels of a spilled stream.
 func (s *Session) SendAccept(streamID StreamID, accept *workerv1.Accept) {
 	s.enqueueMessage(eventAccept, streamID, accept)
-}
-
-// SendTokens queues a copy of the text of a stream's next tokenCount tokens.
-func (s *Session) SendTokens(streamID StreamID, text []byte, tokenCount int) {
-	s.enqueue(event{eventTokens, streamID, tokenCount, text})
 }
 
 // SendEnd queues a stream's last event.

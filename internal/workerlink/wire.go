@@ -44,6 +44,8 @@ type event struct {
 	streamID   StreamID
 	tokenCount int
 	payload    []byte
+	// mayWait is not encoded. It means that the event needs no frame of its own.
+	mayWait bool
 }
 
 func appendEvent(buffer []byte, e event) []byte {
@@ -70,5 +72,5 @@ func parseEvent(encoded []byte) (event, []byte, error) {
 	if tokenCount > math.MaxInt32 || payloadSize > uint64(len(rest)) {
 		return event{}, nil, errMalformedBatch
 	}
-	return event{kind, StreamID(streamID), int(tokenCount), rest[:payloadSize]}, rest[payloadSize:], nil
+	return event{kind: kind, streamID: StreamID(streamID), tokenCount: int(tokenCount), payload: rest[:payloadSize]}, rest[payloadSize:], nil
 }

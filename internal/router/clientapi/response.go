@@ -21,6 +21,7 @@ type responseWriter interface {
 	// writeBody does not retain body. It is not called again after isEnd.
 	writeBody(body []byte, isEnd bool)
 	// getBacklogSize returns the written bytes that the client is not ready for.
+	// It may be called concurrently with the other methods, and after the end.
 	getBacklogSize() int
 }
 
@@ -108,6 +109,8 @@ func (r *response) AppendKeepAlive() {
 	unsent := r.getUnsent()
 	unsent.data = append(unsent.data, openaiwire.KeepAlive...)
 }
+
+func (r *response) Prefetch() byte { return r.encoder.Prefetch() + byte(r.writer.getBacklogSize()) }
 
 // Flush judges the backlog of earlier writes, so that one large write after a
 // pause of the router does not count against the client.

@@ -80,6 +80,10 @@ func (d *Dispatcher) flushForTimeSlice(list *flushList) (isQueueEmpty bool) {
 }
 
 func (d *Dispatcher) flushStreams(list *flushList) {
+	// The streams' cache misses overlap in this loop, which they cannot across system calls.
+	for _, stream := range list.streams[:list.length] {
+		stream.sink.Prefetch()
+	}
 	for _, stream := range list.streams[:list.length] {
 		stream.mutex.Lock()
 		if stream.isFlushPending = false; !stream.isDone {

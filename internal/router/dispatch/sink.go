@@ -25,6 +25,10 @@ type Sink interface {
 	AppendTokens(text []byte, tokenCount int)
 	// AppendKeepAlive buffers whatever keeps an idle response open.
 	AppendKeepAlive()
+	// Prefetch loads the memory that AppendTokens and Flush read. Unlike the other
+	// methods it is called at any time after Begin, concurrently with them. Its
+	// result only keeps the compiler from removing the loads.
+	Prefetch() byte
 	// Flush sends what is buffered. It returns false if the client's backlog is
 	// over its limit.
 	Flush() bool

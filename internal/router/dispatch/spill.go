@@ -74,7 +74,7 @@ func (s *spillSession) HandleStart(streamID workerlink.StreamID, request *worker
 	stream := &Stream{
 		dispatcher: s.dispatcher,
 		request:    request,
-		sink:       &spillSink{session: s, streamID: streamID},
+		sink:       &spillSink{session: s, streamID: streamID, tokens: s.link.NewTokenWriter(streamID, request)},
 		isStreamed: true,
 		isFromPeer: true,
 		isPinned:   request.GetEpoch() != 0,
@@ -113,6 +113,7 @@ func (s *spillSession) HandleState(encoded []byte) error {
 type spillSink struct {
 	session  *spillSession
 	streamID workerlink.StreamID
+	tokens   workerlink.TokenWriter
 }
 
 func (s *spillSink) Begin(label Label) {
@@ -125,11 +126,13 @@ func (s *spillSink) Begin(label Label) {
 }
 
 func (s *spillSink) AppendTokens(text []byte, tokenCount int) {
-	s.session.link.SendTokens(s.streamID, text, tokenCount)
+	s.tokens.WriteTokens(text, tokenCount)
 }
 
 // AppendKeepAlive does nothing: the link has heartbeats.
 func (*spillSink) AppendKeepAlive() {}
+
+func (*spillSink) Prefetch() byte { return 0 }
 
 func (s *spillSink) Flush() bool {
 	s.session.link.Flush()

@@ -220,7 +220,7 @@ func (s *Stream) fail(failure *Failure) {
 // releaseResources is the only way in which a stream ends.
 func (s *Stream) releaseResources() {
 	s.isDone = true
-	s.request, s.sink, s.excluded = nil, nil, nil
+	s.request, s.excluded = nil, nil
 	if s.upstream != nil {
 		s.cancelAttempt()
 	}

@@ -79,7 +79,7 @@ func (w *worker) isDrainingVersion(digest core.Digest) bool {
 }
 
 func (w *worker) isHealthy(now time.Time) bool {
-	return !w.health.IsEjected(now) && !w.client.IsSilent(suspicionTimeout)
+	return !w.health.IsEjected(now) && !w.client.IsSilent(now, suspicionTimeout)
 }
 
 // HandleState implements workerlink.Receiver.

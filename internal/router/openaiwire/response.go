@@ -66,6 +66,14 @@ func NewEncoder(response Response) Encoder {
 	return encoder
 }
 
+// Prefetch loads the memory that AppendText reads, and returns an arbitrary
+// value. It may be called concurrently with the other methods.
+func (e *Encoder) Prefetch() byte {
+	// Without a loop, no branch depends on a load. head is about three cache lines.
+	last := len(e.head) - 1
+	return e.head[0] + e.head[last/3] + e.head[last-last/3] + e.head[last]
+}
+
 // AppendText appends the next tokens. It allocates only for text that needs escaping.
 func (e *Encoder) AppendText(buffer, text []byte) []byte {
 	isFirst := !e.hasText

@@ -75,6 +75,16 @@ func (w *Worker) SetLoad(streamCount int) {
 	w.UpdateStatus(func(*workerv1.Status) { w.load = streamCount })
 }
 
+// PublishLoad is SetLoad without a status, as a real worker reports its load.
+func (w *Worker) PublishLoad(streamCount int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.load = streamCount
+	for session := range w.sessions {
+		session.SetLoad(streamCount)
+	}
+}
+
 func (w *Worker) serveRouter(ctx context.Context, conn *transport.Conn) {
 	session := workerlink.NewSession(freezableConn{conn, &w.IsFrozen})
 	w.UpdateStatus(func(*workerv1.Status) { w.sessions[session] = struct{}{} })
@@ -103,7 +113,7 @@ type sessionHandler struct {
 }
 
 func (h *sessionHandler) HandleStart(streamID workerlink.StreamID, request *workerv1.Request) {
-	h.streams[streamID] = &Stream{Worker: h.worker, Request: request, session: h.session, id: streamID}
+	h.streams[streamID] = &Stream{Worker: h.worker, Request: request, session: h.session, id: streamID, tokens: h.session.NewTokenWriter(streamID, request)}
 	h.worker.handleStream(h.streams[streamID])
 }
 
@@ -126,10 +136,11 @@ type Stream struct {
 
 	session *workerlink.Session
 	id      workerlink.StreamID
+	tokens  workerlink.TokenWriter
 }
 
 // QueueToken adds a token to the next frame of the stream's link.
-func (s *Stream) QueueToken(text []byte) { s.session.SendTokens(s.id, text, 1) }
+func (s *Stream) QueueToken(text []byte) { s.tokens.WriteTokens(text, 1) }
 
 // SendTokens sends texts as one token each, and whatever the link has queued.
 func (s *Stream) SendTokens(texts ...string) {
