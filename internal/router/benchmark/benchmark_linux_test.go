@@ -13,6 +13,9 @@ const (
 
 // workload is the shape of every request in a run.
 type workload struct {
+	// 0 selects one core for the proxy, and defaultWorkerCount.
+	coreCount, workerCount int
+
 	promptTokenCount, outputTokenCount int
 	tokenInterval                      time.Duration
 	isUnstreamed, isTLS, isHTTP2       bool
@@ -60,7 +63,10 @@ func BenchmarkModerateLoad(b *testing.B) {
 
 // BenchmarkSixtyPercentCPU measures the router's latency at the rate that takes 60% of its core.
 func BenchmarkSixtyPercentCPU(b *testing.B) {
-	running := startExperiment(b, newConversation(), startRouter)
+	measureAtSixtyPercentCPU(b, startExperiment(b, newConversation(), startRouter))
+}
+
+func measureAtSixtyPercentCPU(b *testing.B, running *experiment) {
 	result := running.measureSteadyState(40_000)
 	for range 2 {
 		result = running.measureSteadyState(result.tokenRate * 0.6 / result.utilization)
@@ -68,25 +74,47 @@ func BenchmarkSixtyPercentCPU(b *testing.B) {
 	result.reportMetrics(b)
 }
 
-// BenchmarkSustained raises the rate by 5% every 1.5 s, and reports the last step
+// findSustainedRate raises the rate by 5% every 1.5 s, and reports the last step
 // within sustainedLatencyLimit.
-func BenchmarkSustained(b *testing.B) {
-	search := func(b *testing.B, running *experiment) {
-		var best measurement
-		for tokenRate, missCount := 100_000.0, 0; missCount < 3; tokenRate *= 1.05 {
-			running.clients.setTokenRate(tokenRate)
-			if result := running.measureWindow(1500 * time.Millisecond); result.tokenP99 <= sustainedLatencyLimit && result.errorCount == 0 {
-				best, missCount = result, 0
-			} else {
-				missCount++
-			}
+func findSustainedRate(b *testing.B, running *experiment) {
+	var best measurement
+	for tokenRate, missCount := 100_000.0, 0; missCount < 3; tokenRate *= 1.05 {
+		running.clients.setTokenRate(tokenRate)
+		if result := running.measureWindow(1500 * time.Millisecond); result.tokenP99 <= sustainedLatencyLimit && result.errorCount == 0 {
+			best, missCount = result, 0
+		} else {
+			missCount++
 		}
-		best.reportMetrics(b)
 	}
+	best.reportMetrics(b)
+}
+
+func BenchmarkSustained(b *testing.B) {
 	shape := newConversation()
-	b.Run("plaintext", func(b *testing.B) { runForEachProxy(b, shape, search) })
+	b.Run("plaintext", func(b *testing.B) { runForEachProxy(b, shape, findSustainedRate) })
 	shape.isTLS = true
-	b.Run("tls", func(b *testing.B) { runForEachProxy(b, shape, search) })
+	b.Run("tls", func(b *testing.B) { runForEachProxy(b, shape, findSustainedRate) })
+}
+
+// BenchmarkRoofline measures a bareWriter. With 25 ms between tokens, a write can
+// carry at most 4 within sustainedLatencyLimit.
+func BenchmarkRoofline(b *testing.B) {
+	b.Run("unsaturated", func(b *testing.B) {
+		startExperiment(b, newConversation(), newBareWriterStarter(1)).measureSteadyState(20_000).reportMetrics(b)
+	})
+	b.Run("sixty_percent", func(b *testing.B) {
+		measureAtSixtyPercentCPU(b, startExperiment(b, newConversation(), newBareWriterStarter(1)))
+	})
+	b.Run("sustained", func(b *testing.B) {
+		findSustainedRate(b, startExperiment(b, newConversation(), newBareWriterStarter(4)))
+	})
+}
+
+// BenchmarkEightCores measures a router of a full-size site: 10,000 streams at 20 tokens/s from 90 workers.
+func BenchmarkEightCores(b *testing.B) {
+	shape := newConversation()
+	shape.coreCount, shape.workerCount, shape.tokenInterval = 8, 90, 50*time.Millisecond
+	startExperiment(b, shape, startRouter).measureSteadyState(200_000).reportMetrics(b)
 }
 
 // BenchmarkMemory measures resident memory with 8,000 open streams, which begin

@@ -1,6 +1,8 @@
 package benchmark
 
 import (
+	"cmp"
+	"os"
 	"runtime/debug"
 	"sync/atomic"
 	"testing"
@@ -35,10 +37,13 @@ func startExperiment(b *testing.B, shape workload, startProxy func(*testing.B, *
 }
 
 func (e *experiment) readProcessStat() procfs.ProcStat {
-	if e.proxy.processID == 0 {
+	if e.proxy.processID == 0 && e.proxy.threadID == 0 {
 		return procfs.ProcStat{}
 	}
-	process, err := procfs.NewProc(e.proxy.processID)
+	process, err := procfs.NewProc(cmp.Or(e.proxy.processID, os.Getpid()))
+	if err == nil && e.proxy.threadID != 0 {
+		process, err = process.Thread(e.proxy.threadID)
+	}
 	require.NoError(e.b, err)
 	stat, err := process.Stat()
 	require.NoError(e.b, err)

@@ -2,6 +2,7 @@ package benchmark
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -35,8 +37,9 @@ import (
 
 // proxy is the process under measurement.
 type proxy struct {
-	processID       int // 0 without a proxy.
-	baseURL, secret string
+	// At most one is set. threadID is a thread of this process.
+	processID, threadID int
+	baseURL, secret     string
 }
 
 func startUpstream(b *testing.B, tokens *source) *httptest.Server {
@@ -68,9 +71,11 @@ func startNginx(b *testing.B, tokens *source) proxy {
 func startRouter(b *testing.B, tokens *source) proxy {
 	nodes := nodetest.NewFleet(b)
 	control := routertest.StartControl(b, nodes)
-	for index := range workerCount {
+	for index := range tokens.decoders {
 		member := core.Member{Name: core.NodeName(fmt.Sprint("worker-", index)), Site: "site", SlotCount: 1024}
-		control.AddMember(routertest.StartWorker(b, nodes, member, func(stream *routertest.Stream) { tokens.serveRouter(index, stream) }).Member)
+		worker := routertest.StartWorker(b, nodes, member, func(stream *routertest.Stream) { tokens.serveRouter(index, stream) })
+		tokens.decoders[index].worker.Store(worker)
+		control.AddMember(worker.Member)
 	}
 	self, member := nodes.NewNode("router", core.RoleRouter, "site")
 	self.Close()
@@ -100,11 +105,13 @@ func findFreeAddress(b *testing.B) string {
 	return listener.Addr().String()
 }
 
-// startProcess runs a proxy on the reserved core, and waits until it is ready.
+// startProcess runs a proxy on the reserved cores, and waits until it is ready.
 func startProcess(b *testing.B, shape workload, address string, arguments ...string) proxy {
-	coreIndex, err := reserveCore()
-	require.NoError(b, err)
-	command := exec.CommandContext(b.Context(), "taskset", append([]string{"--cpu-list", strconv.Itoa(coreIndex)}, arguments...)...)
+	var coreList []string
+	for _, index := range reserveCores(b, max(shape.coreCount, 1)) {
+		coreList = append(coreList, strconv.Itoa(index))
+	}
+	command := exec.CommandContext(b.Context(), "taskset", append([]string{"--cpu-list", strings.Join(coreList, ",")}, arguments...)...)
 	command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(b, command.Start())
 	b.Cleanup(func() { _ = command.Wait() })
@@ -121,22 +128,36 @@ func startProcess(b *testing.B, shape workload, address string, arguments ...str
 	return started
 }
 
-// reserveCore removes one core from this process's threads, and returns its index.
-var reserveCore = sync.OnceValues(func() (coreIndex int, err error) {
+// listUsableCores returns the affinity with which this process started.
+var listUsableCores = sync.OnceValues(func() (coreIndexes []int, err error) {
 	var cores unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &cores); err != nil {
-		return 0, err
-	}
-	for !cores.IsSet(coreIndex) {
-		coreIndex++
-	}
-	cores.Clear(coreIndex)
-	runtime.GOMAXPROCS(cores.Count())
-	threads, err := procfs.AllThreads(os.Getpid())
-	for _, thread := range threads {
-		if err := unix.SchedSetaffinity(thread.PID, &cores); err != nil {
-			return 0, err
+	err = unix.SchedGetaffinity(0, &cores)
+	for index := 0; len(coreIndexes) < cores.Count(); index++ {
+		if cores.IsSet(index) {
+			coreIndexes = append(coreIndexes, index)
 		}
 	}
-	return coreIndex, err
+	return coreIndexes, err
 })
+
+// reserveCores moves this process's threads off coreCount cores, and returns their indexes.
+func reserveCores(b *testing.B, coreCount int) []int {
+	coreIndexes, err := listUsableCores()
+	require.NoError(b, err)
+	if len(coreIndexes) < 2*coreCount {
+		b.Skipf("this case needs at least %d cores", 2*coreCount)
+	}
+	var remaining unix.CPUSet
+	for _, index := range coreIndexes[coreCount:] {
+		remaining.Set(index)
+	}
+	runtime.GOMAXPROCS(remaining.Count())
+	threads, err := procfs.AllThreads(os.Getpid())
+	require.NoError(b, err)
+	for _, thread := range threads {
+		if err := unix.SchedSetaffinity(thread.PID, &remaining); !errors.Is(err, unix.ESRCH) {
+			require.NoError(b, err)
+		}
+	}
+	return coreIndexes[:coreCount]
+}

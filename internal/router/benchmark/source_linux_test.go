@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,7 +20,7 @@ import (
 )
 
 const (
-	workerCount = 60
+	defaultWorkerCount = 60
 	// tokenSize is the length of a token, whose text is the time of its creation.
 	tokenSize = 8
 )
@@ -38,10 +40,13 @@ func parseTimestamp(text []byte) (timestamp, error) {
 type source struct {
 	shape    workload
 	recorder *recorder
-	decoders [workerCount]decoder
+	decoders []decoder
 }
 
 type decoder struct {
+	// worker is nil unless the proxy is a router.
+	worker atomic.Pointer[routertest.Worker]
+
 	mutex     sync.Mutex
 	streams   []*sourceStream
 	isStopped bool
@@ -55,10 +60,10 @@ type sourceStream struct {
 }
 
 func startSource(b *testing.B, shape workload, recorder *recorder) *source {
-	started := &source{shape: shape, recorder: recorder}
+	started := &source{shape: shape, recorder: recorder, decoders: make([]decoder, cmp.Or(shape.workerCount, defaultWorkerCount))}
 	for index := range started.decoders {
 		go func() {
-			time.Sleep(shape.tokenInterval * time.Duration(index) / workerCount)
+			time.Sleep(shape.tokenInterval * time.Duration(index) / time.Duration(len(started.decoders)))
 			for ticks := time.Tick(shape.tokenInterval); b.Context().Err() == nil; <-ticks {
 				started.decoders[index].runStep()
 			}
@@ -85,10 +90,21 @@ func (d *decoder) runStep() {
 		stream.sendToken(appendTimestamp(token))
 		stream.remainingCount--
 	}
+	streamCount := len(d.streams)
 	d.streams = slices.DeleteFunc(d.streams, func(stream *sourceStream) bool {
 		stream.endStep(stream.remainingCount == 0)
 		return stream.remainingCount == 0
 	})
+	if len(d.streams) != streamCount {
+		d.publishLoad()
+	}
+}
+
+// publishLoad gives the link the heartbeats of a real worker.
+func (d *decoder) publishLoad() {
+	if worker := d.worker.Load(); worker != nil {
+		worker.PublishLoad(len(d.streams))
+	}
 }
 
 // addStream takes a request whose ID is the time at which the client started it.
@@ -100,6 +116,7 @@ func (s *source) addStream(workerIndex int, requestID string, stream *sourceStre
 	decoder.mutex.Lock()
 	defer decoder.mutex.Unlock()
 	decoder.streams = append(decoder.streams, stream)
+	decoder.publishLoad()
 	if decoder.isStopped {
 		stream.endStep(true)
 	}
@@ -117,21 +134,25 @@ func (s *source) serveRouter(workerIndex int, stream *routertest.Stream) {
 	}})
 }
 
-// ServeHTTP is the upstream of nginx. It sends the bytes that a router sends.
-func (s *source) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if _, err := io.Copy(io.Discard, request.Body); err != nil || request.Method != http.MethodPost {
-		return
-	}
-	encoder := openaiwire.NewEncoder(openaiwire.Response{
+func (s *source) newEncoder() openaiwire.Encoder {
+	return openaiwire.NewEncoder(openaiwire.Response{
 		Endpoint:   workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS,
 		ID:         strings.Repeat("X", 26),
 		Model:      "gulmora",
 		CreatedAt:  time.Now(),
 		IsStreamed: !s.shape.isUnstreamed,
 	})
+}
+
+// ServeHTTP is the upstream of nginx. It sends the bytes that a router sends.
+func (s *source) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if _, err := io.Copy(io.Discard, request.Body); err != nil || request.Method != http.MethodPost {
+		return
+	}
+	encoder := s.newEncoder()
 	var unsent []byte
 	finished := make(chan struct{})
-	s.addStream(rand.IntN(workerCount), request.Header.Get("X-Request-Id"), &sourceStream{
+	s.addStream(rand.IntN(len(s.decoders)), request.Header.Get("X-Request-Id"), &sourceStream{
 		sendToken: func(token []byte) {
 			if unsent = encoder.AppendText(unsent, token); !s.shape.isUnstreamed {
 				_, _ = writer.Write(unsent)
