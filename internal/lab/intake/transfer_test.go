@@ -23,6 +23,8 @@ var (
 	modelSize = 2 * units.GB
 	// blockSize defaults to that of a 140 GB model.
 	blockSize = units.MiB
+	// siteWorkerCount is the number of workers that forward to each other.
+	siteWorkerCount = flag.Int("worker-count", 3, "number of workers in the larger case of BenchmarkTransfer")
 )
 
 func init() {
@@ -110,7 +112,7 @@ func setDesiredDigests(nodes []transferNode, digests ...core.Digest) {
 // process's CPU time for each stored byte is what one worker needs to receive,
 // verify, store and forward it. Run it with -benchtime 1x.
 func BenchmarkTransfer(b *testing.B) {
-	for _, workerCount := range []int{1, 3} {
+	for _, workerCount := range []int{1, *siteWorkerCount} {
 		for _, algorithm := range []manifest.Algorithm{manifest.BLAKE3, manifest.SHA256} {
 			b.Run(fmt.Sprintf("workers=%d/%s", workerCount, algorithm), func(b *testing.B) {
 				for b.Loop() {
@@ -130,9 +132,10 @@ func measureTransfer(b *testing.B, workerCount int, algorithm manifest.Algorithm
 	setDesiredDigests(nodes)
 	m := storeSyntheticModel(b, nodes[0].store, algorithm)
 
-	touchFreeMemory(b, int64(workerCount)*m.TotalBytes())
+	storedBytes := int64(workerCount) * m.TotalBytes()
+	touchFreeMemory(b, storedBytes)
 	start := time.Now()
-	transferCost := measureCPU(b, int64(workerCount)*m.TotalBytes(), func() {
+	transferCost := measureCPU(b, storedBytes, func() {
 		setDesiredDigests(nodes, m.Digest())
 		for _, n := range nodes {
 			require.Eventually(b, func() bool { return len(n.store.List()) > 0 }, time.Minute, time.Millisecond)
@@ -140,9 +143,15 @@ func measureTransfer(b *testing.B, workerCount int, algorithm manifest.Algorithm
 		}
 	})
 	b.ReportMetric(float64(m.TotalBytes())/1e9/time.Since(start).Seconds(), "GB/s")
+	var sentBytes, receivedBytes int64
 	for _, n := range nodes {
 		n.stop()
+		for _, traffic := range n.relay.GetTraffic() {
+			sentBytes, receivedBytes = sentBytes+traffic.SentBytes, receivedBytes+traffic.ReceivedBytes
+		}
 	}
+	b.ReportMetric(float64(sentBytes)/float64(storedBytes), "sent/stored")
+	b.ReportMetric(float64(receivedBytes)/float64(storedBytes), "received/stored")
 
 	limits := newRoofline(m)
 	tlsCost, hashCost, writeCost := findLowestCost(b, limits.measureTLS), findLowestCost(b, limits.measureHash), findLowestCost(b, limits.measureWrite)
