@@ -1,13 +1,8 @@
 package manifest
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"strings"
-
-	"github.com/zeebo/blake3"
-
-	"github.com/gulmora/gulmora/internal/core"
 )
 
 // Algorithm is a block hash function. Its value is stored in manifests.
@@ -16,10 +11,9 @@ type Algorithm uint8
 const (
 	// BLAKE3 is the default.
 	BLAKE3 Algorithm = 0
-	// SHA256 is FIPS-approved, and has a hardware implementation on arm64, where
-	// the BLAKE3 library has no assembly. It is off by default because it costs
-	// about twice the CPU on amd64. Select it for arm64 workers or where policy
-	// requires it. See journal/block-hash.md.
+	// SHA256 is FIPS-approved. It is off by default because it costs two to four
+	// times the CPU on amd64. Select it where policy requires it. See
+	// journal/block-hash.md.
 	SHA256 Algorithm = 1
 )
 
@@ -39,12 +33,4 @@ func (a Algorithm) String() string {
 		return "sha256"
 	}
 	return "blake3"
-}
-
-// Sum returns the digest of data.
-func (a Algorithm) Sum(data []byte) core.Digest {
-	if a == SHA256 {
-		return sha256.Sum256(data)
-	}
-	return blake3.Sum256(data)
 }

@@ -65,7 +65,12 @@ func (m *Manifest) BlockDigest(index int) core.Digest {
 
 // MatchesBlock reports whether data is the content of a block.
 func (m *Manifest) MatchesBlock(index int, data []byte) bool {
-	return len(data) == m.BlockLength(index) && m.algorithm.Sum(data) == m.BlockDigest(index)
+	return m.MatchesHashedBlock(index, m.algorithm.HashBlock(data))
+}
+
+// MatchesHashedBlock is MatchesBlock for data that is already hashed.
+func (m *Manifest) MatchesHashedBlock(index int, block HashedBlock) bool {
+	return len(block.data) == m.BlockLength(index) && block.digest == m.BlockDigest(index)
 }
 
 // Algorithm returns the hash function of the block digests.

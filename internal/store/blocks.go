@@ -7,6 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"syscall"
+
+	"github.com/gulmora/gulmora/internal/manifest"
 )
 
 // ErrMissing means that a block was requested which is not verified.
@@ -15,10 +17,15 @@ var ErrMissing = errors.New("block is not stored")
 // WriteBlock verifies data and stores it. The error matches ErrCorrupt if data
 // is wrong, and ErrNoSpace if the disk is full. A duplicate is not written.
 func (v *Version) WriteBlock(index int, data []byte) error {
+	return v.WriteHashedBlock(index, v.manifest.Algorithm().HashBlock(data))
+}
+
+// WriteHashedBlock is WriteBlock for data that is already hashed.
+func (v *Version) WriteHashedBlock(index int, block manifest.HashedBlock) error {
 	if err := v.checkIndex(index); err != nil {
 		return err
 	}
-	if !v.manifest.MatchesBlock(index, data) {
+	if !v.manifest.MatchesHashedBlock(index, block) {
 		return v.describeBlockError(index, ErrCorrupt)
 	}
 	v.mutex.Lock()
@@ -32,7 +39,7 @@ func (v *Version) WriteBlock(index int, data []byte) error {
 			return err
 		}
 	}
-	if err := v.files.writeExtent(v.manifest.LocateBlock(index), data); err != nil {
+	if err := v.files.writeExtent(v.manifest.LocateBlock(index), block.Bytes()); err != nil {
 		return v.recordWriteError(err)
 	}
 	v.markVerified(index)
