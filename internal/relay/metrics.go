@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"io"
 	"sync"
 	"sync/atomic"
 
@@ -9,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/transport"
 )
 
 // Traffic counts the relay protocol's bytes, before encryption, since the service started.
@@ -79,7 +79,7 @@ func (m *metrics) exportCounter(name, help string, site core.SiteName, counter *
 
 // countingStream adds the bytes that pass through stream to counters.
 type countingStream struct {
-	stream   io.ReadWriter
+	stream   *transport.Conn
 	counters *siteCounters
 }
 
@@ -89,8 +89,9 @@ func (c countingStream) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c countingStream) Write(data []byte) (int, error) {
-	count, err := c.stream.Write(data)
+// writeFrames writes encoded messages and then payload. Either may be empty.
+func (c countingStream) writeFrames(encoded, payload []byte) error {
+	count, err := c.stream.WriteWithPrefix(encoded, payload)
 	c.counters.sentBytes.Add(int64(count))
-	return count, err
+	return err
 }

@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"fmt"
-	"io"
 	"sync"
 
 	"github.com/gulmora/gulmora/internal/relay/scheduler"
@@ -65,7 +64,7 @@ func (o *outbox) takeBatch() (encoded []byte, payload scheduler.Message, err err
 }
 
 // writeMessages writes what is queued in queue until ctx ends or a write fails.
-func (s *Service) writeMessages(ctx context.Context, writer io.Writer, queue *outbox) error {
+func (s *Service) writeMessages(ctx context.Context, writer countingStream, queue *outbox) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -74,7 +73,7 @@ func (s *Service) writeMessages(ctx context.Context, writer io.Writer, queue *ou
 		}
 		encoded, payload, err := queue.takeBatch()
 		if err == nil && len(encoded) > 0 {
-			_, err = writer.Write(encoded)
+			err = writer.writeFrames(encoded, nil)
 		}
 		if err == nil && payload != nil {
 			err = s.writePayload(writer, payload)

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/manifest"
 	"github.com/gulmora/gulmora/internal/relay/scheduler"
 	"github.com/gulmora/gulmora/internal/store"
+	"github.com/gulmora/gulmora/internal/transport"
 )
 
 const (
@@ -22,6 +24,7 @@ const (
 type receiver struct {
 	source     *source
 	connection *sourceConnection
+	conn       *transport.Conn
 	reader     *messageReader
 }
 
@@ -56,17 +59,28 @@ func (r *receiver) reportMessage(message scheduler.Message) {
 	})
 }
 
-// readPayload fills payload. Between segments it reports that the source is
-// responsive, because a long payload delays the answer to a ping.
-func (r *receiver) readPayload(message scheduler.Message, payload []byte) error {
+// newSegmentReader returns a function that reads the next segment of a payload of
+// remainingBytes. Between segments it reports that the source is responsive,
+// because a long payload delays the answer to a ping.
+func (r *receiver) newSegmentReader(message scheduler.Message, remainingBytes int) func(segment []byte) error {
 	reportedAt := time.Now()
-	for segment := range slices.Chunk(payload, tlsRecordBytes) {
-		if err := r.reader.ReadPayload(segment); err != nil {
-			return err
-		}
-		if time.Since(reportedAt) > activityReportInterval {
+	return func(segment []byte) error {
+		remainingBytes -= len(segment)
+		r.conn.ExpectBytes(remainingBytes)
+		err := r.reader.ReadPayload(segment)
+		if err == nil && time.Since(reportedAt) > activityReportInterval {
 			r.reportMessage(message)
 			reportedAt = time.Now()
+		}
+		return err
+	}
+}
+
+func (r *receiver) readPayload(message scheduler.Message, payload []byte) error {
+	readSegment := r.newSegmentReader(message, len(payload))
+	for segment := range slices.Chunk(payload, tlsRecordBytes) {
+		if err := readSegment(segment); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -87,16 +101,19 @@ func (r *receiver) receiveManifest(message scheduler.ManifestData, size int) err
 }
 
 func (r *receiver) receiveBlock(message scheduler.BlockData, data []byte) error {
-	if err := r.readPayload(message, data); err != nil {
-		return err
-	}
 	s := r.source.service
 	receipt := scheduler.BlockReceipt{BlockData: message, ByteCount: len(data), Outcome: scheduler.BlockWriteFailed}
 	if v := s.getVersion(message.Version); v.stored != nil {
 		if blockCount := v.manifest.BlockCount(); int(message.Block) >= blockCount {
 			return fmt.Errorf("%w: block index %d, expected less than %d", scheduler.ErrProtocol, message.Block, blockCount)
 		}
-		receipt.Outcome = r.storeBlock(v.stored, int(message.Block), data)
+		block, err := v.manifest.Algorithm().ReadBlock(data, r.newSegmentReader(message, len(data)))
+		if err != nil {
+			return err
+		}
+		receipt.Outcome = r.storeBlock(v.stored, int(message.Block), block)
+	} else if err := r.readPayload(message, data); err != nil {
+		return err
 	}
 	r.source.updateIfOpen(r.connection, func(now time.Duration) {
 		r.connection.requestCount--
@@ -105,13 +122,13 @@ func (r *receiver) receiveBlock(message scheduler.BlockData, data []byte) error 
 	return nil
 }
 
-func (r *receiver) storeBlock(stored *store.Version, index int, data []byte) scheduler.BlockOutcome {
+func (r *receiver) storeBlock(stored *store.Version, index int, block manifest.HashedBlock) scheduler.BlockOutcome {
 	s := r.source.service
 	if stored.HasBlock(index) {
-		s.metrics.duplicateBytes.Add(float64(len(data)))
+		s.metrics.duplicateBytes.Add(float64(len(block.Bytes())))
 		return scheduler.BlockStored
 	}
-	switch err := stored.WriteBlock(index, data); {
+	switch err := stored.WriteHashedBlock(index, block); {
 	case err == nil:
 		return scheduler.BlockStored
 	case errors.Is(err, store.ErrCorrupt):

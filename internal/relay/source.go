@@ -128,7 +128,7 @@ func (src *source) dialAndReceive(ctx context.Context, handleDial func(now time.
 	})
 	if err == nil {
 		err = s.runConnection(ctx, conn, connection.queue, func(reader *messageReader) error {
-			return (&receiver{source: src, connection: connection, reader: reader}).receiveMessages()
+			return (&receiver{source: src, connection: connection, conn: conn, reader: reader}).receiveMessages()
 		})
 	}
 	s.logDisconnection(src.member.Name, err)

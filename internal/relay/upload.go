@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -83,7 +82,7 @@ func (s *Service) verifyRejectedBlock(reject scheduler.Reject) bool {
 	return err == nil
 }
 
-func (s *Service) writePayload(writer io.Writer, message scheduler.Message) error {
+func (s *Service) writePayload(writer countingStream, message scheduler.Message) error {
 	switch message := message.(type) {
 	case scheduler.BlockData:
 		return s.writeBlock(writer, message)
@@ -94,44 +93,41 @@ func (s *Service) writePayload(writer io.Writer, message scheduler.Message) erro
 	}
 }
 
-func (s *Service) writeManifest(writer io.Writer, message scheduler.ManifestData) error {
+func (s *Service) writeManifest(writer countingStream, message scheduler.ManifestData) error {
 	v := s.getVersion(message.Version)
 	if v.manifest == nil {
 		return nil
 	}
-	if _, err := writer.Write(appendMessage(nil, message, len(v.manifest.Bytes()))); err != nil {
-		return err
-	}
-	_, err := writer.Write(v.manifest.Bytes())
-	return err
+	return writer.writeFrames(appendMessage(nil, message, len(v.manifest.Bytes())), v.manifest.Bytes())
 }
 
-func (s *Service) writeBlock(writer io.Writer, message scheduler.BlockData) error {
+func (s *Service) writeBlock(writer countingStream, message scheduler.BlockData) error {
 	stored := s.getVersion(message.Version).stored
 	if stored == nil {
 		return writeUnavailable(writer, message)
 	}
 	length := stored.Manifest().BlockLength(int(message.Block))
-	return buffers.UseBuffer(min(maxPayloadPrefixBytes+length, segmentBytes), func(buffer []byte) error {
+	return buffers.UseBuffer(min(length, segmentBytes), func(buffer []byte) error {
 		return streamBlock(writer, stored, message, buffer)
 	})
 }
 
 // streamBlock copies a block from the disk to writer through buffer. It does not
-// hash the block: the receiver does.
-func streamBlock(writer io.Writer, stored *store.Version, message scheduler.BlockData, buffer []byte) error {
+// hash the block: the receiver does. The frame header stays out of buffer, because
+// the kernel's copy is slow if it is not aligned with the file's pages.
+func streamBlock(writer countingStream, stored *store.Version, message scheduler.BlockData, buffer []byte) error {
 	index := int(message.Block)
 	length := stored.Manifest().BlockLength(index)
-	prefixLength := len(appendMessage(buffer[:0], message, length))
-	for offset := 0; offset < length; prefixLength = 0 {
-		segment := buffer[prefixLength:min(len(buffer), prefixLength+length-offset)]
+	header := appendMessage(nil, message, length)
+	for offset := 0; offset < length; header = nil {
+		segment := buffer[:min(len(buffer), length-offset)]
 		if err := stored.ReadBlockAt(index, offset, segment); err != nil {
 			if offset == 0 {
 				return writeUnavailable(writer, message)
 			}
 			return fmt.Errorf("read block %d at offset %d: %w", index, offset, err)
 		}
-		if _, err := writer.Write(buffer[:prefixLength+len(segment)]); err != nil {
+		if err := writer.writeFrames(header, segment); err != nil {
 			return err
 		}
 		offset += len(segment)
@@ -139,7 +135,6 @@ func streamBlock(writer io.Writer, stored *store.Version, message scheduler.Bloc
 	return nil
 }
 
-func writeUnavailable(writer io.Writer, message scheduler.BlockData) error {
-	_, err := writer.Write(appendMessage(nil, scheduler.Unavailable{Version: message.Version, ID: message.ID}, 0))
-	return err
+func writeUnavailable(writer countingStream, message scheduler.BlockData) error {
+	return writer.writeFrames(appendMessage(nil, scheduler.Unavailable{Version: message.Version, ID: message.ID}, 0), nil)
 }

@@ -35,8 +35,6 @@ const (
 const (
 	versionKeyBytes     = 8
 	blockDataFieldBytes = versionKeyBytes + 4 + 4
-	// maxPayloadPrefixBytes is the length of the longest encoding that precedes a payload.
-	maxPayloadPrefixBytes = frame.HeaderSize + blockDataFieldBytes
 	// maxFieldBytes limits a message without a payload. The longest is an Announcement.
 	maxFieldBytes = versionKeyBytes + (4+scheduler.MaxListedBlockCount)*binary.MaxVarintLen32
 )

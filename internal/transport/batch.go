@@ -25,6 +25,8 @@ type batchingSocket struct {
 	unread     []byte
 	// hasBacklog is set if the last read suggests that more bytes are waiting.
 	hasBacklog bool
+	// expectedBytes is a lower bound on the bytes that are certain to arrive.
+	expectedBytes int
 
 	writeMutex sync.Mutex
 	// unwritten is nil outside a batch.
@@ -43,16 +45,32 @@ func wrapSocket(socket net.Conn) net.Conn {
 
 // Write sends data before it returns, as that of tls.Conn does.
 func (c *Conn) Write(data []byte) (int, error) {
-	socket, canBatch := c.NetConn().(*batchingSocket)
-	if !canBatch || len(data) <= maxRecordBytes {
+	if len(data) <= maxRecordBytes {
 		return c.Conn.Write(data)
 	}
+	return c.WriteWithPrefix(nil, data)
+}
+
+// WriteWithPrefix is Write for prefix followed by data, which starts a new record.
+func (c *Conn) WriteWithPrefix(prefix, data []byte) (int, error) {
+	socket, canBatch := c.NetConn().(*batchingSocket)
+	if !canBatch || len(data) == 0 {
+		return c.writeRecords(prefix, data)
+	}
 	socket.beginBatch()
-	count, err := c.Conn.Write(data)
+	count, err := c.writeRecords(prefix, data)
 	if flushErr := socket.endBatch(); flushErr != nil {
 		return 0, flushErr
 	}
 	return count, err
+}
+
+func (c *Conn) writeRecords(prefix, data []byte) (int, error) {
+	if count, err := c.Conn.Write(prefix); err != nil {
+		return count, err
+	}
+	count, err := c.Conn.Write(data)
+	return len(prefix) + count, err
 }
 
 func (s *batchingSocket) beginBatch() {
@@ -102,12 +120,12 @@ func (s *batchingSocket) writeLocked(data []byte) {
 func (s *batchingSocket) Read(destination []byte) (count int, err error) {
 	if s.readBuffer == nil {
 		if !s.hasBacklog {
-			count, err = s.TCPConn.Read(destination)
+			count, err = s.readSocket(destination)
 			s.hasBacklog = count == len(destination) && count >= maxRecordBytes
 			return count, err
 		}
 		s.readBuffer = batchPool.Get().(*[batchBytes]byte)
-		count, err = s.TCPConn.Read(s.readBuffer[:])
+		count, err = s.readSocket(s.readBuffer[:])
 		s.unread, s.hasBacklog = s.readBuffer[:count], count == batchBytes
 	}
 	count = copy(destination, s.unread)

@@ -7,6 +7,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// hasLowWaterMark means that lowering SO_RCVLOWAT wakes a waiting reader, and that
+// raising it enlarges the receive buffer to match.
+const hasLowWaterMark = true
+
 // deferPortSelection makes the kernel choose the source port at connect
 // instead of at bind, so that connections to different peers share ports.
 func deferPortSelection(_, _ string, socket syscall.RawConn) error {
