@@ -1,0 +1,166 @@
+package http2server
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// receiveWindowSize is the window of a connection and of each stream. It bounds
+// the bytes of a connection's request bodies that handlers have not read.
+const receiveWindowSize = 1 << 20
+
+var errStreamClosed = errors.New("the HTTP/2 stream is closed")
+
+// receiveWindow is the flow control of what a client sends. The zero value is a full window.
+type receiveWindow struct {
+	// usedSize counts the received bytes that no WINDOW_UPDATE has returned.
+	// releasedSize is the part of them that is no longer buffered.
+	usedSize, releasedSize int
+}
+
+func (w *receiveWindow) consumeBytes(size int) (isWithinWindow bool) {
+	w.usedSize += size
+	return w.usedSize <= receiveWindowSize
+}
+
+// releaseBytes sends one WINDOW_UPDATE for each quarter of the window.
+func (w *receiveWindow) releaseBytes(size int, framer *http2.Framer, streamID uint32) {
+	if w.releasedSize += size; w.releasedSize >= receiveWindowSize/4 {
+		_ = framer.WriteWindowUpdate(streamID, uint32(w.releasedSize))
+		w.usedSize, w.releasedSize = w.usedSize-w.releasedSize, 0
+	}
+}
+
+// requestBody is the receiving half of a stream, and its http.Request.Body.
+type requestBody struct {
+	stream *Stream
+	window receiveWindow
+	unread bytes.Buffer
+	// contentLength is -1 if the request declares none.
+	contentLength, receivedSize int64
+	// isComplete means that the client has sent END_STREAM.
+	isComplete bool
+	// needsContinue means that the client waits for status 100.
+	needsContinue bool
+	deadline      time.Time
+	err           error
+	changed       sync.Cond
+}
+
+// Read returns os.ErrDeadlineExceeded if it would have to wait past Server.ReadTimeout.
+func (b *requestBody) Read(buffer []byte) (int, error) {
+	c := b.stream.connection
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	if !b.isReadable() {
+		b.waitForData()
+	}
+	if b.err != nil {
+		return 0, b.err
+	}
+	byteCount, _ := b.unread.Read(buffer)
+	b.releaseWindows(byteCount)
+	if b.unread.Len() > 0 {
+		return byteCount, nil
+	}
+	b.unread = bytes.Buffer{} // The stream outlives its request.
+	if b.isComplete {
+		return byteCount, io.EOF
+	}
+	return byteCount, nil
+}
+
+// Close does nothing: the end of the stream discards what is unread.
+func (b *requestBody) Close() error { return nil }
+
+func (b *requestBody) handleReadTimeout() {
+	b.stream.connection.mutex.Lock()
+	defer b.stream.connection.mutex.Unlock()
+	b.setError(os.ErrDeadlineExceeded)
+}
+
+// The remaining methods require the connection's mutex.
+
+func (b *requestBody) isReadable() bool { return b.unread.Len() > 0 || b.isComplete || b.err != nil }
+
+func (b *requestBody) waitForData() {
+	if b.needsContinue {
+		b.stream.sendHeader(http.StatusContinue, nil)
+		b.stream.connection.flushOutput()
+	}
+	defer time.AfterFunc(time.Until(b.deadline), b.handleReadTimeout).Stop()
+	for !b.isReadable() {
+		b.changed.Wait()
+	}
+}
+
+func (b *requestBody) setError(err error) {
+	b.err = err
+	b.changed.Broadcast()
+}
+
+// releaseWindows returns size bytes to the windows of the connection and the stream.
+func (b *requestBody) releaseWindows(size int) {
+	c := b.stream.connection
+	c.releaseWindow(size)
+	if !b.isComplete {
+		b.window.releaseBytes(size, c.framer, b.stream.id)
+	}
+}
+
+func (b *requestBody) discardData() {
+	b.stream.connection.releaseWindow(b.unread.Len())
+	b.unread = bytes.Buffer{}
+	b.setError(errStreamClosed)
+}
+
+// appendData buffers nothing if it returns an error.
+func (b *requestBody) appendData(data []byte, isEnd bool) error {
+	if b.stream.isResponseSent {
+		b.isComplete = isEnd
+		if b.releaseWindows(len(data)); isEnd {
+			b.stream.close()
+		}
+		return nil
+	}
+	b.receivedSize += int64(len(data))
+	if b.contentLength >= 0 && (b.receivedSize > b.contentLength || isEnd && b.receivedSize < b.contentLength) {
+		return newStreamError(b.stream.id, http2.ErrCodeProtocol)
+	}
+	b.unread.Write(data)
+	b.isComplete = isEnd
+	b.changed.Broadcast()
+	return nil
+}
+
+func (c *connection) releaseWindow(size int) { c.receiveWindow.releaseBytes(size, c.framer, 0) }
+
+func (c *connection) handleData(frame *http2.DataFrame) error {
+	stream, err := c.findStream(frame.StreamID)
+	paddedSize := int(frame.Length)
+	switch {
+	case err != nil:
+		return err
+	case !c.receiveWindow.consumeBytes(paddedSize):
+		return errFlowControl
+	case stream == nil || stream.body.isComplete:
+		err = newStreamError(frame.StreamID, http2.ErrCodeStreamClosed)
+	case !stream.body.window.consumeBytes(paddedSize):
+		err = newStreamError(frame.StreamID, http2.ErrCodeFlowControl)
+	default:
+		err = stream.body.appendData(frame.Data(), frame.StreamEnded())
+	}
+	if err != nil {
+		c.releaseWindow(paddedSize)
+		return err
+	}
+	stream.body.releaseWindows(paddedSize - len(frame.Data()))
+	return nil
+}
