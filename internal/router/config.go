@@ -36,11 +36,6 @@ type Config struct {
 type ClientTLS struct {
 	Certificate string `yaml:"certificate,omitempty"`
 	Key         string `yaml:"key,omitempty"`
-	// PreferHTTP2 selects HTTP/2 for clients that also offer HTTP/1.1. It saves
-	// connections and handshakes, and is off because a token costs about 1.5x the
-	// CPU. Turn it on if few clients open many streams each, and a router reaches
-	// its connection limit first. See journal/stream-writing.md.
-	PreferHTTP2 bool `yaml:"prefer_http2,omitempty"`
 }
 
 // Dependencies replace parts of a router's environment. The zero value is production.

@@ -141,20 +141,6 @@ func TestShutdownTimeoutEndsStreamsWithError(t *testing.T) {
 	})
 }
 
-func TestProtocolPreference(t *testing.T) {
-	fleet := newFleet(t)
-	files := fleet.nodes.Issue(pki.Identity{Name: "api", Role: core.RoleRouter, Site: "east"})
-	for _, expected := range []string{"http/1.1", "h2"} {
-		east := fleet.startRouter("east", func(config *router.Config) {
-			config.ClientTLS = router.ClientTLS{Certificate: files.Certificate, Key: files.Key, PreferHTTP2: expected == "h2"}
-		})
-		conn, err := tls.Dial("tcp", east.address, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2", "http/1.1"}})
-		require.NoError(t, err)
-		require.Equal(t, expected, conn.ConnectionState().NegotiatedProtocol)
-		require.NoError(t, conn.Close())
-	}
-}
-
 func TestIdleStreamGetsKeepAliveComment(t *testing.T) {
 	fleet := newFleet(t)
 	fleet.addWorker("east", 1)

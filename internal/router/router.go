@@ -74,7 +74,7 @@ func newRouter(self *node.Node, config Config) (*router, error) {
 		return nil, err
 	}
 	if config.ClientTLS.Certificate != "" {
-		if options.TLS, err = clientapi.LoadTLSConfig(config.ClientTLS.Certificate, config.ClientTLS.Key, config.ClientTLS.PreferHTTP2); err != nil {
+		if options.TLS, err = clientapi.LoadTLSConfig(config.ClientTLS.Certificate, config.ClientTLS.Key); err != nil {
 			return nil, fmt.Errorf("client_tls: %w", err)
 		}
 	}

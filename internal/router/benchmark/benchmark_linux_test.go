@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	measurementDuration = 4 * time.Second
+	measurementDuration  = 4 * time.Second
+	unsaturatedTokenRate = 20_000
 	// sustainedLatencyLimit is the p99 up to which a token rate counts as sustained.
 	sustainedLatencyLimit = 100 * time.Millisecond
 )
@@ -19,6 +20,8 @@ type workload struct {
 	promptTokenCount, outputTokenCount int
 	tokenInterval                      time.Duration
 	isUnstreamed, isTLS, isHTTP2       bool
+	// sharedConnectionCount HTTP/2 connections carry all streams. With 0, each stream has its own.
+	sharedConnectionCount int
 }
 
 func (w workload) getStreamDuration() time.Duration {
@@ -37,8 +40,9 @@ func runForEachProxy(b *testing.B, shape workload, run func(*testing.B, *experim
 
 // BenchmarkUnsaturated measures CPU for each token, at a rate that needs no coalescing.
 func BenchmarkUnsaturated(b *testing.B) {
-	const tokenRate = 20_000
-	measure := func(b *testing.B, running *experiment) { running.measureSteadyState(tokenRate).reportMetrics(b) }
+	measure := func(b *testing.B, running *experiment) {
+		running.measureSteadyState(unsaturatedTokenRate).reportMetrics(b)
+	}
 	b.Run("direct", func(b *testing.B) { measure(b, startExperiment(b, newConversation(), connectDirectly)) })
 	for _, variant := range []struct {
 		name  string
@@ -46,7 +50,6 @@ func BenchmarkUnsaturated(b *testing.B) {
 	}{
 		{"plaintext", func(*workload) {}},
 		{"tls", func(shape *workload) { shape.isTLS = true }},
-		{"http2", func(shape *workload) { shape.isTLS, shape.isHTTP2 = true, true }},
 		{"unstreamed", func(shape *workload) { shape.isUnstreamed = true }},
 		{"long_prompt", func(shape *workload) { shape.promptTokenCount = 12_000 }},
 	} {
@@ -100,7 +103,7 @@ func BenchmarkSustained(b *testing.B) {
 // carry at most 4 within sustainedLatencyLimit.
 func BenchmarkRoofline(b *testing.B) {
 	b.Run("unsaturated", func(b *testing.B) {
-		startExperiment(b, newConversation(), newBareWriterStarter(1)).measureSteadyState(20_000).reportMetrics(b)
+		startExperiment(b, newConversation(), newBareWriterStarter(1)).measureSteadyState(unsaturatedTokenRate).reportMetrics(b)
 	})
 	b.Run("sixty_percent", func(b *testing.B) {
 		measureAtSixtyPercentCPU(b, startExperiment(b, newConversation(), newBareWriterStarter(1)))
@@ -117,14 +120,19 @@ func BenchmarkEightCores(b *testing.B) {
 	startExperiment(b, shape, startRouter).measureSteadyState(200_000).reportMetrics(b)
 }
 
-// BenchmarkMemory measures resident memory with 8,000 open streams, which begin
-// and end at 800 a second, and have almost no prompt.
+func newMemoryWorkload() workload {
+	return workload{promptTokenCount: 1, outputTokenCount: 20, tokenInterval: 500 * time.Millisecond}
+}
+
+// measureMemory measures resident memory with 8,000 open streams, which begin and
+// end at 800 a second, and have almost no prompt.
+func measureMemory(b *testing.B, running *experiment) {
+	running.measureSteadyState(8000 / running.shape.tokenInterval.Seconds()).reportMetrics(b)
+}
+
 func BenchmarkMemory(b *testing.B) {
-	shape := workload{promptTokenCount: 1, outputTokenCount: 20, tokenInterval: 500 * time.Millisecond}
-	measure := func(b *testing.B, running *experiment) {
-		running.measureSteadyState(8000 / shape.tokenInterval.Seconds()).reportMetrics(b)
-	}
-	b.Run("plaintext", func(b *testing.B) { runForEachProxy(b, shape, measure) })
+	shape := newMemoryWorkload()
+	b.Run("plaintext", func(b *testing.B) { runForEachProxy(b, shape, measureMemory) })
 	shape.isTLS = true
-	b.Run("tls", func(b *testing.B) { runForEachProxy(b, shape, measure) })
+	b.Run("tls", func(b *testing.B) { runForEachProxy(b, shape, measureMemory) })
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,15 +18,12 @@ import (
 	"github.com/gulmora/gulmora/internal/backoff"
 )
 
-// http2ConnectionCount connections share the streams of an HTTP/2 workload.
-const http2ConnectionCount = 64
-
 // clients sends open-loop Poisson arrivals over keep-alive connections.
 type clients struct {
 	shape      workload
 	proxy      proxy
 	recorder   *recorder
-	transports []*http.Transport
+	transports *transportPool
 	bodySuffix string
 
 	tokenRate, openCount atomic.Int64
@@ -36,16 +32,8 @@ type clients struct {
 
 func startClients(b *testing.B, shape workload, proxy proxy, recorder *recorder) *clients {
 	started := &clients{shape: shape, proxy: proxy, recorder: recorder, bodySuffix: strings.Repeat("abc ", shape.promptTokenCount) + `"}]}`}
-	for len(started.transports) == 0 || shape.isHTTP2 && len(started.transports) < http2ConnectionCount {
-		transport := &http.Transport{
-			MaxIdleConnsPerHost: 1 << 16,
-			ForceAttemptHTTP2:   shape.isHTTP2,
-			// nginx 1.22 has no post-quantum key exchange, which Go prefers.
-			TLSClientConfig: &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}},
-		}
-		b.Cleanup(transport.CloseIdleConnections)
-		started.transports = append(started.transports, transport)
-	}
+	started.transports = newTransportPool(shape)
+	b.Cleanup(started.transports.closeConnections)
 	started.setTokenRate(10_000)
 	var requests sync.WaitGroup
 	b.Cleanup(requests.Wait)
@@ -79,7 +67,9 @@ func (c *clients) sendRequest(ctx context.Context) error {
 	}
 	request.Header.Set("Authorization", "Bearer "+c.proxy.secret)
 	request.Header.Set("X-Request-Id", string(appendTimestamp(nil)))
-	response, err := c.transports[rand.IntN(len(c.transports))].RoundTrip(request)
+	transport := c.transports.acquireTransport()
+	defer c.transports.releaseTransport(transport)
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func startRouter(b *testing.B, tokens *source) proxy {
 	config.Node.Controls, config.Node.LogLevel = []core.Member{control.Member}, slog.LevelError
 	config.Router.ClientListen, config.Router.APIKeysFile = findFreeAddress(b), filepath.Join(directory, "keys.yaml")
 	if tokens.shape.isTLS {
-		config.Router.ClientTLS = router.ClientTLS{Certificate: self.Config.TLS.Certificate, Key: self.Config.TLS.Key, PreferHTTP2: tokens.shape.isHTTP2}
+		config.Router.ClientTLS = router.ClientTLS{Certificate: self.Config.TLS.Certificate, Key: self.Config.TLS.Key}
 	}
 	secret, key := apikey.Generate("benchmark")
 	require.NoError(b, apikey.Save(config.Router.APIKeysFile, key))

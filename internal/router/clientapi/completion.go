@@ -2,6 +2,7 @@ package clientapi
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/gulmora/gulmora/internal/apikey"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/router/dispatch"
+	"github.com/gulmora/gulmora/internal/router/http2server"
 	"github.com/gulmora/gulmora/internal/router/openaiwire"
 	"github.com/gulmora/gulmora/internal/units"
 )
@@ -29,12 +32,13 @@ func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandle
 		}
 		sink := &response{server: s, call: call, endpoint: endpoint}
 		upstreamRequest, refusal := s.readCompletionRequest(writer, request, sink)
+		if refusal == nil {
+			refusal = s.startStream(writer, request, upstreamRequest, sink)
+		}
 		if refusal != nil {
 			sink.reserveMemory(0)
-			return refusal
 		}
-		s.startStream(writer, request, upstreamRequest, sink)
-		return nil
+		return refusal
 	}
 }
 
@@ -106,16 +110,20 @@ func newTooLargeError(limit units.Bytes) *apiError {
 	return newAPIError(http.StatusRequestEntityTooLarge, "request_too_large", "the body exceeds the limit of %d bytes", limit)
 }
 
-func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, upstreamRequest *workerv1.Request, sink *response) {
-	if request.ProtoMajor == 1 && request.ProtoMinor >= 1 {
-		// Hijacking fails only on a broken connection, which the path below handles.
-		if hijacked, err := s.hijackConnection(writer, request); err == nil {
-			sink.writer = hijacked
-			go hijacked.run(s.options.Dispatcher.Start(upstreamRequest, sink.isStreamed, sink).Cancel)
-			return
-		}
+// startStream takes over the response from writer, and dispatches the request.
+func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, upstreamRequest *workerv1.Request, sink *response) *apiError {
+	dispatchTo := func(writer responseWriter) (cancelStream func()) {
+		sink.writer = writer
+		return s.options.Dispatcher.Start(upstreamRequest, sink.isStreamed, sink).Cancel
 	}
-	handler := newHandlerWriter(writer, s.options.Limits.WriteTimeout)
-	sink.writer = handler
-	handler.run(request.Context(), s.options.Dispatcher.Start(upstreamRequest, sink.isStreamed, sink).Cancel)
+	if writer, isHTTP2 := writer.(*http2server.ResponseWriter); isHTTP2 {
+		context.AfterFunc(request.Context(), dispatchTo(http2Writer{writer.Detach()}))
+		return nil
+	}
+	hijacked, err := s.hijackConnection(writer, request)
+	if err != nil {
+		return newAPIError(http.StatusBadRequest, string(dispatch.CodeCanceled), "the connection failed")
+	}
+	go hijacked.run(dispatchTo(hijacked))
+	return nil
 }

@@ -60,14 +60,16 @@ func (c *reusedConn) waitForRequest() error {
 	return nil
 }
 
-// hijackedWriter is the responseWriter for HTTP/1.1.
+// hijackedWriter is the responseWriter for HTTP/1.
 type hijackedWriter struct {
 	// output and socket are copies of conn's fields, which save each write a cache miss.
 	output io.Writer
 	socket *socket
-	// isLast means that the client asked to close the connection after the response.
-	isLast    bool
-	isChunked bool
+	// isLast means that the connection closes after the response.
+	isLast bool
+	// supportsChunks is false for HTTP/1.0, where closing the connection ends a stream.
+	supportsChunks bool
+	isChunked      bool
 	// head is the status line and the headers, until they go with the first write.
 	head   []byte
 	ended  chan struct{}
@@ -84,7 +86,11 @@ func (s *Server) hijackConnection(writer http.ResponseWriter, request *http.Requ
 	buffered, _ := buffers.Peek(buffers.Reader.Buffered())
 	conn.unread = slices.Concat(buffered, conn.unread)
 	conn.socket.isNonBlocking.Store(true)
-	return &hijackedWriter{server: s, conn: conn, output: conn.Conn, socket: conn.socket, isLast: request.Close, ended: make(chan struct{})}, nil
+	supportsChunks := request.ProtoAtLeast(1, 1)
+	return &hijackedWriter{
+		server: s, conn: conn, output: conn.Conn, socket: conn.socket, ended: make(chan struct{}),
+		isLast: request.Close || !supportsChunks, supportsChunks: supportsChunks,
+	}, nil
 }
 
 // run watches for a disconnect until the response ends, and then waits for the
@@ -105,7 +111,7 @@ func (w *hijackedWriter) run(cancelStream func()) {
 
 func (w *hijackedWriter) writeHeader(status int, header http.Header) {
 	header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
-	if w.isChunked = header.Get("Content-Length") == ""; w.isChunked {
+	if w.isChunked = w.supportsChunks && header.Get("Content-Length") == ""; w.isChunked {
 		header.Set("Transfer-Encoding", "chunked")
 	}
 	if w.isLast {

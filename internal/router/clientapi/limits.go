@@ -45,6 +45,8 @@ func DefaultLimits() Limits {
 	}
 }
 
+func (l Limits) getHeaderTimeout() time.Duration { return min(headerTimeout, l.ReadTimeout) }
+
 // Validate reports the first invalid key.
 func (l Limits) Validate() error {
 	switch {

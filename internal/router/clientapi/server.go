@@ -1,9 +1,10 @@
 // Package clientapi serves the OpenAI-compatible API over HTTP/1.1 and HTTP/2.
 //
-// net/http parses every request. For a completion over HTTP/1.1 the handler then
-// hijacks the connection and returns, so that tokens go straight to the socket
-// and an open stream holds no HTTP buffers. After the response the connection
-// goes back to net/http for the client's next request.
+// One handler serves both versions. For a completion it takes over the response
+// and returns, so that tokens go straight to the socket and an open stream holds
+// no HTTP buffers. Over HTTP/2 it detaches the stream from package http2server.
+// Over HTTP/1.1 it hijacks the connection from net/http, and gives it back for the
+// client's next request.
 package clientapi
 
 import (
@@ -14,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +25,7 @@ import (
 	"github.com/gulmora/gulmora/internal/apikey"
 	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
+	"github.com/gulmora/gulmora/internal/router/http2server"
 	"github.com/gulmora/gulmora/internal/router/openaiwire"
 	"github.com/gulmora/gulmora/internal/transport"
 )
@@ -66,6 +69,9 @@ type Server struct {
 	sockets *socketSet
 	// httpListener passes new connections, and returns hijacked ones, to net/http.
 	httpListener *transport.HandoffListener
+
+	http2Server          *http2server.Server
+	http2ConnectionCount atomic.Int64
 }
 
 // NewServer returns a Server, and registers its metrics.
@@ -89,7 +95,9 @@ func NewServer(options Options) (*Server, error) {
 // connection. The caller drains the dispatcher before it ends ctx.
 func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) {
 	s.httpListener = transport.NewHandoffListener(ctx, listener.Addr())
-	httpServer := s.newHTTPServer()
+	handler := s.newHandler()
+	s.http2Server = s.newHTTP2Server(handler)
+	httpServer := s.newHTTP1Server(s.interceptHTTP2Preface(ctx, handler))
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = httpServer.Serve(s.httpListener) })
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
@@ -99,26 +107,36 @@ func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) {
 	closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
 	_ = httpServer.Shutdown(closeContext)
-	for s.sockets.hasBacklog() && closeContext.Err() == nil {
+	for (s.http2ConnectionCount.Load() > 0 || s.sockets.hasBacklog()) && closeContext.Err() == nil {
 		_ = backoff.Sleep(closeContext, closePollInterval)
 	}
 	s.sockets.closeAll()
 }
 
-func (s *Server) newHTTPServer() *http.Server {
+func (s *Server) newHTTP1Server(handler http.Handler) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(s.options.TLS == nil)
 	return &http.Server{
-		Handler:           s.newHandler(),
+		Handler:           handler,
 		Protocols:         &protocols,
 		MaxHeaderBytes:    maxHeaderSize,
-		ReadHeaderTimeout: min(headerTimeout, s.options.Limits.ReadTimeout),
+		ReadHeaderTimeout: s.options.Limits.getHeaderTimeout(),
 		ReadTimeout:       s.options.Limits.ReadTimeout,
 		IdleTimeout:       s.options.Limits.IdleTimeout,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxHTTP2Streams},
 		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelInfo),
+	}
+}
+
+func (s *Server) newHTTP2Server(handler http.Handler) *http2server.Server {
+	return &http2server.Server{
+		Handler:        handler,
+		MaxStreamCount: maxHTTP2Streams,
+		MaxHeaderSize:  maxHeaderSize,
+		HeaderTimeout:  s.options.Limits.getHeaderTimeout(),
+		ReadTimeout:    s.options.Limits.ReadTimeout,
+		WriteTimeout:   s.options.Limits.WriteTimeout,
+		IdleTimeout:    s.options.Limits.IdleTimeout,
+		Logger:         s.options.Logger,
 	}
 }
 
@@ -134,7 +152,7 @@ func (s *Server) acceptConnections(ctx context.Context, listener *net.TCPListene
 			_ = retry.Wait(ctx)
 			continue
 		case s.options.TLS != nil:
-			s.httpListener.Deliver(tls.Server(accepted, s.options.TLS))
+			go s.negotiateProtocol(ctx, tls.Server(accepted, s.options.TLS))
 		default:
 			s.httpListener.Deliver(accepted)
 		}

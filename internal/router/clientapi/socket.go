@@ -24,8 +24,9 @@ type socket struct {
 	rawsocket.Conn
 
 	set     *socketSet
-	sender  sync.WaitGroup
 	backlog []byte
+	// backlogSent is closed when the latest sendBacklog returns.
+	backlogSent chan struct{}
 }
 
 // Write reports no error in non-blocking mode. A failure then closes the socket,
@@ -44,7 +45,8 @@ func (s *socket) Write(data []byte) (int, error) {
 		s.backlog = append(s.backlog, unsent...)
 		s.backlogSize.Add(int64(len(unsent)))
 		if !isSenderRunning {
-			s.sender.Go(s.sendBacklog)
+			s.backlogSent = make(chan struct{})
+			go s.sendBacklog()
 		}
 	}
 	return len(data), nil
@@ -53,6 +55,7 @@ func (s *socket) Write(data []byte) (int, error) {
 func (s *socket) sendBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer close(s.backlogSent)
 	for len(s.backlog) > 0 {
 		data := s.backlog
 		s.backlog = nil
@@ -71,9 +74,19 @@ func (s *socket) writeWithTimeout(data []byte) (int, error) {
 	return s.Conn.Write(data)
 }
 
+// waitForBacklog returns once the current backlog is sent or has failed.
+func (s *socket) waitForBacklog() {
+	if s.backlogSize.Load() > 0 {
+		s.mutex.Lock()
+		sent := s.backlogSent
+		s.mutex.Unlock()
+		<-sent
+	}
+}
+
 // restoreBlocking waits until the backlog is sent, and ends non-blocking mode.
 func (s *socket) restoreBlocking() {
-	s.sender.Wait()
+	s.waitForBacklog()
 	s.isNonBlocking.Store(false)
 }
 

@@ -2,14 +2,13 @@ package clientapi
 
 import (
 	"crypto/tls"
-	"slices"
 
 	"github.com/gulmora/gulmora/internal/reload"
 )
 
 // LoadTLSConfig returns the value for Options.TLS. New connections use changed
 // files without a restart.
-func LoadTLSConfig(certificatePath, keyPath string, preferHTTP2 bool) (*tls.Config, error) {
+func LoadTLSConfig(certificatePath, keyPath string) (*tls.Config, error) {
 	certificate, err := reload.Open(func(contents [][]byte) (*tls.Certificate, error) {
 		pair, err := tls.X509KeyPair(contents[0], contents[1])
 		return &pair, err
@@ -17,13 +16,9 @@ func LoadTLSConfig(certificatePath, keyPath string, preferHTTP2 bool) (*tls.Conf
 	if err != nil {
 		return nil, err
 	}
-	protocols := []string{"http/1.1", "h2"}
-	if preferHTTP2 {
-		slices.Reverse(protocols)
-	}
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS12,
-		NextProtos:     protocols,
+		NextProtos:     []string{"h2", "http/1.1"},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.Get(), nil },
 		// Each record is one write, and coalesced tokens must not be split into several.
 		DynamicRecordSizingDisabled: true,
