@@ -41,6 +41,8 @@ type link struct {
 	peerLoad  atomic.Uint32
 	source    activityReader
 
+	// hasWritten is set by each frame, and cleared by monitorPeer.
+	hasWritten atomic.Bool
 	// heartbeatDue makes the next flush send a frame even without events.
 	heartbeatDue atomic.Bool
 	// needsFlush is set by each event that may not wait, and cleared by Flush.
@@ -178,6 +180,7 @@ func (l *link) writeFrames() {
 			l.close(fmt.Errorf("write frame: %w", err))
 			return
 		}
+		l.hasWritten.Store(true)
 		if load > 0 {
 			heartbeatTimer.Reset(busyHeartbeatInterval)
 		}

@@ -107,6 +107,12 @@ func TestIdleLinkStaysOpenAndCarriesLoad(t *testing.T) {
 		for range 100 {
 			time.Sleep(70 * time.Millisecond)
 			require.LessOrEqual(t, client.SinceLastReceive(), busyHeartbeatInterval)
+			require.LessOrEqual(t, session.SinceLastReceive(), busyPingInterval)
+		}
+		session.SetLoad(0)
+		for range 100 {
+			time.Sleep(70 * time.Millisecond)
+			require.LessOrEqual(t, client.SinceLastReceive(), pingInterval)
 		}
 	})
 }

@@ -8,11 +8,13 @@ import (
 	"time"
 )
 
-// A Client sends a frame every pingInterval. A Session whose load is 0 only
-// answers frames; otherwise it sends one at least every busyHeartbeatInterval.
+// A Session whose load is 0 only answers frames, which its Client sends every
+// pingInterval. Otherwise the Session sends one at least every
+// busyHeartbeatInterval, and the Client at least every busyPingInterval.
 // An idle worker thus wakes once a second (journal/worker-link.md).
 const (
 	pingInterval          = time.Second
+	busyPingInterval      = 5 * time.Second
 	busyHeartbeatInterval = 250 * time.Millisecond
 )
 
@@ -51,7 +53,7 @@ func (l *link) sendHeartbeat() {
 // close links to healthy peers.
 func (l *link) monitorPeer(ctx context.Context) error {
 	interval := l.liveness.checkInterval
-	var silence, sincePing time.Duration
+	var silence, sincePing, sinceWrite time.Duration
 	var previousReadOffset int64
 	for {
 		// Checks and pings fall on multiples of their interval, so that one
@@ -73,7 +75,12 @@ func (l *link) monitorPeer(ctx context.Context) error {
 		if silence >= l.liveness.silenceTimeout+l.getIdleAllowance() {
 			return fmt.Errorf("%w for %v", ErrPeerSilent, silence)
 		}
-		if l.liveness.sendsPings && (sincePing >= pingInterval || checkTime.Equal(checkTime.Truncate(pingInterval))) {
+		if sinceWrite += interval; l.hasWritten.Swap(false) {
+			sinceWrite = interval
+		}
+		isPingDue := sincePing >= pingInterval || checkTime.Equal(checkTime.Truncate(pingInterval))
+		// Pings to all busy workers at once would delay their tokens.
+		if l.liveness.sendsPings && isPingDue && (l.peerLoad.Load() == 0 || sinceWrite >= busyPingInterval-pingInterval) {
 			sincePing = 0
 			l.sendHeartbeat()
 		}
