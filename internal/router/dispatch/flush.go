@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"sync"
-	"time"
 
 	"github.com/gulmora/gulmora/internal/rawsocket"
 )
@@ -14,8 +13,11 @@ const (
 	// flushQueueCapacity exceeds the streams of one router, each of which is in
 	// one list at most. A full queue would only pause the upstreams' readers.
 	flushQueueCapacity = 1 << 16
-	// flushTimeSlice is how long a flusher runs before it lets requests and frames in.
-	flushTimeSlice = 2 * time.Millisecond
+	// A flusher lets requests and frames in yieldsPerPass times while it works off
+	// its share of the queue, but flushes at least minStreamsPerYield in between.
+	// Each yield starts with cold caches.
+	yieldsPerPass      = 8
+	minStreamsPerYield = 128
 	// saturationStreamCount is the number of streams that wait for each flusher of
 	// a saturated router, which merges a stream's waiting tokens into one event.
 	saturationStreamCount = 1024
@@ -48,35 +50,26 @@ func (u *upstream) submitFlushList() {
 	}
 }
 
-func (d *Dispatcher) isSaturated() bool {
-	return int(d.unflushedStreamCount.Load()) >= saturationStreamCount*d.flusherCount
+func (d *Dispatcher) countQueuedPerFlusher() int {
+	return int(d.unflushedStreamCount.Load()) / d.flusherCount
 }
 
 // runFlusher has the lowest priority in the process. A saturated router then
 // reads its links and its new requests promptly, and tokens wait in the flush
 // queue alone, where they share writes.
 func (d *Dispatcher) runFlusher(yielder *rawsocket.Yielder) {
+	flushedCount := 0
 	for list := range d.flushQueue {
-		if isQueueEmpty := d.flushForTimeSlice(list); !isQueueEmpty {
+		flushedCount += list.length
+		d.flushStreams(list)
+		switch queuedCount := d.countQueuedPerFlusher(); {
+		case len(d.flushQueue) == 0:
+			flushedCount = 0
+		case flushedCount >= max(queuedCount/yieldsPerPass, minStreamsPerYield):
+			flushedCount = 0
 			yielder.Yield()
 		}
 	}
-}
-
-// flushForTimeSlice flushes list, and then queued lists until flushTimeSlice has passed.
-func (d *Dispatcher) flushForTimeSlice(list *flushList) (isQueueEmpty bool) {
-	for startedAt := time.Now(); list != nil; {
-		d.flushStreams(list)
-		if time.Since(startedAt) >= flushTimeSlice {
-			return false
-		}
-		select {
-		case list = <-d.flushQueue:
-		default:
-			list = nil
-		}
-	}
-	return true
 }
 
 func (d *Dispatcher) flushStreams(list *flushList) {

@@ -85,7 +85,7 @@ func (u *upstream) lookUpStreams(events []tokenEvent) {
 		events[index].stream = u.streams[events[index].streamID]
 	}
 	u.mutex.Unlock()
-	isSaturated := u.dispatcher.isSaturated()
+	isSaturated := u.dispatcher.countQueuedPerFlusher() >= saturationStreamCount
 	for index := range events {
 		if stream := events[index].stream; stream != nil {
 			events[index].mayMerge = !stream.isStreamed || isSaturated
