@@ -78,7 +78,7 @@ func (e *endpoint) acquireConnection(ctx context.Context, timeout time.Duration)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	dialer := net.Dialer{KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1, Control: enableAllSourcePorts}
 	raw, err := dialer.DialContext(ctx, "tcp", e.address)
 	if err != nil {
 		return nil, err
