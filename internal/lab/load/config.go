@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -133,32 +132,32 @@ func DefaultConfig() Config {
 // Validate reports every key that is out of range.
 func (c Config) Validate() error {
 	problems := []error{
-		checkRange("rate", c.Rate, 0, maxRate),
-		checkRange("arrival_cv", c.ArrivalCV, 0, maxCV),
-		checkRange("modulation.amplitude", c.Modulation.Amplitude, 0, 1),
-		checkRange("modulation.period", c.Modulation.Period, time.Second, 2*maxDuration),
-		checkRange("length of mix", len(c.Mix), 1, 100),
-		checkRange("conversations.count", c.Conversations.Count, 1, maxConversationCount),
-		checkRange("conversations.zipf_exponent", c.Conversations.ZipfExponent, 0, 10),
-		checkRange("probes", c.ProbeCount, 0, 10_000),
-		checkRange("drain_timeout", c.DrainTimeout, 0, maxDuration),
-		checkRange("max_open_requests", c.MaxOpenRequests, 1, 10_000_000),
+		core.CheckRange("rate", c.Rate, 0, maxRate),
+		core.CheckRange("arrival_cv", c.ArrivalCV, 0, maxCV),
+		core.CheckRange("modulation.amplitude", c.Modulation.Amplitude, 0, 1),
+		core.CheckRange("modulation.period", c.Modulation.Period, time.Second, 2*maxDuration),
+		core.CheckRange("length of mix", len(c.Mix), 1, 100),
+		core.CheckRange("conversations.count", c.Conversations.Count, 1, maxConversationCount),
+		core.CheckRange("conversations.zipf_exponent", c.Conversations.ZipfExponent, 0, 10),
+		core.CheckRange("probes", c.ProbeCount, 0, 10_000),
+		core.CheckRange("drain_timeout", c.DrainTimeout, 0, maxDuration),
+		core.CheckRange("max_open_requests", c.MaxOpenRequests, 1, 10_000_000),
 		c.Clients.validate(),
 	}
 	for site, rate := range c.SiteRates {
-		problems = append(problems, checkRange("site_rates."+string(site), rate, 0, maxRate))
+		problems = append(problems, core.CheckRange("site_rates."+string(site), rate, 0, maxRate))
 	}
 	for index, surge := range c.Surges {
 		key := fmt.Sprintf("surges[%d]", index)
 		problems = append(problems,
-			checkRange(key+".start", surge.Start, 0, maxDuration),
-			checkRange(key+".duration", surge.Duration, time.Millisecond, maxDuration),
-			checkRange(key+".factor", surge.Factor, 0.001, 1000))
+			core.CheckRange(key+".start", surge.Start, 0, maxDuration),
+			core.CheckRange(key+".duration", surge.Duration, time.Millisecond, maxDuration),
+			core.CheckRange(key+".factor", surge.Factor, 0.001, 1000))
 	}
 	for index, class := range c.Mix {
 		key := fmt.Sprintf("mix[%d]", index)
 		problems = append(problems,
-			checkRange(key+".weight", class.Weight, 0, 1e9),
+			core.CheckRange(key+".weight", class.Weight, 0, 1e9),
 			class.PromptTokens.validate(key+".prompt_tokens"),
 			class.OutputTokens.validate(key+".output_tokens"))
 	}
@@ -167,22 +166,22 @@ func (c Config) Validate() error {
 
 func (l Length) validate(key string) error {
 	return errors.Join(
-		checkRange(key+".mean", l.Mean, 1, history.MaxTokenCount),
-		checkRange(key+".cv", l.CV, 0, maxCV),
-		checkRange(key+".max", l.Max, 0, history.MaxTokenCount))
+		core.CheckRange(key+".mean", l.Mean, 1, history.MaxTokenCount),
+		core.CheckRange(key+".cv", l.CV, 0, maxCV),
+		core.CheckRange(key+".max", l.Max, 0, history.MaxTokenCount))
 }
 
 func (c Clients) validate() error {
 	return errors.Join(
-		checkRange("clients.hop_fraction", c.HopFraction, 0, 1),
-		checkRange("clients.cancel_fraction", c.CancelFraction, 0, 1),
-		checkRange("clients.first_token_timeout", c.FirstTokenTimeout, 0, c.StallTimeout),
-		checkRange("clients.connect_timeout", c.ConnectTimeout, time.Millisecond, time.Hour),
-		checkRange("clients.stall_timeout", c.StallTimeout, time.Millisecond, time.Hour),
-		checkRange("clients.read_interval", c.ReadInterval, 0, min(time.Second, c.StallTimeout/2)),
-		checkRange("clients.retries", c.RetryCount, 0, 10),
-		checkRange("clients.retry_delay", c.RetryDelay, 0, time.Minute),
-		checkRange("clients.health_check_interval", c.HealthCheckInterval, 0, time.Hour))
+		core.CheckRange("clients.hop_fraction", c.HopFraction, 0, 1),
+		core.CheckRange("clients.cancel_fraction", c.CancelFraction, 0, 1),
+		core.CheckRange("clients.first_token_timeout", c.FirstTokenTimeout, 0, c.StallTimeout),
+		core.CheckRange("clients.connect_timeout", c.ConnectTimeout, time.Millisecond, time.Hour),
+		core.CheckRange("clients.stall_timeout", c.StallTimeout, time.Millisecond, time.Hour),
+		core.CheckRange("clients.read_interval", c.ReadInterval, 0, min(time.Second, c.StallTimeout/2)),
+		core.CheckRange("clients.retries", c.RetryCount, 0, 10),
+		core.CheckRange("clients.retry_delay", c.RetryDelay, 0, time.Minute),
+		core.CheckRange("clients.health_check_interval", c.HealthCheckInterval, 0, time.Hour))
 }
 
 // listSites returns every site that c names.
@@ -200,11 +199,4 @@ func (c Config) listSites() []core.SiteName {
 		}
 	}
 	return sites
-}
-
-func checkRange[Value cmp.Ordered](key string, value, minimum, maximum Value) error {
-	if value >= minimum && value <= maximum {
-		return nil
-	}
-	return fmt.Errorf("%s is %v, expected %v to %v", key, value, minimum, maximum)
 }

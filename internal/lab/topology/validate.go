@@ -43,22 +43,22 @@ func (t Topology) Validate() error {
 
 func (t Topology) validateCounts() error {
 	problems := []error{
-		checkRange("site_count", t.SiteCount, 1, MaxSiteCount),
-		checkRange("length of sites", len(t.Sites), 0, MaxSiteCount),
-		checkRange("workers", t.WorkerCount, 1, MaxNodeCount),
-		checkRange("routers", t.RouterCount, 1, MaxNodeCount),
-		checkRange("slots", t.SlotCount, 1, MaxSlotCount),
-		checkRange("controls", t.ControlCount, 1, MaxControlCount),
-		checkRange("length of control_sites", len(t.ControlSites), 0, MaxControlCount),
+		core.CheckRange("site_count", t.SiteCount, 1, MaxSiteCount),
+		core.CheckRange("length of sites", len(t.Sites), 0, MaxSiteCount),
+		core.CheckRange("workers", t.WorkerCount, 1, MaxNodeCount),
+		core.CheckRange("routers", t.RouterCount, 1, MaxNodeCount),
+		core.CheckRange("slots", t.SlotCount, 1, MaxSlotCount),
+		core.CheckRange("controls", t.ControlCount, 1, MaxControlCount),
+		core.CheckRange("length of control_sites", len(t.ControlSites), 0, MaxControlCount),
 	}
 	for index, site := range t.Sites {
 		field := fmt.Sprintf("sites[%d].", index)
 		problems = append(problems,
-			checkRange(field+"workers", site.WorkerCount, 0, MaxNodeCount),
-			checkRange(field+"routers", site.RouterCount, 0, MaxNodeCount),
-			checkRange(field+"slots", site.SlotCount, 0, MaxSlotCount))
+			core.CheckRange(field+"workers", site.WorkerCount, 0, MaxNodeCount),
+			core.CheckRange(field+"routers", site.RouterCount, 0, MaxNodeCount),
+			core.CheckRange(field+"slots", site.SlotCount, 0, MaxSlotCount))
 		for _, slotCount := range site.WorkerSlots {
-			problems = append(problems, checkRange(field+"worker_slots", slotCount, 1, MaxSlotCount))
+			problems = append(problems, core.CheckRange(field+"worker_slots", slotCount, 1, MaxSlotCount))
 		}
 		if len(site.WorkerSlots) > 0 && (site.WorkerCount != 0 || site.SlotCount != 0) {
 			problems = append(problems, fmt.Errorf("%sworker_slots excludes workers and slots", field))
@@ -71,7 +71,7 @@ func (t Topology) validateCounts() error {
 // duplicates, because a fault's target may be either.
 func (t Topology) validateNames() error {
 	nodes := t.Nodes()
-	if err := checkRange("node count", len(nodes), 1, MaxNodeCount); err != nil {
+	if err := core.CheckRange("node count", len(nodes), 1, MaxNodeCount); err != nil {
 		return err
 	}
 	var names []string
@@ -96,16 +96,16 @@ func (t Topology) validateNames() error {
 
 func (n Network) validate(sites []core.SiteName) error {
 	problems := []error{
-		checkRange("network.min_round_trip", n.MinRoundTrip, 0, MaxDelay),
-		checkRange("network.max_round_trip", n.MaxRoundTrip, n.MinRoundTrip, MaxDelay),
-		checkRange("network.jitter", n.Jitter, 0, MaxDelay),
+		core.CheckRange("network.min_round_trip", n.MinRoundTrip, 0, MaxDelay),
+		core.CheckRange("network.max_round_trip", n.MaxRoundTrip, n.MinRoundTrip, MaxDelay),
+		core.CheckRange("network.jitter", n.Jitter, 0, MaxDelay),
 		n.RoundTrips.validate("network.round_trips", sites),
 		n.LinkBandwidths.validate("network.link_bandwidths", sites),
 	}
 	for from, row := range n.RoundTrips {
 		for to, roundTrip := range row {
 			field := fmt.Sprintf("network.round_trips.%s.%s", from, to)
-			problems = append(problems, checkRange(field, roundTrip, 0, MaxDelay))
+			problems = append(problems, core.CheckRange(field, roundTrip, 0, MaxDelay))
 			if reverse, ok := n.RoundTrips[to][from]; ok && from < to && reverse != roundTrip {
 				problems = append(problems, fmt.Errorf("%s is %s, but the reverse entry is %s", field, roundTrip, reverse))
 			}
@@ -133,13 +133,6 @@ func checkSitesExist(field string, sites []core.SiteName, references ...core.Sit
 		if !slices.Contains(sites, reference) {
 			return fmt.Errorf("%s: site %q is not one of %v", field, reference, sites)
 		}
-	}
-	return nil
-}
-
-func checkRange[Number int | time.Duration](field string, value, minimum, maximum Number) error {
-	if value < minimum || value > maximum {
-		return fmt.Errorf("%s is %v, must be between %v and %v", field, value, minimum, maximum)
 	}
 	return nil
 }
