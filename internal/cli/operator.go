@@ -12,13 +12,14 @@ import (
 	"github.com/gulmora/gulmora/internal/controlclient"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/transport"
 )
 
 // completionTimeout bounds the status query behind shell completion.
 const completionTimeout = 2 * time.Second
 
-// withControlClient adapts a command that calls the control group.
-func withControlClient(run func(command *cobra.Command, client *controlclient.Client, arguments []string) error) func(*cobra.Command, []string) error {
+// withControlDialer adapts a command that connects to the cluster file's control nodes.
+func withControlDialer(run func(command *cobra.Command, dialer *transport.Dialer, controls []core.Member, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		cluster, err := cliutil.LoadCluster(command)
 		if err != nil {
@@ -29,8 +30,15 @@ func withControlClient(run func(command *cobra.Command, client *controlclient.Cl
 			return err
 		}
 		defer dialer.Close()
-		return run(command, controlclient.New(dialer, cluster.MembersWithRole(core.RoleControl)), arguments)
+		return run(command, dialer, cluster.MembersWithRole(core.RoleControl), arguments)
 	}
+}
+
+// withControlClient adapts a command that calls the control group.
+func withControlClient(run func(command *cobra.Command, client *controlclient.Client, arguments []string) error) func(*cobra.Command, []string) error {
+	return withControlDialer(func(command *cobra.Command, dialer *transport.Dialer, controls []core.Member, arguments []string) error {
+		return run(command, controlclient.New(dialer, controls), arguments)
+	})
 }
 
 // completeNames completes one argument with the names of the sites, nodes or versions that list selects.

@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/consensus"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/transport"
 )
 
 const quorumCommandTimeout = time.Minute
@@ -31,21 +32,12 @@ func newQuorumCommand() *cobra.Command {
 
 // withQuorumClient adapts run to cobra. It bounds the command's context by quorumCommandTimeout.
 func withQuorumClient(run func(*cobra.Command, consensus.Client, []string) error) func(*cobra.Command, []string) error {
-	return func(command *cobra.Command, arguments []string) error {
-		cluster, err := cliutil.LoadCluster(command)
-		if err != nil {
-			return err
-		}
-		dialer, err := cluster.NewDialer()
-		if err != nil {
-			return err
-		}
-		defer dialer.Close()
+	return withControlDialer(func(command *cobra.Command, dialer *transport.Dialer, controls []core.Member, arguments []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), quorumCommandTimeout)
 		defer cancel()
 		command.SetContext(ctx)
-		return run(command, consensus.Client{Dialer: dialer, Controls: cluster.MembersWithRole(core.RoleControl)}, arguments)
-	}
+		return run(command, consensus.Client{Dialer: dialer, Controls: controls}, arguments)
+	})
 }
 
 func newQuorumStatusCommand() *cobra.Command {
