@@ -21,16 +21,18 @@
 
 #define TTL 4
 #define LAST_EPOCH 3
+#define ATTEMPT_COUNT 3
 
+/* Each attempt at early release has two phases: releasing (odd), then canceled (even). */
 #define SCHEDULED 0
-#define RELEASING 1
-#define CANCELED 2
-#define ACTIVE 3
+#define ACTIVE (2 * ATTEMPT_COUNT + 1)
 
 /* A state increases with each entry that changes it, so it is also its own log index. */
-#define STATE(epoch, phase) (4 * (epoch) + (phase))
-#define EPOCH(state) ((state) / 4)
-#define PHASE(state) ((state) % 4)
+#define STATE(epoch, phase) ((ACTIVE + 1) * ((epoch) - 1) + (phase))
+#define EPOCH(state) ((state) / (ACTIVE + 1) + 1)
+#define PHASE(state) ((state) % (ACTIVE + 1))
+#define IS_RELEASING(state) (PHASE(state) % 2 == 1 && PHASE(state) != ACTIVE)
+#define IS_CANCELED(state) (PHASE(state) % 2 == 0 && PHASE(state) != SCHEDULED)
 
 #define UNKNOWN 255
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
@@ -58,7 +60,8 @@ typedef Lease {
 typedef Renewal {
 	mtype stage = IDLE;
 	byte age;
-	byte released_below_epoch;
+	/* The epoch and the attempt that the request acknowledges, or 0. */
+	byte released_state;
 	byte state;
 	byte previous_expiry;
 	byte not_before;
@@ -79,7 +82,7 @@ byte true_fence;
 #ifdef BROKEN_ADMIT_WHILE_RELEASING
 #define IS_PAUSED false
 #else
-#define IS_PAUSED (!ADMITS_CURRENT && PHASE(lease.state) == RELEASING)
+#define IS_PAUSED (!ADMITS_CURRENT && IS_RELEASING(lease.state))
 #endif
 #ifdef BROKEN_NO_HOLD
 #define IS_VISIBLE (lease.expiry > 0 && ADMITS_CURRENT)
@@ -131,6 +134,11 @@ active proctype Time() {
 #else
 #define HAVE_ALL_RELEASED !holder.must_release
 #endif
+#ifdef BROKEN_RELEASE_SURVIVES_CANCEL
+#define MUST_RELEASE_AT_BEGIN (IS_CANCELED(state) -> holder.must_release : holder.is_live)
+#else
+#define MUST_RELEASE_AT_BEGIN holder.is_live
+#endif
 
 active proctype Leader() {
 	do
@@ -149,14 +157,14 @@ active proctype Leader() {
 	}
 	:: d_step { PHASE(state) != ACTIVE && fence == 0 -> activate() }
 	:: d_step {
-		PHASE(state) == SCHEDULED ->
-		holder.must_release = holder.is_live;
-		log_state(EPOCH(state), RELEASING)
+		(PHASE(state) == SCHEDULED || IS_CANCELED(state)) && IS_RELEASING(state + 1) ->
+		holder.must_release = MUST_RELEASE_AT_BEGIN;
+		log_state(EPOCH(state), PHASE(state) + 1)
 	}
-	:: d_step { PHASE(state) == RELEASING -> log_state(EPOCH(state), CANCELED) }
-	:: d_step { PHASE(state) == RELEASING && HAVE_ALL_RELEASED -> activate() }
+	:: d_step { IS_RELEASING(state) -> log_state(EPOCH(state), PHASE(state) + 1) }
+	:: d_step { IS_RELEASING(state) && HAVE_ALL_RELEASED -> activate() }
 #ifdef BROKEN_ACTIVATE_AFTER_CANCEL
-	:: d_step { PHASE(state) == CANCELED && HAVE_ALL_RELEASED -> activate() }
+	:: d_step { IS_CANCELED(state) && HAVE_ALL_RELEASED -> activate() }
 #endif
 	/* A new leader appended the commit later, so its bound on the fence is later. */
 	:: d_step { PHASE(state) != ACTIVE -> is_fence_exact = false }
@@ -175,7 +183,7 @@ inline apply_state(new_state) {
 inline clear_renewal() {
 	renewal.stage = IDLE;
 	renewal.age = 0;
-	renewal.released_below_epoch = 0;
+	renewal.released_state = 0;
 	renewal.state = 0;
 	renewal.previous_expiry = 0;
 	renewal.not_before = 0
@@ -190,9 +198,9 @@ inline log_grant() {
 }
 
 #ifdef BROKEN_NEW_LEADER_EXTENDS_PREVIOUS
-#define EXTENDS_PREVIOUS (PHASE(state) != RELEASING)
+#define EXTENDS_PREVIOUS !IS_RELEASING(state)
 #else
-#define EXTENDS_PREVIOUS (is_fence_exact && PHASE(state) != RELEASING)
+#define EXTENDS_PREVIOUS (is_fence_exact && !IS_RELEASING(state))
 #endif
 #ifdef BROKEN_EXPIRY_FROM_RECEIPT
 #define FROM_SENDING(duration) (duration)
@@ -209,6 +217,11 @@ inline log_grant() {
 #else
 #define IS_CURRENT(received_state) (received_state >= lease.state)
 #endif
+#ifdef BROKEN_RELEASE_NAMES_NO_ATTEMPT
+#define IS_RELEASED (renewal.released_state != 0 && EPOCH(renewal.released_state) == EPOCH(state))
+#else
+#define IS_RELEASED (renewal.released_state == state)
+#endif
 
 hidden byte cursor;
 
@@ -218,13 +231,13 @@ active proctype Router() {
 	:: d_step {
 		renewal.stage == IDLE ->
 		renewal.stage = REQUEST;
-		renewal.released_below_epoch = (PHASE(lease.state) == RELEASING -> EPOCH(lease.state) : 0)
+		renewal.released_state = (IS_RELEASING(lease.state) -> lease.state : 0)
 	}
 	:: d_step {
 		renewal.stage == REQUEST ->
 		log_grant();
-		holder.must_release = holder.must_release && renewal.released_below_epoch != EPOCH(state);
-		renewal.released_below_epoch = 0;
+		holder.must_release = holder.must_release && !IS_RELEASED;
+		renewal.released_state = 0;
 		renewal.stage = RESPONSE;
 		renewal.state = state;
 		renewal.previous_expiry = (EXTENDS_PREVIOUS -> fence : 0);

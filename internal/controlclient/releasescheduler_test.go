@@ -25,6 +25,7 @@ func TestNearRouterReleasesLater(t *testing.T) {
 			<-scheduler.due
 			require.Equal(t, expectedMilliseconds, time.Since(start).Milliseconds())
 			require.Same(t, releasing, scheduler.state)
+			require.True(t, scheduler.deferState(&controlv1.DesiredState{LogIndex: 7, Epoch: 2, Phase: releasing.GetPhase(), ReleaseAttempt: 1}))
 		})
 	}
 }

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/gulmora/gulmora/internal/clock"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/epoch"
@@ -49,7 +51,7 @@ func (s step) proposeCommit(rollout *controlv1.Rollout) {
 	s.options.Logger.Info("commit proposed", "epoch", commit.GetEpoch(), "version", rollout.GetVersion(),
 		"unresponsive_routers", s.listRouters(s.isUnresponsive))
 	if s.state.GetDesiredState().GetEpoch() != 0 {
-		s.proposeEarlyRelease(commit.GetEpoch())
+		s.proposeEarlyRelease(&controlv1.BeginRelease{Epoch: commit.GetEpoch()})
 	}
 }
 
@@ -59,31 +61,45 @@ func (s step) advanceCutover() {
 		return
 	}
 	fenceTime, _ := s.getFence()
-	switch phase := desired.GetPhase(); {
+	attempt, isAttemptAllowed := s.state.GetNextReleaseAttempt()
+	switch {
 	case s.now >= fenceTime || desired.GetPreviousEpoch() == 0:
 		s.proposeActivation(&controlv1.Activate{Epoch: desired.GetEpoch()})
-	case phase == controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING:
+	case desired.GetPhase() == controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING:
 		s.advanceEarlyRelease(desired.GetEpoch())
-	case phase == controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED && fenceTime.Sub(s.now) > 2*s.config.EarlyReleaseTimeout:
-		s.proposeEarlyRelease(desired.GetEpoch())
+	case isAttemptAllowed && fenceTime.Sub(s.now) > 2*s.config.EarlyReleaseTimeout && (attempt == 0 || s.canRetryRelease()):
+		s.proposeEarlyRelease(&controlv1.BeginRelease{Epoch: desired.GetEpoch(), Attempt: attempt})
 	}
+}
+
+// canRetryRelease reports whether every live holder has acknowledged the
+// cancellation. Each has then admitted its queued requests, so no request waits
+// through two pauses. If this leader's own attempt timed out, they must also have
+// done so within another timeout: a slower holder would miss the next attempt too.
+func (s step) canRetryRelease() bool {
+	if s.releaseDeadline != 0 && s.now.Sub(s.releaseDeadline) > s.config.EarlyReleaseTimeout {
+		return false
+	}
+	return !slices.ContainsFunc(s.state.ListHolders(), func(holder *controlv1.Holder) bool {
+		return epoch.IsLive(holder) && s.getLatestRenewal(holder).GetSeenIndex() < s.state.GetDesiredState().GetLogIndex()
+	})
 }
 
 func (s step) proposeActivation(activate *controlv1.Activate) {
 	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_Activate{Activate: activate}}})
 }
 
-// proposeEarlyRelease keeps the cutover's one attempt for when it can succeed.
-func (s step) proposeEarlyRelease(epoch uint64) {
+// proposeEarlyRelease begins an attempt only if every holder is responsive.
+func (s step) proposeEarlyRelease(begin *controlv1.BeginRelease) {
 	if !s.config.EarlyRelease || isPending(s.leader, (*controlv1.Entry).GetBeginRelease) || len(s.listRouters(s.isUnresponsive)) > 0 {
 		return
 	}
 	isAppended := s.propose(proposal{
-		entry:     &controlv1.Entry{Operation: &controlv1.Entry_BeginRelease{BeginRelease: &controlv1.BeginRelease{Epoch: epoch}}},
+		entry:     &controlv1.Entry{Operation: &controlv1.Entry_BeginRelease{BeginRelease: begin}},
 		onApplied: func(outcome) { s.releaseDeadline = s.readClock().Add(s.config.EarlyReleaseTimeout) },
 	})
 	if isAppended {
-		s.options.Logger.Info("release proposed", "epoch", epoch)
+		s.options.Logger.Info("release proposed", "epoch", begin.GetEpoch(), "attempt", begin.GetAttempt())
 	}
 }
 

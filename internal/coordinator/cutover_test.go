@@ -22,6 +22,13 @@ func (f *fleet) requestGrant() *controlv1.Grant {
 	return grant
 }
 
+// failOver elects a leader, and lets it propose before any renewal reaches it.
+func (f *fleet) failOver() {
+	f.electLeader()
+	f.Advance(f)
+	f.commitEntries()
+}
+
 func TestLeaderThatCannotCommitGrantsNothing(t *testing.T) {
 	f := newFleet(t, true)
 	f.hasQuorum = false
@@ -82,6 +89,8 @@ func TestCutoverDurationAndPause(t *testing.T) {
 		"early release":              {true, func(*fleet) {}, 0, 0},
 		"early release, site lost":   {true, loseSite, 10 * time.Second, time.Second},
 		"early release, leader lost": {true, (*fleet).electLeader, 0, 0},
+		"canceled by a new leader":   {true, (*fleet).failOver, 0, 0},
+		"canceled, site lost":        {true, func(f *fleet) { loseSite(f); f.failOver() }, 10 * time.Second, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, test.hasEarlyRelease)
@@ -101,6 +110,34 @@ func TestCutoverDurationAndPause(t *testing.T) {
 			requireAbout(t, test.expectedPause, pause)
 		})
 	}
+}
+
+func TestReleaseIsRetriedAfterATimeoutOnlyIfTheHolderReturnsWithinAnother(t *testing.T) {
+	for outage, expectedDuration := range map[time.Duration]time.Duration{
+		1500 * time.Millisecond: 1500 * time.Millisecond,
+		2500 * time.Millisecond: 10 * time.Second,
+	} {
+		f := newFleet(t, true)
+		f.execute(startV2)
+		f.runUntilState("committed")
+		f.sites[1].isPartitioned = true
+		f.runFor(outage)
+		f.sites[1].isPartitioned = false
+		requireAbout(t, expectedDuration, outage+f.runUntilState("active"))
+	}
+}
+
+func TestReleaseIsNotRetriedUntilEveryHolderHasSeenTheCancellation(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(startV2)
+	f.runUntilState("committed")
+	f.sites[1].isPartitioned = true
+	f.failOver()
+	f.Renew(f.sites[1].holder.NewRequest(f.now, nil), func(*controlv1.RenewResponse, error) {})
+	f.runFor(500 * time.Millisecond)
+	require.Equal(t, controlv1.CutoverPhase_CUTOVER_PHASE_RELEASE_CANCELED, f.GetState().GetDesiredState().GetPhase())
+	f.sites[1].isPartitioned = false
+	requireAbout(t, 0, f.runUntilState("active"))
 }
 
 func TestOnlyTheLeaderThatFixedTheFenceExtendsThePreviousEpoch(t *testing.T) {

@@ -124,9 +124,22 @@ func TestOtherStateMachineVersionIsAnError(t *testing.T) {
 	encoded, err := proto.Marshal(&controlv1.Entry{StateMachineVersion: epoch.StateMachineVersion + 1})
 	require.NoError(t, err)
 	_, err = epoch.DecodeEntry(encoded)
-	require.ErrorContains(t, err, "format_version is 2")
+	require.ErrorContains(t, err, "format_version is 3")
 	_, err = epoch.DecodeSnapshot(encoded)
-	require.ErrorContains(t, err, "format_version is 2")
+	require.ErrorContains(t, err, "format_version is 3")
+}
+
+func TestVersion1SnapshotIsUpgraded(t *testing.T) {
+	snapshot := &controlv1.Snapshot{StateMachineVersion: 1, DesiredState: newCommittedMachine(t).GetDesiredState()}
+	encoded, err := proto.Marshal(snapshot)
+	require.NoError(t, err)
+	state, err := epoch.DecodeSnapshot(encoded)
+	require.NoError(t, err)
+	encoded, err = state.EncodeSnapshot()
+	require.NoError(t, err)
+	require.NoError(t, proto.Unmarshal(encoded, snapshot))
+	require.Equal(t, epoch.StateMachineVersion, snapshot.GetStateMachineVersion())
+	require.EqualValues(t, 2, snapshot.GetDesiredState().GetEpoch())
 }
 
 // FuzzApply checks that no snapshot and entry cause a panic, and that no entry lowers a valid state's epoch.

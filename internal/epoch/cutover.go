@@ -12,6 +12,9 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
+// maxReleaseAttemptCount limits how often one cutover pauses admission.
+const maxReleaseAttemptCount = 3
+
 // GetNextEpoch returns the epoch that the next commit must name.
 func (s *State) GetNextEpoch() uint64 { return s.snapshot.GetHighestEpoch() + 1 }
 
@@ -22,7 +25,17 @@ func (s *State) GetFenceDelay() time.Duration { return s.snapshot.GetFenceDelay(
 // IsPreviousEpochReleased reports whether the sender of renewal admits nothing
 // at the previous epoch during the current attempt at early release.
 func (s *State) IsPreviousEpochReleased(renewal *controlv1.Renewal) bool {
-	return renewal.GetRelease() || renewal.GetReleasedBelowEpoch() == s.desired.GetEpoch()
+	return renewal.GetRelease() ||
+		(renewal.GetReleasedBelowEpoch() == s.desired.GetEpoch() && renewal.GetReleaseAttempt() == s.desired.GetReleaseAttempt())
+}
+
+// GetNextReleaseAttempt returns the attempt that a BeginRelease entry must name, if one can apply.
+func (s *State) GetNextReleaseAttempt() (attempt uint32, isAllowed bool) {
+	if s.desired.GetPhase() != controlv1.CutoverPhase_CUTOVER_PHASE_RELEASE_CANCELED {
+		return 0, s.desired.GetPhase() == controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED
+	}
+	attempt = s.desired.GetReleaseAttempt() + 1
+	return attempt, attempt < maxReleaseAttemptCount
 }
 
 func (t transition) commit(commit *controlv1.Commit) error {
@@ -55,15 +68,18 @@ func (t transition) commit(commit *controlv1.Commit) error {
 func (t transition) commitVersion(rollout *controlv1.Rollout, version *controlv1.Version) {
 	epoch := t.GetNextEpoch()
 	t.snapshot.HighestEpoch = epoch
-	t.desired.Epoch, t.desired.Current, t.desired.Target = epoch, version, nil
+	t.desired.Epoch, t.desired.Current, t.desired.Target, t.desired.ReleaseAttempt = epoch, version, nil, 0
 	rollout.State, rollout.Epoch, rollout.Committed = controlv1.RolloutState_ROLLOUT_STATE_COMMITTED, epoch, t.action
 	t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED)
 }
 
+// beginRelease discards the releases of earlier attempts, because their senders have resumed admission.
 func (t transition) beginRelease(begin *controlv1.BeginRelease) error {
-	if err := t.requirePhase(begin.GetEpoch(), controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED); err != nil {
-		return err
+	attempt, isAllowed := t.GetNextReleaseAttempt()
+	if !isAllowed || begin.GetEpoch() != t.desired.GetEpoch() || begin.GetAttempt() != attempt {
+		return fmt.Errorf("epoch %d does not allow attempt %d at early release", begin.GetEpoch(), begin.GetAttempt())
 	}
+	t.desired.ReleaseAttempt = attempt
 	for _, holder := range t.ListHolders() {
 		holder.MustRelease = IsLive(holder)
 	}

@@ -18,9 +18,14 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// StateMachineVersion is in every entry and snapshot. It must change whenever
-// an existing entry would apply differently.
-const StateMachineVersion uint32 = 1
+const (
+	// StateMachineVersion is in every entry and snapshot. It must change whenever
+	// an older binary would apply an entry differently.
+	StateMachineVersion uint32 = 2
+	// singleAttemptVersion has one attempt at early release for each cutover. Its
+	// entries and snapshots are a subset of StateMachineVersion's.
+	singleAttemptVersion uint32 = 1
+)
 
 // State is the replicated state. It is not safe for concurrent use. Messages
 // that its methods return are valid until the next Apply, and must not be modified.
@@ -68,6 +73,7 @@ func DecodeSnapshot(data []byte) (*State, error) {
 	if registry == nil {
 		return nil, errors.New("decode control snapshot: the registry is missing")
 	}
+	snapshot.StateMachineVersion = StateMachineVersion
 	return &State{snapshot: snapshot, desired: snapshot.GetDesiredState(), sites: listSites(registry)}, nil
 }
 
@@ -94,6 +100,9 @@ type versionedMessage interface {
 func decodeVersioned(data []byte, message versionedMessage) error {
 	if err := proto.Unmarshal(data, message); err != nil {
 		return err
+	}
+	if message.GetStateMachineVersion() == singleAttemptVersion {
+		return nil
 	}
 	return core.CheckFormatVersion(message.GetStateMachineVersion(), StateMachineVersion)
 }
@@ -147,6 +156,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		Previous:           s.desired.GetPrevious(),
 		Target:             s.desired.GetTarget(),
 		Phase:              s.desired.GetPhase(),
+		ReleaseAttempt:     s.desired.GetReleaseAttempt(),
 		SiteBandwidthLimit: s.desired.GetSiteBandwidthLimit(),
 		PreloadWorkers: slices.DeleteFunc(slices.Clone(s.desired.GetPreloadWorkers()), func(worker string) bool {
 			return controlapi.FindMember(registry, worker).GetSite() != string(site)

@@ -117,7 +117,7 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 		Release:     h.isReleased,
 	}
 	if h.lease.isReleasing() {
-		renewal.ReleasedBelowEpoch = h.desired.GetEpoch()
+		renewal.ReleasedBelowEpoch, renewal.ReleaseAttempt = h.desired.GetEpoch(), h.desired.GetReleaseAttempt()
 	}
 	if h.isRecovering {
 		renewal.EpochRecord = h.newSiteEpochRecord(report)

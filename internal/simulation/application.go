@@ -48,6 +48,9 @@ func (a *checkedApplication) Apply(entry consensus.Entry) error {
 	}
 	if after.GetPhase() != previousPhase {
 		w.recordEvent("cutover: " + controlapi.FormatEnum(previousPhase) + " to " + controlapi.FormatEnum(after.GetPhase()))
+		if after.GetReleaseAttempt() > 0 && a.GetState().GetLatestRollout().GetReleasedEarly() {
+			w.recordEvent("cutover: released in a later attempt")
+		}
 		w.triggerFault(a.node.machine, chooseOne(w.random, w.routers...).machine)
 	}
 	return nil

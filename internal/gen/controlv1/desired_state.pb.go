@@ -31,7 +31,7 @@ const (
 	CutoverPhase_CUTOVER_PHASE_SCHEDULED CutoverPhase = 1
 	// Routers release the previous epoch and queue new requests.
 	CutoverPhase_CUTOVER_PHASE_RELEASING CutoverPhase = 2
-	// Early release was canceled. Routers change epoch at the fence.
+	// Early release was canceled. Routers change epoch at the fence, unless another attempt succeeds.
 	CutoverPhase_CUTOVER_PHASE_RELEASE_CANCELED CutoverPhase = 3
 	// No router admits at the previous epoch.
 	CutoverPhase_CUTOVER_PHASE_ACTIVE CutoverPhase = 4
@@ -100,6 +100,8 @@ type DesiredState struct {
 	// The version that a rollout is staging. It may equal `previous`.
 	Target *Version     `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
 	Phase  CutoverPhase `protobuf:"varint,7,opt,name=phase,proto3,enum=gulmora.control.v1.CutoverPhase" json:"phase,omitempty"`
+	// The latest attempt at early release in the cutover to `epoch`, counted from 0.
+	ReleaseAttempt uint32 `protobuf:"varint,11,opt,name=release_attempt,json=releaseAttempt,proto3" json:"release_attempt,omitempty"`
 	// Cap on wide-area bytes per second into each site, or 0 for none.
 	SiteBandwidthLimit int64 `protobuf:"varint,8,opt,name=site_bandwidth_limit,json=siteBandwidthLimit,proto3" json:"site_bandwidth_limit,omitempty"`
 	// Workers of the receiver's site that hold one version in memory, and must
@@ -188,6 +190,13 @@ func (x *DesiredState) GetPhase() CutoverPhase {
 		return x.Phase
 	}
 	return CutoverPhase_CUTOVER_PHASE_UNSPECIFIED
+}
+
+func (x *DesiredState) GetReleaseAttempt() uint32 {
+	if x != nil {
+		return x.ReleaseAttempt
+	}
+	return 0
 }
 
 func (x *DesiredState) GetSiteBandwidthLimit() int64 {
@@ -498,7 +507,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\"\xda\x03\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\"\x83\x04\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -506,7 +515,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x0eprevious_epoch\x18\x04 \x01(\x04R\rpreviousEpoch\x127\n" +
 	"\bprevious\x18\x05 \x01(\v2\x1b.gulmora.control.v1.VersionR\bprevious\x123\n" +
 	"\x06target\x18\x06 \x01(\v2\x1b.gulmora.control.v1.VersionR\x06target\x126\n" +
-	"\x05phase\x18\a \x01(\x0e2 .gulmora.control.v1.CutoverPhaseR\x05phase\x120\n" +
+	"\x05phase\x18\a \x01(\x0e2 .gulmora.control.v1.CutoverPhaseR\x05phase\x12'\n" +
+	"\x0frelease_attempt\x18\v \x01(\rR\x0ereleaseAttempt\x120\n" +
 	"\x14site_bandwidth_limit\x18\b \x01(\x03R\x12siteBandwidthLimit\x12'\n" +
 	"\x0fpreload_workers\x18\t \x03(\tR\x0epreloadWorkers\x128\n" +
 	"\bregistry\x18\n" +

@@ -410,9 +410,12 @@ func (x *Commit) GetOldestFreshIndex() uint64 {
 	return 0
 }
 
+// BeginRelease starts an attempt at early release.
 type BeginRelease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The number of canceled attempts in this cutover.
+	Attempt       uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +453,13 @@ func (*BeginRelease) Descriptor() ([]byte, []int) {
 func (x *BeginRelease) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *BeginRelease) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
 	}
 	return 0
 }
@@ -1001,9 +1011,10 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
-	"\x12oldest_fresh_index\x18\x03 \x01(\x04R\x10oldestFreshIndex\"$\n" +
+	"\x12oldest_fresh_index\x18\x03 \x01(\x04R\x10oldestFreshIndex\">\n" +
 	"\fBeginRelease\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"%\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\"%\n" +
 	"\rCancelRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"6\n" +
 	"\bActivate\x12\x14\n" +

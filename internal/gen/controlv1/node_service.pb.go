@@ -33,8 +33,9 @@ type Renewal struct {
 	// The highest log index that the router saw before it sampled `capacity`.
 	SeenIndex uint64        `protobuf:"varint,4,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
 	Capacity  *SiteCapacity `protobuf:"bytes,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	// The router admits nothing below this epoch unless early release is canceled.
+	// The router admits nothing below this epoch unless `release_attempt` is canceled.
 	ReleasedBelowEpoch uint64 `protobuf:"varint,6,opt,name=released_below_epoch,json=releasedBelowEpoch,proto3" json:"released_below_epoch,omitempty"`
+	ReleaseAttempt     uint32 `protobuf:"varint,9,opt,name=release_attempt,json=releaseAttempt,proto3" json:"release_attempt,omitempty"`
 	// The incarnation admits nothing any more, and gives up its lease.
 	Release bool `protobuf:"varint,7,opt,name=release,proto3" json:"release,omitempty"`
 	// Set only while the control group is recovering.
@@ -111,6 +112,13 @@ func (x *Renewal) GetCapacity() *SiteCapacity {
 func (x *Renewal) GetReleasedBelowEpoch() uint64 {
 	if x != nil {
 		return x.ReleasedBelowEpoch
+	}
+	return 0
+}
+
+func (x *Renewal) GetReleaseAttempt() uint32 {
+	if x != nil {
+		return x.ReleaseAttempt
 	}
 	return 0
 }
@@ -571,7 +579,7 @@ var File_gulmora_control_v1_node_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\n" +
-	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/report.proto\"\xcc\x02\n" +
+	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/report.proto\"\xf5\x02\n" +
 	"\aRenewal\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -579,7 +587,8 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\n" +
 	"seen_index\x18\x04 \x01(\x04R\tseenIndex\x12<\n" +
 	"\bcapacity\x18\x05 \x01(\v2 .gulmora.control.v1.SiteCapacityR\bcapacity\x120\n" +
-	"\x14released_below_epoch\x18\x06 \x01(\x04R\x12releasedBelowEpoch\x12\x18\n" +
+	"\x14released_below_epoch\x18\x06 \x01(\x04R\x12releasedBelowEpoch\x12'\n" +
+	"\x0frelease_attempt\x18\t \x01(\rR\x0ereleaseAttempt\x12\x18\n" +
 	"\arelease\x18\a \x01(\bR\arelease\x12B\n" +
 	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\"\x7f\n" +
 	"\vEpochRecord\x12#\n" +

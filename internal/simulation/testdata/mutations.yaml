@@ -261,12 +261,18 @@
     - file: coordinator/cutover.go
       old: "case s.now >= s.releaseDeadline:"
       new: "case s.now >= s.releaseDeadline && !isPending(s.leader, (*controlv1.Entry).GetCancelRelease):"
-- name: second-release-attempt
-  rule: There is one attempt at early release for each cutover.
+- name: release-names-no-attempt
+  rule: A release counts only for the attempt that it names.
   edits:
     - file: epoch/cutover.go
-      old: "t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_RELEASE_CANCELED)"
-      new: "t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED)"
+      old: " && renewal.GetReleaseAttempt() == s.desired.GetReleaseAttempt()"
+      new: ""
+- name: release-survives-cancel
+  rule: Each attempt needs a new release from every holder.
+  edits:
+    - file: epoch/cutover.go
+      old: "holder.MustRelease = IsLive(holder)"
+      new: "holder.MustRelease = IsLive(holder) && (attempt == 0 || holder.MustRelease)"
 - name: previous-epoch-after-begin
   rule: Grants after Begin carry no previous epoch.
   edits:
