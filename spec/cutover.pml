@@ -21,7 +21,7 @@
 
 #define TTL 4
 #define LAST_EPOCH 3
-#define ATTEMPT_COUNT 3
+#define ATTEMPT_COUNT 2
 
 /* Each attempt at early release has two phases: releasing (odd), then canceled (even). */
 #define SCHEDULED 0
@@ -68,6 +68,7 @@ typedef Renewal {
 }
 
 byte state = STATE(1, ACTIVE);
+/* A bit for each logged state that can still be pushed to the router. */
 int past_states = 1 << STATE(1, ACTIVE);
 byte fence;
 bool is_fence_exact;
@@ -177,7 +178,8 @@ inline apply_state(new_state) {
 	:: EPOCH(new_state) != EPOCH(lease.state) -> lease.previous_expiry = lease.expiry; lease.not_before = UNKNOWN
 	:: else
 	fi;
-	lease.state = new_state
+	lease.state = new_state;
+	past_states = past_states >> new_state << new_state
 }
 
 inline clear_renewal() {

@@ -33,7 +33,8 @@ type Group struct {
 
 // Open loads the node's data directory into application, and registers the Raft
 // protocol, the quorum service and the metrics. The caller must then call Run.
-func Open(host *node.Node, config Config, application Application) (*Group, error) {
+// wrapStorage, unless nil, intercepts access to the database.
+func Open(host *node.Node, config Config, application Application, wrapStorage func(Storage) Storage) (*Group, error) {
 	storage, err := openBoltStorage(host.Config.DataDir)
 	if err != nil {
 		return nil, addCorruptionAdvice(err)
@@ -53,13 +54,16 @@ func Open(host *node.Node, config Config, application Application) (*Group, erro
 			queues:   map[core.Member]chan Message{},
 		},
 	}
-	saveSeconds := newSaveHistogram()
+	timed := timedStorage{Storage: storage, saveSeconds: newSaveHistogram()}
+	if wrapStorage != nil {
+		timed.Storage = wrapStorage(storage)
+	}
 	group.replica, err = NewReplica(ReplicaOptions{
 		Name:           host.Config.Name,
 		Seeds:          host.Config.Controls,
 		Config:         config,
 		Application:    application,
-		Storage:        timedStorage{storage, saveSeconds},
+		Storage:        timed,
 		Clock:          host.Clock,
 		Logger:         host.Logger,
 		Send:           func(recipient core.Member, message Message) { group.network.send(linkContext, recipient, message) },
@@ -69,7 +73,7 @@ func Open(host *node.Node, config Config, application Application) (*Group, erro
 		return nil, errors.Join(addCorruptionAdvice(err), group.close())
 	}
 	group.publishStatus()
-	registerMetrics(host.Metrics, group, saveSeconds)
+	registerMetrics(host.Metrics, group, timed.saveSeconds)
 	host.Server.HandleProtocol(protocolName, []core.Role{core.RoleControl}, group.network.handleConnection)
 	registerQuorumService(host.Server, group)
 	return group, nil

@@ -32,7 +32,7 @@ func TestGroupReplicatesAndRecoversOverTLS(t *testing.T) {
 	var stopFunctions []func()
 	for _, host := range hosts {
 		require.NoError(t, Bootstrap(host.Config.DataDir, host.Config.Name, client.Controls, encodeInitialState(t, client.Controls)))
-		group, err := Open(host, DefaultConfig(), &listApplication{})
+		group, err := Open(host, DefaultConfig(), &listApplication{}, nil)
 		require.NoError(t, err)
 		require.ErrorContains(t, group.CheckReady(), "polling")
 		stopServer, stopGroup := nodetest.Start(t, host.Serve), nodetest.Start(t, group.Run)

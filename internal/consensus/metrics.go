@@ -9,7 +9,7 @@ const metricPrefix = "gulmora_control_raft_"
 // timedStorage records the duration of each Save.
 type timedStorage struct {
 	Storage
-	saveSeconds prometheus.Observer
+	saveSeconds prometheus.Histogram
 }
 
 func (s timedStorage) Save(update Update) error {

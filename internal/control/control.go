@@ -35,8 +35,11 @@ func (c Config) Validate() error {
 	return c.Config.Validate()
 }
 
-// Dependencies is empty: the control role has no seam besides the node's clock.
-type Dependencies struct{}
+// Dependencies replaces parts of the role's environment. Production passes the zero value.
+type Dependencies struct {
+	// WrapStorage, if set, intercepts access to the Raft database.
+	WrapStorage func(consensus.Storage) consensus.Storage
+}
 
 // Bootstrap writes the first state of a new fleet into the data directory of the
 // control node name. Every control node must get the same members.
@@ -50,7 +53,7 @@ func Bootstrap(dataDirectory string, name core.NodeName, members []core.Member) 
 }
 
 // Run runs the role until ctx ends. A leader then transfers its leadership.
-func Run(ctx context.Context, host *node.Node, config Config, _ Dependencies) error {
+func Run(ctx context.Context, host *node.Node, config Config, dependencies Dependencies) error {
 	server := &server{node: host, changes: newNotifier()}
 	server.coordinator = coordinator.New(coordinator.Options{
 		Name:     host.Config.Name,
@@ -60,7 +63,7 @@ func Run(ctx context.Context, host *node.Node, config Config, _ Dependencies) er
 		OnChange: server.changes.notify,
 	})
 	var err error
-	if server.group, err = consensus.Open(host, config.Raft, server.coordinator); err != nil {
+	if server.group, err = consensus.Open(host, config.Raft, server.coordinator, dependencies.WrapStorage); err != nil {
 		return err
 	}
 	server.registerHandlers()

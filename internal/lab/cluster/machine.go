@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/clusterfile"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 	"github.com/gulmora/gulmora/internal/lab/inject"
 	"github.com/gulmora/gulmora/internal/lab/process"
@@ -36,6 +38,8 @@ type machine struct {
 	isRetired     bool
 	isDescheduled bool
 	isClosed      bool
+	// hasHadFullDisk is set once process has been told that its disk is full.
+	hasHadFullDisk bool
 	// sentState is the last state that process received, or nil.
 	sentState     *inject.State
 	nextDiskState fault.DiskState
@@ -110,14 +114,29 @@ func (m *machine) watchProcess(child *process.Process) {
 	if m.process != child {
 		return
 	}
-	if !m.isRetired || !child.ExitState().Success() {
-		m.reportFailure(newExitError(string(m.node.Name), child, m.command.LogPath))
-	}
 	m.process = nil
 	m.stopTimes = append(m.stopTimes, time.Now())
+	if err := m.handleExit(child); err != nil {
+		m.reportFailure(err)
+	}
 }
 
 // The methods below require m.mutex.
+
+// handleExit accepts that a control node stops when a write finds its disk full.
+// The node starts again once that fault has ended.
+func (m *machine) handleExit(child *process.Process) error {
+	if m.node.Role == core.RoleControl && m.hasHadFullDisk && strings.Contains(findFatalLine(m.command.LogPath), syscall.ENOSPC.Error()) {
+		if m.hasFault(fault.FullDisk) {
+			return nil
+		}
+		return m.reconcile()
+	}
+	if m.isRetired && child.ExitState().Success() {
+		return nil
+	}
+	return newExitError(string(m.node.Name), child, m.command.LogPath)
+}
 
 func (m *machine) hasFault(kinds ...fault.Kind) bool {
 	return slices.ContainsFunc(m.faults, func(injection *Injection) bool { return slices.Contains(kinds, injection.Spec.Kind) })
@@ -177,7 +196,7 @@ func (m *machine) restartProcess() (err error) {
 	if err := m.replaceDisk(m.nextDiskState); err != nil {
 		return err
 	}
-	m.nextDiskState, m.isRetired, m.sentState = "", false, nil
+	m.nextDiskState, m.isRetired, m.hasHadFullDisk, m.sentState = "", false, false, nil
 	if m.process, err = process.Start(m.command); err != nil {
 		return err
 	}
@@ -194,7 +213,7 @@ func (m *machine) sendInjectedState() {
 	if m.sentState != nil && *m.sentState == state {
 		return // Repeated messages would fill the pipe of a paused node.
 	}
-	m.sentState = &state
+	m.sentState, m.hasHadFullDisk = &state, m.hasHadFullDisk || state.Disk.Full
 	// A write fails only if the node has exited, which watchProcess reports.
 	_ = json.NewEncoder(m.process.Input()).Encode(state)
 }

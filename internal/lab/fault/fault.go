@@ -83,7 +83,10 @@ type kindRules struct {
 	isInstantaneous bool
 }
 
-var storageRoles = []core.Role{core.RoleWorker, core.RoleOrigin}
+var (
+	storageRoles = []core.Role{core.RoleWorker, core.RoleOrigin}
+	diskRoles    = []core.Role{core.RoleWorker, core.RoleOrigin, core.RoleControl}
+)
 
 var rulesByKind = map[Kind]kindRules{
 	Crash:            {optional: []string{"disk"}},
@@ -95,9 +98,9 @@ var rulesByKind = map[Kind]kindRules{
 	ResetConnections: {isInstantaneous: true},
 	SlowLink:         {optional: []string{"peers", "direction"}, requiredAny: []string{"bandwidth", "delay"}},
 	SlowMachine:      {requiredAny: []string{"bandwidth", "factor"}},
-	SlowDisk:         {roles: storageRoles, requiredAny: []string{"bandwidth", "delay"}},
+	SlowDisk:         {roles: diskRoles, requiredAny: []string{"bandwidth", "delay"}},
 	SlowEngine:       {roles: []core.Role{core.RoleWorker}, requiredAny: []string{"factor"}},
-	FullDisk:         {roles: storageRoles},
+	FullDisk:         {roles: diskRoles},
 	SnapshotDisk:     {isInstantaneous: true},
 	CorruptFiles:     {roles: storageRoles, requiredAny: []string{"version"}, isInstantaneous: true},
 	CorruptWrites:    {roles: storageRoles},

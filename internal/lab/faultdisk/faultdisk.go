@@ -1,4 +1,4 @@
-// Package faultdisk injects disk faults into a version store.
+// Package faultdisk injects disk faults into a version store or a Raft database.
 package faultdisk
 
 import (
@@ -61,6 +61,17 @@ func (d *Disk) reserveTransfer(byteCount int) time.Duration {
 	delay := max(time.Until(d.busyUntil), 0) + time.Duration(int64(byteCount)*int64(time.Second)/d.faults.BytesPerSecond)
 	d.busyUntil = time.Now().Add(delay)
 	return delay
+}
+
+// EmulateSyncedWrite applies Full, BytesPerSecond and SyncDelay to a write and its
+// fsync that the caller performs without this Disk.
+func (d *Disk) EmulateSyncedWrite(byteCount int) error {
+	faults := d.getFaults()
+	if faults.Full {
+		return syscall.ENOSPC
+	}
+	time.Sleep(d.reserveTransfer(byteCount) + faults.SyncDelay)
+	return nil
 }
 
 // OpenFile implements disk.FS.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/clock"
+	"github.com/gulmora/gulmora/internal/consensus"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
@@ -70,6 +71,7 @@ func RunNode(ctx context.Context, role core.Role, configPath string, supervisorI
 	}
 
 	dependencies := launch.Dependencies{Clock: nodeClock}
+	dependencies.Control.WrapStorage = func(storage consensus.Storage) consensus.Storage { return faultyStorage{storage, nodeDisk} }
 	dependencies.Origin.FS = nodeDisk
 	dependencies.Worker.FS = nodeDisk
 	dependencies.Worker.EngineSlowdown = func() float64 { return max(current.Load().EngineSlowdown, 1) }
