@@ -73,6 +73,10 @@ type Application interface {
 	// IsFailoverUrgent reports whether clients wait for the leader now. Followers
 	// then suspect it after two missed heartbeats, not an election timeout.
 	IsFailoverUrgent() bool
+	// EncodeFailoverEntry returns the proposal that ends that wait. The winner of an
+	// urgent failover commits it with the first entry of its term, so it must be
+	// safe after any entries that this member has not applied yet.
+	EncodeFailoverEntry() ([]byte, error)
 	// Advance lets the application propose. It is called on every member after
 	// each batch of inputs or applied entries, and at least once for each tick.
 	Advance(log Log)

@@ -12,6 +12,7 @@ import (
 // processReady carries out one batch of Raft's requested effects.
 func (r *Replica) processReady() error {
 	ready := r.raft.Ready()
+	attachFailoverEntry(ready)
 	// A leader may replicate while it writes its own disk: its term is already
 	// durable, and it counts its own copy only after Advance.
 	for _, message := range ready.Messages {

@@ -199,11 +199,15 @@ func (r *Replica) stepRaft(message *raftpb.Message) error {
 		}
 		r.election.silentTickCount, r.election.lastLeaderID = 0, message.GetFrom()
 	}
+	wasCandidate := r.raft.BasicStatus().RaftState == raft.StateCandidate
 	if err := r.raft.Step(message); err != nil {
 		r.options.Logger.Debug("dropped Raft message", "type", message.GetType(), "error", err)
 	}
 	if message.GetType() == raftpb.MsgVote && r.raft.BasicStatus().GetVote() == message.GetFrom() {
 		r.election.silentTickCount = 0
+	}
+	if wasCandidate && r.raft.BasicStatus().RaftState == raft.StateLeader {
+		return r.proposeFailoverEntry()
 	}
 	return nil
 }

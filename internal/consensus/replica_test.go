@@ -72,6 +72,17 @@ func TestUrgentFailoverNeedsMajorityToSuspectLeader(t *testing.T) {
 	require.Less(t, cluster.waitUntil(func() bool { return cluster.findLeader() != nil }), time.Second)
 }
 
+func TestFailoverEntryCommitsWithTheFirstEntryOfTheTerm(t *testing.T) {
+	cluster := startFiveNodes(t)
+	cluster.commitValue("urgent")
+	cluster.waitUntilReady()
+	cluster.killNodes("a")
+	cluster.waitUntil(func() bool { return cluster.findLeader() != nil })
+	require.Equal(t, []string{"urgent", "failover"}, getApplication(cluster.findLeader()).Values)
+	cluster.commitValue("x")
+	cluster.requireValues("urgent", "failover", "x")
+}
+
 func TestLeadershipTransferSkipsElectionTimeout(t *testing.T) {
 	cluster := startFiveNodes(t)
 	cluster.runFor(time.Second)

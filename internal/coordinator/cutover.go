@@ -131,6 +131,6 @@ func (s step) advanceEarlyRelease(epoch uint64) {
 		s.proposeActivation(&controlv1.Activate{Epoch: epoch, Early: true})
 	case s.now >= s.releaseDeadline:
 		s.options.Logger.Warn("early release canceled", "epoch", epoch, "awaited_routers", awaitedRouters)
-		s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_CancelRelease{CancelRelease: &controlv1.CancelRelease{Epoch: epoch}}}})
+		s.propose(proposal{entry: s.newCancellation()})
 	}
 }
