@@ -68,6 +68,12 @@ func (c Config) getReportLifetime() time.Duration { return 2 * c.ElectionTimeout
 // override. It is longer than a start-up poll followed by an election.
 func (c Config) getOverrideDelay() time.Duration { return 4 * c.ElectionTimeout }
 
+// getSlowSaveDuration returns the duration from which a write to disk is slow.
+// In an urgent failover, followers suspect a leader that is blocked for so long.
+func (c Config) getSlowSaveDuration() time.Duration {
+	return urgentHeartbeatCount * c.HeartbeatInterval
+}
+
 // getLinkTimeout bounds a handshake, and the silence of a connection.
 func (c Config) getLinkTimeout() time.Duration { return c.ElectionTimeout * 3 / 2 }
 

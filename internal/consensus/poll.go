@@ -20,12 +20,16 @@ func (r *Replica) tickPoll() error {
 	if r.isVoting() && r.leadership.Leader != "" && !r.leadership.IsLeader {
 		return nil
 	}
+	r.sendPolls()
+	return r.evaluatePoll()
+}
+
+func (r *Replica) sendPolls() {
 	r.refreshPeers()
 	poll := &consensusv1.Poll{Incarnation: r.incarnation, SentAt: int64(r.readClock())}
 	for _, peer := range r.peers {
 		r.sendMessage(peer.Name, Message{Poll: poll})
 	}
-	return r.evaluatePoll()
 }
 
 func (r *Replica) isExpired(report *consensusv1.Report) bool {
@@ -45,6 +49,7 @@ func (r *Replica) buildReport(poll *consensusv1.Poll) *consensusv1.Report {
 		IsVoting:     r.isVoting(),
 		IsLeader:     r.leadership.IsLeader,
 		HasLeader:    r.leadership.Leader != "",
+		HasSlowDisk:  r.slowSaves.count > 0,
 		Term:         r.getHardState().GetTerm(),
 		LastPosition: encodeLogPosition(r.lastPosition),
 		Membership:   r.membership,
@@ -63,6 +68,7 @@ func (r *Replica) recordReport(sender core.NodeName, report *consensusv1.Report)
 		r.peerIncarnations[sender] = report.GetIncarnation()
 		r.earliestPollTime = max(r.earliestPollTime, r.readClock())
 	}
+	r.transferFromSlowDisk(sender)
 	if err := r.rejoinIfRemoved(r.findNewestMembership()); err != nil {
 		return err
 	}
@@ -109,7 +115,7 @@ func (r *Replica) persistTerm(term uint64) error {
 		return nil
 	}
 	hardState := &raftpb.HardState{Term: &term, Commit: new(r.getHardState().GetCommit())}
-	if err := r.options.Storage.Save(Update{Identity: r.identity, HardState: hardState}); err != nil {
+	if err := r.saveUpdate(Update{Identity: r.identity, HardState: hardState}); err != nil {
 		return err
 	}
 	return r.log.SetHardState(hardState)

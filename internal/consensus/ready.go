@@ -73,7 +73,7 @@ func (r *Replica) persistReady(ready raft.Ready) error {
 		// keep. A new commit index alone is written with the next update.
 		return nil
 	}
-	if err := r.options.Storage.Save(update); err != nil {
+	if err := r.saveUpdate(update); err != nil {
 		return err
 	}
 	r.identity = update.Identity

@@ -17,7 +17,7 @@ func (r *Replica) rejoin(generation uint64, cause string) error {
 		clear(r.reports)
 	}
 	if identity := (Identity{Generation: generation}); identity != r.identity {
-		if err := r.options.Storage.Save(Update{Identity: identity}); err != nil {
+		if err := r.saveUpdate(Update{Identity: identity}); err != nil {
 			return err
 		}
 		r.identity = identity

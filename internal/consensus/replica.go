@@ -81,6 +81,7 @@ type Replica struct {
 	floor            voteFloor
 	election         electionTimer
 	override         *pendingOverride
+	slowSaves        slowSaves
 }
 
 // NewReplica loads options.Storage into options.Application. The member starts

@@ -56,7 +56,7 @@ func (r *Replica) takeSnapshot() error {
 	if err != nil {
 		return err
 	}
-	if err := r.options.Storage.Save(Update{Identity: r.identity, HardState: r.getHardState(), Snapshot: snapshot}); err != nil {
+	if err := r.saveUpdate(Update{Identity: r.identity, HardState: r.getHardState(), Snapshot: snapshot}); err != nil {
 		return err
 	}
 	if _, err := r.log.CreateSnapshot(r.applied.Index, snapshot.GetMetadata().GetConfState(), snapshot.GetData()); err != nil {

@@ -465,7 +465,9 @@ type Report struct {
 	// Absent while joining.
 	Membership *Membership `protobuf:"bytes,9,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Identifies the process that answered.
-	Incarnation   uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The latest write to disk was slow.
+	HasSlowDisk   bool `protobuf:"varint,11,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,13 @@ func (x *Report) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Report) GetHasSlowDisk() bool {
+	if x != nil {
+		return x.HasSlowDisk
+	}
+	return false
 }
 
 // Envelope is one message between control nodes.
@@ -786,7 +795,7 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x11application_state\x18\x03 \x01(\fR\x10applicationState\"A\n" +
 	"\x04Poll\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
-	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\x89\x03\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xad\x03\n" +
 	"\x06Report\x12.\n" +
 	"\x04poll\x18\x01 \x01(\v2\x1a.gulmora.consensus.v1.PollR\x04poll\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -802,7 +811,8 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"membership\x18\t \x01(\v2 .gulmora.consensus.v1.MembershipR\n" +
 	"membership\x12 \n" +
 	"\vincarnation\x18\n" +
-	" \x01(\x04R\vincarnation\"\xdc\x01\n" +
+	" \x01(\x04R\vincarnation\x12\"\n" +
+	"\rhas_slow_disk\x18\v \x01(\bR\vhasSlowDisk\"\xdc\x01\n" +
 	"\bEnvelope\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
