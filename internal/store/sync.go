@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
+
+	"github.com/gulmora/gulmora/internal/backoff"
 )
 
 // An fsync starts when the dirty bytes reach the bytes still missing, within
@@ -14,12 +16,20 @@ const (
 	minSyncBytes = 4 << 20
 	maxSyncBytes = 64 << 20
 
+	// maxDirtyAge, with jitter, starts an fsync at a low transfer rate. Workers that
+	// share a disk would otherwise reach maxSyncBytes together, and block every other
+	// fsync on it, such as a control node's (journal/control-disk.md).
+	maxDirtyAge = 2 * time.Second
+
 	syncRetryDelay = time.Second
 )
 
 func (v *Version) requestSyncIfDueLocked() {
+	if v.syncDeadline.IsZero() {
+		v.syncDeadline = time.Now().Add(backoff.Jitter(maxDirtyAge))
+	}
 	missingBytes := v.manifest.TotalBytes() - v.verifiedBytes
-	if missingBytes == 0 || v.dirtyBytes >= min(max(missingBytes, minSyncBytes), maxSyncBytes) {
+	if missingBytes == 0 || v.dirtyBytes >= min(max(missingBytes, minSyncBytes), maxSyncBytes) || time.Until(v.syncDeadline) <= 0 {
 		select {
 		case v.syncRequests <- struct{}{}:
 		default:
@@ -54,7 +64,7 @@ func (v *Version) syncDirtyFiles() error {
 	v.updateState(func() {
 		blocks, includesLayout = v.dirty.Clone(), v.layoutDirty
 		v.dirty.ClearAll()
-		v.dirtyBytes, v.layoutDirty, v.syncing = 0, false, true
+		v.dirtyBytes, v.syncDeadline, v.layoutDirty, v.syncing = 0, time.Time{}, false, true
 	})
 	paths := v.listPathsOfBlocks(blocks)
 	if includesLayout {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 	"golang.org/x/sync/semaphore"
@@ -39,6 +40,9 @@ type Version struct {
 	// dirty has the blocks that were verified after the last fsync started.
 	dirty      *bitset.BitSet
 	dirtyBytes int64
+	// A block that is verified after syncDeadline starts an fsync. The first block
+	// after each fsync sets it.
+	syncDeadline time.Time
 	// layoutDirty is set while the manifest or a directory may need an fsync.
 	layoutDirty bool
 	// layoutSuspect is set when a file may be absent or have the wrong size.
