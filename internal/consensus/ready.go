@@ -20,6 +20,18 @@ func (r *Replica) processReady() error {
 			r.sendRaftMessage(message)
 		}
 	}
+	if ready.HardState != nil {
+		if err := r.log.SetHardState(ready.HardState); err != nil {
+			return err
+		}
+	}
+	committed := ready.CommittedEntries
+	if r.canApplyBeforeWrite() {
+		if err := r.applyEntries(committed); err != nil {
+			return err
+		}
+		committed = nil
+	}
 	if err := r.persistReady(ready); err != nil {
 		return err
 	}
@@ -28,11 +40,17 @@ func (r *Replica) processReady() error {
 			r.sendRaftMessage(message)
 		}
 	}
-	if err := r.applyEntries(ready.CommittedEntries); err != nil {
+	if err := r.applyEntries(committed); err != nil {
 		return err
 	}
 	r.raft.Advance(ready)
 	return r.rejoinIfRemoved(r.membership)
+}
+
+// canApplyBeforeWrite reports whether this member leads and has every committed
+// entry on disk. Its responses then need not wait for the write of later entries.
+func (r *Replica) canApplyBeforeWrite() bool {
+	return r.isLeading() && r.getHardState().GetCommit() <= r.lastPosition.Index
 }
 
 func isFromLeader(message *raftpb.Message) bool {
@@ -60,11 +78,6 @@ func (r *Replica) sendRaftMessage(message *raftpb.Message) {
 }
 
 func (r *Replica) persistReady(ready raft.Ready) error {
-	if ready.HardState != nil {
-		if err := r.log.SetHardState(ready.HardState); err != nil {
-			return err
-		}
-	}
 	update := Update{Identity: r.identity, HardState: r.getHardState(), Entries: ready.Entries}
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		update.Identity.RaftID, update.Snapshot, update.DiscardsLog = r.raftID, ready.Snapshot, true

@@ -92,9 +92,9 @@ type unaryCall[Response any] func(ctx context.Context, httpClient connect.HTTPCl
 
 // callHedged calls the preferred control node, then all others if it fails or
 // is slow, and returns the first definite result. serverWait is how long the
-// server may hold the request.
-func callHedged[Response any](ctx context.Context, client *Client, serverWait time.Duration, call unaryCall[Response]) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, serverWait+attemptTimeout)
+// server may hold the request, and timeout how much longer the call may take.
+func callHedged[Response any](ctx context.Context, client *Client, serverWait, timeout time.Duration, call unaryCall[Response]) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, serverWait+timeout)
 	hedge, startHedge := context.WithTimeout(ctx, serverWait+hedgeDelay)
 	defer startHedge()
 	defer cancel() // Runs first, so that calls that are still waiting never start.
@@ -140,7 +140,7 @@ func callHedged[Response any](ctx context.Context, client *Client, serverWait ti
 func callWithRetry[Response any](ctx context.Context, client *Client, serverWait time.Duration, call unaryCall[Response]) (*Response, error) {
 	retry := backoff.Backoff{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond}
 	for start := time.Now(); ; {
-		response, err := callHedged(ctx, client, serverWait, call)
+		response, err := callHedged(ctx, client, serverWait, attemptTimeout, call)
 		if !errors.Is(err, ErrUnavailable) || time.Since(start) >= retryTimeout {
 			return response, err
 		}

@@ -23,6 +23,8 @@ const (
 	// clockPollInterval bounds the delay of a renewal after a suspend or a clock step.
 	clockPollInterval = 50 * time.Millisecond
 	releaseTimeout    = 2 * time.Second
+	// renewalTimeout is the default lease TTL: any faster grant still extends the lease.
+	renewalTimeout = 10 * time.Second
 )
 
 // LeaseCallbacks connect a LeaseKeeper to its router. Run calls them, one at a
@@ -148,7 +150,7 @@ func (k *LeaseKeeper) newRequest() *controlv1.RenewRequest {
 
 func (k *LeaseKeeper) sendRenewal(ctx context.Context, request *controlv1.RenewRequest) renewalResult {
 	start := time.Now()
-	response, err := callHedged(ctx, k.client, 0, func(ctx context.Context, httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.RenewResponse], error) {
+	response, err := callHedged(ctx, k.client, 0, renewalTimeout, func(ctx context.Context, httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.RenewResponse], error) {
 		return controlv1connect.NewNodeServiceClient(httpClient, baseURL, controlapi.WithRequestCompression()).Renew(ctx, connect.NewRequest(request))
 	})
 	return renewalResult{response, err, time.Since(start)}
