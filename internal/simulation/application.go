@@ -3,6 +3,7 @@ package simulation
 import (
 	"encoding/binary"
 
+	"github.com/gulmora/gulmora/internal/clock"
 	"github.com/gulmora/gulmora/internal/consensus"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/coordinator"
@@ -26,7 +27,8 @@ type checkedApplication struct {
 	cursor historyCursor
 	// isOverridden is true from an accepted override until the next snapshot is
 	// restored. Entries that apply meanwhile may be uncommitted.
-	isOverridden bool
+	isOverridden        bool
+	leadershipChangedAt clock.Instant
 }
 
 // Apply implements consensus.Application.
@@ -41,6 +43,7 @@ func (a *checkedApplication) Apply(entry consensus.Entry) error {
 	if isNewest := w.checker.checkEntry(a.node, a.cursor, entry); !isNewest {
 		return nil
 	}
+	w.checker.checkEntryPosition(entry)
 	w.checker.checkLiveSet(a.GetState())
 	after := a.GetState().GetDesiredState()
 	if after.GetEpoch() != previousEpoch {
@@ -83,7 +86,7 @@ func (a *checkedApplication) RestoreSnapshot(snapshot consensus.Entry) error {
 
 // SetLeadership implements consensus.Application.
 func (a *checkedApplication) SetLeadership(leadership consensus.Leadership) {
-	a.node.leadership = leadership
+	a.node.leadership, a.leadershipChangedAt = leadership, a.node.Now().Boot
 	if leadership.Leader == a.node.Name {
 		a.node.world.checker.checkLeader(a.node, a.cursor.Generation, leadership.Term)
 	}
@@ -96,6 +99,8 @@ func (a *checkedApplication) Advance(consensus.Log) { a.Coordinator.Advance(a) }
 // Propose implements consensus.Log.
 func (a *checkedApplication) Propose(data []byte) (consensus.Position, error) {
 	position, err := a.node.replica.Propose(data)
-	a.node.world.checker.proposalTimes[position] = a.node.world.now
+	if err == nil {
+		a.node.world.checker.checkProposal(position, data, a.node.Now().Boot.Sub(a.leadershipChangedAt))
+	}
 	return position, err
 }

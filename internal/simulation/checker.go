@@ -21,10 +21,10 @@ const reportLifetime = 3 * time.Second
 type checker struct {
 	world *world
 
-	entries       map[historyCursor]consensus.Entry
-	highestIndex  uint64
-	proposalTimes map[consensus.Position]time.Duration
-	leaders       map[generationKey[uint64]]processID
+	entries      map[historyCursor]consensus.Entry
+	highestIndex uint64
+	proposals    map[consensus.Position]proposalRecord
+	leaders      map[generationKey[uint64]]processID
 	// controlFreezeDuration is time that a leader's clock may not have counted toward reportLifetime.
 	controlFreezeDuration time.Duration
 
@@ -53,7 +53,7 @@ func newChecker(w *world) *checker {
 	return &checker{
 		world:              w,
 		entries:            map[historyCursor]consensus.Entry{},
-		proposalTimes:      map[consensus.Position]time.Duration{},
+		proposals:          map[consensus.Position]proposalRecord{},
 		leaders:            map[generationKey[uint64]]processID{},
 		visibleVersions:    map[core.Epoch]core.VersionName{},
 		rolloutIDsByKey:    map[generationKey[string]]uint64{},
@@ -147,7 +147,7 @@ func (c *checker) checkCommit(state *epoch.State, generation uint64, position co
 	}
 	c.checkRolloutOutcome(generation, rollout, false)
 	if rollout.GetKind() != controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY {
-		c.checkGate(state.GetDesiredState(), c.proposalTimes[position])
+		c.checkGate(state.GetDesiredState(), c.proposals[position].proposedAt)
 	}
 }
 

@@ -26,6 +26,12 @@ const (
 	InvariantLogAgreement Invariant = "log agreement"
 	// InvariantSingleLeader requires that at most one process leads a term.
 	InvariantSingleLeader Invariant = "single leader"
+	// InvariantLocalProposal requires that an entry applies only at the position at
+	// which a leader proposed it. Times in its decision hold on that leader's clock alone.
+	InvariantLocalProposal Invariant = "local proposal"
+	// InvariantExpiryGrace requires that a new leader proposes no expiry before
+	// routers have had two renewal periods to find it.
+	InvariantExpiryGrace Invariant = "expiry grace"
 	// InvariantNoFailure requires that no node panics or stops with an error.
 	InvariantNoFailure Invariant = "no failure"
 	// InvariantLiveness requires that, after the faults, every control node becomes

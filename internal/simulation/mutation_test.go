@@ -25,6 +25,13 @@ type mutation struct {
 	Name  string       `yaml:"name"`
 	Rule  string       `yaml:"rule"`
 	Edits []sourceEdit `yaml:"edits"`
+	// UnitTest, if set, must detect the mutation instead of TestSeeds.
+	UnitTest *unitTest `yaml:"unit_test"`
+}
+
+type unitTest struct {
+	Package string `yaml:"package"`
+	Name    string `yaml:"name"`
 }
 
 type sourceEdit struct {
@@ -42,13 +49,24 @@ func TestMutations(t *testing.T) {
 			if *mutationSeedCount == 0 {
 				return
 			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-timeout=0",
-				"-run", "^TestSeeds$", ".", "-ignore-liveness", "-seeds", fmt.Sprint(*mutationSeedCount)).CombinedOutput()
-			match := violationPattern.FindStringSubmatch(string(output))
+			if test := mutated.UnitTest; test != nil {
+				require.Contains(t, runMutatedTest(t, overlayPath, test.Name, "../"+test.Package), "--- FAIL: "+test.Name)
+				t.Logf("%s: %s failed", mutated.Name, test.Name)
+				return
+			}
+			output := runMutatedTest(t, overlayPath, "TestSeeds", ".", "-ignore-liveness", "-seeds", fmt.Sprint(*mutationSeedCount))
+			match := violationPattern.FindStringSubmatch(output)
 			require.NotNil(t, match, "no violation without the rule %q:\n%.2000s", mutated.Rule, output)
 			t.Logf("%s: seed %s violated %q", mutated.Name, match[1], match[2])
 		})
 	}
+}
+
+// runMutatedTest returns the output of `go test`. arguments are a package and its flags.
+func runMutatedTest(t *testing.T, overlayPath, testName string, arguments ...string) string {
+	arguments = append([]string{"test", "-overlay", overlayPath, "-vet=off", "-timeout=0", "-run", "^" + testName + "$"}, arguments...)
+	output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+	return string(output)
 }
 
 // writeOverlay writes edited copies of source files, and returns the argument of `go test -overlay`.

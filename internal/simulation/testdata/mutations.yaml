@@ -86,6 +86,12 @@
     - file: epoch/leases.go
       old: "holder.GetGrantIndex() != expiry.GetGrantIndex()"
       new: "false"
+- name: no-expiry-grace-period
+  rule: A new leader expires nobody for two renewal periods.
+  edits:
+    - file: coordinator/renewals.go
+      old: "s.now.Sub(s.electedAt) < expiryGracePeriod || "
+      new: ""
 - name: drain-leaves-live-set
   rule: Drain and remove only stop renewals.
   edits:
@@ -189,6 +195,20 @@
     - file: coordinator/coordinator.go
       old: "c.fenceAppendedAt = committed.AppendedAt"
       new: ""
+- name: proposals-forwarded
+  rule: A deposed leader's proposal never reaches its successor's log.
+  edits:
+    - file: consensus/replica.go
+      old: "DisableProposalForwarding: true"
+      new: "DisableProposalForwarding: false"
+    - file: consensus/replica.go
+      old: "!r.isLeading() || r.raft.Propose(data)"
+      new: "r.raft.Propose(data)"
+    - file: consensus/replica.go
+      old: "r.publishLeadership()\n\t\tr.options.Application.Advance(r)"
+      new: "r.options.Application.Advance(r); r.publishLeadership()"
+  # The last two edits remove further guards: Propose checks the leadership, and
+  # the application learns of its end before it can propose.
 - name: activation-before-fence
   rule: A scheduled activation waits for the fence.
   edits:
@@ -397,3 +417,26 @@
     - file: epoch/recovery.go
       old: "max(newest.GetHighestEpoch(), reported.GetHighestEpoch())"
       new: "newest.GetHighestEpoch()"
+
+# Code that the simulation does not run. The named unit test must fail instead.
+- name: silent-workers-reported
+  rule: A report counts only workers that were heard from within 2 s.
+  unit_test: {package: router/dispatch, name: TestReportOmitsWorkerAfterTwoSecondsOfSilence}
+  edits:
+    - file: router/dispatch/worker.go
+      old: " || connected.client.SinceLastReceive() > reportMaxSilence"
+      new: ""
+- name: worker-ignores-digest
+  rule: A worker refuses a request unless it has loaded exactly that digest.
+  unit_test: {package: worker, name: TestThirdVersionWaitsForTheOldestToDrain}
+  edits:
+    - file: worker/streams.go
+      old: "digest, err := core.DigestFromBytes(request.Digest)"
+      new: "digest, err := core.DigestFromBytes(request.Digest); if t.instances[digest] == nil { for digest = range t.instances {} }"
+- name: state-machine-version-ignored
+  rule: A control node does not apply an entry of a newer state machine version.
+  unit_test: {package: epoch, name: TestOtherStateMachineVersionIsAnError}
+  edits:
+    - file: epoch/state.go
+      old: "core.CheckFormatVersion(message.GetStateMachineVersion(), StateMachineVersion)"
+      new: "nil"
