@@ -63,7 +63,8 @@ func appendMessage(buffer []byte, message scheduler.Message, payloadSize int) []
 		return appendFields(buffer, typeReject, m.Version, nil, uint32(m.Block))
 	case scheduler.Announcement:
 		return appendFields(buffer, typeAnnouncement, m.Version, m.Blocks,
-			uint32(m.Status.Health), encodeBool(m.Status.HasManifest), uint32(m.Status.UnsentStripes), m.HeldCount)
+			uint32(m.Status.Health), encodeBool(m.Status.HasManifest), encodeBool(m.Status.HasYielded),
+			uint32(m.Status.UnsentStripes), m.HeldCount)
 	case scheduler.Unavailable:
 		return appendFields(buffer, typeUnavailable, m.Version, nil, uint32(m.ID))
 	case scheduler.BlockData:
@@ -221,6 +222,7 @@ func (d *fieldDecoder) readStatus() scheduler.Status {
 	return scheduler.Status{
 		Health:        scheduler.Health(d.readVarint(uint32(scheduler.HealthGood))),
 		HasManifest:   d.readVarint(1) == 1,
+		HasYielded:    d.readVarint(1) == 1,
 		UnsentStripes: d.readStripes(),
 	}
 }

@@ -28,7 +28,7 @@ var exampleMessages = []struct {
 	{message: scheduler.Announcement{Version: 8}},
 	{message: scheduler.Announcement{
 		Version:   9,
-		Status:    scheduler.Status{Health: scheduler.HealthLagging, HasManifest: true, UnsentStripes: 2},
+		Status:    scheduler.Status{Health: scheduler.HealthLagging, HasManifest: true, HasYielded: true, UnsentStripes: 2},
 		HeldCount: 1000,
 		Blocks:    []scheduler.BlockIndex{4, 900},
 	}},

@@ -32,7 +32,8 @@ const (
 	HealthAbsent Health = iota
 	// HealthFailed means that the node cannot write the version, or recently found it corrupt.
 	HealthFailed
-	// HealthLagging means that the node receives blocks slower than its neighbors.
+	// HealthLagging means that the node receives blocks slower than its neighbors,
+	// or has yet to catch up with them after an interruption.
 	HealthLagging
 	// HealthGood is the normal state.
 	HealthGood
@@ -42,6 +43,8 @@ const (
 type Status struct {
 	Health      Health
 	HasManifest bool
+	// HasYielded is true if Health has been below HealthGood during the download.
+	HasYielded bool
 	// UnsentStripes have blocks that no other site is known to hold.
 	UnsentStripes StripeMask
 }

@@ -12,6 +12,9 @@ const (
 	// source that does not yet need a version still counts as healthy.
 	localPresumptionPeriod  = 1500 * time.Millisecond
 	remotePresumptionPeriod = 4 * time.Second
+	// permanentHolderCount is the number of leading candidates that may keep a duty
+	// after those before them have recovered. No worker then keeps more than two.
+	permanentHolderCount = 3
 )
 
 // updateSubscriptions reacts to changes in the health and usability of sources.
@@ -74,6 +77,10 @@ func (s *Scheduler) planSubscriptions(v *version) {
 
 // addSource plans to fetch stripes from member, and returns the health of member.
 func (p *planner) addSource(member *core.Member, stripes StripeMask) Health {
+	return p.addSubscription(member, stripes).getHealth(p.scheduler.now)
+}
+
+func (p *planner) addSubscription(member *core.Member, stripes StripeMask) *subscription {
 	s := p.scheduler
 	source := s.ensurePeer(member)
 	_, sub := s.findSubscription(p.version.key, source)
@@ -90,7 +97,7 @@ func (p *planner) addSource(member *core.Member, stripes StripeMask) Health {
 		stripes |= p.version.fallbackStripes
 	}
 	p.stripes[sub] |= stripes
-	return sub.getHealth(s.now)
+	return sub
 }
 
 // findOwnedStripes returns the stripes that this node fetches for its site.
@@ -143,7 +150,7 @@ func (p *planner) addPredecessors(health Health) bool {
 }
 
 func (p *planner) isFirstInPreference(stripe int, health Health) bool {
-	for _, worker := range p.scheduler.topology.local.listPreference(stripe) {
+	for _, worker := range p.orderCandidates(p.scheduler.topology.local.listCandidates(stripe)) {
 		if worker.Name == p.scheduler.self.Name {
 			break
 		}
@@ -152,6 +159,29 @@ func (p *planner) isFirstInPreference(stripe int, health Health) bool {
 		}
 	}
 	return true
+}
+
+// orderCandidates returns the members of candidates in their current order of
+// preference. A backup keeps a duty that the workers before it have yielded,
+// because a second handover would empty the request pipelines again.
+func (p *planner) orderCandidates(candidates candidateList) []*core.Member {
+	members := candidates.members
+	if !candidates.hasBackups {
+		return members
+	}
+	index := slices.IndexFunc(members[:permanentHolderCount], func(member *core.Member) bool { return !p.hasYielded(member) })
+	if index <= 0 {
+		return members
+	}
+	return slices.Concat(members[index:index+1], members[:index], members[index+1:])
+}
+
+// hasYielded returns Status.HasYielded of member, and plans to watch it.
+func (p *planner) hasYielded(member *core.Member) bool {
+	if member.Name == p.scheduler.self.Name {
+		return p.version.hasYielded
+	}
+	return p.addSubscription(member, 0).status.HasYielded
 }
 
 func (p *planner) addLocalOrigins(stripes StripeMask) {
@@ -164,10 +194,10 @@ func (p *planner) addLocalOrigins(stripes StripeMask) {
 
 // addUpstreamSources plans to fetch stripes from the local origins and from one
 // member of each list in contactLists.
-func (p *planner) addUpstreamSources(contactLists [][]*core.Member, stripes StripeMask) {
+func (p *planner) addUpstreamSources(contactLists []candidateList, stripes StripeMask) {
 	p.addLocalOrigins(stripes)
 	for _, contacts := range contactLists {
-		p.addHealthiestSource(contacts, stripes)
+		p.addHealthiestSource(p.orderCandidates(contacts), stripes)
 	}
 }
 

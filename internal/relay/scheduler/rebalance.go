@@ -26,6 +26,14 @@ type arrivalMeter struct {
 	lastCounts, counts [distanceCount]int
 	// peakCount is the largest total of any period.
 	peakCount int
+	// peakOriginCount is the largest count from local origins of any period.
+	peakOriginCount int
+	// lastExportedCount and exportedCount are the unsent blocks that left this node in the same two periods.
+	lastExportedCount, exportedCount int
+}
+
+func sumArrivals(counts [distanceCount]int) int {
+	return counts[distanceLocalWorker] + counts[distanceLocalOrigin] + counts[distanceRemote]
 }
 
 func (s *Scheduler) checkBalance(v *version) {
@@ -33,11 +41,14 @@ func (s *Scheduler) checkBalance(v *version) {
 	if s.now-meter.startedAt < arrivalPeriod {
 		return
 	}
-	arrivalCount := 0
-	for _, count := range meter.counts {
-		arrivalCount += count
+	arrivalCount := sumArrivals(meter.counts)
+	*meter = arrivalMeter{
+		startedAt:         s.now,
+		lastCounts:        meter.counts,
+		peakCount:         max(meter.peakCount, arrivalCount),
+		peakOriginCount:   max(meter.peakOriginCount, meter.counts[distanceLocalOrigin]),
+		lastExportedCount: meter.exportedCount,
 	}
-	*meter = arrivalMeter{startedAt: s.now, lastCounts: meter.counts, peakCount: max(meter.peakCount, arrivalCount)}
 	isStripeFinished := v.needed.getStripes()|v.pending.getStripes() != AllStripes
 	isFarBehind := lagFactor*arrivalCount < meter.peakCount && v.needed.countBlocks() > backlogPeriodCount*arrivalCount
 	if !v.isRebalancing && v.ownedStripes != 0 && isStripeFinished && isFarBehind && !s.isExporting(v) {

@@ -201,6 +201,9 @@ func (s *Scheduler) sendRequest(v *version, sub *subscription) bool {
 	if v.isPaused || !sub.isResponsive() || len(sub.requests) >= sub.window.getSize() || s.limiter.isExhausted(sub.peer) {
 		return false
 	}
+	if sub.peer.distance == distanceLocalOrigin && v.isAheadOfExports(s.now) {
+		return false
+	}
 	next := request{id: s.lastRequestID + 1, sentAt: s.now, deliveredCount: sub.window.deliveredCount}
 	assignedStripes := s.getAssignedStripes(v, sub)
 	// Only a worker takes unsent blocks, because only workers relay them.

@@ -75,6 +75,7 @@ func (s *Scheduler) IsActive() bool {
 func (s *Scheduler) SetDesiredState(now time.Duration, state DesiredState) {
 	s.now = now
 	s.limiter.siteBytesPerSecond = state.SiteBytesPerSecond
+	isFirstState := s.members == nil
 	if !slices.Equal(s.members, state.Members) {
 		s.members = state.Members
 		s.topology = newTopology(&s.self, state.Members)
@@ -87,6 +88,10 @@ func (s *Scheduler) SetDesiredState(now time.Duration, state DesiredState) {
 			versions[index] = newVersion(key, now)
 		}
 		versions[index].isPlanStale = true
+		if isFirstState {
+			// The download may have begun before this process started.
+			versions[index].recovery.recordInterruption(now)
+		}
 	}
 	s.versions = versions
 	for _, v := range previous {
@@ -109,6 +114,7 @@ func (s *Scheduler) Tick(now time.Duration) {
 		v.isPaused = isPreempted || now < v.retryAt
 		isPreempted = isPreempted || !v.isStalled(now)
 		s.checkLag(v)
+		s.checkRecovery(v)
 		s.checkBalance(v)
 		s.checkRequests(v)
 		s.updateSubscriptions(v)

@@ -91,6 +91,7 @@ func (s *Scheduler) removeSubscriptions(v *version, shouldRemove func(*subscript
 
 func (s *Scheduler) handleAnnouncement(v *version, sub *subscription, announcement Announcement) {
 	hasHealthChanged := announcement.Status.Health != sub.status.Health
+	v.isPlanStale = v.isPlanStale || announcement.Status.HasYielded != sub.status.HasYielded
 	sub.status, sub.heldCount = announcement.Status, int(announcement.HeldCount)
 	for _, block := range announcement.Blocks {
 		if int(block) < v.blockCount {
@@ -98,7 +99,7 @@ func (s *Scheduler) handleAnnouncement(v *version, sub *subscription, announceme
 			v.updateCandidates(block)
 		}
 	}
-	if hasHealthChanged {
+	if hasHealthChanged || v.isPlanStale {
 		s.updateSubscriptions(v)
 	}
 	s.requestManifest(v)

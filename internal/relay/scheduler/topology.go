@@ -55,17 +55,40 @@ func (s *site) getRelayGroup() []*core.Member {
 	return s.workers[:min(relayGroupSize, len(s.workers))]
 }
 
-// listPreference returns the relay group in the order in which its workers take over duty.
+// listPreference returns the relay group in the order in which its workers take
+// over duty: the default worker, its backup, the other backups, and only then
+// workers that have a duty already. Of those, the one with the same duty for the
+// other stripe is first, which keeps owners and contacts apart.
 func (s *site) listPreference(duty int) []*core.Member {
 	group := s.getRelayGroup()
+	if len(group) == 0 {
+		return nil
+	}
+	ranks := []int{duty % len(group)}
+	for _, offset := range [dutyCount]int{0, 2, 3, 1} {
+		ranks = append(ranks, dutyCount+(duty^offset))
+	}
+	for offset := range dutyCount {
+		ranks = append(ranks, duty^offset)
+	}
 	preference := make([]*core.Member, 0, len(group))
-	for step := 0; len(preference) < len(group); step++ {
-		rank := (duty+step/2)%dutyCount + step%2*dutyCount
-		if worker := group[rank%len(group)]; !slices.Contains(preference, worker) {
-			preference = append(preference, worker)
+	for _, rank := range ranks {
+		if rank < len(group) && !slices.Contains(preference, group[rank]) {
+			preference = append(preference, group[rank])
 		}
 	}
 	return preference
+}
+
+// candidateList has the members that may perform a duty, in order of preference.
+type candidateList struct {
+	members []*core.Member
+	// hasBackups is true if the site has a backup for every duty.
+	hasBackups bool
+}
+
+func (s *site) listCandidates(duty int) candidateList {
+	return candidateList{members: s.listPreference(duty), hasBackups: len(s.workers) >= relayGroupSize}
 }
 
 // listContacts returns, in order of preference, the members from which another
@@ -74,17 +97,17 @@ func (s *site) listPreference(duty int) []*core.Member {
 //
 // The first is not the stripe's owner, whose requests and TCP acknowledgements
 // would queue behind its own uploads. An owner beside an origin sends neither.
-func (s *site) listContacts(stripe int) []*core.Member {
+func (s *site) listContacts(stripe int) candidateList {
 	duty := StripeCount + stripe
 	if len(s.origins) > 0 {
 		duty = stripe
 	}
-	contacts := s.listPreference(duty)
+	contacts := s.listCandidates(duty)
 	if len(s.workers) > relayGroupSize {
-		contacts = append(contacts, s.workers[relayGroupSize])
+		contacts.members = append(contacts.members, s.workers[relayGroupSize])
 	}
 	for index := range s.origins {
-		contacts = append(contacts, s.origins[(stripe+index)%len(s.origins)])
+		contacts.members = append(contacts.members, s.origins[(stripe+index)%len(s.origins)])
 	}
 	return contacts
 }
@@ -95,7 +118,7 @@ type topology struct {
 	// rank is the index of this node in local.workers, or -1 if it is not there.
 	rank int
 	// contacts[stripe] has one list of contacts for each other site.
-	contacts [StripeCount][][]*core.Member
+	contacts [StripeCount][]candidateList
 	// isFirstOriginSite is true in at most one site: the first by name that has an origin.
 	isFirstOriginSite bool
 }
@@ -213,7 +236,7 @@ func (t *topology) listStandbyPeers() []*core.Member {
 		}
 		peers = append(peers, t.local.origins...)
 		for _, contacts := range t.contacts[stripe] {
-			peers = append(peers, contacts[0])
+			peers = append(peers, contacts.members[0])
 		}
 	}
 	return peers

@@ -131,6 +131,7 @@ func (s *Scheduler) serveBlock(subscriber Subscriber, message BlockRequest) {
 	s.sendToSubscriber(subscriber.ID, BlockData(message))
 	if subscriber.IsRemote && v.unsent.contains(message.Block) {
 		v.markExported(message.Block)
+		v.arrivals.exportedCount++
 		s.flushDueFeeds()
 	}
 }
@@ -160,7 +161,7 @@ func (s *Scheduler) getStatus(v *version, subscriber Subscriber) Status {
 	if v == nil {
 		return Status{}
 	}
-	status := Status{Health: v.getHealth(s.now), HasManifest: v.hasManifest}
+	status := Status{Health: v.getHealth(s.now), HasManifest: v.hasManifest, HasYielded: v.hasYielded}
 	if subscriber.IsRemote {
 		status.UnsentStripes = v.unsent.getStripes() | v.getIncomingStripes()
 	}

@@ -82,6 +82,9 @@ type version struct {
 	retryAt  time.Duration
 	// unreliableUntil is the end of the penalty for the last lost block.
 	unreliableUntil time.Duration
+	// hasYielded is true once a Tick has found the health below HealthGood.
+	hasYielded bool
+	recovery   recovery
 
 	// isRebalancing is true once one stripe is finished and another is far behind.
 	isRebalancing bool
@@ -94,6 +97,7 @@ func newVersion(key VersionKey, now time.Duration) *version {
 	return &version{
 		key:        key,
 		progressAt: now,
+		recovery:   recovery{heardAt: now},
 		latencies:  [distanceCount]time.Duration{initialLocalLatency, initialLocalLatency, initialRemoteLatency},
 	}
 }
@@ -108,7 +112,7 @@ func (v *version) getHealth(now time.Duration) Health {
 	switch {
 	case v.isFailed && !v.isComplete(), now < v.unreliableUntil:
 		return HealthFailed
-	case now < v.lag.laggingUntil, v.isRehashing(), v.hasManifest && !v.isStaged && v.isStalled(now):
+	case now < v.lag.laggingUntil, v.isRehashing(), v.recovery.isActive && !v.isComplete(), v.hasManifest && !v.isStaged && v.isStalled(now):
 		return HealthLagging
 	default:
 		return HealthGood

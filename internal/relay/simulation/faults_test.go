@@ -76,14 +76,13 @@ func TestVerySlowLinksDoNotCollapse(t *testing.T) {
 	requireCompletion(t, fleet, fleet.ListRunningWorkers(), 3*slowFloor)
 }
 
-// Nothing shows this fault until the other stripe is finished, so the site fetches
-// again what the owner has kept to itself: half of the second half of the model.
 func TestOwnerThatOnlyUploadsSlowlyIsBypassed(t *testing.T) {
 	t.Parallel()
 	fleet := rolloutCase{sizes: makeSizes(4, 5)}.startRollout(6)
 	fleet.RunFor(floor / 2)
 	fleet.Sites[3].Workers[0].Egress.Bandwidth = floorBandwidth / 10
-	requireCompletion(t, fleet, fleet.ListRunningWorkers(), floor*125/100*107/100)
+	requireCompletion(t, fleet, fleet.ListRunningWorkers(), floor*107/100)
+	require.LessOrEqual(t, countCopies(fleet, model).maxIntoSite, 1.05)
 }
 
 // At 800 blocks a second, many blocks are still spreading while the next are requested.

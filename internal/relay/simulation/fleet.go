@@ -1,6 +1,6 @@
 // Package simulation runs the block scheduler of every node of a fleet over a
-// simulated network, deterministically. It models delays, bandwidth caps and
-// faults. It does not model TCP, processors or disk speed.
+// simulated network, deterministically. It models delays, bandwidth caps,
+// faults and the rehash after a restart. It does not model TCP or disk speed.
 package simulation
 
 import (

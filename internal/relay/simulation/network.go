@@ -74,7 +74,8 @@ func (s *stream) sendMessage(message scheduler.Message) {
 
 func (s *stream) reserveBytes(byteCount int) time.Duration {
 	now := s.from.fleet.now
-	doneAt := max(s.from.Egress.reserveBytes(now, byteCount), s.to.Ingress.reserveBytes(now, byteCount))
+	doneAt := max(s.from.Egress.reserveBytes(now, byteCount), s.to.Ingress.reserveBytes(now, byteCount),
+		s.from.Processor.reserveBytes(now, byteCount), s.to.Processor.reserveBytes(now, byteCount))
 	if s.from.site != s.to.site {
 		doneAt = max(doneAt, s.getLink().reserveBytes(now, byteCount),
 			s.from.site.Egress.reserveBytes(now, byteCount), s.to.site.Ingress.reserveBytes(now, byteCount))
@@ -86,7 +87,7 @@ func (s *stream) transmitQuantum() {
 	fleet := s.from.fleet
 	size := fleet.getMessageSize(s.unsent[0])
 	quantum := size - s.sentBytes
-	isMachineCapped := s.from.Egress.Bandwidth > 0 || s.to.Ingress.Bandwidth > 0
+	isMachineCapped := max(s.from.Egress.Bandwidth, s.to.Ingress.Bandwidth, s.from.Processor.Bandwidth, s.to.Processor.Bandwidth) > 0
 	if s.from.site != s.to.site || isMachineCapped && !fleet.SendsWholeLocalBlocks {
 		quantum = min(quantum, fleet.model.BlockBytes/quantaPerBlock+messageOverheadBytes)
 	}

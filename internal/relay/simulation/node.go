@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	versionKey          = scheduler.VersionKey(1)
+	// Every node holds the version currentKey, and the rollout is of targetKey.
+	currentKey          = scheduler.VersionKey(1)
+	targetKey           = scheduler.VersionKey(2)
 	redialDelay         = time.Second
 	retransmissionDelay = 500 * time.Millisecond
 	// handshakeDelayCount is the number of one-way delays in a TCP and a TLS handshake.
@@ -24,12 +26,16 @@ const (
 type Node struct {
 	Member          core.Member
 	Ingress, Egress Resource
+	// Processor is shared by the bytes that the node receives and sends.
+	Processor Resource
 	// Blocks is the content of the disk, which survives Kill.
 	Blocks *bitset.BitSet
 	// IsFrozen stops the process and leaves its connections open.
 	IsFrozen bool
 	// IsDiskFull makes every write fail.
 	IsDiskFull bool
+	// RehashDuration is the time from Start until the stored versions are rehashed.
+	RehashDuration time.Duration
 	// CompletedAt is the time from the rollout's start to the last block, or 0 before it.
 	CompletedAt time.Duration
 	// MaxSourceCount is the largest number of peers that the node has dialed at once.
@@ -39,6 +45,7 @@ type Node struct {
 	site        *Site
 	heldCount   int
 	hasManifest bool
+	rehash      rehash
 	// scheduler is nil while the node is killed.
 	scheduler   *scheduler.Scheduler
 	sources     map[core.NodeName]*connection
@@ -56,6 +63,7 @@ type connection struct {
 func (n *Node) Start() {
 	started := scheduler.New(n.Member, scheduler.Options{Seed: n.fleet.random.Uint64(), PipelineDuration: scheduler.DefaultPipelineDuration})
 	n.scheduler, n.sources, n.subscribers = started, map[core.NodeName]*connection{}, map[scheduler.SubscriberID]*connection{}
+	n.rehash = rehash{startedAt: n.fleet.now, duration: n.RehashDuration, includesTarget: n.hasManifest}
 	n.applyDesiredState()
 	var tick func()
 	tick = func() {
@@ -63,7 +71,10 @@ func (n *Node) Start() {
 			return
 		}
 		if !n.IsFrozen {
-			n.update(func(now time.Duration) { started.Tick(now) })
+			n.update(func(now time.Duration) {
+				n.advanceRehash(now)
+				started.Tick(now)
+			})
 		}
 		n.fleet.scheduleAfter(scheduler.TickInterval, tick)
 	}
@@ -86,24 +97,19 @@ func (n *Node) Kill() {
 func (n *Node) isRunning() bool { return n.scheduler != nil && !n.IsFrozen }
 
 func (n *Node) applyDesiredState() {
-	state := scheduler.DesiredState{Members: n.fleet.members, SiteBytesPerSecond: float64(n.fleet.SiteBandwidthLimit)}
+	state := scheduler.DesiredState{
+		Members:            n.fleet.members,
+		Versions:           []scheduler.VersionKey{currentKey},
+		SiteBytesPerSecond: float64(n.fleet.SiteBandwidthLimit),
+	}
 	if n.fleet.isRollingOut {
-		state.Versions = []scheduler.VersionKey{versionKey}
+		state.Versions = append(state.Versions, targetKey)
 	}
 	n.update(func(now time.Duration) {
 		n.scheduler.SetDesiredState(now, state)
-		if n.hasManifest {
-			n.stageVersion(now)
-		}
+		n.reportInventories(now)
+		n.scheduler.Tick(now)
 	})
-}
-
-func (n *Node) stageVersion(now time.Duration) {
-	n.hasManifest, n.heldCount = true, int(n.Blocks.Count())
-	n.scheduler.SetInventory(now, versionKey, scheduler.Inventory{
-		BlockCount: n.fleet.model.BlockCount, BlockBytes: n.fleet.model.BlockBytes, Held: n.Blocks,
-	})
-	n.scheduler.Tick(now)
 }
 
 // update calls change unless the node is killed, and then carries out the effects.
@@ -188,7 +194,9 @@ func (n *Node) receiveMessage(now time.Duration, source core.NodeName, message s
 	}
 	n.scheduler.HandleSourceMessage(now, source, message)
 	if _, isManifest := message.(scheduler.ManifestData); isManifest && !n.hasManifest {
-		n.stageVersion(now)
+		n.hasManifest = true
+		n.reportInventories(now)
+		n.scheduler.Tick(now)
 	}
 }
 

@@ -1,0 +1,106 @@
+package scheduler
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+)
+
+// ownerFixture is the default owner of stripe 0 in a site of healthy workers.
+type ownerFixture struct {
+	*Scheduler
+	members []core.Member
+}
+
+func newOwnerFixture(workerCount int, versions ...VersionKey) ownerFixture {
+	members := make([]core.Member, workerCount)
+	for index := range members {
+		members[index] = core.Member{Name: core.NodeName(fmt.Sprint("worker", index)), Role: core.RoleWorker}
+	}
+	slices.SortFunc(members, func(a, b core.Member) int { return CompareRank(&a, &b) })
+	fixture := ownerFixture{New(members[0], Options{}), members}
+	fixture.setVersions(versions...)
+	return fixture
+}
+
+func (f ownerFixture) setVersions(versions ...VersionKey) {
+	f.SetDesiredState(f.now, DesiredState{Members: f.members, Versions: versions})
+	f.Tick(f.now)
+}
+
+func (f ownerFixture) setHeldCount(heldCount uint) {
+	f.SetInventory(f.now, testKey, Inventory{BlockCount: testBlockCount, Held: bitset.New(testBlockCount).FlipRange(0, heldCount)})
+}
+
+// runFor advances the time while every other worker reports neighborHeldCount blocks.
+func (f ownerFixture) runFor(duration time.Duration, neighborHeldCount uint32) {
+	for end := f.now + duration; f.now < end; {
+		for _, p := range slices.Clone(f.peers) {
+			if !p.isConnected {
+				f.HandleSourceConnected(f.now, p.member.Name)
+			}
+			f.HandleSourceMessage(f.now, p.member.Name, Announcement{Version: testKey, Status: Status{Health: HealthGood}, HeldCount: neighborHeldCount})
+		}
+		f.Tick(f.now + TickInterval)
+	}
+}
+
+func (f ownerFixture) requireState(t *testing.T, health Health, ownedStripes StripeMask) {
+	t.Helper()
+	v := f.findVersion(testKey)
+	require.Equal(t, health, f.getStatus(v, Subscriber{}).Health)
+	require.Equal(t, ownedStripes, v.ownedStripes)
+}
+
+func TestRestartedOwnerYieldsUntilItHasCaughtUp(t *testing.T) {
+	// In a site of 8 workers the backup has no other duty, so it keeps the stripe.
+	for workerCount, expectedStripes := range map[int]StripeMask{4: 1, 8: 0} {
+		fixture := newOwnerFixture(workerCount, testKey)
+		fixture.requireState(t, HealthLagging, 0)
+
+		fixture.setHeldCount(40)
+		fixture.runFor(2*lagPenalty, 50)
+		fixture.requireState(t, HealthLagging, 0)
+
+		fixture.setHeldCount(50)
+		fixture.runFor(time.Second, 50)
+		fixture.requireState(t, HealthGood, expectedStripes)
+	}
+}
+
+func TestOwnerYieldsWhileAMoreUrgentVersionPausesIt(t *testing.T) {
+	fixture := newOwnerFixture(4)
+	fixture.setVersions(testKey)
+	fixture.requireState(t, HealthGood, 1)
+
+	fixture.setVersions(testKey+1, testKey)
+	fixture.requireState(t, HealthLagging, 0)
+}
+
+func TestOwnerYieldsAsSoonAsAFreezeEnds(t *testing.T) {
+	fixture := newOwnerFixture(4)
+	fixture.setVersions(testKey)
+	fixture.setHeldCount(40)
+	fixture.runFor(10*time.Second, 40)
+	fixture.requireState(t, HealthGood, 1)
+
+	fixture.Tick(fixture.now + 2*isolationTimeout)
+	fixture.runFor(TickInterval, 50)
+	fixture.requireState(t, HealthLagging, 0)
+}
+
+func TestSecondFailoverGoesToAWorkerWithoutADuty(t *testing.T) {
+	local := newOwnerFixture(relayGroupSize).topology.local
+	var thirdChoices []*core.Member
+	for duty := range dutyCount {
+		require.ElementsMatch(t, local.workers, local.listPreference(duty))
+		thirdChoices = append(thirdChoices, local.listPreference(duty)[2])
+	}
+	require.ElementsMatch(t, local.workers[dutyCount:], thirdChoices)
+}
