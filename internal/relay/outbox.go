@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/gulmora/gulmora/internal/relay/scheduler"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 // outbox queues the messages of one connection, so that no sender blocks. Small
 // messages overtake queued payloads.
 type outbox struct {
-	ready signal
+	ready wakeup.Signal
 
 	mutex   sync.Mutex
 	encoded []byte
@@ -27,12 +28,12 @@ type outbox struct {
 	hasOverflowed bool
 }
 
-func newOutbox() *outbox { return &outbox{ready: newSignal()} }
+func newOutbox() *outbox { return &outbox{ready: wakeup.NewSignal()} }
 
 func (o *outbox) enqueueMessage(message scheduler.Message) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	defer o.ready.notify()
+	defer o.ready.Notify()
 	if len(o.payloads) >= maxQueuedPayloadCount || len(o.encoded) >= maxQueuedMessageBytes {
 		o.hasOverflowed = true
 		return
@@ -58,7 +59,7 @@ func (o *outbox) takeBatch() (encoded []byte, payload scheduler.Message, err err
 		payload, o.payloads = o.payloads[0], o.payloads[1:]
 	}
 	if len(o.payloads) > 0 {
-		o.ready.notify()
+		o.ready.Notify()
 	}
 	return encoded, payload, nil
 }

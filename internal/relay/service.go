@@ -15,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/store"
 	"github.com/gulmora/gulmora/internal/transport"
 	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 const (
@@ -44,9 +45,9 @@ type Service struct {
 	logger    *slog.Logger
 	metrics   *metrics
 	startTime time.Time
-	// wakeup makes Run tick at once.
-	wakeup signal
-	tasks  sync.WaitGroup
+	// tickRequested makes Run tick at once.
+	tickRequested wakeup.Signal
+	tasks         sync.WaitGroup
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex     sync.Mutex
@@ -66,18 +67,18 @@ type Service struct {
 func NewService(n *node.Node, versionStore *store.Store, config Config) *Service {
 	self := core.Member{Name: n.Identity.Name, Role: n.Identity.Role, Site: n.Identity.Site}
 	s := &Service{
-		config:      config,
-		site:        self.Site,
-		store:       versionStore,
-		dialer:      n.Dialer,
-		logger:      n.Logger.With("component", "relay"),
-		metrics:     newMetrics(n.Metrics),
-		startTime:   time.Now(),
-		wakeup:      newSignal(),
-		scheduler:   scheduler.New(self, scheduler.Options{Seed: uint64(n.Incarnation), PipelineDuration: config.PipelineDuration}),
-		versions:    map[scheduler.VersionKey]*version{},
-		sources:     map[core.NodeName]*source{},
-		subscribers: map[scheduler.SubscriberID]*outbox{},
+		config:        config,
+		site:          self.Site,
+		store:         versionStore,
+		dialer:        n.Dialer,
+		logger:        n.Logger.With("component", "relay"),
+		metrics:       newMetrics(n.Metrics),
+		startTime:     time.Now(),
+		tickRequested: wakeup.NewSignal(),
+		scheduler:     scheduler.New(self, scheduler.Options{Seed: uint64(n.Incarnation), PipelineDuration: config.PipelineDuration}),
+		versions:      map[scheduler.VersionKey]*version{},
+		sources:       map[core.NodeName]*source{},
+		subscribers:   map[scheduler.SubscriberID]*outbox{},
 	}
 	n.Server.HandleProtocol(protocolName, []core.Role{core.RoleWorker, core.RoleOrigin}, s.serveSubscriber)
 	return s
@@ -89,7 +90,7 @@ func (s *Service) SetDesiredState(state DesiredState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nextState = &state
-	s.wakeup.notify()
+	s.tickRequested.Notify()
 }
 
 // Run transfers versions until ctx ends, and then returns nil.
@@ -113,7 +114,7 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
-		case <-s.wakeup:
+		case <-s.tickRequested:
 		}
 		s.update(func(now time.Duration) { timer.Reset(s.tick(now)) })
 	}
@@ -160,17 +161,5 @@ func (s *Service) update(change func(now time.Duration)) {
 		case scheduler.EffectSendToSubscriber:
 			s.subscribers[effect.Subscriber].enqueueMessage(effect.Message)
 		}
-	}
-}
-
-// signal wakes one goroutine. Notifications that it has not yet received are merged.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
 	}
 }

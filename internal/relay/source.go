@@ -9,6 +9,7 @@ import (
 	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/relay/scheduler"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 const (
@@ -41,7 +42,7 @@ type source struct {
 	policy  connectionPolicy
 	cancel  context.CancelFunc
 	// redial ends the wait before the next dial.
-	redial signal
+	redial wakeup.Signal
 	// connections[0] carries the subscriptions, and the others only requests. A
 	// failure of any of them ends all. It is empty while the peer is disconnected.
 	connections []*sourceConnection
@@ -61,7 +62,7 @@ type sourceConnection struct {
 }
 
 func (s *Service) startSource(member core.Member) *source {
-	src := &source{service: s, member: member, policy: remoteConnectionPolicy, redial: newSignal()}
+	src := &source{service: s, member: member, policy: remoteConnectionPolicy, redial: wakeup.NewSignal()}
 	if member.Site == s.site {
 		src.policy = localConnectionPolicy
 	}

@@ -28,7 +28,7 @@ func (s *Service) serveSubscriber(ctx context.Context, conn *transport.Conn) {
 		subscriber.ID = s.lastSubscriberID
 		s.subscribers[subscriber.ID] = queue
 		if src := s.sources[conn.Peer.Name]; src != nil && len(src.connections) == 0 {
-			src.redial.notify()
+			src.redial.Notify()
 		}
 	})
 	err := s.runConnection(ctx, conn, queue, func(reader *messageReader) error {
@@ -77,7 +77,7 @@ func (s *Service) verifyRejectedBlock(reject scheduler.Reject) bool {
 	}
 	err := v.stored.VerifyBlock(int(reject.Block))
 	if err != nil {
-		s.wakeup.notify()
+		s.tickRequested.Notify()
 	}
 	return err == nil
 }

@@ -174,5 +174,5 @@ func (s *Service) recordStageResult(now time.Duration, v *version, err error) {
 		s.scheduler.SetStoreFailed(now, scheduler.NewVersionKey(v.digest))
 	}
 	v.stageErr = err
-	s.wakeup.notify()
+	s.tickRequested.Notify()
 }

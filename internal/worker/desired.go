@@ -9,6 +9,7 @@ import (
 	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 
 // desiredState keeps the newest desired state from any source.
 type desiredState struct {
-	changed signal
+	changed wakeup.Signal
 
 	mutex sync.Mutex
 	// latest is immutable, and nil until the first update.
@@ -38,7 +39,7 @@ func (d *desiredState) mergeUpdate(received *controlv1.DesiredState) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.latest = controlapi.MergeDesiredState(d.latest, received); d.latest == received {
-		d.changed.notify()
+		d.changed.Notify()
 	}
 }
 

@@ -10,11 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 func TestControlIsPolledOnlyAfterRoutersAreSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		desired := &desiredState{changed: newSignal()}
+		desired := &desiredState{changed: wakeup.NewSignal()}
 		fetch := func(context.Context) (*controlv1.DesiredState, error) {
 			return &controlv1.DesiredState{LogIndex: 9}, nil
 		}

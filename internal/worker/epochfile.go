@@ -3,6 +3,7 @@ package worker
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"sync/atomic"
 
@@ -25,10 +26,12 @@ type epochFile struct {
 
 // openEpochFile treats a corrupt file like an erased disk: the next raiseHighest
 // replaces it, and every other worker has a copy.
-func openEpochFile(dataDirectory string) (*epochFile, error) {
+func openEpochFile(dataDirectory string, logger *slog.Logger) (*epochFile, error) {
 	file := &epochFile{path: filepath.Join(dataDirectory, epochFileName)}
 	highest, err := statefile.Read[uint64](file.path, epochFileFormatVersion)
-	if err != nil && !errors.Is(err, statefile.ErrCorrupt) {
+	if errors.Is(err, statefile.ErrCorrupt) {
+		logger.Error("epoch record discarded", "error", err)
+	} else if err != nil {
 		return nil, err
 	}
 	file.highest.Store(highest)

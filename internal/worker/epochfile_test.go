@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"bytes"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,12 +13,15 @@ import (
 func TestEpochFileReplacesCorruptionAndNeverDecreases(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, epochFileName), []byte("\x00\x00"), 0o600))
-	file, err := openEpochFile(directory)
+	var output bytes.Buffer
+	logger := slog.New(slog.NewTextHandler(&output, nil))
+	file, err := openEpochFile(directory, logger)
 	require.NoError(t, err)
+	require.Contains(t, output.String(), epochFileName)
 	require.NoError(t, file.raiseHighest(7))
 	require.NoError(t, file.raiseHighest(3))
 
-	reopened, err := openEpochFile(directory)
+	reopened, err := openEpochFile(directory, logger)
 	require.NoError(t, err)
 	require.EqualValues(t, 7, reopened.getHighest())
 }

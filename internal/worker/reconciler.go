@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 // Staging progress and corruption are polled. Every other change wakes the
@@ -26,7 +27,7 @@ type reconciler struct {
 	stager   *stager
 	runner   *residentRunner
 	reporter *reporter
-	changed  signal
+	changed  wakeup.Signal
 
 	// residents is owned by run's goroutine, and always satisfies config.canHold.
 	residents     map[core.Digest]*resident
@@ -101,7 +102,7 @@ func (r *reconciler) startResident(ctx context.Context, digest core.Digest, size
 		return false
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	version := &resident{digest: digest, sizeBytes: sizeBytes, cancel: cancel, drainChanged: newSignal()}
+	version := &resident{digest: digest, sizeBytes: sizeBytes, cancel: cancel, drainChanged: wakeup.NewSignal()}
 	r.residents[digest] = version
 	r.residentGroup.Go(func() {
 		defer cancel()

@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/engine"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 const (
@@ -28,7 +29,7 @@ type resident struct {
 	sizeBytes int64
 	// cancel aborts a load, or the instance and its streams.
 	cancel       context.CancelFunc
-	drainChanged signal
+	drainChanged wakeup.Signal
 
 	mutex sync.Mutex
 	state residentState
@@ -66,7 +67,7 @@ func (r *resident) setDraining(draining bool) {
 		}
 		if draining != state.draining {
 			state.draining = draining
-			r.drainChanged.notify()
+			r.drainChanged.Notify()
 		}
 	})
 }
@@ -80,7 +81,7 @@ type residentRunner struct {
 	metrics *metrics
 	logger  *slog.Logger
 	// changed is notified after each change of a residentState.
-	changed signal
+	changed wakeup.Signal
 }
 
 // run keeps version loaded, through engine failures, until it has drained or ctx ends.
@@ -102,14 +103,14 @@ func (r *residentRunner) run(ctx context.Context, version *resident) {
 		r.logger.Error("engine failed", "digest", version.digest, "error", err)
 		r.metrics.engineFailures.Inc()
 		version.updateState(func(state *residentState) { state.failure = err })
-		r.changed.notify()
+		r.changed.Notify()
 		if retry.Wait(ctx) != nil {
 			break
 		}
 	}
 	r.logger.Info("version unloaded", "digest", version.digest)
 	version.updateState(func(state *residentState) { state.released = true })
-	r.changed.notify()
+	r.changed.Notify()
 }
 
 // loadInstance returns a probed instance of a verified and fsynced version.
@@ -148,8 +149,8 @@ func (r *residentRunner) serveInstance(ctx context.Context, version *resident, i
 		return err
 	}
 	r.logger.Info("version loaded", "digest", version.digest)
-	r.changed.notify()
-	defer r.changed.notify()
+	r.changed.Notify()
+	defer r.changed.Notify()
 	if err = r.waitUntilDrained(ctx, version, instance); err != nil {
 		r.streams.abortInstance(version.digest)
 		version.updateState(func(state *residentState) { state.loaded, state.failure = false, err })

@@ -15,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/relay"
 	"github.com/gulmora/gulmora/internal/store"
 	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 const manifestPollInterval = 50 * time.Millisecond
@@ -37,7 +38,7 @@ type stager struct {
 	logger        *slog.Logger
 
 	order        atomic.Pointer[stagingOrder]
-	orderChanged signal
+	orderChanged wakeup.Signal
 
 	// The remaining fields are owned by run's goroutine.
 	applied *controlv1.DesiredState
@@ -48,7 +49,7 @@ type stager struct {
 func (s *stager) setOrder(order stagingOrder) {
 	if order.desired != nil {
 		s.order.Store(&order)
-		s.orderChanged.notify()
+		s.orderChanged.Notify()
 	}
 }
 

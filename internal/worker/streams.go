@@ -9,6 +9,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/engine"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/wakeup"
 	"github.com/gulmora/gulmora/internal/workerlink"
 )
 
@@ -28,7 +29,7 @@ type streamTable struct {
 	slotCount   int
 	publishLoad func(streamCount int)
 	// changed is notified when shutdown begins.
-	changed signal
+	changed wakeup.Signal
 	metrics *metrics
 	logger  *slog.Logger
 
@@ -39,7 +40,7 @@ type streamTable struct {
 	shuttingDown bool
 }
 
-func newStreamTable(slotCount int, publishLoad func(int), changed signal, metrics *metrics, logger *slog.Logger) *streamTable {
+func newStreamTable(slotCount int, publishLoad func(int), changed wakeup.Signal, metrics *metrics, logger *slog.Logger) *streamTable {
 	return &streamTable{
 		slotCount: slotCount, publishLoad: publishLoad, changed: changed, metrics: metrics, logger: logger,
 		instances: map[core.Digest]*loadedInstance{}, open: map[streamKey]*stream{},
@@ -170,7 +171,7 @@ func (t *streamTable) beginShutdown() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.shuttingDown = true
-	t.changed.notify()
+	t.changed.Notify()
 }
 
 func (t *streamTable) isShuttingDown() bool {

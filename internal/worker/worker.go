@@ -21,6 +21,7 @@ import (
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/relay"
 	"github.com/gulmora/gulmora/internal/store"
+	"github.com/gulmora/gulmora/internal/wakeup"
 	"github.com/gulmora/gulmora/internal/workerlink"
 )
 
@@ -29,7 +30,7 @@ const shutdownPollInterval = 50 * time.Millisecond
 // Run serves until ctx ends. It then refuses new streams, and waits up to
 // config.ShutdownTimeout for the open ones.
 func Run(ctx context.Context, self *node.Node, config Config, dependencies Dependencies) error {
-	epochs, err := openEpochFile(self.Config.DataDir)
+	epochs, err := openEpochFile(self.Config.DataDir, self.Logger)
 	if err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ type components struct {
 }
 
 func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versions *store.Store, epochs *epochFile) components {
-	changed := newSignal()
+	changed := wakeup.NewSignal()
 	counters := newMetrics(self.Metrics, config.SlotCount)
 	c := components{
 		desired:   &desiredState{changed: changed},
@@ -91,7 +92,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 	c.links = &linkServer{site: self.Config.Site, routers: c.routers, streams: c.streams, desired: c.desired, logger: self.Logger}
 	c.stager = &stager{
 		retainedCount: config.RetainedVersionCount, versions: versions, transfers: c.transfers, epochs: epochs,
-		logger: self.Logger, orderChanged: newSignal(),
+		logger: self.Logger, orderChanged: wakeup.NewSignal(),
 	}
 	c.reconciler = &reconciler{
 		name: self.Config.Name, config: config, desired: c.desired, stager: c.stager, changed: changed,
@@ -124,17 +125,5 @@ func waitForStreams(ctx context.Context, streams *streamTable, timeout time.Dura
 		if backoff.Sleep(ctx, shutdownPollInterval) != nil || openCount == 0 {
 			return
 		}
-	}
-}
-
-// signal wakes one goroutine. Notifications coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
 	}
 }
