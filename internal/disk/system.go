@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,7 +24,7 @@ func (System) OpenFile(path string, flag int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return systemFile{file}, nil
+	return &systemFile{File: file}, nil
 }
 
 // Stat implements FS.
@@ -50,16 +51,27 @@ func (System) GetFreeBytes(path string) (int64, error) {
 	return int64(stat.Bavail * uint64(stat.Bsize)), nil
 }
 
-type systemFile struct{ *os.File }
+type systemFile struct {
+	*os.File
+	writeMutex sync.Mutex
+}
 
-func (f systemFile) Allocate(size int64) error {
+// WriteAt lets concurrent writers sleep. The kernel serializes them too, but by
+// spinning, which is costly when pages are slow to allocate (journal/worker-intake.md).
+func (f *systemFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *systemFile) Allocate(size int64) error {
 	if err := f.Truncate(size); err != nil || size == 0 {
 		return err
 	}
 	return reserveSpace(f.File, size)
 }
 
-func (f systemFile) IsHole(offset, length int64) bool {
+func (f *systemFile) IsHole(offset, length int64) bool {
 	dataOffset, err := f.Seek(offset, unix.SEEK_DATA)
 	return errors.Is(err, unix.ENXIO) || err == nil && dataOffset >= offset+length
 }
