@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/clock"
 	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/heapbudget"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/origin"
 	"github.com/gulmora/gulmora/internal/router"
@@ -49,8 +50,10 @@ func Run(ctx context.Context, role core.Role, configPath string, dependencies De
 	case core.RoleRouter:
 		return router.Run(ctx, self, config.Router, dependencies.Router)
 	case core.RoleWorker:
+		heapbudget.Enforce()
 		return worker.Run(ctx, self, config.Worker, dependencies.Worker)
 	default:
+		heapbudget.Enforce()
 		return origin.Run(ctx, self, config.Origin, dependencies.Origin)
 	}
 }

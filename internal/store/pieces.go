@@ -54,7 +54,7 @@ func (v *Version) ReadPieces(ctx context.Context, pieceSize int, visit func(Piec
 	remaining := listSpans(v.manifest, spanSize)
 	for {
 		generation := v.GetGeneration()
-		err := visitStoredSpans(ctx, remaining, v.GetBlockState().Verified, func(blocks manifest.BlockRange) (visited bool, err error) {
+		err := visitStoredSpans(ctx, getReadConcurrency(spanSize), remaining, v.GetBlockState().Verified, func(blocks manifest.BlockRange) (visited bool, err error) {
 			err = buffers.UseBuffer(spanSize, func(buffer []byte) error {
 				visited, err = v.readSpan(blocks, buffer, pieceSize, visit)
 				return err
@@ -85,9 +85,9 @@ func listSpans(m *manifest.Manifest, spanSize int) []span {
 
 // visitStoredSpans calls read concurrently for each span whose blocks are all
 // in verified, and records its result in the span.
-func visitStoredSpans(ctx context.Context, spans []span, verified *bitset.BitSet, read func(manifest.BlockRange) (bool, error)) error {
+func visitStoredSpans(ctx context.Context, concurrency int, spans []span, verified *bitset.BitSet, read func(manifest.BlockRange) (bool, error)) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(getReadConcurrency())
+	group.SetLimit(concurrency)
 	for i := 0; i < len(spans) && groupCtx.Err() == nil; i++ {
 		s := &spans[i]
 		if start, end := uint(s.blocks.Start), uint(s.blocks.End); verified.OnesBetween(start, end) == end-start {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/bufferpool"
@@ -16,6 +17,12 @@ import (
 
 // scanBatchBytes is the length of the sequential reads of a rehash or copy.
 const scanBatchBytes = 2 * manifest.MaxBlockSize
+
+// scanBudget is the memory that the rehashes and copies of all versions share.
+type scanBudget struct {
+	bufferBytes *semaphore.Weighted
+	buffers     bufferpool.Pool
+}
 
 // RunScrubLoop calls Scrub after each interval, which finds corruption in
 // versions that nothing reads before a rollback needs them. It returns nil when
@@ -134,12 +141,13 @@ func (v *Version) isBlockOnDisk(index int, buffer []byte, zeroBlockDigest core.D
 // blocks, each with a buffer of one block.
 func (v *Version) scanBlocks(ctx context.Context, visit func(blocks manifest.BlockRange, buffer []byte) error) error {
 	blockCount, batchLength := v.manifest.BlockCount(), scanBatchBytes/v.manifest.BlockSize()
-	var buffers bufferpool.Pool
+	shareBytes := int64(maxReadBufferBytes / getReadConcurrency(v.manifest.BlockSize()))
+	defer v.scans.buffers.Clear()
 	group, groupCtx := errgroup.WithContext(ctx)
-	for start := 0; start < blockCount && v.scanSlots.Acquire(groupCtx, 1) == nil; start += batchLength {
+	for start := 0; start < blockCount && v.scans.bufferBytes.Acquire(groupCtx, shareBytes) == nil; start += batchLength {
 		group.Go(func() error {
-			defer v.scanSlots.Release(1)
-			return buffers.UseBuffer(v.manifest.BlockSize(), func(buffer []byte) error {
+			defer v.scans.bufferBytes.Release(shareBytes)
+			return v.scans.buffers.UseBuffer(v.manifest.BlockSize(), func(buffer []byte) error {
 				return visit(manifest.BlockRange{Start: start, End: min(start+batchLength, blockCount)}, buffer)
 			})
 		})

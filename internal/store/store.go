@@ -47,7 +47,10 @@ const (
 	filesDirectoryName    = "files"
 	manifestFileName      = "manifest"
 
+	// maxReadConcurrency and maxReadBufferBytes limit the scans of all versions
+	// together, and each call of ReadPieces.
 	maxReadConcurrency = 8
+	maxReadBufferBytes = 4 * manifest.MaxBlockSize
 )
 
 var (
@@ -72,8 +75,7 @@ type Options struct {
 type Store struct {
 	options   Options
 	directory string
-	// scanSlots bounds the concurrent rehash and copy batches of all versions.
-	scanSlots *semaphore.Weighted
+	scans     *scanBudget
 	counters  counters
 
 	// changeMutex serializes Stage, Remove and Close, which do I/O. It is
@@ -95,7 +97,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	s := &Store{
 		options:   options,
 		directory: filepath.Join(dataDirectory, versionsDirectoryName),
-		scanSlots: semaphore.NewWeighted(int64(getReadConcurrency())),
+		scans:     &scanBudget{bufferBytes: semaphore.NewWeighted(maxReadBufferBytes)},
 		counters:  newCounters(),
 		versions:  map[core.Digest]*Version{},
 	}
@@ -125,7 +127,9 @@ func InspectVersion(dataDirectory string, digest core.Digest) (m *manifest.Manif
 	return m, filepath.Join(versionDirectory, filesDirectoryName), err
 }
 
-func getReadConcurrency() int { return min(runtime.GOMAXPROCS(0), maxReadConcurrency) }
+func getReadConcurrency(bufferBytes int) int {
+	return min(runtime.GOMAXPROCS(0), maxReadConcurrency, max(maxReadBufferBytes/bufferBytes, 1))
+}
 
 func (s *Store) getVersionDirectory(digest core.Digest) string {
 	return filepath.Join(s.directory, digest.String())

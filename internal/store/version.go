@@ -9,18 +9,17 @@ import (
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/gulmora/gulmora/internal/manifest"
 )
 
 // Version is one stored version, complete or not. It is safe for concurrent use.
 type Version struct {
-	manifest  *manifest.Manifest
-	files     *fileSet
-	logger    *slog.Logger
-	scanSlots *semaphore.Weighted
-	counters  counters
+	manifest *manifest.Manifest
+	files    *fileSet
+	logger   *slog.Logger
+	scans    *scanBudget
+	counters counters
 
 	cancel       context.CancelFunc
 	background   sync.WaitGroup
@@ -86,7 +85,7 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 			fs: s.options.FS, directory: s.getVersionDirectory(m.Digest()), manifest: m, handles: map[int]*fileHandle{},
 		},
 		logger:       s.options.Logger.With("digest", m.Digest()),
-		scanSlots:    s.scanSlots,
+		scans:        s.scans,
 		counters:     s.counters,
 		syncRequests: make(chan struct{}, 1),
 		verified:     bitset.New(blockCount),

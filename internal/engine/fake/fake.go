@@ -10,7 +10,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/backoff"
@@ -65,7 +64,11 @@ func hashWeights(ctx context.Context, weights *store.Version) ([sha256.Size]byte
 		copy(pieceDigests[piece.FileIndex][piece.Offset/pieceSize*sha256.Size:], digest[:])
 		return nil
 	})
-	return sha256.Sum256(slices.Concat(pieceDigests...)), err
+	hash := sha256.New()
+	for _, digests := range pieceDigests {
+		hash.Write(digests)
+	}
+	return [sha256.Size]byte(hash.Sum(nil)), err
 }
 
 func (e *Engine) scaleDuration(duration time.Duration) time.Duration {

@@ -19,6 +19,7 @@ import (
 	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/engine/fake"
+	"github.com/gulmora/gulmora/internal/heapbudget"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/relay"
@@ -110,6 +111,7 @@ func TestTerabyteNode(t *testing.T) {
 	if os.Getenv(terabyteNodeVariable) == "" {
 		t.Skip("runs only as a child process of BenchmarkTerabyteMemory")
 	}
+	heapbudget.Enforce()
 	var input terabyteInput
 	require.NoError(t, gob.NewDecoder(os.Stdin).Decode(&input))
 	service := startTerabyteNode(t, input)
