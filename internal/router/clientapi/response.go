@@ -11,9 +11,6 @@ import (
 	"github.com/gulmora/gulmora/internal/units"
 )
 
-// retainedBufferLimit is the largest buffer that a stream reuses, in bytes.
-const retainedBufferLimit = 4 << 10
-
 // responseWriter sends an HTTP response. No method blocks.
 type responseWriter interface {
 	// writeHeader takes ownership of header, and sends it with the first writeBody.
@@ -152,12 +149,4 @@ func (r *response) endResponse(failure *apiError) {
 	r.call.tokenCount = r.tokenCount
 	r.server.recordOutcome(r.call, failure)
 	r.writeUnsent(true)
-}
-
-// resetBuffer empties buffer for reuse, or drops it if a burst has enlarged it.
-func resetBuffer(buffer []byte) []byte {
-	if cap(buffer) > retainedBufferLimit {
-		return nil
-	}
-	return buffer[:0]
 }
