@@ -54,6 +54,8 @@ func TestDeadlineResetAndCloseAreErrors(t *testing.T) {
 	require.NoError(t, server.Close())
 	_, err = server.Read(buffer)
 	require.ErrorIs(t, err, net.ErrClosed)
+	_, err = server.TryWrite(buffer)
+	require.ErrorIs(t, err, net.ErrClosed, "the descriptor may belong to another connection by now")
 	require.Eventually(t, func() bool {
 		_, err := client.Write(buffer)
 		return err != nil
