@@ -9,6 +9,11 @@ import (
 	"github.com/gulmora/gulmora/internal/router/openaiwire"
 )
 
+const (
+	chatCompletionsPath = "/v1/chat/completions"
+	completionsPath     = "/v1/completions"
+)
+
 // endpointHandler either responds and returns nil, or returns a refusal.
 type endpointHandler func(writer http.ResponseWriter, request *http.Request, call *call, key apikey.Key) *apiError
 
@@ -17,8 +22,8 @@ func (s *Server) newHandler() http.Handler {
 	for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
 		mux.Handle(path, s.options.Admin)
 	}
-	mux.Handle("/v1/chat/completions", s.wrapEndpoint(http.MethodPost, s.newCompletionHandler(workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS)))
-	mux.Handle("/v1/completions", s.wrapEndpoint(http.MethodPost, s.newCompletionHandler(workerv1.Endpoint_ENDPOINT_COMPLETIONS)))
+	mux.Handle(chatCompletionsPath, s.wrapEndpoint(http.MethodPost, s.newCompletionHandler(workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS)))
+	mux.Handle(completionsPath, s.wrapEndpoint(http.MethodPost, s.newCompletionHandler(workerv1.Endpoint_ENDPOINT_COMPLETIONS)))
 	mux.Handle("/v1/models", s.wrapEndpoint(http.MethodGet, s.handleModels))
 	mux.Handle("/v1/models/{model...}", s.wrapEndpoint(http.MethodGet, s.handleModels))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
