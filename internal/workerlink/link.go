@@ -182,7 +182,7 @@ func (l *link) writeFrames() {
 		}
 		l.hasWritten.Store(true)
 		if load > 0 {
-			heartbeatTimer.Reset(busyHeartbeatInterval)
+			heartbeatTimer.Reset(computeHeartbeatDelay(time.Now()))
 		}
 		if cap(batch) > retainedBufferLimit {
 			batch = make([]byte, batchHeaderSize)

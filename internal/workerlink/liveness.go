@@ -16,7 +16,15 @@ const (
 	pingInterval          = time.Second
 	busyPingInterval      = 5 * time.Second
 	busyHeartbeatInterval = 250 * time.Millisecond
+	// Heartbeats fall on multiples of heartbeatAlignment, so that those of workers
+	// with synchronized clocks wake a router once.
+	heartbeatAlignment = busyHeartbeatInterval / 5
 )
+
+// computeHeartbeatDelay returns at most busyHeartbeatInterval, with any wall clock.
+func computeHeartbeatDelay(now time.Time) time.Duration {
+	return now.Add(busyHeartbeatInterval).Truncate(heartbeatAlignment).Sub(now)
+}
 
 // liveness configures one end's failure detector.
 type liveness struct {
