@@ -59,20 +59,27 @@ func BenchmarkUnsaturated(b *testing.B) {
 	}
 }
 
+// BenchmarkUnstreamedPeak is the unstreamed case at a rate at which waking an idle process matters less.
+func BenchmarkUnstreamedPeak(b *testing.B) {
+	shape := newConversation()
+	shape.isUnstreamed = true
+	runForEachProxy(b, shape, func(b *testing.B, running *experiment) { running.measureSteadyState(200_000).reportMetrics(b) })
+}
+
 // BenchmarkModerateLoad is the plaintext case at about two thirds of nginx's core.
 func BenchmarkModerateLoad(b *testing.B) {
 	runForEachProxy(b, newConversation(), func(b *testing.B, running *experiment) { running.measureSteadyState(35_000).reportMetrics(b) })
 }
 
-// BenchmarkSixtyPercentCPU measures the router's latency at the rate that takes 60% of its core.
+// BenchmarkSixtyPercentCPU measures the router's latency at a rate that takes 59-65% of its core.
 func BenchmarkSixtyPercentCPU(b *testing.B) {
 	measureAtSixtyPercentCPU(b, startExperiment(b, newConversation(), startRouter))
 }
 
 func measureAtSixtyPercentCPU(b *testing.B, running *experiment) {
 	result := running.measureSteadyState(40_000)
-	for range 2 {
-		result = running.measureSteadyState(result.tokenRate * 0.6 / result.utilization)
+	for attempt := 0; attempt < 5 && (result.utilization < 0.59 || result.utilization > 0.65); attempt++ {
+		result = running.measureSteadyState(result.tokenRate * 0.62 / result.utilization)
 	}
 	result.reportMetrics(b)
 }
@@ -108,8 +115,9 @@ func BenchmarkRoofline(b *testing.B) {
 	b.Run("sixty_percent", func(b *testing.B) {
 		measureAtSixtyPercentCPU(b, startExperiment(b, newConversation(), newBareWriterStarter(1)))
 	})
-	b.Run("sustained", func(b *testing.B) {
-		findSustainedRate(b, startExperiment(b, newConversation(), newBareWriterStarter(4)))
+	b.Run("saturated", func(b *testing.B) {
+		// Both ends of 8,000 streams are near this process's limit of open files.
+		startExperiment(b, newConversation(), newBareWriterStarter(4)).measureSteadyState(320_000).reportMetrics(b)
 	})
 }
 

@@ -86,24 +86,26 @@ func (d *decoder) runStep() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	token := make([]byte, 0, tokenSize)
+	load := 0
 	for _, stream := range d.streams {
 		stream.sendToken(appendTimestamp(token))
-		stream.remainingCount--
+		if stream.remainingCount--; stream.remainingCount > 0 {
+			load++
+		}
 	}
-	streamCount := len(d.streams)
+	if load != len(d.streams) {
+		d.publishLoad(load)
+	}
 	d.streams = slices.DeleteFunc(d.streams, func(stream *sourceStream) bool {
 		stream.endStep(stream.remainingCount == 0)
 		return stream.remainingCount == 0
 	})
-	if len(d.streams) != streamCount {
-		d.publishLoad()
-	}
 }
 
 // publishLoad gives the link the heartbeats of a real worker.
-func (d *decoder) publishLoad() {
+func (d *decoder) publishLoad(streamCount int) {
 	if worker := d.worker.Load(); worker != nil {
-		worker.PublishLoad(len(d.streams))
+		worker.PublishLoad(streamCount)
 	}
 }
 
@@ -116,7 +118,7 @@ func (s *source) addStream(workerIndex int, requestID string, stream *sourceStre
 	decoder.mutex.Lock()
 	defer decoder.mutex.Unlock()
 	decoder.streams = append(decoder.streams, stream)
-	decoder.publishLoad()
+	decoder.publishLoad(len(decoder.streams))
 	if decoder.isStopped {
 		stream.endStep(true)
 	}
