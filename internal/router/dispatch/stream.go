@@ -22,8 +22,9 @@ type Stream struct {
 	// id identifies the current attempt, and is 0 between attempts.
 	id               workerlink.StreamID
 	attemptHasTokens bool
-	isStreamed       bool
-	isDone           bool
+	// isFromPeer forbids a second hop.
+	isFromPeer bool
+	isDone     bool
 	// isFlushPending is true while a flush list holds the stream.
 	isFlushPending bool
 	tokenCount     int
@@ -31,11 +32,10 @@ type Stream struct {
 	lastProgressAt time.Time
 	hold           *hold
 	pending        pendingTokens
+	isStreamed     bool
 	sink           Sink
 
 	dispatcher *Dispatcher
-	// isFromPeer forbids a second hop.
-	isFromPeer bool
 	// queuedAt is guarded by Dispatcher.mutex.
 	queuedAt  time.Time
 	request   *workerv1.Request

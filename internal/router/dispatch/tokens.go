@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/router/balance"
@@ -12,7 +13,7 @@ const (
 	// lookupBatchSize is the number of token events whose streams are looked up together.
 	lookupBatchSize = 64
 	// pendingTextCapacity is in bytes. It holds the tokens of about 100 ms.
-	pendingTextCapacity = 48
+	pendingTextCapacity = 45
 )
 
 // frameState is what an upstream accumulates while it reads one frame.
@@ -36,8 +37,12 @@ type tokenEvent struct {
 // pendingTokens is a stream's latest tokens, which its sink has not received. It
 // lies in the Stream, so that receiving a token touches no other memory.
 type pendingTokens struct {
-	tokenCount, textSize int
+	tokenCount, textSize uint8
 	text                 [pendingTextCapacity]byte
+}
+
+func (p *pendingTokens) hasCapacityFor(event *tokenEvent) bool {
+	return len(event.text) <= len(p.text)-int(p.textSize) && event.tokenCount <= math.MaxUint8-int(p.tokenCount)
 }
 
 // HandleTokens implements workerlink.Receiver.
@@ -78,7 +83,7 @@ func (u *upstream) deliverTokenEvents() {
 	u.frame.undelivered = events[:0]
 }
 
-// lookUpStreams reads from each stream in a short loop, so that their cache misses overlap.
+// lookUpStreams reads each stream's first two cache lines in a short loop, so that the misses overlap.
 func (u *upstream) lookUpStreams(events []tokenEvent) {
 	u.mutex.Lock()
 	for index := range events {
@@ -88,7 +93,7 @@ func (u *upstream) lookUpStreams(events []tokenEvent) {
 	isSaturated := u.dispatcher.countQueuedPerFlusher() >= saturationStreamCount
 	for index := range events {
 		if stream := events[index].stream; stream != nil {
-			events[index].mayMerge = !stream.isStreamed || isSaturated
+			events[index].mayMerge = !stream.isStreamed || isSaturated && !stream.isFromPeer
 		}
 	}
 }
@@ -136,20 +141,20 @@ func (s *Stream) deliverTokens(event *tokenEvent) (needsFlush bool) {
 }
 
 func (s *Stream) bufferTokens(event *tokenEvent) {
-	if !event.mayMerge || s.pending.textSize+len(event.text) > pendingTextCapacity {
+	if !event.mayMerge || !s.pending.hasCapacityFor(event) {
 		s.movePendingToSink()
 	}
-	if len(event.text) > pendingTextCapacity {
+	if !s.pending.hasCapacityFor(event) {
 		s.sink.AppendTokens(event.text, event.tokenCount)
 		return
 	}
-	s.pending.textSize += copy(s.pending.text[s.pending.textSize:], event.text)
-	s.pending.tokenCount += event.tokenCount
+	s.pending.textSize += uint8(copy(s.pending.text[s.pending.textSize:], event.text))
+	s.pending.tokenCount += uint8(event.tokenCount)
 }
 
 func (s *Stream) movePendingToSink() {
 	if pending := &s.pending; pending.tokenCount > 0 || pending.textSize > 0 {
-		s.sink.AppendTokens(pending.text[:pending.textSize], pending.tokenCount)
+		s.sink.AppendTokens(pending.text[:pending.textSize], int(pending.tokenCount))
 		pending.tokenCount, pending.textSize = 0, 0
 	}
 }
