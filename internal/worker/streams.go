@@ -196,6 +196,7 @@ func (s *stream) WriteTokens(text []byte, tokenCount int) {
 }
 
 func (s *stream) End(end *workerv1.End) {
+	s.tokens.QueueDelayedTokens()
 	s.table.mutex.Lock()
 	wasOpen := s.table.releaseLocked(s, end)
 	s.table.mutex.Unlock()

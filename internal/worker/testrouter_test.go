@@ -20,6 +20,8 @@ type testRouter struct {
 	status       atomic.Pointer[workerv1.Status]
 	streams      sync.Map
 	lastStreamID workerlink.StreamID
+	// allowsTokenDelay applies to later requests.
+	allowsTokenDelay bool
 }
 
 type testStream struct {
@@ -40,6 +42,7 @@ func (r *testRouter) startStream(test testing.TB, version *controlv1.Version, to
 	r.streams.Store(started.streamID, started)
 	require.NoError(test, r.client.Start(started.streamID, &workerv1.Request{
 		Epoch: 1, Digest: version.Digest, Endpoint: workerv1.Endpoint_ENDPOINT_COMPLETIONS, Body: []byte(`{"prompt":"Hi"}`), MaxTokens: tokenCount,
+		AllowsTokenDelay: r.allowsTokenDelay,
 	}))
 	return started
 }

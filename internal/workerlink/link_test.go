@@ -51,25 +51,39 @@ func queueTokens(session *Session, streamID StreamID, text []byte, tokenCount in
 	writer.WriteTokens(text, tokenCount)
 }
 
-func TestUnstreamedTokensWaitForTheNextFrame(t *testing.T) {
+// tokenForwarder passes each token event to a channel.
+type tokenForwarder struct {
+	recorder
+	events chan string
+}
+
+func (f *tokenForwarder) HandleTokens(id StreamID, text []byte, count int) {
+	f.events <- fmt.Sprint([]any{"tokens", id, string(text), count})
+}
+
+func TestDelayedTokensAreMergedAndWaitForTheNextFrame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var receiver recorder
+		receiver := tokenForwarder{events: make(chan string, 8)}
 		_, session := startPair(t, &receiver, &recorder{})
 		session.SetLoad(2)
-		unstreamed := session.NewTokenWriter(1, &workerv1.Request{Unstreamed: true})
-		runStep := func(text string, duration time.Duration) []string {
-			receiver.calls = nil
-			unstreamed.WriteTokens([]byte(text), 1)
+		delayed := session.NewTokenWriter(1, &workerv1.Request{AllowsTokenDelay: true})
+		runStep := func(text string, duration time.Duration) (events []string) {
+			delayed.WriteTokens([]byte(text), 1)
 			session.Flush()
 			time.Sleep(duration)
 			synctest.Wait()
-			return receiver.calls
+			for len(receiver.events) > 0 {
+				events = append(events, <-receiver.events)
+			}
+			return events
 		}
-		require.Equal(t, []string{"[tokens 1 a 1]", "[batch]"}, runStep("a", 0), "the first token")
-		require.Empty(t, runStep("b", busyHeartbeatInterval/2))
-		require.Equal(t, []string{"[tokens 1 b 1]", "[tokens 1 c 1]", "[batch]"}, runStep("c", busyHeartbeatInterval/2), "the heartbeat")
+		require.Equal(t, []string{"[tokens 1 a 1]"}, runStep("a", 0), "the first token")
+		require.Empty(t, runStep("b", progressInterval))
+		require.Empty(t, runStep("c", 0))
+		require.Equal(t, []string{"[tokens 1 bc 2]"}, runStep("d", busyHeartbeatInterval), "the heartbeat")
+		delayed.QueueDelayedTokens()
 		queueTokens(session, 2, []byte("x"), 1)
-		require.Equal(t, []string{"[tokens 2 x 1]", "[tokens 1 d 1]", "[batch]"}, runStep("d", 0), "a streamed token's frame")
+		require.Equal(t, []string{"[tokens 1 d 1]", "[tokens 2 x 1]"}, runStep("e", 0), "another stream's frame")
 	})
 }
 

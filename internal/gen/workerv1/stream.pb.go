@@ -164,10 +164,10 @@ type Request struct {
 	// Between routers only: the hash of the conversation prefix.
 	AffinityKey uint64 `protobuf:"varint,11,opt,name=affinity_key,json=affinityKey,proto3" json:"affinity_key,omitempty"`
 	// The client receives nothing before the end, so tokens after the first may
-	// wait for the link's next frame.
-	Unstreamed    bool `protobuf:"varint,12,opt,name=unstreamed,proto3" json:"unstreamed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// be sent late and together.
+	AllowsTokenDelay bool `protobuf:"varint,12,opt,name=allows_token_delay,json=allowsTokenDelay,proto3" json:"allows_token_delay,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -277,9 +277,9 @@ func (x *Request) GetAffinityKey() uint64 {
 	return 0
 }
 
-func (x *Request) GetUnstreamed() bool {
+func (x *Request) GetAllowsTokenDelay() bool {
 	if x != nil {
-		return x.Unstreamed
+		return x.AllowsTokenDelay
 	}
 	return false
 }
@@ -444,7 +444,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\x94\x03\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xa2\x03\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -460,10 +460,8 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"traceState\x12\x1b\n" +
 	"\tmin_epoch\x18\n" +
 	" \x01(\x04R\bminEpoch\x12!\n" +
-	"\faffinity_key\x18\v \x01(\x04R\vaffinityKey\x12\x1e\n" +
-	"\n" +
-	"unstreamed\x18\f \x01(\bR\n" +
-	"unstreamed\"d\n" +
+	"\faffinity_key\x18\v \x01(\x04R\vaffinityKey\x12,\n" +
+	"\x12allows_token_delay\x18\f \x01(\bR\x10allowsTokenDelay\"d\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +

@@ -172,3 +172,19 @@ func TestRepeatedEjectionsDoubleAndEndWithRamp(t *testing.T) {
 	now = now.Add(time.Hour)
 	requireEjection(minEjection)
 }
+
+func TestTokensThatArriveTogetherShareTheirInterval(t *testing.T) {
+	now := time.Now()
+	healths := newHealths(4, now)
+	var ejected []int
+	for range slowWindowLimit {
+		for range 40 {
+			healths[0].Observations.RecordTokenIntervals(25*time.Millisecond, 1)
+			healths[1].Observations.RecordTokenIntervals(25*time.Millisecond, 1)
+		}
+		healths[2].Observations.RecordTokenIntervals(time.Second, 40)
+		healths[3].Observations.RecordTokenIntervals(4*time.Second, 40)
+		ejected = append(ejected, EjectOutliers(now, healths, 2.5)...)
+	}
+	require.Equal(t, []int{3}, ejected)
+}

@@ -53,6 +53,11 @@ func (o *Observations) Record(signal Signal, latency time.Duration) {
 	o[signal].merge(window{count: 1, sum: latency, minimum: latency})
 }
 
+// RecordTokenIntervals adds the intervals of tokenCount tokens that arrived together after elapsed.
+func (o *Observations) RecordTokenIntervals(elapsed time.Duration, tokenCount int) {
+	o[TokenInterval].merge(window{count: tokenCount, sum: elapsed})
+}
+
 // MoveTo adds the observations to destination, and empties o.
 func (o *Observations) MoveTo(destination *Observations) {
 	for signal := range o {

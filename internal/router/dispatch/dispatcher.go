@@ -127,7 +127,7 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 // Start runs a client's request, and takes ownership of it. If isStreamed is
 // false, sink.Flush is never called. A refusal can reach sink before Start returns.
 func (d *Dispatcher) Start(request *workerv1.Request, isStreamed bool, sink Sink) *Stream {
-	request.Unstreamed = !isStreamed
+	request.AllowsTokenDelay = !isStreamed
 	stream := &Stream{dispatcher: d, request: request, sink: sink, isStreamed: isStreamed}
 	stream.start()
 	return stream

@@ -145,6 +145,7 @@ func (s *spillSink) Finish(end *workerv1.End) {
 	delete(s.session.streams, s.streamID)
 	s.session.lastEndAt = time.Now()
 	s.session.link.SetLoad(len(s.session.streams))
+	s.tokens.QueueDelayedTokens()
 	s.session.link.SendEnd(s.streamID, end)
 	s.session.link.Flush()
 }

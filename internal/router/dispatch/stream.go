@@ -14,6 +14,10 @@ import (
 // a request that crashes engines cannot reach every worker.
 const maxFailureCount = 4
 
+// minTimeoutForTokenDelay is the least Config.TokenTimeout at which the delay that
+// two links can add to an unstreamed response's tokens is a small part of it.
+const minTimeoutForTokenDelay = 8 * workerlink.MaxTokenDelay
+
 // Stream is one request, from its admission to its last event. mutex guards the
 // fields that change, except queuedAt.
 type Stream struct {
@@ -87,6 +91,9 @@ func (s *Stream) start() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.startedAt = time.Now()
+	if s.dispatcher.config.TokenTimeout < minTimeoutForTokenDelay {
+		s.request.AllowsTokenDelay = false
+	}
 	s.dispatcher.mutex.Lock()
 	s.dispatcher.streams[s] = struct{}{}
 	s.dispatcher.mutex.Unlock()

@@ -105,11 +105,11 @@ func (u *upstream) deliverTokenEvent(event *tokenEvent) (needsFlush bool) {
 	if stream.id != event.streamID {
 		return false
 	}
-	signal := balance.TokenInterval
-	if !stream.attemptHasTokens {
-		signal = balance.FirstToken
+	if elapsed := u.frame.receivedAt.Sub(stream.lastProgressAt); stream.attemptHasTokens {
+		u.frame.observations.RecordTokenIntervals(elapsed, event.tokenCount)
+	} else {
+		u.frame.observations.Record(balance.FirstToken, elapsed)
 	}
-	u.frame.observations.Record(signal, u.frame.receivedAt.Sub(stream.lastProgressAt))
 	u.frame.tokenCount += event.tokenCount
 	stream.lastProgressAt = u.frame.receivedAt
 	return stream.deliverTokens(event)

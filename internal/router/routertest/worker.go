@@ -152,6 +152,7 @@ func (s *Stream) SendTokens(texts ...string) {
 
 // Finish ends the stream with success, 3 prompt tokens and the request's max_tokens.
 func (s *Stream) Finish() {
+	s.tokens.QueueDelayedTokens()
 	s.session.SendEnd(s.id, &workerv1.End{FinishReason: "length", PromptTokenCount: 3, CompletionTokenCount: s.Request.GetMaxTokens()})
 	s.session.Flush()
 }
