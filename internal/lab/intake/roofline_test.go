@@ -3,6 +3,7 @@ package intake
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/disk"
@@ -42,77 +44,120 @@ func touchFreeMemory(b *testing.B, byteCount int64) {
 	require.NoError(b, syscall.Munmap(memory))
 }
 
-// findLowestCost returns the best of three measurements, so that noise cannot
-// raise a roofline.
-func findLowestCost(b *testing.B, measure func(*testing.B) float64) float64 {
-	return min(measure(b), measure(b), measure(b))
-}
-
 // roofline measures one operation alone, on one block that stays in the
-// processor's cache, repeated for as many blocks as a model has.
+// processor's cache.
 type roofline struct {
 	manifest *manifest.Manifest
-	block    []byte
+	// Each of instanceCount independent instances repeats the operation blockCount times.
+	instanceCount, blockCount int
 }
 
-func newRoofline(m *manifest.Manifest) roofline {
-	block := make([]byte, m.BlockSize())
-	rand.Read(block)
-	return roofline{manifest: m, block: block}
+// operation is one instance of a roofline's work. Its close is not measured.
+type operation struct {
+	processBlock func(index int, block []byte) error
+	finish       func() error
+	close        func()
 }
 
-func (r roofline) measureOperation(b *testing.B, operate func(index int) error, finish func() error) float64 {
-	return measureCPU(b, int64(r.manifest.BlockCount()*len(r.block)), func() {
-		var err error
-		for index := 0; index < r.manifest.BlockCount() && err == nil; index++ {
-			err = operate(index)
-		}
-		require.NoError(b, err)
-		require.NoError(b, finish())
+// findLowestCost returns the best of three measurements, so that noise cannot
+// raise a roofline.
+func (r roofline) findLowestCost(b *testing.B, prepare func(roofline, *testing.B) operation) float64 {
+	return min(r.measureCost(b, prepare), r.measureCost(b, prepare), r.measureCost(b, prepare))
+}
+
+func (r roofline) measureCost(b *testing.B, prepare func(roofline, *testing.B) operation) float64 {
+	var instances errgroup.Group
+	start := make(chan struct{})
+	for range r.instanceCount {
+		instance, block := prepare(r, b), make([]byte, r.manifest.BlockSize())
+		defer instance.close()
+		rand.Read(block)
+		instances.Go(func() error {
+			<-start
+			for index := range r.blockCount {
+				if err := instance.processBlock(index, block); err != nil {
+					return err
+				}
+			}
+			return instance.finish()
+		})
+	}
+	return measureCPU(b, int64(r.instanceCount*r.blockCount*r.manifest.BlockSize()), func() {
+		close(start)
+		require.NoError(b, instances.Wait())
 	})
 }
 
-// measureTLS covers both ends of one mutual TLS connection on loopback.
-func (r roofline) measureTLS(b *testing.B) float64 {
+// prepareTLS covers both ends of one mutual TLS connection on loopback.
+func (r roofline) prepareTLS(b *testing.B) operation {
 	const protocol = "discard"
 	fleet := nodetest.NewFleet(b)
 	receiver, member := fleet.NewNode("receiver", core.RoleWorker, "east")
 	received := make(chan error, 1)
 	receiver.Server.HandleProtocol(protocol, []core.Role{core.RoleOperator}, func(_ context.Context, connection *transport.Conn) {
-		buffer := make([]byte, len(r.block))
+		buffer := make([]byte, r.manifest.BlockSize())
 		var err error
-		for index := 0; index < r.manifest.BlockCount() && err == nil; index++ {
+		for index := 0; index < r.blockCount && err == nil; index++ {
 			_, err = io.ReadFull(connection, buffer)
 		}
 		received <- err
 	})
-	defer nodetest.Start(b, receiver.Serve)()
+	stopReceiver := nodetest.Start(b, receiver.Serve)
 	connection, err := fleet.NewOperatorDialer().Dial(b.Context(), member, protocol)
 	require.NoError(b, err)
-	defer connection.Close()
-	return r.measureOperation(b, func(int) error {
-		_, err := connection.Write(r.block)
-		return err
-	}, func() error { return <-received })
+	return operation{
+		processBlock: func(_ int, block []byte) error {
+			_, err := connection.Write(block)
+			return err
+		},
+		finish: func() error { return <-received },
+		close: func() {
+			_ = connection.Close()
+			stopReceiver()
+		},
+	}
 }
 
-func (r roofline) measureHash(b *testing.B) float64 {
-	return r.measureOperation(b, func(int) error {
-		r.manifest.Algorithm().Sum(r.block)
-		return nil
-	}, func() error { return nil })
+func (r roofline) prepareHash(*testing.B) operation {
+	return operation{
+		processBlock: func(_ int, block []byte) error {
+			r.manifest.Algorithm().Sum(block)
+			return nil
+		},
+		finish: func() error { return nil },
+		close:  func() {},
+	}
 }
 
-// measureWrite covers sequential writes to an allocated file, and one fsync.
-func (r roofline) measureWrite(b *testing.B) float64 {
+// prepareWrite covers sequential writes to an allocated file, and one fsync.
+func (r roofline) prepareWrite(b *testing.B) operation {
 	path := filepath.Join(b.TempDir(), "file")
-	defer os.Remove(path)
 	file, err := disk.System{}.OpenFile(path, os.O_RDWR|os.O_CREATE)
 	require.NoError(b, err)
-	defer file.Close()
-	require.NoError(b, file.Allocate(r.manifest.TotalBytes()))
-	return r.measureOperation(b, func(index int) error {
-		_, err := file.WriteAt(r.block, int64(index*len(r.block)))
-		return err
-	}, file.Sync)
+	require.NoError(b, file.Allocate(int64(r.blockCount*r.manifest.BlockSize())))
+	return operation{
+		processBlock: func(index int, block []byte) error {
+			_, err := file.WriteAt(block, int64(index*len(block)))
+			return err
+		},
+		finish: file.Sync,
+		close:  func() { require.NoError(b, errors.Join(file.Close(), os.Remove(path))) },
+	}
+}
+
+// measureRooflines reports each roofline on about threadCount threads, with prefix
+// before its unit, and returns their sum.
+func measureRooflines(b *testing.B, m *manifest.Manifest, threadCount int, prefix string) (totalCost float64) {
+	measure := func(name string, instanceCount int, prepare func(roofline, *testing.B) operation) {
+		// Each instance processes at most one model, and all together at most three.
+		blockCount := max(m.BlockCount()*min(instanceCount, 3)/instanceCount, 1)
+		r := roofline{manifest: m, instanceCount: instanceCount, blockCount: blockCount}
+		cost := r.findLowestCost(b, prepare)
+		b.ReportMetric(cost, prefix+name+"-cpu-s/GB")
+		totalCost += cost
+	}
+	measure("tls", max(threadCount/2, 1), roofline.prepareTLS)
+	measure("hash", threadCount, roofline.prepareHash)
+	measure("write", threadCount, roofline.prepareWrite)
+	return totalCost
 }

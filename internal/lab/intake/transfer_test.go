@@ -142,7 +142,8 @@ func measureTransfer(b *testing.B, workerCount int, algorithm manifest.Algorithm
 			require.NoError(b, n.store.List()[0].WaitComplete(b.Context()))
 		}
 	})
-	b.ReportMetric(float64(m.TotalBytes())/1e9/time.Since(start).Seconds(), "GB/s")
+	seconds := time.Since(start).Seconds()
+	b.ReportMetric(float64(m.TotalBytes())/1e9/seconds, "GB/s")
 	var sentBytes, receivedBytes int64
 	for _, n := range nodes {
 		n.stop()
@@ -153,11 +154,10 @@ func measureTransfer(b *testing.B, workerCount int, algorithm manifest.Algorithm
 	b.ReportMetric(float64(sentBytes)/float64(storedBytes), "sent/stored")
 	b.ReportMetric(float64(receivedBytes)/float64(storedBytes), "received/stored")
 
-	limits := newRoofline(m)
-	tlsCost, hashCost, writeCost := findLowestCost(b, limits.measureTLS), findLowestCost(b, limits.measureHash), findLowestCost(b, limits.measureWrite)
-	b.ReportMetric(tlsCost, "tls-cpu-s/GB")
-	b.ReportMetric(hashCost, "hash-cpu-s/GB")
-	b.ReportMetric(writeCost, "write-cpu-s/GB")
+	busyCoreCount := transferCost * float64(storedBytes) / 1e9 / seconds
+	b.ReportMetric(busyCoreCount, "cores")
 	b.ReportMetric(transferCost, "cpu-s/GB")
-	b.ReportMetric(transferCost/(tlsCost+hashCost+writeCost), "x-roofline")
+	b.ReportMetric(transferCost/measureRooflines(b, m, 1, ""), "x-roofline")
+	// Not the target's ratio: it shows how much a CPU second loses when other cores are busy.
+	b.ReportMetric(transferCost/measureRooflines(b, m, max(int(busyCoreCount+0.5), 1), "parallel-"), "x-parallel-roofline")
 }
