@@ -142,7 +142,8 @@ func (n *Node) AdminHandler() http.Handler {
 		}
 		reportSuccess(writer, request)
 	})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	// A compressor occupies 1 MB, and a worker's response is 12 KB.
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	return mux
 }
 

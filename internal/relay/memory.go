@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -29,6 +30,7 @@ func (s *Service) releaseIdleMemory(ctx context.Context) {
 		isActive := totalBytes-previousBytes >= idleTrafficBytes
 		if wasActive && !isActive {
 			buffers.Clear()
+			runtime.GC() // A sync.Pool keeps its content for two collections.
 			debug.FreeOSMemory()
 		}
 		previousBytes, wasActive = totalBytes, isActive
