@@ -114,9 +114,11 @@ func (l *leader) listRouters(matches func(*controlv1.Holder) bool) []string {
 	return routers
 }
 
-func (s step) isUnresponsive(holder *controlv1.Holder) bool {
-	view := s.findHolderView(holder)
-	return epoch.IsLive(holder) && (view == nil || s.now.Sub(view.receivedAt) > responsivenessTimeout)
+func (s step) isUnresponsive(holder *controlv1.Holder) bool { return s.isUnresponsiveAt(holder, s.now) }
+
+func (l *leader) isUnresponsiveAt(holder *controlv1.Holder, now clock.Instant) bool {
+	view := l.findHolderView(holder)
+	return epoch.IsLive(holder) && (view == nil || now.Sub(view.receivedAt) > responsivenessTimeout)
 }
 
 func (s step) advanceEarlyRelease(epoch uint64) {

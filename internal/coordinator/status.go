@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
+	"github.com/fvbommel/sortorder"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/clock"
@@ -46,7 +48,14 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 	if request.GetIncludeNodes() {
 		status.Nodes = l.listNodeStatuses(workers, now)
 	}
+	sortByName(status.Sites)
+	sortByName(status.Nodes)
 	return status, nil
+}
+
+// sortByName puts site2 before site10.
+func sortByName[Named interface{ GetName() string }](items []Named) {
+	slices.SortFunc(items, func(a, b Named) int { return sortorder.NaturalCompare(a.GetName(), b.GetName()) })
 }
 
 // GetHistory returns copies of the rollouts, oldest first.
@@ -66,7 +75,28 @@ func (l *leader) copyRollout(rollout *controlv1.Rollout, now clock.Instant) *con
 	if rollout != nil && rollout == l.state.GetStagingRollout() {
 		return l.assessRollout(now).describeRollout()
 	}
-	return proto.CloneOf(rollout)
+	copied := proto.CloneOf(rollout)
+	if copied.GetState() == controlv1.RolloutState_ROLLOUT_STATE_COMMITTED {
+		l.explainCutover(copied, now)
+	}
+	return copied
+}
+
+// explainCutover names the sites for whose leases a committed rollout waits.
+func (l *leader) explainCutover(rollout *controlv1.Rollout, now clock.Instant) {
+	if now.Sub(l.electedAt) < responsivenessTimeout {
+		return // Responsive routers may not have found this leader yet.
+	}
+	for _, holder := range l.state.ListHolders() {
+		if l.isUnresponsiveAt(holder, now) && !slices.Contains(rollout.BlockingSites, holder.GetSite()) {
+			rollout.BlockingSites = append(rollout.BlockingSites, holder.GetSite())
+		}
+	}
+	if len(rollout.BlockingSites) > 0 {
+		slices.SortFunc(rollout.BlockingSites, sortorder.NaturalCompare)
+		rollout.Reason = fmt.Sprintf("waiting up to %v for the leases of unresponsive routers in %s to expire",
+			l.state.GetFenceDelay(), joinFirst(rollout.BlockingSites, ", "))
+	}
 }
 
 func (l *leader) newSiteStatus(site epoch.Site, workers []siteWorker, now clock.Instant) *controlv1.SiteStatus {
