@@ -76,7 +76,7 @@ a required flag, a repeated push with another chunk size, and the expectation th
 that is neither current nor previous.
 
 An erased control node twice took 17 and 22 s to rejoin, at a host load average of about 400. Six later rejoins took
-1.6 to 2.8 s. The cause of the slow ones is not established.
+1.6 to 2.8 s. Slow writes reproduce such times ([control-disk.md](control-disk.md#a-slow-rejoin)).
 
 Reading the state machine, coordinator, lease holder, router and worker found no way to break the five promises.
 

@@ -35,6 +35,11 @@ All are now detected, as is one for a rule that was added later. A wrong guess: 
 logs. It is not. A member that wins a term and forgets it, before any of its entries is stored, can
 vote for another leader of that term.
 
+Five rules had no mutation at first. Proposal forwarding and the new leader's expiry delay got invariants that state
+the rule directly, since three guards cover the first and the second protects only availability. The other three are in
+code that the simulation replaces with a model. Mutating a model would prove nothing about the product, so their mutations
+run a unit test instead. That showed that the 2 s rule for workers had no test, although the documentation said so.
+
 ## Defects found in the product
 
 | Defect | Frequency |

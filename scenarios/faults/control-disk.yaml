@@ -17,5 +17,7 @@ matrix:
       timeline: [{name: fault, targets: [followers], count: 2, fault: {kind: slow_disk, delay: 6s}}]
     - name: followers-full
       timeline: [{name: fault, targets: [followers], count: 2, fault: {kind: full_disk}}]
+    # Leases must last, but no report can reach the gate within its lifetime of 3 s.
+    # The rollout therefore waits for the end of this fault.
     - name: all-slow
-      timeline: [{name: fault, targets: [leader, followers], fault: {kind: slow_disk, delay: 700ms}}]
+      timeline: [{name: fault, until: null, for: 30s, targets: [leader, followers], fault: {kind: slow_disk, delay: 700ms}}]

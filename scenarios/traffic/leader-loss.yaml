@@ -4,6 +4,7 @@ extends: base/rollout.yaml
 timeline:
   - {name: outage, targets: [leader], fault: {kind: silent_crash}}
 windows:
+  - {name: cutover, max_first_token_delay: 1500ms}
   - {name: availability, max_failed_attempts: 0}
 matrix:
   - - {name: staging, timeline: [{name: outage, at: upgrade.staged(50%)}]}
