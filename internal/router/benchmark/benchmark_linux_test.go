@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"testing"
 	"time"
 )
@@ -22,6 +23,8 @@ type workload struct {
 	isUnstreamed, isTLS, isHTTP2       bool
 	// sharedConnectionCount HTTP/2 connections carry all streams. With 0, each stream has its own.
 	sharedConnectionCount int
+	// initialTokenRate is the first step of findSustainedRate, which every proxy must sustain. 0 selects 100,000.
+	initialTokenRate float64
 }
 
 func (w workload) getStreamDuration() time.Duration {
@@ -88,7 +91,7 @@ func measureAtSixtyPercentCPU(b *testing.B, running *experiment) {
 // within sustainedLatencyLimit.
 func findSustainedRate(b *testing.B, running *experiment) {
 	var best measurement
-	for tokenRate, missCount := 100_000.0, 0; missCount < 3; tokenRate *= 1.05 {
+	for tokenRate, missCount := cmp.Or(running.shape.initialTokenRate, 100_000), 0; missCount < 3; tokenRate *= 1.05 {
 		running.clients.setTokenRate(tokenRate)
 		if result := running.measureWindow(1500 * time.Millisecond); result.tokenP99 <= sustainedLatencyLimit && result.errorCount == 0 {
 			best, missCount = result, 0

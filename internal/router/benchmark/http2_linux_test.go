@@ -10,8 +10,9 @@ func BenchmarkHTTP2(b *testing.B) {
 		for _, variant := range []struct {
 			name                  string
 			sharedConnectionCount int
-		}{{"dedicated", 0}, {"shared_64", 64}, {"shared_8", 8}} {
-			shape.sharedConnectionCount = variant.sharedConnectionCount
+			initialTokenRate      float64
+		}{{"dedicated", 0, 25_000}, {"shared_64", 64, 70_000}, {"shared_8", 8, 70_000}} {
+			shape.sharedConnectionCount, shape.initialTokenRate = variant.sharedConnectionCount, variant.initialTokenRate
 			b.Run(name+"/"+variant.name, func(b *testing.B) { runForEachProxy(b, shape, measure) })
 		}
 	}
