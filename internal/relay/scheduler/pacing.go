@@ -5,10 +5,10 @@ import "time"
 const (
 	// leadPeriodCount is the number of arrival periods of exports that an owner
 	// beside the origins fetches ahead. The lead covers a change of owner.
-	leadPeriodCount = 5
+	leadPeriodCount = 3
 	// maxPacingFactor is how many times pacing may slow the origins' site, so that
 	// a slow site on which the rollout does not depend cannot hold it back.
-	maxPacingFactor = 3
+	maxPacingFactor = 8
 )
 
 // isAheadOfExports reports whether requests to local origins should wait. Fetching

@@ -75,9 +75,7 @@ func (s *Scheduler) HandleBlock(now time.Duration, source core.NodeName, receipt
 	s.limiter.consumeBytes(p, receipt.ByteCount-v.blockBytes)
 	switch receipt.Outcome {
 	case BlockStored:
-		v.isFailed = false
-		v.arrivals.counts[p.distance]++
-		s.addHeldBlock(v, receipt.Block, p.distance)
+		s.handleStoredBlock(v, receipt.Block, p.distance)
 	case BlockCorrupt:
 		s.sendToSource(p, Reject{Version: v.key, Block: receipt.Block})
 		if sub != nil {
@@ -92,6 +90,18 @@ func (s *Scheduler) HandleBlock(now time.Duration, source core.NodeName, receipt
 	}
 	s.answerDeferredRequests()
 	s.flushDueFeeds()
+}
+
+func (s *Scheduler) handleStoredBlock(v *version, block BlockIndex, from distance) {
+	v.isFailed = false
+	v.arrivals.counts[from]++
+	if from == distanceRemote {
+		s.recordWideAreaBlock()
+	}
+	s.addHeldBlock(v, block, from)
+	if from != distanceLocalWorker && s.isBusy() {
+		s.offerBlock(v, block)
+	}
 }
 
 func (s *Scheduler) handleUnavailable(v *version, sub *subscription, id RequestID) {

@@ -36,8 +36,10 @@ type Scheduler struct {
 	feeds            []*feed
 	deferredRequests []deferredRequest
 	limiter          rateLimiter
-	lastRequestID    RequestID
-	effects          []Effect
+	// busyUntil is the end of the busyPeriod.
+	busyUntil     time.Duration
+	lastRequestID RequestID
+	effects       []Effect
 }
 
 // Options are the parameters of a Scheduler.

@@ -22,8 +22,7 @@ const relayGroupSize = 2 * dutyCount
 // maxChainLength is the number of workers that are tried for one neighbor.
 const maxChainLength = 3
 
-// distance orders sources. A block is requested only from the nearest sources
-// that have it.
+// distance orders sources, nearest first.
 type distance uint8
 
 const (

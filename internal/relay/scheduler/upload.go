@@ -39,6 +39,15 @@ type feed struct {
 	dueAt       time.Duration
 	// announcedStatus is the status in the last announcement.
 	announcedStatus Status
+	// lastOfferAt is the time of the last offerBlock.
+	lastOfferAt time.Duration
+	// hasOpenOffer is true from an offer, at openOfferAt, until the next request.
+	hasOpenOffer bool
+	openOfferAt  time.Duration
+}
+
+func (f *feed) coversBlock(v *version, block BlockIndex) bool {
+	return f.key == v.key && f.stripes.containsBlock(block)
 }
 
 // HandleSubscriberMessage processes a message from subscriber. After an error
@@ -54,6 +63,9 @@ func (s *Scheduler) HandleSubscriberMessage(now time.Duration, subscriber Subscr
 		ended := s.findFeed(subscriber, message.Version)
 		s.feeds = slices.DeleteFunc(s.feeds, func(f *feed) bool { return f == ended })
 	case BlockRequest:
+		if f := s.findFeed(subscriber, message.Version); f != nil {
+			f.hasOpenOffer = false
+		}
 		s.serveBlock(subscriber, message)
 	case UnsentRequest:
 		s.handleUnsentRequest(subscriber, message)
@@ -129,16 +141,21 @@ func (s *Scheduler) serveBlock(subscriber Subscriber, message BlockRequest) {
 		return
 	}
 	s.sendToSubscriber(subscriber.ID, BlockData(message))
-	if subscriber.IsRemote && v.unsent.contains(message.Block) {
+	if !subscriber.IsRemote {
+		return
+	}
+	s.recordWideAreaBlock()
+	if v.unsent.contains(message.Block) {
 		v.markExported(message.Block)
 		v.arrivals.exportedCount++
 		s.flushDueFeeds()
 	}
 }
 
-func (s *Scheduler) enqueueAnnouncement(v *version, block BlockIndex) {
+// enqueueAnnouncement queues block for the subscribers in other sites, or for those in this one.
+func (s *Scheduler) enqueueAnnouncement(v *version, block BlockIndex, isRemote bool) {
 	for _, f := range s.feeds {
-		if f.key == v.key && f.stripes.containsBlock(block) {
+		if f.subscriber.IsRemote == isRemote && f.coversBlock(v, block) {
 			f.unannounced = append(f.unannounced, block)
 		}
 	}
@@ -147,6 +164,9 @@ func (s *Scheduler) enqueueAnnouncement(v *version, block BlockIndex) {
 // flushDueFeeds announces changes of status and the last blocks of a version at
 // once, and other blocks when they are due.
 func (s *Scheduler) flushDueFeeds() {
+	for _, v := range s.versions {
+		s.releaseWithheldBlocks(v)
+	}
 	for _, f := range s.feeds {
 		v := s.findVersion(f.key)
 		isDue := len(f.unannounced) > 0 && (s.now >= f.dueAt || v != nil && v.isComplete())
@@ -164,6 +184,8 @@ func (s *Scheduler) getStatus(v *version, subscriber Subscriber) Status {
 	status := Status{Health: v.getHealth(s.now), HasManifest: v.hasManifest, HasYielded: v.hasYielded}
 	if subscriber.IsRemote {
 		status.UnsentStripes = v.unsent.getStripes() | v.getIncomingStripes()
+	} else {
+		status.IsBusy = s.isBusy()
 	}
 	return status
 }

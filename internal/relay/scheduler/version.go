@@ -59,6 +59,8 @@ type version struct {
 	unsent blockSet
 	// unsentCursor is where the search for the next unsent block begins.
 	unsentCursor BlockIndex
+	// withheld is in ascending order of dueAt.
+	withheld []withheldBlock
 
 	// subscriptions is empty while the version is complete.
 	subscriptions []*subscription
@@ -217,7 +219,7 @@ func (s *Scheduler) addHeldBlock(v *version, block BlockIndex, from distance) {
 	if from != distanceRemote && len(s.topology.local.origins) > 0 && !v.exported.contains(block) {
 		v.unsent.add(block)
 	}
-	s.enqueueAnnouncement(v, block)
+	s.announceBlock(v, block)
 	if v.isComplete() {
 		s.removeSubscriptions(v, func(*subscription) bool { return true })
 	}
@@ -232,7 +234,7 @@ func (s *Scheduler) IterateUnavailableBlocks(key VersionKey) iter.Seq[BlockIndex
 			return
 		}
 		for block := range v.needed.iterate(AllStripes) {
-			if v.findNearestDistance(block) == distanceCount && !yield(block) {
+			if v.findLowestCost(block) == sourceCostCount && !yield(block) {
 				return
 			}
 		}

@@ -114,6 +114,10 @@ func runRandomFaults(t *testing.T, seed uint64) time.Duration {
 	for index := range sizes {
 		sizes[index].WorkerCount = min(index, 1) + random.IntN(14)
 	}
+	if seed%4 == 0 {
+		// Duty holders offload their local uploads only in a large site.
+		sizes[seed/4%2].WorkerCount += 24
+	}
 	sizes[0].OriginCount++
 	sizes[random.IntN(2)].OriginCount++
 	fleet := simulation.NewFleet(sizes, simulation.Model{BlockCount: 1 + random.IntN(1000), BlockBytes: 16 << 10}, seed)

@@ -58,6 +58,8 @@ type Fleet struct {
 	Sites []*Site
 	// SiteBandwidthLimit is the operator's cap, read by StartRollout.
 	SiteBandwidthLimit units.Bandwidth
+	// WideAreaByteCost is the number of local bytes that load a Processor as much as one wide-area byte.
+	WideAreaByteCost int
 	// SendsWholeLocalBlocks makes a large simulation several times faster. It is off
 	// by default because local connections then get 8 times the share of a machine's
 	// cap that wide-area ones get. See journal/relay-distribution.md.
@@ -75,7 +77,7 @@ type Fleet struct {
 
 // NewFleet returns an idle fleet with no bandwidth caps, whose origins hold model.
 func NewFleet(sizes []SiteSize, model Model, seed uint64) *Fleet {
-	f := &Fleet{model: model, random: rand.New(rand.NewPCG(seed, 0)), nodes: map[core.NodeName]*Node{}}
+	f := &Fleet{WideAreaByteCost: 1, model: model, random: rand.New(rand.NewPCG(seed, 0)), nodes: map[core.NodeName]*Node{}}
 	for index, size := range sizes {
 		site := &Site{index: index, Links: make([]Link, len(sizes))}
 		site.Links[index].Delay = localDelay

@@ -74,13 +74,14 @@ func (s *stream) sendMessage(message scheduler.Message) {
 
 func (s *stream) reserveBytes(byteCount int) time.Duration {
 	now := s.from.fleet.now
-	doneAt := max(s.from.Egress.reserveBytes(now, byteCount), s.to.Ingress.reserveBytes(now, byteCount),
-		s.from.Processor.reserveBytes(now, byteCount), s.to.Processor.reserveBytes(now, byteCount))
+	doneAt := max(s.from.Egress.reserveBytes(now, byteCount), s.to.Ingress.reserveBytes(now, byteCount))
+	processorCost := byteCount
 	if s.from.site != s.to.site {
+		processorCost *= s.from.fleet.WideAreaByteCost
 		doneAt = max(doneAt, s.getLink().reserveBytes(now, byteCount),
 			s.from.site.Egress.reserveBytes(now, byteCount), s.to.site.Ingress.reserveBytes(now, byteCount))
 	}
-	return doneAt
+	return max(doneAt, s.from.Processor.reserveBytes(now, processorCost), s.to.Processor.reserveBytes(now, processorCost))
 }
 
 func (s *stream) transmitQuantum() {

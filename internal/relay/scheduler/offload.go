@@ -1,0 +1,82 @@
+package scheduler
+
+import "time"
+
+// An owner has each block of its stripe before any neighbor does, so all of its
+// subscribers would request every block from it, and starve its wide-area flows.
+// In a large site, a worker with wide-area traffic is therefore busy: it offers a
+// block that it brought in to one local subscriber, announces blocks to the others
+// late, and is asked only for those that no other local source has.
+
+const (
+	// minOffloadWorkerCount is the smallest site whose workers without a duty can
+	// take over the local uploads of those with one.
+	minOffloadWorkerCount = 24
+	// busyPeriod is how long a worker stays busy after a block entered or left its site through it.
+	busyPeriod = 2 * time.Second
+	// offloadDelay exceeds the time in which a block spreads through a site.
+	offloadDelay = time.Second
+	// offerTimeout is the time after which a subscriber that has ignored an offer
+	// gets no further one, until offerRetryDelay has passed.
+	offerTimeout    = 250 * time.Millisecond
+	offerRetryDelay = 5 * time.Second
+)
+
+// withheldBlock is a held block that is not yet announced to all local subscribers.
+type withheldBlock struct {
+	block BlockIndex
+	dueAt time.Duration
+}
+
+func (s *Scheduler) isBusy() bool { return s.now < s.busyUntil }
+
+func (s *Scheduler) recordWideAreaBlock() {
+	if s.topology.rank >= 0 && len(s.topology.local.workers) >= minOffloadWorkerCount {
+		s.busyUntil = s.now + busyPeriod
+	}
+}
+
+// offerBlock announces a held block at once to the local subscriber whose last offer is oldest.
+func (s *Scheduler) offerBlock(v *version, block BlockIndex) {
+	var selected *feed
+	for _, f := range s.feeds {
+		if f.subscriber.IsRemote || !f.coversBlock(v, block) {
+			continue
+		}
+		if f.hasOpenOffer && s.now-f.openOfferAt > offerRetryDelay {
+			f.hasOpenOffer = false
+		}
+		isIgnoring := f.hasOpenOffer && s.now-f.openOfferAt > offerTimeout
+		if !isIgnoring && (selected == nil || f.lastOfferAt < selected.lastOfferAt) {
+			selected = f
+		}
+	}
+	if selected == nil {
+		s.enqueueAnnouncement(v, block, false)
+		return
+	}
+	if !selected.hasOpenOffer {
+		selected.hasOpenOffer, selected.openOfferAt = true, s.now
+	}
+	selected.lastOfferAt, selected.unannounced = s.now, append(selected.unannounced, block)
+	s.flushFeed(selected, v)
+}
+
+// announceBlock queues the announcements of a new block.
+func (s *Scheduler) announceBlock(v *version, block BlockIndex) {
+	s.enqueueAnnouncement(v, block, true)
+	if s.isBusy() {
+		v.withheld = append(v.withheld, withheldBlock{block: block, dueAt: s.now + offloadDelay})
+	} else {
+		s.enqueueAnnouncement(v, block, false)
+	}
+}
+
+// releaseWithheldBlocks queues the announcements that are due. A complete version
+// withholds nothing, because a delay would then add to the rollout time.
+func (s *Scheduler) releaseWithheldBlocks(v *version) {
+	for len(v.withheld) > 0 && (s.now >= v.withheld[0].dueAt || v.isComplete()) {
+		s.enqueueAnnouncement(v, v.withheld[0].block, false)
+		v.withheld = v.withheld[1:]
+	}
+}
