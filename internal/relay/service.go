@@ -20,7 +20,7 @@ import (
 
 const (
 	// protocolName is the ALPN name. Its suffix is the version of the wire format.
-	protocolName = "gulmora-relay/3"
+	protocolName = "gulmora-relay/4"
 	// idleTickInterval is the period of the scheduler's Tick between downloads.
 	idleTickInterval = 500 * time.Millisecond
 )

@@ -63,7 +63,7 @@ func appendMessage(buffer []byte, message scheduler.Message, payloadSize int) []
 		return appendFields(buffer, typeReject, m.Version, nil, uint32(m.Block))
 	case scheduler.Announcement:
 		return appendFields(buffer, typeAnnouncement, m.Version, m.Blocks,
-			uint32(m.Status.Health), encodeBool(m.Status.HasManifest), encodeBool(m.Status.HasYielded), encodeBool(m.Status.IsBusy),
+			uint32(m.Status.Health), encodeBool(m.Status.HasManifest), encodeBool(m.Status.HasYielded),
 			uint32(m.Status.UnsentStripes), m.HeldCount)
 	case scheduler.Unavailable:
 		return appendFields(buffer, typeUnavailable, m.Version, nil, uint32(m.ID))
@@ -223,7 +223,6 @@ func (d *fieldDecoder) readStatus() scheduler.Status {
 		Health:        scheduler.Health(d.readVarint(uint32(scheduler.HealthGood))),
 		HasManifest:   d.readVarint(1) == 1,
 		HasYielded:    d.readVarint(1) == 1,
-		IsBusy:        d.readVarint(1) == 1,
 		UnsentStripes: d.readStripes(),
 	}
 }

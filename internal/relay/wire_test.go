@@ -25,7 +25,7 @@ var exampleMessages = []struct {
 	{message: scheduler.Holdings{Version: 5, Blocks: []scheduler.BlockIndex{0, 1, manifest.MaxBlockCount - 1}}},
 	{message: scheduler.ManifestRequest{Version: 6}},
 	{message: scheduler.Reject{Version: 7, Block: 300}},
-	{message: scheduler.Announcement{Version: 8, Status: scheduler.Status{IsBusy: true}}},
+	{message: scheduler.Announcement{Version: 8}},
 	{message: scheduler.Announcement{
 		Version:   9,
 		Status:    scheduler.Status{Health: scheduler.HealthLagging, HasManifest: true, HasYielded: true, UnsentStripes: 2},

@@ -8,11 +8,10 @@ import (
 	"github.com/bits-and-blooms/bitset"
 )
 
-// StripeCount is the number of workers in a site that fetch blocks from other
-// sites. It is part of the protocol and must divide 64. Every worker takes in a
-// whole copy anyway, so more stripes add queued bytes on capped links and little
-// throughput; see journal/relay-distribution.md.
-const StripeCount = 2
+// StripeCount is the largest number of workers in a site that fetch blocks from
+// other sites. It is part of the protocol, and is 2, 4 or 8. More stripes lighten
+// each owner, but add queued bytes on capped links; see journal/relay-distribution.md.
+const StripeCount = 4
 
 // StripeMask is a set of stripes, one bit for each.
 type StripeMask uint8

@@ -45,8 +45,6 @@ type Status struct {
 	HasManifest bool
 	// HasYielded is true if Health has been below HealthGood during the download.
 	HasYielded bool
-	// IsBusy asks a subscriber in the same site to prefer its other local sources.
-	IsBusy bool
 	// UnsentStripes have blocks that no other site is known to hold.
 	UnsentStripes StripeMask
 }

@@ -5,13 +5,10 @@ import "time"
 // An owner has each block of its stripe before any neighbor does, so all of its
 // subscribers would request every block from it, and starve its wide-area flows.
 // In a large site, a worker with wide-area traffic is therefore busy: it offers a
-// block that it brought in to one local subscriber, announces blocks to the others
-// late, and is asked only for those that no other local source has.
+// block that it brought in to one local subscriber, and announces blocks to the
+// others so late that they request them only if their other sources are saturated.
 
 const (
-	// minOffloadWorkerCount is the smallest site whose workers without a duty can
-	// take over the local uploads of those with one.
-	minOffloadWorkerCount = 24
 	// busyPeriod is how long a worker stays busy after a block entered or left its site through it.
 	busyPeriod = 2 * time.Second
 	// offloadDelay exceeds the time in which a block spreads through a site.
@@ -31,7 +28,7 @@ type withheldBlock struct {
 func (s *Scheduler) isBusy() bool { return s.now < s.busyUntil }
 
 func (s *Scheduler) recordWideAreaBlock() {
-	if s.topology.rank >= 0 && len(s.topology.local.workers) >= minOffloadWorkerCount {
+	if s.topology.rank >= 0 && s.topology.local.isLarge() {
 		s.busyUntil = s.now + busyPeriod
 	}
 }
@@ -40,7 +37,7 @@ func (s *Scheduler) recordWideAreaBlock() {
 func (s *Scheduler) offerBlock(v *version, block BlockIndex) {
 	var selected *feed
 	for _, f := range s.feeds {
-		if f.subscriber.IsRemote || !f.coversBlock(v, block) {
+		if !f.acceptsOffers || !f.coversBlock(v, block) {
 			continue
 		}
 		if f.hasOpenOffer && s.now-f.openOfferAt > offerRetryDelay {

@@ -150,7 +150,7 @@ func (p *planner) addPredecessors(health Health) bool {
 }
 
 func (p *planner) isFirstInPreference(stripe int, health Health) bool {
-	for _, worker := range p.orderCandidates(p.scheduler.topology.local.listCandidates(stripe)) {
+	for _, worker := range p.orderCandidates(p.scheduler.topology.local.listOwners(stripe)) {
 		if worker.Name == p.scheduler.self.Name {
 			break
 		}

@@ -19,7 +19,7 @@ func (v *version) isAheadOfExports(now time.Duration) bool {
 	if meter.lastExportedCount == 0 {
 		return false
 	}
-	leadCount := leadPeriodCount * meter.lastExportedCount
+	leadCount := leadPeriodCount * meter.lastExportedCount / max(1, v.ownedStripes.countStripes())
 	for stripe, unsentCount := range v.unsent.counts {
 		if (v.ownedStripes & v.needed.getStripes()).containsStripe(stripe) && unsentCount < leadCount {
 			return false

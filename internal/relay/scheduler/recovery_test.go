@@ -12,6 +12,9 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 )
 
+// evenStripes are those of the first owner of a small site.
+const evenStripes StripeMask = 0b0101
+
 // ownerFixture is the default owner of stripe 0 in a site of healthy workers.
 type ownerFixture struct {
 	*Scheduler
@@ -60,7 +63,7 @@ func (f ownerFixture) requireState(t *testing.T, health Health, ownedStripes Str
 
 func TestRestartedOwnerYieldsUntilItHasCaughtUp(t *testing.T) {
 	// In a site of 8 workers the backup has no other duty, so it keeps the stripe.
-	for workerCount, expectedStripes := range map[int]StripeMask{4: 1, 8: 0} {
+	for workerCount, expectedStripes := range map[int]StripeMask{4: evenStripes, 8: 0} {
 		fixture := newOwnerFixture(workerCount, testKey)
 		fixture.requireState(t, HealthLagging, 0)
 
@@ -77,7 +80,7 @@ func TestRestartedOwnerYieldsUntilItHasCaughtUp(t *testing.T) {
 func TestOwnerYieldsWhileAMoreUrgentVersionPausesIt(t *testing.T) {
 	fixture := newOwnerFixture(4)
 	fixture.setVersions(testKey)
-	fixture.requireState(t, HealthGood, 1)
+	fixture.requireState(t, HealthGood, evenStripes)
 
 	fixture.setVersions(testKey+1, testKey)
 	fixture.requireState(t, HealthLagging, 0)
@@ -88,7 +91,7 @@ func TestOwnerYieldsAsSoonAsAFreezeEnds(t *testing.T) {
 	fixture.setVersions(testKey)
 	fixture.setHeldCount(40)
 	fixture.runFor(10*time.Second, 40)
-	fixture.requireState(t, HealthGood, 1)
+	fixture.requireState(t, HealthGood, evenStripes)
 
 	fixture.Tick(fixture.now + 2*isolationTimeout)
 	fixture.runFor(TickInterval, 50)
@@ -96,11 +99,12 @@ func TestOwnerYieldsAsSoonAsAFreezeEnds(t *testing.T) {
 }
 
 func TestSecondFailoverGoesToAWorkerWithoutADuty(t *testing.T) {
-	local := newOwnerFixture(relayGroupSize).topology.local
+	local := newOwnerFixture(minLargeSiteWorkerCount).topology.local
+	dutyCount := local.countDuties()
 	var thirdChoices []*core.Member
 	for duty := range dutyCount {
-		require.ElementsMatch(t, local.workers, local.listPreference(duty))
+		require.ElementsMatch(t, local.getRelayGroup(), local.listPreference(duty))
 		thirdChoices = append(thirdChoices, local.listPreference(duty)[2])
 	}
-	require.ElementsMatch(t, local.workers[dutyCount:], thirdChoices)
+	require.ElementsMatch(t, local.getRelayGroup()[dutyCount:], thirdChoices)
 }

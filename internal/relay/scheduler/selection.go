@@ -48,7 +48,7 @@ func (s *Scheduler) selectBlock(v *version, sub *subscription, assignedStripes S
 // other subscribers, and until then they would all ask for it too.
 func (s *Scheduler) selectSampleStart(v *version, sub *subscription) BlockIndex {
 	start := sub.candidates.skipEmptyWords()
-	spread := min(spreadPeriodCount*v.arrivals.lastCounts[distanceLocalWorker], StripeCount*(sub.candidates.countBlocks()-raritySampleSize))
+	spread := min(spreadPeriodCount*v.arrivals.lastCounts[distanceLocalWorker], s.topology.local.countOwners()*(sub.candidates.countBlocks()-raritySampleSize))
 	if sub.peer.distance != distanceLocalWorker || spread <= 0 {
 		return start
 	}

@@ -24,7 +24,7 @@ type subscription struct {
 	checkedCount int
 	announced    blockSet
 	// candidates holds the announced and needed blocks in stripes for which the
-	// version relies on no cheaper source.
+	// version relies on no nearer source.
 	candidates blockSet
 	// reported holds the blocks that this node has listed in Holdings. It is
 	// allocated by the first UnsentRequest.
@@ -91,7 +91,7 @@ func (s *Scheduler) removeSubscriptions(v *version, shouldRemove func(*subscript
 
 func (s *Scheduler) handleAnnouncement(v *version, sub *subscription, announcement Announcement) {
 	hasHealthChanged := announcement.Status.Health != sub.status.Health
-	v.isPlanStale = v.isPlanStale || announcement.Status.HasYielded != sub.status.HasYielded || announcement.Status.IsBusy != sub.status.IsBusy
+	v.isPlanStale = v.isPlanStale || announcement.Status.HasYielded != sub.status.HasYielded
 	sub.status, sub.heldCount = announcement.Status, int(announcement.HeldCount)
 	for _, block := range announcement.Blocks {
 		if int(block) < v.blockCount {
@@ -106,30 +106,16 @@ func (s *Scheduler) handleAnnouncement(v *version, sub *subscription, announceme
 	s.fillWindow(v, sub)
 }
 
-// sourceCost orders sources by distance, and busy ones last at each distance. A
-// block is requested only from the cheapest sources that have it.
-type sourceCost uint8
-
-const sourceCostCount = 2 * sourceCost(distanceCount)
-
-func (sub *subscription) getCost() sourceCost {
-	cost := 2 * sourceCost(sub.peer.distance)
-	if sub.status.IsBusy {
-		cost++
-	}
-	return cost
-}
-
-// findLowestCost returns the cost of the cheapest source that v relies on for block,
-// or sourceCostCount if there is none.
-func (v *version) findLowestCost(block BlockIndex) sourceCost {
-	lowest := sourceCostCount
+// findNearestDistance returns the distance of the nearest source that v relies on for block,
+// or distanceCount if there is none.
+func (v *version) findNearestDistance(block BlockIndex) distance {
+	nearest := distanceCount
 	for _, sub := range v.subscriptions {
-		if cost := sub.getCost(); cost < lowest && sub.offersBlock(block) && v.reliesOn(sub) {
-			lowest = cost
+		if sub.peer.distance < nearest && sub.offersBlock(block) && v.reliesOn(sub) {
+			nearest = sub.peer.distance
 		}
 	}
-	return lowest
+	return nearest
 }
 
 func (sub *subscription) offersBlock(block BlockIndex) bool {
@@ -141,9 +127,9 @@ func (v *version) updateCandidates(block BlockIndex) {
 	if !v.needed.contains(block) {
 		return
 	}
-	lowest := v.findLowestCost(block)
+	nearest := v.findNearestDistance(block)
 	for _, sub := range v.subscriptions {
-		if sub.getCost() <= lowest && sub.offersBlock(block) {
+		if sub.peer.distance <= nearest && sub.offersBlock(block) {
 			sub.candidates.add(block)
 		} else {
 			sub.candidates.remove(block)
@@ -154,15 +140,15 @@ func (v *version) updateCandidates(block BlockIndex) {
 // rebuildCandidates restores the invariant of candidates for all blocks.
 func (v *version) rebuildCandidates() {
 	remaining := slices.Clone(v.needed.words)
-	for current := range sourceCostCount {
+	for current := range distanceCount {
 		for _, sub := range v.subscriptions {
-			if sub.getCost() == current {
+			if sub.peer.distance == current {
 				mask := sub.stripes.expandToWord()
 				sub.candidates.assignWords(func(index int) uint64 { return remaining[index] & sub.announced.words[index] & mask })
 			}
 		}
 		for _, sub := range v.subscriptions {
-			if sub.getCost() == current && v.reliesOn(sub) {
+			if sub.peer.distance == current && v.reliesOn(sub) {
 				for index, word := range sub.candidates.words {
 					remaining[index] &^= word
 				}

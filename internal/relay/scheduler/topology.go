@@ -11,18 +11,19 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 )
 
-// dutyCount is the number of duties in a site. Duty s fetches stripe s from other
-// sites, and duty StripeCount+s serves it to them.
-const dutyCount = 2 * StripeCount
-
-// relayGroupSize is the number of top-ranked workers in a site that watch each
-// other closely: the default worker for each duty, and its backup.
-const relayGroupSize = 2 * dutyCount
+const (
+	// minLargeSiteWorkerCount is the size from which a site has an owner for each
+	// stripe, and enough other workers to take over its duty holders' local uploads.
+	minLargeSiteWorkerCount = 48
+	// smallSiteOwnerCount is the number of workers that share the stripes of a smaller site.
+	smallSiteOwnerCount = 2
+)
 
 // maxChainLength is the number of workers that are tried for one neighbor.
 const maxChainLength = 3
 
-// distance orders sources, nearest first.
+// distance orders sources. A block is requested only from the nearest sources
+// that have it.
 type distance uint8
 
 const (
@@ -50,22 +51,43 @@ type site struct {
 	origins []*core.Member
 }
 
+func (s *site) isLarge() bool { return len(s.workers) >= minLargeSiteWorkerCount }
+
+// countOwners returns a power of two, n. Duty i fetches from other sites the stripes
+// whose index is i modulo n, and duty n+i serves those stripes to them.
+func (s *site) countOwners() int {
+	if s.isLarge() {
+		return StripeCount
+	}
+	return smallSiteOwnerCount
+}
+
+func (s *site) countDuties() int { return 2 * s.countOwners() }
+
+// getRelayGroup returns the top-ranked workers, which watch each other closely:
+// the default worker for each duty, and then its backup.
 func (s *site) getRelayGroup() []*core.Member {
-	return s.workers[:min(relayGroupSize, len(s.workers))]
+	return s.workers[:min(2*s.countDuties(), len(s.workers))]
+}
+
+// isWorkerWithoutDuty reports whether name is a worker of s, and not the default one for a duty.
+func (s *site) isWorkerWithoutDuty(name core.NodeName) bool {
+	return slices.IndexFunc(s.workers, func(worker *core.Member) bool { return worker.Name == name }) >= s.countDuties()
 }
 
 // listPreference returns the relay group in the order in which its workers take
 // over duty: the default worker, its backup, the other backups, and only then
-// workers that have a duty already. Of those, the one with the same duty for the
-// other stripe is first, which keeps owners and contacts apart.
+// workers that have a duty already. Of those, the ones with the same duty for
+// other stripes are first, which keeps owners and contacts apart.
 func (s *site) listPreference(duty int) []*core.Member {
 	group := s.getRelayGroup()
 	if len(group) == 0 {
 		return nil
 	}
-	ranks := []int{duty % len(group)}
-	for _, offset := range [dutyCount]int{0, 2, 3, 1} {
-		ranks = append(ranks, dutyCount+(duty^offset))
+	dutyCount := s.countDuties()
+	ranks := []int{duty % len(group), dutyCount + duty}
+	for offset := range dutyCount {
+		ranks = append(ranks, dutyCount+(duty^s.countOwners()^offset))
 	}
 	for offset := range dutyCount {
 		ranks = append(ranks, duty^offset)
@@ -87,7 +109,11 @@ type candidateList struct {
 }
 
 func (s *site) listCandidates(duty int) candidateList {
-	return candidateList{members: s.listPreference(duty), hasBackups: len(s.workers) >= relayGroupSize}
+	return candidateList{members: s.listPreference(duty), hasBackups: len(s.workers) >= 2*s.countDuties()}
+}
+
+func (s *site) listOwners(stripe int) candidateList {
+	return s.listCandidates(stripe % s.countOwners())
 }
 
 // listContacts returns, in order of preference, the members from which another
@@ -97,13 +123,13 @@ func (s *site) listCandidates(duty int) candidateList {
 // The first is not the stripe's owner, whose requests and TCP acknowledgements
 // would queue behind its own uploads. An owner beside an origin sends neither.
 func (s *site) listContacts(stripe int) candidateList {
-	duty := StripeCount + stripe
-	if len(s.origins) > 0 {
-		duty = stripe
+	duty := stripe % s.countOwners()
+	if len(s.origins) == 0 {
+		duty += s.countOwners()
 	}
 	contacts := s.listCandidates(duty)
-	if len(s.workers) > relayGroupSize {
-		contacts.members = append(contacts.members, s.workers[relayGroupSize])
+	if groupSize := len(s.getRelayGroup()); len(s.workers) > groupSize {
+		contacts.members = append(contacts.members, s.workers[groupSize])
 	}
 	for index := range s.origins {
 		contacts.members = append(contacts.members, s.origins[(stripe+index)%len(s.origins)])
@@ -165,8 +191,7 @@ func groupBySite(members []core.Member) map[core.SiteName]*site {
 	return sites
 }
 
-// CompareRank orders the workers of a site. While they are healthy, the first
-// StripeCount of them own the stripes.
+// CompareRank orders the workers of a site. While they are healthy, the first ones own the stripes.
 func CompareRank(a, b *core.Member) int {
 	return cmp.Or(
 		cmp.Compare(xxhash.Sum64String(string(a.Name)), xxhash.Sum64String(string(b.Name))),
@@ -174,7 +199,7 @@ func CompareRank(a, b *core.Member) int {
 	)
 }
 
-func (t *topology) isInRelayGroup() bool { return t.rank >= 0 && t.rank < relayGroupSize }
+func (t *topology) isInRelayGroup() bool { return t.rank >= 0 && t.rank < len(t.local.getRelayGroup()) }
 
 // listNeighborChains returns the workers of its own site from which this node
 // downloads: the first healthy one of each chain.
@@ -229,7 +254,7 @@ func (t *topology) listStandbyPeers() []*core.Member {
 		peers = append(peers, t.local.workers[t.rank-1])
 	}
 	for stripe := range StripeCount {
-		position := slices.Index(t.local.listPreference(stripe), t.local.workers[t.rank])
+		position := slices.Index(t.local.listOwners(stripe).members, t.local.workers[t.rank])
 		if position != 0 && position != 1 {
 			continue
 		}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
 )
 
 const (
@@ -24,7 +26,8 @@ var ErrProtocol = errors.New("relay protocol violation")
 
 // Subscriber is the remote end of an accepted connection.
 type Subscriber struct {
-	ID SubscriberID
+	ID   SubscriberID
+	Name core.NodeName
 	// IsRemote is true if the subscriber is in another site.
 	IsRemote bool
 }
@@ -39,6 +42,8 @@ type feed struct {
 	dueAt       time.Duration
 	// announcedStatus is the status in the last announcement.
 	announcedStatus Status
+	// acceptsOffers is false for a subscriber that would not spread a block through this site at once.
+	acceptsOffers bool
 	// lastOfferAt is the time of the last offerBlock.
 	lastOfferAt time.Duration
 	// hasOpenOffer is true from an offer, at openOfferAt, until the next request.
@@ -114,7 +119,7 @@ func (s *Scheduler) handleSubscribe(subscriber Subscriber, message Subscribe) er
 		if s.countFeeds(subscriber) >= MaxSubscriptionCount {
 			return fmt.Errorf("%w: more than %d subscriptions on one connection", ErrProtocol, MaxSubscriptionCount)
 		}
-		f = &feed{subscriber: subscriber, key: message.Version}
+		f = &feed{subscriber: subscriber, key: message.Version, acceptsOffers: s.topology.local.isWorkerWithoutDuty(subscriber.Name)}
 		s.feeds = append(s.feeds, f)
 	}
 	v := s.findVersion(f.key)
@@ -184,8 +189,6 @@ func (s *Scheduler) getStatus(v *version, subscriber Subscriber) Status {
 	status := Status{Health: v.getHealth(s.now), HasManifest: v.hasManifest, HasYielded: v.hasYielded}
 	if subscriber.IsRemote {
 		status.UnsentStripes = v.unsent.getStripes() | v.getIncomingStripes()
-	} else {
-		status.IsBusy = s.isBusy()
 	}
 	return status
 }

@@ -203,7 +203,7 @@ func (s *Scheduler) stageVersion(v *version, inventory Inventory) {
 	// Ascending order lets receivers read and flush their files during the
 	// transfer. Any sender that may run beside the default one starts elsewhere,
 	// so that the two do not send the same blocks.
-	if rank := s.topology.rank; !s.topology.isFirstOriginSite || rank < 0 || rank >= StripeCount {
+	if rank := s.topology.rank; !s.topology.isFirstOriginSite || rank < 0 || rank >= s.topology.local.countOwners() {
 		v.unsentCursor = BlockIndex(s.random.IntN(v.blockCount))
 	}
 }
@@ -234,7 +234,7 @@ func (s *Scheduler) IterateUnavailableBlocks(key VersionKey) iter.Seq[BlockIndex
 			return
 		}
 		for block := range v.needed.iterate(AllStripes) {
-			if v.findLowestCost(block) == sourceCostCount && !yield(block) {
+			if v.findNearestDistance(block) == distanceCount && !yield(block) {
 				return
 			}
 		}

@@ -101,8 +101,8 @@ func TestPeerDegreeIsBoundedInLargeSites(t *testing.T) {
 	fleet.StartRollout()
 	requireCompletion(t, fleet, fleet.ListRunningWorkers(), floor)
 	for _, worker := range fleet.ListRunningWorkers() {
-		// 7 ring neighbors, 7 in the relay group, 2 origins and 3 other sites.
-		require.LessOrEqual(t, worker.MaxSourceCount, 19, worker.Member.Name)
+		// 7 ring neighbors, 15 in the relay group, 2 origins and 3 other sites.
+		require.LessOrEqual(t, worker.MaxSourceCount, 27, worker.Member.Name)
 	}
 }
 
@@ -116,7 +116,7 @@ func runRandomFaults(t *testing.T, seed uint64) time.Duration {
 	}
 	if seed%4 == 0 {
 		// Duty holders offload their local uploads only in a large site.
-		sizes[seed/4%2].WorkerCount += 24
+		sizes[seed/4%2].WorkerCount += 48
 	}
 	sizes[0].OriginCount++
 	sizes[random.IntN(2)].OriginCount++

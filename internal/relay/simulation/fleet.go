@@ -42,7 +42,7 @@ type SiteSize struct {
 
 // Site is a simulated site.
 type Site struct {
-	// Workers is in rank order: the first scheduler.StripeCount are the default owners.
+	// Workers is in rank order: the default owners are first.
 	Workers []*Node
 	Origins []*Node
 	// Ingress and Egress carry the traffic with other sites.

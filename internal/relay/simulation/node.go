@@ -137,7 +137,7 @@ func (n *Node) update(change func(now time.Duration)) {
 
 func (n *Node) dialSource(source *Node, delay time.Duration) {
 	n.fleet.lastSubscriberID++
-	c := &connection{subscriber: scheduler.Subscriber{ID: n.fleet.lastSubscriberID, IsRemote: n.site != source.site}}
+	c := &connection{subscriber: scheduler.Subscriber{ID: n.fleet.lastSubscriberID, Name: n.Member.Name, IsRemote: n.site != source.site}}
 	c.upstream = stream{connection: c, from: n, to: source, deliver: func(message scheduler.Message) {
 		source.update(func(now time.Duration) {
 			if err := source.scheduler.HandleSubscriberMessage(now, c.subscriber, message); err != nil {
