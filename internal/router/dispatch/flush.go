@@ -16,7 +16,7 @@ const (
 	// A flusher lets requests and frames in yieldsPerPass times while it works off
 	// its share of the queue, but flushes at least minStreamsPerYield in between.
 	// Each yield starts with cold caches.
-	yieldsPerPass      = 8
+	yieldsPerPass      = 16
 	minStreamsPerYield = 128
 	// saturationStreamCount is the number of streams that wait for each flusher of
 	// a saturated router, which merges a stream's waiting tokens into one event.
