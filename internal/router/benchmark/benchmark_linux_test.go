@@ -9,6 +9,8 @@ import (
 const (
 	measurementDuration  = 4 * time.Second
 	unsaturatedTokenRate = 20_000
+	// collectionCycleDuration exceeds the time between a router's garbage collections at 60% CPU.
+	collectionCycleDuration = 30 * time.Second
 	// sustainedLatencyLimit is the p99 up to which a token rate counts as sustained.
 	sustainedLatencyLimit = 100 * time.Millisecond
 )
@@ -74,17 +76,17 @@ func BenchmarkModerateLoad(b *testing.B) {
 	runForEachProxy(b, newConversation(), func(b *testing.B, running *experiment) { running.measureSteadyState(35_000).reportMetrics(b) })
 }
 
-// BenchmarkSixtyPercentCPU measures the router's latency at a rate that takes 59-65% of its core.
+// BenchmarkSixtyPercentCPU measures the router's latency at a rate that takes about 60% of its core.
 func BenchmarkSixtyPercentCPU(b *testing.B) {
 	measureAtSixtyPercentCPU(b, startExperiment(b, newConversation(), startRouter))
 }
 
 func measureAtSixtyPercentCPU(b *testing.B, running *experiment) {
 	result := running.measureSteadyState(40_000)
-	for attempt := 0; attempt < 5 && (result.utilization < 0.59 || result.utilization > 0.65); attempt++ {
+	for attempt := 0; attempt < 3 && (result.utilization < 0.59 || result.utilization > 0.65); attempt++ {
 		result = running.measureSteadyState(result.tokenRate * 0.62 / result.utilization)
 	}
-	result.reportMetrics(b)
+	running.measureWindow(collectionCycleDuration).reportMetrics(b)
 }
 
 // findSustainedRate raises the rate by 5% every 1.5 s, and reports the last step
@@ -105,7 +107,8 @@ func findSustainedRate(b *testing.B, running *experiment) {
 func BenchmarkSustained(b *testing.B) {
 	shape := newConversation()
 	b.Run("plaintext", func(b *testing.B) { runForEachProxy(b, shape, findSustainedRate) })
-	shape.isTLS = true
+	// The default initial rate is above nginx's maximum with TLS.
+	shape.isTLS, shape.initialTokenRate = true, 50_000
 	b.Run("tls", func(b *testing.B) { runForEachProxy(b, shape, findSustainedRate) })
 }
 
