@@ -1,6 +1,11 @@
 package controlapi
 
-import "connectrpc.com/connect"
+import (
+	"compress/gzip"
+	"io"
+
+	"connectrpc.com/connect"
+)
 
 const (
 	// MaxMessageBytes is the size limit of a request to a control node.
@@ -12,9 +17,15 @@ const (
 	minCompressedBytes = 1024
 )
 
+// sharedGzip gives all clients one pool of compressors. By default each client,
+// which here lives for one call, allocates its own of 800 KB.
+var sharedGzip = connect.WithAcceptCompression("gzip",
+	func() connect.Decompressor { return &gzip.Reader{} },
+	func() connect.Compressor { return gzip.NewWriter(io.Discard) })
+
 // WithRequestCompression makes a client compress large requests.
 func WithRequestCompression() connect.ClientOption {
-	return connect.WithClientOptions(connect.WithSendGzip(), connect.WithCompressMinBytes(minCompressedBytes))
+	return connect.WithClientOptions(sharedGzip, connect.WithSendGzip(), connect.WithCompressMinBytes(minCompressedBytes))
 }
 
 // WithHandlerLimits makes a handler enforce MaxMessageBytes and compress only large responses.
