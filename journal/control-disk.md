@@ -77,7 +77,7 @@ sequence, each with a log entry and a snapshot, between the writes of renewals. 
 | Writes of 0.5 s | 8.0 s |
 | Writes of 1 s | 19.7 s |
 | A twelfth of the processor time | 2.9 s |
-| A fiftieth of the processor time | not within the fault's remaining 25 s |
+| A fiftieth of the processor time | 19.6 s |
 
 A rejoin thus takes about 18 writes, and either kind of overload can explain 20 s. The original runs recorded no write
 times, so which one it was is unknown. The node casts no vote meanwhile, and nothing was changed.

@@ -75,6 +75,36 @@ first token minus the steady median. The p99 is over the 30 s after the command 
 In the same quiet conditions, the longest delay was 1.15 s (1.14-1.17) after the loss of a site, and 1.41 s (1.40-1.42) after
 the loss of the leader's site. Only that one instant was tried here; a crash 100 ms later could add as much.
 
+## Retrying after a leader's crash
+
+A cutover first had one attempt at early release. A new leader must cancel it, because routers have already queued requests
+for a failover, and a dead site would add another second. The cutover then waited for the fence although every router was
+responsive. On 64 machines, that took a rollout with faults from 1.17 to 1.27 times the floor.
+
+| Option | Result |
+| --- | --- |
+| The new leader continues the attempt | Not built: with the leader's site dead, the pause is a failover plus the timeout, over 2 s. |
+| Cancel, and retry in a numbered attempt | Chosen. Without the number, a delayed release counts for a router that has resumed; Spin and the simulation both find that. |
+
+A retry waits until every holder's renewal shows that it has *seen the cancellation*. Merely hearing from a router is
+not enough: it could receive both states at once, and its requests would wait through both pauses. After the leader's own
+timeout, those renewals must arrive within another one, so a router that is always slow causes one pause instead of three.
+
+The retry alone left the first pause as it was, and a new fault case showed that to be 1.7-2.0 s when a commit takes 250 ms.
+The winner committed the empty entry of its term, and only then the cancellation. It now appends both at once. The Raft library
+sends a new follower one append and waits for the answer, so the second entry is added to that message. The same cases then
+took 1.2-1.4 s, but on less contended cores; the table isolates the gain of about one commit.
+
+`cutover-designs.yaml --case early-release/leader`, three alternating runs, one lab at a time, with disks in memory:
+
+| Fault, 300 ms after the proposal | Rollback before, s | After | Longest delay before, s | After |
+| --- | --- | --- | --- | --- |
+| The leader dies | 10.62 (10.61-10.63) | 3.19 (3.09-3.22) | 1.46 (1.44-1.49) | 1.25 (1.13-1.28) |
+| Its site dies | 10.62 (10.61-10.70) | 10.61 (10.61-10.61) | 1.47 (1.45-1.47) | 1.19 (1.18-1.35) |
+
+A leader that dies before its followers learn of the commit costs a whole election timeout, and a rollback takes about 5 s.
+The Spin model has two attempts: a search with three was stopped at 1.8 GB.
+
 ## What failed
 
 - **A leader's crash during early release queued requests for 2.75 s** (one run), a whole failover. A router cannot resume
