@@ -49,7 +49,7 @@ from the flushers at the end of each batch. It was not built, because the gorout
 | --- | --- |
 | Open streams | 1,000 on a connection, then `REFUSED_STREAM` |
 | Reset streams, or make the server reset them | 2,000 running handlers on a connection, those of closed streams included |
-| Send resets, PING, SETTINGS, PRIORITY or empty DATA | 4,000 a second, then the connection is read more slowly. Closing it would let one user of a load balancer end the others' streams. |
+| Send resets, PING, SETTINGS, PRIORITY or empty DATA | 4,000 a second (SETTINGS, which visits every stream, counts as 100), then the connection is read more slowly. Closing it would let one user of a load balancer end the others' streams. |
 | Leave the replies unread | Reading pauses at 64 KiB of output. The socket's write timeout closes the connection. |
 | Send CONTINUATION without end | 64 KiB and 10 s for a header block. The framer alone accepts any number of empty frames. |
 | Send bodies faster than handlers read | A 1 MiB window for the connection |

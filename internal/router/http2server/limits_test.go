@@ -45,7 +45,6 @@ func TestResetsDoNotAccumulateHandlers(t *testing.T) {
 func TestOverheadFramesAreRateLimited(t *testing.T) {
 	for name, writeFrame := range map[string]func(*frameClient) error{
 		"ping":         func(client *frameClient) error { return client.WritePing(false, [8]byte{}) },
-		"settings":     func(client *frameClient) error { return client.WriteSettings() },
 		"reset":        func(client *frameClient) error { return client.WriteRSTStream(1, http2.ErrCodeCancel) },
 		"priority":     func(client *frameClient) error { return client.WritePriority(3, http2.PriorityParam{}) },
 		"empty data":   func(client *frameClient) error { return client.WriteData(3, false, nil) },
@@ -54,6 +53,7 @@ func TestOverheadFramesAreRateLimited(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithClient(t, func(t *testing.T, client *frameClient) {
 				client.requireReply(client.writeRequest(3, http.MethodPost, "/block"))
+				time.Sleep(time.Second) // Refills the limiter after the preface.
 				startedAt := time.Now()
 				for range 3 * overheadFramesPerSecond {
 					require.NoError(t, writeFrame(client))
@@ -62,6 +62,16 @@ func TestOverheadFramesAreRateLimited(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSettingsFramesHaveLowerRateLimit(t *testing.T) {
+	runWithClient(t, func(t *testing.T, client *frameClient) {
+		startedAt := time.Now()
+		for range 3 * overheadFramesPerSecond / settingsFrameCost {
+			require.NoError(t, client.WriteSettings())
+		}
+		require.InDelta(t, 2, time.Since(startedAt).Seconds(), 0.01)
+	})
 }
 
 func TestClientThatDoesNotReadRepliesIsNotRead(t *testing.T) {

@@ -13,6 +13,8 @@ const (
 	// advance no request. Past it the connection is read more slowly. Closing it
 	// would let one user of a load balancer end the streams of the others.
 	overheadFramesPerSecond = 4000
+	// settingsFrameCost is how many such frames SETTINGS counts as, because it visits every stream.
+	settingsFrameCost = 100
 
 	errProtocol    = http2.ConnectionError(http2.ErrCodeProtocol)
 	errFlowControl = http2.ConnectionError(http2.ErrCodeFlowControl)
@@ -88,9 +90,17 @@ func (c *connection) processFrame(header http2.FrameHeader) error {
 	c.flushAndUnlock()
 	// STREAM_CLOSED is normal for the body of a request that was refused or reset.
 	if isOverhead(header) || isStreamError && streamErr.Code != http2.ErrCodeStreamClosed {
-		time.Sleep(c.overheadLimiter.Reserve().Delay())
+		c.waitForOverheadLimit(header.Type)
 	}
 	return err
+}
+
+func (c *connection) waitForOverheadLimit(frameType http2.FrameType) {
+	cost := 1
+	if frameType == http2.FrameSettings {
+		cost = settingsFrameCost
+	}
+	time.Sleep(c.overheadLimiter.ReserveN(time.Now(), cost).Delay())
 }
 
 func isOverhead(header http2.FrameHeader) bool {
