@@ -126,7 +126,7 @@ func (d Description) renderConfig(entry Node) ([]byte, launch.Config, error) {
 	})
 	config := launch.DefaultConfig()
 	if err == nil {
-		err = yamlfile.Decode(content, &config)
+		err = yamlfile.DecodeGenerated(content, &config)
 	}
 	if err == nil && entry.Role == core.RoleWorker && config.Worker.SlotCount != entry.SlotCount {
 		err = fmt.Errorf("worker.slots is %d, but the node is registered with %d", config.Worker.SlotCount, entry.SlotCount)

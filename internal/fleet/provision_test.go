@@ -25,6 +25,8 @@ func parseExample(t *testing.T, oldText, newText string) (description Descriptio
 func TestDescriptionErrorsNameTheCause(t *testing.T) {
 	for _, testCase := range []struct{ oldText, newText, expected string }{
 		{"lease_ttl", "lease_tll", "lease_tll"},
+		{"lease_ttl: 10s", "lease_ttl: 10", `east-control: "lease_ttl: 10": `},
+		{"retained_versions: 5", "disk_quota: large", `"disk_quota: large": invalid size`},
 		{"slots: 512", "slot: 512", "slot"},
 		{", slots: 256", "", "east-worker-1: slots is 0"},
 		{"retained_versions: 5", "slots: 5", "registered with 512"},

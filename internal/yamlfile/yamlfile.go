@@ -45,6 +45,23 @@ func Decode(content []byte, target any) error {
 	return nil
 }
 
+// DecodeGenerated is Decode for content that the user has not seen. Its errors
+// quote the invalid lines, because their numbers match no file.
+func DecodeGenerated(content []byte, target any) error {
+	err := Decode(content, target)
+	loadErrors, isLoadError := errors.AsType[*yaml.LoadErrors](err)
+	if !isLoadError {
+		return err
+	}
+	lines := bytes.Split(content, []byte("\n"))
+	var problems []error
+	for _, loadError := range loadErrors.Errors {
+		line := lines[max(loadError.Mark.Line-1, 0)]
+		problems = append(problems, fmt.Errorf("%q: %s", bytes.TrimSpace(line), loadError.Message))
+	}
+	return errors.Join(problems...)
+}
+
 // Encode returns value as a YAML document.
 func Encode(value any) ([]byte, error) {
 	var content bytes.Buffer
