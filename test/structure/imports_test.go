@@ -51,9 +51,12 @@ func TestForbiddenDependencies(t *testing.T) {
 
 func TestProtocolPackagesHaveNoIO(t *testing.T) {
 	imports := listDependencies(t, "Imports")
-	for _, importer := range []string{"epoch", "lease"} {
+	for _, importer := range []string{"epoch", "lease", "coordinator", "controlapi", "relay/scheduler", "router/balance", "router/openaiwire"} {
 		require.NotEmpty(t, imports[importer])
 		for _, path := range imports[importer] {
+			if importer == "coordinator" && path == "log/slog" {
+				continue // Its caller supplies the logger.
+			}
 			require.NotContains(t, []string{"os", "net", "syscall", "context", "log", "transport", "node"}, getTopDirectory(path), "imported by %s", importer)
 		}
 	}
