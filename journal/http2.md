@@ -22,9 +22,19 @@ Coalescing beneath TLS took a few lines: every `socket.Write` went to the backlo
 the handoffs, so it stays above nginx. `dgrr/http2` was read and not measured: it also has three goroutines for each
 connection, and it needs fasthttp handlers, which would be a second copy of request handling.
 
-The own loop, `internal/router/http2server`, has about 1,100 lines. It calls the same `http.Handler` as HTTP/1.1. With
-8,000 streams it needs 25 KB a stream instead of 75 on dedicated connections, and 6 instead of 27 on shared ones (one
-run each). docs/performance.md has the final figures.
+The own loop, `internal/router/http2server`, has about 1,100 lines. It calls the same `http.Handler` as HTTP/1.1.
+docs/performance.md compares it with nginx. Commits b8cea79 and 9f2ab68, alternately on a VM that ran nothing else,
+differ by this change and by work on the flush path (stream-writing.md):
+
+| | Before | After |
+| --- | --- | --- |
+| µs a token, a connection for each stream | 38.4 (29.2-40.0) | 18.8 (18.3-23.9) |
+| µs a token, 64 connections | 34.0 (29.5-36.5) | 16.9 (16.0-20.1) |
+| µs a token, 8 connections | 30.9 (27.8-33.2) | 13.0 (12.2-15.9) |
+| KB a stream, a connection for each | 71.8 (68.8-72.8) | 26.1 (25.5-27.4) |
+| KB a stream, 64 connections | 26.8 (26.8-27.4) | 9.3 (9.3-9.5) |
+
+The memory case has almost no prompt. The framer keeps a connection's largest frame in each direction, up to 16 KiB.
 
 ## Which goroutine writes
 
@@ -42,6 +52,21 @@ before it runs share its write. Each half was measured alone.
 The first row nearly removed the direct write, and with it the need for a non-blocking socket. The difference appears only
 on several cores, probably because a new goroutine wakes an idle thread. The first plan for sharing writes was a callback
 from the flushers at the end of each batch. It was not built, because the goroutine needs nothing from them.
+
+Reading a stream's backlog from an atomic, without the connection's mutex, was within the noise and was not kept: 9.3 µs
+(8.8-9.7) against 10.1 (9.5-10.3), with four cores, 8 connections and 120,000 tokens/s.
+
+## ALPN
+
+HTTP/1.1 with TLS took 17.2 µs in the runs above. HTTP/2 costs the same or less once streams share connections, and
+9-18% more when they do not. Reading the clients' frames is 6% of that profile: Go's client sends WINDOW_UPDATE as it
+reads. HTTP/2 also saves handshakes and open files, so it is now preferred, and `client_tls.prefer_http2` is removed.
+
+## The sustained rate depends on where its search starts
+
+The search began at 100,000 tokens/s. With a connection for each stream nginx failed during that first burst of
+handshakes and reported 39,000. From 25,000 it reaches 85,000, so the HTTP/2 cases start lower. The router's lead
+there is 1.6x, not the 2.8x of the first measurement.
 
 ## Limits
 
