@@ -178,14 +178,24 @@ func (src *source) sendRequest(now time.Duration, key scheduler.VersionKey, requ
 // addConnections triples the number of connections, within the limits.
 func (src *source) addConnections(blockSize int) {
 	s := src.service
-	availableCount := min(s.config.MaxConnectionCount, int(s.config.MaxBufferBytes)/blockSize)
-	for _, other := range s.sources {
-		availableCount -= len(other.connections) + other.dialCount
-	}
-	for range min(2*len(src.connections), src.policy.maxCount-len(src.connections), availableCount) {
+	for range min(2*len(src.connections), src.policy.maxCount-len(src.connections), s.countAvailableConnections(blockSize)) {
 		src.dialCount++
 		s.startTask(func(ctx context.Context) { src.dialAndReceive(ctx, src.handleAdditionalDial) })
 	}
+}
+
+// countAvailableConnections returns the number of connections that may still be
+// opened. The only connection of an idle source buffers no block, so it is not charged to MaxBufferBytes.
+func (s *Service) countAvailableConnections(blockSize int) int {
+	connectionCount, bufferCount := s.config.MaxConnectionCount, int(s.config.MaxBufferBytes)/blockSize
+	for _, src := range s.sources {
+		connectionCount -= len(src.connections) + src.dialCount
+		bufferCount -= src.dialCount
+		if len(src.connections) > 1 || len(src.connections) == 1 && src.connections[0].requestCount > 0 {
+			bufferCount -= len(src.connections)
+		}
+	}
+	return min(connectionCount, bufferCount)
 }
 
 func (src *source) handleAdditionalDial(now time.Duration, dialErr error) bool {

@@ -36,7 +36,7 @@ const (
 	versionKeyBytes     = 8
 	blockDataFieldBytes = versionKeyBytes + 4 + 4
 	// maxFieldBytes limits a message without a payload. The longest is an Announcement.
-	maxFieldBytes = versionKeyBytes + (4+scheduler.MaxListedBlockCount)*binary.MaxVarintLen32
+	maxFieldBytes = versionKeyBytes + (5+scheduler.MaxListedBlockCount)*binary.MaxVarintLen32
 )
 
 // appendMessage appends the frame of message, without the payloadSize bytes that

@@ -4,13 +4,13 @@ import "time"
 
 // An owner has each block of its stripe before any neighbor does, so all of its
 // subscribers would request every block from it, and starve its wide-area flows.
-// In a large site, a worker with wide-area traffic is therefore busy: it offers a
+// In a large site, a worker with wide-area traffic therefore offloads: it offers a
 // block that it brought in to one local subscriber, and announces blocks to the
 // others so late that they request them only if their other sources are saturated.
 
 const (
-	// busyPeriod is how long a worker stays busy after a block entered or left its site through it.
-	busyPeriod = 2 * time.Second
+	// offloadPeriod is how long a worker offloads after a block entered or left its site through it.
+	offloadPeriod = 2 * time.Second
 	// offloadDelay exceeds the time in which a block spreads through a site.
 	offloadDelay = time.Second
 	// offerTimeout is the time after which a subscriber that has ignored an offer
@@ -25,11 +25,11 @@ type withheldBlock struct {
 	dueAt time.Duration
 }
 
-func (s *Scheduler) isBusy() bool { return s.now < s.busyUntil }
+func (s *Scheduler) isOffloading() bool { return s.now < s.offloadUntil }
 
 func (s *Scheduler) recordWideAreaBlock() {
 	if s.topology.rank >= 0 && s.topology.local.isLarge() {
-		s.busyUntil = s.now + busyPeriod
+		s.offloadUntil = s.now + offloadPeriod
 	}
 }
 
@@ -49,7 +49,7 @@ func (s *Scheduler) offerBlock(v *version, block BlockIndex) {
 		}
 	}
 	if selected == nil {
-		s.enqueueAnnouncement(v, block, false)
+		s.enqueueAnnouncement(v, block, isLocalFeed)
 		return
 	}
 	if !selected.hasOpenOffer {
@@ -61,11 +61,11 @@ func (s *Scheduler) offerBlock(v *version, block BlockIndex) {
 
 // announceBlock queues the announcements of a new block.
 func (s *Scheduler) announceBlock(v *version, block BlockIndex) {
-	s.enqueueAnnouncement(v, block, true)
-	if s.isBusy() {
+	s.enqueueAnnouncement(v, block, isRemoteFeed)
+	if s.isOffloading() {
 		v.withheld = append(v.withheld, withheldBlock{block: block, dueAt: s.now + offloadDelay})
 	} else {
-		s.enqueueAnnouncement(v, block, false)
+		s.enqueueAnnouncement(v, block, isLocalFeed)
 	}
 }
 
@@ -73,7 +73,7 @@ func (s *Scheduler) announceBlock(v *version, block BlockIndex) {
 // withholds nothing, because a delay would then add to the rollout time.
 func (s *Scheduler) releaseWithheldBlocks(v *version) {
 	for len(v.withheld) > 0 && (s.now >= v.withheld[0].dueAt || v.isComplete()) {
-		s.enqueueAnnouncement(v, v.withheld[0].block, false)
+		s.enqueueAnnouncement(v, v.withheld[0].block, isLocalFeed)
 		v.withheld = v.withheld[1:]
 	}
 }

@@ -108,3 +108,16 @@ func TestSecondFailoverGoesToAWorkerWithoutADuty(t *testing.T) {
 	}
 	require.ElementsMatch(t, local.getRelayGroup()[dutyCount:], thirdChoices)
 }
+
+func TestSubscriberThatPrecedesTheMembershipGetsOffers(t *testing.T) {
+	members := newOwnerFixture(minLargeSiteWorkerCount).members
+	fixture := ownerFixture{New(members[0], Options{}), members}
+	subscriber := Subscriber{ID: 1, Name: members[len(members)-1].Name}
+	require.NoError(t, fixture.HandleSubscriberMessage(0, subscriber, Subscribe{Version: testKey, Stripes: AllStripes}))
+	fixture.setVersions(testKey)
+	fixture.setHeldCount(1)
+	fixture.TakeEffects()
+
+	fixture.offerBlock(fixture.findVersion(testKey), 0)
+	require.Len(t, takeMessages[Announcement](fixture.Scheduler), 1)
+}

@@ -99,7 +99,8 @@ func (s *Scheduler) handleStoredBlock(v *version, block BlockIndex, from distanc
 		s.recordWideAreaBlock()
 	}
 	s.addHeldBlock(v, block, from)
-	if from != distanceLocalWorker && s.isBusy() {
+	// A held block is offered too, because SetInventory may have reported it first.
+	if from != distanceLocalWorker && s.isOffloading() {
 		s.offerBlock(v, block)
 	}
 }

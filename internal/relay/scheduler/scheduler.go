@@ -36,8 +36,8 @@ type Scheduler struct {
 	feeds            []*feed
 	deferredRequests []deferredRequest
 	limiter          rateLimiter
-	// busyUntil is the end of the busyPeriod.
-	busyUntil     time.Duration
+	// offloadUntil is the end of the offloadPeriod.
+	offloadUntil  time.Duration
 	lastRequestID RequestID
 	effects       []Effect
 }
@@ -82,6 +82,9 @@ func (s *Scheduler) SetDesiredState(now time.Duration, state DesiredState) {
 		s.members = state.Members
 		s.topology = newTopology(&s.self, state.Members)
 		s.updatePeers()
+		for _, f := range s.feeds {
+			f.acceptsOffers = s.topology.local.isWorkerWithoutDuty(f.subscriber.Name)
+		}
 	}
 	previous := s.versions
 	versions := make([]*version, len(state.Versions))

@@ -165,16 +165,16 @@ func TestEveryWorkerHasAsManySubscribersAsSources(t *testing.T) {
 func TestWindowConvergesToThePipelineDuration(t *testing.T) {
 	const roundTrip, blockTime = 200 * time.Millisecond, 2 * time.Millisecond
 	var (
-		w              window
-		inFlight       []request
-		now, busyUntil time.Duration
+		w                 window
+		inFlight          []request
+		now, offloadUntil time.Duration
 	)
 	for range 5000 {
 		for len(inFlight) < w.getSize() {
 			inFlight = append(inFlight, request{sentAt: now, deliveredCount: w.deliveredCount})
 		}
-		busyUntil = max(busyUntil, inFlight[0].sentAt) + blockTime
-		now = busyUntil + roundTrip
+		offloadUntil = max(offloadUntil, inFlight[0].sentAt) + blockTime
+		now = offloadUntil + roundTrip
 		w.recordDelivery(inFlight[0], now-inFlight[0].sentAt, roundTrip, DefaultPipelineDuration)
 		inFlight = inFlight[1:]
 	}

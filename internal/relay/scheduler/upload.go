@@ -157,10 +157,13 @@ func (s *Scheduler) serveBlock(subscriber Subscriber, message BlockRequest) {
 	}
 }
 
-// enqueueAnnouncement queues block for the subscribers in other sites, or for those in this one.
-func (s *Scheduler) enqueueAnnouncement(v *version, block BlockIndex, isRemote bool) {
+func isRemoteFeed(f *feed) bool { return f.subscriber.IsRemote }
+
+func isLocalFeed(f *feed) bool { return !f.subscriber.IsRemote }
+
+func (s *Scheduler) enqueueAnnouncement(v *version, block BlockIndex, isSelected func(*feed) bool) {
 	for _, f := range s.feeds {
-		if f.subscriber.IsRemote == isRemote && f.coversBlock(v, block) {
+		if isSelected(f) && f.coversBlock(v, block) {
 			f.unannounced = append(f.unannounced, block)
 		}
 	}
