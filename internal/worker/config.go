@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/disk"
@@ -19,6 +20,12 @@ const (
 	EngineFake   EngineType = "fake"
 	EngineOpenAI EngineType = "openai"
 )
+
+// UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
+func (t *EngineType) UnmarshalText(text []byte) error {
+	*t = EngineType(strings.ToLower(string(text)))
+	return nil
+}
 
 // Config is the worker section of a node's configuration file.
 type Config struct {

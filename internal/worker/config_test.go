@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/yamlfile"
 )
 
 func TestValidateNamesTheKey(t *testing.T) {
@@ -20,4 +22,10 @@ func TestValidateNamesTheKey(t *testing.T) {
 		change(&config)
 		require.ErrorContains(t, config.Validate(), message)
 	}
+}
+
+func TestEngineTypeIgnoresLetterCase(t *testing.T) {
+	config := DefaultConfig()
+	require.NoError(t, yamlfile.Decode([]byte(`engine: {type: OpenAI, openai: {command: [serve, "{directory}", "{port}"]}}`), &config))
+	require.Equal(t, EngineOpenAI, config.Engine.Type)
 }
