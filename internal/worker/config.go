@@ -103,10 +103,7 @@ func (c Config) Validate() error {
 	if err := c.Engine.Validate(); err != nil {
 		return fmt.Errorf("engine: %w", err)
 	}
-	if err := c.Relay.Validate(); err != nil {
-		return fmt.Errorf("relay: %w", err)
-	}
-	return nil
+	return c.Relay.Validate()
 }
 
 // Validate reports the first invalid key.

@@ -1,11 +1,10 @@
 package worker
 
 import (
-	"strings"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
@@ -44,7 +43,7 @@ func (m *metrics) countStream(end *workerv1.End) {
 	if end == nil {
 		outcome = "canceled"
 	} else if end.ErrorCode != workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
-		outcome = strings.ToLower(strings.TrimPrefix(end.ErrorCode.String(), "ERROR_CODE_"))
+		outcome = controlapi.FormatEnum(end.ErrorCode)
 	}
 	m.endedStreams.WithLabelValues(outcome).Inc()
 	m.promptTokens.Add(float64(end.GetPromptTokenCount()))
@@ -58,10 +57,6 @@ func (m *metrics) setVersions(report *controlv1.WorkerReport) {
 		counts[version.State]++
 	}
 	for state := controlv1.VersionState_VERSION_STATE_FAILED; state <= controlv1.VersionState_VERSION_STATE_READY; state++ {
-		m.versions.WithLabelValues(formatState(state)).Set(float64(counts[state]))
+		m.versions.WithLabelValues(controlapi.FormatEnum(state)).Set(float64(counts[state]))
 	}
-}
-
-func formatState(state controlv1.VersionState) string {
-	return strings.ToLower(strings.TrimPrefix(state.String(), "VERSION_STATE_"))
 }

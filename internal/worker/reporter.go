@@ -134,7 +134,7 @@ func checkReadiness(status *workerv1.Status, desired *controlv1.DesiredState) er
 		return errors.New("no router or control node has sent the desired state")
 	case desired.Current != nil && !slices.ContainsFunc(status.GetReport().GetVersions(), controlapi.IsReady):
 		current := controlapi.FindWorkerVersion(status.GetReport(), desired.Current.Digest)
-		return fmt.Errorf("version %s is not ready: %s", desired.Current.Name, cmp.Or(current.GetError(), formatState(current.GetState())))
+		return fmt.Errorf("version %s is not ready: %s", desired.Current.Name, cmp.Or(current.GetError(), controlapi.FormatEnum(current.GetState())))
 	}
 	return nil
 }
