@@ -6,6 +6,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/clock"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 // delayQueue passes values in order from one producer to one consumer, each no
@@ -13,7 +14,7 @@ import (
 type delayQueue[T any] struct {
 	mutex   sync.Mutex
 	entries []delayed[T]
-	pushed  chan struct{}
+	pushed  wakeup.Signal
 }
 
 type delayed[T any] struct {
@@ -21,16 +22,13 @@ type delayed[T any] struct {
 	arrivesAt clock.Instant
 }
 
-func newDelayQueue[T any]() *delayQueue[T] { return &delayQueue[T]{pushed: make(chan struct{}, 1)} }
+func newDelayQueue[T any]() *delayQueue[T] { return &delayQueue[T]{pushed: wakeup.NewSignal()} }
 
 func (q *delayQueue[T]) push(value T, arrivesAt clock.Instant) {
 	q.mutex.Lock()
 	q.entries = append(q.entries, delayed[T]{value, arrivesAt})
 	q.mutex.Unlock()
-	select {
-	case q.pushed <- struct{}{}:
-	default:
-	}
+	q.pushed.Notify()
 }
 
 // pop waits for the first value to arrive.
