@@ -120,7 +120,7 @@ func parseDirectRequest(reader *bufio.Reader, received []byte) *http.Request {
 }
 
 func (d *directServer) sendRefusal(writer *directWriter, request *http.Request) {
-	if _, err := io.Copy(io.Discard, request.Body); err != nil || writer.Header().Get("Connection") == "close" {
+	if _, err := io.Copy(io.Discard, request.Body); err != nil {
 		request.Close = true
 	}
 	hijacked, _ := d.server.hijackConnection(writer, request) // directWriter.Hijack cannot fail.

@@ -15,6 +15,8 @@ import (
 // unavailableRetryDelay is the mean delay that a 503 asks of a client.
 const unavailableRetryDelay = 500 * time.Millisecond
 
+const codeTooManyConnections = "too_many_connections"
+
 // apiError is a refusal or a failure, as a client sees it.
 type apiError struct {
 	openaiwire.Error
@@ -59,6 +61,10 @@ func (e *apiError) encodeResponse(header http.Header) []byte {
 	}
 	if e.status == http.StatusUnauthorized {
 		header.Set("Www-Authenticate", "Bearer")
+	}
+	if e.Code == codeTooManyConnections || e.Code == string(dispatch.CodeShuttingDown) {
+		// A retry on a new connection can reach another router.
+		header.Set("Connection", "close")
 	}
 	body := e.AppendBody(nil)
 	setJSONHeaders(header, body)

@@ -41,8 +41,7 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 		var refusal *apiError
 		switch connectionErr := s.CheckConnectionLimit(); {
 		case connectionErr != nil:
-			writer.Header().Set("Connection", "close")
-			refusal = newAPIError(http.StatusServiceUnavailable, "too_many_connections", "%v", connectionErr)
+			refusal = newAPIError(http.StatusServiceUnavailable, codeTooManyConnections, "%v", connectionErr)
 		case !isAuthenticated:
 			refusal = newAPIError(http.StatusUnauthorized, "invalid_api_key", "the Authorization header must be \"Bearer \" and a valid API key")
 		case request.Method != method:

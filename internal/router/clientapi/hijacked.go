@@ -114,7 +114,7 @@ func (w *hijackedWriter) writeHeader(status int, header http.Header) {
 	if w.isChunked = w.supportsChunks && header.Get("Content-Length") == ""; w.isChunked {
 		header.Set("Transfer-Encoding", "chunked")
 	}
-	if w.isLast {
+	if w.isLast = w.isLast || header.Get("Connection") == "close"; w.isLast {
 		header.Set("Connection", "close")
 	}
 	const typicalHeadSize = 512

@@ -83,9 +83,6 @@ func (c *connection) callHandler(writer *ResponseWriter, request *http.Request) 
 // sendResponse requires the connection's mutex.
 func (w *ResponseWriter) sendResponse() {
 	stream, c := w.stream, w.stream.connection
-	if w.header.Get("Connection") == "close" {
-		c.startDraining()
-	}
 	stream.sendHeader(cmp.Or(w.status, http.StatusOK), w.header)
 	stream.sendBody(w.body, true)
 	if len(stream.unsent) > 0 && c.bufferedSize >= maxBufferedSize {

@@ -84,6 +84,9 @@ func (s *Stream) sendHeader(status int, header http.Header) {
 	}
 	s.body.needsContinue = false
 	c := s.connection
+	if header.Get("Connection") == "close" {
+		c.startDraining()
+	}
 	c.encodeHeaderBlock(status, header)
 	fragment := c.headerBlock.Next(maxFrameSize)
 	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: fragment, EndHeaders: c.headerBlock.Len() == 0})
