@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/frame"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 var (
@@ -47,7 +48,7 @@ type link struct {
 	heartbeatDue atomic.Bool
 	// needsFlush is set by each event that may not wait, and cleared by Flush.
 	needsFlush  atomic.Bool
-	flushSignal chan struct{}
+	flushSignal wakeup.Signal
 	closed      chan struct{}
 
 	mutex sync.Mutex
@@ -62,7 +63,7 @@ func newLink(conn net.Conn, liveness liveness) *link {
 		conn:        conn,
 		liveness:    liveness,
 		source:      activityReader{reader: conn, createdAt: time.Now()},
-		flushSignal: make(chan struct{}, 1),
+		flushSignal: wakeup.NewSignal(),
 		closed:      make(chan struct{}),
 		pending:     make([]byte, batchHeaderSize),
 	}
@@ -77,14 +78,7 @@ func (l *link) SendState(message proto.Message) {
 // Flush sends all queued events in one frame, without waiting for the write.
 func (l *link) Flush() {
 	if l.needsFlush.Load() && l.needsFlush.Swap(false) {
-		l.wakeWriter()
-	}
-}
-
-func (l *link) wakeWriter() {
-	select {
-	case l.flushSignal <- struct{}{}:
-	default:
+		l.flushSignal.Notify()
 	}
 }
 

@@ -53,7 +53,7 @@ func (l *link) getIdleAllowance() time.Duration {
 
 func (l *link) sendHeartbeat() {
 	l.heartbeatDue.Store(true)
-	l.wakeWriter()
+	l.flushSignal.Notify()
 }
 
 // monitorPeer returns when the link must close. It measures silence in checks,

@@ -54,7 +54,7 @@ func (s *Session) SetLoad(streamCount int) {
 func (s *Session) flushLoad() {
 	s.loadFlushScheduled.Store(false)
 	if s.localLoad.Load() != s.sentLoad.Load() {
-		s.wakeWriter()
+		s.flushSignal.Notify()
 	}
 }
 

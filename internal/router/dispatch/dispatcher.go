@@ -37,6 +37,7 @@ import (
 	"github.com/gulmora/gulmora/internal/rawsocket"
 	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/transport"
+	"github.com/gulmora/gulmora/internal/wakeup"
 	"github.com/gulmora/gulmora/internal/workerlink"
 )
 
@@ -63,8 +64,8 @@ type Dispatcher struct {
 	// unflushedStreamCount is the streams in flushQueue and in the flushers' current lists.
 	unflushedStreamCount atomic.Int64
 
-	streamQueued    chan struct{}
-	registryChanged chan struct{}
+	streamQueued    wakeup.Signal
+	registryChanged wakeup.Signal
 	isDraining      atomic.Bool
 
 	mutex        sync.Mutex
@@ -91,8 +92,8 @@ func New(router *node.Node, config Config, lease Lease) *Dispatcher {
 		logger:          router.Logger,
 		flusherCount:    runtime.GOMAXPROCS(0),
 		flushQueue:      make(chan *flushList, flushQueueCapacity),
-		streamQueued:    make(chan struct{}, 1),
-		registryChanged: make(chan struct{}, 1),
+		streamQueued:    wakeup.NewSignal(),
+		registryChanged: wakeup.NewSignal(),
 		sessions:        map[*spillSession]struct{}{},
 		streams:         map[*Stream]struct{}{},
 		queues:          map[queueKey]*list.List{},
@@ -150,12 +151,4 @@ func (d *Dispatcher) listStreams() []*Stream {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return slices.AppendSeq(make([]*Stream, 0, len(d.streams)), maps.Keys(d.streams))
-}
-
-// sendSignal wakes the receiver of a channel that has capacity 1.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

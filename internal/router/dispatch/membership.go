@@ -30,7 +30,7 @@ func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 		update = proto.CloneOf(desired)
 		update.Registry = nil
 	} else {
-		sendSignal(d.registryChanged)
+		d.registryChanged.Notify()
 	}
 	d.desired = desired
 	for _, connected := range d.workers {

@@ -65,7 +65,7 @@ func (d *Dispatcher) enqueue(stream *Stream, key queueKey) bool {
 		// A stream that returns from an attempt is older than those that are queued.
 		d.queues[key].MoveToFront(stream.queueElement)
 	}
-	sendSignal(d.streamQueued)
+	d.streamQueued.Notify()
 	return true
 }
 
