@@ -49,10 +49,6 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 		role.api.Serve(serveContext, listener.(*net.TCPListener))
 		return nil
 	})
-	group.Go(func() error {
-		paceGarbageCollector(serveContext)
-		return nil
-	})
 	select {
 	case <-ctx.Done():
 	case <-serveContext.Done():

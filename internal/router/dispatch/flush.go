@@ -15,7 +15,7 @@ const (
 	flushQueueCapacity = 1 << 16
 	// A flusher lets requests and frames in yieldsPerPass times while it works off
 	// its share of the queue, but flushes at least minStreamsPerYield in between.
-	// Each yield starts with cold caches.
+	// More frequent yields gained nothing (journal/stream-writing.md).
 	yieldsPerPass      = 16
 	minStreamsPerYield = 128
 	// saturationStreamCount is the number of streams that wait for each flusher of
