@@ -40,3 +40,26 @@ The two changes were measured only together. Their cost: a frozen worker with no
 
 The first draft answered only empty frames. A ping that shared its frame with a cancellation would have gone
 unanswered and closed a healthy link, so an idle session answers every frame.
+
+A busy worker is pinged only after several seconds without another frame. Its own frames show that it is alive.
+
+## Unstreamed responses
+
+A router paid 6.0 µs a token for an unstreamed response, and nginx 1.0, because a frame woke the router at every decode
+step. Nobody waits for those tokens, and another worker can recompute the ones that a failure loses. Router CPU in µs a
+token, single runs on a busy host:
+
+| Design | 20,000 tokens/s | 200,000 tokens/s |
+| --- | --- | --- |
+| A frame for each step | | 3.3 |
+| Tokens go with the next frame, at the latest a heartbeat | 6.1-6.4 | |
+| Heartbeats also fall on multiples of 50 ms (with `directServer`, see stream-writing.md) | 4.2 | 2.2 |
+| Tokens are also merged into one event a second | | 1.7 |
+
+On an idle host the last design takes 2.4 and 1.1 µs, against nginx's 1.0 and 0.5. What remains is the cost of a
+request, not of its tokens. Aligned heartbeats help only as far as the workers' clocks agree, and the benchmark's workers
+share one.
+
+Sending nothing before the end was rejected. The first token gives the first-token metric and pins the epoch. The event
+each second feeds `token_timeout` and the ejection of slow workers, which heartbeats cannot: they continue while an
+engine hangs.
