@@ -85,6 +85,3 @@ func (r *Reader) ReadPayload(destination []byte) error {
 	}
 	return err
 }
-
-// Buffered returns the number of bytes that can be read without blocking.
-func (r *Reader) Buffered() int { return r.source.Buffered() }

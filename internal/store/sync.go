@@ -30,10 +30,7 @@ func (v *Version) requestSyncIfDueLocked() {
 	}
 	missingBytes := v.manifest.TotalBytes() - v.verifiedBytes
 	if missingBytes == 0 || v.dirtyBytes >= min(max(missingBytes, minSyncBytes), maxSyncBytes) || time.Until(v.syncDeadline) <= 0 {
-		select {
-		case v.syncRequests <- struct{}{}:
-		default:
-		}
+		v.syncRequests.Notify()
 	}
 }
 

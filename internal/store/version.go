@@ -11,6 +11,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/gulmora/gulmora/internal/manifest"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 // Version is one stored version, complete or not. It is safe for concurrent use.
@@ -23,7 +24,7 @@ type Version struct {
 
 	cancel       context.CancelFunc
 	background   sync.WaitGroup
-	syncRequests chan struct{}
+	syncRequests wakeup.Signal
 	// layoutMutex serializes repairLayout with itself and with close. It is
 	// acquired before mutex.
 	layoutMutex sync.Mutex
@@ -87,7 +88,7 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 		logger:       s.options.Logger.With("digest", m.Digest()),
 		scans:        s.scans,
 		counters:     s.counters,
-		syncRequests: make(chan struct{}, 1),
+		syncRequests: wakeup.NewSignal(),
 		verified:     bitset.New(blockCount),
 		pending:      bitset.New(blockCount),
 		dirty:        bitset.New(blockCount),
