@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/disk"
 	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 )
 
@@ -54,7 +55,7 @@ func openBoltStorage(dataDirectory string) (*boltStorage, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
-	if err := syncDirectory(dataDirectory); err != nil {
+	if err := disk.SyncPath(disk.System{}, dataDirectory); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
 	return &boltStorage{database: database}, nil
@@ -73,14 +74,6 @@ func detectCorruption(read func() error) (err error) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (s *boltStorage) Close() error { return s.database.Close() }
