@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/backoff"
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/checker"
@@ -84,7 +85,7 @@ func (t *rolloutTracker) observeRollout(rollout *controlv1.Rollout, sentAt time.
 	if t.commit.Epoch == 0 {
 		t.observeCommit(rollout, sentAt)
 	}
-	t.result.Outcome = formatState(rollout)
+	t.result.Outcome = controlapi.FormatEnum(rollout.GetState())
 	switch event := scenario.Event(t.result.Outcome); event {
 	case scenario.EventStalled, scenario.EventActive, scenario.EventAborted:
 		if !t.recordEvent(event, time.Now()) {
@@ -181,9 +182,5 @@ func (t *rolloutTracker) recordEvent(event scenario.Event, at time.Time) bool {
 
 func (t *rolloutTracker) describeState() string {
 	rollout := t.latestRollout.Load()
-	return strings.TrimSuffix(formatState(rollout)+": "+rollout.GetReason(), ": ")
-}
-
-func formatState(rollout *controlv1.Rollout) string {
-	return strings.ToLower(strings.TrimPrefix(rollout.GetState().String(), "ROLLOUT_STATE_"))
+	return strings.TrimSuffix(controlapi.FormatEnum(rollout.GetState())+": "+rollout.GetReason(), ": ")
 }
