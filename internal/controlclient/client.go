@@ -52,6 +52,9 @@ func New(dialer *transport.Dialer, controls []core.Member) *Client {
 	return &Client{dialer: dialer, controls: controls}
 }
 
+// Dialer returns the client's dialer, for calls to other nodes with the same credential.
+func (c *Client) Dialer() *transport.Dialer { return c.dialer }
+
 func (c *Client) setControls(controls []core.Member) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -17,6 +17,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/node"
+	"github.com/gulmora/gulmora/internal/wakeup"
 )
 
 const (
@@ -43,7 +44,7 @@ type LeaseKeeper struct {
 	client        *Client
 	callbacks     LeaseCallbacks
 	published     atomic.Pointer[publishedLease]
-	reportChanged chan struct{}
+	reportChanged wakeup.Signal
 	lapseCount    prometheus.Counter
 
 	// Run's goroutine owns the remaining fields.
@@ -74,7 +75,7 @@ func NewLeaseKeeper(router *node.Node, callbacks LeaseCallbacks) (*LeaseKeeper, 
 		node:          router,
 		client:        New(router.Dialer, router.Config.Controls),
 		callbacks:     callbacks,
-		reportChanged: make(chan struct{}, 1),
+		reportChanged: wakeup.NewSignal(),
 		holder:        lease.NewHolder(router.Identity.Name, router.Identity.Site, router.Incarnation, file.record),
 		epochFile:     file,
 		lapseCount: metrics.NewCounter(prometheus.CounterOpts{
@@ -93,10 +94,7 @@ func NewLeaseKeeper(router *node.Node, callbacks LeaseCallbacks) (*LeaseKeeper, 
 // NotifyReportChanged makes the keeper sample a report, and send it at once if
 // it could change the gate's decision. It does not block.
 func (k *LeaseKeeper) NotifyReportChanged() {
-	select {
-	case k.reportChanged <- struct{}{}:
-	default:
-	}
+	k.reportChanged.Notify()
 }
 
 // Run renews the lease until ctx ends. It then stops admission, releases the lease and returns nil.

@@ -99,10 +99,7 @@ func (c *Client) watchControl(ctx context.Context, control core.Member, updates 
 				registry = cmp.Or(desired.Registry, registry)
 				desired.Registry = registry
 			}
-			select {
-			case updates <- stream.Msg():
-			case <-ctx.Done():
-			}
+			sendUnlessDone(ctx, updates, stream.Msg())
 		}
 		_ = stream.Close()
 	}
