@@ -23,6 +23,10 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 	if l == nil {
 		return nil, consensus.ErrNotLeader
 	}
+	// A deposed leader may not know of a rollout that its successor has started.
+	if request.GetRolloutId() > c.state.GetLatestRollout().GetId() {
+		return nil, fmt.Errorf("rollout %d is newer than the history of %s", request.GetRolloutId(), c.options.Name)
+	}
 	rollout := c.state.FindRollout(cmp.Or(request.GetRolloutId(), c.state.GetLatestRollout().GetId()))
 	if rollout == nil && request.GetRolloutId() != 0 {
 		return nil, RejectionError{fmt.Errorf("rollout %d is not in the history", request.GetRolloutId())}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/coordinator"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -29,4 +30,14 @@ func TestCommittedRolloutNamesUnresponsiveSites(t *testing.T) {
 	require.Equal(t, "waiting up to 10s for the leases of unresponsive routers in s1 to expire", f.getStatus().GetRollout().GetReason())
 	f.runUntilState("active")
 	require.Empty(t, f.getStatus().GetRollout().GetReason())
+}
+
+func TestStatusOfANewerRolloutIsRetryable(t *testing.T) {
+	f := newFleet(t, true)
+	latestID := f.getStatus().GetRollout().GetId()
+	_, err := f.GetStatus(&controlv1.GetStatusRequest{RolloutId: latestID + 1})
+	require.ErrorContains(t, err, "newer than the history")
+	require.NotErrorAs(t, err, &coordinator.RejectionError{})
+	_, err = f.GetStatus(&controlv1.GetStatusRequest{RolloutId: latestID - 1})
+	require.ErrorAs(t, err, &coordinator.RejectionError{})
 }
