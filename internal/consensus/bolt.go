@@ -81,6 +81,9 @@ func (s *boltStorage) Close() error { return s.database.Close() }
 func (s *boltStorage) Load() (DurableState, error) {
 	var state DurableState
 	err := s.database.View(func(transaction *bbolt.Tx) error {
+		if err := checkFileSize(transaction); err != nil {
+			return err
+		}
 		return detectCorruption(func() error {
 			if transaction.Bucket(stateBucket) == nil {
 				return nil
@@ -95,6 +98,15 @@ func (s *boltStorage) Load() (DurableState, error) {
 		return DurableState{}, fmt.Errorf("read %s: %w", s.database.Path(), err)
 	}
 	return state, nil
+}
+
+// checkFileSize detects a truncation that removed only free pages. bbolt would panic when it reuses one.
+func checkFileSize(transaction *bbolt.Tx) error {
+	info, err := os.Stat(transaction.DB().Path())
+	if err == nil && info.Size() < transaction.Size() {
+		return fmt.Errorf("%w: the file has %d bytes, expected at least %d", ErrCorrupt, info.Size(), transaction.Size())
+	}
+	return err
 }
 
 func readState(bucket *bbolt.Bucket, state *DurableState) error {

@@ -83,3 +83,16 @@ func TestUnknownDatabaseVersionIsRejected(t *testing.T) {
 	_, err := storage.Load()
 	require.ErrorContains(t, err, "format_version is 99")
 }
+
+func TestFileWithoutItsFreePagesIsCorrupt(t *testing.T) {
+	storage, err := openBoltStorage(t.TempDir())
+	require.NoError(t, err)
+	defer storage.Close()
+	// The later updates free the pages of the large snapshot, at the end of the file.
+	for _, snapshotBytes := range []int{1 << 20, 1, 1, 1} {
+		require.NoError(t, storage.Save(Update{HardState: &raftpb.HardState{}, Snapshot: &raftpb.Snapshot{Data: make([]byte, snapshotBytes)}}))
+	}
+	require.NoError(t, os.Truncate(storage.database.Path(), 1<<19))
+	_, err = storage.Load()
+	require.ErrorIs(t, err, ErrCorrupt)
+}
