@@ -54,6 +54,11 @@ matrix:
       timeline:
         - {name: full, until: upgrade.stalled + 1s, targets: [site3], role: worker, fault: {kind: full_disk}}
 
+    # No report reaches the gate within its lifetime, so the rollout must stall visibly.
+    - name: control-disks-slow
+      timeline:
+        - {name: slow, at: upgrade.staged(50%), until: upgrade.stalled + 1s, role: control, fault: {kind: slow_disk, delay: 700ms}}
+
     - name: leader-site-partitioned
       timeline:
         - {name: upgrade, expect: {excluded_sites: [outage]}}
