@@ -99,7 +99,8 @@ func (d *directServer) serveRequest(conn *reusedConn, reader *bufio.Reader) {
 }
 
 // parseDirectRequest returns nil for a request that http.Server must serve or
-// reject. received is reader's buffered bytes, and no others are read.
+// reject. received is reader's buffered bytes, and no others are read. Parsing
+// changes only the letter case of their header names.
 func parseDirectRequest(reader *bufio.Reader, received []byte) *http.Request {
 	hasRequestLine := slices.ContainsFunc(directRequestLines, func(line []byte) bool { return bytes.HasPrefix(received, line) })
 	if !hasRequestLine || !bytes.Contains(received, []byte(lineEnd+lineEnd)) {

@@ -5,15 +5,22 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
+var headerNamePattern = regexp.MustCompile(`\n[!-9;-~]+`)
+
+func lowerHeaderNames(request []byte) []byte {
+	return headerNamePattern.ReplaceAllFunc(request, bytes.ToLower)
+}
+
 // FuzzParseDirectRequest checks that parsing reads only buffered bytes, so that
 // http.Server can receive a declined request whole.
 func FuzzParseDirectRequest(f *testing.F) {
-	for _, header := range []string{"Host: a\r\nContent-Length: 2\r\n\r\n{}", "Host: a\n \r\n\r\n", "\r\n", "Host: a\r\n"} {
+	for _, header := range []string{"Host: a\r\nContent-Length: 2\r\n\r\n{}", "Host: a\n \r\n\r\n", "\r\n", "Host: a\r\n", "a: b\r\n\r\nc"} {
 		f.Add([]byte(header))
 	}
 	f.Fuzz(func(t *testing.T, header []byte) {
@@ -26,7 +33,9 @@ func FuzzParseDirectRequest(f *testing.F) {
 			require.Equal(t, http.MethodPost, request.Method)
 			require.Empty(t, request.TransferEncoding)
 		}
-		require.Equal(t, input[:len(received)], received)
+		require.Equal(t, lowerHeaderNames(input[:len(received)]), lowerHeaderNames(received))
+		parsedSize := len(received) - reader.Buffered()
+		require.Equal(t, input[parsedSize:len(received)], received[parsedSize:])
 		require.EqualValues(t, laterBytes.Size(), laterBytes.Len())
 	})
 }
