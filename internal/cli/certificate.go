@@ -71,6 +71,7 @@ func newCertificateOperatorCommand() *cobra.Command {
 			if cluster.Operator, err = fleet.IssueOperator(directory, core.NodeName(arguments[0]), arguments[1]); err != nil {
 				return err
 			}
+			cluster.FleetDirectory = "" // The holder's machine does not have it.
 			path := filepath.Join(arguments[1], clusterfile.Name)
 			if err := cluster.Save(path); err != nil {
 				return err
