@@ -127,8 +127,5 @@ func overrideQuorum(command *cobra.Command, client consensus.Client, backup []by
 }
 
 func printQuorumResult(command *cobra.Command, node core.NodeName, text string) error {
-	return cliutil.PrintResult(command, map[string]core.NodeName{"node": node}, func(output io.Writer) error {
-		_, err := fmt.Fprintln(output, text)
-		return err
-	})
+	return printMessage(command, map[string]core.NodeName{"node": node}, "%s", text)
 }
