@@ -44,7 +44,7 @@ type Rollout struct {
 	// Epoch is 0 if nothing was committed.
 	Epoch core.Epoch `yaml:"epoch"`
 	// Outcome is the rollout's last state.
-	Outcome string `yaml:"outcome"`
+	Outcome Outcome `yaml:"outcome"`
 	// ReplicatedAt is when every healthy worker had the version, or zero if never.
 	ReplicatedAt time.Time     `yaml:"replicated_at"`
 	NewBytes     units.Bytes   `yaml:"new_bytes"`

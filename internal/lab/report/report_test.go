@@ -262,3 +262,9 @@ func FuzzSummary(f *testing.F) {
 		}
 	})
 }
+
+func TestOutcomeIgnoresLetterCase(t *testing.T) {
+	var expectation RolloutExpectation
+	require.NoError(t, yamlfile.Decode([]byte("outcome: Aborted"), &expectation))
+	require.Equal(t, OutcomeAborted, expectation.Outcome)
+}

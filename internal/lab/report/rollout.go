@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -12,19 +13,28 @@ import (
 	"github.com/gulmora/gulmora/internal/units"
 )
 
+// Outcome is a rollout's last state, or the state that a scenario expects.
+type Outcome string
+
+// UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
+func (o *Outcome) UnmarshalText(text []byte) error {
+	*o = Outcome(strings.ToLower(string(text)))
+	return nil
+}
+
 // The values of RolloutExpectation.Outcome.
 const (
-	OutcomeActive  = "active"
-	OutcomeAborted = "aborted"
-	OutcomeStalled = "stalled"
+	OutcomeActive  Outcome = "active"
+	OutcomeAborted Outcome = "aborted"
+	OutcomeStalled Outcome = "stalled"
 	// OutcomeEither accepts active or aborted.
-	OutcomeEither = "either"
+	OutcomeEither Outcome = "either"
 )
 
 // RolloutExpectation is what a scenario requires of one rollout.
 type RolloutExpectation struct {
 	// Outcome defaults to OutcomeActive.
-	Outcome string `yaml:"outcome"`
+	Outcome Outcome `yaml:"outcome"`
 	// RequiredSites defaults to all sites. ExcludedSites are removed from it.
 	RequiredSites []core.SiteName `yaml:"required_sites"`
 	ExcludedSites []core.SiteName `yaml:"excluded_sites"`
@@ -36,7 +46,7 @@ type RolloutExpectation struct {
 
 // Validate reports an invalid key.
 func (e RolloutExpectation) Validate() error {
-	if !slices.Contains([]string{"", OutcomeActive, OutcomeAborted, OutcomeStalled, OutcomeEither}, e.Outcome) {
+	if !slices.Contains([]Outcome{"", OutcomeActive, OutcomeAborted, OutcomeStalled, OutcomeEither}, e.Outcome) {
 		return fmt.Errorf("outcome is %q, expected active, aborted, stalled or either", e.Outcome)
 	}
 	if e.Deadline < 0 || !(e.MaxFloorRatio >= 0) {
@@ -60,7 +70,7 @@ type RolloutResult struct {
 	IsRollback bool             `json:"rollback"`
 	Start      time.Time        `json:"start"`
 	Epoch      core.Epoch       `json:"epoch,omitempty"`
-	Outcome    string           `json:"outcome"`
+	Outcome    Outcome          `json:"outcome"`
 	// Time ends when every required site has returned a token from its own workers.
 	Time       Seconds         `json:"seconds,omitempty"`
 	NewBytes   units.Bytes     `json:"new_bytes"`
