@@ -1,7 +1,9 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -85,12 +87,12 @@ type checkRun struct {
 }
 
 func (c checkRun) checkEpochOrder(higherEpoch core.Epoch) {
-	for lowerEpoch, lower := range c.evidence.Epochs {
+	for lowerEpoch, lower := range iterateSorted(c.evidence.Epochs) {
 		if lowerEpoch >= higherEpoch {
 			continue
 		}
-		for receiver, received := range c.evidence.Epochs[higherEpoch].Bounds {
-			for sender, sent := range lower.Bounds {
+		for receiver, received := range iterateSorted(c.evidence.Epochs[higherEpoch].Bounds) {
+			for sender, sent := range iterateSorted(lower.Bounds) {
 				overlap := sent.LastSentAt.Sub(received.FirstByteAt)
 				if overlap > c.facts.ClockUncertainty || (overlap > 0 && sender == receiver) {
 					c.violations.add(EpochRegression, "history %s received epoch %d at %v; a request of history %s sent %v later returned epoch %d",
@@ -126,7 +128,7 @@ func (c checkRun) checkEpochSurvived(epoch core.Epoch, version core.VersionName,
 // one that could succeed was sent before the isolation began.
 func (c checkRun) checkIsolation(isolation SiteInterval) {
 	lapsedAt := history.TimeOf(isolation.From).Add(c.facts.LeaseTTL + c.facts.ClockUncertainty)
-	for _, second := range c.evidence.Seconds[isolation.Site] {
+	for _, second := range iterateSorted(c.evidence.Seconds[isolation.Site]) {
 		if second.LastSentAt > lapsedAt && isolation.endsAfter(second.FirstByteAt.Add(c.facts.ClockUncertainty)) {
 			c.violations.add(ServedWithoutLease, "site %s, cut off since %v, admitted a request %v after its lease had lapsed",
 				isolation.Site, history.TimeOf(isolation.From), second.LastSentAt.Sub(lapsedAt))
@@ -135,7 +137,7 @@ func (c checkRun) checkIsolation(isolation SiteInterval) {
 }
 
 func (c checkRun) checkStalls(site core.SiteName) {
-	for unixSecond, second := range c.evidence.Seconds[site] {
+	for unixSecond, second := range iterateSorted(c.evidence.Seconds[site]) {
 		sentAt := history.TimeOf(time.Unix(unixSecond, 0))
 		overlapsStall := func(outage SiteInterval) bool {
 			return outage.Site == site && history.TimeOf(outage.From) < second.LastStallAt &&
@@ -144,6 +146,17 @@ func (c checkRun) checkStalls(site core.SiteName) {
 		if second.StallCount > 0 && !slices.ContainsFunc(c.facts.Outages, overlapsStall) {
 			example := fmt.Sprintf("%d requests sent to site %s in the second from %v neither finished nor failed", second.StallCount, site, sentAt)
 			c.violations.merge(Violations{StalledRequest: {Count: second.StallCount, Examples: []string{example}}})
+		}
+	}
+}
+
+// iterateSorted yields entries by ascending key, so that equal evidence gives equal examples.
+func iterateSorted[Key cmp.Ordered, Value any](entries map[Key]Value) iter.Seq2[Key, Value] {
+	return func(yield func(Key, Value) bool) {
+		for _, key := range slices.Sorted(maps.Keys(entries)) {
+			if !yield(key, entries[key]) {
+				return
+			}
 		}
 	}
 }

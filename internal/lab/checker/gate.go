@@ -49,7 +49,7 @@ func (c checkRun) checkCommit(commit Commit, workers []workerTimeline) {
 }
 
 func (c checkRun) checkServingSites(commit Commit, served *EpochEvidence, workers []workerTimeline) {
-	for site, first := range served.FirstTokens {
+	for site, first := range iterateSorted(served.FirstTokens) {
 		hadVerified := func(worker workerTimeline) bool {
 			verifiedAt, isVerified := worker.firstVerifiedAt[commit.Digest]
 			return worker.Site == site && isVerified && verifiedAt <= first.AnyAt.Add(c.facts.ClockUncertainty)
