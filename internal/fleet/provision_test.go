@@ -27,6 +27,7 @@ func TestDescriptionErrorsNameTheCause(t *testing.T) {
 		{"lease_ttl", "lease_tll", "lease_tll"},
 		{"lease_ttl: 10s", "lease_ttl: 10", `east-control: "lease_ttl: 10": `},
 		{"retained_versions: 5", "disk_quota: large", `"disk_quota: large": invalid size`},
+		{"type: fake", "", `east-worker-1: worker: engine: type is required: "openai"`},
 		{"slots: 512", "slot: 512", "slot"},
 		{", slots: 256", "", "east-worker-1: slots is 0"},
 		{"retained_versions: 5", "slots: 5", "registered with 512"},

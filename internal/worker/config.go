@@ -67,7 +67,8 @@ type Dependencies struct {
 	EngineSlowdown func() float64
 }
 
-// DefaultConfig returns a worker that runs the fake engine.
+// DefaultConfig returns the defaults. Engine.Type has none, so that no worker
+// serves fake tokens by omission.
 func DefaultConfig() Config {
 	return Config{
 		SlotCount:            256,
@@ -76,7 +77,6 @@ func DefaultConfig() Config {
 		ScrubInterval:        24 * time.Hour,
 		ShutdownTimeout:      90 * time.Second,
 		Engine: EngineConfig{
-			Type:         EngineFake,
 			ProbePrompt:  "One, two, three,",
 			ProbeTimeout: time.Minute,
 			Fake:         fake.DefaultConfig(),
@@ -113,6 +113,8 @@ func (c EngineConfig) Validate() error {
 	}
 	var err error
 	switch c.Type {
+	case "":
+		return fmt.Errorf("type is required: %q for a model server, or %q for synthetic tokens", EngineOpenAI, EngineFake)
 	case EngineFake:
 		if len(c.OpenAI.Command) > 0 {
 			return fmt.Errorf("openai.command is set, but type is %q, expected %q", c.Type, EngineOpenAI)

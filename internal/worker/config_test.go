@@ -8,8 +8,14 @@ import (
 	"github.com/gulmora/gulmora/internal/yamlfile"
 )
 
+func newFakeEngineConfig() Config {
+	config := DefaultConfig()
+	config.Engine.Type = EngineFake
+	return config
+}
+
 func TestValidateNamesTheKey(t *testing.T) {
-	require.NoError(t, DefaultConfig().Validate())
+	require.NoError(t, newFakeEngineConfig().Validate())
 	for message, change := range map[string]func(*Config){
 		"slots 0":                             func(c *Config) { c.SlotCount = 0 },
 		"resident_version_limit 0":            func(c *Config) { c.ResidentVersionLimit = 0 },
@@ -18,7 +24,7 @@ func TestValidateNamesTheKey(t *testing.T) {
 		"engine: openai: command is required": func(c *Config) { c.Engine.Type = EngineOpenAI },
 		`command is set, but type is "fake"`:  func(c *Config) { c.Engine.OpenAI.Command = []string{"serve"} },
 	} {
-		config := DefaultConfig()
+		config := newFakeEngineConfig()
 		change(&config)
 		require.ErrorContains(t, config.Validate(), message)
 	}

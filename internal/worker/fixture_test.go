@@ -58,7 +58,7 @@ type fixture struct {
 func newFixture(test testing.TB, configure func(*Config)) *fixture {
 	fleet := nodetest.NewFleet(test)
 	originNode, originMember := fleet.NewNode("origin", core.RoleOrigin, "site")
-	f := &fixture{test: test, config: DefaultConfig(), seed: enginetest.OpenStore(test), logPath: filepath.Join(test.TempDir(), "log")}
+	f := &fixture{test: test, config: newFakeEngineConfig(), seed: enginetest.OpenStore(test), logPath: filepath.Join(test.TempDir(), "log")}
 	f.config.Engine.Fake.FirstTokenDelay, f.config.Engine.Fake.TokenInterval = 0, time.Millisecond
 	configure(&f.config)
 	f.routerNode, _ = fleet.NewNode("router", core.RoleRouter, "site")

@@ -110,7 +110,7 @@ func haveSameNodes(first, second topology.Topology) bool {
 }
 
 func buildSettings(fleetTopology topology.Topology) topology.Settings {
-	settings := topology.Settings{}
+	settings := topology.Settings{core.RoleWorker: {"engine": map[string]any{"type": "fake"}}}
 	if fleetTopology.LeaseTTL != 0 {
 		settings[core.RoleControl] = map[string]any{"lease_ttl": fleetTopology.LeaseTTL.String()}
 	}
