@@ -1,17 +1,58 @@
 # Structure review
 
-Scripts checked duplicated lines, file length, unreferenced declarations, vocabulary, links, and the flags, keys and
-paths that the docs name. The documented defaults of the four roles match the code. The longest file that is not
-generated had 292 lines. The code and the docs' prose were not compared line by line.
+A review by scripts alone had found little but dead and repeated code. This one was done by reading, by a model that had
+written none of the code. Reading found the bugs below. A search for repeated lines found none of the duplicates, because
+each is shorter than six lines.
+
+## Method
+
+- The change from b8cea79 to 3b9c730, riskiest first: the retry of early release, the router's token path, the HTTP/2
+  server, block hashing and the relay.
+- Every production and lab package: one job for each file, protocols without I/O, invariants beside fields, precise
+  types, repeated logic, imports and vocabulary.
+- The README and the docs, against the code.
+- 89 variants of the example fleet and of two scenarios, such as other encodings, line endings and letter case.
+
+Not read: generated code, both simulations, test fixtures, the Spin models, the dashboard's assets, `docs/performance.md`,
+and most tests. Of the new tests, those of early release, token dispatch, connection reuse and the HTTP/2 limits were read.
+
+## Bugs
+
+No race, lost wake-up, unbounded buffer or broken promise was found.
 
 | Finding | State |
 | --- | --- |
-| `LeaseKeeper.WaitForAdmission` had no caller | Removed. Only the simulation now calls `Lease.GetPauseDuration`. |
-| The source layout omitted `coordinator` and `controlapi` | Added |
-| `signal` is defined in both `relay` and `worker` | Left |
-| `checkRange` is in both `lab/load` and `lab/topology` | Left: merging them changes an error message |
-| `withControlClient` and `withQuorumClient` in `cli` repeat the dialer's setup | Left |
-| `openEpochFile` logs a corrupt file in `controlclient`, but discards one silently in `worker` | Left: the worker should log it too |
+| A draining router kept its clients' connections open, so their retries reached it again. Only buffered responses honored `Connection: close`. | Fixed in both response writers. The new test failed on all four protocols before. |
+| The relay charged idle connections to its buffer limit. With 4 MiB blocks, an owner in a large site could open no second connection to any site. | Fixed. The effect was calculated, not measured. |
+| A worker without an engine type served fake tokens for real weights. | The type is required. The lab sets it. |
+| A personal credential named the issuer's fleet directory, so `node remove` on another machine would unregister the node and then fail. | Fixed |
+| The checker listed examples in map order. `TestSummariesGiveTheSameReportAsHistories` failed in 20 of 100 runs. A test run showed this; reading had missed it. | Sorted: 0 of 100 |
+| Each HTTP/2 `SETTINGS` frame visited every stream, up to 4,000 times a second, without an API key. | Limited to 40 a second |
+| `init` reported a line number of a generated file, and no key for a value of the wrong type. | It quotes the line. |
+| `type: FAKE` and `outcome: Aborted` were rejected, although roles and fault kinds ignore letter case. | Accepted |
+| The relay decided whether a subscriber accepts offers only when it subscribed, not after a membership change. | Fixed |
+
+## Structure and docs
+
+| Finding | State |
+| --- | --- |
+| Five packages repeated `wakeup.Signal`, and two repeated `controlapi.FormatEnum`. `disk.SyncPath`, `printMessage` and `sendUnlessDone` had one copy each. | Merged |
+| `frame.Reader.Buffered` had no caller. | Removed |
+| `router.Run` changed the garbage collector's pace for the whole process. | Removed: a measurement showed no gain. |
+| Five packages claimed to have no I/O, and the import test did not cover them. | Covered |
+| A worker's errors named the relay section twice. | Fixed |
+| Outdated: the changelog's format versions, the source layout, the number of stripe owners, and upgrades across a change of the relay protocol. | Rewritten |
+| The four items that the scripted review left: `signal`, `checkRange`, the dialer's setup, and the worker's silent discard of a corrupt epoch file. | Fixed before this review |
+
+## Left
+
+| Finding | Why |
+| --- | --- |
+| The load generator speaks only HTTP/1.1, so no scenario covers the HTTP/2 server, which TLS clients get by default. | It needs a second client. The router's tests, h2spec and fuzzing cover that server. |
+| A duration with a space (`10 s`) is rejected, as are quoted integers. | The YAML library parses them. The error gives the line and the value. |
+| `clientapi`, `http2server` and `workerlink` each pool small buffers, and several packages close and replace a channel to broadcast. | Each is a few lines, with its own size limit or mutex. |
+| An HTTP/2 stream takes its connection's mutex three times for each write. | An atomic backlog size measured within noise. |
+| Histories and reports spell `cancelled`, and the API spells `canceled`. | Both are stored or public names. |
 
 ## The replaced write timeout test
 
