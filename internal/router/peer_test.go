@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
+	"github.com/gulmora/gulmora/internal/router"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/routertest"
 	"github.com/gulmora/gulmora/internal/transport"
@@ -100,4 +101,24 @@ func TestSpilledRequestMakesOneHopAtMost(t *testing.T) {
 	for _, other := range serving {
 		require.Zero(t, other.readMetric("spills_total"))
 	}
+}
+
+func TestRequestSpillsAfterAWorkerRefusesItLate(t *testing.T) {
+	fleet := newFleet(t)
+	fleet.addWorker("east", 1)
+	remoteWorker := fleet.addWorker("west", 100)
+	fleet.addRouter("west")
+	east := fleet.addRouter("east", func(config *router.Config) { config.Routing.QueueTimeout = 3 * time.Second })
+	east.waitForMetric("spill_targets", 1)
+
+	pending := east.startChat(unstreamedChat)
+	refused := fleet.receiveStream()
+	time.Sleep(east.config.Routing.QueueTimeout)
+	refused.Worker.SetLoad(1)
+	refused.Fail(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY)
+
+	spilled := fleet.receiveStream()
+	require.Same(t, remoteWorker, spilled.Worker)
+	sendGreeting(spilled)
+	receiveValue(t, pending).requireGreeting()
 }

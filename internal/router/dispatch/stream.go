@@ -165,6 +165,16 @@ func (s *Stream) handleEnd(end *workerv1.End) {
 		s.dispatcher.logger.Warn("engine failed", "request_id", s.request.GetRequestId(), "upstream", source.member.Name, "error", end.GetErrorMessage())
 		s.retryAfterFailure(source, retryEngineFailed)
 	default:
+		s.retryAfterRefusal(source)
+	}
+}
+
+// retryAfterRefusal counts a worker's late refusal of a new request as a failure,
+// because a worker that was frozen may have used up the time to find a slot.
+func (s *Stream) retryAfterRefusal(source *upstream) {
+	if !s.isPinned && !source.isPeer() && time.Since(s.lastProgressAt) > suspicionTimeout {
+		s.retryAfterFailure(source, retryRefused)
+	} else {
 		s.retry(source, retryRefused)
 	}
 }
