@@ -33,7 +33,9 @@ only 46 of the 57 mutations.
 
 All are now detected, as is one for a rule that was added later. A wrong guess: "vote only in later terms" looked implied by the rule on
 logs. It is not. A member that wins a term and forgets it, before any of its entries is stored, can
-vote for another leader of that term.
+vote for another leader of that term. That mutation was first detected by chance. After retries of early release changed
+every seed's schedule, 5,000 seeds missed it, so a fault now produces that sequence. That change in turn lost the mutation
+in which a release names no attempt, which also got a fault of its own.
 
 Five rules had no mutation at first. Proposal forwarding and the new leader's expiry delay got invariants that state
 the rule directly, since three guards cover the first and the second protects only availability. The other three are in

@@ -22,18 +22,19 @@ type diskRollback struct {
 	halves [2][]*controlNode
 }
 
-// splitGroup starts a diskRollback in which first is halves[0][0]. It returns nil
-// while any control node is recovering.
-func (w *world) splitGroup(first *controlNode) *diskRollback {
+// splitGroup starts a diskRollback in which selected is at selectedIndex of the
+// sequence halves[0], pivot, halves[1]. It returns nil while any control node is recovering.
+func (w *world) splitGroup(selected *controlNode, selectedIndex int) *diskRollback {
 	if w.countRecoveringControls() > 0 {
 		return nil
 	}
-	order := []*controlNode{first}
+	var order []*controlNode
 	for _, index := range w.random.Perm(len(w.controls)) {
-		if w.controls[index] != first {
+		if w.controls[index] != selected {
 			order = append(order, w.controls[index])
 		}
 	}
+	order = slices.Insert(order, selectedIndex, selected)
 	middle := len(order) / 2
 	rollback := &diskRollback{w, order[middle], order[middle].disk.MemoryStorage, [2][]*controlNode{order[:middle], order[middle+1:]}}
 	rollback.pivot.catchUpIndex = math.MaxUint64
@@ -50,7 +51,7 @@ func (f fault) forgetQuorumMembership() bool {
 	if leader == nil {
 		return false
 	}
-	rollback := f.splitGroup(chooseOne(f.random, leader, chooseOne(f.random, f.controls...)))
+	rollback := f.splitGroup(chooseOne(f.random, leader, chooseOne(f.random, f.controls...)), 0)
 	if rollback == nil {
 		return false
 	}
@@ -74,6 +75,32 @@ func (f fault) forgetPendingAcknowledgement() bool {
 
 // forgetPendingVote lets the pivot forget a vote for a candidate that can still win.
 func (f fault) forgetPendingVote() bool {
+	return f.startElection(func(candidate *controlNode) { f.forgetResponseTo(candidate) })
+}
+
+// forgetOwnTerm lets the pivot forget a term that it won with one half, before
+// any entry of that term has reached a peer.
+func (f fault) forgetOwnTerm() bool {
+	images := map[*controlNode]consensus.MemoryStorage{}
+	for _, control := range f.controls {
+		images[control] = control.disk.MemoryStorage
+	}
+	return f.startElection(func(candidate *controlNode) {
+		rollback := f.splitGroup(candidate, len(f.controls)/2)
+		if rollback == nil {
+			return
+		}
+		rollback.image = images[candidate]
+		f.network.setCut(candidate, rollback.halves[1], true)
+		f.waitUntil(stepTimeout, func() bool { return candidate.leadership.Leader == candidate.Name }, func() {
+			f.network.setCut(candidate, rollback.halves[0], true)
+			f.runAfter(2*f.parameters.maxRoundTrip, rollback.restorePivot)
+		})
+	})
+}
+
+// startElection transfers leadership, and calls handleCandidate once a node has entered a later term.
+func (f fault) startElection(handleCandidate func(*controlNode)) bool {
 	leader := f.findLeader()
 	if leader == nil || !leader.transferLeadership() {
 		return false
@@ -84,7 +111,7 @@ func (f fault) forgetPendingVote() bool {
 		return candidateIndex >= 0
 	}, func() {
 		if candidateIndex >= 0 {
-			f.forgetResponseTo(f.controls[candidateIndex])
+			handleCandidate(f.controls[candidateIndex])
 		}
 	})
 	return true
@@ -93,7 +120,7 @@ func (f fault) forgetPendingVote() bool {
 // forgetResponseTo restores the pivot's disk after it has answered requester, and
 // delays the rest of requester's quorum until the pivot has recovered.
 func (w *world) forgetResponseTo(requester *controlNode) bool {
-	rollback := w.splitGroup(requester)
+	rollback := w.splitGroup(requester, 0)
 	if rollback == nil {
 		return false
 	}

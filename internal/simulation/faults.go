@@ -39,11 +39,13 @@ func listFaultKinds() []faultKind {
 		{"forgotten quorum membership", core.RoleControl, fault.forgetQuorumMembership},
 		{"forgotten acknowledgement", core.RoleControl, fault.forgetPendingAcknowledgement},
 		{"forgotten vote", core.RoleControl, fault.forgetPendingVote},
+		{"forgotten term", core.RoleControl, fault.forgetOwnTerm},
 		{"leadership transfer", core.RoleControl, func(f fault) bool { return f.getControl().transferLeadership() }},
 		{"control node removal", core.RoleControl, fault.removeControlNode},
 		{"whole group restart", core.RoleControl, fault.restartGroup},
 		{"quorum loss", core.RoleControl, fault.loseQuorum},
 		{"router shutdown", core.RoleRouter, fault.shutDownRouter},
+		{"delayed release", core.RoleRouter, fault.delayNextRelease},
 		{"router removal", core.RoleRouter, fault.removeRouter},
 		{"clock discontinuity", core.RoleRouter, fault.disturbClock},
 		{"site drain", core.RoleRouter, fault.drainSite},
@@ -203,6 +205,11 @@ func (f fault) shutDownRouter() bool {
 	stopped.holder.Release()
 	stopped.sendRenewal()
 	stopped.setTimer(f.drawUniform(0, 2*time.Second), func() { stopped.crashFor(f.length) })
+	return true
+}
+
+func (f fault) delayNextRelease() bool {
+	f.getRouter().delaysRelease = true
 	return true
 }
 

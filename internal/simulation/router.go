@@ -24,6 +24,8 @@ type router struct {
 	// hiddenWorker is missing from reports before hiddenUntil.
 	hiddenWorker *worker
 	hiddenUntil  time.Duration
+	// delaysRelease holds back the acknowledgements of one attempt at early release.
+	delaysRelease bool
 
 	holder *lease.Holder // Nil while the process is down.
 	// heldAdmissions has one request for each epoch whose first byte is held.
@@ -64,6 +66,26 @@ func (r *router) sendRenewal() {
 	request := r.holder.NewRequest(r.Now(), r.sampleReport())
 	request.WorkersHash = request.GetRenewal().GetSequence()
 	r.site.renewedAt = r.world.now
+	if r.delaysRelease && request.GetRenewal().GetReleasedBelowEpoch() != 0 {
+		r.sendInNextAttempt(request)
+		return
+	}
+	r.sendRequest(request)
+}
+
+// sendInNextAttempt delivers a release during an attempt of which the router does not learn.
+func (r *router) sendInNextAttempt(request *controlv1.RenewRequest) {
+	r.world.waitUntil(stepTimeout, func() bool {
+		leader := r.world.findLeader()
+		return leader != nil && leader.application.GetState().GetDesiredState().GetReleaseAttempt() > request.GetRenewal().GetReleaseAttempt()
+	}, func() {
+		r.delaysRelease = false
+		r.world.network.blockLinks(stepTimeout, func(_, recipient *machine) bool { return recipient == r.machine })
+		r.sendRequest(request)
+	})
+}
+
+func (r *router) sendRequest(request *controlv1.RenewRequest) {
 	r.world.callLeader(r.machine, func(server *controlNode) {
 		server.application.Renew(request, func(response *controlv1.RenewResponse, err error) {
 			if err == nil {
