@@ -225,6 +225,12 @@ inline log_grant() {
 #define IS_RELEASED (renewal.released_state == state)
 #endif
 
+inline apply_grant() {
+	lease.expiry = MAX(lease.expiry, FROM_SENDING(TTL));
+	lease.previous_expiry = MAX(lease.previous_expiry, FROM_SENDING(renewal.previous_expiry));
+	lease.not_before = MIN(lease.not_before, FROM_RECEIPT(renewal.not_before))
+}
+
 hidden byte cursor;
 
 /* One router, and the control group's handling of that router. */
@@ -251,9 +257,18 @@ active proctype Router() {
 	:: d_step {
 		renewal.stage == RESPONSE && IS_CURRENT(renewal.state) ->
 		apply_state(renewal.state);
-		lease.expiry = MAX(lease.expiry, FROM_SENDING(TTL));
-		lease.previous_expiry = MAX(lease.previous_expiry, FROM_SENDING(renewal.previous_expiry));
-		lease.not_before = MIN(lease.not_before, FROM_RECEIPT(renewal.not_before));
+		apply_grant();
+		clear_renewal();
+		check_promises()
+	}
+	/* A response that arrives after a newer state extends only its own epoch. */
+	:: d_step {
+		renewal.stage == RESPONSE && !IS_CURRENT(renewal.state) ->
+		if
+		:: EPOCH(renewal.state) == EPOCH(lease.state) -> apply_grant()
+		:: EPOCH(renewal.state) == EPOCH(lease.state) - 1 -> lease.previous_expiry = MAX(lease.previous_expiry, FROM_SENDING(TTL))
+		:: else
+		fi;
 		clear_renewal();
 		check_promises()
 	}

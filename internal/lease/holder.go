@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -30,7 +31,7 @@ type Holder struct {
 	lease   Lease
 	desired *controlv1.DesiredState
 	record  *controlv1.EpochRecord
-	// Messages about a state with a lower log index than stateIndex are ignored.
+	// States with a lower log index than stateIndex are ignored.
 	stateIndex uint64
 	// seenIndex is the highest log index of any message.
 	seenIndex    uint64
@@ -39,22 +40,29 @@ type Holder struct {
 	isReleased bool
 
 	sequence         uint64
-	sendTimes        map[uint64]clock.Reading // By sequence.
+	pendingRequests  map[uint64]pendingRequest // By sequence.
 	interval         time.Duration
 	nextRenewal      clock.Deadline
 	reportedCapacity *controlv1.SiteCapacity
+}
+
+// pendingRequest is a renewal that has no response yet.
+type pendingRequest struct {
+	sentAt clock.Reading
+	// epoch is that of the holder's state at sentAt. A response omits it if the state is unchanged.
+	epoch uint64
 }
 
 // NewHolder returns a Holder without a lease. record is what an earlier
 // incarnation persisted, or nil.
 func NewHolder(name core.NodeName, site core.SiteName, incarnation core.Incarnation, record *controlv1.EpochRecord) *Holder {
 	return &Holder{
-		name:        name,
-		site:        site,
-		incarnation: incarnation,
-		record:      record,
-		sendTimes:   map[uint64]clock.Reading{},
-		interval:    RenewalInterval,
+		name:            name,
+		site:            site,
+		incarnation:     incarnation,
+		record:          record,
+		pendingRequests: map[uint64]pendingRequest{},
+		interval:        RenewalInterval,
 	}
 }
 
@@ -99,8 +107,8 @@ func (h *Holder) Release() {
 // after its last call of HandleResponse or HandleDesiredState.
 func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *controlv1.RenewRequest {
 	h.sequence++
-	h.sendTimes[h.sequence] = now
-	delete(h.sendTimes, h.sequence-maxPendingRequests)
+	h.pendingRequests[h.sequence] = pendingRequest{sentAt: now, epoch: h.desired.GetEpoch()}
+	delete(h.pendingRequests, h.sequence-maxPendingRequests)
 	h.nextRenewal = clock.Deadline{Start: now, Duration: h.interval}
 	h.reportedCapacity = controlapi.SumCapacity(h.desired, h.site, report.GetWorkers())
 	if h.permitsCommit(h.reportedCapacity) {
@@ -135,23 +143,40 @@ func (h *Holder) newSiteEpochRecord(report *controlv1.SiteReport) *controlv1.Epo
 
 // HandleResponse applies the response to a renewal, and takes ownership of it.
 func (h *Holder) HandleResponse(now clock.Reading, response *controlv1.RenewResponse) {
-	sentAt, isPending := h.sendTimes[response.GetSequence()]
+	request, isPending := h.pendingRequests[response.GetSequence()]
 	if !isPending || response.GetIncarnation() != uint64(h.incarnation) {
 		return
 	}
-	delete(h.sendTimes, response.GetSequence())
+	delete(h.pendingRequests, response.GetSequence())
 	h.seenIndex = max(h.seenIndex, response.GetLogIndex())
 	if response.GetDesiredState() == nil {
 		h.enterRecovery(response.GetLogIndex())
 		return
 	}
 	if response.GetDesiredState().GetLogIndex() < h.stateIndex {
+		h.handleReorderedResponse(request, now, response)
 		return
 	}
 	h.HandleDesiredState(response.GetDesiredState())
 	if grant := response.GetGrant(); grant != nil && !h.isReleased {
-		h.lease.applyGrant(sentAt, now, grant)
+		h.lease.applyGrant(request.sentAt, now, grant)
 		h.interval = min(RenewalInterval, grant.GetExpiry().AsDuration()/minRenewalsPerTTL)
+	}
+}
+
+// handleReorderedResponse uses the grant of a response that arrived after a newer
+// state. That is common, because the leader appends queued renewals just before
+// any other entry. Only the leader that proposed a commit extends the previous
+// epoch, so after its failure each discarded grant would lengthen the hold at the fence.
+func (h *Holder) handleReorderedResponse(request pendingRequest, now clock.Reading, response *controlv1.RenewResponse) {
+	if response.GetGrant() == nil || h.isReleased || h.isRecovering {
+		return
+	}
+	switch cmp.Or(response.GetDesiredState().GetEpoch(), request.epoch) {
+	case h.desired.GetEpoch():
+		h.lease.applyGrant(request.sentAt, now, response.GetGrant())
+	case h.desired.GetPreviousEpoch():
+		h.lease.applyPreviousGrant(request.sentAt, now, response.GetGrant())
 	}
 }
 

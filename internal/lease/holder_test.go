@@ -135,6 +135,53 @@ func TestStaleMessagesAreIgnored(t *testing.T) {
 	}
 }
 
+func TestGrantReorderedWithCommitExtendsOnlyPreviousEpoch(t *testing.T) {
+	for name, state := range map[string]*controlv1.DesiredState{
+		"full state":    newState(1, active),
+		"omitted state": {LogIndex: newState(1, active).GetLogIndex()},
+	} {
+		holder := newHolder()
+		reordered := newResponse(holder.NewRequest(readClock(1000), nil), state, 0, 0)
+		holder.HandleDesiredState(newState(2, releasing))
+		holder.HandleResponse(readClock(1400), reordered)
+		require.Equal(t, lease.ErrPaused.Error(), describeAdmission(holder, 1400), name)
+
+		holder.HandleResponse(readClock(3000), newResponse(holder.NewRequest(readClock(2600), nil), newState(2, canceled), 0, 8300*time.Millisecond))
+		require.Equal(t, "epoch 1", describeAdmission(holder, 10999), name)
+		require.Equal(t, "epoch 2, held", describeAdmission(holder, 11000), name)
+	}
+}
+
+func TestGrantReorderedWithinEpochExtendsLease(t *testing.T) {
+	holder := newHolder()
+	reordered := newResponse(holder.NewRequest(readClock(1000), nil), newState(1, active), 0, 0)
+	newer := newState(1, active)
+	newer.LogIndex++
+	holder.HandleDesiredState(newer)
+	holder.HandleResponse(readClock(1400), reordered)
+	require.Equal(t, "epoch 1", describeAdmission(holder, 10999))
+	require.Equal(t, lease.ErrNoLease.Error(), describeAdmission(holder, 11000))
+}
+
+func TestReorderedGrantDoesNotRestoreRevokedLease(t *testing.T) {
+	for name, revokeLease := range map[string]func(*lease.Holder){
+		"release": (*lease.Holder).Release,
+		"recovery": func(holder *lease.Holder) {
+			sequence := holder.NewRequest(readClock(1100), nil).GetRenewal().GetSequence()
+			holder.HandleResponse(readClock(1300), &controlv1.RenewResponse{Incarnation: incarnation, Sequence: sequence, LogIndex: 1000})
+		},
+	} {
+		holder := newHolder()
+		reordered := newResponse(holder.NewRequest(readClock(1000), nil), newState(1, active), 0, 0)
+		newer := newState(1, active)
+		newer.LogIndex++
+		holder.HandleDesiredState(newer)
+		revokeLease(holder)
+		holder.HandleResponse(readClock(1400), reordered)
+		require.Equal(t, lease.ErrNoLease.Error(), describeAdmission(holder, 1400), name)
+	}
+}
+
 func TestReleaseIsFinal(t *testing.T) {
 	holder := newHolder()
 	inFlight := holder.NewRequest(readClock(1000), nil)

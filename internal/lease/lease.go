@@ -100,11 +100,17 @@ func (l *Lease) applyDesiredState(desired *controlv1.DesiredState) {
 	l.phase = desired.GetPhase()
 }
 
-// applyGrant requires that grant was issued in the last applied desired state.
+// applyGrant requires that grant was issued at the current epoch.
 func (l *Lease) applyGrant(sentAt, receivedAt clock.Reading, grant *controlv1.Grant) {
 	l.expiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetExpiry().AsDuration()})
 	l.previousExpiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetPreviousExpiry().AsDuration()})
 	l.notBefore = min(l.notBefore, receivedAt.Boot.Add(grant.GetNotBefore().AsDuration()))
+}
+
+// applyPreviousGrant requires that grant was issued at the previous epoch. It then
+// precedes the commit of the current epoch in the log, and expires before its fence.
+func (l *Lease) applyPreviousGrant(sentAt, receivedAt clock.Reading, grant *controlv1.Grant) {
+	l.previousExpiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetExpiry().AsDuration()})
 }
 
 func (l *Lease) revoke() {

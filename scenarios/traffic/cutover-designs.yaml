@@ -40,3 +40,9 @@ matrix:
         - {name: outage, at: rollback.proposed + 300ms, targets: [leader_site], fault: {kind: silent_crash}}
         - {name: rollback, expect: {excluded_sites: [outage]}}
       windows: [{name: cutover, excluded_sites: [outage]}]
+    # The leader's site dies before any router has learned the fence.
+    - name: leader-site-loss-at-commit
+      timeline:
+        - {name: outage, at: rollback.proposed + 100ms, targets: [leader_site], fault: {kind: silent_crash}}
+        - {name: rollback, expect: {excluded_sites: [outage]}}
+      windows: [{name: cutover, excluded_sites: [outage], max_first_token_delay: 1500ms}]

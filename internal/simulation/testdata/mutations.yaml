@@ -24,14 +24,14 @@
   rule: A sequence number matches a grant to its request.
   edits:
     - file: lease/holder.go
-      old: "isPending := h.sendTimes[response.GetSequence()]"
-      new: "isPending := h.sendTimes[h.sequence]"
+      old: "isPending := h.pendingRequests[response.GetSequence()]"
+      new: "isPending := h.pendingRequests[h.sequence]"
 - name: expiry-from-receipt
   rule: Expiry counts from when the request was sent.
   edits:
     - file: lease/holder.go
-      old: "applyGrant(sentAt, now, grant)"
-      new: "applyGrant(now, now, grant); _ = sentAt"
+      old: "applyGrant(request.sentAt, now, grant)"
+      new: "applyGrant(now, now, grant)"
 - name: not-before-from-send
   rule: Not-before counts from when the response was received.
   edits:
@@ -320,7 +320,7 @@
       old: "if desired.GetLogIndex() <= h.stateIndex {"
       new: "if desired == nil || desired.GetLogIndex() == h.stateIndex {"
 - name: lower-index-grant
-  rule: A router ignores a grant with a lower log index.
+  rule: A grant with a lower log index extends only the epoch at which it was issued.
   edits:
     - file: lease/holder.go
       old: "response.GetDesiredState().GetLogIndex() < h.stateIndex"
