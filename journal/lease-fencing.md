@@ -30,26 +30,31 @@ of three runs. No run broke a promise.
 
 | Design | Fault | Rollback, s | Failed requests | Slowest first token, s |
 | --- | --- | --- | --- | --- |
-| Wait for expiry | none | 11.43 (11.42-11.59) | 181 (170-233) | 0.28 (0.21-0.33) |
-| | site | 11.35 (11.35-11.56) | 190 (186-202) | 0.28 (0.24-0.43) |
-| | leader | 11.72 (11.65-11.78) | 268 (233-290) | 0.30 (0.24-0.47) |
-| | leader's site | 11.73 (11.70-11.74) | 207 (185-229) | 0.27 (0.20-0.49) |
-| Revoke and acknowledge | none | 1.45 (1.25-1.62) | 0 | 0.62 (0.45-0.96) |
-| | site | 10.63 (10.59-10.68) | 0 | 9.93 (9.80-10.00) |
-| | leader | 2.73 (2.62-3.84) | 0 | 1.93 (1.92-3.23) |
-| | leader's site | 10.73 (2.42-10.73) | 0 | 9.86 (1.77-9.94) |
-| Scheduled | none | 10.60 (10.57-10.62) | 0 | 0.30 (0.28-0.34) |
-| | site | 10.71 (10.61-10.96) | 0 | 0.31 (0.24-0.45) |
-| | leader | 10.67 (10.65-10.74) | 0 | 1.46 (0.92-1.54) |
-| | leader's site | 10.66 (10.64-10.67) | 0 | 1.50 (0.47-1.62) |
-| Scheduled with early release | none | 1.41 (1.38-1.53) | 0 | 0.69 (0.52-0.76) |
-| | site | 10.79 (10.65-10.80) | 0 | 1.27 (1.21-1.38) |
-| | leader | 10.70 (2.46-10.81) | 0 | 1.83 (1.77-2.15) |
-| | leader's site | 10.70 (10.67-10.89) | 0 | 1.91 (1.56-2.11) |
+| Wait for expiry | none | 11.38 (11.36-11.40) | 211 (188-224) | 0.07 (0.06-0.07) |
+| | site | 11.28 (11.19-11.40) | 191 (190-195) | 0.10 (0.08-0.10) |
+| | leader | 11.57 (11.55-11.68) | 253 (238-258) | 0.10 (0.07-0.10) |
+| | leader's site | 11.68 (11.61-11.70) | 214 (203-260) | 0.09 (0.08-0.09) |
+| Revoke and acknowledge | none | 1.16 (1.16-1.16) | 0 | 0.45 (0.44-0.46) |
+| | site | 10.52 (10.52-10.56) | 0 | 9.81 (9.81-9.84) |
+| | leader | 2.52 (2.33-2.67) | 0 | 1.78 (1.54-1.95) |
+| | leader's site | 10.61 (2.49-10.62) | 0 | 9.88 (1.77-9.92) |
+| Scheduled | none | 10.53 (10.53-10.57) | 0 | 0.22 (0.17-0.25) |
+| | site | 10.59 (10.55-10.61) | 0 | 0.21 (0.19-0.23) |
+| | leader | 10.62 (10.61-10.62) | 0 | 1.44 (1.41-1.69) |
+| | leader's site | 10.62 (10.61-10.62) | 0 | 1.46 (1.36-1.46) |
+| Scheduled with early release | none | 1.15 (1.15-1.16) | 0 | 0.44 (0.43-0.44) |
+| | site | 10.53 (10.52-10.55) | 0 | 1.19 (1.14-1.20) |
+| | leader | 10.62 (10.62-10.62) | 0 | 1.50 (1.45-1.50) |
+| | leader's site | 10.62 (10.61-10.62) | 0 | 1.53 (1.42-1.66) |
 
-Nine labs shared one 32-core EPYC VM, which overloaded it: the steady p99 first token was 0.11-0.95 s instead of 0.06 s,
-and a Raft write took 10-29 ms. Differences under half a second in this table are noise. Under that contention, early release
-misses both the 500 ms limit for a healthy cutover and the 1.5 s limit for the loss of the leader's site.
+Up to three labs shared 7 cores of a 32-core EPYC VM, and later five shared 16, with disks in memory. Those cores were at most
+69% busy. The generator's p99 send delay was 1-16 ms, and the steady p99 first token 54-107 ms, of which 50 ms are prefill.
+The last row exceeded the 1.5 s limit on the delay in one run; [retrying](#retrying-after-a-leaders-crash) and
+[reordered grants](#reordered-grants) describe the later fixes.
+
+The first comparison ran nine labs at once on a real disk, which overloaded the VM: the steady p99 was 0.11-0.95 s. It ranked
+the designs alike, but early release's slowest first token was 0.69 s (0.52-0.76) with no fault and 1.91 s (1.56-2.11) without
+the leader's site, both over their limits.
 
 **Chosen: scheduled with early release.** Waiting for expiry refuses about a second of the whole fleet's requests at every
 cutover. Revoking stops the fleet for a TTL when one site dies. The schedule alone disturbs clients least, but adds 10 s to
@@ -73,7 +78,7 @@ first token minus the steady median. The p99 is over the 30 s after the command 
   with it and 1.62 s (1.52-1.63) without.
 
 In the same quiet conditions, the longest delay was 1.15 s (1.14-1.17) after the loss of a site, and 1.41 s (1.40-1.42) after
-the loss of the leader's site. Only that one instant was tried here; a crash 100 ms later could add as much.
+the loss of the leader's site.
 
 ## Retrying after a leader's crash
 
@@ -105,6 +110,36 @@ took 1.2-1.4 s, but on less contended cores; the table isolates the gain of abou
 A leader that dies before its followers learn of the commit costs a whole election timeout, and a rollback takes about 5 s.
 The Spin model has two attempts: a search with three was stopped at 1.8 GB.
 
+## Reordered grants
+
+With the leader's site dead, two of three runs had a slowest delay of 1.44 and 1.48 s, although the pause was 1.25 s or less. We had
+assumed that the slowest request waits in the pause. The histories showed it 9 s later, at the fence, in the farthest site.
+
+A new leader cannot extend N-1, so a router holds first tokens from the expiry of its last grant before the commit until the
+fence. The leader appends queued renewals just before any other entry. The pushed state can therefore arrive before their
+responses, and the router discarded a response with a lower log index. A rollback has two such entries 0.4 s apart.
+
+| Option | Result |
+| --- | --- |
+| Accept an older grant only if the epoch and phase are unchanged | Not built: it still discards the grant that was appended with the commit. |
+| Delay a pushed state while a renewal is in flight | Not built: it lengthens every cutover, and still depends on timing. |
+| An older grant extends the epoch at which it was issued | Chosen. It precedes the next commit in the log, so it expires before that fence. The Spin model includes the rule. |
+
+`cutover-designs.yaml` with the leader's site killed at four instants; alternating runs, seven at 100 ms and three
+elsewhere, with up to six labs on 16 cores:
+
+| After the proposal | Longest delay in the pause, s: all runs | At the fence, s: before | After |
+| --- | --- | --- | --- |
+| 100 ms | 0.38-0.43 | **1.60 (1.36-1.65)** | 0.60 (0.57-**1.502**) |
+| 200 ms | 1.14-1.22 | 0.44 (0.35-1.44) | 0.47 (0.33-0.56) |
+| 300 ms | 1.19-1.27 | 0.48 (0.33-0.54) | 0.46 (0.42-0.50) |
+| 400 ms | 1.31-1.35 | 0.53 (0.49-0.54) | 0.49 (0.38-0.54) |
+
+The first row is now the case `leader-site-loss-at-commit`. It missed the 1.5 s limit in six runs before, and **still does in one**.
+The first three runs after the change took 0.68 s at most, and looked like a complete fix. But if the farthest router's renewal is
+unanswered at the crash, its last grant is a renewal interval older. With the batch interval and the round trips, that gives a
+delay of up to about 1.53 s. A shorter renewal interval would lower that bound, for more control traffic; it was not tried.
+
 ## What failed
 
 - **A leader's crash during early release queued requests for 2.75 s** (one run), a whole failover. A router cannot resume
@@ -118,7 +153,7 @@ The Spin model has two attempts: a search with three was stopped at 1.8 GB.
 - **A slow control disk is on the critical path.** With the host's shared disk at 140 ms for each fsync, the slowest first
   token of a healthy rollback took 744 ms, and the rollback 2.0 s (one run, before batching).
 - **A Spin model with two routers** had used 2 GB after two and a half minutes, and never finished. Routers interact only
-  through the instant, so the model now checks one router against it: 1.9 million states, for any number of routers.
+  through the instant, so the model now checks one router against it: 5.9 million states, for any number of routers.
 
 ## Not built
 
