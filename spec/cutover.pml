@@ -224,6 +224,11 @@ inline log_grant() {
 #else
 #define IS_RELEASED (renewal.released_state == state)
 #endif
+#ifdef BROKEN_GRANT_NAMES_NO_EPOCH
+#define IS_SAME_EPOCH(received_state) true
+#else
+#define IS_SAME_EPOCH(received_state) (EPOCH(received_state) == EPOCH(lease.state))
+#endif
 
 inline apply_grant() {
 	lease.expiry = MAX(lease.expiry, FROM_SENDING(TTL));
@@ -265,7 +270,7 @@ active proctype Router() {
 	:: d_step {
 		renewal.stage == RESPONSE && !IS_CURRENT(renewal.state) ->
 		if
-		:: EPOCH(renewal.state) == EPOCH(lease.state) -> apply_grant()
+		:: IS_SAME_EPOCH(renewal.state) -> apply_grant()
 		:: EPOCH(renewal.state) == EPOCH(lease.state) - 1 -> lease.previous_expiry = MAX(lease.previous_expiry, FROM_SENDING(TTL))
 		:: else
 		fi;
