@@ -41,6 +41,17 @@ Not run, because arithmetic excludes them: `chain` under pair caps uses one link
 `stripes` cross a link with a tenth of the rate. Trees weighted for the uneven matrix would probably beat the swarm, but
 computing them is no longer configuration.
 
+## Repeated with enough CPU
+
+One run at a time with disks in memory. A run needs 2 to 3 cores, and had 5 or 10.
+
+| Links | Arrangement | Seconds | On cores that other work saturated |
+| --- | --- | --- | --- |
+| Site caps | `chain` | 125.8, 127.9 | 125.9 |
+| Pair caps | `stripes --torrents 11` | 142.5, 143.9, 144.6 | 181.0 |
+
+These agree within 3% with the fastest earlier runs, 127 s and 146 s.
+
 ## Mistakes
 
 - The first trees gave a node three children, since aria2 unchokes three peers. The chain then took 1.92 times the floor
@@ -53,5 +64,5 @@ computing them is no longer configuration.
 ## Conclusion
 
 One swarm takes 2 to 4 times the floor, and brings about two copies into each site. On even, healthy links a
-well-arranged aria2 is within 1.13 to 1.30 of the floor, so nothing can be twice as fast there. The room for a factor of
+well-arranged aria2 is within 1.12 to 1.27 of the floor, so nothing can be twice as fast there. The room for a factor of
 two is on uneven links and in short transfers.

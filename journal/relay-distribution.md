@@ -56,6 +56,35 @@ worse than a typical swarm because it fetches in nearly ascending order, so site
 The count matters, not the size. Few blocks make the pipeline slow to fill, and many make the manifest large: it
 crosses the cap of the origins' site once for each site. The default is 4,096 to 8,192 blocks until they reach 1 MiB.
 
+## Both comparisons with real processes
+
+`gulmora lab run` on 8 sites x 2 workers at 80-250 ms, with TLS, 8 requests/s and disks in memory, on 10 shared cores.
+The model is 64 MB and the minimum cut 12.8 Mbit/s, so the floor is 40 s. Uneven links have 3,400, 1,000, 2,600, 180,
+1,800, 1,400 and 2,420 kbit/s from each site to the next seven, and no worker fails. Figures are the rollout time over
+the floor, as the median and range of three runs.
+
+| Topology, at b318013, with 32 KiB blocks | Site caps | Pair caps | Uneven links |
+| --- | --- | --- | --- |
+| Origins' site to every site (`direct`) | 7.09 (7.09-7.09) | 7.14 (7.13-7.14) | over 8.1 |
+| One pipelined binary tree (`tree`) | 2.09 (2.09-2.09) | 7.17 (7.17-7.20) | over 8.1 |
+| Fixed stripes (`fixed`) | 1.08 (1.08-1.08) | 1.12 (1.12-1.13) | over 8.1 |
+| **Adaptive stripes** | **1.08** (1.07-1.10) | **1.11** (1.11-1.14) | **1.22** (1.19-1.23) |
+
+"Over 8.1" means that all three runs were stopped after 325 s. The ranking is the simulation's, with 7 receiving sites
+instead of 11. Adaptive stripes tie with fixed ones on even links, and are the only design that survives a slow link.
+
+| Blocks, at 9911a71 | Size | Site caps | Pair caps | Uneven links |
+| --- | --- | --- | --- | --- |
+| 123 | 512 KiB | 1.33 (1.30-1.36) | 1.53 (1.50-1.54) | 1.70 (1.65-1.76) |
+| 489 | 128 KiB | 1.10 (1.09-1.10) | 1.14 (1.14-1.15) | 1.22 (1.22-1.24) |
+| 1,954 | 32 KiB | 1.08 (1.07-1.08) | 1.11 (1.11-1.12) | 1.22 (1.18-1.23) |
+| 7,813 | 8 KiB | 1.10 (1.10-1.10) | 1.13 (1.13-1.13) | 1.24 (1.24-1.24) |
+
+The optimum is flat from 500 to 8,000 blocks. The default for this model, 16 KiB, lies inside that range.
+
+A first attempt ran five clusters of 12 x 4 workers on 7 cores. It measured only the shortage of CPU (2.4 to 4.4 for
+both kinds of stripes) and was discarded.
+
 ## The simulation was wrong about TCP
 
 The first design kept queues short: a window of 1.25 round trips plus 50 ms, on four owners that also served
@@ -86,7 +115,8 @@ The starting design spread wide-area fetches over all workers. Every worker must
 that relieves no network card, and it needs 660 flows a site for the 20 to 300 blocks that should be in flight.
 With the short window, 1, 2, 4 and 8 stripes gave 1.026, 1.030, 1.037 and 1.048 under site caps. Two stripes leave
 room for separate contacts in a site of four workers, and let one stripe take the bandwidth while the other's
-owner fails. The cost appears when machines are the bottleneck: 1.06 with two, against 1.02 with four.
+owner fails. The cost appears when machines are the bottleneck: 1.06 with two, against 1.02 with four. Sites of 48 or
+more workers later got four owners ([relay-duties.md](relay-duties.md)).
 
 ## Inside a site
 
@@ -130,12 +160,5 @@ that the clique spent its uploads on itself. On the regular ring, sizes from 16 
 
 ## Limits
 
-- An owner whose upload alone is slow is bypassed only when the other stripe ends, and the site fetches its
-  backlog again: 1.27 times the floor and 1.2 copies, for a fault halfway.
-- The origins' site fetches as fast as its machines allow. If local connections get 8 times the share of a
-  saturated network card (the simulation's coarse mode), the 12 x 60 fleet at 140 GB took 1.14 times the floor, against
-  1.02 with equal shares.
 - The manifest is not striped. That costs 0.6 s at 1/500 scale, and 0.04 s at full scale.
-- A node that has no manifest yet reports good health, so it keeps its duties until it gets one. In one faulted run on
-  8 x 90 real machines, the stripe whose sender and backup were both restarted lagged by about two minutes. Client
-  traffic flooded the capped links in that run, which is the probable cause; it was not reproduced.
+- [relay-duties.md](relay-duties.md) covers restarts, slow uploads and the load on owners, and has further limits.

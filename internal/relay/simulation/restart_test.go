@@ -134,11 +134,11 @@ func TestOriginSiteFetchesLittleAheadOfOtherSites(t *testing.T) {
 	requireCompletion(t, fleet, fleet.ListRunningWorkers(), healthyDuration)
 }
 
-// Unpaced, the origins' site takes about two thirds of floor. Pacing may multiply that by 8, not by 20.
+// Unpaced, the origins' site takes about two thirds of floor. The other sites take 20 times floor.
 func TestSlowSitesDelayOriginSiteByABoundedFactor(t *testing.T) {
 	t.Parallel()
 	fleet := newSingleCoreFleet(1)
 	capSites(fleet, floorBandwidth/20)
 	fleet.StartRollout()
-	requireCompletion(t, fleet, fleet.Sites[0].Workers, 8*floor*2/3)
+	requireCompletion(t, fleet, fleet.Sites[0].Workers, floor*130/100)
 }
