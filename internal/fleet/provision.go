@@ -23,6 +23,15 @@ import (
 // concurrentWriteLimit bounds the nodes whose files are written at once. The time goes to fsync.
 const concurrentWriteLimit = 32
 
+// replacedDescription is a stored Description that Provision overwrites. An earlier
+// release may have written settings that are no longer valid.
+type replacedDescription Description
+
+// Validate checks only the format version.
+func (d replacedDescription) Validate() error {
+	return core.CheckFormatVersion(d.FormatVersion, descriptionFormatVersion)
+}
+
 // Provision writes the fleet directory for description, and returns the
 // cluster file for the caller to save there.
 //
@@ -33,7 +42,7 @@ func Provision(directory string, description Description) (*clusterfile.File, er
 	if err := description.Validate(); err != nil {
 		return nil, err
 	}
-	_, err := LoadDescription(directory)
+	err := yamlfile.Load(filepath.Join(directory, descriptionFile), &replacedDescription{})
 	isNewFleet := errors.Is(err, fs.ErrNotExist)
 	if isNewFleet {
 		err = createCredentials(directory)

@@ -68,3 +68,24 @@ func TestSecondProvisionKeepsCredentialsAndSeedsNoGroup(t *testing.T) {
 	require.Equal(t, 512, config.Worker.SlotCount)
 	require.Equal(t, "/var/lib/gulmora/west-worker-1", config.Node.DataDir)
 }
+
+func TestProvisionReplacesInvalidSettingsButNotANewerFormat(t *testing.T) {
+	directory := t.TempDir()
+	description, err := parseExample(t, "", "")
+	require.NoError(t, err)
+	first, err := Provision(directory, description)
+	require.NoError(t, err)
+
+	stored, storedPath := description, filepath.Join(directory, descriptionFile)
+	stored.FormatVersion, stored.Worker = descriptionFormatVersion, nil
+	require.Error(t, stored.Validate())
+	require.NoError(t, yamlfile.Save(storedPath, stored))
+	second, err := Provision(directory, description)
+	require.NoError(t, err)
+	require.Equal(t, first.APIKey, second.APIKey)
+
+	stored.FormatVersion++
+	require.NoError(t, yamlfile.Save(storedPath, stored))
+	_, err = Provision(directory, description)
+	require.ErrorContains(t, err, "format_version is 2")
+}
