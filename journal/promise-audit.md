@@ -1,10 +1,11 @@
 # Promise audit
 
-The lab's checker shares authors and code with the system, so both could have the same mistake. A model that wrote
-none of the code checked the promises with its own client, recorder and checker: a Python program, kept outside the
-repository, that uses only the public commands, the client API and the data directories named in `cluster.json`.
+The lab's checker shares authors and code with the system, so both could have the same mistake. Two models that had
+written none of the code checked the promises in turn, with a separate client, recorder and checker: a Python program,
+kept outside the repository, that uses the commands, the client API, the logs and the data directories. Its clients are
+Python's `http.client`, python-hyper's `h2` and curl.
 
-It found no violation of the five promises, and seven smaller defects.
+Neither audit found a violation of the five promises. The first found seven smaller defects, and the second four.
 
 ## Promises and checks
 
@@ -12,76 +13,116 @@ It found no violation of the five promises, and seven smaller defects.
 | --- | --- |
 | 1. A response has one epoch, and is labelled | The header and every chunk agree. Every token is recomputed from the original files. |
 | 2. Epochs never go back | No request that starts after a first byte of N, or after the exit of N's rollout command, returns less. Each new epoch triggers a probe of every router. |
-| 3. Only verified weights are served | Tokens stay correct with corrupt and truncated files. A version that is corrupt on both origins stalls. |
+| 3. Only verified weights are served | Tokens stay correct with corrupt and truncated files, and a restarted worker that is ready has exact files. A version that is corrupt on both origins stalls. |
 | 3. Commits survive a minority's crash; epochs never repeat | Each served epoch is in `rollout history` with the same version, also after restarts. None is reused after an override or a restore. |
 | 4. A commit needs 70% of each live site | 60%, 62.5% and 66.7% stall or abort; 70% and 75% commit. A stall names its site. Every stored share is checked. |
-| 5. A request finishes or fails explicitly | It ends with `finish_reason` and `[DONE]`, one error event, or a 503 with `Retry-After`. A reset needs a kill of that router. |
+| 5. A request finishes or fails explicitly | It ends with `finish_reason` and `[DONE]`, one error event, or a 503 with `Retry-After`. A reset needs a kill of that router, or the end of the lab. |
 | 5. A site without a lease refuses | Cut-off and drained sites, and all sites without a control majority, return 503 and fail `/readyz`. |
 | A name never changes its content; a push needs two origins | Both refusals. Erased origins recover from each other and from workers. |
 | A second `lab up` resumes; signals stop every process | After SIGINT, SIGTERM and SIGKILL |
-| Streams survive cutovers and worker crashes | No failed request in `streams`, or in the sequential part of `cycles` |
+| Responses survive cutovers, worker failures and slow control disks | No failed request in `streams`, `saturation`, `slowdisk`, the sequential part of `cycles`, or at the ingress site of `batches` |
+| Cancellation frees a slot; a slow client delays no other; shutdown lets streams finish | The workers' metrics, the neighboring streams and the error codes |
 | A repeated `undo` never restores the bad version | Also after an override |
-| Commands, flags, exit statuses, JSON fields, headers | Used as an outside program would |
+| Commands, flags, exit statuses, JSON fields, headers | Used as an outside program would. No node's log may contain a panic. |
 
-In every scenario with traffic, the checker must also reject four mutated records: a wrong token, a wrong label, a
-missing terminator and a stale epoch.
+## The checks can fail
+
+In every scenario with traffic, the checker must reject eight mutated records, such as a wrong or missing token, a stale
+epoch and an unexplained reset. Three deliberately broken binaries were also run, once each:
+
+| Defect | Scenario | Result |
+| --- | --- | --- |
+| A release survives the cancellation of its attempt | `attempts` | 252 responses at a stale epoch |
+| A batch of tokens counts as one | `batches` | 227 wrong texts |
+| Block digests are not compared | `hashes` | 443 wrong texts |
 
 ## Scenarios
 
-Each has its own cluster of 1 to 5 sites, with versions of 2 to 12 MB. All but `tools` run under open-loop traffic of
-10 to 170 requests/s.
+Each has its own cluster of 1 to 5 sites on tmpfs, with versions of 2 to 12 MB. Most run under open-loop traffic of 10 to
+170 requests/s, over HTTP/2 and over new and reused HTTP/1.1 connections.
 
 | Name | Events |
 | --- | --- |
 | `release`, `fence` | Random kills, pauses and partitions during staging, commit and cutover, with and without early release |
+| `attempts`, with three seeds | Each attempt at early release triggers a leader's kill, pause or partition, or a router's pause or partition. Every router is probed every 40 ms. |
 | `stale` | The leader's site misses a cutover, and gets requests as it returns |
+| `slowdisk` | The leader's fsync takes 0.16 to 6 s during a rollback; then every control node's takes 0.7 s |
 | `cycles`, `streams` | Rapid rollouts and rollbacks; three concurrent operators; 90 s streams across five cutovers |
 | `gate` | Dead, paused, drained and removed workers; aborts and deadlines; a drained and a cut-off site |
 | `disks`, `origins`, `controls` | Erased, restored, corrupt and truncated data directories of every role |
+| `hashes` | One inverted bit in each file, mostly at the boundary of a hash segment, with five block sizes and both algorithms |
+| `stripes` | A site of 50 workers, of which 20 restart, freeze or lose data during each transfer |
 | `restart` | Whole-cluster restarts while idle, staging and around a commit |
+| `upgrade` | Data directories that b8cea79 left while idle, staging and in a cutover; its backup; its digests |
 | `quorum` | A lost majority; a majority that has forgotten a commit; override; restore from a backup |
-| `single` | Workers that hold one version; overload |
+| `h2c`, `h2tls` | HTTP/2 errors and limits, a 7-byte window, resets, slow readers, worker failures and shutdown |
+| `batches` | Mostly unstreamed responses, local and spilled, while workers and serving routers die and freeze |
+| `saturation` | 3,000 responses on a one-thread router that must merge tokens, while one worker dies and one freezes |
+| `single`, `refusal` | Workers that hold one version; overload; a frozen worker that refuses late |
 | `interfaces`, `tools` | `--empty`, one site, one control node, `node add`, `init`, `demo`, `lab load`, `lab check`, `lab run` |
 
 ## Record
 
-| Count | First round: 16 runs, at cda67a3 and 33fd4ba | After the fixes: all 14 scenarios pass at 1128daf |
+| Count | First audit: all 14 runs pass at 1128daf | Second audit: all 26 runs pass at 08e6659 |
 | --- | --- | --- |
-| Requests | 47,527 | 40,973 |
-| Completed | 41,836 | 36,836 |
-| Refused with 503 | 4,747 | 3,620 |
-| Error events | 2 | 0 |
-| Reset by a router's kill | 152 | 72 |
-| Connection refused | 790 | 445 |
-| Tokens recomputed | 608,025 | 569,366 |
-| Epochs served | 134 | 139 |
-| Kills, pauses and partitions | 139 | 145 |
-| Damaged data directories | 77 | 77 |
+| Requests | 40,973 | 107,870, of which 74,784 over HTTP/2 |
+| Completed | 36,836 | 104,163 |
+| Refused with 503 | 3,620 | 3,077 |
+| Error events | 0 | 34, all provoked by `h2c` and `h2tls` |
+| Reset by a router's kill or the lab's end | 72 | 88 |
+| Connection refused | 445 | 508 |
+| Tokens recomputed | 569,366 | 4,109,171 |
+| Epochs served | 139 | 245 |
+| Kills, pauses and partitions | 145 | 448 |
+| Of those, at the first, second and third attempt at early release | | 44, 34 and 20 |
+| Damaged data directories | 77 | 158 |
 | Violations of the five promises | 0 | 0 |
 
-## Findings
+Runs at earlier commits found no violation either. `h2c` and `batches` also passed with the race detector, at 3477643.
+
+## Findings of the second audit
+
+The auditor wrote the last two fixes, so the audit is not independent of those.
 
 | Finding | Fix |
 | --- | --- |
-| `node add` failed on every lab cluster, because it looked for the fleet beside `cluster.json`. | 1b69079 |
+| `rollout undo` once exited with "not in the history" after the rollback had been accepted. By the code, a deposed leader had answered. | ff437d1: the client retries |
+| A `raft.db` that had lost only free pages to truncation was loaded, and bbolt panicked at a later write. | 2338745: it is reported as corrupt |
+| A full worker that froze for 0.85 s and then refused a request used up `queue_timeout`. The request got `no_capacity` although another site had free slots. | 2db9a0c: `refusal` went from 20 failed requests of 40 to none |
+| Once the engine type was required, `lab up` could not resume a directory that b8cea79 had written. | 08e6659. A real fleet without `engine.type` must add it, and run `init` again. |
+
+Three failures were the audit's own. A run of 21 clusters on six shared cores starved their control groups, and was
+stopped. One client reused a connection whose idle timeout passed while the router was frozen. Another left complete
+responses unread for longer than `write_timeout`.
+
+## Review of changed tests
+
+The auditor read the changes to existing tests, scenarios and Spin models from b8cea79 to 08e6659, except those of the
+router and intake benchmarks. These raised a limit or shortened a fault:
+
+| Change | Judgment |
+| --- | --- |
+| The fault of `control-disk/all-slow` ends after 30 s, instead of after the rollout. | Accepted. The first version demanded a commit that the gate's 3 s freshness rule forbids, and no request may fail for three TTLs. It asserted nothing about the rollout during the fault, so 04ffa34 added `named/control-disks-slow`, which requires the visible stall. |
+| The limit of `TestSlowSitesDelayOriginSiteByABoundedFactor` rose from 2 to 5.3 times the floor. | Reported. It is now 1.3. |
+| A worker may have 27 sources instead of 19. | Accepted: the relay group of a large site grew by exactly 8. |
+| The upload limits in `offload_test.go` rose from 2.1 to 2.4 and from 1.15 to 1.3 stripes. | Accepted: a stripe is half as large, so both are lower in bytes. |
+
+## Findings of the first audit
+
+| Finding | Fix |
+| --- | --- |
+| `node add` failed on every lab cluster, and the documented `rollout undo --urgent` did not exist. | 1b69079 |
 | A request just after the first `rollout start` exited got 503 `no_version`. | eb50e26: it waits in the queue |
-| The documented `rollout undo --urgent` did not exist. | 1b69079 |
-| After a rollback and then an override, `undo` would restore the bad version. Found by reading the code. | 94cbe16: it requires `--to` |
-| Stalls advised removing healthy workers that lacked a source or waited for streams to end. | 94cbe16 |
-| Progress showed "0% verified" just before a commit whose stored shares passed the gate. | 94cbe16 |
+| After a rollback and then an override, `undo` would restore the bad version. | 94cbe16: it requires `--to` |
+| Stalls advised removing healthy workers, and progress showed "0% verified" just before a commit. | 94cbe16 |
 | With a C compiler installed, a plain `go build` links libc dynamically. | Unchanged. The README and `scripts/release` use `CGO_ENABLED=0`. |
 
-Four failures were the audit's own, and its checks were corrected: a race on `cluster.json`, a `lab check` without
-a required flag, a repeated push with another chunk size, and the expectation that two erased origins recover a version
-that is neither current nor previous.
-
-An erased control node twice took 17 and 22 s to rejoin, at a host load average of about 400. Six later rejoins took
-1.6 to 2.8 s. Slow writes reproduce such times ([control-disk.md](control-disk.md#a-slow-rejoin)).
-
-Reading the state machine, coordinator, lease holder, router and worker found no way to break the five promises.
+An erased control node twice took 17 and 22 s to rejoin on an overloaded host. Slow writes reproduce such times
+([control-disk.md](control-disk.md#a-slow-rejoin)).
 
 ## Not covered
 
-Clock faults, power loss, one-way partitions, 429 responses, HTTP/2 clients and real engines. Faults are timed from
-commands, so they land near a protocol step, not exactly on it. At these request rates, an ordering error of a few
-milliseconds could be missed.
+Clock faults, power loss, one-way partitions, 429 responses, malformed HTTP/2 frames, real engines, fleets that mix two
+binaries, and hashing on processors without AVX-512. The relay's times and traffic are not measured, only its results.
+Faults land near a protocol step, not exactly on it. At these request rates, an ordering error of a few milliseconds could
+be missed.
