@@ -2,9 +2,9 @@
 
 The lab emulates links on TCP streams, with no packet loss and no congestion control. Separate VMs were the first
 contact with real TCP. docs/performance.md has the full-size figures; this is how they came about. The runs used
-783 core-hours.
+about 1,460 core-hours.
 
-## Steps
+## The first attempt, at c67d2df
 
 | VMs | What happened |
 | --- | --- |
@@ -12,9 +12,9 @@ contact with real TCP. docs/performance.md has the full-size figures; this is ho
 | 64 | Under load, with `--bandwidth-limit 180Mbit`, staging took 134 s. The wrong guess was the limit. The likely cause was that the delays were set after the nodes connected, and the relay kept the lowest round trip that it had ever seen. It now follows a rising delay; that was not measured on VMs. |
 | 64 | With every fault, 131.5 s to the commit and 10 s to the fence, because a new leader cancels early release. |
 | 299 | 3 x 90 workers, no caps or delays, 15,000 requests/s: no failure in 1.4 million requests. One-core workers saturate at 29 MB/s, enough for the 18 MB/s of the full run. |
-| 781 | Two healthy rollouts and their rollbacks met their targets. The rollout with faults did not. |
+| 781 | Two healthy rollouts took 1.094x and 1.070x, and their rollbacks 1.25 s. The rollout with faults took 2.61x, left 10.8% of requests unserved, and stalled 32,742. |
 
-## Where the generators run
+### Where the generators run
 
 | Option | Result |
 | --- | --- |
@@ -26,7 +26,7 @@ weights. Bandwidth was scaled down 70 times and traffic was not. To let site 8's
 it and sites 2-7 were lifted shortly before its power loss, and stayed lifted. The caps out of the origins' site,
 which set the floor, never changed.
 
-## The rollout with faults
+### The rollout with faults
 
 To get separate histories, new generators started while the old ones drained. Times are from that moment.
 
@@ -42,24 +42,60 @@ To get separate histories, new generators started while the old ones drained. Ti
 Of the failed attempts, 5.5 million were `connect_failed`. The first 100 stalled requests of each generator in sites
 1-7 had all been sent to another site.
 
-The probable cause is the source ports: the old generator held 10,000 connections to the router's one address, and
-Linux searches slowly for a port once half of its range of 28,000 is in use, which the new generator reached after
-about 5 s. Failed connections and health checks sent clients to other sites, over links far too small for them. This
-was not reproduced. The first guess, that blocks held only by the lost site were never sent again, was wrong: the
-counters show one stripe arriving late, with no duplicates.
+The first guess, that blocks held only by the lost site were never sent again, was wrong: the counters show one stripe
+arriving late, with no duplicates. Its sender in the origins' site had restarted twice, and so had the backup.
 
-Not ruled out as further causes of the slow transfer:
+Two later steps cut 23 streams, which were not diagnosed and did not recur.
 
-- The sender of that stripe in the origins' site restarted twice, and so did its backup. From reading the code, a
-  restarted worker reports a version as healthy until it has loaded that version's manifest.
-- A restarted one-core worker needs 15-30 s to rehash.
+## Reproduced small, and fixed
 
-The 23 streams cut in the last two steps were not diagnosed.
+| Symptom | Cause | Before | After |
+| --- | --- | --- | --- |
+| Connections failed 5 s after the second generator started. | Linux scans every even source port before any odd one. Two generators passed 14,000 connections to one router, on a VM already at 88% CPU. Failed health checks then sent clients to other sites, over links far too small for them. The generator now sets `IP_LOCAL_PORT_RANGE`. | 2.5 ms (2.5-3.5) a connect with 16,000 open | 0.09 ms (0.07-0.10) |
+| One stripe was two minutes late. | A restarted worker kept its relay duties while it rehashed ([relay duties](relay-duties.md)). | six restarts cost 20-22 s | 3.4-3.7 s |
+| Killing the leader cost 10 s. | A new leader never retried early release ([lease fencing](lease-fencing.md)). | 10.1 s from commit to activation | 1.9-2.0 s |
+| A healthy rollout took 1.19x on 244 VMs, although small sites were fine. | In a site of 90, the workers that cross the wide area also uploaded up to four local copies, and saturated their core ([relay duties](relay-duties.md)). | 133.8 s | 120.2 s, with 60 workers in those sites |
 
-## Next time
+The first row is `go test ./internal/lab/load -bench AcquireConnection -benchtime 1000x -count 3`. It shows the mechanism;
+neither the whole collapse nor the whole two minutes was reproduced. The fourth row was found only because a rehearsal gave two sites
+their real size. Sampling each worker's `gulmora_relay_sent_bytes_total` beside `/proc/stat` showed the cause at once.
 
-- Keep one set of generators for the whole run.
-- Use seven serving sites and one uncapped site for the clients that fail over.
-- At this size a change of one link took 4 s to apply, and a partition 11-28 s. The first attempt to cut a site off
-  across a cutover took effect after it, so it was repeated with a rollback, whose commit then waited for the site's
-  leases to expire. Power was lost about 10 s and 4 s after the two commits.
+## Pair caps are not site caps
+
+The target has a cap on each site, under which neither a cut link nor a lost site lowers the minimum cut. The VMs'
+network has only pair caps, under which each removes a seventh of it.
+
+| VMs | Build | Faults | Floor with those faults | Commit | Last site's token |
+| --- | --- | --- | --- | --- | --- |
+| 80 | b8cea79 | Site 8 lost at 60 s; a link cut from 75 s to 105 s | 125.7 s | 134.1 s | 144.4 s, 1.29x |
+| 172 | eb16d23 | A link cut from 10 s to 40 s; site 8 lost at 68 s | 119.3 s | 125.6 s | 127.9 s, 1.14x |
+
+Half of that gain is the retry of early release, and most of the rest is the easier order: site 8's lifted caps let the two sites
+of the cut link catch up. The full-size runs used the second order, which is nearer to site caps and still never lets a site
+receive more than the origins' site may send. The first order was not run again. It would have ended near 137-139 s, against a limit of 140.
+
+## The second attempt, at 9780394
+
+One set of generators ran throughout. Those of sites 1-7 neither retried nor checked health, so that a failure there
+would count, instead of flooding a capped link. They recorded none in either run.
+
+Run 1 met its rollout times, but two of site 8's six generators saw timeouts throughout, and 96 streams stalled for 30 s.
+
+| VM of site 8 | CPU time that the hypervisor took | TCP segments retransmitted |
+| --- | --- | --- |
+| The router of all 54 sampled stalls | up to 47% | 379,157 |
+| A generator with 3,952 timeouts | up to 66% | 63,595 |
+| That generator's router | up to 29% | 28,478 |
+| The other four routers | | 8,891-9,872 |
+
+Each of those VMs carried about 23,000 tokens/s through its tunnel, a quarter of the rate that had saturated a tunnel
+earlier, and the same as in the first attempt. The margin that matters is that of the slowest VM.
+Run 2 cut site 8's mean output from 28 tokens to 6, on the same VMs, and passed the checker. There was no budget left to
+repeat the step in which a site is cut off.
+
+## Timing faults at this size
+
+- A change of one link takes 2-12 s to apply, a partition 11-19 s, and a site's power loss 6-9 s.
+- To cut a site off across a cutover, stage with `--stage-only`, start the partition, and promote as soon as one of the site's routers
+  stops answering. A fixed time misses: 3 s too late, the gate waits for the site's leases to expire instead.
+- A site that returns before the commit is live again, so the gate waits for it.
