@@ -30,3 +30,15 @@ The "before" figures are single runs on a busy host. docs/performance.md has the
 | A healthy cutover delayed first tokens by 572 ms, and raised the p99 over 30 s by 263 ms. | Every router paused for the farthest round trip plus the commits. A pause of P raises that p99 by about P - 300 ms, so the p99 target needs P <= 400 ms, which is stricter than the 500 ms target. | Renewals are batched, and routers near the leader pause later. |
 | One stream was cut when all workers of a site crashed. | It resumed on each dying worker in turn, and reached its limit of attempts. | Simultaneous crashes do not count toward the limit. |
 | At twice the capacity, the p99 refusal took 1.75 s with a queue timeout of 1 s. | The deadline started late, and a spill could begin just before it. | The deadline accounts for spill attempts, and the timeout is 750 ms. |
+
+## Cases that must not share a host
+
+Five cases at once is not always usable. Beside `overload`, the code trace and a third lab, `spill-during-transfer` missed its
+limit of 100 ms in five of six runs, by up to 160 ms, and its generator's p99 send delay was 39-110 ms. The surge and the transfer
+overlap in time. One further set of six runs without those labs added 2-55 ms, with a send delay of 1-2 ms.
+
+## Bursts
+
+`steady.yaml` scales the code trace's interarrival CV of 13 down with the fleet. Unscaled, the local share depends on a site's
+slots: 55% with 160, 93.9% with 1,280 and 98.7% with 2,560 (medians of three runs). Only the smallest fleet refused requests,
+0.22% of them. `bursts.yaml` is the largest size that we ran, still a twentieth of a full-size site.
