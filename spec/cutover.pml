@@ -1,6 +1,6 @@
 /*
- * Leases, the scheduled fence and early release (internal/epoch,
- * internal/coordinator, internal/lease).
+ * Leases, the scheduled fence and early release (internal/control/state,
+ * internal/control/leader, internal/lease).
  *
  * Time is discrete and unbounded: each timer counts down to 0. Any step may be
  * postponed for any time, which covers pauses and network delay. Clock rate

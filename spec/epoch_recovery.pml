@@ -1,6 +1,6 @@
 /*
  * The control group loses its log and is restored from any earlier backup
- * (internal/epoch/recovery.go). The epoch that recovery commits must be above
+ * (internal/control/state/recovery.go). The epoch that recovery commits must be above
  * every epoch that was served, and no router may then admit at a lower one.
  *
  * Routers restart, and learn and persist epochs, at any time. The operator may

@@ -1,5 +1,5 @@
 /*
- * A Raft member restarts on a silently restored disk (internal/consensus).
+ * A Raft member restarts on a silently restored disk (internal/control/consensus).
  *
  * The log has one entry: the commit of one epoch. Its value is the version, and
  * its term is that of the last leader to write it. A candidate collects votes,

@@ -6,10 +6,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/fleet"
-	"github.com/gulmora/gulmora/internal/pki"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/provision"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 func newCertificateCommand() *cobra.Command {
@@ -18,7 +18,7 @@ func newCertificateCommand() *cobra.Command {
 }
 
 func printRenewal(command *cobra.Command, directory string) error {
-	tlsDirectory := filepath.Join(fleet.GetNodeDirectory(directory, "NAME"), "tls")
+	tlsDirectory := filepath.Join(provision.GetNodeDirectory(directory, "NAME"), "tls")
 	return printMessage(command, map[string]string{"renewed": tlsDirectory},
 		"Issued new certificates. Copy %s to each node. No restart is needed.", tlsDirectory)
 }
@@ -30,7 +30,7 @@ func newCertificateRenewCommand() *cobra.Command {
 		Example: "  gulmora certificate renew",
 		Args:    cobra.NoArgs,
 		RunE: withFleetDirectory(func(command *cobra.Command, directory string, _ []string) error {
-			if err := fleet.RenewCertificates(directory); err != nil {
+			if err := provision.RenewCertificates(directory); err != nil {
 				return err
 			}
 			return printRenewal(command, directory)
@@ -49,7 +49,7 @@ Run the three steps in order. After each one, copy the new files to every node.`
 		ValidArgs: []string{string(pki.RotationPrepare), string(pki.RotationSwitch), string(pki.RotationFinish)},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: withFleetDirectory(func(command *cobra.Command, directory string, arguments []string) error {
-			if err := fleet.RotateAuthority(directory, pki.RotationStep(arguments[0])); err != nil {
+			if err := provision.RotateAuthority(directory, pki.RotationStep(arguments[0])); err != nil {
 				return err
 			}
 			return printRenewal(command, directory)
@@ -68,7 +68,7 @@ func newCertificateOperatorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if cluster.Operator, err = fleet.IssueOperator(directory, core.NodeName(arguments[0]), arguments[1]); err != nil {
+			if cluster.Operator, err = provision.IssueOperator(directory, core.NodeName(arguments[0]), arguments[1]); err != nil {
 				return err
 			}
 			cluster.FleetDirectory = "" // The holder's machine does not have it.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 func TestPersonalCredentialHasNoFleetDirectory(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/dashboard"
-	"github.com/gulmora/gulmora/internal/transport"
+	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 func newDashboardCommand() *cobra.Command {
@@ -26,7 +26,7 @@ The command reads the fleet with the operator credential, and serves the page on
 loopback at a secret URL until it is interrupted.`,
 		Example: "  gulmora dashboard\n  gulmora dashboard --port 8080 --no-browser",
 		Args:    cobra.NoArgs,
-		RunE: withControlClient(func(command *cobra.Command, client *controlclient.Client, _ []string) error {
+		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
 			listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(port))))
 			if err != nil {
 				return err

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
-	"github.com/gulmora/gulmora/internal/clusterfile"
-	"github.com/gulmora/gulmora/internal/fleet"
-	"github.com/gulmora/gulmora/internal/yamlfile"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/provision"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 func newInitCommand() *cobra.Command {
@@ -25,7 +25,7 @@ certificate authority and the API keys, and never creates a second control group
 		Example: "  gulmora init fleet.yaml --dir fleet",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			var description fleet.Description
+			var description provision.Description
 			if err := yamlfile.Load(arguments[0], &description); err != nil {
 				return err
 			}
@@ -34,7 +34,7 @@ certificate authority and the API keys, and never creates a second control group
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote the files of %d nodes. Install %s on each machine, then:\n  export GULMORA_CLUSTER=%s\n",
-				len(description.Nodes), fleet.GetNodeDirectory(directory, "NAME"), clusterPath)
+				len(description.Nodes), provision.GetNodeDirectory(directory, "NAME"), clusterPath)
 			return nil
 		},
 	}
@@ -42,8 +42,8 @@ certificate authority and the API keys, and never creates a second control group
 	return command
 }
 
-func provisionFleet(directory string, description fleet.Description, clusterPath string) error {
-	cluster, err := fleet.Provision(directory, description)
+func provisionFleet(directory string, description provision.Description, clusterPath string) error {
+	cluster, err := provision.Provision(directory, description)
 	if err != nil {
 		return err
 	}
@@ -54,13 +54,13 @@ func provisionFleet(directory string, description fleet.Description, clusterPath
 }
 
 // updateFleetNodes applies update to the fleet directory's list of nodes, and rewrites the cluster file.
-func updateFleetNodes(command *cobra.Command, update func([]fleet.Node) []fleet.Node) error {
+func updateFleetNodes(command *cobra.Command, update func([]provision.Node) []provision.Node) error {
 	return withFleetDirectory(func(command *cobra.Command, directory string, _ []string) error {
 		clusterPath, err := cliutil.GetClusterPath(command)
 		if err != nil {
 			return err
 		}
-		description, err := fleet.LoadDescription(directory)
+		description, err := provision.LoadDescription(directory)
 		if err != nil {
 			return err
 		}

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmora/gulmora/internal/apikey"
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
-	"github.com/gulmora/gulmora/internal/fleet"
+	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/provision"
 )
 
 const installKeysHint = "Copy nodes/NAME/api-keys.yaml to each router. No restart is needed."
@@ -28,7 +28,7 @@ func newKeyCreateCommand() *cobra.Command {
 		RunE: withFleetDirectory(func(command *cobra.Command, directory string, arguments []string) error {
 			secret, key := apikey.Generate(arguments[0])
 			key.RequestsPerSecond, key.Burst = limits.RequestsPerSecond, limits.Burst
-			if err := fleet.AddAPIKey(directory, key); err != nil {
+			if err := provision.AddAPIKey(directory, key); err != nil {
 				return err
 			}
 			command.PrintErrln(installKeysHint)
@@ -47,7 +47,7 @@ func newKeyListCommand() *cobra.Command {
 		Example: "  gulmora key list",
 		Args:    cobra.NoArgs,
 		RunE: withFleetDirectory(func(command *cobra.Command, directory string, _ []string) error {
-			keys, err := fleet.ListAPIKeys(directory)
+			keys, err := provision.ListAPIKeys(directory)
 			if err != nil {
 				return err
 			}
@@ -73,7 +73,7 @@ func newKeyRevokeCommand() *cobra.Command {
 		Example: "  gulmora key revoke mobile-app",
 		Args:    cobra.ExactArgs(1),
 		RunE: withFleetDirectory(func(command *cobra.Command, directory string, arguments []string) error {
-			if err := fleet.RevokeAPIKey(directory, arguments[0]); err != nil {
+			if err := provision.RevokeAPIKey(directory, arguments[0]); err != nil {
 				return fmt.Errorf("revoke API key: %w", err)
 			}
 			return printMessage(command, map[string]string{"revoked": arguments[0]}, "Revoked %s. %s", arguments[0], installKeysHint)

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmora/gulmora/internal/controlclient"
-	"github.com/gulmora/gulmora/internal/fleet"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/provision"
 )
 
 // membershipCommands builds the subcommands that `site` and `node` share.
@@ -18,12 +18,12 @@ type membershipCommands[Name ~string] struct {
 	noun        string
 	exampleName Name
 	complete    cobra.CompletionFunc
-	setDrained  func(*controlclient.Client, context.Context, Name, bool) error
-	remove      func(*controlclient.Client, context.Context, Name) error
-	getName     func(fleet.Node) Name
+	setDrained  func(*client.Client, context.Context, Name, bool) error
+	remove      func(*client.Client, context.Context, Name) error
+	getName     func(provision.Node) Name
 }
 
-func (m membershipCommands[Name]) newCommand(verb, short string, run func(*cobra.Command, *controlclient.Client, []string) error) *cobra.Command {
+func (m membershipCommands[Name]) newCommand(verb, short string, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
 	return &cobra.Command{
 		Use:               verb + " " + strings.ToUpper(m.noun),
 		Short:             short,
@@ -35,7 +35,7 @@ func (m membershipCommands[Name]) newCommand(verb, short string, run func(*cobra
 }
 
 func (m membershipCommands[Name]) newDrainCommand(verb string, drained bool, short string) *cobra.Command {
-	return m.newCommand(verb, short, func(command *cobra.Command, client *controlclient.Client, arguments []string) error {
+	return m.newCommand(verb, short, func(command *cobra.Command, client *client.Client, arguments []string) error {
 		name := Name(arguments[0])
 		if err := m.setDrained(client, command.Context(), name, drained); err != nil {
 			return err
@@ -45,13 +45,13 @@ func (m membershipCommands[Name]) newDrainCommand(verb string, drained bool, sho
 }
 
 func (m membershipCommands[Name]) newRemoveCommand(short string) *cobra.Command {
-	return m.newCommand("remove", short, func(command *cobra.Command, client *controlclient.Client, arguments []string) error {
+	return m.newCommand("remove", short, func(command *cobra.Command, client *client.Client, arguments []string) error {
 		name := Name(arguments[0])
 		if err := m.remove(client, command.Context(), name); err != nil {
 			return err
 		}
-		err := updateFleetNodes(command, func(nodes []fleet.Node) []fleet.Node {
-			return slices.DeleteFunc(nodes, func(entry fleet.Node) bool { return m.getName(entry) == name })
+		err := updateFleetNodes(command, func(nodes []provision.Node) []provision.Node {
+			return slices.DeleteFunc(nodes, func(entry provision.Node) bool { return m.getName(entry) == name })
 		})
 		if err != nil && !errors.Is(err, errNoFleetDirectory) {
 			return fmt.Errorf("the %s %s is unregistered, but the fleet directory still lists it: %w", m.noun, name, err)

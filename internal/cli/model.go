@@ -8,12 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/push"
-	"github.com/gulmora/gulmora/internal/units"
-	"github.com/gulmora/gulmora/internal/weights"
+	"github.com/gulmora/gulmora/internal/model/push"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
 )
 
 func newModelCommand() *cobra.Command {
@@ -25,7 +25,7 @@ func newModelCommand() *cobra.Command {
 }
 
 func newModelGenerateCommand() *cobra.Command {
-	var options weights.Options
+	var options synthetic.Options
 	command := &cobra.Command{
 		Use:   "generate DIR",
 		Short: "Write synthetic, incompressible weights into an empty directory",
@@ -39,7 +39,7 @@ func newModelGenerateCommand() *cobra.Command {
 			if err := options.Validate(); err != nil {
 				return cliutil.NewUsageError("%w", err)
 			}
-			if err := weights.Generate(command.Context(), arguments[0], options); err != nil {
+			if err := synthetic.Generate(command.Context(), arguments[0], options); err != nil {
 				return err
 			}
 			return printMessage(command, map[string]string{"directory": arguments[0]}, "Generated %s.", arguments[0])
@@ -67,7 +67,7 @@ A digest of 64 hexadecimal digits selects an unregistered copy in 'model list'.`
 		Example:           "  gulmora model remove v1 v2",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: completeNames((*controlv1.Status).GetVersions),
-		RunE: withControlClient(func(command *cobra.Command, client *controlclient.Client, arguments []string) error {
+		RunE: withControlClient(func(command *cobra.Command, client *client.Client, arguments []string) error {
 			for _, argument := range arguments {
 				if err := removeVersion(command.Context(), client, argument); err != nil {
 					return fmt.Errorf("remove %q: %w", argument, err)
@@ -79,7 +79,7 @@ A digest of 64 hexadecimal digits selects an unregistered copy in 'model list'.`
 }
 
 // removeVersion takes a name or a digest. A name is too short to be a digest.
-func removeVersion(ctx context.Context, client *controlclient.Client, nameOrDigest string) error {
+func removeVersion(ctx context.Context, client *client.Client, nameOrDigest string) error {
 	if digest, err := core.ParseDigest(nameOrDigest); err == nil {
 		return push.NewClient(client).DiscardCopies(ctx, digest)
 	}

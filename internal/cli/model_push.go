@@ -7,11 +7,11 @@ import (
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/cli/progress"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/manifest"
-	"github.com/gulmora/gulmora/internal/push"
-	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/push"
 )
 
 type pushResult struct {
@@ -45,7 +45,7 @@ copies. A name never changes its content.`,
 			}
 			return nil
 		},
-		RunE: withControlClient(func(command *cobra.Command, client *controlclient.Client, arguments []string) error {
+		RunE: withControlClient(func(command *cobra.Command, client *client.Client, arguments []string) error {
 			request.Directory = arguments[0]
 			return runPush(command, push.NewClient(client), request)
 		}),

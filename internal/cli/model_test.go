@@ -13,7 +13,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
-	"github.com/gulmora/gulmora/internal/store"
+	"github.com/gulmora/gulmora/internal/model/store"
 )
 
 func TestModelUsageErrors(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/fleet"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/provision"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -22,9 +22,9 @@ func newNodeCommand() *cobra.Command {
 		noun:        "node",
 		exampleName: "eu-west-worker-7",
 		complete:    completeNames((*controlv1.Status).GetNodes),
-		setDrained:  (*controlclient.Client).SetNodeDrained,
-		remove:      (*controlclient.Client).RemoveNode,
-		getName:     func(entry fleet.Node) core.NodeName { return entry.Name },
+		setDrained:  (*client.Client).SetNodeDrained,
+		remove:      (*client.Client).RemoveNode,
+		getName:     func(entry provision.Node) core.NodeName { return entry.Name },
 	}
 	return cliutil.NewGroup("node", "List, add, drain and remove nodes",
 		newNodeListCommand(),
@@ -36,10 +36,10 @@ func newNodeCommand() *cobra.Command {
 }
 
 func newNodeAddCommand() *cobra.Command {
-	var entry fleet.Node
+	var entry provision.Node
 	// Replacing an equal member makes a retry succeed.
-	appendEntry := func(nodes []fleet.Node) []fleet.Node {
-		return append(slices.DeleteFunc(nodes, func(other fleet.Node) bool { return other.Member == entry.Member }), entry)
+	appendEntry := func(nodes []provision.Node) []provision.Node {
+		return append(slices.DeleteFunc(nodes, func(other provision.Node) bool { return other.Member == entry.Member }), entry)
 	}
 	command := &cobra.Command{
 		Use:   "add NAME --role ROLE --site SITE --address HOST:PORT",
@@ -50,7 +50,7 @@ A site exists once it has a node. A new control node starts with an empty data
 directory, and votes after it has caught up.`,
 		Example: "  gulmora node add eu-west-worker-7 --role worker --site eu-west --address 192.0.2.17:7400 --slots 256",
 		Args:    cobra.ExactArgs(1),
-		RunE: withControlClient(func(command *cobra.Command, client *controlclient.Client, arguments []string) error {
+		RunE: withControlClient(func(command *cobra.Command, client *client.Client, arguments []string) error {
 			entry.Name = core.NodeName(arguments[0])
 			if err := entry.Validate(); err != nil {
 				return cliutil.NewUsageError("%w", err)
@@ -62,7 +62,7 @@ directory, and votes after it has caught up.`,
 				return err
 			}
 			return printMessage(command, entry.Member, "Registered %s. Install %s from the fleet directory on its machine, and start it.",
-				entry.Name, fleet.GetNodeDirectory("", entry.Name))
+				entry.Name, provision.GetNodeDirectory("", entry.Name))
 		}),
 	}
 	flags := command.Flags()
@@ -88,7 +88,7 @@ func newNodeListCommand() *cobra.Command {
 		Short:   "List nodes, with each worker's versions and errors",
 		Example: "  gulmora node list --site eu-west",
 		Args:    cobra.NoArgs,
-		RunE: withControlClient(func(command *cobra.Command, client *controlclient.Client, _ []string) error {
+		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
 			status, err := client.GetStatus(command.Context(), &controlv1.GetStatusRequest{IncludeNodes: true})
 			if err != nil {
 				return err

@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/transport"
+	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 // completionTimeout bounds the status query behind shell completion.
@@ -35,9 +35,9 @@ func withControlDialer(run func(command *cobra.Command, dialer *transport.Dialer
 }
 
 // withControlClient adapts a command that calls the control group.
-func withControlClient(run func(command *cobra.Command, client *controlclient.Client, arguments []string) error) func(*cobra.Command, []string) error {
+func withControlClient(run func(command *cobra.Command, client *client.Client, arguments []string) error) func(*cobra.Command, []string) error {
 	return withControlDialer(func(command *cobra.Command, dialer *transport.Dialer, controls []core.Member, arguments []string) error {
-		return run(command, controlclient.New(dialer, controls), arguments)
+		return run(command, client.New(dialer, controls), arguments)
 	})
 }
 
@@ -47,7 +47,7 @@ func completeNames[Named interface{ GetName() string }](list func(*controlv1.Sta
 		if len(arguments) > 0 {
 			return nil, cobra.ShellCompDirectiveNoFileComp
 		}
-		_ = withControlClient(func(command *cobra.Command, client *controlclient.Client, _ []string) error {
+		_ = withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
 			defer cancel()
 			status, err := client.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true})

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/launch"
+	"github.com/gulmora/gulmora/internal/node/launch"
 )
 
 func newRoleCommand(role core.Role, short string) *cobra.Command {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 func newRolloutCommand() *cobra.Command {
@@ -30,11 +30,11 @@ type rolloutFlags struct {
 }
 
 // bind adds the common flags to command, and makes command call submit and follow the rollout.
-func (f *rolloutFlags) bind(command *cobra.Command, submit func(context.Context, *controlclient.Client, []string) (*controlv1.Rollout, error)) {
+func (f *rolloutFlags) bind(command *cobra.Command, submit func(context.Context, *client.Client, []string) (*controlv1.Rollout, error)) {
 	command.Flags().BoolVar(&f.detach, "detach", false, "return once the command is committed, without following the rollout")
 	command.Flags().BoolVar(&f.urgent, "urgent", false, "commit at 70% verified capacity, whatever the load")
 	command.Flags().BoolVar(&f.acceptShedding, "accept-shedding", false, "commit even if workers that hold one version cannot preload enough capacity")
-	command.RunE = withControlClient(func(command *cobra.Command, client *controlclient.Client, arguments []string) error {
+	command.RunE = withControlClient(func(command *cobra.Command, client *client.Client, arguments []string) error {
 		if f.deadline < 0 {
 			return cliutil.NewUsageError("--deadline is %v, expected a positive duration", f.deadline)
 		}
@@ -78,7 +78,7 @@ the same rollout and replaces its options.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeNames((*controlv1.Status).GetVersions),
 	}
-	flags.bind(command, func(ctx context.Context, client *controlclient.Client, arguments []string) (*controlv1.Rollout, error) {
+	flags.bind(command, func(ctx context.Context, client *client.Client, arguments []string) (*controlv1.Rollout, error) {
 		return client.StartRollout(ctx, core.VersionName(arguments[0]), flags.buildOptions())
 	})
 	flags.bindStagingLimits(command)
@@ -94,7 +94,7 @@ func newRolloutPromoteCommand() *cobra.Command {
 		Example: "  gulmora rollout promote",
 		Args:    cobra.NoArgs,
 	}
-	flags.bind(command, func(ctx context.Context, client *controlclient.Client, _ []string) (*controlv1.Rollout, error) {
+	flags.bind(command, func(ctx context.Context, client *client.Client, _ []string) (*controlv1.Rollout, error) {
 		return client.PromoteRollout(ctx, &controlv1.PromoteRollout{Urgent: flags.urgent, AcceptShedding: flags.acceptShedding})
 	})
 	return command
@@ -109,7 +109,7 @@ func newRolloutUndoCommand() *cobra.Command {
 		Example: "  gulmora rollout undo\n  gulmora rollout undo --to v1",
 		Args:    cobra.NoArgs,
 	}
-	flags.bind(command, func(ctx context.Context, client *controlclient.Client, _ []string) (*controlv1.Rollout, error) {
+	flags.bind(command, func(ctx context.Context, client *client.Client, _ []string) (*controlv1.Rollout, error) {
 		return client.UndoRollout(ctx, core.VersionName(version), flags.buildOptions())
 	})
 	flags.bindStagingLimits(command)
@@ -125,7 +125,7 @@ func newRolloutAbortCommand() *cobra.Command {
 		Short:   "Abort the rollout that is staging. After the commit, use undo",
 		Example: `  gulmora rollout abort --reason "wrong checkpoint"`,
 		Args:    cobra.NoArgs,
-		RunE: withControlClient(func(command *cobra.Command, client *controlclient.Client, _ []string) error {
+		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
 			rollout, err := client.AbortRollout(command.Context(), reason)
 			if err != nil {
 				return err
@@ -144,7 +144,7 @@ func newRolloutStatusCommand() *cobra.Command {
 		Short:   "Show the latest rollout and each site's progress",
 		Example: "  gulmora rollout status\n  gulmora rollout status --watch",
 		Args:    cobra.NoArgs,
-		RunE: withControlClient(func(command *cobra.Command, client *controlclient.Client, _ []string) error {
+		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
 			status, err := client.GetStatus(command.Context(), &controlv1.GetStatusRequest{})
 			if err != nil {
 				return err

@@ -10,7 +10,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -20,7 +20,7 @@ func newRolloutHistoryCommand() *cobra.Command {
 		Short:   "Show who did what and when, and each site's verified share at each commit",
 		Example: "  gulmora rollout history",
 		Args:    cobra.NoArgs,
-		RunE: withControlClient(func(command *cobra.Command, client *controlclient.Client, _ []string) error {
+		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
 			rollouts, err := client.GetHistory(command.Context())
 			if err != nil {
 				return err

@@ -9,12 +9,12 @@ import (
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/cli/progress"
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 // followRollout shows each site's progress until the rollout is active, aborted or staged.
-func followRollout(command *cobra.Command, client *controlclient.Client, rollout *controlv1.Rollout) (*controlv1.Rollout, error) {
+func followRollout(command *cobra.Command, client *client.Client, rollout *controlv1.Rollout) (*controlv1.Rollout, error) {
 	display := progress.New(command.ErrOrStderr())
 	defer display.Close()
 	var lastNotice string

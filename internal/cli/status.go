@@ -9,7 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -19,7 +19,7 @@ func newStatusCommand() *cobra.Command {
 		Short:   "Show the epoch, the latest rollout and every site",
 		Example: "  gulmora status\n  gulmora status --json",
 		Args:    cobra.NoArgs,
-		RunE: withControlClient(func(command *cobra.Command, client *controlclient.Client, _ []string) error {
+		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
 			status, err := client.GetStatus(command.Context(), &controlv1.GetStatusRequest{})
 			if err != nil {
 				return err

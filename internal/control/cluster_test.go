@@ -11,9 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/control"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease/keeper"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
@@ -31,7 +32,7 @@ type cluster struct {
 	controls []core.Member
 	nodes    map[core.NodeName]*node.Node
 	stops    map[core.NodeName]func()
-	operator *controlclient.Client
+	operator *client.Client
 }
 
 func newCluster(t *testing.T, controlCount int) *cluster {
@@ -47,7 +48,7 @@ func newCluster(t *testing.T, controlCount int) *cluster {
 		require.NoError(t, control.Bootstrap(c.nodes[member.Name].Config.DataDir, member.Name, members))
 		c.startControl(member.Name)
 	}
-	c.operator = controlclient.New(c.fleet.NewOperatorDialer(), c.controls)
+	c.operator = client.New(c.fleet.NewOperatorDialer(), c.controls)
 	return c
 }
 
@@ -76,11 +77,11 @@ func (c *cluster) startControl(name core.NodeName) {
 	c.stops[name] = nodetest.Start(c.t, func(ctx context.Context) error { return control.Run(ctx, host, config, control.Dependencies{}) })
 }
 
-func (c *cluster) startRouter() *controlclient.LeaseKeeper {
+func (c *cluster) startRouter() *keeper.Keeper {
 	host := c.nodes["router"]
 	host.Config.Controls = c.controls
 	var desired atomic.Pointer[controlv1.DesiredState]
-	keeper, err := controlclient.NewLeaseKeeper(host, controlclient.LeaseCallbacks{
+	leaseKeeper, err := keeper.New(host, keeper.Callbacks{
 		OnDesiredState: desired.Store,
 		SampleReport: func() *controlv1.SiteReport {
 			target := &controlv1.WorkerVersion{Digest: desired.Load().GetTarget().GetDigest(), State: controlv1.VersionState_VERSION_STATE_READY}
@@ -88,8 +89,8 @@ func (c *cluster) startRouter() *controlclient.LeaseKeeper {
 		},
 	})
 	require.NoError(c.t, err)
-	c.stops["router"] = nodetest.Start(c.t, keeper.Run)
-	return keeper
+	c.stops["router"] = nodetest.Start(c.t, leaseKeeper.Run)
+	return leaseKeeper
 }
 
 func (c *cluster) rollOut(version core.VersionName) *controlv1.Rollout {
@@ -119,10 +120,10 @@ func (c *cluster) waitUntil(description string, condition func() bool) {
 	require.Eventually(c.t, condition, waitTimeout, pollInterval, description)
 }
 
-func (c *cluster) waitForAdmission(keeper *controlclient.LeaseKeeper, epoch core.Epoch, version core.VersionName) {
+func (c *cluster) waitForAdmission(leaseKeeper *keeper.Keeper, epoch core.Epoch, version core.VersionName) {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprintf("the router admits %s at epoch %d", version, epoch), func() bool {
-		admission, err := keeper.Admit()
+		admission, err := leaseKeeper.Admit()
 		return err == nil && admission.Epoch == epoch && admission.Version == version && !admission.IsHeld
 	})
 }

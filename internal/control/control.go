@@ -1,4 +1,4 @@
-// Package control is the control role. It connects package coordinator to the
+// Package control is the control role. It connects package leader to the
 // Raft group, and serves it to nodes and operators.
 package control
 
@@ -9,22 +9,22 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gulmora/gulmora/internal/consensus"
-	"github.com/gulmora/gulmora/internal/coordinator"
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/epoch"
 	"github.com/gulmora/gulmora/internal/node"
 )
 
 // Config is the control section of a node's configuration file.
 type Config struct {
-	coordinator.Config `yaml:",inline"`
-	Raft               consensus.Config `yaml:"raft"`
+	leader.Config `yaml:",inline"`
+	Raft          consensus.Config `yaml:"raft"`
 }
 
 // DefaultConfig returns the production defaults.
 func DefaultConfig() Config {
-	return Config{Config: coordinator.DefaultConfig(), Raft: consensus.DefaultConfig()}
+	return Config{Config: leader.DefaultConfig(), Raft: consensus.DefaultConfig()}
 }
 
 // Validate reports the first invalid key.
@@ -44,7 +44,7 @@ type Dependencies struct {
 // Bootstrap writes the first state of a new fleet into the data directory of the
 // control node name. Every control node must get the same members.
 func Bootstrap(dataDirectory string, name core.NodeName, members []core.Member) error {
-	snapshot, err := epoch.EncodeInitialSnapshot(members)
+	snapshot, err := state.EncodeInitialSnapshot(members)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func Bootstrap(dataDirectory string, name core.NodeName, members []core.Member) 
 // Run runs the role until ctx ends. A leader then transfers its leadership.
 func Run(ctx context.Context, host *node.Node, config Config, dependencies Dependencies) error {
 	server := &server{node: host, changes: newNotifier()}
-	server.coordinator = coordinator.New(coordinator.Options{
+	server.coordinator = leader.New(leader.Options{
 		Name:     host.Config.Name,
 		Config:   config.Config,
 		Clock:    host.Clock,

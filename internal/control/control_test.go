@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
@@ -87,7 +87,7 @@ func TestRouterFollowsReplacementOfEveryControlNode(t *testing.T) {
 	c.startControl(replacement.Name)
 	c.waitUntil("the new control node votes", func() bool { return c.nodes[replacement.Name].CheckReadiness() == nil })
 	require.NoError(t, c.operator.RemoveNode(t.Context(), "control-0"))
-	c.operator = controlclient.New(c.fleet.NewOperatorDialer(), []core.Member{replacement})
+	c.operator = client.New(c.fleet.NewOperatorDialer(), []core.Member{replacement})
 	c.waitUntil("the removed control node leaves", func() bool {
 		return c.getStatus().GetLeader() == "replacement" && c.nodes["control-0"].CheckReadiness() != nil
 	})
@@ -113,7 +113,7 @@ func TestRouterReleasesLeaseOnShutdown(t *testing.T) {
 
 func TestWorkerReadsAndWatchesDesiredState(t *testing.T) {
 	c := newCluster(t, 3)
-	client := controlclient.New(c.nodes["worker"].Dialer, c.controls)
+	client := client.New(c.nodes["worker"].Dialer, c.controls)
 	states := make(chan *controlv1.DesiredState, 16)
 	nodetest.Start(t, func(ctx context.Context) error {
 		return client.WatchDesiredState(ctx, func(desired *controlv1.DesiredState) { states <- desired })
@@ -141,7 +141,7 @@ func TestInvalidRequestsAreRefusedAndChangeNothing(t *testing.T) {
 		return err
 	}
 	drainAs := func(name core.NodeName) error {
-		return controlclient.New(c.nodes[name].Dialer, c.controls).SetSiteDrained(t.Context(), "east", true)
+		return client.New(c.nodes[name].Dialer, c.controls).SetSiteDrained(t.Context(), "east", true)
 	}
 	_, emptyCommandErr := c.operator.Execute(t.Context(), &controlv1.Command{})
 	_, oversizedErr := c.operator.AbortRollout(t.Context(), strings.Repeat("x", controlapi.MaxMessageBytes))

@@ -8,7 +8,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
-	"github.com/gulmora/gulmora/internal/transport"
+	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 const maxStatusWait = 2 * time.Second

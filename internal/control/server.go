@@ -8,14 +8,14 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/gulmora/gulmora/internal/consensus"
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/coordinator"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
+	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
-	"github.com/gulmora/gulmora/internal/transport"
 )
 
 // server implements the node service and the operator service.
@@ -23,7 +23,7 @@ type server struct {
 	node  *node.Node
 	group *consensus.Group
 	// coordinator may be used only inside group.Do.
-	coordinator    *coordinator.Coordinator
+	coordinator    *leader.Coordinator
 	changes        *notifier
 	renewalSeconds prometheus.Histogram
 	renewalBytes   prometheus.Counter
@@ -107,7 +107,7 @@ func (call leaderCall[Response]) forwardTo(ctx context.Context, s *server, leade
 
 // toConnectError keeps definite refusals apart from errors that the client should retry.
 func toConnectError(err error) error {
-	if _, isRejection := errors.AsType[coordinator.RejectionError](err); isRejection {
+	if _, isRejection := errors.AsType[leader.RejectionError](err); isRejection {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	if forwarded, ok := errors.AsType[*connect.Error](err); ok && connect.IsWireError(err) {

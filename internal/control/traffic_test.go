@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/control"
-	"github.com/gulmora/gulmora/internal/controlclient"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
+	"github.com/gulmora/gulmora/internal/lease/keeper"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
@@ -49,7 +49,7 @@ func startReportingFleet(b *testing.B, siteCount, workerCount int, isStaging boo
 		return created
 	}
 	leader := newNode("control", core.RoleControl, "site0")
-	var keepers []*controlclient.LeaseKeeper
+	var keepers []*keeper.Keeper
 	for siteIndex := range siteCount {
 		site := core.SiteName(fmt.Sprintf("site%d", siteIndex))
 		workers := make([]core.Member, workerCount)
@@ -58,22 +58,22 @@ func startReportingFleet(b *testing.B, siteCount, workerCount int, isStaging boo
 		}
 		members = append(members, workers...)
 		for index := range 2 {
-			keeper, err := controlclient.NewLeaseKeeper(newNode(fmt.Sprintf("%s-router%d", site, index), core.RoleRouter, site), controlclient.LeaseCallbacks{
+			leaseKeeper, err := keeper.New(newNode(fmt.Sprintf("%s-router%d", site, index), core.RoleRouter, site), keeper.Callbacks{
 				OnDesiredState: func(*controlv1.DesiredState) {},
 				SampleReport:   func() *controlv1.SiteReport { return newSyntheticReport(workers, siteCount, isStaging) },
 			})
 			require.NoError(b, err)
-			keepers = append(keepers, keeper)
+			keepers = append(keepers, leaseKeeper)
 		}
 	}
 	require.NoError(b, control.Bootstrap(leader.Config.DataDir, "control", members))
 	nodetest.Start(b, func(ctx context.Context) error {
 		return control.Run(ctx, leader, control.DefaultConfig(), control.Dependencies{})
 	})
-	for _, keeper := range keepers {
-		nodetest.Start(b, keeper.Run)
+	for _, leaseKeeper := range keepers {
+		nodetest.Start(b, leaseKeeper.Run)
 		require.Eventually(b, func() bool {
-			_, err := keeper.Admit()
+			_, err := leaseKeeper.Admit()
 			return errors.Is(err, lease.ErrNoEpoch)
 		}, waitTimeout, pollInterval)
 	}

@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/clock"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 

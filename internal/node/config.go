@@ -6,8 +6,8 @@ import (
 	"log/slog"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/pki"
-	"github.com/gulmora/gulmora/internal/transport"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 // Config holds the keys that the configuration file of every role has.

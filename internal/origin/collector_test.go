@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/manifest"
-	"github.com/gulmora/gulmora/internal/store"
-	"github.com/gulmora/gulmora/internal/weights"
+	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
 )
 
 func TestCollectorRules(t *testing.T) {
@@ -66,7 +66,7 @@ func TestCollectorRules(t *testing.T) {
 
 func TestRemovalOfOtherNameDuringPushLosesNothing(t *testing.T) {
 	f := startFleet(t, 1, DefaultConfig())
-	request := newRequest(t, "old-name", weights.Options{})
+	request := newRequest(t, "old-name", synthetic.Options{})
 	digest := f.publishVersion(t, request)
 	f.control.beforeRegistration = func() {
 		f.control.removeFirstVersion()
@@ -78,7 +78,7 @@ func TestRemovalOfOtherNameDuringPushLosesNothing(t *testing.T) {
 
 func TestOnlyUnregisteredCopyIsDiscarded(t *testing.T) {
 	f := startFleet(t, 1, DefaultConfig())
-	digest := f.publishVersion(t, newRequest(t, "v1", weights.Options{}))
+	digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
 	require.ErrorContains(t, f.client.DiscardCopies(t.Context(), digest), `is registered as "v1"`)
 	require.True(t, f.origins[0].hasCopy(digest))
 

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/disk"
-	"github.com/gulmora/gulmora/internal/relay"
-	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/file/disk"
+	"github.com/gulmora/gulmora/internal/model/relay"
 )
 
 // Config is the `origin` section of a node's configuration file.

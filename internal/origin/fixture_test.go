@@ -14,18 +14,18 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
-	"github.com/gulmora/gulmora/internal/manifest"
+	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/push"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
-	"github.com/gulmora/gulmora/internal/push"
-	"github.com/gulmora/gulmora/internal/store"
-	"github.com/gulmora/gulmora/internal/weights"
 )
 
 const (
@@ -155,11 +155,11 @@ func startFleet(t *testing.T, originCount int, config Config) *testFleet {
 	return f
 }
 
-func newRequest(t *testing.T, name core.VersionName, options weights.Options) push.Request {
+func newRequest(t *testing.T, name core.VersionName, options synthetic.Options) push.Request {
 	t.Helper()
 	directory := filepath.Join(t.TempDir(), "model")
 	options.Size, options.ChunkSize = modelSize, manifestOptions.ChunkSize
-	require.NoError(t, weights.Generate(t.Context(), directory, options))
+	require.NoError(t, synthetic.Generate(t.Context(), directory, options))
 	return push.Request{Directory: directory, Name: name, Manifest: manifestOptions, StallTimeout: testTimeout}
 }
 

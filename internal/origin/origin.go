@@ -14,16 +14,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/model/push"
+	"github.com/gulmora/gulmora/internal/model/relay"
+	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/node"
-	"github.com/gulmora/gulmora/internal/push"
-	"github.com/gulmora/gulmora/internal/relay"
-	"github.com/gulmora/gulmora/internal/store"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 const collectionInterval = time.Second
@@ -63,7 +63,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	group.Go(func() error { return n.Serve(ctx) })
 	group.Go(func() error { return o.relay.Run(ctx) })
 	group.Go(func() error {
-		return controlclient.New(n.Dialer, n.Config.Controls).WatchDesiredState(ctx, o.applyDesiredState)
+		return client.New(n.Dialer, n.Config.Controls).WatchDesiredState(ctx, o.applyDesiredState)
 	})
 	group.Go(func() error { return versions.RunScrubLoop(ctx, config.ScrubInterval) })
 	group.Go(func() error { return o.runCollectionLoop(ctx) })

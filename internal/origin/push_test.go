@@ -16,9 +16,9 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/originv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
-	"github.com/gulmora/gulmora/internal/manifest"
-	"github.com/gulmora/gulmora/internal/push"
-	"github.com/gulmora/gulmora/internal/weights"
+	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/push"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
 )
 
 // callBeforeUpload runs action once, after the hashing and before any block is sent.
@@ -33,7 +33,7 @@ func callBeforeUpload(request *push.Request, action func()) {
 
 func TestPushIsConfirmedOnTwoOrigins(t *testing.T) {
 	f := startFleet(t, 2, DefaultConfig())
-	request := newRequest(t, "v1", weights.Options{Seed: 1})
+	request := newRequest(t, "v1", synthetic.Options{Seed: 1})
 	digest := f.publishVersion(t, request)
 	reports, err := f.client.ListCopies(t.Context())
 	require.NoError(t, err)
@@ -42,14 +42,14 @@ func TestPushIsConfirmedOnTwoOrigins(t *testing.T) {
 		require.True(t, reports[i].Copies[0].GetComplete())
 	}
 	require.Equal(t, digest, f.publishVersion(t, request))
-	f.requireRefusal(t, newRequest(t, "v1", weights.Options{Seed: 2}), "a name never changes its content")
+	f.requireRefusal(t, newRequest(t, "v1", synthetic.Options{Seed: 2}), "a name never changes its content")
 }
 
 func TestPushSendsOnlyChangedBlocks(t *testing.T) {
 	f := startFleet(t, 1, DefaultConfig())
-	first := newRequest(t, "v1", weights.Options{Seed: 1})
+	first := newRequest(t, "v1", synthetic.Options{Seed: 1})
 	f.publishVersion(t, first)
-	f.publishVersion(t, newRequest(t, "v2", weights.Options{From: first.Directory, ChangedFraction: 0.25}))
+	f.publishVersion(t, newRequest(t, "v2", synthetic.Options{From: first.Directory, ChangedFraction: 0.25}))
 	families, err := f.origins[0].node.Metrics.Gather()
 	require.NoError(t, err)
 	values := map[string]float64{}
@@ -68,7 +68,7 @@ func TestPushFailsWithOneDurableCopy(t *testing.T) {
 		t.Run(pattern, func(t *testing.T) {
 			f := startFleet(t, 2, DefaultConfig())
 			breakOrigin(f.origins[1])
-			request := newRequest(t, "v1", weights.Options{})
+			request := newRequest(t, "v1", synthetic.Options{})
 			request.StallTimeout = 5 * time.Second
 			f.requireRefusal(t, request, pattern)
 		})
@@ -79,7 +79,7 @@ func TestPushUsesAnotherOriginWhenOneIsFull(t *testing.T) {
 	f := startFleet(t, 3, DefaultConfig())
 	full := f.origins[0]
 	full.disk.SetFaults(faultdisk.Faults{Full: true})
-	digest := f.publishVersion(t, newRequest(t, "v1", weights.Options{}))
+	digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
 	require.True(t, f.origins[1].hasCopy(digest) && f.origins[2].hasCopy(digest))
 
 	full.waitForReadiness(t, `version "v1" has 0 B of 1.04 MB verified: .*not enough disk space`)
@@ -90,7 +90,7 @@ func TestPushUsesAnotherOriginWhenOneIsFull(t *testing.T) {
 
 func TestPushResumesAfterWriteErrors(t *testing.T) {
 	f := startFleet(t, 1, DefaultConfig())
-	request := newRequest(t, "v1", weights.Options{})
+	request := newRequest(t, "v1", synthetic.Options{})
 	var emptyReportCount atomic.Int32
 	request.ReportProgress = func(_ string, doneBytes, _ int64) {
 		if doneBytes == 0 {
@@ -103,7 +103,7 @@ func TestPushResumesAfterWriteErrors(t *testing.T) {
 
 func TestPushFailsIfFileChangesWithSameSizeAndTime(t *testing.T) {
 	f := startFleet(t, 2, DefaultConfig())
-	request := newRequest(t, "v1", weights.Options{})
+	request := newRequest(t, "v1", synthetic.Options{})
 	path := filepath.Join(request.Directory, "weights-00001.bin")
 	info, err := os.Stat(path)
 	require.NoError(t, err)
@@ -116,14 +116,14 @@ func TestPushFailsIfFileChangesWithSameSizeAndTime(t *testing.T) {
 
 func TestPushFailsIfFileIsAdded(t *testing.T) {
 	f := startFleet(t, 2, DefaultConfig())
-	request := newRequest(t, "v1", weights.Options{})
+	request := newRequest(t, "v1", synthetic.Options{})
 	callBeforeUpload(&request, func() { assert.NoError(t, os.WriteFile(filepath.Join(request.Directory, "late"), nil, 0o600)) })
 	f.requireRefusal(t, request, `model directory changed.*"late" was added`)
 }
 
 func TestOriginRefusesManifestWithEscapingPath(t *testing.T) {
 	f := startFleet(t, 1, DefaultConfig())
-	m, err := manifest.Build(t.Context(), newRequest(t, "v1", weights.Options{}).Directory, manifestOptions)
+	m, err := manifest.Build(t.Context(), newRequest(t, "v1", synthetic.Options{}).Directory, manifestOptions)
 	require.NoError(t, err)
 	encoded := bytes.Replace(m.Bytes(), []byte("weights-0"), []byte("../../../"), 1)
 	digest := manifest.SHA256.Sum(encoded)
@@ -139,5 +139,5 @@ func TestOriginRefusesManifestWithEscapingPath(t *testing.T) {
 func TestPushNeedsOperatorCredential(t *testing.T) {
 	f := startFleet(t, 2, DefaultConfig())
 	f.client.Dialer = f.origins[0].node.Dialer
-	f.requireRefusal(t, newRequest(t, "v1", weights.Options{}), `needs a role in \[operator\]`)
+	f.requireRefusal(t, newRequest(t, "v1", synthetic.Options{}), `needs a role in \[operator\]`)
 }

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/statefile"
-	"github.com/gulmora/gulmora/internal/store"
+	"github.com/gulmora/gulmora/internal/file/statefile"
+	"github.com/gulmora/gulmora/internal/model/store"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
-	"github.com/gulmora/gulmora/internal/weights"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
 )
 
 func TestOriginRepairsItsDiskAfterRestart(t *testing.T) {
@@ -17,9 +17,9 @@ func TestOriginRepairsItsDiskAfterRestart(t *testing.T) {
 			f := startFleet(t, 2, DefaultConfig())
 			origin, backup := f.origins[0], t.TempDir()
 			dataDirectory := origin.node.Config.DataDir
-			first := f.publishVersion(t, newRequest(t, "v1", weights.Options{Seed: 1}))
+			first := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{Seed: 1}))
 			require.NoError(t, os.CopyFS(backup, os.DirFS(dataDirectory)))
-			second := f.publishVersion(t, newRequest(t, "v2", weights.Options{Seed: 2}))
+			second := f.publishVersion(t, newRequest(t, "v2", synthetic.Options{Seed: 2}))
 			origin.stop()
 			if diskState == "corrupt" {
 				require.NoError(t, faultdisk.CorruptVersion(dataDirectory, second, 5))
@@ -42,14 +42,14 @@ func TestScrubRepairsRunningOrigin(t *testing.T) {
 	config := DefaultConfig()
 	config.ScrubInterval = 100 * time.Millisecond
 	f := startFleet(t, 2, config)
-	digest := f.publishVersion(t, newRequest(t, "v1", weights.Options{}))
+	digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
 	require.NoError(t, faultdisk.CorruptVersion(f.origins[0].node.Config.DataDir, digest, 3))
 	f.origins[0].waitForCopy(t, digest, true)
 }
 
 func TestRepeatedPushRepairsBlockThatEveryOriginLost(t *testing.T) {
 	f := startFleet(t, 2, DefaultConfig())
-	request := newRequest(t, "v1", weights.Options{})
+	request := newRequest(t, "v1", synthetic.Options{})
 	digest := f.publishVersion(t, request)
 	for _, origin := range f.origins {
 		require.NoError(t, faultdisk.CorruptVersion(origin.node.Config.DataDir, digest, 2))

@@ -11,10 +11,10 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/originv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
-	"github.com/gulmora/gulmora/internal/manifest"
-	"github.com/gulmora/gulmora/internal/push"
-	"github.com/gulmora/gulmora/internal/store"
-	"github.com/gulmora/gulmora/internal/transport"
+	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/push"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 const maxRequestSize = manifest.MaxEncodedSize + 1024

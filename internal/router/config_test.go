@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/router"
-	"github.com/gulmora/gulmora/internal/yamlfile"
 )
 
 func TestConfigValidation(t *testing.T) {

@@ -11,12 +11,12 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/router"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/routertest"
-	"github.com/gulmora/gulmora/internal/transport"
-	"github.com/gulmora/gulmora/internal/workerlink"
 )
 
 // unresponsivePeer is another site's router that offers many slots, and answers
@@ -24,7 +24,7 @@ import (
 type unresponsivePeer struct {
 	// sendsHeartbeats makes it look like a peer behind a long queue, not a dead one.
 	sendsHeartbeats bool
-	session         atomic.Pointer[workerlink.Session]
+	session         atomic.Pointer[streamlink.Session]
 	requestCount    atomic.Int64
 }
 
@@ -32,7 +32,7 @@ func (f *testFleet) addUnresponsivePeer(site core.SiteName, sendsHeartbeats bool
 	peer := &unresponsivePeer{sendsHeartbeats: sendsHeartbeats}
 	self, member := f.nodes.NewNode(f.newNodeName(site, core.RoleRouter), core.RoleRouter, site)
 	self.Server.HandleProtocol(dispatch.SpillProtocol, []core.Role{core.RoleRouter}, func(ctx context.Context, conn *transport.Conn) {
-		session := workerlink.NewSession(conn)
+		session := streamlink.NewSession(conn)
 		peer.session.Store(session)
 		_ = session.Run(ctx, peer)
 	})
@@ -41,13 +41,13 @@ func (f *testFleet) addUnresponsivePeer(site core.SiteName, sendsHeartbeats bool
 	return peer
 }
 
-func (p *unresponsivePeer) HandleStart(workerlink.StreamID, *workerv1.Request) {
+func (p *unresponsivePeer) HandleStart(streamlink.StreamID, *workerv1.Request) {
 	if p.requestCount.Add(1); p.sendsHeartbeats {
 		p.session.Load().SetLoad(1)
 	}
 }
 
-func (*unresponsivePeer) HandleCancel(workerlink.StreamID) {}
+func (*unresponsivePeer) HandleCancel(streamlink.StreamID) {}
 
 func (p *unresponsivePeer) HandleState([]byte) error {
 	if p.requestCount.Load() == 0 {

@@ -1,5 +1,5 @@
 // Package router is the router role. It connects the client API (clientapi), the
-// routing of streams (dispatch) and the epoch lease (controlclient).
+// routing of streams (dispatch) and the epoch lease (keeper).
 package router
 
 import (
@@ -9,16 +9,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gulmora/gulmora/internal/apikey"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease/keeper"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/router/clientapi"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 )
 
 type router struct {
-	keeper     *controlclient.LeaseKeeper
+	keeper     *keeper.Keeper
 	dispatcher *dispatch.Dispatcher
 	api        *clientapi.Server
 }
@@ -79,7 +79,7 @@ func newRouter(self *node.Node, config Config) (*router, error) {
 		}
 	}
 	role := &router{}
-	role.keeper, err = controlclient.NewLeaseKeeper(self, controlclient.LeaseCallbacks{
+	role.keeper, err = keeper.New(self, keeper.Callbacks{
 		SampleReport:   role.sampleReport,
 		OnDesiredState: func(desired *controlv1.DesiredState) { role.dispatcher.ApplyDesiredState(desired) },
 	})

@@ -5,11 +5,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/disk"
-	"github.com/gulmora/gulmora/internal/engine/fake"
-	"github.com/gulmora/gulmora/internal/engine/openai"
-	"github.com/gulmora/gulmora/internal/relay"
-	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/file/disk"
+	"github.com/gulmora/gulmora/internal/model/relay"
+	"github.com/gulmora/gulmora/internal/worker/engine/fake"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai"
 )
 
 // EngineType selects an engine adapter.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/yamlfile"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 )
 
 func newFakeEngineConfig() Config {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/statefile"
+	"github.com/gulmora/gulmora/internal/file/statefile"
 )
 
 const (

@@ -14,13 +14,13 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/engine/enginetest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/model/relay"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
-	"github.com/gulmora/gulmora/internal/relay"
-	"github.com/gulmora/gulmora/internal/store"
-	"github.com/gulmora/gulmora/internal/workerlink"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -92,9 +92,9 @@ func (f *fixture) startWorker() {
 }
 
 func (f *fixture) connectRouter() *testRouter {
-	conn, err := f.routerNode.Dialer.Dial(f.test.Context(), f.member, workerlink.Protocol)
+	conn, err := f.routerNode.Dialer.Dial(f.test.Context(), f.member, streamlink.Protocol)
 	require.NoError(f.test, err)
-	router := &testRouter{client: workerlink.NewClient(conn, time.Minute)}
+	router := &testRouter{client: streamlink.NewClient(conn, time.Minute)}
 	router.disconnect = nodetest.Start(f.test, func(ctx context.Context) error {
 		_ = router.client.Run(ctx, router)
 		return nil

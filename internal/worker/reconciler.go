@@ -9,7 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/wakeup"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 )
 
 // Staging progress and corruption are polled. Every other change wakes the

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/engine"
-	"github.com/gulmora/gulmora/internal/wakeup"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
 const (

@@ -13,14 +13,14 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/transport"
-	"github.com/gulmora/gulmora/internal/workerlink"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 // routerSet keeps every connected router informed of the worker's status and load.
 type routerSet struct {
 	mutex       sync.Mutex
-	sessions    []*workerlink.Session
+	sessions    []*streamlink.Session
 	status      *workerv1.Status
 	streamCount int
 	// lastHeard covers the process start and the sessions that have closed.
@@ -29,7 +29,7 @@ type routerSet struct {
 
 func newRouterSet() *routerSet { return &routerSet{lastHeard: time.Now()} }
 
-func (r *routerSet) addSession(session *workerlink.Session) {
+func (r *routerSet) addSession(session *streamlink.Session) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.sessions = append(r.sessions, session)
@@ -39,10 +39,10 @@ func (r *routerSet) addSession(session *workerlink.Session) {
 	}
 }
 
-func (r *routerSet) removeSession(session *workerlink.Session) {
+func (r *routerSet) removeSession(session *streamlink.Session) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.sessions = slices.DeleteFunc(r.sessions, func(other *workerlink.Session) bool { return other == session })
+	r.sessions = slices.DeleteFunc(r.sessions, func(other *streamlink.Session) bool { return other == session })
 	r.lastHeard = time.Now().Add(-min(time.Since(r.lastHeard), session.SinceLastReceive()))
 }
 
@@ -101,7 +101,7 @@ func (s *linkServer) serveRouter(ctx context.Context, conn *transport.Conn) {
 		s.logger.Warn("refused a router of another site", "router", conn.Peer.Name, "router_site", conn.Peer.Site)
 		return
 	}
-	session := workerlink.NewSession(conn)
+	session := streamlink.NewSession(conn)
 	s.routers.addSession(session)
 	err := session.Run(ctx, linkHandler{s, session})
 	s.routers.removeSession(session)
@@ -109,17 +109,17 @@ func (s *linkServer) serveRouter(ctx context.Context, conn *transport.Conn) {
 	s.logger.Info("router link closed", "router", conn.Peer.Name, "cause", err)
 }
 
-// linkHandler implements workerlink.Handler for one session.
+// linkHandler implements streamlink.Handler for one session.
 type linkHandler struct {
 	server  *linkServer
-	session *workerlink.Session
+	session *streamlink.Session
 }
 
-func (h linkHandler) HandleStart(streamID workerlink.StreamID, request *workerv1.Request) {
+func (h linkHandler) HandleStart(streamID streamlink.StreamID, request *workerv1.Request) {
 	h.server.streams.startStream(streamKey{h.session, streamID}, request)
 }
 
-func (h linkHandler) HandleCancel(streamID workerlink.StreamID) {
+func (h linkHandler) HandleCancel(streamID streamlink.StreamID) {
 	h.server.streams.cancelStream(streamKey{h.session, streamID})
 }
 

@@ -8,14 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/relay"
-	"github.com/gulmora/gulmora/internal/store"
-	"github.com/gulmora/gulmora/internal/units"
-	"github.com/gulmora/gulmora/internal/wakeup"
+	"github.com/gulmora/gulmora/internal/model/relay"
+	"github.com/gulmora/gulmora/internal/model/store"
 )
 
 const manifestPollInterval = 50 * time.Millisecond

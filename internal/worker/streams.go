@@ -7,15 +7,15 @@ import (
 	"sync"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/engine"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/wakeup"
-	"github.com/gulmora/gulmora/internal/workerlink"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
 type streamKey struct {
-	session  *workerlink.Session
-	streamID workerlink.StreamID
+	session  *streamlink.Session
+	streamID streamlink.StreamID
 }
 
 // loadedInstance is an instance that accepts streams.
@@ -69,7 +69,7 @@ func (t *streamTable) removeIdleInstance(digest core.Digest) bool {
 func (t *streamTable) abortInstance(digest core.Digest) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	failure := workerlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, "the engine stopped")
+	failure := streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, "the engine stopped")
 	for _, open := range t.open {
 		if open.instance == t.instances[digest] {
 			t.releaseLocked(open, failure)
@@ -83,7 +83,7 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if duplicate := t.open[key]; duplicate != nil {
-		t.releaseLocked(duplicate, workerlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the stream ID was reused"))
+		t.releaseLocked(duplicate, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the stream ID was reused"))
 		duplicate.Flush()
 		return
 	}
@@ -108,14 +108,14 @@ func (t *streamTable) selectInstanceLocked(request *workerv1.Request) (*loadedIn
 	digest, err := core.DigestFromBytes(request.Digest)
 	switch instance := t.instances[digest]; {
 	case err != nil || request.Epoch == 0:
-		return nil, workerlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the request needs an epoch and a digest")
+		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the request needs an epoch and a digest")
 	case t.shuttingDown:
-		return nil, workerlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE, errShuttingDown.Error())
+		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE, errShuttingDown.Error())
 	case instance == nil:
-		return nil, workerlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_LOADED,
+		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_LOADED,
 			fmt.Sprintf("digest %s of epoch %d is not loaded", digest.Short(), request.Epoch))
 	case len(t.open) >= t.slotCount:
-		return nil, workerlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, fmt.Sprintf("all %d slots are in use", t.slotCount))
+		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, fmt.Sprintf("all %d slots are in use", t.slotCount))
 	default:
 		return instance, nil
 	}
@@ -129,7 +129,7 @@ func (t *streamTable) cancelStream(key streamKey) {
 	}
 }
 
-func (t *streamTable) cancelSession(session *workerlink.Session) {
+func (t *streamTable) cancelSession(session *streamlink.Session) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for key, open := range t.open {
@@ -183,7 +183,7 @@ func (t *streamTable) isShuttingDown() bool {
 // stream implements engine.Sink.
 type stream struct {
 	streamKey
-	tokens    workerlink.TokenWriter
+	tokens    streamlink.TokenWriter
 	table     *streamTable
 	instance  *loadedInstance
 	requestID string

@@ -10,22 +10,22 @@ import (
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/workerlink"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
 
 // testRouter is the client end of one link.
 type testRouter struct {
-	client       *workerlink.Client
+	client       *streamlink.Client
 	disconnect   func()
 	status       atomic.Pointer[workerv1.Status]
 	streams      sync.Map
-	lastStreamID workerlink.StreamID
+	lastStreamID streamlink.StreamID
 	// allowsTokenDelay applies to later requests.
 	allowsTokenDelay bool
 }
 
 type testStream struct {
-	streamID   workerlink.StreamID
+	streamID   streamlink.StreamID
 	tokenCount atomic.Int64
 	end        atomic.Pointer[workerv1.End]
 	// text may be read once end is set.
@@ -47,22 +47,22 @@ func (r *testRouter) startStream(test testing.TB, version *controlv1.Version, to
 	return started
 }
 
-func (r *testRouter) findStream(streamID workerlink.StreamID) *testStream {
+func (r *testRouter) findStream(streamID streamlink.StreamID) *testStream {
 	found, _ := r.streams.Load(streamID)
 	return found.(*testStream)
 }
 
-func (r *testRouter) HandleAccept(workerlink.StreamID, *workerv1.Accept) {}
+func (r *testRouter) HandleAccept(streamlink.StreamID, *workerv1.Accept) {}
 
 func (r *testRouter) HandleBatchEnd() {}
 
-func (r *testRouter) HandleTokens(streamID workerlink.StreamID, text []byte, tokenCount int) {
+func (r *testRouter) HandleTokens(streamID streamlink.StreamID, text []byte, tokenCount int) {
 	open := r.findStream(streamID)
 	open.text = append(open.text, text...)
 	open.tokenCount.Add(int64(tokenCount))
 }
 
-func (r *testRouter) HandleEnd(streamID workerlink.StreamID, end *workerv1.End) {
+func (r *testRouter) HandleEnd(streamID streamlink.StreamID, end *workerv1.End) {
 	r.findStream(streamID).end.Store(end)
 }
 

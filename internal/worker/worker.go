@@ -12,17 +12,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gulmora/gulmora/internal/backoff"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/engine"
-	"github.com/gulmora/gulmora/internal/engine/fake"
-	"github.com/gulmora/gulmora/internal/engine/openai"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/model/relay"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/node"
-	"github.com/gulmora/gulmora/internal/relay"
-	"github.com/gulmora/gulmora/internal/store"
-	"github.com/gulmora/gulmora/internal/wakeup"
-	"github.com/gulmora/gulmora/internal/workerlink"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/fake"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai"
 )
 
 const shutdownPollInterval = 50 * time.Millisecond
@@ -42,9 +42,9 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	versions.RegisterMetrics(self.Metrics)
 
 	parts := assembleWorker(self, config, newEngine(self, config.Engine, dependencies), versions, epochs)
-	self.Server.HandleProtocol(workerlink.Protocol, []core.Role{core.RoleRouter}, parts.links.serveRouter)
+	self.Server.HandleProtocol(streamlink.Protocol, []core.Role{core.RoleRouter}, parts.links.serveRouter)
 	self.SetReadiness(func() error { return checkReadiness(parts.routers.getStatus(), parts.desired.getLatest()) })
-	control := controlclient.New(self.Dialer, self.Config.Controls)
+	control := client.New(self.Dialer, self.Config.Controls)
 
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	group, serveCtx := errgroup.WithContext(serveCtx)

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/fleet"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/loopback"
+	"github.com/gulmora/gulmora/internal/provision"
 )
 
 // fleetStatus has the fields of `status --json` that outside programs rely on.
@@ -128,7 +128,7 @@ func TestWorkerAddedToALabFetchesTheCurrentVersion(t *testing.T) {
 	for range 2 {
 		lab.Run(t, "node", "add", "extra", "--role", "worker", "--site", "site1", "--slots", "8", "--address", addresses.Address(0, 0).String())
 	}
-	worker := lab.NewCommand(t.Context(), "worker", "--config", fleet.GetConfigPath(lab.File.FleetDirectory, "extra"))
+	worker := lab.NewCommand(t.Context(), "worker", "--config", provision.GetConfigPath(lab.File.FleetDirectory, "extra"))
 	require.NoError(t, worker.Start())
 	isReady := regexp.MustCompile(`extra .* initial ready`).MatchString
 	require.Eventually(t, func() bool { return isReady(lab.Run(t, "node", "list")) }, labtest.Timeout, 500*time.Millisecond)

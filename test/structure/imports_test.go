@@ -33,7 +33,7 @@ func getTopDirectory(path string) string {
 func TestForbiddenDependencies(t *testing.T) {
 	roles := []string{"control", "router", "worker", "origin"}
 	dependencies := listDependencies(t, "Deps")
-	require.Contains(t, dependencies["launch"], "router")
+	require.Contains(t, dependencies["node/launch"], "router")
 	for importer, paths := range dependencies {
 		for _, path := range paths {
 			from, to := getTopDirectory(importer), getTopDirectory(path)
@@ -42,7 +42,7 @@ func TestForbiddenDependencies(t *testing.T) {
 				t.Errorf("production package %s depends on %s", importer, path)
 			case from != to && slices.Contains(roles, from) && slices.Contains(roles, to):
 				t.Errorf("role package %s depends on %s", importer, path)
-			case importer == "lab/checker" && slices.Contains([]string{"engine", "store", "manifest"}, to):
+			case importer == "lab/checker" && slices.Contains([]string{"worker", "model"}, to):
 				t.Errorf("the checker shares %s with the code that it checks", path)
 			}
 		}
@@ -51,10 +51,10 @@ func TestForbiddenDependencies(t *testing.T) {
 
 func TestProtocolPackagesHaveNoIO(t *testing.T) {
 	imports := listDependencies(t, "Imports")
-	for _, importer := range []string{"epoch", "lease", "coordinator", "controlapi", "relay/scheduler", "router/balance", "router/openaiwire"} {
+	for _, importer := range []string{"control/state", "lease", "control/leader", "controlapi", "model/relay/scheduler", "router/balance", "router/openaiwire"} {
 		require.NotEmpty(t, imports[importer])
 		for _, path := range imports[importer] {
-			if importer == "coordinator" && path == "log/slog" {
+			if importer == "control/leader" && path == "log/slog" {
 				continue // Its caller supplies the logger.
 			}
 			require.NotContains(t, []string{"os", "net", "syscall", "context", "log", "transport", "node"}, getTopDirectory(path), "imported by %s", importer)

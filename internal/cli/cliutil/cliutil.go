@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 const clusterVariable = "GULMORA_CLUSTER"

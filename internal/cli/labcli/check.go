@@ -11,9 +11,9 @@ import (
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/lab/report"
-	"github.com/gulmora/gulmora/internal/yamlfile"
 )
 
 const (

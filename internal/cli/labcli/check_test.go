@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 func executeCommandLine(ctx context.Context, command *cobra.Command, line string) (string, error) {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/load"
-	"github.com/gulmora/gulmora/internal/yamlfile"
 )
 
 type loadOptions struct {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 func TestDemoScenarioIsValid(t *testing.T) {

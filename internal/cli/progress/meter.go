@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/core/units"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/backoff"
-	"github.com/gulmora/gulmora/internal/clusterfile"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 const pollInterval = 25 * time.Millisecond

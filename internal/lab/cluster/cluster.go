@@ -18,13 +18,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/fleet"
 	"github.com/gulmora/gulmora/internal/lab/process"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/lab/wan"
-	"github.com/gulmora/gulmora/internal/launch"
+	"github.com/gulmora/gulmora/internal/node/launch"
+	"github.com/gulmora/gulmora/internal/provision"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // Subdirectories of Options.Directory.
@@ -140,7 +140,7 @@ func (c *Cluster) start(ctx context.Context) error {
 
 func (c *Cluster) startNodes() error {
 	for _, node := range c.File.Nodes {
-		configPath := fleet.GetConfigPath(c.FleetDirectory(), node.Name)
+		configPath := provision.GetConfigPath(c.FleetDirectory(), node.Name)
 		c.machines[node.Name] = &machine{
 			node:              node,
 			command:           c.describeChild(string(node.Name), 1, "node", string(node.Role), configPath),
@@ -204,7 +204,7 @@ func (c *Cluster) LogPath(name core.NodeName) string {
 
 // LoadConfig returns the configuration with which a node runs.
 func (c *Cluster) LoadConfig(name core.NodeName) (launch.Config, error) {
-	return launch.LoadConfig(fleet.GetConfigPath(c.FleetDirectory(), name))
+	return launch.LoadConfig(provision.GetConfigPath(c.FleetDirectory(), name))
 }
 
 // NewCommand returns a gulmora command that is directed at the cluster. It

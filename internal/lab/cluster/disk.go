@@ -6,10 +6,10 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // corruptedBlockCount is the number of blocks that fault.CorruptFiles changes.

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/fault"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // Injection is one fault applied to some nodes. It is immutable.

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/topology"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 // Links is a lab's emulated network without its nodes, for running another

@@ -10,11 +10,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 	"github.com/gulmora/gulmora/internal/lab/inject"
 	"github.com/gulmora/gulmora/internal/lab/process"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // timeSlice is how long a slowed process runs between two SIGSTOPs.

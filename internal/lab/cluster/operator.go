@@ -11,15 +11,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
-	"github.com/gulmora/gulmora/internal/controlclient"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/manifest"
-	"github.com/gulmora/gulmora/internal/push"
-	"github.com/gulmora/gulmora/internal/transport"
-	"github.com/gulmora/gulmora/internal/units"
-	"github.com/gulmora/gulmora/internal/weights"
+	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/push"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
+	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // The version that a lab serves unless it starts empty.
@@ -35,7 +35,7 @@ const (
 
 // Operator is a control client that can also publish synthetic versions.
 type Operator struct {
-	*controlclient.Client
+	*client.Client
 
 	file             *clusterfile.File
 	dialer           *transport.Dialer
@@ -58,7 +58,7 @@ func newOperator(file *clusterfile.File, weightsDirectory string) (*Operator, er
 		return nil, err
 	}
 	return &Operator{
-		Client:           controlclient.New(dialer, file.MembersWithRole(core.RoleControl)),
+		Client:           client.New(dialer, file.MembersWithRole(core.RoleControl)),
 		file:             file,
 		dialer:           dialer,
 		weightsDirectory: weightsDirectory,
@@ -81,7 +81,7 @@ func (o *Operator) waitForLeader(ctx context.Context) error {
 }
 
 // PublishVersion generates weights in the lab's directory and pushes them.
-func (o *Operator) PublishVersion(ctx context.Context, name core.VersionName, options weights.Options, blockSize units.Bytes) error {
+func (o *Operator) PublishVersion(ctx context.Context, name core.VersionName, options synthetic.Options, blockSize units.Bytes) error {
 	if err := core.ValidateName(name); err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (o *Operator) PublishVersion(ctx context.Context, name core.VersionName, op
 	if err := os.RemoveAll(directory); err != nil {
 		return err
 	}
-	if err := weights.Generate(ctx, directory, options); err != nil {
+	if err := synthetic.Generate(ctx, directory, options); err != nil {
 		return fmt.Errorf("generate version %s: %w", name, err)
 	}
 	published, err := push.Publish(ctx, o.dialer, o.file.MembersWithRole(core.RoleControl), push.Request{
@@ -142,7 +142,7 @@ func (o *Operator) EnsureServing(ctx context.Context, keepEmpty bool) error {
 		_ = o.waitForRouters(ctx, status.GetEpoch() > 0)
 		return context.Cause(ctx)
 	}
-	if err := o.PublishVersion(ctx, InitialVersion, weights.Options{Size: int64(initialVersionSize)}, 0); err != nil {
+	if err := o.PublishVersion(ctx, InitialVersion, synthetic.Options{Size: int64(initialVersionSize)}, 0); err != nil {
 		return err
 	}
 	_, err = o.RollOutVersion(ctx, InitialVersion)

@@ -9,11 +9,11 @@ import (
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/fleet"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/loopback"
 	"github.com/gulmora/gulmora/internal/lab/topology"
-	"github.com/gulmora/gulmora/internal/transport"
-	"github.com/gulmora/gulmora/internal/yamlfile"
+	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/provision"
 )
 
 const (
@@ -69,7 +69,7 @@ func (c *Cluster) prepareDirectory() (plan addressPlan, err error) {
 	if err := yamlfile.Save(c.getPath(stateFileName), savedState{stateFormatVersion, c.topology, plan.layout}); err != nil {
 		return plan, err
 	}
-	if c.File, err = fleet.Provision(c.FleetDirectory(), description); err != nil {
+	if c.File, err = provision.Provision(c.FleetDirectory(), description); err != nil {
 		return plan, err
 	}
 	removeFile := func() error { return os.RemoveAll(c.FilePath()) }
@@ -117,9 +117,9 @@ func buildSettings(fleetTopology topology.Topology) topology.Settings {
 	return settings.Merge(fleetTopology.Settings)
 }
 
-func (c *Cluster) describeFleet(plan addressPlan) fleet.Description {
+func (c *Cluster) describeFleet(plan addressPlan) provision.Description {
 	settings := buildSettings(c.topology)
-	description := fleet.Description{
+	description := provision.Description{
 		Control: settings[core.RoleControl],
 		Router:  settings[core.RoleRouter],
 		Worker:  settings[core.RoleWorker],
@@ -127,7 +127,7 @@ func (c *Cluster) describeFleet(plan addressPlan) fleet.Description {
 	}
 	for index, node := range plan.nodes {
 		address := plan.getAddress(index, peerPort)
-		described := fleet.Node{
+		described := provision.Node{
 			Member:      core.Member{Name: node.Name, Role: node.Role, Site: node.Site, Address: address, SlotCount: node.SlotCount},
 			Listen:      address,
 			AdminListen: plan.getAddress(index, adminPort),

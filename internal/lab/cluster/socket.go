@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/lab/fault"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // Action is a subcommand of `lab fault`.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/core/units"
 )
 
 // Kind names a type of fault.

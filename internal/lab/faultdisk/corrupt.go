@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/disk"
-	"github.com/gulmora/gulmora/internal/store"
+	"github.com/gulmora/gulmora/internal/file/disk"
+	"github.com/gulmora/gulmora/internal/model/store"
 )
 
 // CorruptVersion changes one byte in each of blockCount evenly spaced blocks of

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/disk"
+	"github.com/gulmora/gulmora/internal/file/disk"
 )
 
 // Faults are the active faults of a Disk. The zero value is a healthy disk.

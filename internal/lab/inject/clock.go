@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/clock"
+	"github.com/gulmora/gulmora/internal/core/clock"
 )
 
 // skewedClock adds a rate error to both clocks of base, and an offset to its

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/clock"
+	"github.com/gulmora/gulmora/internal/core/clock"
 )
 
 type manualClock struct{ elapsed time.Duration }

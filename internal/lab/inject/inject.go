@@ -11,12 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/clock"
-	"github.com/gulmora/gulmora/internal/consensus"
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
-	"github.com/gulmora/gulmora/internal/launch"
+	"github.com/gulmora/gulmora/internal/node/launch"
 )
 
 // State is the sum of the faults inside one node. The supervisor writes it to

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/gulmora/gulmora/internal/consensus"
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 )
 

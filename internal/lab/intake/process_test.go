@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
-	"github.com/gulmora/gulmora/internal/weights"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 const (
@@ -51,7 +51,7 @@ func readMaximumMegabytes(b *testing.B, lab *labtest.Lab, role core.Role, metric
 }
 
 func publishModel(b *testing.B, lab *labtest.Lab, name core.VersionName, seed uint64) {
-	require.NoError(b, lab.Operator.PublishVersion(b.Context(), name, weights.Options{Size: int64(modelSize), Seed: seed}, blockSize))
+	require.NoError(b, lab.Operator.PublishVersion(b.Context(), name, synthetic.Options{Size: int64(modelSize), Seed: seed}, blockSize))
 }
 
 // commitModel starts a rollout and returns at its commit, which needs the workers

@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/manifest"
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/relay"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
-	"github.com/gulmora/gulmora/internal/relay"
-	"github.com/gulmora/gulmora/internal/store"
-	"github.com/gulmora/gulmora/internal/units"
-	"github.com/gulmora/gulmora/internal/weights"
 )
 
 var (
@@ -64,7 +64,7 @@ type syntheticModel struct {
 
 func generateModel(b *testing.B, algorithm manifest.Algorithm) syntheticModel {
 	directory := b.TempDir()
-	require.NoError(b, weights.Generate(b.Context(), directory, weights.Options{Size: int64(modelSize)}))
+	require.NoError(b, synthetic.Generate(b.Context(), directory, synthetic.Options{Size: int64(modelSize)}))
 	source, err := manifest.ScanDirectory(directory)
 	require.NoError(b, err)
 	m, err := source.BuildManifest(b.Context(), manifest.Options{Algorithm: algorithm, BlockSize: int64(blockSize)}, func(int64) {})

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/yamlfile"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 )
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }

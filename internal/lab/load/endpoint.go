@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/backoff"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 )
 
 const (

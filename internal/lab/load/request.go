@@ -8,7 +8,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/backoff"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/lab/history"
 )
 

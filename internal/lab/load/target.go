@@ -3,8 +3,8 @@ package load
 import (
 	"crypto/tls"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // DefaultModelName is the name that routers serve unless configured otherwise.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 // CountNewBytes returns the changed bytes of a scenario's first rollout. aria2

@@ -12,7 +12,7 @@ import (
 	"os/exec"
 	"syscall"
 
-	"github.com/gulmora/gulmora/internal/subprocess"
+	"github.com/gulmora/gulmora/internal/node/subprocess"
 )
 
 // Command describes a child.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/core/units"
 )
 
 // Network holds the bandwidth caps that bound a rollout. A cap of 0 is no cap.

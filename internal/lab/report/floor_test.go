@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/core/units"
 )
 
 // newNetwork returns 12 equal sites of 5 workers, with two origins in site0.

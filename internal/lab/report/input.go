@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/checker"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 // Input describes one run. Its YAML form is the run file of `lab check`.

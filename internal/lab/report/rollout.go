@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/lab/history"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 // Outcome is a rollout's last state, or the state that a scenario expects.

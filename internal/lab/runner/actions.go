@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // startAction implements action.

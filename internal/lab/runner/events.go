@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/backoff"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
 )
 

@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/report"
 	"github.com/gulmora/gulmora/internal/lab/topology"
-	"github.com/gulmora/gulmora/internal/manifest"
-	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
 // listRollouts adds the inputs of the floor to each rollout's observations. A

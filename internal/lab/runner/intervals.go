@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/clusterfile"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/fault"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // faultRecord is an interval throughout which a fault was in effect.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/lab/report"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 // observations is what a run collects for its report. run.mutex guards it while

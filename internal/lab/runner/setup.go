@@ -8,12 +8,12 @@ import (
 	"os"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/lab/load"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
 	"github.com/gulmora/gulmora/internal/lab/topology"
-	"github.com/gulmora/gulmora/internal/units"
-	"github.com/gulmora/gulmora/internal/weights"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
 )
 
 func checkEmpty(directory string) error {
@@ -60,7 +60,7 @@ func (r *run) prepareFleet(ctx context.Context) (err error) {
 
 func (r *run) publishVersion(ctx context.Context, version scenario.Version) (err error) {
 	model := r.scenario.Model
-	options := weights.Options{Seed: rand.Uint64(), ChunkSize: int64(model.ChunkSize), ChangedFraction: version.ChangedFraction}
+	options := synthetic.Options{Seed: rand.Uint64(), ChunkSize: int64(model.ChunkSize), ChangedFraction: version.ChangedFraction}
 	if parent, isDerived := r.cluster.Operator.GetVersion(version.From); isDerived {
 		options.From = parent.Directory
 	} else {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
-	"github.com/gulmora/gulmora/internal/yamlfile"
 )
 
 // traceTimeline runs the steps in stepsYAML on a fake clock, and returns when

@@ -11,7 +11,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/yamlfile"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 )
 
 // FormatVersion is the version of the scenario format.

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 	"github.com/gulmora/gulmora/internal/lab/load"
 	"github.com/gulmora/gulmora/internal/lab/report"
 	"github.com/gulmora/gulmora/internal/lab/topology"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 // Scenario is one run: a fleet, its traffic, a timeline and expectations.

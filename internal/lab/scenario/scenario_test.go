@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/fault"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 const header = "format_version: 1\n"

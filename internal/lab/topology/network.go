@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/core/units"
 )
 
 // Matrix holds a value for some ordered pairs of sites: Matrix[from][to].

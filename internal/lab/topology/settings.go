@@ -6,7 +6,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/fleet"
+	"github.com/gulmora/gulmora/internal/provision"
 )
 
 // Settings holds, for each role, keys of that role's configuration section.
@@ -18,7 +18,7 @@ func (s Settings) Merge(overrides Settings) Settings {
 	merged := make(Settings)
 	maps.Copy(merged, s)
 	for role, section := range overrides {
-		merged[role] = fleet.MergeSettings(s[role], section)
+		merged[role] = provision.MergeSettings(s[role], section)
 	}
 	return merged
 }

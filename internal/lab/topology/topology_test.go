@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/units"
-	"github.com/gulmora/gulmora/internal/yamlfile"
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 )
 
 func parseTopology(content string) (Topology, error) {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/core/units"
 )
 
 // SetWindow limits the unacknowledged bytes of each connection, in each direction.

@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/clock"
+	"github.com/gulmora/gulmora/internal/core/clock"
 )
 
 // queueDelayLimit is the buffer of a saturated resource. A connection that

@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 
-	"github.com/gulmora/gulmora/internal/backoff"
-	"github.com/gulmora/gulmora/internal/clock"
-	"github.com/gulmora/gulmora/internal/wakeup"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 )
 
 // delayQueue passes values in order from one producer to one consumer, each no

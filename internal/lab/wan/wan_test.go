@@ -15,10 +15,10 @@ import (
 	"go.uber.org/goleak"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gulmora/gulmora/internal/clock"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

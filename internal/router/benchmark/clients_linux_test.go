@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/backoff"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 )
 
 // clients sends open-loop Poisson arrivals over keep-alive connections.

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"golang.org/x/sys/unix"
 
-	"github.com/gulmora/gulmora/internal/rawsocket"
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
 )
 
 // bareWriter is the roofline of any proxy. Its thread has the proxy's core, wakes

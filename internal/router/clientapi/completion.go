@@ -9,12 +9,12 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/gulmora/gulmora/internal/apikey"
+	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/http2server"
 	"github.com/gulmora/gulmora/internal/router/openaiwire"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 const (

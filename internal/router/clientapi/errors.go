@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/backoff"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/openaiwire"
 )

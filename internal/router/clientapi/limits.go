@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/units"
+	"github.com/gulmora/gulmora/internal/core/units"
 )
 
 // highestRequestSize keeps one request well inside a link's send queue.

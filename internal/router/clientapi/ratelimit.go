@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/gulmora/gulmora/internal/apikey"
+	"github.com/gulmora/gulmora/internal/core/apikey"
 )
 
 // rateLimits holds a token bucket for each limited key.

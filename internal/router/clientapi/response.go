@@ -5,10 +5,10 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/openaiwire"
-	"github.com/gulmora/gulmora/internal/units"
 )
 
 // responseWriter sends an HTTP response. No method blocks.

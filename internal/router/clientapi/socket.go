@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/rawsocket"
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
 )
 
 // socket is a client's TCP connection. It has a mode in which Write never blocks:

@@ -3,7 +3,7 @@ package clientapi
 import (
 	"crypto/tls"
 
-	"github.com/gulmora/gulmora/internal/reload"
+	"github.com/gulmora/gulmora/internal/file/reload"
 )
 
 // LoadTLSConfig returns the value for Options.TLS. New connections use changed

@@ -28,22 +28,22 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
-	"github.com/gulmora/gulmora/internal/rawsocket"
 	"github.com/gulmora/gulmora/internal/router/balance"
-	"github.com/gulmora/gulmora/internal/transport"
-	"github.com/gulmora/gulmora/internal/wakeup"
-	"github.com/gulmora/gulmora/internal/workerlink"
 )
 
 const drainPollInterval = 20 * time.Millisecond
 
-// Lease is the router's epoch lease. controlclient.LeaseKeeper documents the methods.
+// Lease is the router's epoch lease. keeper.Keeper documents the methods.
 type Lease interface {
 	Admit() (lease.Admission, error)
 	WaitUntilVisible(ctx context.Context, epoch core.Epoch) error
@@ -75,7 +75,7 @@ type Dispatcher struct {
 	sessions     map[*spillSession]struct{}
 	streams      map[*Stream]struct{}
 	queues       map[queueKey]*list.List // Of *Stream. No list is empty.
-	lastStreamID workerlink.StreamID
+	lastStreamID streamlink.StreamID
 	// The buffers of chooseWorker and choosePeer.
 	candidates       []*upstream
 	workerCandidates []balance.Worker

@@ -3,7 +3,7 @@ package dispatch
 import (
 	"sync"
 
-	"github.com/gulmora/gulmora/internal/rawsocket"
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
 )
 
 const (

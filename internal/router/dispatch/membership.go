@@ -7,11 +7,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gulmora/gulmora/internal/backoff"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/workerlink"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
 
 const (
@@ -86,7 +86,7 @@ func (d *Dispatcher) maintainConnections(ctx context.Context) {
 }
 
 func (d *Dispatcher) maintainConnection(ctx context.Context, member core.Member) {
-	protocol, runLink := workerlink.Protocol, d.runWorkerLink
+	protocol, runLink := streamlink.Protocol, d.runWorkerLink
 	if member.Role == core.RoleRouter {
 		protocol, runLink = SpillProtocol, d.runPeerLink
 	}

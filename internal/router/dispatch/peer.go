@@ -12,8 +12,8 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
-	"github.com/gulmora/gulmora/internal/transport"
-	"github.com/gulmora/gulmora/internal/workerlink"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 const (
@@ -45,7 +45,7 @@ type peer struct {
 }
 
 func (d *Dispatcher) runPeerLink(ctx context.Context, member core.Member, conn *transport.Conn) error {
-	connected := &peer{upstream: d.newUpstream(member, workerlink.NewClient(conn, peerSilenceTimeout))}
+	connected := &peer{upstream: d.newUpstream(member, streamlink.NewClient(conn, peerSilenceTimeout))}
 	d.mutex.Lock()
 	d.peers = append(d.peers, connected)
 	connected.applyRegistry(d.desired.GetRegistry())
@@ -117,7 +117,7 @@ func (p *peer) getSpareSlots(digest core.Digest) (slotCount int, isReady bool) {
 	return 0, false
 }
 
-// HandleState implements workerlink.Receiver.
+// HandleState implements streamlink.Receiver.
 func (p *peer) HandleState(encoded []byte) error {
 	capacity := &routerv1.Capacity{}
 	if err := proto.Unmarshal(encoded, capacity); err != nil {

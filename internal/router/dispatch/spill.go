@@ -13,8 +13,8 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/transport"
-	"github.com/gulmora/gulmora/internal/workerlink"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 // SpillProtocol is the ALPN name under which a router serves other sites' routers.
@@ -27,15 +27,15 @@ const spillLinger = 500 * time.Millisecond
 // spillSession serves the streams of one router of another site.
 type spillSession struct {
 	dispatcher *Dispatcher
-	link       *workerlink.Session
+	link       *streamlink.Session
 
 	mutex     sync.Mutex
-	streams   map[workerlink.StreamID]*Stream
+	streams   map[streamlink.StreamID]*Stream
 	lastEndAt time.Time
 }
 
 func (d *Dispatcher) serveSpill(ctx context.Context, conn *transport.Conn) {
-	session := &spillSession{dispatcher: d, link: workerlink.NewSession(conn), streams: map[workerlink.StreamID]*Stream{}}
+	session := &spillSession{dispatcher: d, link: streamlink.NewSession(conn), streams: map[streamlink.StreamID]*Stream{}}
 	d.mutex.Lock()
 	d.sessions[session] = struct{}{}
 	d.mutex.Unlock()
@@ -69,8 +69,8 @@ func (d *Dispatcher) waitForSpillDelivery() {
 	}
 }
 
-// HandleStart implements workerlink.Handler. A request with an epoch is a resumption.
-func (s *spillSession) HandleStart(streamID workerlink.StreamID, request *workerv1.Request) {
+// HandleStart implements streamlink.Handler. A request with an epoch is a resumption.
+func (s *spillSession) HandleStart(streamID streamlink.StreamID, request *workerv1.Request) {
 	stream := &Stream{
 		dispatcher: s.dispatcher,
 		request:    request,
@@ -89,8 +89,8 @@ func (s *spillSession) HandleStart(streamID workerlink.StreamID, request *worker
 	stream.start()
 }
 
-// HandleCancel implements workerlink.Handler.
-func (s *spillSession) HandleCancel(streamID workerlink.StreamID) {
+// HandleCancel implements streamlink.Handler.
+func (s *spillSession) HandleCancel(streamID streamlink.StreamID) {
 	s.mutex.Lock()
 	stream := s.streams[streamID]
 	s.mutex.Unlock()
@@ -99,7 +99,7 @@ func (s *spillSession) HandleCancel(streamID workerlink.StreamID) {
 	}
 }
 
-// HandleState implements workerlink.Handler.
+// HandleState implements streamlink.Handler.
 func (s *spillSession) HandleState(encoded []byte) error {
 	if err := proto.Unmarshal(encoded, &routerv1.Probe{}); err != nil {
 		return fmt.Errorf("decode probe: %w", err)
@@ -112,8 +112,8 @@ func (s *spillSession) HandleState(encoded []byte) error {
 // because the link closes itself when its queue overflows.
 type spillSink struct {
 	session  *spillSession
-	streamID workerlink.StreamID
-	tokens   workerlink.TokenWriter
+	streamID streamlink.StreamID
+	tokens   streamlink.TokenWriter
 }
 
 func (s *spillSink) Begin(label Label) {
@@ -160,5 +160,5 @@ func (s *spillSink) Fail(failure *Failure) {
 	case CodeWorkerFailed:
 		code = workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED
 	}
-	s.Finish(workerlink.NewFailure(code, failure.Message))
+	s.Finish(streamlink.NewFailure(code, failure.Message))
 }

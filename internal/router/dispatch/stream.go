@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/workerlink"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
 
 // maxFailureCount bounds consecutive attempts that fail without a token, so that
@@ -16,7 +16,7 @@ const maxFailureCount = 4
 
 // minTimeoutForTokenDelay is the least Config.TokenTimeout at which the delay that
 // two links can add to an unstreamed response's tokens is a small part of it.
-const minTimeoutForTokenDelay = 8 * workerlink.MaxTokenDelay
+const minTimeoutForTokenDelay = 8 * streamlink.MaxTokenDelay
 
 // Stream is one request, from its admission to its last event. mutex guards the
 // fields that change, except queuedAt.
@@ -24,7 +24,7 @@ type Stream struct {
 	// The fields that each token touches come first, to share cache lines.
 	mutex sync.Mutex
 	// id identifies the current attempt, and is 0 between attempts.
-	id               workerlink.StreamID
+	id               streamlink.StreamID
 	attemptHasTokens bool
 	// isFromPeer forbids a second hop.
 	isFromPeer bool

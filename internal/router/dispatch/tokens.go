@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/router/balance"
-	"github.com/gulmora/gulmora/internal/workerlink"
 )
 
 const (
@@ -26,7 +26,7 @@ type frameState struct {
 }
 
 type tokenEvent struct {
-	streamID   workerlink.StreamID
+	streamID   streamlink.StreamID
 	text       []byte
 	tokenCount int
 	// lookUpStreams sets the remaining fields.
@@ -45,8 +45,8 @@ func (p *pendingTokens) hasCapacityFor(event *tokenEvent) bool {
 	return len(event.text) <= len(p.text)-int(p.textSize) && event.tokenCount <= math.MaxUint8-int(p.tokenCount)
 }
 
-// HandleTokens implements workerlink.Receiver.
-func (u *upstream) HandleTokens(streamID workerlink.StreamID, text []byte, tokenCount int) {
+// HandleTokens implements streamlink.Receiver.
+func (u *upstream) HandleTokens(streamID streamlink.StreamID, text []byte, tokenCount int) {
 	if u.frame.receivedAt.IsZero() {
 		u.frame.receivedAt = time.Now()
 	}
@@ -56,7 +56,7 @@ func (u *upstream) HandleTokens(streamID workerlink.StreamID, text []byte, token
 	}
 }
 
-// HandleBatchEnd implements workerlink.Receiver.
+// HandleBatchEnd implements streamlink.Receiver.
 func (u *upstream) HandleBatchEnd() {
 	if u.frame.receivedAt.IsZero() {
 		return

@@ -9,8 +9,8 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/router/balance"
-	"github.com/gulmora/gulmora/internal/workerlink"
 )
 
 // suspicionTimeout is the silence, of more than two heartbeats, after which an
@@ -21,22 +21,22 @@ const suspicionTimeout = 600 * time.Millisecond
 type upstream struct {
 	dispatcher *Dispatcher
 	member     core.Member
-	client     *workerlink.Client
+	client     *streamlink.Client
 	// isDrained is guarded by Dispatcher.mutex.
 	isDrained bool
 	// streamCount is len(streams).
 	streamCount atomic.Int64
 
 	mutex        sync.Mutex
-	streams      map[workerlink.StreamID]*Stream
+	streams      map[streamlink.StreamID]*Stream
 	observations balance.Observations
 
 	// frame belongs to the goroutine that runs client.
 	frame frameState
 }
 
-func (d *Dispatcher) newUpstream(member core.Member, client *workerlink.Client) *upstream {
-	return &upstream{dispatcher: d, member: member, client: client, streams: map[workerlink.StreamID]*Stream{}}
+func (d *Dispatcher) newUpstream(member core.Member, client *streamlink.Client) *upstream {
+	return &upstream{dispatcher: d, member: member, client: client, streams: map[streamlink.StreamID]*Stream{}}
 }
 
 func (u *upstream) isPeer() bool { return u.member.Role == core.RoleRouter }
@@ -48,7 +48,7 @@ func (u *upstream) addStream(stream *Stream) {
 	u.streamCount.Store(int64(len(u.streams)))
 }
 
-func (u *upstream) removeStream(streamID workerlink.StreamID) {
+func (u *upstream) removeStream(streamID streamlink.StreamID) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	delete(u.streams, streamID)
@@ -57,7 +57,7 @@ func (u *upstream) removeStream(streamID workerlink.StreamID) {
 
 // lockStream returns the stream whose current attempt is streamID, with its
 // mutex held, or nil.
-func (u *upstream) lockStream(streamID workerlink.StreamID) *Stream {
+func (u *upstream) lockStream(streamID streamlink.StreamID) *Stream {
 	u.mutex.Lock()
 	stream := u.streams[streamID]
 	u.mutex.Unlock()
@@ -90,8 +90,8 @@ func (u *upstream) resumeStreams() {
 	u.visitStreams(func(stream *Stream) { stream.abandonAttempt(retryConnectionLost) })
 }
 
-// HandleAccept implements workerlink.Receiver.
-func (u *upstream) HandleAccept(streamID workerlink.StreamID, accept *workerv1.Accept) {
+// HandleAccept implements streamlink.Receiver.
+func (u *upstream) HandleAccept(streamID streamlink.StreamID, accept *workerv1.Accept) {
 	u.deliverTokenEvents()
 	stream := u.lockStream(streamID)
 	if stream == nil {
@@ -104,8 +104,8 @@ func (u *upstream) HandleAccept(streamID workerlink.StreamID, accept *workerv1.A
 	}
 }
 
-// HandleEnd implements workerlink.Receiver.
-func (u *upstream) HandleEnd(streamID workerlink.StreamID, end *workerv1.End) {
+// HandleEnd implements streamlink.Receiver.
+func (u *upstream) HandleEnd(streamID streamlink.StreamID, end *workerv1.End) {
 	u.deliverTokenEvents()
 	if stream := u.lockStream(streamID); stream != nil {
 		defer stream.mutex.Unlock()

@@ -14,9 +14,9 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/router/balance"
-	"github.com/gulmora/gulmora/internal/transport"
-	"github.com/gulmora/gulmora/internal/workerlink"
 )
 
 // reportMaxSilence is the silence after which a worker is left out of the site's report.
@@ -38,7 +38,7 @@ type worker struct {
 
 func (d *Dispatcher) runWorkerLink(ctx context.Context, member core.Member, conn *transport.Conn) error {
 	connected := &worker{
-		upstream: d.newUpstream(member, workerlink.NewClient(conn, workerlink.DefaultSilenceTimeout)),
+		upstream: d.newUpstream(member, streamlink.NewClient(conn, streamlink.DefaultSilenceTimeout)),
 		nameHash: xxhash.Sum64String(string(member.Name)),
 	}
 	d.mutex.Lock()
@@ -82,7 +82,7 @@ func (w *worker) isHealthy(now time.Time) bool {
 	return !w.health.IsEjected(now) && !w.client.IsSilent(now, suspicionTimeout)
 }
 
-// HandleState implements workerlink.Receiver.
+// HandleState implements streamlink.Receiver.
 func (w *worker) HandleState(encoded []byte) error {
 	status := &workerv1.Status{}
 	if err := proto.Unmarshal(encoded, status); err != nil {
@@ -113,7 +113,7 @@ func (w *worker) HandleState(encoded []byte) error {
 	return nil
 }
 
-// HandleBatchEnd implements workerlink.Receiver.
+// HandleBatchEnd implements streamlink.Receiver.
 func (w *worker) HandleBatchEnd() {
 	w.sampleLoad()
 	w.upstream.HandleBatchEnd()

@@ -12,9 +12,9 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
-	"github.com/gulmora/gulmora/internal/transport"
-	"github.com/gulmora/gulmora/internal/workerlink"
 )
 
 // Worker is a worker without an engine: the caller produces each stream's events.
@@ -33,18 +33,18 @@ type Worker struct {
 	mutex    sync.Mutex
 	status   *workerv1.Status
 	load     int
-	sessions map[*workerlink.Session]struct{}
+	sessions map[*streamlink.Session]struct{}
 }
 
 // StartWorker runs a worker that has v1 ready until the test ends. member needs
 // no Role or Address. handleStream must not block.
 func StartWorker(test testing.TB, nodes *nodetest.Fleet, member core.Member, handleStream func(*Stream)) *Worker {
-	worker := &Worker{handleStream: handleStream, sessions: map[*workerlink.Session]struct{}{}}
+	worker := &Worker{handleStream: handleStream, sessions: map[*streamlink.Session]struct{}{}}
 	self, bound := nodes.NewNode(member.Name, core.RoleWorker, member.Site)
 	worker.Member, worker.Member.SlotCount = bound, member.SlotCount
 	worker.status = &workerv1.Status{SlotCount: uint32(member.SlotCount), Report: &controlv1.WorkerReport{Name: string(member.Name)}}
 	worker.SetVersions(controlv1.VersionState_VERSION_STATE_READY, "v1")
-	self.Server.HandleProtocol(workerlink.Protocol, []core.Role{core.RoleRouter}, worker.serveRouter)
+	self.Server.HandleProtocol(streamlink.Protocol, []core.Role{core.RoleRouter}, worker.serveRouter)
 	worker.Stop = nodetest.Start(test, self.Serve)
 	return worker
 }
@@ -86,9 +86,9 @@ func (w *Worker) PublishLoad(streamCount int) {
 }
 
 func (w *Worker) serveRouter(ctx context.Context, conn *transport.Conn) {
-	session := workerlink.NewSession(freezableConn{conn, &w.IsFrozen})
+	session := streamlink.NewSession(freezableConn{conn, &w.IsFrozen})
 	w.UpdateStatus(func(*workerv1.Status) { w.sessions[session] = struct{}{} })
-	_ = session.Run(ctx, &sessionHandler{worker: w, session: session, streams: map[workerlink.StreamID]*Stream{}})
+	_ = session.Run(ctx, &sessionHandler{worker: w, session: session, streams: map[streamlink.StreamID]*Stream{}})
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	delete(w.sessions, session)
@@ -108,16 +108,16 @@ func (c freezableConn) Write(data []byte) (int, error) {
 
 type sessionHandler struct {
 	worker  *Worker
-	session *workerlink.Session
-	streams map[workerlink.StreamID]*Stream
+	session *streamlink.Session
+	streams map[streamlink.StreamID]*Stream
 }
 
-func (h *sessionHandler) HandleStart(streamID workerlink.StreamID, request *workerv1.Request) {
+func (h *sessionHandler) HandleStart(streamID streamlink.StreamID, request *workerv1.Request) {
 	h.streams[streamID] = &Stream{Worker: h.worker, Request: request, session: h.session, id: streamID, tokens: h.session.NewTokenWriter(streamID, request)}
 	h.worker.handleStream(h.streams[streamID])
 }
 
-func (h *sessionHandler) HandleCancel(streamID workerlink.StreamID) {
+func (h *sessionHandler) HandleCancel(streamID streamlink.StreamID) {
 	h.streams[streamID].IsCanceled.Store(true)
 }
 
@@ -134,9 +134,9 @@ type Stream struct {
 	Request    *workerv1.Request
 	IsCanceled atomic.Bool
 
-	session *workerlink.Session
-	id      workerlink.StreamID
-	tokens  workerlink.TokenWriter
+	session *streamlink.Session
+	id      streamlink.StreamID
+	tokens  streamlink.TokenWriter
 }
 
 // QueueToken adds a token to the next frame of the stream's link.
@@ -159,6 +159,6 @@ func (s *Stream) Finish() {
 
 // Fail ends the stream with code.
 func (s *Stream) Fail(code workerv1.ErrorCode) {
-	s.session.SendEnd(s.id, workerlink.NewFailure(code, "scripted failure"))
+	s.session.SendEnd(s.id, streamlink.NewFailure(code, "scripted failure"))
 	s.session.Flush()
 }

@@ -1,0 +1,110 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/consensusv1"
+	"github.com/gulmora/gulmora/internal/gen/consensusv1/consensusv1connect"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const statusTimeout = 5 * time.Second
+
+// PhaseUnreachable is the phase that a Client reports for a node that did not answer.
+const PhaseUnreachable Phase = "unreachable"
+
+// Client is the operator's side of the quorum service.
+type Client struct {
+	Dialer   *transport.Dialer
+	Controls []core.Member
+}
+
+// NodeStatus is the answer of one control node.
+type NodeStatus struct {
+	Node core.Member `json:"node"`
+	Status
+}
+
+// ListStatuses asks every control node for its status.
+func (c Client) ListStatuses(ctx context.Context) []NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	statuses := make([]NodeStatus, len(c.Controls))
+	var requests sync.WaitGroup
+	for index, control := range c.Controls {
+		requests.Go(func() {
+			response, err := c.connectTo(control).GetMemberStatus(ctx, connect.NewRequest(&consensusv1.GetMemberStatusRequest{}))
+			if err != nil {
+				statuses[index] = NodeStatus{Node: control, Status: Status{Phase: PhaseUnreachable, Reason: err.Error()}}
+				return
+			}
+			statuses[index] = NodeStatus{Node: control, Status: decodeStatus(response.Msg)}
+		})
+	}
+	requests.Wait()
+	return statuses
+}
+
+// CreateBackup returns a backup from the reachable node that has applied the most.
+func (c Client) CreateBackup(ctx context.Context) (backup []byte, source core.NodeName, err error) {
+	reachable, err := c.listReachable(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	newest := slices.MaxFunc(reachable, func(a, b NodeStatus) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) }).Node
+	response, err := c.connectTo(newest).CreateBackup(ctx, connect.NewRequest(&consensusv1.CreateBackupRequest{}))
+	if err != nil {
+		return nil, "", fmt.Errorf("back up %s: %w", newest.Name, err)
+	}
+	return response.Msg.GetBackup(), newest.Name, nil
+}
+
+// Override calls Replica.Override on the reachable node with the newest log, and
+// returns that node's name once it leads. backup may be nil.
+func (c Client) Override(ctx context.Context, backup []byte) (leader core.NodeName, err error) {
+	reachable, err := c.listReachable(ctx)
+	if err != nil {
+		return "", err
+	}
+	// The chosen node may be partitioned from a leader that the operator can reach.
+	for _, status := range reachable {
+		if status.Leader != "" {
+			return "", fmt.Errorf("control node %s reports leader %s, so the quorum is not lost", status.Node.Name, status.Leader)
+		}
+	}
+	newest := slices.MaxFunc(reachable, func(a, b NodeStatus) int { return a.LastPosition.Compare(b.LastPosition) }).Node
+	if _, err := c.connectTo(newest).Override(ctx, connect.NewRequest(&consensusv1.OverrideRequest{Backup: backup})); err != nil {
+		return "", fmt.Errorf("override on %s: %w", newest.Name, err)
+	}
+	return newest.Name, nil
+}
+
+func (c Client) listReachable(ctx context.Context) ([]NodeStatus, error) {
+	var reachable []NodeStatus
+	failures := []error{fmt.Errorf("none of %d control nodes answered", len(c.Controls))}
+	for _, status := range c.ListStatuses(ctx) {
+		if status.Phase == PhaseUnreachable {
+			failures = append(failures, errors.New(status.Reason))
+		} else {
+			reachable = append(reachable, status)
+		}
+	}
+	if len(reachable) == 0 {
+		return nil, errors.Join(failures...)
+	}
+	return reachable, nil
+}
+
+func (c Client) connectTo(control core.Member) consensusv1connect.QuorumServiceClient {
+	httpClient, baseURL := c.Dialer.HTTPClient(control)
+	return consensusv1connect.NewQuorumServiceClient(httpClient, baseURL, connect.WithReadMaxBytes(MaxSnapshotBytes))
+}

@@ -1,0 +1,166 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/net/frame"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const (
+	protocolName = "gulmora-raft/1"
+	// messageQueueLength bounds each peer's send queue, and the receive queue.
+	messageQueueLength = 1024
+	// idleLinkTimeout ends the redialing of a peer to which nothing is sent.
+	idleLinkTimeout = time.Minute
+)
+
+const (
+	frameKeepalive frame.Type = iota + 1
+	frameEnvelope
+)
+
+// network carries Messages over one outgoing connection for each peer. Both ends
+// send keepalives and drop a silent connection, because TCP's retransmission
+// backoff would keep it stalled long after a partition heals.
+type network struct {
+	config   Config
+	dialer   *transport.Dialer
+	logger   *slog.Logger
+	received chan Message
+
+	mutex  sync.Mutex
+	queues map[core.Member]chan Message
+	links  sync.WaitGroup
+}
+
+// send queues message for recipient, or drops it if the queue is full.
+func (n *network) send(ctx context.Context, recipient core.Member, message Message) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	queue, exists := n.queues[recipient]
+	if !exists {
+		queue = make(chan Message, messageQueueLength)
+		n.queues[recipient] = queue
+		n.links.Go(func() { n.maintainLink(ctx, recipient, queue) })
+	}
+	select {
+	case queue <- message:
+	default:
+	}
+}
+
+// maintainLink keeps a connection to peer open even while queue is empty, so
+// that an election between followers does not wait for handshakes.
+func (n *network) maintainLink(ctx context.Context, peer core.Member, queue chan Message) {
+	for usedAt := time.Now(); time.Since(usedAt) < idleLinkTimeout; {
+		dialContext, cancel := context.WithTimeout(ctx, n.config.getLinkTimeout())
+		connection, err := n.dialer.Dial(dialContext, peer, protocolName)
+		cancel()
+		if err == nil {
+			err = n.exchangeFrames(ctx, connection, queue)
+			usedAt = time.Now()
+		}
+		n.logger.Debug("no Raft connection", "peer", peer.Name, "error", err)
+		for len(queue) > 0 {
+			<-queue
+			usedAt = time.Now()
+		}
+		if backoff.Sleep(ctx, backoff.Jitter(n.config.HeartbeatInterval)) != nil {
+			break
+		}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	delete(n.queues, peer)
+}
+
+func (n *network) handleConnection(ctx context.Context, connection *transport.Conn) {
+	err := n.exchangeFrames(ctx, connection, nil)
+	if ctx.Err() == nil {
+		n.logger.Info("incoming Raft connection ended", "peer", connection.Peer.Name, "error", err)
+	}
+}
+
+// exchangeFrames writes queue to connection and delivers what it reads, until
+// either fails. queue is nil for an incoming connection.
+func (n *network) exchangeFrames(ctx context.Context, connection *transport.Conn, queue <-chan Message) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.readFrames(ctx, connection) })
+	group.Go(func() error { return n.writeFrames(ctx, connection, queue) })
+	group.Go(func() error {
+		<-ctx.Done()
+		// Closing the TLS layer would wait to write an alert to a silent peer.
+		return connection.NetConn().Close()
+	})
+	return group.Wait()
+}
+
+func (n *network) writeFrames(ctx context.Context, connection net.Conn, queue <-chan Message) error {
+	keepalive := time.NewTicker(n.config.getPollInterval())
+	defer keepalive.Stop()
+	for {
+		var encoded []byte
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-keepalive.C:
+			encoded = frame.Append(nil, frameKeepalive, nil)
+		case message := <-queue:
+			payload, err := encodeMessage(message)
+			if err != nil {
+				return err
+			}
+			encoded = frame.Append(nil, frameEnvelope, payload)
+		}
+		if _, err := connection.Write(encoded); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *network) readFrames(ctx context.Context, connection *transport.Conn) error {
+	reader := frame.NewReader(idleTimeoutReader{connection, n.config.getLinkTimeout()}, MaxSnapshotBytes)
+	for {
+		frameType, payload, err := reader.Next()
+		switch {
+		case err != nil:
+			return err
+		case frameType == frameKeepalive:
+			continue
+		case frameType != frameEnvelope:
+			return fmt.Errorf("unknown frame type %d", frameType)
+		}
+		message, err := decodeMessage(connection.Peer.Name, payload)
+		if err != nil {
+			return err
+		}
+		select {
+		case n.received <- message:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// idleTimeoutReader fails a Read that receives nothing within timeout.
+type idleTimeoutReader struct {
+	connection net.Conn
+	timeout    time.Duration
+}
+
+func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
+	if err := r.connection.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
+		return 0, err
+	}
+	return r.connection.Read(buffer)
+}

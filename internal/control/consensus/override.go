@@ -1,0 +1,172 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/consensusv1"
+)
+
+// minGenerationGap is the least number of log indexes that an override skips.
+const minGenerationGap = 1 << 20
+
+// ErrOverrideTooEarly reports that the group may still recover by itself. A
+// later attempt can succeed.
+var ErrOverrideTooEarly = errors.New("an election may be in progress")
+
+// pendingOverride is an override that waits for peers to leave the old generation.
+type pendingOverride struct {
+	// peers answered when the override was requested.
+	peers []core.NodeName
+	// backup is the source of the new generation, or nil for this member's log.
+	backup *consensusv1.Backup
+	term   uint64
+	// deadline is when the override is abandoned, because a peer has stopped answering.
+	deadline clock.Instant
+}
+
+// Override starts a new generation from backupData, or from this member's log
+// if backupData is empty. The caller asserts that the peers which do not answer
+// are not running a group of their own.
+//
+// This member first retires its Raft ID, and each answering peer does so on the
+// next poll. Only then does it become the sole voter, so that no grant of the
+// old generation commits after ApplyRecovery. The peers join as learners.
+//
+// An error means that nothing changed, and the Replica remains usable.
+func (r *Replica) Override(backupData []byte) error {
+	override := &pendingOverride{peers: slices.Sorted(maps.Keys(r.reports)), deadline: r.readClock().Add(r.options.Config.getOverrideDelay())}
+	source := r.lastPosition
+	if len(backupData) > 0 {
+		backup, err := decodeBackup(backupData)
+		if err != nil {
+			return err
+		}
+		override.backup, source = backup, decodeLogPosition(backup.GetPosition())
+	}
+	if err := r.checkQuorumLost(); err != nil {
+		return err
+	}
+	if err := r.checkNewestSource(source, override.peers); err != nil {
+		return err
+	}
+	override.term = max(source.Term, r.computeFloor().term) + 1
+	// Routers and workers ignore messages with lower log indexes, and the lost log
+	// may have been longer than any that survives. It grew by less than one entry
+	// a microsecond, so the wall clock bounds it.
+	wallMicroseconds := uint64(max(r.options.Clock.Now().Wall.UnixMicro(), 0))
+	generation := max(max(source.Index, r.identity.Generation)+minGenerationGap, wallMicroseconds)
+	if err := r.rejoin(generation, "the operator requested an override"); err != nil {
+		return err
+	}
+	r.override = override
+	return nil
+}
+
+func (r *Replica) checkQuorumLost() error {
+	if r.leadership.Leader != "" {
+		return fmt.Errorf("the control group has leader %s", r.leadership.Leader)
+	}
+	if elapsed, required := r.readClock().Sub(r.leaderSeenAt), r.options.Config.getOverrideDelay(); elapsed < required {
+		return fmt.Errorf("%w: %s has had no leader for %v, and an override requires %v",
+			ErrOverrideTooEarly, r.options.Name, elapsed.Round(time.Millisecond), required)
+	}
+	if peer := r.findPeerWithLeader(); peer != "" {
+		return fmt.Errorf("control node %s has a leader", peer)
+	}
+	return nil
+}
+
+func (r *Replica) checkNewestSource(source LogPosition, peers []core.NodeName) error {
+	newestName, newest := r.options.Name, r.lastPosition
+	for _, peer := range peers {
+		if position := decodeLogPosition(r.reports[peer].GetLastPosition()); position.Compare(newest) > 0 {
+			newestName, newest = peer, position
+		}
+	}
+	if newest.Compare(source) > 0 {
+		return fmt.Errorf("control node %s has a newer log (index %d, against %d): run `gulmora quorum override` to recover from it",
+			newestName, newest.Index, source.Index)
+	}
+	if source.Index == 0 {
+		return fmt.Errorf("neither %s nor its %d answering peers hold a log: run `gulmora quorum restore FILE`", r.options.Name, len(peers))
+	}
+	return nil
+}
+
+// completeOverride writes the new generation once each peer has reported from it.
+func (r *Replica) completeOverride() error {
+	override := r.override
+	if slices.ContainsFunc(override.peers, func(peer core.NodeName) bool { return r.reports[peer] == nil }) {
+		if r.readClock() > override.deadline {
+			r.options.Logger.Error("override abandoned: a peer stopped answering", "peers", override.peers)
+			r.override = nil
+		}
+		return nil
+	}
+	r.override = nil
+	applicationState, err := r.buildRecoveredState(override)
+	if err != nil {
+		return fmt.Errorf("recover the control state: %w", err)
+	}
+	self := core.Member{Name: r.options.Name}
+	for _, node := range slices.Concat(r.options.Application.ListControlMembers(), r.options.Seeds) {
+		if node.Name == self.Name {
+			self = node
+		}
+	}
+	identity := Identity{Generation: r.identity.Generation, RaftID: r.raftID}
+	members := []*consensusv1.Member{buildMember(self, r.raftID, true)}
+	state, err := writeGeneration(r.options.Storage, identity, override.term, members, applicationState)
+	if err != nil {
+		return err
+	}
+	if err := r.loadState(state); err != nil {
+		return err
+	}
+	r.leaderSeenAt = r.readClock()
+	r.options.Logger.Warn("started a new generation of the control group", "generation", identity.Generation, "peers", override.peers)
+	return r.resumeRaft()
+}
+
+func (r *Replica) buildRecoveredState(override *pendingOverride) ([]byte, error) {
+	application := r.options.Application
+	var err error
+	if backup := override.backup; backup != nil {
+		position := decodeLogPosition(backup.GetPosition()).Position
+		err = application.RestoreSnapshot(Entry{Position: position, Data: backup.GetApplicationState(), AppendedAt: r.readClock()})
+	} else {
+		err = r.applyLogTail()
+	}
+	if err != nil {
+		return nil, err
+	}
+	position := Position{Term: override.term, Index: r.identity.Generation}
+	if err := application.ApplyRecovery(Entry{Position: position, AppendedAt: r.readClock()}); err != nil {
+		return nil, err
+	}
+	return application.EncodeSnapshot()
+}
+
+// applyLogTail applies the proposals on disk beyond the known commit index: the
+// lost members may have committed them.
+func (r *Replica) applyLogTail() error {
+	state, err := r.options.Storage.Load()
+	if err != nil {
+		return err
+	}
+	for _, entry := range state.Entries {
+		if entry.GetIndex() <= r.applied.Index || !isProposal(entry) {
+			continue
+		}
+		if err := r.options.Application.Apply(Entry{Position: getEntryPosition(entry), Data: entry.GetData(), AppendedAt: r.readClock()}); err != nil {
+			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,206 @@
+package consensus
+
+import (
+	"maps"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/consensusv1"
+)
+
+// tickPoll expires reports and polls the peers. The leader polls to find members
+// that are joining; a voter that follows a leader has nothing to ask.
+func (r *Replica) tickPoll() error {
+	if r.tickCount%countTicks(r.options.Config.getPollInterval()) != 0 {
+		return nil
+	}
+	maps.DeleteFunc(r.reports, func(_ core.NodeName, report *consensusv1.Report) bool { return r.isExpired(report) })
+	if r.isVoting() && r.leadership.Leader != "" && !r.leadership.IsLeader {
+		return nil
+	}
+	r.sendPolls()
+	return r.evaluatePoll()
+}
+
+func (r *Replica) sendPolls() {
+	r.refreshPeers()
+	poll := &consensusv1.Poll{Incarnation: r.incarnation, SentAt: int64(r.readClock())}
+	for _, peer := range r.peers {
+		r.sendMessage(peer.Name, Message{Poll: poll})
+	}
+}
+
+func (r *Replica) isExpired(report *consensusv1.Report) bool {
+	return r.readClock().Sub(getPollTime(report)) > r.options.Config.getReportLifetime()
+}
+
+func getPollTime(report *consensusv1.Report) clock.Instant {
+	return clock.Instant(report.GetPoll().GetSentAt())
+}
+
+func (r *Replica) buildReport(poll *consensusv1.Poll) *consensusv1.Report {
+	return &consensusv1.Report{
+		Poll:         poll,
+		Incarnation:  r.incarnation,
+		RaftId:       r.raftID,
+		IsJoining:    r.isJoining(),
+		IsVoting:     r.isVoting(),
+		IsLeader:     r.leadership.IsLeader,
+		HasLeader:    r.leadership.Leader != "",
+		HasSlowDisk:  r.slowSaves.count > 0,
+		Term:         r.getHardState().GetTerm(),
+		LastPosition: encodeLogPosition(r.lastPosition),
+		Membership:   r.membership,
+	}
+}
+
+func (r *Replica) recordReport(sender core.NodeName, report *consensusv1.Report) error {
+	if report.GetPoll().GetIncarnation() != r.incarnation || r.isExpired(report) {
+		return nil
+	}
+	if previous, exists := r.reports[sender]; exists && getPollTime(report) <= getPollTime(previous) {
+		return nil
+	}
+	r.reports[sender] = report
+	if report.GetIncarnation() != r.peerIncarnations[sender] {
+		r.peerIncarnations[sender] = report.GetIncarnation()
+		r.earliestPollTime = max(r.earliestPollTime, r.readClock())
+	}
+	r.transferFromSlowDisk(sender)
+	if err := r.rejoinIfRemoved(r.findNewestMembership()); err != nil {
+		return err
+	}
+	return r.evaluatePoll()
+}
+
+// evaluatePoll ends the start-up poll once enough peers have answered.
+func (r *Replica) evaluatePoll() error {
+	isPolling := r.raft == nil
+	if (!isPolling && r.hasReachedFloor()) || !r.isPollComplete() {
+		return nil
+	}
+	floor := r.computeFloor()
+	if !isPolling {
+		// The log that set the floor may since have been lost, with entries that
+		// were never committed. A restart would lower the floor in the same way.
+		if floor.position.Compare(r.floor.position) < 0 {
+			r.floor.position = floor.position
+		}
+		return nil
+	}
+	r.floor = floor
+	if err := r.persistTerm(floor.term); err != nil {
+		return err
+	}
+	r.options.Logger.Info("start-up poll complete", "term", floor.term, "best_index", floor.position.Index, "last_index", r.lastPosition.Index)
+	return r.resumeRaft()
+}
+
+// resumeRaft starts Raft on the loaded log. It skips the first election timeout
+// if no peer knows a leader.
+func (r *Replica) resumeRaft() error {
+	if err := r.startRaft(r.applied.Index); err != nil {
+		return err
+	}
+	if r.findPeerWithLeader() == "" {
+		r.election.silentTickCount = countTicks(r.options.Config.ElectionTimeout)
+	}
+	return nil
+}
+
+func (r *Replica) persistTerm(term uint64) error {
+	if term <= r.getHardState().GetTerm() {
+		return nil
+	}
+	hardState := &raftpb.HardState{Term: &term, Commit: new(r.getHardState().GetCommit())}
+	if err := r.saveUpdate(Update{Identity: r.identity, HardState: hardState}); err != nil {
+		return err
+	}
+	return r.log.SetHardState(hardState)
+}
+
+// isPollComplete reports whether every peer has answered, or a majority of the
+// voters has answered as voting members. That majority must include the leader
+// of the highest term, the only member sure to hold every entry that this
+// member acknowledged in that term.
+func (r *Replica) isPollComplete() bool {
+	if r.readClock() < r.earliestPollTime {
+		return false
+	}
+	highestTerm := r.computeFloor().term
+	voterCount, votingCount, hasLeaderAnswered := 0, 0, false
+	for _, member := range r.findNewestMembership().GetMembers() {
+		if member.GetIsVoter() {
+			voterCount++
+		}
+		if name := core.NodeName(member.GetName()); r.hasAnsweredPoll(name) && r.isReportedVoting(member) {
+			votingCount++
+			report := r.reports[name]
+			hasLeaderAnswered = hasLeaderAnswered || (report.GetIsLeader() && report.GetTerm() == highestTerm)
+		}
+	}
+	return (votingCount > voterCount/2 && hasLeaderAnswered) || len(r.listMissingPeers()) == 0
+}
+
+func (r *Replica) hasAnsweredPoll(name core.NodeName) bool {
+	report, exists := r.reports[name]
+	return exists && getPollTime(report) >= r.earliestPollTime
+}
+
+// listMissingPeers returns the peers that have not answered the start-up poll.
+// It includes registered nodes outside the membership: they may have joined
+// after a restored disk was copied.
+func (r *Replica) listMissingPeers() []core.NodeName {
+	var missing []core.NodeName
+	for _, peer := range r.mergePeers(nil) {
+		if !r.hasAnsweredPoll(peer.Name) {
+			missing = append(missing, peer.Name)
+		}
+	}
+	return missing
+}
+
+// computeFloor takes the best log among the voters only. While a minority is
+// damaged, one of them holds every committed entry. A longer log on a member that
+// cannot campaign would be a floor that no candidate reaches.
+func (r *Replica) computeFloor() voteFloor {
+	floor, newest := voteFloor{term: r.getHardState().GetTerm()}, r.findNewestMembership()
+	for _, report := range r.reports {
+		floor.term = max(floor.term, report.GetTerm())
+		canCampaign := isVoter(newest, report.GetRaftId()) && isVoter(report.GetMembership(), report.GetRaftId())
+		if reported := decodeLogPosition(report.GetLastPosition()).Position; canCampaign && reported.Compare(floor.position) > 0 {
+			floor.position = reported
+		}
+	}
+	return floor
+}
+
+// isReportedVoting reports whether member is a voter that recently said it votes.
+func (r *Replica) isReportedVoting(member *consensusv1.Member) bool {
+	report := r.reports[core.NodeName(member.GetName())]
+	return member.GetIsVoter() && report.GetIsVoting() && report.GetRaftId() == member.GetRaftId()
+}
+
+// findPeerWithLeader returns a peer that recently knew a leader, or "".
+func (r *Replica) findPeerWithLeader() core.NodeName {
+	for _, peer := range r.peers {
+		if r.reports[peer.Name].GetHasLeader() {
+			return peer.Name
+		}
+	}
+	return ""
+}
+
+// findNewestMembership returns the latest committed configuration that this
+// member holds or a peer reported.
+func (r *Replica) findNewestMembership() *consensusv1.Membership {
+	newest := r.membership
+	for _, report := range r.reports {
+		if report.GetMembership().GetIndex() > newest.GetIndex() {
+			newest = report.GetMembership()
+		}
+	}
+	return newest
+}

@@ -1,0 +1,190 @@
+// Package leader is a control node's logic around the state machine of
+// package state. It makes the decisions that depend on time: grants, expiries,
+// the fence, commits, activation and stalls. It has no I/O and no goroutines,
+// and reads time only from the injected clock.
+//
+// The caller must:
+//
+//  1. Give the Coordinator to package consensus as its Application.
+//  2. Call every method on the goroutine that consensus uses.
+//  3. Let Advance run after Renew and Execute, which only queue their requests.
+//  4. Not block in a reply callback or in Options.OnChange.
+package leader
+
+import (
+	"log/slog"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// Options are the inputs of New.
+type Options struct {
+	Name   core.NodeName
+	Config Config
+	Clock  clock.Clock
+	Logger *slog.Logger
+	// OnChange is called whenever NewWatchResponse has a new result.
+	OnChange func()
+}
+
+// Coordinator implements consensus.Application.
+type Coordinator struct {
+	options    Options
+	config     Config
+	state      *state.State
+	leadership consensus.Leadership
+	// leader is nil unless leadership.IsLeader.
+	leader *leader
+
+	// Every member records when it appended these entries, in case it becomes
+	// the leader. Each time is no earlier than the entry's proposal. For entries
+	// inside a snapshot, it is the time of the snapshot's installation.
+	grantAppendedAt map[holderKey]clock.Instant
+	// fenceAppendedAt is for the latest commit or the start of recovery.
+	fenceAppendedAt clock.Instant
+	// rolloutAppendedAt is for the latest command that started or promoted the staging rollout.
+	rolloutAppendedAt clock.Instant
+}
+
+type holderKey struct {
+	router      string
+	incarnation uint64
+}
+
+func getHolderKey(holder *controlv1.Holder) holderKey {
+	return holderKey{holder.GetRenewal().GetRouter(), holder.GetRenewal().GetIncarnation()}
+}
+
+// New returns a follower with an empty state.
+func New(options Options) *Coordinator {
+	return &Coordinator{options: options, config: options.Config, state: state.NewState(), grantAppendedAt: map[holderKey]clock.Instant{}}
+}
+
+// GetState returns the replicated state, for reading.
+func (c *Coordinator) GetState() *state.State { return c.state }
+
+// NewWatchResponse returns this member's view for a node in site that has the registry of registryIndex.
+func (c *Coordinator) NewWatchResponse(site core.SiteName, registryIndex uint64) *controlv1.WatchResponse {
+	return &controlv1.WatchResponse{
+		DesiredState: c.state.NewDesiredState(site, registryIndex),
+		Leader:       string(c.leadership.Leader),
+		Term:         c.leadership.Term,
+	}
+}
+
+// Apply implements consensus.Application.
+func (c *Coordinator) Apply(committed consensus.Entry) error {
+	entry, err := state.DecodeEntry(committed.Data)
+	if err != nil {
+		return err
+	}
+	rollout, rejection := c.state.Apply(committed.Index, entry)
+	isChanged := c.state.GetDesiredState().GetLogIndex() == committed.Index
+	if rejection == nil {
+		c.recordAppendTime(committed, entry)
+	}
+	if isChanged && rollout != nil {
+		c.rolloutAppendedAt = committed.AppendedAt
+	}
+	if c.leader != nil {
+		c.leader.completeProposal(committed.Position, outcome{index: committed.Index, rollout: rollout, rejection: rejection})
+	}
+	if isChanged {
+		c.logDesiredState(entry.GetAction())
+		c.options.OnChange()
+	}
+	return nil
+}
+
+func (c *Coordinator) recordAppendTime(committed consensus.Entry, entry *controlv1.Entry) {
+	switch operation := entry.GetOperation().(type) {
+	case *controlv1.Entry_RenewLeases:
+		for _, holder := range c.state.ListHolders() {
+			if holder.GetGrantIndex() == committed.Index {
+				c.grantAppendedAt[getHolderKey(holder)] = committed.AppendedAt
+			}
+		}
+	case *controlv1.Entry_ExpireLease:
+		delete(c.grantAppendedAt, holderKey{operation.ExpireLease.GetRouter(), operation.ExpireLease.GetIncarnation()})
+	case *controlv1.Entry_Commit:
+		c.fenceAppendedAt = committed.AppendedAt
+	}
+}
+
+func (c *Coordinator) logDesiredState(action *controlv1.Action) {
+	desired := c.state.GetDesiredState()
+	c.options.Logger.Info("desired state changed", "log_index", desired.GetLogIndex(), "actor", action.GetActor(),
+		"epoch", desired.GetEpoch(), "phase", controlapi.FormatEnum(desired.GetPhase()),
+		"version", desired.GetCurrent().GetName(), "target", desired.GetTarget().GetName())
+}
+
+// ApplyRecovery implements consensus.Application.
+func (c *Coordinator) ApplyRecovery(entry consensus.Entry) error {
+	c.state.BeginRecovery(entry.Index, c.newAction(string(c.options.Name)))
+	clear(c.grantAppendedAt)
+	c.fenceAppendedAt = entry.AppendedAt
+	c.options.OnChange()
+	return nil
+}
+
+// EncodeSnapshot implements consensus.Application.
+func (c *Coordinator) EncodeSnapshot() ([]byte, error) { return c.state.EncodeSnapshot() }
+
+// RestoreSnapshot implements consensus.Application.
+func (c *Coordinator) RestoreSnapshot(snapshot consensus.Entry) error {
+	state, err := state.DecodeSnapshot(snapshot.Data)
+	if err != nil {
+		return err
+	}
+	c.state = state
+	clear(c.grantAppendedAt)
+	for _, holder := range state.ListHolders() {
+		c.grantAppendedAt[getHolderKey(holder)] = snapshot.AppendedAt
+	}
+	c.fenceAppendedAt, c.rolloutAppendedAt = snapshot.AppendedAt, snapshot.AppendedAt
+	c.options.OnChange()
+	return nil
+}
+
+// ListControlMembers implements consensus.Application.
+func (c *Coordinator) ListControlMembers() []core.Member {
+	return controlapi.ListMembers(c.getRegistry(), core.RoleControl)
+}
+
+// SetLeadership implements consensus.Application. Everything that a leader
+// holds outside the log, the fence included, ends with its term.
+func (c *Coordinator) SetLeadership(leadership consensus.Leadership) {
+	if c.leader != nil && (!leadership.IsLeader || leadership.Term != c.leadership.Term) {
+		c.leader.failRequests()
+		c.leader = nil
+	}
+	if c.leader == nil && leadership.IsLeader {
+		c.leader = newLeader(c)
+	}
+	c.leadership = leadership
+	c.options.OnChange()
+}
+
+// Advance implements consensus.Application.
+func (c *Coordinator) Advance(log consensus.Log) {
+	if c.leader != nil {
+		c.leader.advance(log)
+	}
+}
+
+func (c *Coordinator) readClock() clock.Instant { return c.options.Clock.Now().Boot }
+
+func (c *Coordinator) getRegistry() *controlv1.Registry {
+	return c.state.GetDesiredState().GetRegistry()
+}
+
+func (c *Coordinator) newAction(actor string) *controlv1.Action {
+	return &controlv1.Action{Actor: actor, Time: timestamppb.New(c.options.Clock.Now().Wall)}
+}

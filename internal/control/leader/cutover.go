@@ -1,0 +1,138 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
+)
+
+// responsivenessTimeout is the silence after which a holder is not expected to
+// acknowledge an early release.
+const responsivenessTimeout = lease.RenewalInterval * 3 / 2
+
+// fence is the instant, on the clock of the leader that proposed the commit of
+// epoch, after which nothing is admitted at the previous epoch.
+type fence struct {
+	epoch uint64
+	clock.Deadline
+}
+
+// getFence returns the fence of the committed epoch, or an upper bound on it if
+// another leader fixed it.
+func (l *leader) getFence() (fenceTime clock.Instant, isExact bool) {
+	if l.fence.epoch == l.state.GetDesiredState().GetEpoch() {
+		return l.fence.Start.Boot.Add(l.fence.Duration), true
+	}
+	return l.fenceAppendedAt.Add(l.config.toUpperBound(l.state.GetFenceDelay())), false
+}
+
+// proposeCommit fixes the fence from proposedAt. Every renewal that precedes the
+// commit in the log was sent before then, and no member appends it earlier.
+func (s step) proposeCommit(rollout *controlv1.Rollout) {
+	proposedAt := s.options.Clock.Now()
+	commit := &controlv1.Commit{RolloutId: rollout.GetId(), Epoch: s.state.GetNextEpoch(), OldestFreshIndex: s.getOldestFreshIndex(s.now)}
+	isAppended := s.propose(proposal{
+		entry: &controlv1.Entry{Operation: &controlv1.Entry_Commit{Commit: commit}},
+		onApplied: func(outcome outcome) {
+			if outcome.rejection != nil {
+				s.options.Logger.Info("commit rejected", "epoch", commit.GetEpoch(), "error", outcome.rejection)
+				return
+			}
+			s.fence = fence{epoch: commit.GetEpoch(), Deadline: clock.Deadline{Start: proposedAt, Duration: s.state.GetFenceDelay()}}
+		},
+	})
+	if !isAppended {
+		return
+	}
+	s.options.Logger.Info("commit proposed", "epoch", commit.GetEpoch(), "version", rollout.GetVersion(),
+		"unresponsive_routers", s.listRouters(s.isUnresponsive))
+	if s.state.GetDesiredState().GetEpoch() != 0 {
+		s.proposeEarlyRelease(&controlv1.BeginRelease{Epoch: commit.GetEpoch()})
+	}
+}
+
+func (s step) advanceCutover() {
+	desired := s.state.GetDesiredState()
+	if !controlapi.IsCutoverPending(desired) || isPending(s.leader, (*controlv1.Entry).GetActivate) {
+		return
+	}
+	fenceTime, _ := s.getFence()
+	attempt, isAttemptAllowed := s.state.GetNextReleaseAttempt()
+	switch {
+	case s.now >= fenceTime || desired.GetPreviousEpoch() == 0:
+		s.proposeActivation(&controlv1.Activate{Epoch: desired.GetEpoch()})
+	case desired.GetPhase() == controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING:
+		s.advanceEarlyRelease(desired.GetEpoch())
+	case isAttemptAllowed && fenceTime.Sub(s.now) > 2*s.config.EarlyReleaseTimeout && (attempt == 0 || s.canRetryRelease()):
+		s.proposeEarlyRelease(&controlv1.BeginRelease{Epoch: desired.GetEpoch(), Attempt: attempt})
+	}
+}
+
+// canRetryRelease reports whether every live holder has acknowledged the
+// cancellation. Each has then admitted its queued requests, so no request waits
+// through two pauses. If this leader's own attempt timed out, they must also have
+// done so within another timeout: a slower holder would miss the next attempt too.
+func (s step) canRetryRelease() bool {
+	if s.releaseDeadline != 0 && s.now.Sub(s.releaseDeadline) > s.config.EarlyReleaseTimeout {
+		return false
+	}
+	return !slices.ContainsFunc(s.state.ListHolders(), func(holder *controlv1.Holder) bool {
+		return state.IsLive(holder) && s.getLatestRenewal(holder).GetSeenIndex() < s.state.GetDesiredState().GetLogIndex()
+	})
+}
+
+func (s step) proposeActivation(activate *controlv1.Activate) {
+	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_Activate{Activate: activate}}})
+}
+
+// proposeEarlyRelease begins an attempt only if every holder is responsive.
+func (s step) proposeEarlyRelease(begin *controlv1.BeginRelease) {
+	if !s.config.EarlyRelease || isPending(s.leader, (*controlv1.Entry).GetBeginRelease) || len(s.listRouters(s.isUnresponsive)) > 0 {
+		return
+	}
+	isAppended := s.propose(proposal{
+		entry:     &controlv1.Entry{Operation: &controlv1.Entry_BeginRelease{BeginRelease: begin}},
+		onApplied: func(outcome) { s.releaseDeadline = s.readClock().Add(s.config.EarlyReleaseTimeout) },
+	})
+	if isAppended {
+		s.options.Logger.Info("release proposed", "epoch", begin.GetEpoch(), "attempt", begin.GetAttempt())
+	}
+}
+
+// listRouters returns the names of the holders that match.
+func (l *leader) listRouters(matches func(*controlv1.Holder) bool) []string {
+	var routers []string
+	for _, holder := range l.state.ListHolders() {
+		if matches(holder) {
+			routers = append(routers, holder.GetRenewal().GetRouter())
+		}
+	}
+	return routers
+}
+
+func (s step) isUnresponsive(holder *controlv1.Holder) bool { return s.isUnresponsiveAt(holder, s.now) }
+
+func (l *leader) isUnresponsiveAt(holder *controlv1.Holder, now clock.Instant) bool {
+	view := l.findHolderView(holder)
+	return state.IsLive(holder) && (view == nil || now.Sub(view.receivedAt) > responsivenessTimeout)
+}
+
+func (s step) advanceEarlyRelease(epoch uint64) {
+	if isPending(s.leader, (*controlv1.Entry).GetCancelRelease) {
+		return
+	}
+	awaitedRouters := s.listRouters(func(holder *controlv1.Holder) bool {
+		return holder.GetMustRelease() && !s.state.IsPreviousEpochReleased(s.getLatestRenewal(holder))
+	})
+	switch {
+	case len(awaitedRouters) == 0:
+		s.proposeActivation(&controlv1.Activate{Epoch: epoch, Early: true})
+	case s.now >= s.releaseDeadline:
+		s.options.Logger.Warn("early release canceled", "epoch", epoch, "awaited_routers", awaitedRouters)
+		s.propose(proposal{entry: s.newCancellation()})
+	}
+}

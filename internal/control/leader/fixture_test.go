@@ -1,0 +1,196 @@
+package leader_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
+)
+
+const (
+	stepInterval   = 10 * time.Millisecond
+	siteCount      = 4
+	workersPerSite = 5
+	slotsPerWorker = 100
+
+	fetching = controlv1.VersionState_VERSION_STATE_FETCHING
+	verified = controlv1.VersionState_VERSION_STATE_VERIFIED
+	ready    = controlv1.VersionState_VERSION_STATE_READY
+	failed   = controlv1.VersionState_VERSION_STATE_FAILED
+)
+
+// fleet is one coordinator with a manual clock and log, and one router in each
+// site. Messages have no delay. Package simulation covers delays and real Raft.
+type fleet struct {
+	*leader.Coordinator
+	t                  *testing.T
+	now                clock.Reading
+	position           consensus.Position
+	uncommitted        []consensus.Entry
+	hasQuorum          bool
+	omitsWorkerReports bool
+	sites              []*site
+}
+
+type site struct {
+	name             core.SiteName
+	holder           *lease.Holder
+	isPartitioned    bool
+	isSingleResident bool
+	streamCount      int64
+	// getTargetState returns the state of the target version on a worker.
+	getTargetState func(workerIndex int, isPreloading bool) controlv1.VersionState
+}
+
+// newFleet returns a fleet that serves v1 at epoch 1, and has v2 registered.
+func newFleet(t *testing.T, hasEarlyRelease bool) *fleet {
+	f := &fleet{t: t, now: clock.Reading{Boot: 1e12, Wall: time.Unix(1e9, 0)}, position: consensus.Position{Index: 1}, hasQuorum: true}
+	config := leader.DefaultConfig()
+	config.EarlyRelease = hasEarlyRelease
+	f.Coordinator = leader.New(leader.Options{Name: "control", Config: config, Clock: f, Logger: slog.New(slog.DiscardHandler), OnChange: func() {}})
+	members := []core.Member{{Name: "control", Role: core.RoleControl, Site: "s0", Address: "host:1"}}
+	for siteIndex := range siteCount {
+		s := &site{name: core.SiteName(fmt.Sprintf("s%d", siteIndex))}
+		router := core.Member{Name: core.NodeName(s.name + "-router"), Role: core.RoleRouter, Site: s.name, Address: "host:1"}
+		s.holder = lease.NewHolder(router.Name, s.name, 1, nil)
+		s.setReadyWorkerCount(workersPerSite)
+		f.sites, members = append(f.sites, s), append(members, router)
+		for index := range workersPerSite {
+			members = append(members, core.Member{Name: core.NodeName(s.getWorkerName(index)), Role: core.RoleWorker, Site: s.name, Address: "host:1", SlotCount: slotsPerWorker})
+		}
+	}
+	snapshot, err := state.EncodeInitialSnapshot(members)
+	require.NoError(t, err)
+	require.NoError(t, f.RestoreSnapshot(consensus.Entry{Position: f.position, Data: snapshot, AppendedAt: f.now.Boot}))
+	f.electLeader()
+	for _, version := range []string{"v1", "v2"} {
+		f.execute(fmt.Sprintf(`register_version {version {name: %q digest: "%.16x" size_bytes: 1000}}`, version, sha256.Sum256([]byte(version))))
+	}
+	f.execute(`start_rollout {version: "v1"}`)
+	f.runUntilState("active")
+	f.runFor(3 * time.Second)
+	return f
+}
+
+func (f *fleet) Now() clock.Reading { return f.now }
+
+func (f *fleet) Propose(data []byte) (consensus.Position, error) {
+	f.position.Index++
+	f.uncommitted = append(f.uncommitted, consensus.Entry{Position: f.position, Data: data, AppendedAt: f.now.Boot})
+	return f.position, nil
+}
+
+// electLeader starts a new term, in which the coordinator knows only what a follower would.
+func (f *fleet) electLeader() {
+	f.position.Term++
+	f.SetLeadership(consensus.Leadership{Term: f.position.Term})
+	f.commitEntries()
+	f.SetLeadership(consensus.Leadership{Term: f.position.Term, Leader: "control", IsLeader: true})
+}
+
+func (f *fleet) commitEntries() {
+	for ; f.hasQuorum && len(f.uncommitted) > 0; f.uncommitted = f.uncommitted[1:] {
+		require.NoError(f.t, f.Apply(f.uncommitted[0]))
+	}
+}
+
+func (f *fleet) runStep() {
+	f.now = clock.Reading{Boot: f.now.Boot.Add(stepInterval), Wall: f.now.Wall.Add(stepInterval)}
+	for _, s := range f.sites {
+		if s.isPartitioned {
+			continue
+		}
+		s.holder.HandleDesiredState(f.NewWatchResponse(s.name, 0).GetDesiredState())
+		if s.holder.ObserveReport(s.sampleReport()); s.holder.IsRenewalDue(f.now) {
+			request := s.holder.NewRequest(f.now, s.sampleReport())
+			if !f.omitsWorkerReports {
+				request.WorkersHash = 1
+			}
+			f.Renew(request, func(response *controlv1.RenewResponse, _ error) { s.holder.HandleResponse(f.now, response) })
+		}
+	}
+	f.Advance(f)
+	f.commitEntries()
+}
+
+func (f *fleet) runFor(duration time.Duration) {
+	for range duration / stepInterval {
+		f.runStep()
+	}
+}
+
+// runUntilState returns the time until the latest rollout has state.
+func (f *fleet) runUntilState(state string) time.Duration {
+	f.t.Helper()
+	start := f.now.Boot
+	for f.getRolloutState() != state {
+		require.Less(f.t, f.now.Boot.Sub(start), 2*time.Minute, "the rollout is not %s: %v", state, f.getStatus().GetRollout())
+		f.runStep()
+	}
+	return f.now.Boot.Sub(start)
+}
+
+func (f *fleet) execute(text string) {
+	command := &controlv1.Command{}
+	require.NoError(f.t, prototext.Unmarshal(fmt.Appendf(nil, `idempotency_key: "%d" %s`, f.position.Index, text), command))
+	f.Execute(&controlv1.ExecuteRequest{Command: command}, func(_ *controlv1.ExecuteResponse, err error) { require.NoError(f.t, err) })
+	f.runStep()
+}
+
+func (f *fleet) getStatus() *controlv1.Status {
+	status, err := f.GetStatus(&controlv1.GetStatusRequest{})
+	require.NoError(f.t, err)
+	return status
+}
+
+func (f *fleet) getRolloutState() string {
+	return controlapi.FormatEnum(f.getStatus().GetRollout().GetState())
+}
+
+func (s *site) getWorkerName(index int) string { return fmt.Sprintf("%s-w%d", s.name, index) }
+
+func (s *site) setReadyWorkerCount(count int) {
+	s.getTargetState = func(workerIndex int, _ bool) controlv1.VersionState {
+		if workerIndex < count {
+			return ready
+		}
+		return fetching
+	}
+}
+
+func (s *site) sampleReport() *controlv1.SiteReport {
+	desired := s.holder.GetDesiredState()
+	report := &controlv1.SiteReport{ActiveStreams: s.streamCount}
+	for index := range workersPerSite {
+		isPreloading := slices.Contains(desired.GetPreloadWorkers(), s.getWorkerName(index))
+		current := &controlv1.WorkerVersion{Digest: desired.GetCurrent().GetDigest(), State: ready}
+		if isPreloading {
+			current.State = verified
+		}
+		target := &controlv1.WorkerVersion{Digest: desired.GetTarget().GetDigest(), State: s.getTargetState(index, isPreloading)}
+		report.Workers = append(report.Workers, &controlv1.WorkerReport{
+			Name: s.getWorkerName(index), SingleResident: s.isSingleResident, Versions: []*controlv1.WorkerVersion{current, target},
+		})
+	}
+	return report
+}
+
+// requireAbout allows for a few steps between an event and its observation.
+func requireAbout(t *testing.T, expected, actual time.Duration) {
+	t.Helper()
+	require.InDelta(t, expected.Seconds(), actual.Seconds(), 0.3)
+}

@@ -1,0 +1,174 @@
+package leader
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// reportLifetime is how long after it was sampled a report can pass the gate.
+	reportLifetime = 3 * time.Second
+	// maxPendingCount limits the queued requests and uncommitted proposals.
+	maxPendingCount = 4096
+)
+
+// ErrOverloaded reports that a request was not queued. The caller may retry.
+var ErrOverloaded = errors.New("the leader has too many uncommitted requests")
+
+// leader is the state of one term's leadership.
+type leader struct {
+	*Coordinator
+	electedAt clock.Instant
+
+	queuedRenewals  []queuedRenewal
+	queuedCommands  []proposal
+	lastBatchAt     clock.Instant
+	pending         []proposal // Proposed and not applied, in log order.
+	recentProposals []proposalTime
+
+	routers map[string]*routerView // By name. Only registered routers.
+	// fence is valid only for fence.epoch, and only if this leader proposed that commit.
+	fence fence
+	// releaseDeadline is when this leader's attempt at early release is canceled.
+	// It is zero for an attempt of an earlier leader, which is canceled at once.
+	releaseDeadline clock.Instant
+	progress        *rolloutProgress
+}
+
+// proposal is an entry and what to do with its outcome.
+type proposal struct {
+	entry *controlv1.Entry
+	// onApplied, if set, runs right after the entry applies or is rejected.
+	onApplied func(outcome)
+	// onFailed, if set, runs instead if this leader will not learn the outcome.
+	onFailed func(error)
+	position consensus.Position
+}
+
+type outcome struct {
+	index     uint64
+	rollout   *controlv1.Rollout
+	rejection error
+}
+
+type proposalTime struct {
+	index      uint64
+	proposedAt clock.Instant
+}
+
+// step is one call of Advance.
+type step struct {
+	*leader
+	log consensus.Log
+	// now is after the receipt of every queued request, and before every proposal of the step.
+	now clock.Instant
+}
+
+func newLeader(coordinator *Coordinator) *leader {
+	return &leader{Coordinator: coordinator, electedAt: coordinator.readClock(), routers: map[string]*routerView{}}
+}
+
+func (l *leader) advance(log consensus.Log) {
+	s := step{leader: l, log: log, now: l.readClock()}
+	if s.now.Sub(l.lastBatchAt) >= batchInterval {
+		s.proposeRenewals()
+	}
+	s.proposeCommands()
+	if l.state.IsRecovering() {
+		s.advanceRecovery()
+		return
+	}
+	s.proposeExpiries()
+	s.advanceCutover()
+	s.advanceRollout()
+}
+
+// propose appends the queued renewals first, so that an entry that depends on
+// their reports follows them in the log and commits in the same round trip. It
+// reports whether the entry was appended.
+func (s step) propose(proposal proposal) bool {
+	s.proposeRenewals()
+	return s.appendToLog(proposal)
+}
+
+func (s step) appendToLog(proposal proposal) bool {
+	if proposal.entry.Action == nil {
+		proposal.entry.Action = s.newAction(string(s.options.Name))
+	}
+	data, err := state.EncodeEntry(proposal.entry)
+	if err == nil {
+		proposal.position, err = s.log.Propose(data)
+	}
+	if err != nil {
+		proposal.fail(err)
+		return false
+	}
+	s.pending = append(s.pending, proposal)
+	s.recentProposals = append(s.listFreshProposals(s.now), proposalTime{proposal.position.Index, s.now})
+	return true
+}
+
+func (p proposal) fail(err error) {
+	if p.onFailed != nil {
+		p.onFailed(err)
+	}
+}
+
+// isPending reports whether an entry with getOperation's operation is proposed and not applied.
+func isPending[Operation any](l *leader, getOperation func(*controlv1.Entry) *Operation) bool {
+	return slices.ContainsFunc(l.pending, func(pending proposal) bool { return getOperation(pending.entry) != nil })
+}
+
+func (l *leader) completeProposal(position consensus.Position, outcome outcome) {
+	if len(l.pending) == 0 || l.pending[0].position != position {
+		return
+	}
+	completed := l.pending[0]
+	l.pending = l.pending[1:]
+	if completed.onApplied != nil {
+		completed.onApplied(outcome)
+	}
+}
+
+// checkAcceptsRequests returns why this member cannot queue a request, or nil.
+func (c *Coordinator) checkAcceptsRequests() error {
+	switch l := c.leader; {
+	case l == nil:
+		return consensus.ErrNotLeader
+	case len(l.queuedRenewals)+len(l.queuedCommands)+len(l.pending) >= maxPendingCount:
+		return ErrOverloaded
+	default:
+		return nil
+	}
+}
+
+func (l *leader) failRequests() {
+	for _, proposal := range slices.Concat(l.pending, l.queuedCommands) {
+		proposal.fail(consensus.ErrNotLeader)
+	}
+	failRenewals(l.queuedRenewals, consensus.ErrNotLeader)
+}
+
+func (l *leader) listFreshProposals(now clock.Instant) []proposalTime {
+	fresh := l.recentProposals
+	for len(fresh) > 0 && now.Sub(fresh[0].proposedAt) > reportLifetime {
+		fresh = fresh[1:]
+	}
+	return fresh
+}
+
+// getOldestFreshIndex returns the lowest index that no router can have seen
+// more than reportLifetime ago. Only the proposer of an entry knows that.
+func (l *leader) getOldestFreshIndex(now clock.Instant) uint64 {
+	if fresh := l.listFreshProposals(now); len(fresh) > 0 {
+		return fresh[0].index
+	}
+	return math.MaxUint64
+}

@@ -1,0 +1,82 @@
+package leader
+
+import (
+	"maps"
+
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// rolloutProgress records when the staging rollout last advanced. It keeps
+// maxima, so that a worker that restarts repeatedly is not taken for progress.
+type rolloutProgress struct {
+	rolloutID uint64
+	sites     map[string]*siteProgress
+	workers   map[string]workerProgress
+	coveredAt clock.Instant // When live sites last held enough of the fleet.
+	// preloadAdvancedAt is when any site's ready slots last rose, or preloading was last not permitted.
+	preloadAdvancedAt clock.Instant
+	reviewedAt        clock.Instant
+	isStalled         bool
+}
+
+type siteProgress struct {
+	// advancedAt is when a worker last advanced, or the site last did not block the gate.
+	advancedAt clock.Instant
+	readySlots int64
+	// grownAt is when readySlots last rose.
+	grownAt clock.Instant
+}
+
+type workerProgress struct {
+	state       controlv1.VersionState
+	stagedBytes int64
+}
+
+func newRolloutProgress(rolloutID uint64, now clock.Instant) *rolloutProgress {
+	return &rolloutProgress{rolloutID: rolloutID, sites: map[string]*siteProgress{}, workers: map[string]workerProgress{}, coveredAt: now, preloadAdvancedAt: now}
+}
+
+func (a assessment) getSiteProgress(site string) *siteProgress {
+	progress := a.progress.sites[site]
+	if progress == nil {
+		progress = &siteProgress{advancedAt: a.now, grownAt: a.now}
+		a.progress.sites[site] = progress
+	}
+	return progress
+}
+
+// recordCapacity records the progress that the gate's sums show.
+func (a assessment) recordCapacity() {
+	if a.gate.CoversFleet() {
+		a.progress.coveredAt = a.now
+	}
+	if !a.isCommitPermitted() {
+		a.progress.preloadAdvancedAt = a.now
+	}
+	for _, site := range a.gate.Sites {
+		progress := a.getSiteProgress(site.Name)
+		if site.Passes() {
+			progress.advancedAt = a.now
+		}
+		if readySlots := site.Capacity.GetReadySlots(); readySlots > progress.readySlots {
+			progress.readySlots, progress.grownAt, a.progress.preloadAdvancedAt = readySlots, a.now, a.now
+		}
+	}
+}
+
+// recordStaging records the progress that the workers' reports show.
+func (a assessment) recordStaging() {
+	for _, site := range a.gate.Sites {
+		for _, worker := range a.listSiteWorkers(site.Site, a.now) {
+			before := a.progress.workers[worker.member.GetName()]
+			after := workerProgress{max(before.state, worker.newest.GetState()), max(before.stagedBytes, worker.newest.GetStagedBytes())}
+			if after != before {
+				a.progress.workers[worker.member.GetName()] = after
+				a.getSiteProgress(site.Name).advancedAt = a.now
+			}
+		}
+	}
+	// A site that becomes live again starts with a full stall timeout.
+	maps.DeleteFunc(a.progress.sites, func(name string, _ *siteProgress) bool { return !a.gate.IsSiteLive(name) })
+}

@@ -1,0 +1,143 @@
+package leader
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
+)
+
+const (
+	// batchInterval is how long renewals wait for others, unless another entry is
+	// proposed. It keeps the disks and links idle for the entries of a cutover.
+	batchInterval = 200 * time.Millisecond
+	// expiryGracePeriod lets routers find a new leader before it expires anybody.
+	expiryGracePeriod = 2 * lease.RenewalInterval
+)
+
+type queuedRenewal struct {
+	request    *controlv1.RenewRequest
+	receivedAt clock.Reading
+	reply      func(*controlv1.RenewResponse, error)
+}
+
+// Renew queues a router's renewal, and calls reply exactly once. It replies with
+// a grant only after the renewal has committed, so a deposed leader grants nothing.
+func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*controlv1.RenewResponse, error)) {
+	if err := c.checkAcceptsRequests(); err != nil {
+		reply(nil, err)
+		return
+	}
+	queued := queuedRenewal{request, c.options.Clock.Now(), reply}
+	c.leader.queuedRenewals = append(c.leader.queuedRenewals, queued)
+	c.leader.updateRouterView(queued)
+}
+
+func (s step) proposeRenewals() {
+	if len(s.queuedRenewals) == 0 {
+		return
+	}
+	renewals := s.queuedRenewals
+	s.queuedRenewals, s.lastBatchAt = nil, s.now
+	batch := &controlv1.RenewLeases{Ttl: durationpb.New(s.config.LeaseTTL)}
+	for _, renewal := range renewals {
+		batch.Renewals = append(batch.Renewals, s.omitUnusedCapacity(renewal.request.GetRenewal()))
+	}
+	s.appendToLog(proposal{
+		entry:    &controlv1.Entry{Operation: &controlv1.Entry_RenewLeases{RenewLeases: batch}},
+		onFailed: func(err error) { failRenewals(renewals, err) },
+		onApplied: func(outcome outcome) {
+			for _, renewal := range renewals {
+				renewal.reply(s.newRenewResponse(renewal, outcome.index), nil)
+			}
+		},
+	})
+}
+
+// omitUnusedCapacity halves the size of a renewal whose report cannot pass the gate.
+func (l *leader) omitUnusedCapacity(renewal *controlv1.Renewal) *controlv1.Renewal {
+	capacity := renewal.GetCapacity()
+	if l.state.GetStagingRollout() != nil && controlapi.MeetsGate(capacity.GetVerifiedSlots(), capacity.GetRunningSlots()) {
+		return renewal
+	}
+	logged := proto.CloneOf(renewal)
+	logged.Capacity = nil
+	return logged
+}
+
+func failRenewals(renewals []queuedRenewal, err error) {
+	for _, renewal := range renewals {
+		renewal.reply(nil, err)
+	}
+}
+
+// newRenewResponse requires that the entry at index, which logged queued, is the last one applied.
+func (l *leader) newRenewResponse(queued queuedRenewal, index uint64) *controlv1.RenewResponse {
+	renewal, now := queued.request.GetRenewal(), l.readClock()
+	site := controlapi.FindMember(l.getRegistry(), renewal.GetRouter()).GetSite()
+	response := &controlv1.RenewResponse{
+		Incarnation:      renewal.GetIncarnation(),
+		Sequence:         renewal.GetSequence(),
+		LogIndex:         index,
+		DesiredState:     l.state.NewDesiredState(core.SiteName(site), queued.request.GetRegistryIndex()),
+		ProcessingTime:   durationpb.New(now.Sub(queued.receivedAt.Boot)),
+		LongestRoundTrip: durationpb.New(l.getLongestRoundTrip(now)),
+	}
+	if stateIndex := queued.request.GetStateIndex(); response.DesiredState != nil && response.DesiredState.GetLogIndex() == stateIndex {
+		response.DesiredState = &controlv1.DesiredState{LogIndex: stateIndex}
+	}
+	if view := l.routers[renewal.GetRouter()]; view != nil {
+		response.WorkersHash = view.workersHash
+	}
+	if err := l.state.CheckGrant(renewal); err != nil {
+		response.Refusal = err.Error()
+	} else {
+		response.Grant = l.newGrant(queued.receivedAt)
+	}
+	return response
+}
+
+// newGrant measures expiries from receivedAt, which is after the holder sent
+// its request, and not-before from now, which is before it receives the response.
+func (l *leader) newGrant(receivedAt clock.Reading) *controlv1.Grant {
+	grant := &controlv1.Grant{Expiry: durationpb.New(l.config.toLowerBound(l.config.LeaseTTL))}
+	desired := l.state.GetDesiredState()
+	if !controlapi.IsCutoverPending(desired) {
+		return grant
+	}
+	fenceTime, isExact := l.getFence()
+	grant.NotBefore = durationpb.New(l.config.toUpperBound(fenceTime.Sub(l.readClock())))
+	if isExact && desired.GetPhase() != controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING {
+		grant.PreviousExpiry = durationpb.New(l.config.toLowerBound(min(l.fence.GetRemaining(receivedAt), l.config.LeaseTTL)))
+	}
+	return grant
+}
+
+// proposeExpiries needs no margin for clock rate, because each grant's expiry already has one.
+func (s step) proposeExpiries() {
+	if s.now.Sub(s.electedAt) < expiryGracePeriod || isPending(s.leader, (*controlv1.Entry).GetExpireLease) {
+		return
+	}
+	for _, holder := range s.state.ListHolders() {
+		key := getHolderKey(holder)
+		if s.now.Sub(s.grantAppendedAt[key]) < holder.GetTtl().AsDuration() {
+			continue
+		}
+		expiry := &controlv1.ExpireLease{Router: key.router, Incarnation: key.incarnation, GrantIndex: holder.GetGrantIndex()}
+		s.propose(proposal{
+			entry: &controlv1.Entry{Operation: &controlv1.Entry_ExpireLease{ExpireLease: expiry}},
+			onApplied: func(outcome outcome) {
+				if outcome.rejection == nil && state.IsLive(holder) {
+					s.options.Logger.Warn("lease expired", "router", key.router, "site", holder.GetSite())
+				}
+			},
+		})
+	}
+}

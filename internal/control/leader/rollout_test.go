@@ -1,0 +1,211 @@
+package leader_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+func TestStallNamesItsCauseAndRecovers(t *testing.T) {
+	f := newFleet(t, true)
+	f.sites[1].setReadyWorkerCount(3)
+	f.execute(startV2)
+	requireAbout(t, 15*time.Second, f.runUntilState("stalled"))
+	rollout := f.getStatus().GetRollout()
+	require.Equal(t, []string{"s1"}, rollout.GetBlockingSites())
+	for _, expected := range []string{"300 of 500 slots", "s1-w3 has 0 of 1000 bytes, s1-w4", "`gulmora site drain s1`"} {
+		require.Contains(t, rollout.GetReason(), expected)
+	}
+	f.sites[1].setReadyWorkerCount(4)
+	requireAbout(t, 0, f.runUntilState("active"))
+}
+
+func TestDrainingTheBlockingSiteResolvesStall(t *testing.T) {
+	f := newFleet(t, true)
+	f.sites[1].setReadyWorkerCount(0)
+	f.execute(startV2)
+	f.runUntilState("stalled")
+	f.execute(`drain_site {name: "s1" drained: true}`)
+	f.runUntilState("active")
+	require.Len(t, f.getStatus().GetRollout().GetShares(), siteCount-1)
+}
+
+func TestRestartingWorkerDoesNotHideStall(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(`start_rollout {version: "v2" options {deadline {seconds: 30}}}`)
+	for second := range 20 {
+		f.sites[1].setReadyWorkerCount(2 + second%2)
+		f.runFor(time.Second)
+	}
+	require.Equal(t, "stalled", f.getRolloutState())
+	requireAbout(t, 10*time.Second, f.runUntilState("aborted"))
+	require.Contains(t, f.getStatus().GetRollout().GetReason(), "the deadline of 30s passed: site s1")
+}
+
+func TestAbortAtShortDeadlineNamesWorkers(t *testing.T) {
+	f := newFleet(t, true)
+	f.sites[1].setReadyWorkerCount(3)
+	f.execute(`start_rollout {version: "v2" options {deadline {seconds: 5}}}`)
+	f.runUntilState("aborted")
+	require.Contains(t, f.getStatus().GetRollout().GetReason(), "s1-w3 has 0 of 1000 bytes")
+}
+
+func TestStallOnLoadingWorkersAdvisesWaiting(t *testing.T) {
+	f := newFleet(t, true)
+	f.sites[1].getTargetState = func(int, bool) controlv1.VersionState { return verified }
+	f.execute(startV2)
+	f.runUntilState("stalled")
+	require.Contains(t, f.getStatus().GetRollout().GetReason(), "wait for older streams")
+	require.NotContains(t, f.getStatus().GetRollout().GetReason(), "node remove")
+}
+
+func TestStallNamesLapsedSitesWhenTooFewAreLive(t *testing.T) {
+	f := newFleet(t, true)
+	for _, s := range f.sites[1:] {
+		s.isPartitioned = true
+	}
+	f.execute(startV2)
+	f.runUntilState("stalled")
+	require.Equal(t, []string{"s1", "s2", "s3"}, f.getStatus().GetRollout().GetBlockingSites())
+}
+
+func TestStagedRolloutOutlivesItsDeadline(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(`start_rollout {version: "v2" options {stage_only: true deadline {seconds: 5}}}`)
+	f.runFor(20 * time.Second)
+	require.True(t, f.getStatus().GetRollout().GetStaged())
+	f.execute("promote_rollout {}")
+	requireAbout(t, 0, f.runUntilState("active"))
+}
+
+func TestLoadAwareGate(t *testing.T) {
+	for name, test := range map[string]struct {
+		command      string
+		streamCount  int64
+		expectedWait time.Duration
+	}{
+		"80% covers the load":      {startV2, 340, 0},
+		"capacity stops growing":   {startV2, 360, 5 * time.Second},
+		"urgent takes the minimum": {`start_rollout {version: "v2" options {urgent: true}}`, 500, 0},
+		"so does a rollback":       {`undo_rollout {version: "v2"}`, 500, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, true)
+			f.sites[0].streamCount = test.streamCount
+			f.sites[0].setReadyWorkerCount(4)
+			f.execute(test.command)
+			requireAbout(t, test.expectedWait, f.runUntilState("active"))
+		})
+	}
+}
+
+// newSingleResidentFleet returns a fleet whose preloading workers have *preloadState.
+func newSingleResidentFleet(t *testing.T, utilizationPercent int64, preloadState *controlv1.VersionState) *fleet {
+	f := newFleet(t, true)
+	f.setUtilization(utilizationPercent)
+	for _, s := range f.sites {
+		s.isSingleResident = true
+		hasFailed := map[int]bool{}
+		s.getTargetState = func(workerIndex int, isPreloading bool) controlv1.VersionState {
+			if !isPreloading && !hasFailed[workerIndex] {
+				return verified
+			}
+			hasFailed[workerIndex] = *preloadState == failed
+			return *preloadState
+		}
+	}
+	return f
+}
+
+func (f *fleet) setUtilization(percent int64) {
+	for _, s := range f.sites {
+		s.streamCount = workersPerSite * slotsPerWorker * percent / 100
+	}
+}
+
+func (f *fleet) listPreloadWorkers() []string {
+	return f.GetState().GetDesiredState().GetPreloadWorkers()
+}
+
+func TestSingleResidentFleetPreloadsHalfBeforeCommit(t *testing.T) {
+	preloadState := verified
+	f := newSingleResidentFleet(t, 40, &preloadState)
+	f.execute(startV2)
+	f.runFor(10 * time.Second)
+	require.Equal(t, "staging", f.getRolloutState())
+	require.Len(t, f.listPreloadWorkers(), 10)
+	for _, s := range f.sites {
+		require.InDelta(t, 2.5, len(s.holder.GetDesiredState().GetPreloadWorkers()), 0.5)
+	}
+	preloadState = ready
+	requireAbout(t, 0, f.runUntilState("active"))
+	require.Empty(t, f.listPreloadWorkers())
+}
+
+func TestSingleResidentFleetStallsAboveWhatFits(t *testing.T) {
+	preloadState := verified
+	f := newSingleResidentFleet(t, 60, &preloadState)
+	f.execute(startV2)
+	f.runUntilState("stalled")
+	require.Contains(t, f.getStatus().GetRollout().GetReason(), "--accept-shedding")
+	require.Empty(t, f.listPreloadWorkers())
+
+	f.execute("promote_rollout {accept_shedding: true}")
+	f.runFor(2 * time.Second)
+	require.Len(t, f.listPreloadWorkers(), 6)
+	preloadState = ready
+	f.runUntilState("active")
+}
+
+func TestNewLeaderDoesNotSkipPreload(t *testing.T) {
+	f := newSingleResidentFleet(t, 40, new(verified))
+	f.execute(`undo_rollout {version: "v2"}`)
+	f.electLeader()
+	f.omitsWorkerReports = true
+	f.runFor(3 * time.Second)
+	require.Equal(t, "staging", f.getRolloutState())
+}
+
+func TestPreloadEndsWhenLoadNeedsTheWorkers(t *testing.T) {
+	f := newSingleResidentFleet(t, 40, new(verified))
+	f.execute(startV2)
+	for _, step := range []struct {
+		utilizationPercent  int64
+		expectedWorkerCount int
+	}{{40, 10}, {48, 10}, {55, 0}, {48, 0}, {30, 10}} {
+		f.setUtilization(step.utilizationPercent)
+		f.runFor(3 * time.Second)
+		require.Len(t, f.listPreloadWorkers(), step.expectedWorkerCount, "at %d%%", step.utilizationPercent)
+	}
+}
+
+func TestVersionThatFailsToPreloadNeverCommits(t *testing.T) {
+	for _, utilizationPercent := range []int64{0, 40, 70} {
+		f := newSingleResidentFleet(t, utilizationPercent, new(failed))
+		f.execute(`start_rollout {version: "v2" options {accept_shedding: true}}`)
+		f.runUntilState("stalled")
+		require.Empty(t, f.listPreloadWorkers())
+	}
+}
+
+func TestConfigValidationNamesTheKey(t *testing.T) {
+	require.NoError(t, leader.DefaultConfig().Validate())
+	for key, corrupt := range map[string]func(*leader.Config){
+		"lease_ttl":               func(config *leader.Config) { config.LeaseTTL = time.Millisecond },
+		"max_clock_rate_error":    func(config *leader.Config) { config.MaxClockRateError = math.NaN() },
+		"capacity_slack":          func(config *leader.Config) { config.CapacitySlack = -1 },
+		"early_release_timeout":   func(config *leader.Config) { config.EarlyReleaseTimeout = 0 },
+		"stall_timeout":           func(config *leader.Config) { config.StallTimeout = 0 },
+		"rollout_deadline":        func(config *leader.Config) { config.RolloutDeadline = 0 },
+		"capacity_growth_timeout": func(config *leader.Config) { config.CapacityGrowthTimeout = -1 },
+	} {
+		config := leader.DefaultConfig()
+		corrupt(&config)
+		require.ErrorContains(t, config.Validate(), key)
+	}
+}

@@ -1,0 +1,118 @@
+package leader
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// routerView is what the leader last received from one router, with the parts that are not logged.
+type routerView struct {
+	renewal    *controlv1.Renewal
+	receivedAt clock.Instant
+	report     *controlv1.SiteReport
+	roundTrip  time.Duration
+	// workers can be from an earlier request than report.
+	workers     []*controlv1.WorkerReport
+	workersHash uint64
+}
+
+// siteWorker is a registered worker that a router has heard from.
+type siteWorker struct {
+	member *controlv1.Member
+	report *controlv1.WorkerReport
+	// newest is the worker's state of the target version, otherwise of the current one.
+	newest *controlv1.WorkerVersion
+}
+
+func (l *leader) updateRouterView(queued queuedRenewal) {
+	renewal := queued.request.GetRenewal()
+	view := l.routers[renewal.GetRouter()]
+	if view == nil {
+		view = &routerView{}
+		l.routers[renewal.GetRouter()] = view
+		maps.DeleteFunc(l.routers, func(name string, _ *routerView) bool { return controlapi.FindMember(l.getRegistry(), name) == nil })
+	}
+	if renewal.GetIncarnation() == view.renewal.GetIncarnation() && renewal.GetSequence() <= view.renewal.GetSequence() {
+		return
+	}
+	view.renewal, view.receivedAt, view.report = renewal, queued.receivedAt.Boot, queued.request.GetReport()
+	view.roundTrip = queued.request.GetRoundTrip().AsDuration()
+	if hash := queued.request.GetWorkersHash(); hash != 0 {
+		view.workers, view.workersHash = view.report.GetWorkers(), hash
+	}
+}
+
+// findHolderView returns the view of holder's incarnation, or nil.
+func (l *leader) findHolderView(holder *controlv1.Holder) *routerView {
+	key := getHolderKey(holder)
+	if view := l.routers[key.router]; view != nil && view.renewal.GetIncarnation() == key.incarnation {
+		return view
+	}
+	return nil
+}
+
+// getLatestRenewal returns holder's latest renewal, which precedes the next proposal in the log.
+func (l *leader) getLatestRenewal(holder *controlv1.Holder) *controlv1.Renewal {
+	if view := l.findHolderView(holder); view != nil && view.renewal.GetSequence() >= holder.GetRenewal().GetSequence() {
+		return view.renewal
+	}
+	return holder.GetRenewal()
+}
+
+// findRunningView returns the view of a router that is renewing, or nil.
+func (l *leader) findRunningView(router string, now clock.Instant) *routerView {
+	if view := l.routers[router]; view != nil && now.Sub(view.receivedAt) <= reportLifetime && !view.renewal.GetRelease() {
+		return view
+	}
+	return nil
+}
+
+func (l *leader) getLongestRoundTrip(now clock.Instant) time.Duration {
+	var longest time.Duration
+	for router := range l.routers {
+		if view := l.findRunningView(router, now); view != nil {
+			longest = max(longest, view.roundTrip)
+		}
+	}
+	return longest
+}
+
+// getSiteView returns the view of the site's running router that reaches the
+// most workers, or an empty view.
+func (l *leader) getSiteView(site state.Site, now clock.Instant) *routerView {
+	best := &routerView{}
+	for _, router := range site.Routers {
+		view := l.findRunningView(router, now)
+		if view != nil && cmp.Or(cmp.Compare(len(view.workers), len(best.workers)), cmp.Compare(view.receivedAt, best.receivedAt)) >= 0 {
+			best = view
+		}
+	}
+	return best
+}
+
+// listSiteWorkers returns the site's running workers, in the order of the report.
+func (l *leader) listSiteWorkers(site state.Site, now clock.Instant) []siteWorker {
+	digest := controlapi.GetNewestVersion(l.state.GetDesiredState()).GetDigest()
+	var workers []siteWorker
+	for _, report := range l.getSiteView(site, now).workers {
+		if member := controlapi.FindMember(l.getRegistry(), report.GetName()); member.GetSite() == site.Name {
+			workers = append(workers, siteWorker{member, report, controlapi.FindWorkerVersion(report, digest)})
+		}
+	}
+	return workers
+}
+
+// indexReports returns the reports of workers by name.
+func indexReports(workers []siteWorker) map[string]*controlv1.WorkerReport {
+	reports := make(map[string]*controlv1.WorkerReport, len(workers))
+	for _, worker := range workers {
+		reports[worker.member.GetName()] = worker.report
+	}
+	return reports
+}

@@ -1,0 +1,191 @@
+package leader
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/fvbommel/sortorder"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// GetStatus returns the leader's view of the fleet. Later entries do not change the result.
+func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1.Status, error) {
+	l := c.leader
+	if l == nil {
+		return nil, consensus.ErrNotLeader
+	}
+	// A deposed leader may not know of a rollout that its successor has started.
+	if request.GetRolloutId() > c.state.GetLatestRollout().GetId() {
+		return nil, fmt.Errorf("rollout %d is newer than the history of %s", request.GetRolloutId(), c.options.Name)
+	}
+	rollout := c.state.FindRollout(cmp.Or(request.GetRolloutId(), c.state.GetLatestRollout().GetId()))
+	if rollout == nil && request.GetRolloutId() != 0 {
+		return nil, RejectionError{fmt.Errorf("rollout %d is not in the history", request.GetRolloutId())}
+	}
+	now, desired := c.readClock(), c.state.GetDesiredState()
+	status := &controlv1.Status{
+		Epoch:           desired.GetEpoch(),
+		Version:         desired.GetCurrent().GetName(),
+		PreviousVersion: desired.GetPrevious().GetName(),
+		Phase:           desired.GetPhase(),
+		Leader:          string(c.options.Name),
+		ChangeIndex:     desired.GetLogIndex(),
+		Rollout:         l.copyRollout(rollout, now),
+		Recovery:        l.describeRecovery(now),
+	}
+	var workers []siteWorker
+	for _, site := range c.state.ListSites() {
+		siteWorkers := l.listSiteWorkers(site, now)
+		workers = append(workers, siteWorkers...)
+		status.Sites = append(status.Sites, l.newSiteStatus(site, siteWorkers, now))
+	}
+	status.Versions = listVersionStatuses(desired.GetRegistry(), workers)
+	if request.GetIncludeNodes() {
+		status.Nodes = l.listNodeStatuses(workers, now)
+	}
+	sortByName(status.Sites)
+	sortByName(status.Nodes)
+	return status, nil
+}
+
+// sortByName puts site2 before site10.
+func sortByName[Named interface{ GetName() string }](items []Named) {
+	slices.SortFunc(items, func(a, b Named) int { return sortorder.NaturalCompare(a.GetName(), b.GetName()) })
+}
+
+// GetHistory returns copies of the rollouts, oldest first.
+func (c *Coordinator) GetHistory() ([]*controlv1.Rollout, error) {
+	if c.leader == nil {
+		return nil, consensus.ErrNotLeader
+	}
+	var rollouts []*controlv1.Rollout
+	now := c.readClock()
+	for _, rollout := range c.state.ListRollouts() {
+		rollouts = append(rollouts, c.leader.copyRollout(rollout, now))
+	}
+	return rollouts, nil
+}
+
+func (l *leader) copyRollout(rollout *controlv1.Rollout, now clock.Instant) *controlv1.Rollout {
+	if rollout != nil && rollout == l.state.GetStagingRollout() {
+		return l.assessRollout(now).describeRollout()
+	}
+	copied := proto.CloneOf(rollout)
+	if copied.GetState() == controlv1.RolloutState_ROLLOUT_STATE_COMMITTED {
+		l.explainCutover(copied, now)
+	}
+	return copied
+}
+
+// explainCutover names the sites for whose leases a committed rollout waits.
+func (l *leader) explainCutover(rollout *controlv1.Rollout, now clock.Instant) {
+	if now.Sub(l.electedAt) < responsivenessTimeout {
+		return // Responsive routers may not have found this leader yet.
+	}
+	for _, holder := range l.state.ListHolders() {
+		if l.isUnresponsiveAt(holder, now) && !slices.Contains(rollout.BlockingSites, holder.GetSite()) {
+			rollout.BlockingSites = append(rollout.BlockingSites, holder.GetSite())
+		}
+	}
+	if len(rollout.BlockingSites) > 0 {
+		slices.SortFunc(rollout.BlockingSites, sortorder.NaturalCompare)
+		rollout.Reason = fmt.Sprintf("waiting up to %v for the leases of unresponsive routers in %s to expire",
+			l.state.GetFenceDelay(), joinFirst(rollout.BlockingSites, ", "))
+	}
+}
+
+func (l *leader) newSiteStatus(site state.Site, workers []siteWorker, now clock.Instant) *controlv1.SiteStatus {
+	view := l.getSiteView(site, now)
+	capacity := view.renewal.GetCapacity()
+	newest := controlapi.GetNewestVersion(l.state.GetDesiredState())
+	if !bytes.Equal(capacity.GetDigest(), newest.GetDigest()) {
+		// The router has not reported since the target changed.
+		capacity = controlapi.SumCapacity(l.state.GetDesiredState(), core.SiteName(site.Name), view.workers)
+	}
+	status := &controlv1.SiteStatus{
+		Name:               site.Name,
+		Drained:            site.IsDrained,
+		RegisteredSlots:    site.RegisteredSlots,
+		RunningSlots:       capacity.GetRunningSlots(),
+		VerifiedSlots:      capacity.GetVerifiedSlots(),
+		ReadySlots:         capacity.GetReadySlots(),
+		ActiveStreams:      view.report.GetActiveStreams(),
+		TotalBytes:         site.WorkerCount * newest.GetSizeBytes(),
+		WorkerCount:        site.WorkerCount,
+		RunningWorkerCount: int64(len(workers)),
+		ReceivedBytes:      view.report.GetReceivedBytes(),
+	}
+	for _, worker := range workers {
+		status.StagedBytes += worker.newest.GetStagedBytes()
+		if controlapi.HasCompleteCopy(worker.newest) {
+			status.VerifiedWorkerCount++
+		}
+	}
+	for _, holder := range l.state.ListHolders() {
+		if holder.GetSite() == site.Name && state.IsLive(holder) {
+			status.Live, status.Epoch = true, max(status.Epoch, holder.GetEpoch())
+			status.LeaseCount++
+		}
+	}
+	for _, router := range site.Routers {
+		if running := l.findRunningView(router, now); running != nil {
+			status.RequestCount += running.report.GetRequestCount()
+			status.ErrorCount += running.report.GetErrorCount()
+		}
+	}
+	return status
+}
+
+func listVersionStatuses(registry *controlv1.Registry, workers []siteWorker) []*controlv1.VersionStatus {
+	copyCounts := map[string]int64{}
+	for _, worker := range workers {
+		for _, version := range worker.report.GetVersions() {
+			if controlapi.HasCompleteCopy(version) {
+				copyCounts[string(version.GetDigest())]++
+			}
+		}
+	}
+	var statuses []*controlv1.VersionStatus
+	for _, version := range registry.GetVersions() {
+		statuses = append(statuses, &controlv1.VersionStatus{
+			Name:                version.GetName(),
+			Digest:              version.GetDigest(),
+			SizeBytes:           version.GetSizeBytes(),
+			VerifiedWorkerCount: copyCounts[string(version.GetDigest())],
+		})
+	}
+	return statuses
+}
+
+func (l *leader) listNodeStatuses(workers []siteWorker, now clock.Instant) []*controlv1.NodeStatus {
+	reports := indexReports(workers)
+	var statuses []*controlv1.NodeStatus
+	for _, member := range l.getRegistry().GetMembers() {
+		status := &controlv1.NodeStatus{
+			Name:     member.GetName(),
+			Role:     member.GetRole(),
+			Site:     member.GetSite(),
+			Address:  member.GetAddress(),
+			Slots:    member.GetSlots(),
+			Drained:  member.GetDrained(),
+			Versions: reports[member.GetName()].GetVersions(),
+		}
+		switch core.Role(member.GetRole()) {
+		case core.RoleWorker:
+			status.Running = new(reports[member.GetName()] != nil)
+		case core.RoleRouter:
+			status.Running = new(l.findRunningView(member.GetName(), now) != nil)
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}

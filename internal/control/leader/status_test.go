@@ -1,0 +1,43 @@
+package leader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+func TestStatusOrdersNamesByTheirNumbers(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(`add_nodes {members {name: "s10-router" role: "router" site: "s10" address: "host:1"}}`)
+	status, err := f.GetStatus(&controlv1.GetStatusRequest{IncludeNodes: true})
+	require.NoError(t, err)
+	require.Equal(t, "s10", status.GetSites()[siteCount].GetName())
+	require.Equal(t, "s10-router", status.GetNodes()[len(status.GetNodes())-1].GetName())
+}
+
+func TestCommittedRolloutNamesUnresponsiveSites(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(startV2)
+	f.runUntilState("committed")
+	require.Empty(t, f.getStatus().GetRollout().GetReason())
+	f.sites[1].isPartitioned = true
+	f.runFor(2 * time.Second)
+	require.Equal(t, []string{"s1"}, f.getStatus().GetRollout().GetBlockingSites())
+	require.Equal(t, "waiting up to 10s for the leases of unresponsive routers in s1 to expire", f.getStatus().GetRollout().GetReason())
+	f.runUntilState("active")
+	require.Empty(t, f.getStatus().GetRollout().GetReason())
+}
+
+func TestStatusOfANewerRolloutIsRetryable(t *testing.T) {
+	f := newFleet(t, true)
+	latestID := f.getStatus().GetRollout().GetId()
+	_, err := f.GetStatus(&controlv1.GetStatusRequest{RolloutId: latestID + 1})
+	require.ErrorContains(t, err, "newer than the history")
+	require.NotErrorAs(t, err, &leader.RejectionError{})
+	_, err = f.GetStatus(&controlv1.GetStatusRequest{RolloutId: latestID - 1})
+	require.ErrorAs(t, err, &leader.RejectionError{})
+}

@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"encoding/binary"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/clock"
+)
+
+// historyCursor counts the proposals that a state reflects. Unlike a log index
+// it has no gaps, so it reveals a committed entry that is skipped.
+type historyCursor struct {
+	Generation, EntryCount uint64
+}
+
+// appendTo returns a Coordinator's snapshot as a checkedApplication's.
+func (c historyCursor) appendTo(state []byte) ([]byte, error) {
+	return binary.Append(state, binary.BigEndian, c)
+}
+
+// checkedApplication reports what a Coordinator applies to the checker.
+type checkedApplication struct {
+	*leader.Coordinator
+	node   *controlNode
+	cursor historyCursor
+	// isOverridden is true from an accepted override until the next snapshot is
+	// restored. Entries that apply meanwhile may be uncommitted.
+	isOverridden        bool
+	leadershipChangedAt clock.Instant
+}
+
+// Apply implements consensus.Application.
+func (a *checkedApplication) Apply(entry consensus.Entry) error {
+	before := a.GetState().GetDesiredState()
+	previousEpoch, previousPhase := before.GetEpoch(), before.GetPhase()
+	if err := a.Coordinator.Apply(entry); err != nil || a.isOverridden {
+		return err
+	}
+	a.cursor.EntryCount++
+	w := a.node.world
+	if isNewest := w.checker.checkEntry(a.node, a.cursor, entry); !isNewest {
+		return nil
+	}
+	w.checker.checkEntryPosition(entry)
+	w.checker.checkLiveSet(a.GetState())
+	after := a.GetState().GetDesiredState()
+	if after.GetEpoch() != previousEpoch {
+		w.checker.checkCommit(a.GetState(), a.cursor.Generation, entry.Position)
+	}
+	if after.GetPhase() != previousPhase {
+		w.recordEvent("cutover: " + controlapi.FormatEnum(previousPhase) + " to " + controlapi.FormatEnum(after.GetPhase()))
+		if after.GetReleaseAttempt() > 0 && a.GetState().GetLatestRollout().GetReleasedEarly() {
+			w.recordEvent("cutover: released in a later attempt")
+		}
+		w.triggerFault(a.node.machine, chooseOne(w.random, w.routers...).machine)
+	}
+	return nil
+}
+
+// ApplyRecovery implements consensus.Application.
+func (a *checkedApplication) ApplyRecovery(entry consensus.Entry) error {
+	a.cursor = historyCursor{Generation: entry.Index}
+	return a.Coordinator.ApplyRecovery(entry)
+}
+
+// EncodeSnapshot implements consensus.Application.
+func (a *checkedApplication) EncodeSnapshot() ([]byte, error) {
+	state, err := a.Coordinator.EncodeSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	return a.cursor.appendTo(state)
+}
+
+// RestoreSnapshot implements consensus.Application.
+func (a *checkedApplication) RestoreSnapshot(snapshot consensus.Entry) error {
+	stateSize := len(snapshot.Data) - binary.Size(a.cursor)
+	if _, err := binary.Decode(snapshot.Data[stateSize:], binary.BigEndian, &a.cursor); err != nil {
+		return err
+	}
+	a.isOverridden, snapshot.Data = false, snapshot.Data[:stateSize]
+	return a.Coordinator.RestoreSnapshot(snapshot)
+}
+
+// SetLeadership implements consensus.Application.
+func (a *checkedApplication) SetLeadership(leadership consensus.Leadership) {
+	a.node.leadership, a.leadershipChangedAt = leadership, a.node.Now().Boot
+	if leadership.Leader == a.node.Name {
+		a.node.world.checker.checkLeader(a.node, a.cursor.Generation, leadership.Term)
+	}
+	a.Coordinator.SetLeadership(leadership)
+}
+
+// Advance implements consensus.Application.
+func (a *checkedApplication) Advance(consensus.Log) { a.Coordinator.Advance(a) }
+
+// Propose implements consensus.Log.
+func (a *checkedApplication) Propose(data []byte) (consensus.Position, error) {
+	position, err := a.node.replica.Propose(data)
+	if err == nil {
+		a.node.world.checker.checkProposal(position, data, a.node.Now().Boot.Sub(a.leadershipChangedAt))
+	}
+	return position, err
+}

@@ -1,0 +1,194 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
+)
+
+// reportLifetime is the documented age limit of a report at a commit's proposal,
+// on the leader's clock.
+const reportLifetime = 3 * time.Second
+
+// checker sees every node at once, in true time.
+type checker struct {
+	world *world
+
+	entries      map[historyCursor]consensus.Entry
+	highestIndex uint64
+	proposals    map[consensus.Position]proposalRecord
+	leaders      map[generationKey[uint64]]processID
+	// controlFreezeDuration is time that a leader's clock may not have counted toward reportLifetime.
+	controlFreezeDuration time.Duration
+
+	committedEpoch core.Epoch
+	// visibleEpoch is the highest epoch whose first byte a router can have sent.
+	visibleEpoch    core.Epoch
+	visibleVersions map[core.Epoch]core.VersionName
+
+	rolloutIDsByKey map[generationKey[string]]uint64
+	// isAbortedByRollout has each rollout that is aborted or committed.
+	isAbortedByRollout map[generationKey[uint64]]bool
+}
+
+// generationKey scopes a key to a generation, because an override may lose entries.
+type generationKey[Key comparable] struct {
+	generation uint64
+	key        Key
+}
+
+type processID struct {
+	name        core.NodeName
+	incarnation core.Incarnation
+}
+
+func newChecker(w *world) *checker {
+	return &checker{
+		world:              w,
+		entries:            map[historyCursor]consensus.Entry{},
+		proposals:          map[consensus.Position]proposalRecord{},
+		leaders:            map[generationKey[uint64]]processID{},
+		visibleVersions:    map[core.Epoch]core.VersionName{},
+		rolloutIDsByKey:    map[generationKey[string]]uint64{},
+		isAbortedByRollout: map[generationKey[uint64]]bool{},
+	}
+}
+
+// recordOnce stores value under key unless the key exists, and returns the stored value.
+func recordOnce[Key comparable, Value any](values map[Key]Value, key Key, value Value) (first Value, isNew bool) {
+	if first, exists := values[key]; exists {
+		return first, false
+	}
+	values[key] = value
+	return value, true
+}
+
+// checkEntry reports whether entry is newer than all that were applied before. A
+// leader that was paused across an override can be the first to apply an older one.
+func (c *checker) checkEntry(node *controlNode, cursor historyCursor, entry consensus.Entry) bool {
+	first, _ := recordOnce(c.entries, cursor, entry)
+	if first.Position != entry.Position || !bytes.Equal(first.Data, entry.Data) {
+		reportViolation(InvariantLogAgreement, "%s applied entry %+v where another member applied %+v", node.Name, entry.Position, first.Position)
+	}
+	isNewest := entry.Index > c.highestIndex
+	c.highestIndex = max(c.highestIndex, entry.Index)
+	return isNewest
+}
+
+func (c *checker) checkLeader(node *controlNode, generation, term uint64) {
+	leader := processID{node.Name, node.incarnation}
+	first, isNew := recordOnce(c.leaders, generationKey[uint64]{generation, term}, leader)
+	if first != leader {
+		reportViolation(InvariantSingleLeader, "%v and %v both lead term %d", first, leader, term)
+	}
+	if isNew {
+		c.world.recordEvent("election", "node", node.Name, "term", term)
+	}
+}
+
+// checkAdmission returns what admitter would admit now. A paused router counts,
+// because its pause could end at any instant.
+func (c *checker) checkAdmission(admitter *router) (admission lease.Admission, isAdmitted bool) {
+	if admitter.holder == nil {
+		return admission, false
+	}
+	admission, err := admitter.holder.GetLease().Admit(admitter.Now())
+	if err == nil && admission.Epoch < c.visibleEpoch {
+		reportViolation(InvariantEpochOrder, "%s admits epoch %d after a client saw epoch %d", admitter.Name, admission.Epoch, c.visibleEpoch)
+	}
+	return admission, err == nil
+}
+
+func (c *checker) checkFirstByte(sender *router, admission lease.Admission) {
+	first, isNew := recordOnce(c.visibleVersions, admission.Epoch, admission.Version)
+	if first != admission.Version {
+		reportViolation(InvariantUniqueEpoch, "%s serves %s as epoch %d, which was %s", sender.Name, admission.Version, admission.Epoch, first)
+	}
+	if !isNew {
+		return
+	}
+	c.world.recordEvent("epoch visible", "epoch", admission.Epoch, "node", sender.Name)
+	c.visibleEpoch = max(c.visibleEpoch, admission.Epoch)
+	for _, other := range c.world.routers {
+		c.checkAdmission(other)
+	}
+}
+
+// checkLiveSet requires that state has applied the newest committed entry.
+func (c *checker) checkLiveSet(state *state.State) {
+	for _, checked := range c.world.routers {
+		isListed := func(holder *controlv1.Holder) bool {
+			renewal := holder.GetRenewal()
+			return renewal.GetRouter() == string(checked.Name) && renewal.GetIncarnation() == uint64(checked.incarnation) && !renewal.GetRelease()
+		}
+		if !state.IsRecovering() && !slices.ContainsFunc(state.ListHolders(), isListed) && checked.hasLease() {
+			reportViolation(InvariantLiveSet, "%s has a lease but is not a live holder", checked.Name)
+		}
+	}
+}
+
+// checkCommit requires that the entry at position has just changed the epoch of state.
+func (c *checker) checkCommit(state *state.State, generation uint64, position consensus.Position) {
+	rollout, committed := state.GetLatestRollout(), core.Epoch(state.GetDesiredState().GetEpoch())
+	c.world.recordEvent("commit: "+controlapi.FormatEnum(rollout.GetKind()), "epoch", committed)
+	c.committedEpoch = max(c.committedEpoch, committed)
+	if committed <= c.visibleEpoch {
+		reportViolation(InvariantUniqueEpoch, "epoch %d is committed after a client saw epoch %d", committed, c.visibleEpoch)
+	}
+	if rollout.GetOptions().GetStageOnly() {
+		reportViolation(InvariantCommands, "rollout %d is committed without a promotion", rollout.GetId())
+	}
+	c.checkRolloutOutcome(generation, rollout, false)
+	if rollout.GetKind() != controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY {
+		c.checkGate(state.GetDesiredState(), c.proposals[position].proposedAt)
+	}
+}
+
+func (c *checker) checkGate(desired *controlv1.DesiredState, proposedAt time.Duration) {
+	slowestClockRate := 1 - c.world.parameters.coordinator.MaxClockRateError
+	oldestSample := proposedAt - c.controlFreezeDuration - time.Duration(float64(reportLifetime)/slowestClockRate)
+	version := desired.GetCurrent().GetName()
+	undrainedCount, verifiedCount := 0, 0
+	for _, checked := range c.world.sites {
+		checked.recordVerifiedVersions()
+		verifiedAt, wasVerified := checked.verifiedAt[version]
+		isVerified := wasVerified && verifiedAt >= oldestSample
+		if !isVerified && slices.ContainsFunc(checked.routers, (*router).hasLease) {
+			reportViolation(InvariantCommitGate, "epoch %d is committed, but live site %s has not had %s on 70%% of its slots since %v",
+				desired.GetEpoch(), checked.name, version, oldestSample)
+		}
+		if !slices.Contains(desired.GetRegistry().GetDrainedSites(), string(checked.name)) {
+			undrainedCount++
+			if isVerified && checked.renewedAt >= oldestSample {
+				verifiedCount++
+			}
+		}
+	}
+	if verifiedCount == 0 || 2*verifiedCount < undrainedCount {
+		reportViolation(InvariantCommitGate, "epoch %d is committed with %d of %d equal, undrained sites live and verified", desired.GetEpoch(), verifiedCount, undrainedCount)
+	}
+}
+
+// checkCommandResult checks a definite result. rollout is nil for a rejection.
+func (c *checker) checkCommandResult(generation uint64, command *controlv1.Command, rollout *controlv1.Rollout) {
+	key := command.GetIdempotencyKey()
+	if first, _ := recordOnce(c.rolloutIDsByKey, generationKey[string]{generation, key}, rollout.GetId()); first != rollout.GetId() {
+		reportViolation(InvariantCommands, "%s returned rollout %d, and then rollout %d", key, first, rollout.GetId())
+	}
+	if command.GetAbortRollout() != nil && rollout != nil {
+		c.checkRolloutOutcome(generation, rollout, true)
+	}
+}
+
+func (c *checker) checkRolloutOutcome(generation uint64, rollout *controlv1.Rollout, isAborted bool) {
+	if first, _ := recordOnce(c.isAbortedByRollout, generationKey[uint64]{generation, rollout.GetId()}, isAborted); first != isAborted {
+		reportViolation(InvariantCommands, "rollout %d is both aborted and committed", rollout.GetId())
+	}
+}

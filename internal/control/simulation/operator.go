@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// retryInterval is how long the operator waits for a response.
+const retryInterval = 700 * time.Millisecond
+
+var (
+	// finalVersion is rolled out only after the faults.
+	finalVersion  = newVersion("final")
+	modelVersions = []*controlv1.Version{finalVersion, newVersion("v1"), newVersion("v2"), newVersion("v3")}
+)
+
+func newVersion(name string) *controlv1.Version {
+	digest := sha256.Sum256([]byte(name))
+	return &controlv1.Version{Name: name, Digest: digest[:], SizeBytes: 1}
+}
+
+// operator sends overlapping commands, and retries each until it has a result.
+type operator struct {
+	*machine
+	commandCount, pendingCount int
+	// backup is the latest output of `quorum backup`.
+	backup []byte
+	// recoveryIndexes has the recovery, if any, during which a command may exclude routers.
+	recoveryIndexes map[*controlv1.Command]uint64
+}
+
+func (o *operator) registerVersions() {
+	for _, version := range modelVersions {
+		o.executeCommand(newRegisterCommand(version), nil)
+	}
+}
+
+// registerControl adds control to the registry and sets its catchUpIndex. The
+// leader can propose to remove the node's Raft ID until the first command
+// applies, so only the second is sure to follow that removal in the log.
+func (o *operator) registerControl(control *controlNode) {
+	o.executeCommand(newAddCommand(control.Member), func() {
+		o.executeCommand(newAddCommand(control.Member), func() { control.catchUpIndex = o.world.checker.highestIndex })
+	})
+}
+
+func (o *operator) scheduleRandomCommand() {
+	o.world.runAfter(o.world.drawLogUniform(200*time.Millisecond, 6*time.Second), func() {
+		if o.world.now >= faultDuration {
+			return
+		}
+		o.scheduleRandomCommand()
+		o.executeCommand(o.drawCommand(), nil)
+		if leader := o.world.findLeader(); leader != nil && (o.backup == nil || o.world.drawBoolean(0.05)) {
+			backup, err := leader.replica.EncodeBackup()
+			requireSuccess(err)
+			o.backup = backup
+		}
+	})
+}
+
+func (o *operator) drawCommand() *controlv1.Command {
+	w := o.world
+	version := chooseOne(w.random, modelVersions[1:]...).GetName()
+	switch draw := w.random.Float64(); {
+	case draw < 0.45:
+		return newStartCommand(version, &controlv1.RolloutOptions{StageOnly: w.drawBoolean(0.25), Urgent: w.drawBoolean(0.5)})
+	case draw < 0.7:
+		undo := &controlv1.UndoRollout{Version: chooseOne(w.random, "", version)}
+		return &controlv1.Command{Operation: &controlv1.Command_UndoRollout{UndoRollout: undo}}
+	case draw < 0.92:
+		return &controlv1.Command{Operation: &controlv1.Command_PromoteRollout{PromoteRollout: &controlv1.PromoteRollout{}}}
+	default:
+		return newAbortCommand()
+	}
+}
+
+// executeCommand calls onResult, unless it is nil, once command has succeeded or is rejected.
+func (o *operator) executeCommand(command *controlv1.Command, onResult func()) {
+	o.commandCount++
+	o.pendingCount++
+	command.IdempotencyKey = fmt.Sprint("command", o.commandCount)
+	o.world.logger.Info("command sent", "key", command.GetIdempotencyKey(), "operation", fmt.Sprintf("%T", command.GetOperation()))
+	(&commandCall{operator: o, command: command, onResult: onResult}).sendAttempt()
+}
+
+type commandCall struct {
+	*operator
+	command   *controlv1.Command
+	onResult  func()
+	hasResult bool
+}
+
+func (c *commandCall) sendAttempt() {
+	if c.hasResult {
+		return
+	}
+	c.setTimer(retryInterval, c.sendAttempt)
+	c.world.callLeader(c.machine, func(server *controlNode) {
+		if !c.isPermitted(server.application.GetState().GetRecoveryIndex()) {
+			return
+		}
+		request := &controlv1.ExecuteRequest{Command: c.command, Actor: string(c.Name)}
+		server.application.Execute(request, func(response *controlv1.ExecuteResponse, err error) {
+			if _, isRejected := errors.AsType[leader.RejectionError](err); err == nil || isRejected {
+				c.world.checker.checkCommandResult(server.application.cursor.Generation, c.command, response.GetRollout())
+				c.world.network.sendMessage(server.machine, c.machine, c.handleResult)
+			}
+		})
+	})
+}
+
+// isPermitted withholds an unrelated drain or removal during a recovery. There it
+// would assert that the router's epoch record is not needed.
+func (c *commandCall) isPermitted(recoveryIndex uint64) bool {
+	excludesRouters := c.command.GetDrainSite().GetDrained() || c.command.GetRemoveNode() != nil
+	return !excludesRouters || recoveryIndex == 0 || recoveryIndex == c.recoveryIndexes[c.command]
+}
+
+func (c *commandCall) handleResult() {
+	if c.hasResult {
+		return
+	}
+	c.hasResult = true
+	c.pendingCount--
+	if c.onResult != nil {
+		c.onResult()
+	}
+}
+
+func newRegisterCommand(version *controlv1.Version) *controlv1.Command {
+	return &controlv1.Command{Operation: &controlv1.Command_RegisterVersion{RegisterVersion: &controlv1.RegisterVersion{Version: version}}}
+}
+
+func newStartCommand(version string, options *controlv1.RolloutOptions) *controlv1.Command {
+	return &controlv1.Command{Operation: &controlv1.Command_StartRollout{StartRollout: &controlv1.StartRollout{Version: version, Options: options}}}
+}
+
+func newAbortCommand() *controlv1.Command {
+	return &controlv1.Command{Operation: &controlv1.Command_AbortRollout{AbortRollout: &controlv1.AbortRollout{}}}
+}
+
+func newDrainCommand(site string, isDrained bool) *controlv1.Command {
+	return &controlv1.Command{Operation: &controlv1.Command_DrainSite{DrainSite: &controlv1.DrainSite{Name: site, Drained: isDrained}}}
+}
+
+func newAddCommand(member core.Member) *controlv1.Command {
+	members := controlapi.EncodeMembers([]core.Member{member})
+	return &controlv1.Command{Operation: &controlv1.Command_AddNodes{AddNodes: &controlv1.AddNodes{Members: members}}}
+}
+
+func newRemoveCommand(name core.NodeName) *controlv1.Command {
+	return &controlv1.Command{Operation: &controlv1.Command_RemoveNode{RemoveNode: &controlv1.RemoveNode{Name: string(name)}}}
+}

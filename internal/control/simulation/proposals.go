@@ -1,0 +1,39 @@
+package simulation
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// expiryGracePeriod is the documented time after an election without expiries, on the leader's clock.
+const expiryGracePeriod = 2 * time.Second
+
+type proposalRecord struct {
+	data       []byte
+	proposedAt time.Duration
+}
+
+// checkProposal records an entry that its proposer appended after leading for tenure.
+func (c *checker) checkProposal(position consensus.Position, data []byte, tenure time.Duration) {
+	c.proposals[position] = proposalRecord{data, c.world.now}
+	if tenure < expiryGracePeriod && decodeEntry(data).GetExpireLease() != nil {
+		reportViolation(InvariantExpiryGrace, "the leader of term %d proposes an expiry after %v", position.Term, tenure)
+	}
+}
+
+// checkEntryPosition exempts cancellations: the winner of an urgent failover appends one without consensus.Log.
+func (c *checker) checkEntryPosition(entry consensus.Entry) {
+	if !bytes.Equal(c.proposals[entry.Position].data, entry.Data) && decodeEntry(entry.Data).GetCancelRelease() == nil {
+		reportViolation(InvariantLocalProposal, "entry %+v was not proposed at that position", entry.Position)
+	}
+}
+
+func decodeEntry(data []byte) *controlv1.Entry {
+	entry, err := state.DecodeEntry(data)
+	requireSuccess(err)
+	return entry
+}

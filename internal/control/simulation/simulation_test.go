@@ -1,0 +1,134 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/leader"
+)
+
+const defaultSeedCount = 400
+
+var (
+	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of seeds that TestSeeds runs")
+	firstSeed       = flag.Uint64("first-seed", 1, "first seed that TestSeeds runs")
+	ignoresLiveness = flag.Bool("ignore-liveness", false, "let TestSeeds fail only on a violation of safety")
+	replaySeed      = flag.Uint64("replay", 0, "seed whose trace TestReplay prints")
+)
+
+func TestMain(m *testing.M) {
+	// Runs allocate quickly and retain little, so the default setting collects too often.
+	debug.SetGCPercent(1600)
+	m.Run()
+}
+
+func TestSeeds(t *testing.T) {
+	var mutex sync.Mutex
+	total, failures := Statistics{}, map[uint64]error{}
+	runs, ctx := errgroup.WithContext(t.Context())
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+		runs.Go(func() error {
+			statistics, err := Run(seed, nil)
+			if violation, _ := errors.AsType[Violation](err); *ignoresLiveness && violation.Invariant == InvariantLiveness {
+				err = nil
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, count := range statistics {
+				total[name] += count
+			}
+			if err != nil {
+				failures[seed] = err
+			}
+			return err
+		})
+	}
+	if runs.Wait() != nil {
+		seed := slices.Min(slices.Collect(maps.Keys(failures)))
+		t.Fatalf("%v\nreplay: go test ./internal/control/simulation -v -run TestReplay -replay %d", failures[seed], seed)
+	}
+	for _, name := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%10d %s", total[name], name)
+	}
+	if *seedCount >= defaultSeedCount {
+		requireCoverage(t, total)
+	}
+}
+
+// requireCoverage fails if the runs passed only because they avoided a fault or a protocol path.
+func requireCoverage(t *testing.T, total Statistics) {
+	names := []string{
+		"commit: rollout", "commit: rollback", "commit: recovery", "override", "restore from backup", "control node recovered",
+		"cutover: scheduled to active", "cutover: releasing to active", "cutover: release_canceled to active",
+		"cutover: released in a later attempt",
+	}
+	for _, kind := range listFaultKinds() {
+		names = append(names, "fault: "+kind.name)
+	}
+	for _, name := range names {
+		require.Positive(t, total[name], "count of %q", name)
+	}
+}
+
+func TestReplay(t *testing.T) {
+	if *replaySeed != 0 {
+		_, err := Run(*replaySeed, t.Output())
+		require.NoError(t, err)
+		return
+	}
+	for seed := range uint64(20) {
+		var first, second bytes.Buffer
+		expectedStatistics, err := Run(seed, nil)
+		require.NoError(t, err)
+		for _, trace := range []*bytes.Buffer{&first, &second} {
+			statistics, err := Run(seed, trace)
+			require.NoError(t, err)
+			require.Equal(t, expectedStatistics, statistics)
+		}
+		require.Equal(t, first.String(), second.String(), "traces of seed %d", seed)
+	}
+}
+
+// TestFailoverTime measures virtual time from the leader's crash until a new
+// leader has committed an entry, with the default configuration.
+func TestFailoverTime(t *testing.T) {
+	for _, minRoundTrip := range []time.Duration{80 * time.Millisecond, 250 * time.Millisecond} {
+		var durations []time.Duration
+		for seed := range *seedCount {
+			durations = append(durations, measureFailover(t, seed, minRoundTrip))
+		}
+		slices.Sort(durations)
+		t.Logf("round trips of %v to 250ms: median %v, p99 %v, maximum %v",
+			minRoundTrip, durations[len(durations)/2], durations[len(durations)*99/100], slices.Max(durations))
+		require.Less(t, slices.Max(durations), leader.DefaultConfig().LeaseTTL/2)
+	}
+}
+
+func measureFailover(t *testing.T, seed uint64, minRoundTrip time.Duration) time.Duration {
+	w := newWorld(rand.New(rand.NewPCG(seed, 0)), parameters{
+		controlCount: 5, siteCount: 5, coordinator: leader.DefaultConfig(), raft: consensus.DefaultConfig(),
+		minRoundTrip: minRoundTrip, maxRoundTrip: 250 * time.Millisecond,
+	}, nil)
+	w.startFleet()
+	hasLeader := func() bool { return w.findLeader() != nil }
+	require.True(t, w.runUntil(time.Minute, hasLeader))
+	w.runFor(w.drawUniform(4*time.Second, 5*time.Second))
+	crashedAt := w.now
+	w.findLeader().crashProcess()
+	require.True(t, w.runUntil(time.Minute, hasLeader))
+	return w.now - crashedAt
+}

@@ -1,0 +1,442 @@
+# Each mutation removes one safety rule from the production code. Paths are
+# relative to internal/, and each `old` text must occur exactly once in its file.
+
+# Leases.
+- name: grant-before-commit
+  rule: A renewal is answered only after it commits.
+  edits:
+    - file: control/leader/renewals.go
+      old: "batch.Renewals = append("
+      new: "renewal.reply(s.newRenewResponse(renewal, 0), nil); batch.Renewals = append("
+- name: holders-keyed-by-name
+  rule: Holders are keyed by process incarnation.
+  edits:
+    - file: control/state/leases.go
+      old: " && holder.GetRenewal().GetIncarnation() == incarnation"
+      new: ""
+- name: response-of-other-incarnation
+  rule: A router accepts only the grants of its own incarnation.
+  edits:
+    - file: lease/holder.go
+      old: " || response.GetIncarnation() != uint64(h.incarnation)"
+      new: ""
+- name: no-sequence-numbers
+  rule: A sequence number matches a grant to its request.
+  edits:
+    - file: lease/holder.go
+      old: "isPending := h.pendingRequests[response.GetSequence()]"
+      new: "isPending := h.pendingRequests[h.sequence]"
+- name: expiry-from-receipt
+  rule: Expiry counts from when the request was sent.
+  edits:
+    - file: lease/holder.go
+      old: "applyGrant(request.sentAt, now, grant)"
+      new: "applyGrant(now, now, grant)"
+- name: not-before-from-send
+  rule: Not-before counts from when the response was received.
+  edits:
+    - file: lease/lease.go
+      old: "receivedAt.Boot.Add("
+      new: "sentAt.Boot.Add("
+- name: no-expiry-margin
+  rule: An expiry is shortened by the clock rate error.
+  edits:
+    - file: control/leader/config.go
+      old: " / c.getRateRatio()"
+      new: ""
+- name: no-not-before-margin
+  rule: A not-before time is lengthened by the clock rate error.
+  edits:
+    - file: control/leader/config.go
+      old: " * c.getRateRatio()"
+      new: ""
+- name: no-check-at-admission
+  rule: The lease is checked at every admission.
+  edits:
+    - file: lease/lease.go
+      old: "case l.expiry.HasPassed(now):"
+      new: "case false:"
+- name: no-wall-clock
+  rule: A forward jump of the wall clock counts as expiry.
+  edits:
+    - file: core/clock/deadline.go
+      old: "now.Wall.Sub(d.Start.Wall)"
+      new: "0"
+- name: no-boot-clock
+  rule: Deadlines use the boot clock, which never steps backward.
+  edits:
+    - file: core/clock/deadline.go
+      old: "now.Boot.Sub(d.Start.Boot)"
+      new: "0"
+- name: no-append-time-bound
+  rule: A control node bounds a lease by when it appended the grant.
+  edits:
+    - file: control/leader/coordinator.go
+      old: "if holder.GetGrantIndex() == committed.Index {"
+      new: "if holder.GetGrantIndex() == committed.Index && c.leader != nil {"
+- name: no-start-time-bound
+  rule: After a restart or a snapshot, the node's own start time is the bound.
+  edits:
+    - file: control/consensus/snapshot.go
+      old: ", AppendedAt: r.readClock()"
+      new: ""
+- name: expiry-names-no-grant
+  rule: An expiry names the grant that it expires.
+  edits:
+    - file: control/state/leases.go
+      old: "holder.GetGrantIndex() != expiry.GetGrantIndex()"
+      new: "false"
+- name: no-expiry-grace-period
+  rule: A new leader expires nobody for two renewal periods.
+  edits:
+    - file: control/leader/renewals.go
+      old: "s.now.Sub(s.electedAt) < expiryGracePeriod || "
+      new: ""
+- name: drain-leaves-live-set
+  rule: Drain and remove only stop renewals.
+  edits:
+    - file: control/state/gate.go
+      old: "if isLive {"
+      new: "if isLive && !site.IsDrained {"
+- name: admission-after-release
+  rule: A router stops admitting before it releases its lease.
+  edits:
+    - file: lease/holder.go
+      old: "h.isReleased = true\n\th.lease.revoke()"
+      new: "h.isReleased = true"
+
+# Commit gate.
+- name: gate-outside-state-machine
+  rule: The gate is evaluated when the commit entry applies.
+  edits:
+    - file: control/state/cutover.go
+      old: "if !gate.Passes() {"
+      new: "if false {"
+- name: gate-at-69-percent
+  rule: Each live site needs 70% of its slots.
+  edits:
+    - file: controlapi/capacity.go
+      old: "GatePercent = 70"
+      new: "GatePercent = 69"
+- name: dead-workers-not-counted
+  rule: Dead workers stay in the denominator.
+  edits:
+    - file: control/state/gate.go
+      old: "g.Capacity.GetVerifiedSlots(), g.RegisteredSlots"
+      new: "g.Capacity.GetVerifiedSlots(), g.Capacity.GetRunningSlots()"
+- name: unloaded-workers-counted
+  rule: A worker that can hold two versions counts only once it has loaded the target.
+  edits:
+    - file: controlapi/capacity.go
+      old: "worker.GetSingleResident() && "
+      new: ""
+- name: stale-reports-counted
+  rule: The commit entry names the oldest index that is fresh.
+  edits:
+    - file: control/state/gate.go
+      old: "max(oldestFreshIndex, "
+      new: "max(0, "
+- name: silent-site-passes
+  rule: A live site with no fresh report blocks.
+  edits:
+    - file: control/state/gate.go
+      old: "g.Capacity != nil &&"
+      new: "g.Capacity == nil ||"
+- name: reports-added-up
+  rule: Two routers' reports are never added up.
+  edits:
+    - file: control/state/gate.go
+      old: "siteGate.Capacity = capacity"
+      new: "siteGate.Capacity = &controlv1.SiteCapacity{VerifiedSlots: capacity.GetVerifiedSlots() + siteGate.Capacity.GetVerifiedSlots()}"
+- name: vacuous-gate
+  rule: Live sites must hold half of the undrained slots.
+  edits:
+    - file: control/state/gate.go
+      old: " && 2*g.LiveSlots >= g.FleetSlots"
+      new: ""
+
+# Cutover.
+- name: fence-before-longest-ttl
+  rule: The fence is the commit's time plus the longest outstanding TTL.
+  edits:
+    - file: control/state/cutover.go
+      old: "durationpb.New(t.getLongestTTL())"
+      new: "durationpb.New(t.getLongestTTL() / 2)"
+- name: previous-epoch-past-fence
+  rule: A grant allows the previous epoch only until the fence.
+  edits:
+    - file: control/leader/renewals.go
+      old: "min(l.fence.GetRemaining(receivedAt), l.config.LeaseTTL)"
+      new: "l.config.LeaseTTL"
+- name: first-byte-not-held
+  rule: The new epoch's first byte is held until the latest estimate of the fence.
+  edits:
+    - file: lease/lease.go
+      old: "return max(l.notBefore.Sub(now.Boot), 0)"
+      new: "return 0"
+- name: fence-survives-failed-gate
+  rule: The fence belongs to one commit entry, and a failed gate discards it.
+  edits:
+    - file: control/leader/cutover.go
+      old: "\"error\", outcome.rejection)\n\t\t\t\treturn\n\t\t\t}"
+      new: "\"error\", outcome.rejection) }; if s.fence.epoch == commit.GetEpoch() { return }"
+- name: new-leader-extends-previous
+  rule: Only the leader that fixed the fence extends the previous epoch.
+  edits:
+    - file: control/leader/renewals.go
+      old: "fenceTime, isExact := l.getFence()"
+      new: "fenceTime, _ := l.getFence(); isExact := true"
+    - file: control/leader/renewals.go
+      old: "l.fence.GetRemaining(receivedAt)"
+      new: "min(fenceTime.Sub(receivedAt.Boot), map[bool]time.Duration{true: l.fence.GetRemaining(receivedAt), false: time.Hour}[l.fence.epoch == desired.GetEpoch()])"
+- name: new-leader-ignores-fence
+  rule: A new leader bounds the fence by when it appended the commit.
+  edits:
+    - file: control/leader/coordinator.go
+      old: "c.fenceAppendedAt = committed.AppendedAt"
+      new: ""
+- name: proposals-forwarded
+  rule: A deposed leader's proposal never reaches its successor's log.
+  edits:
+    - file: control/consensus/replica.go
+      old: "DisableProposalForwarding: true"
+      new: "DisableProposalForwarding: false"
+    - file: control/consensus/replica.go
+      old: "!r.isLeading() || r.raft.Propose(data)"
+      new: "r.raft.Propose(data)"
+    - file: control/consensus/replica.go
+      old: "r.publishLeadership()\n\t\tr.options.Application.Advance(r)"
+      new: "r.options.Application.Advance(r); r.publishLeadership()"
+  # The last two edits remove further guards: Propose checks the leadership, and
+  # the application learns of its end before it can propose.
+- name: activation-before-fence
+  rule: A scheduled activation waits for the fence.
+  edits:
+    - file: control/leader/cutover.go
+      old: "s.now >= fenceTime"
+      new: "s.now >= fenceTime.Add(-lease.RenewalInterval)"
+- name: commit-before-activation
+  rule: The next commit fails until the epoch is active.
+  edits:
+    - file: control/state/cutover.go
+      old: "if controlapi.IsCutoverPending(t.desired) {"
+      new: "if false {"
+    - file: control/leader/rollout.go
+      old: "!controlapi.IsCutoverPending(a.state.GetDesiredState())"
+      new: "!controlapi.IsCutoverPending(nil)"
+- name: abort-after-commit
+  rule: An abort fails after the commit.
+  edits:
+    - file: control/state/rollouts.go
+      old: "case rollout.GetEpoch() != 0:"
+      new: "case false:"
+- name: commit-without-promotion
+  rule: A stage-only rollout does not commit.
+  edits:
+    - file: control/state/cutover.go
+      old: "if rollout.GetOptions().GetStageOnly() {"
+      new: "if false {"
+- name: commit-names-no-rollout
+  rule: A commit names its rollout and the expected epoch.
+  edits:
+    - file: control/state/cutover.go
+      old: "t.requireStaging(commit.GetRolloutId())"
+      new: "t.GetLatestRollout(), error(nil)"
+    - file: control/state/cutover.go
+      old: "if commit.GetEpoch() != t.GetNextEpoch() {"
+      new: "if false {"
+    - file: control/state/gate.go
+      old: "bytes.Equal(capacity.GetDigest(), s.desired.GetTarget().GetDigest())"
+      new: "bytes.Equal(nil, nil)"
+  # The last edit removes a second guard: reports must name the target version.
+- name: no-idempotency-keys
+  rule: Commands carry idempotency keys.
+  edits:
+    - file: control/state/command.go
+      old: "return result.GetIdempotencyKey() == key"
+      new: "return false"
+
+# Early release.
+- name: activation-without-releases
+  rule: An early activation applies only if every holder has released or expired.
+  edits:
+    - file: control/state/cutover.go
+      old: "holder.MustRelease = IsLive(holder)"
+      new: "holder.MustRelease = IsLive(holder) && holder != t.ListHolders()[0]"
+- name: admission-while-releasing
+  rule: A router that has released the previous epoch queues new requests.
+  edits:
+    - file: lease/lease.go
+      old: "case l.isReleasing():"
+      new: "case false:"
+- name: activation-after-cancel
+  rule: The first of Cancel and Activate wins.
+  edits:
+    - file: control/state/cutover.go
+      old: "t.requirePhase(activate.GetEpoch(), controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING)"
+      new: "error(nil)"
+    - file: control/leader/cutover.go
+      old: "if isPending(s.leader, (*controlv1.Entry).GetCancelRelease) {"
+      new: "if false {"
+    - file: control/leader/cutover.go
+      old: "case s.now >= s.releaseDeadline:"
+      new: "case s.now >= s.releaseDeadline && !isPending(s.leader, (*controlv1.Entry).GetCancelRelease):"
+- name: release-names-no-attempt
+  rule: A release counts only for the attempt that it names.
+  edits:
+    - file: control/state/cutover.go
+      old: " && renewal.GetReleaseAttempt() == s.desired.GetReleaseAttempt()"
+      new: ""
+- name: release-survives-cancel
+  rule: Each attempt needs a new release from every holder.
+  edits:
+    - file: control/state/cutover.go
+      old: "holder.MustRelease = IsLive(holder)"
+      new: "holder.MustRelease = IsLive(holder) && (attempt == 0 || holder.MustRelease)"
+- name: previous-epoch-after-begin
+  rule: Grants after Begin carry no previous epoch.
+  edits:
+    - file: control/leader/renewals.go
+      old: " && desired.GetPhase() != controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING"
+      new: ""
+    - file: lease/lease.go
+      old: "case l.isReleasing():"
+      new: "case false:"
+    - file: lease/lease.go
+      old: "l.phase = desired.GetPhase()"
+      new: "l.phase = desired.GetPhase(); if l.isReleasing() { l.previousExpiry = clock.Deadline{} }"
+  # The last two edits remove a second guard: the router now drops the previous
+  # epoch once, instead of checking the phase at every admission.
+- name: cancel-extends-deadline
+  rule: Cancel restores only the deadline that a router already held.
+  edits:
+    - file: lease/lease.go
+      old: "l.phase = desired.GetPhase()"
+      new: "if l.isReleasing() { l.previousExpiry = l.expiry }; l.phase = desired.GetPhase()"
+- name: lower-index-state
+  rule: A router ignores a state with a lower log index.
+  edits:
+    - file: lease/holder.go
+      old: "if desired.GetLogIndex() <= h.stateIndex {"
+      new: "if desired == nil || desired.GetLogIndex() == h.stateIndex {"
+- name: lower-index-grant
+  rule: A grant with a lower log index extends only the epoch at which it was issued.
+  edits:
+    - file: lease/holder.go
+      old: "response.GetDesiredState().GetLogIndex() < h.stateIndex"
+      new: "false"
+
+# Control storage and recovery.
+- name: empty-disk-bootstraps
+  rule: An empty data directory never bootstraps a group.
+  edits:
+    - file: control/consensus/replica.go
+      old: "now := options.Clock.Now().Boot"
+      new: "empty, _ := options.Application.EncodeSnapshot(); _ = BootstrapStorage(options.Storage, options.Name, []core.Member{{Name: options.Name}}, empty); state, _ = options.Storage.Load(); now := options.Clock.Now().Boot"
+- name: no-start-up-poll
+  rule: A starting member processes no Raft message until it has polled its peers.
+  edits:
+    - file: control/consensus/poll.go
+      old: "|| !r.isPollComplete()"
+      new: ""
+- name: term-not-persisted
+  rule: A starting member persists the highest reported term.
+  edits:
+    - file: control/consensus/poll.go
+      old: "r.persistTerm(floor.term)"
+      new: "error(nil)"
+- name: poll-without-majority
+  rule: A poll that lacks a peer needs a majority of voting members.
+  edits:
+    - file: control/consensus/poll.go
+      old: "votingCount > voterCount/2 && hasLeaderAnswered"
+      new: "hasLeaderAnswered"
+- name: poll-without-leader
+  rule: That majority includes the leader of the highest term.
+  edits:
+    - file: control/consensus/poll.go
+      old: "votingCount > voterCount/2 && hasLeaderAnswered"
+      new: "votingCount > voterCount/2"
+- name: poll-without-every-peer
+  rule: Without a voting majority, a poll needs every peer.
+  edits:
+    - file: control/consensus/poll.go
+      old: "len(r.listMissingPeers()) == 0"
+      new: "len(r.listMissingPeers()) <= 1"
+- name: poll-accepts-old-reports
+  rule: A poll counts only the answers to this process.
+  edits:
+    - file: control/consensus/poll.go
+      old: "report.GetPoll().GetIncarnation() != r.incarnation || r.isExpired(report)"
+      new: "false"
+    - file: control/consensus/poll.go
+      old: "getPollTime(report) >= r.earliestPollTime"
+      new: "report != nil"
+    - file: control/consensus/poll.go
+      old: "r.readClock() < r.earliestPollTime"
+      new: "false"
+- name: poll-spans-peer-restart
+  rule: A poll starts over when a peer restarts.
+  edits:
+    - file: control/consensus/poll.go
+      old: "r.earliestPollTime = max(r.earliestPollTime, r.readClock())"
+      new: ""
+- name: vote-in-polled-term
+  rule: After a poll, a member votes only in later terms.
+  edits:
+    - file: control/consensus/election.go
+      old: "message.GetTerm() > r.floor.term && "
+      new: ""
+- name: vote-below-best-log
+  rule: After a poll, a member votes only for logs as new as the best reported one.
+  edits:
+    - file: control/consensus/poll.go
+      old: "r.floor = floor"
+      new: "r.floor.term = floor.term"
+- name: votes-never-expire
+  rule: A candidate counts a vote only for a time shorter than a restart.
+  edits:
+    - file: control/consensus/election.go
+      old: "!r.election.votesExpiry.HasPassed(r.options.Clock.Now())"
+      new: "true"
+- name: same-raft-id-after-loss
+  rule: A member that lost entries rejoins under a new Raft ID.
+  edits:
+    - file: control/consensus/replica.go
+      old: "r.hasLostEntries(message)"
+      new: "false"
+- name: no-wait-after-override
+  rule: After an override, nothing is granted for one TTL.
+  edits:
+    - file: control/leader/recovery.go
+      old: "s.getRecoveryWait(s.now) > 0 || "
+      new: ""
+- name: epoch-records-ignored
+  rule: The epoch after an override is above every persisted one.
+  edits:
+    - file: control/state/recovery.go
+      old: "max(newest.GetHighestEpoch(), reported.GetHighestEpoch())"
+      new: "newest.GetHighestEpoch()"
+
+# Code that the simulation does not run. The named unit test must fail instead.
+- name: silent-workers-reported
+  rule: A report counts only workers that were heard from within 2 s.
+  unit_test: {package: router/dispatch, name: TestReportOmitsWorkerAfterTwoSecondsOfSilence}
+  edits:
+    - file: router/dispatch/worker.go
+      old: " || connected.client.SinceLastReceive() > reportMaxSilence"
+      new: ""
+- name: worker-ignores-digest
+  rule: A worker refuses a request unless it has loaded exactly that digest.
+  unit_test: {package: worker, name: TestThirdVersionWaitsForTheOldestToDrain}
+  edits:
+    - file: worker/streams.go
+      old: "digest, err := core.DigestFromBytes(request.Digest)"
+      new: "digest, err := core.DigestFromBytes(request.Digest); if t.instances[digest] == nil { for digest = range t.instances {} }"
+- name: state-machine-version-ignored
+  rule: A control node does not apply an entry of a newer state machine version.
+  unit_test: {package: control/state, name: TestOtherStateMachineVersionIsAnError}
+  edits:
+    - file: control/state/state.go
+      old: "core.CheckFormatVersion(message.GetStateMachineVersion(), StateMachineVersion)"
+      new: "nil"

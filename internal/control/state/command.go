@@ -1,0 +1,85 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// maxCommandResults is how many commands' idempotency keys are remembered.
+	maxCommandResults      = 4096
+	maxIdempotencyKeyBytes = 128
+	// maxTextLength limits stored text that can contain an operator's input, in characters.
+	maxTextLength = 1024
+)
+
+// executeOnce returns the first result of command's idempotency key. Rejections
+// are remembered too, or a delayed duplicate could succeed after the operator
+// was told that the command failed.
+func (t transition) executeOnce(command *controlv1.Command) (*controlv1.Rollout, error) {
+	key := command.GetIdempotencyKey()
+	if key == "" || len(key) > maxIdempotencyKeyBytes {
+		return nil, fmt.Errorf("idempotency_key has %d bytes, expected 1 to %d", len(key), maxIdempotencyKeyBytes)
+	}
+	result := find(t.snapshot.GetCommandResults(), func(result *controlv1.CommandResult) bool { return result.GetIdempotencyKey() == key })
+	if result == nil {
+		rollout, err := t.execute(command)
+		result = &controlv1.CommandResult{IdempotencyKey: key, RolloutId: rollout.GetId()}
+		if err != nil {
+			result.Rejection = truncateText(err.Error())
+		}
+		t.snapshot.CommandResults = appendBounded(t.snapshot.GetCommandResults(), result, maxCommandResults)
+	}
+	if result.GetRejection() != "" {
+		return nil, errors.New(result.GetRejection())
+	}
+	return t.FindRollout(result.GetRolloutId()), nil
+}
+
+func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, error) {
+	// Recovery can need these commands, to exclude routers that will not return.
+	switch operation := command.GetOperation().(type) {
+	case *controlv1.Command_AddNodes:
+		return nil, t.addNodes(operation.AddNodes.GetMembers())
+	case *controlv1.Command_RemoveNode:
+		return nil, t.removeNode(operation.RemoveNode.GetName())
+	case *controlv1.Command_DrainNode:
+		return nil, t.drainNode(operation.DrainNode)
+	case *controlv1.Command_DrainSite:
+		return nil, t.drainSite(operation.DrainSite)
+	case *controlv1.Command_RemoveSite:
+		return nil, t.removeSite(operation.RemoveSite.GetName())
+	}
+	if t.IsRecovering() {
+		return nil, errors.New("the control group is recovering from an override or a restore: `gulmora status` shows what it waits for")
+	}
+	switch operation := command.GetOperation().(type) {
+	case *controlv1.Command_RegisterVersion:
+		return nil, t.registerVersion(operation.RegisterVersion.GetVersion())
+	case *controlv1.Command_RemoveVersion:
+		return nil, t.removeVersion(operation.RemoveVersion.GetName())
+	case *controlv1.Command_StartRollout:
+		return t.startRollout(operation.StartRollout)
+	case *controlv1.Command_UndoRollout:
+		return t.undoRollout(operation.UndoRollout)
+	case *controlv1.Command_PromoteRollout:
+		return t.promoteRollout(operation.PromoteRollout)
+	case *controlv1.Command_AbortRollout:
+		return t.abortRollout(operation.AbortRollout)
+	default:
+		return nil, errors.New("the command has no operation that this binary knows")
+	}
+}
+
+func truncateText(text string) string { return fmt.Sprintf("%.*s", maxTextLength, text) }
+
+// find returns the first message that matches, or nil.
+func find[Message any](messages []*Message, matches func(*Message) bool) *Message {
+	if index := slices.IndexFunc(messages, matches); index >= 0 {
+		return messages[index]
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// Gate is the input of the decision to commit the target version.
+type Gate struct {
+	// Sites are the live sites, sorted by name.
+	Sites []SiteGate
+	// LiveSlots and FleetSlots are the undrained slots of live sites and of all sites.
+	LiveSlots, FleetSlots int64
+}
+
+// SiteGate is one live site's part of a Gate.
+type SiteGate struct {
+	Site
+	// Capacity is the best fresh report of a single router, or nil if there is none.
+	Capacity *controlv1.SiteCapacity
+}
+
+// Passes reports whether the site has verified enough of its registered slots.
+func (g SiteGate) Passes() bool {
+	return g.Capacity != nil && controlapi.MeetsGate(g.Capacity.GetVerifiedSlots(), g.RegisteredSlots)
+}
+
+// IsSiteLive reports whether a router of the named site holds a lease.
+func (g Gate) IsSiteLive(name string) bool {
+	return slices.ContainsFunc(g.Sites, func(site SiteGate) bool { return site.Name == name })
+}
+
+// CoversFleet reports whether live sites hold at least half of the undrained slots.
+func (g Gate) CoversFleet() bool { return g.LiveSlots > 0 && 2*g.LiveSlots >= g.FleetSlots }
+
+// Passes reports whether the target may commit.
+func (g Gate) Passes() bool {
+	return g.CoversFleet() && !slices.ContainsFunc(g.Sites, func(site SiteGate) bool { return !site.Passes() })
+}
+
+// EvaluateGate reads each holder's report through getRenewal. A commit uses the
+// logged reports. The leader predicts the result from reports that it has
+// received, which saves waiting for them to commit.
+func (s *State) EvaluateGate(oldestFreshIndex uint64, getRenewal func(*controlv1.Holder) *controlv1.Renewal) Gate {
+	// An older report describes an earlier rollout or other registered slots.
+	oldestFreshIndex = max(oldestFreshIndex, s.GetStagingRollout().GetId(), s.desired.GetRegistry().GetLogIndex())
+	var gate Gate
+	for _, site := range s.sites {
+		gate.FleetSlots += site.UndrainedSlots
+		siteGate, isLive := SiteGate{Site: site}, false
+		for _, holder := range s.ListHolders() {
+			if holder.GetSite() != site.Name || !IsLive(holder) {
+				continue
+			}
+			isLive = true
+			renewal := getRenewal(holder)
+			capacity := renewal.GetCapacity()
+			isFresh := renewal.GetSeenIndex() >= oldestFreshIndex && bytes.Equal(capacity.GetDigest(), s.desired.GetTarget().GetDigest())
+			if isFresh && capacity.GetVerifiedSlots() >= siteGate.Capacity.GetVerifiedSlots() {
+				siteGate.Capacity = capacity
+			}
+		}
+		if isLive {
+			gate.Sites = append(gate.Sites, siteGate)
+			gate.LiveSlots += site.UndrainedSlots
+		}
+	}
+	return gate
+}
+
+func (g Gate) listShares() []*controlv1.SiteShare {
+	shares := make([]*controlv1.SiteShare, len(g.Sites))
+	for index, site := range g.Sites {
+		shares[index] = &controlv1.SiteShare{Site: site.Name, VerifiedSlots: site.Capacity.GetVerifiedSlots(), RegisteredSlots: site.RegisteredSlots}
+	}
+	return shares
+}

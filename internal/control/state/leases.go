@@ -1,0 +1,99 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// ListHolders returns the router incarnations whose expiry is not logged. A
+// released one remains until then, so that its delayed renewals are refused.
+func (s *State) ListHolders() []*controlv1.Holder { return s.snapshot.GetHolders() }
+
+// IsLive reports whether holder may still admit requests.
+func IsLive(holder *controlv1.Holder) bool { return !holder.GetRenewal().GetRelease() }
+
+// CheckGrant returns why renewal gets no grant, or nil. The answer does not
+// change while the entry that contains renewal applies, except by a release.
+func (s *State) CheckGrant(renewal *controlv1.Renewal) error {
+	registry := s.desired.GetRegistry()
+	router := controlapi.FindMember(registry, renewal.GetRouter())
+	switch {
+	case s.IsRecovering():
+		return errors.New("the control group is recovering from an override or a restore")
+	case !hasRole(router, core.RoleRouter):
+		return fmt.Errorf("router %q is not registered", renewal.GetRouter())
+	case controlapi.IsDrained(registry, router):
+		return fmt.Errorf("router %s or its site %s is drained", router.GetName(), router.GetSite())
+	case !IsLive(s.findHolder(renewal.GetRouter(), renewal.GetIncarnation())):
+		return errors.New("this incarnation has released its lease")
+	default:
+		return nil
+	}
+}
+
+func (s *State) findHolder(router string, incarnation uint64) *controlv1.Holder {
+	return find(s.ListHolders(), func(holder *controlv1.Holder) bool {
+		return holder.GetRenewal().GetRouter() == router && holder.GetRenewal().GetIncarnation() == incarnation
+	})
+}
+
+func (t transition) renewLeases(batch *controlv1.RenewLeases) {
+	for _, renewal := range batch.GetRenewals() {
+		if t.IsRecovering() {
+			t.recordEpoch(renewal)
+		} else {
+			t.renewLease(renewal, batch.GetTtl().AsDuration())
+		}
+	}
+}
+
+// renewLease also grants a duplicated or reordered request. That is safe,
+// because the holder counts the grant from when it sent that request.
+func (t transition) renewLease(renewal *controlv1.Renewal, ttl time.Duration) {
+	holder := t.findHolder(renewal.GetRouter(), renewal.GetIncarnation())
+	if t.CheckGrant(renewal) == nil {
+		if holder == nil {
+			holder = &controlv1.Holder{Renewal: renewal, Site: controlapi.FindMember(t.desired.GetRegistry(), renewal.GetRouter()).GetSite()}
+			t.snapshot.Holders = append(t.snapshot.Holders, holder)
+		}
+		holder.GrantIndex, holder.Epoch = t.index, t.desired.GetEpoch()
+		holder.Ttl = durationpb.New(max(ttl, holder.GetTtl().AsDuration()))
+	}
+	if holder == nil {
+		return
+	}
+	if renewal.GetSequence() > holder.GetRenewal().GetSequence() {
+		holder.Renewal = renewal
+	}
+	if t.IsPreviousEpochReleased(renewal) {
+		holder.MustRelease = false
+	}
+}
+
+func (t transition) expireLease(expiry *controlv1.ExpireLease) error {
+	holder := t.findHolder(expiry.GetRouter(), expiry.GetIncarnation())
+	if holder.GetGrantIndex() != expiry.GetGrantIndex() {
+		return fmt.Errorf("grant %d of router %s is not its latest", expiry.GetGrantIndex(), expiry.GetRouter())
+	}
+	t.snapshot.Holders = slices.DeleteFunc(t.snapshot.Holders, func(other *controlv1.Holder) bool { return other == holder })
+	return nil
+}
+
+// getLongestTTL bounds how long after now any outstanding grant can expire.
+func (s *State) getLongestTTL() time.Duration {
+	var longest time.Duration
+	for _, holder := range s.ListHolders() {
+		if IsLive(holder) {
+			longest = max(longest, holder.GetTtl().AsDuration())
+		}
+	}
+	return longest
+}

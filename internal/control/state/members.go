@@ -1,0 +1,203 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// MaxMemberCount is the size limit of a fleet.
+	MaxMemberCount = 16384
+	// MaxSlotCount is the limit of one worker's registered slots.
+	MaxSlotCount = 1 << 24
+)
+
+// Site summarizes the members that have one site name.
+type Site struct {
+	Name      string
+	IsDrained bool
+	// RegisteredSlots includes dead and drained workers.
+	RegisteredSlots int64
+	// UndrainedSlots is 0 for a drained site.
+	UndrainedSlots int64
+	WorkerCount    int64
+	// Routers is sorted.
+	Routers []string
+}
+
+// ListSites returns the sites, sorted by name.
+func (s *State) ListSites() []Site { return s.sites }
+
+func listSites(registry *controlv1.Registry) []Site {
+	var sites []Site
+	for _, member := range registry.GetMembers() {
+		index, found := searchSites(sites, member.GetSite())
+		if !found {
+			sites = slices.Insert(sites, index, Site{Name: member.GetSite(), IsDrained: slices.Contains(registry.GetDrainedSites(), member.GetSite())})
+		}
+		site := &sites[index]
+		site.RegisteredSlots += member.GetSlots()
+		if !controlapi.IsDrained(registry, member) {
+			site.UndrainedSlots += member.GetSlots()
+		}
+		if hasRole(member, core.RoleWorker) {
+			site.WorkerCount++
+		}
+		if hasRole(member, core.RoleRouter) {
+			site.Routers = append(site.Routers, member.GetName())
+		}
+	}
+	return sites
+}
+
+func searchSites(sites []Site, name string) (index int, found bool) {
+	return slices.BinarySearchFunc(sites, name, func(site Site, name string) int { return cmp.Compare(site.Name, name) })
+}
+
+func hasRole(member *controlv1.Member, role core.Role) bool { return member.GetRole() == string(role) }
+
+// editRegistry replaces the registry with an edited copy, unless edit fails.
+func (t transition) editRegistry(edit func(*controlv1.Registry) error) error {
+	registry := proto.CloneOf(t.desired.GetRegistry())
+	if err := edit(registry); err != nil {
+		return err
+	}
+	if len(controlapi.ListMembers(registry, core.RoleControl)) == 0 {
+		return errors.New("the fleet must keep at least one control node")
+	}
+	registry.LogIndex = t.index
+	t.desired.Registry, t.sites = registry, listSites(registry)
+	t.stampDesiredState()
+	return nil
+}
+
+func (t transition) addNodes(members []*controlv1.Member) error {
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		for _, member := range members {
+			if err := insertMember(registry, member); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func insertMember(registry *controlv1.Registry, message *controlv1.Member) error {
+	member := controlapi.DecodeMember(message)
+	if err := member.Validate(); err != nil {
+		return err
+	}
+	if member.SlotCount > MaxSlotCount {
+		return fmt.Errorf("node %s: slots is %d, above the limit of %d", member.Name, member.SlotCount, MaxSlotCount)
+	}
+	if len(member.Address) > maxTextLength {
+		return fmt.Errorf("node %s: address has %d bytes, above the limit of %d", member.Name, len(member.Address), maxTextLength)
+	}
+	index, found := controlapi.SearchMembers(registry, message.GetName())
+	if found {
+		if existing := controlapi.DecodeMember(registry.GetMembers()[index]); existing != member {
+			return fmt.Errorf("node %s is already registered as a %s in site %s at %s with %d slots: run `gulmora node remove %[1]s` first",
+				existing.Name, existing.Role, existing.Site, existing.Address, existing.SlotCount)
+		}
+		return nil
+	}
+	if len(registry.GetMembers()) >= MaxMemberCount {
+		return fmt.Errorf("node %s: the fleet has reached its limit of %d nodes", member.Name, MaxMemberCount)
+	}
+	registry.Members = slices.Insert(registry.Members, index, message)
+	return nil
+}
+
+func (t transition) removeNode(name string) error {
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		index, found := controlapi.SearchMembers(registry, name)
+		if !found {
+			return newUnknownNodeError(name)
+		}
+		registry.Members = slices.Delete(registry.Members, index, index+1)
+		forgetEmptySites(registry)
+		return nil
+	})
+}
+
+func (t transition) drainNode(drain *controlv1.DrainNode) error {
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		member := controlapi.FindMember(registry, drain.GetName())
+		if member == nil {
+			return newUnknownNodeError(drain.GetName())
+		}
+		if !hasRole(member, core.RoleWorker) && !hasRole(member, core.RoleRouter) {
+			return fmt.Errorf("node %s has the role %s: only workers and routers can be drained", member.GetName(), member.GetRole())
+		}
+		member.Drained = drain.GetDrained()
+		if member.Drained {
+			t.excludeFromRecovery(member.GetName())
+		}
+		return nil
+	})
+}
+
+func (t transition) drainSite(drain *controlv1.DrainSite) error {
+	site, err := t.getSite(drain.GetName())
+	if err != nil {
+		return err
+	}
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		registry.DrainedSites = slices.DeleteFunc(registry.DrainedSites, func(site string) bool { return site == drain.GetName() })
+		if drain.GetDrained() {
+			registry.DrainedSites = insertSorted(registry.DrainedSites, drain.GetName())
+			t.excludeFromRecovery(site.Routers...)
+		}
+		return nil
+	})
+}
+
+func (t transition) removeSite(name string) error {
+	site, err := t.getSite(name)
+	if err != nil {
+		return err
+	}
+	if !site.IsDrained {
+		return fmt.Errorf("site %s is not drained: run `gulmora site drain %[1]s` first", name)
+	}
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		registry.Members = slices.DeleteFunc(registry.Members, func(member *controlv1.Member) bool { return member.GetSite() == name })
+		forgetEmptySites(registry)
+		return nil
+	})
+}
+
+// forgetEmptySites keeps a later site of the same name from starting drained.
+func forgetEmptySites(registry *controlv1.Registry) {
+	registry.DrainedSites = slices.DeleteFunc(registry.DrainedSites, func(site string) bool {
+		return !slices.ContainsFunc(registry.GetMembers(), func(member *controlv1.Member) bool { return member.GetSite() == site })
+	})
+}
+
+func (s *State) getSite(name string) (Site, error) {
+	index, found := searchSites(s.sites, name)
+	if !found {
+		return Site{}, fmt.Errorf("site %q is not registered: `gulmora status` lists the sites", name)
+	}
+	return s.sites[index], nil
+}
+
+func newUnknownNodeError(name string) error {
+	return fmt.Errorf("node %q is not registered: `gulmora node list` lists the nodes", name)
+}
+
+func insertSorted(set []string, element string) []string {
+	index, found := slices.BinarySearch(set, element)
+	if found {
+		return set
+	}
+	return slices.Insert(set, index, element)
+}

@@ -1,0 +1,178 @@
+// Package state is the control group's replicated state machine: the registry,
+// leases, the commit gate, cutovers and recovery. It has no I/O and no clock,
+// so the same entries give the same state on every member.
+//
+// Decisions that depend on time, such as an expiry or a scheduled activation,
+// are made by package leader and arrive here as entries.
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// StateMachineVersion is in every entry and snapshot. It must change whenever
+	// an older binary would apply an entry differently.
+	StateMachineVersion uint32 = 2
+	// singleAttemptVersion has one attempt at early release for each cutover. Its
+	// entries and snapshots are a subset of StateMachineVersion's.
+	singleAttemptVersion uint32 = 1
+)
+
+// State is the replicated state. It is not safe for concurrent use. Messages
+// that its methods return are valid until the next Apply, and must not be modified.
+type State struct {
+	snapshot *controlv1.Snapshot
+	// desired is snapshot.DesiredState. Its Registry and Versions are replaced,
+	// never modified, so responses can share them.
+	desired *controlv1.DesiredState
+	// sites is derived from the registry, and sorted by name.
+	sites []Site
+}
+
+// transition is one entry being applied.
+type transition struct {
+	*State
+	index  uint64
+	action *controlv1.Action
+}
+
+// NewState returns a state with no members, for a node that awaits a snapshot.
+func NewState() *State {
+	desired := &controlv1.DesiredState{Registry: &controlv1.Registry{}}
+	return &State{desired: desired, snapshot: &controlv1.Snapshot{StateMachineVersion: StateMachineVersion, DesiredState: desired}}
+}
+
+// EncodeInitialSnapshot returns the snapshot of a new fleet, at log index 1.
+func EncodeInitialSnapshot(members []core.Member) ([]byte, error) {
+	initial := transition{State: NewState(), index: 1}
+	if err := initial.addNodes(controlapi.EncodeMembers(members)); err != nil {
+		return nil, err
+	}
+	return initial.EncodeSnapshot()
+}
+
+// EncodeSnapshot returns the whole state.
+func (s *State) EncodeSnapshot() ([]byte, error) { return proto.Marshal(s.snapshot) }
+
+// DecodeSnapshot is the inverse of State.EncodeSnapshot.
+func DecodeSnapshot(data []byte) (*State, error) {
+	snapshot := &controlv1.Snapshot{}
+	if err := decodeVersioned(data, snapshot); err != nil {
+		return nil, fmt.Errorf("decode control snapshot: %w", err)
+	}
+	registry := snapshot.GetDesiredState().GetRegistry()
+	if registry == nil {
+		return nil, errors.New("decode control snapshot: the registry is missing")
+	}
+	snapshot.StateMachineVersion = StateMachineVersion
+	return &State{snapshot: snapshot, desired: snapshot.GetDesiredState(), sites: listSites(registry)}, nil
+}
+
+// EncodeEntry sets entry's state machine version and encodes it.
+func EncodeEntry(entry *controlv1.Entry) ([]byte, error) {
+	entry.StateMachineVersion = StateMachineVersion
+	return proto.Marshal(entry)
+}
+
+// DecodeEntry is the inverse of EncodeEntry. A member must stop if it fails.
+func DecodeEntry(data []byte) (*controlv1.Entry, error) {
+	entry := &controlv1.Entry{}
+	if err := decodeVersioned(data, entry); err != nil {
+		return nil, fmt.Errorf("decode control log entry: %w", err)
+	}
+	return entry, nil
+}
+
+type versionedMessage interface {
+	proto.Message
+	GetStateMachineVersion() uint32
+}
+
+func decodeVersioned(data []byte, message versionedMessage) error {
+	if err := proto.Unmarshal(data, message); err != nil {
+		return err
+	}
+	if message.GetStateMachineVersion() == singleAttemptVersion {
+		return nil
+	}
+	return core.CheckFormatVersion(message.GetStateMachineVersion(), StateMachineVersion)
+}
+
+// Apply applies the entry at index, and takes ownership of it. A rollout command
+// returns its rollout. An error means that the entry was rejected, which every
+// member does alike.
+func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout, error) {
+	t := transition{State: s, index: index, action: entry.GetAction()}
+	switch operation := entry.GetOperation().(type) {
+	case *controlv1.Entry_Command:
+		return t.executeOnce(operation.Command)
+	case *controlv1.Entry_RenewLeases:
+		t.renewLeases(operation.RenewLeases)
+		return nil, nil
+	case *controlv1.Entry_ExpireLease:
+		return nil, t.expireLease(operation.ExpireLease)
+	case *controlv1.Entry_Commit:
+		return nil, t.commit(operation.Commit)
+	case *controlv1.Entry_BeginRelease:
+		return nil, t.beginRelease(operation.BeginRelease)
+	case *controlv1.Entry_CancelRelease:
+		return nil, t.cancelRelease(operation.CancelRelease)
+	case *controlv1.Entry_Activate:
+		return nil, t.activate(operation.Activate)
+	case *controlv1.Entry_Preload:
+		return nil, t.setPreload(operation.Preload)
+	case *controlv1.Entry_FinishRecovery:
+		return nil, t.finishRecovery(operation.FinishRecovery)
+	default:
+		return nil, errors.New("the entry has no operation")
+	}
+}
+
+// GetDesiredState returns the desired state of the whole fleet.
+func (s *State) GetDesiredState() *controlv1.DesiredState { return s.desired }
+
+// NewDesiredState returns the state for a node in site that has the registry of
+// registryIndex. Later entries do not change the result. It is nil during
+// recovery, when the state may be older than what the fleet serves.
+func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *controlv1.DesiredState {
+	if s.IsRecovering() {
+		return nil
+	}
+	registry := s.desired.GetRegistry()
+	desired := &controlv1.DesiredState{
+		LogIndex:           s.desired.GetLogIndex(),
+		Epoch:              s.desired.GetEpoch(),
+		Current:            s.desired.GetCurrent(),
+		PreviousEpoch:      s.desired.GetPreviousEpoch(),
+		Previous:           s.desired.GetPrevious(),
+		Target:             s.desired.GetTarget(),
+		Phase:              s.desired.GetPhase(),
+		ReleaseAttempt:     s.desired.GetReleaseAttempt(),
+		SiteBandwidthLimit: s.desired.GetSiteBandwidthLimit(),
+		PreloadWorkers: slices.DeleteFunc(slices.Clone(s.desired.GetPreloadWorkers()), func(worker string) bool {
+			return controlapi.FindMember(registry, worker).GetSite() != string(site)
+		}),
+	}
+	if registry.GetLogIndex() != registryIndex {
+		desired.Registry = registry
+	}
+	return desired
+}
+
+// stampDesiredState records that this entry changed the desired state.
+func (t transition) stampDesiredState() { t.desired.LogIndex = t.index }
+
+// appendBounded appends element, and drops the oldest elements above maxLength.
+func appendBounded[Element any](elements []Element, element Element, maxLength int) []Element {
+	elements = append(elements, element)
+	return elements[max(len(elements)-maxLength, 0):]
+}

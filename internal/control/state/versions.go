@@ -1,0 +1,92 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// MaxVersionCount is the limit of registered versions.
+	MaxVersionCount = 1024
+	// maxTombstoneCount is how many removed versions keep their names bound.
+	maxTombstoneCount = 8192
+)
+
+func (t transition) registerVersion(version *controlv1.Version) error {
+	if err := validateVersion(version); err != nil {
+		return fmt.Errorf("version: %w", err)
+	}
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		registered := findVersion(registry, version.GetName())
+		tombstone := find(registry.GetRemovedVersions(), matchTombstone(version))
+		if bound := cmp.Or(registered, tombstone.GetVersion()); bound != nil && !bytes.Equal(bound.GetDigest(), version.GetDigest()) {
+			return fmt.Errorf("version %s already has digest %s, and a name never changes its content: choose another name",
+				bound.GetName(), controlapi.GetDigest(bound).Short())
+		}
+		if registered == nil && len(registry.GetVersions()) >= MaxVersionCount {
+			return fmt.Errorf("the registry has reached its limit of %d versions: run `gulmora model remove` for old ones", MaxVersionCount)
+		}
+		insertVersion(registry, version)
+		return nil
+	})
+}
+
+func validateVersion(version *controlv1.Version) error {
+	if err := core.ValidateName(version.GetName()); err != nil {
+		return err
+	}
+	digest, err := core.DigestFromBytes(version.GetDigest())
+	if err != nil {
+		return err
+	}
+	if digest.IsZero() || version.GetSizeBytes() < 0 {
+		return fmt.Errorf("digest %s must not be zero, and size_bytes %d must not be negative", digest.Short(), version.GetSizeBytes())
+	}
+	return nil
+}
+
+func insertVersion(registry *controlv1.Registry, version *controlv1.Version) {
+	if findVersion(registry, version.GetName()) == nil {
+		registry.Versions = append(registry.Versions, version)
+		registry.RemovedVersions = slices.DeleteFunc(registry.RemovedVersions, matchTombstone(version))
+	}
+}
+
+func (t transition) removeVersion(name string) error {
+	version, err := t.getVersion(name)
+	if err != nil {
+		return err
+	}
+	if name == t.desired.GetCurrent().GetName() || name == t.desired.GetPrevious().GetName() || name == t.desired.GetTarget().GetName() {
+		return fmt.Errorf("version %s is the current, previous or target version, and cannot be removed", name)
+	}
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		registry.Versions = slices.DeleteFunc(registry.Versions, func(version *controlv1.Version) bool { return version.GetName() == name })
+		registry.RemovedVersions = appendBounded(registry.RemovedVersions, &controlv1.RemovedVersion{Version: version, LogIndex: t.index}, maxTombstoneCount)
+		return nil
+	})
+}
+
+func (s *State) getVersion(name string) (*controlv1.Version, error) {
+	version := findVersion(s.desired.GetRegistry(), name)
+	if version == nil {
+		return nil, fmt.Errorf("version %q is not registered: `gulmora model list` lists the versions, and `gulmora model push` adds one", name)
+	}
+	return version, nil
+}
+
+func findVersion(registry *controlv1.Registry, name string) *controlv1.Version {
+	return find(registry.GetVersions(), func(version *controlv1.Version) bool { return version.GetName() == name })
+}
+
+func matchTombstone(version *controlv1.Version) func(*controlv1.RemovedVersion) bool {
+	return func(removed *controlv1.RemovedVersion) bool {
+		return removed.GetVersion().GetName() == version.GetName()
+	}
+}

@@ -1,0 +1,168 @@
+// Package client calls the control group for nodes and operators.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const (
+	// hedgeDelay is how long a call waits for the preferred control node before
+	// it also asks the others. It exceeds a wide-area round trip, a batch interval and a commit.
+	hedgeDelay     = time.Second
+	attemptTimeout = 5 * time.Second
+	// retryTimeout bounds a call with all its retries. It covers several elections.
+	retryTimeout = 30 * time.Second
+	// forwardingPeriod is how long calls go through a follower after the leader did not respond.
+	forwardingPeriod = 10 * time.Second
+)
+
+// ErrUnavailable reports that no control node responded for a leader. A command
+// that fails with it may still apply.
+var ErrUnavailable = errors.New("the control group is unavailable")
+
+// Client finds the leader and calls it, through a follower if necessary. It is
+// safe for concurrent use.
+type Client struct {
+	dialer *transport.Dialer
+
+	mutex     sync.Mutex
+	controls  []core.Member
+	preferred core.NodeName // Empty until a control node has responded.
+	// unresponsive is the last preferred node that another one responded before.
+	unresponsive   core.NodeName
+	unresponsiveAt time.Time
+}
+
+// New returns a Client that contacts controls. WatchDesiredState and
+// GetDesiredState replace them with the registered control nodes.
+func New(dialer *transport.Dialer, controls []core.Member) *Client {
+	return &Client{dialer: dialer, controls: controls}
+}
+
+// Dialer returns the client's dialer, for calls to other nodes with the same credential.
+func (c *Client) Dialer() *transport.Dialer { return c.dialer }
+
+func (c *Client) setControls(controls []core.Member) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.controls = controls
+}
+
+// listControls returns the control nodes, and the name of the preferred one if that is among them.
+func (c *Client) listControls() ([]core.Member, core.NodeName) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if slices.ContainsFunc(c.controls, func(control core.Member) bool { return control.Name == c.preferred }) {
+		return c.controls, c.preferred
+	}
+	return c.controls, ""
+}
+
+// SetPreferred selects the control node that calls try first.
+func (c *Client) SetPreferred(name core.NodeName) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.preferred = name
+}
+
+// recordResponse prefers leader, unless it was recently reachable only through responder.
+func (c *Client) recordResponse(preferred, responder, leader core.NodeName) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if responder != preferred {
+		c.unresponsive, c.unresponsiveAt = preferred, time.Now()
+	}
+	c.preferred = leader
+	if leader == c.unresponsive && time.Since(c.unresponsiveAt) < forwardingPeriod {
+		c.preferred = responder
+	}
+}
+
+// unaryCall is one idempotent RPC to the control node at baseURL.
+type unaryCall[Response any] func(ctx context.Context, httpClient connect.HTTPClient, baseURL string) (*connect.Response[Response], error)
+
+// callHedged calls the preferred control node, then all others if it fails or
+// is slow, and returns the first definite result. serverWait is how long the
+// server may hold the request, and timeout how much longer the call may take.
+func callHedged[Response any](ctx context.Context, client *Client, serverWait, timeout time.Duration, call unaryCall[Response]) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, serverWait+timeout)
+	hedge, startHedge := context.WithTimeout(ctx, serverWait+hedgeDelay)
+	defer startHedge()
+	defer cancel() // Runs first, so that calls that are still waiting never start.
+
+	type result struct {
+		control  core.NodeName
+		response *connect.Response[Response]
+		err      error
+	}
+	controls, preferred := client.listControls()
+	results := make(chan result, len(controls))
+	for _, control := range controls {
+		go func() {
+			if preferred != "" && control.Name != preferred {
+				<-hedge.Done()
+			}
+			outcome := result{control: control.Name, err: ctx.Err()}
+			if outcome.err == nil {
+				httpClient, baseURL := client.dialer.HTTPClient(control)
+				outcome.response, outcome.err = call(ctx, httpClient, baseURL)
+			}
+			results <- outcome
+		}()
+	}
+
+	failures := []error{ErrUnavailable}
+	for range controls {
+		outcome := <-results
+		if outcome.err == nil {
+			client.recordResponse(preferred, outcome.control, core.NodeName(outcome.response.Header().Get(controlapi.LeaderHeader)))
+			return outcome.response.Msg, nil
+		}
+		if rejection, ok := asRejection(outcome.err); ok {
+			return nil, rejection
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", outcome.control, outcome.err))
+		startHedge()
+	}
+	return nil, errors.Join(failures...)
+}
+
+// callWithRetry repeats callHedged while the group is unavailable, for up to retryTimeout.
+func callWithRetry[Response any](ctx context.Context, client *Client, serverWait time.Duration, call unaryCall[Response]) (*Response, error) {
+	retry := backoff.Backoff{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond}
+	for start := time.Now(); ; {
+		response, err := callHedged(ctx, client, serverWait, attemptTimeout, call)
+		if !errors.Is(err, ErrUnavailable) || time.Since(start) >= retryTimeout {
+			return response, err
+		}
+		if waitErr := retry.Wait(ctx); waitErr != nil {
+			return nil, errors.Join(err, waitErr)
+		}
+	}
+}
+
+// RejectionError is a control node's definite refusal of a request.
+type RejectionError struct{ cause *connect.Error }
+
+func (e RejectionError) Error() string { return e.cause.Message() }
+
+// Unwrap returns the error that has the Connect code.
+func (e RejectionError) Unwrap() error { return e.cause }
+
+func asRejection(err error) (RejectionError, bool) {
+	cause, ok := errors.AsType[*connect.Error](err)
+	retryableCodes := []connect.Code{connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeCanceled}
+	return RejectionError{cause}, ok && connect.IsWireError(err) && !slices.Contains(retryableCodes, cause.Code())
+}

@@ -1,0 +1,44 @@
+package apikey
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/file/reload"
+)
+
+func TestSetFollowsTheFileAndIgnoresAnInvalidEdit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "keys.yaml")
+		oldSecret, oldKey := Generate("old")
+		newSecret, newKey := Generate("new")
+		require.NoError(t, Save(path, oldKey))
+		set, err := Open(path)
+		require.NoError(t, err)
+		listAccepted := func() (names []string) {
+			time.Sleep(reload.CheckInterval)
+			for _, secret := range []string{oldSecret, newSecret, "", oldKey.SHA256.String()} {
+				if key, ok := set.Authenticate(secret); ok {
+					names = append(names, key.Name)
+				}
+			}
+			return names
+		}
+		require.Equal(t, []string{"old"}, listAccepted())
+		require.NoError(t, Save(path, newKey))
+		require.Equal(t, []string{"new"}, listAccepted())
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		require.Equal(t, []string{"new"}, listAccepted())
+	})
+}
+
+func TestValidateRejectsDuplicatesAndUnknownFormats(t *testing.T) {
+	_, key := Generate("client")
+	require.ErrorContains(t, File{FormatVersion: FormatVersion, Keys: []Key{key, key}}.Validate(), "same name")
+	require.ErrorContains(t, File{FormatVersion: 2}.Validate(), "format_version is 2")
+}

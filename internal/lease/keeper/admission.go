@@ -1,0 +1,45 @@
+package keeper
+
+import (
+	"context"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/lease"
+)
+
+// publishedLease is the immutable lease that request handlers read.
+type publishedLease struct {
+	*lease.Lease
+	replaced chan struct{} // Closed once a newer lease is published.
+}
+
+// waitForReplacement returns when p is replaced, or after timeout at the latest.
+func (p *publishedLease) waitForReplacement(ctx context.Context, timeout time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-p.replaced:
+	case <-time.After(timeout):
+	}
+	return ctx.Err()
+}
+
+// Admit checks the lease for a request that has been read. It takes no lock.
+// The errors are those of lease.Lease.Admit.
+func (k *Keeper) Admit() (lease.Admission, error) {
+	return k.published.Load().Admit(k.node.Clock.Now())
+}
+
+// WaitUntilVisible returns nil once a client may see a response that was admitted at epoch.
+func (k *Keeper) WaitUntilVisible(ctx context.Context, epoch core.Epoch) error {
+	for {
+		published := k.published.Load()
+		holdDuration := published.GetHoldDuration(k.node.Clock.Now(), epoch)
+		if holdDuration == 0 {
+			return nil
+		}
+		if err := published.waitForReplacement(ctx, holdDuration); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,206 @@
+// Package keeper renews a router's lease, and publishes it for admission.
+package keeper
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
+	"github.com/gulmora/gulmora/internal/node"
+)
+
+const (
+	// clockPollInterval bounds the delay of a renewal after a suspend or a clock step.
+	clockPollInterval = 50 * time.Millisecond
+	releaseTimeout    = 2 * time.Second
+)
+
+// Callbacks connect a Keeper to its router. Run calls them, one at a
+// time. They must not block.
+type Callbacks struct {
+	// SampleReport returns a new report of the workers that were heard from within 2 s.
+	SampleReport func() *controlv1.SiteReport
+	// OnDesiredState receives each newer state, registry included, before any
+	// admission at its epoch. It must not modify the state.
+	OnDesiredState func(*controlv1.DesiredState)
+}
+
+// Keeper does the I/O for a router's lease.Holder.
+type Keeper struct {
+	node          *node.Node
+	client        *client.Client
+	callbacks     Callbacks
+	published     atomic.Pointer[publishedLease]
+	reportChanged wakeup.Signal
+	lapseCount    prometheus.Counter
+
+	// Run's goroutine owns the remaining fields.
+	holder       *lease.Holder
+	epochFile    *epochFile
+	reports      reportFilter
+	release      releaseScheduler
+	desired      *controlv1.DesiredState // The last argument of OnDesiredState.
+	leaderTerm   uint64
+	hasLease     bool
+	renewalError string // Why the last renewal failed, or empty.
+}
+
+type renewalResult struct {
+	response *controlv1.RenewResponse
+	err      error
+	elapsed  time.Duration
+}
+
+// New returns a keeper that has no lease until Run obtains one.
+func New(router *node.Node, callbacks Callbacks) (*Keeper, error) {
+	file, err := openEpochFile(router.Config.DataDir, router.Logger)
+	if err != nil {
+		return nil, err
+	}
+	metrics := promauto.With(router.Metrics)
+	keeper := &Keeper{
+		node:          router,
+		client:        client.New(router.Dialer, router.Config.Controls),
+		callbacks:     callbacks,
+		reportChanged: wakeup.NewSignal(),
+		holder:        lease.NewHolder(router.Identity.Name, router.Identity.Site, router.Incarnation, file.record),
+		epochFile:     file,
+		lapseCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "gulmora_router_lease_lapses_total",
+			Help: "Times that the router's lease expired.",
+		}),
+	}
+	keeper.published.Store(&publishedLease{Lease: keeper.holder.GetLease(), replaced: make(chan struct{})})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "gulmora_router_lease_remaining_seconds",
+		Help: "Time until the router's lease expires.",
+	}, func() float64 { return keeper.published.Load().GetRemaining(router.Clock.Now()).Seconds() })
+	return keeper, nil
+}
+
+// NotifyReportChanged makes the keeper sample a report, and send it at once if
+// it could change the gate's decision. It does not block.
+func (k *Keeper) NotifyReportChanged() {
+	k.reportChanged.Notify()
+}
+
+// Run renews the lease until ctx ends. It then stops admission, releases the lease and returns nil.
+func (k *Keeper) Run(ctx context.Context) error {
+	defer k.epochFile.close()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	updates := make(chan *controlv1.WatchResponse)
+	results := make(chan renewalResult)
+	calls.Go(func() {
+		k.client.WatchControls(ctx, func(update *controlv1.WatchResponse) { wakeup.SendUnlessDone(ctx, updates, update) })
+	})
+	ticks := time.Tick(clockPollInterval)
+	for {
+		if k.holder.IsRenewalDue(k.node.Clock.Now()) {
+			request := k.newRequest()
+			calls.Go(func() { wakeup.SendUnlessDone(ctx, results, k.sendRenewal(ctx, request)) })
+		}
+		select {
+		case <-ctx.Done():
+			k.releaseLease(context.WithoutCancel(ctx))
+			return nil
+		case <-ticks:
+		case <-k.reportChanged:
+			k.holder.ObserveReport(k.callbacks.SampleReport())
+		case update := <-updates:
+			k.handleUpdate(update)
+		case <-k.release.due:
+			k.holder.HandleDesiredState(k.release.state)
+			k.publishLease()
+		case result := <-results:
+			k.handleResult(result)
+		}
+		k.logLeaseChange()
+	}
+}
+
+func (k *Keeper) newRequest() *controlv1.RenewRequest {
+	request := k.holder.NewRequest(k.node.Clock.Now(), k.callbacks.SampleReport())
+	request.RoundTrip = durationpb.New(k.release.getRoundTrip())
+	k.reports.omitKnownWorkers(request, time.Now())
+	return request
+}
+
+func (k *Keeper) sendRenewal(ctx context.Context, request *controlv1.RenewRequest) renewalResult {
+	start := time.Now()
+	response, err := k.client.Renew(ctx, request)
+	return renewalResult{response, err, time.Since(start)}
+}
+
+func (k *Keeper) handleUpdate(update *controlv1.WatchResponse) {
+	if update.GetLeader() != "" && update.GetTerm() > k.leaderTerm {
+		k.leaderTerm = update.GetTerm()
+		k.client.SetPreferred(core.NodeName(update.GetLeader()))
+		k.holder.RequestRenewal()
+	}
+	if desired := update.GetDesiredState(); !k.release.deferState(desired) {
+		k.holder.HandleDesiredState(desired)
+		k.publishLease()
+	}
+}
+
+func (k *Keeper) handleResult(result renewalResult) {
+	renewalError := result.response.GetRefusal()
+	if result.err != nil {
+		renewalError = result.err.Error()
+	} else {
+		k.release.recordRenewal(result.elapsed, result.response)
+		k.reports.leaderHash = result.response.GetWorkersHash()
+		k.holder.HandleResponse(k.node.Clock.Now(), result.response)
+		k.publishLease()
+	}
+	if renewalError != "" && k.renewalError == "" {
+		k.node.Logger.Warn("lease renewal failed", "error", renewalError)
+	}
+	k.renewalError = renewalError
+}
+
+// publishLease makes the holder's state visible to the router.
+func (k *Keeper) publishLease() {
+	if desired := k.holder.GetDesiredState(); desired != k.desired {
+		k.desired = desired
+		k.callbacks.OnDesiredState(desired)
+		k.epochFile.save(k.holder.GetEpochRecord())
+		k.node.Logger.Info("desired state received", "log_index", desired.GetLogIndex(), "epoch", desired.GetEpoch(),
+			"phase", controlapi.FormatEnum(desired.GetPhase()), "target", desired.GetTarget().GetName())
+	}
+	close(k.published.Swap(&publishedLease{Lease: k.holder.GetLease(), replaced: make(chan struct{})}).replaced)
+}
+
+func (k *Keeper) logLeaseChange() {
+	hasLease := k.published.Load().GetRemaining(k.node.Clock.Now()) > 0
+	switch {
+	case hasLease && !k.hasLease:
+		k.node.Logger.Info("lease acquired", "epoch", k.desired.GetEpoch())
+	case !hasLease && k.hasLease:
+		k.lapseCount.Inc()
+		k.node.Logger.Warn("lease lapsed", "epoch", k.desired.GetEpoch(), "error", k.renewalError)
+	}
+	k.hasLease = hasLease
+}
+
+func (k *Keeper) releaseLease(ctx context.Context) {
+	k.holder.Release()
+	k.publishLease()
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	if result := k.sendRenewal(ctx, k.newRequest()); result.err != nil {
+		k.node.Logger.Warn("lease not released; it will expire", "error", result.err)
+	}
+}

@@ -1,0 +1,123 @@
+package push
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/originv1"
+	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const (
+	listTimeout    = 3 * time.Second
+	discardTimeout = time.Minute
+)
+
+// OriginReport is one origin's answer.
+type OriginReport struct {
+	Origin core.NodeName
+	Copies []*originv1.Copy
+	// Err is set if the origin did not answer, or refused.
+	Err error
+}
+
+// DescribeProblem returns why a copy cannot complete, or an empty string.
+func DescribeProblem(state *originv1.Copy) string {
+	var missing string
+	switch {
+	case state.GetError() != "":
+		return state.GetError()
+	case state.GetTotalBytes() == 0:
+		missing = "sent the manifest"
+	case len(state.GetUnavailableChunks()) > 0:
+		missing = fmt.Sprint("chunks ", state.GetUnavailableChunks())
+	default:
+		return ""
+	}
+	return fmt.Sprintf("no reachable node has %s of version %.6x; if this persists, repeat its `gulmora model push`", missing, state.GetDigest())
+}
+
+func newOriginClient(dialer *transport.Dialer, origin core.Member) originv1connect.OriginServiceClient {
+	return originv1connect.NewOriginServiceClient(dialer.HTTPClient(origin))
+}
+
+// ListCopies asks every origin which versions it stores.
+func (c Client) ListCopies(ctx context.Context) ([]OriginReport, error) {
+	return c.callOrigins(ctx, listTimeout, func(ctx context.Context, client originv1connect.OriginServiceClient) ([]*originv1.Copy, error) {
+		response, err := client.ListCopies(ctx, connect.NewRequest(&originv1.ListCopiesRequest{}))
+		if err != nil {
+			return nil, err
+		}
+		return response.Msg.GetCopies(), nil
+	})
+}
+
+// DiscardCopies deletes an unregistered version from every origin.
+func (c Client) DiscardCopies(ctx context.Context, digest core.Digest) error {
+	state, err := c.Control.GetDesiredState(ctx)
+	if err := cmp.Or(err, CheckUnregistered(state.GetRegistry(), digest)); err != nil {
+		return err
+	}
+	var existed atomic.Bool
+	reports, err := c.callOrigins(ctx, discardTimeout, func(ctx context.Context, client originv1connect.OriginServiceClient) ([]*originv1.Copy, error) {
+		response, err := client.DiscardCopy(ctx, connect.NewRequest(&originv1.DiscardCopyRequest{Digest: digest[:]}))
+		if err == nil && response.Msg.GetExisted() {
+			existed.Store(true)
+		}
+		return nil, err
+	})
+	for _, report := range reports {
+		err = errors.Join(err, report.Err)
+	}
+	if err == nil && !existed.Load() {
+		return fmt.Errorf("no origin has version %s", digest)
+	}
+	return err
+}
+
+// CheckUnregistered returns an error if a registered version has the digest.
+func CheckUnregistered(registry *controlv1.Registry, digest core.Digest) error {
+	for _, version := range registry.GetVersions() {
+		if controlapi.GetDigest(version) == digest {
+			return fmt.Errorf("digest %s is registered as %q: remove it by name", digest.Short(), version.GetName())
+		}
+	}
+	return nil
+}
+
+// callOrigins runs call concurrently for every registered origin.
+func (c Client) callOrigins(ctx context.Context, timeout time.Duration,
+	call func(context.Context, originv1connect.OriginServiceClient) ([]*originv1.Copy, error),
+) ([]OriginReport, error) {
+	state, err := c.Control.GetDesiredState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	origins := controlapi.ListMembers(state.GetRegistry(), core.RoleOrigin)
+	reports := make([]OriginReport, len(origins))
+	var calls sync.WaitGroup
+	for i, origin := range origins {
+		calls.Go(func() {
+			copies, err := call(ctx, newOriginClient(c.Dialer, origin))
+			if err != nil {
+				err = fmt.Errorf("origin %s: %w", origin.Name, removeErrorCode(err))
+			}
+			reports[i] = OriginReport{Origin: origin.Name, Copies: copies, Err: err}
+		})
+	}
+	calls.Wait()
+	return reports, nil
+}

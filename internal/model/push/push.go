@@ -1,0 +1,248 @@
+// Package push publishes a model directory: it hashes the files, uploads the
+// blocks that the origins lack, and registers the version with the control
+// group. A version is registered only after it is fsynced on two origins, or on
+// the fleet's only origin. Repeating a push resumes it.
+package push
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+// DefaultStallTimeout is the value of Request.StallTimeout if that is 0.
+const DefaultStallTimeout = 30 * time.Second
+
+// HashStep is the name of the first step of a push.
+const HashStep = "hash"
+
+const (
+	requiredCopyCount    = 2
+	registryPollInterval = 50 * time.Millisecond
+)
+
+// Request describes a push.
+type Request struct {
+	Directory string
+	Name      core.VersionName
+	Manifest  manifest.Options
+	// StallTimeout is how long an origin may make no progress.
+	StallTimeout time.Duration
+	// ReportProgress, if set, is called for HashStep and for a step named
+	// after each origin. Calls for different steps are concurrent.
+	ReportProgress func(step string, doneBytes, totalBytes int64)
+}
+
+// Validate checks every field except Directory.
+func (r Request) Validate() error {
+	if r.StallTimeout < 0 {
+		return fmt.Errorf("stall timeout %s is negative", r.StallTimeout)
+	}
+	return errors.Join(core.ValidateName(r.Name), r.Manifest.Validate())
+}
+
+// Control is the part of the control client that a push uses.
+type Control interface {
+	GetDesiredState(ctx context.Context) (*controlv1.DesiredState, error)
+	RegisterVersion(ctx context.Context, name core.VersionName, digest core.Digest, sizeBytes int64) error
+}
+
+// Publish pushes a directory to the fleet of controls, and returns its manifest.
+func Publish(ctx context.Context, dialer *transport.Dialer, controls []core.Member, request Request) (*manifest.Manifest, error) {
+	return NewClient(client.New(dialer, controls)).Publish(ctx, request)
+}
+
+// Client operates on a fleet's origins with the operator credential.
+type Client struct {
+	Dialer  *transport.Dialer
+	Control Control
+}
+
+// NewClient returns a Client that shares the credential of control.
+func NewClient(control *client.Client) Client {
+	return Client{Dialer: control.Dialer(), Control: control}
+}
+
+// Publish pushes a directory, and returns its manifest.
+func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifest, error) {
+	request.StallTimeout = cmp.Or(request.StallTimeout, DefaultStallTimeout)
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	before, err := c.Control.GetDesiredState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	model, err := hashModel(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	digest := model.manifest.Digest()
+	if bound, found := findBinding(before.GetRegistry(), request.Name); found && bound != digest {
+		return nil, fmt.Errorf("version %q has digest %s, and this push has %s: a name never changes its content, chunk size or block size, so choose another name",
+			request.Name, bound.Short(), digest.Short())
+	}
+	if err := c.storeCopies(ctx, request, model, before); err != nil {
+		return nil, err
+	}
+	if err := c.Control.RegisterVersion(ctx, request.Name, digest, model.manifest.TotalBytes()); err != nil {
+		return nil, fmt.Errorf("register version %q: %w", request.Name, err)
+	}
+	after, err := c.waitForRegistration(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	// If another name for this content was removed during the push, the origins
+	// may have deleted their copies.
+	if FindRemovalIndex(after.GetRegistry(), digest) > before.GetLogIndex() {
+		if err := c.storeCopies(ctx, request, model, after); err != nil {
+			return nil, err
+		}
+	}
+	return model.manifest, nil
+}
+
+// findBinding returns the digest that a name has, or had before its removal.
+func findBinding(registry *controlv1.Registry, name core.VersionName) (digest core.Digest, found bool) {
+	versions := slices.Clone(registry.GetVersions())
+	for _, removed := range registry.GetRemovedVersions() {
+		versions = append(versions, removed.GetVersion())
+	}
+	return findVersion(versions, name)
+}
+
+func findVersion(versions []*controlv1.Version, name core.VersionName) (digest core.Digest, found bool) {
+	for _, version := range versions {
+		if version.GetName() == string(name) {
+			return controlapi.GetDigest(version), true
+		}
+	}
+	return core.Digest{}, false
+}
+
+// FindRemovalIndex returns the log index of the digest's latest tombstone, or 0.
+func FindRemovalIndex(registry *controlv1.Registry, digest core.Digest) (logIndex uint64) {
+	for _, removed := range registry.GetRemovedVersions() {
+		if controlapi.GetDigest(removed.GetVersion()) == digest {
+			logIndex = max(logIndex, removed.GetLogIndex())
+		}
+	}
+	return logIndex
+}
+
+// waitForRegistration returns a state that has the version. A follower's state
+// can lag behind the leader's reply.
+func (c Client) waitForRegistration(ctx context.Context, request Request) (*controlv1.DesiredState, error) {
+	ctx, cancel := context.WithTimeout(ctx, request.StallTimeout)
+	defer cancel()
+	for {
+		state, err := c.Control.GetDesiredState(ctx)
+		if _, found := findVersion(state.GetRegistry().GetVersions(), request.Name); found {
+			return state, nil
+		}
+		if sleepErr := backoff.Sleep(ctx, registryPollInterval); sleepErr != nil {
+			return nil, fmt.Errorf("confirm the registration of version %q: %w", request.Name, cmp.Or(err, sleepErr))
+		}
+	}
+}
+
+// storeCopies uploads to the required number of origins concurrently. When an
+// origin fails, the next unused one replaces it.
+func (c Client) storeCopies(ctx context.Context, request Request, model *model, state *controlv1.DesiredState) error {
+	origins := controlapi.ListMembers(state.GetRegistry(), core.RoleOrigin)
+	if len(origins) == 0 {
+		return errors.New("the fleet has no origin: add one with `gulmora node add`")
+	}
+	unused := make(chan *upload, len(origins))
+	for _, origin := range origins {
+		unused <- &upload{
+			dialer: c.Dialer, origin: origin, model: model, logIndex: state.GetLogIndex(), stallTimeout: request.StallTimeout,
+			progress: &progressCounter{report: request.ReportProgress, step: string(origin.Name), totalBytes: model.manifest.TotalBytes()},
+		}
+	}
+	close(unused)
+	copyCount := min(requiredCopyCount, len(origins))
+	group, ctx := errgroup.WithContext(ctx)
+	for range copyCount {
+		group.Go(func() error { return storeOneCopy(ctx, unused) })
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("store version %q on %d of %d origins: %w", request.Name, copyCount, len(origins), err)
+	}
+	return model.source.CheckUnchanged()
+}
+
+func storeOneCopy(ctx context.Context, unused <-chan *upload) error {
+	var failures error
+	for next := range unused {
+		err := next.run(ctx)
+		if err == nil || errors.Is(err, manifest.ErrSourceChanged) {
+			return err
+		}
+		failures = errors.Join(failures, fmt.Errorf("origin %s: %w", next.origin.Name, err))
+	}
+	return cmp.Or(failures, errors.New("every other origin failed"))
+}
+
+// model is a hashed model directory.
+type model struct {
+	source   *manifest.Source
+	manifest *manifest.Manifest
+}
+
+func hashModel(ctx context.Context, request Request) (*model, error) {
+	source, err := manifest.ScanDirectory(request.Directory)
+	if err != nil {
+		return nil, err
+	}
+	progress := &progressCounter{report: request.ReportProgress, step: HashStep, totalBytes: source.TotalBytes()}
+	m, err := source.BuildManifest(ctx, request.Manifest, progress.add)
+	return &model{source: source, manifest: m}, err
+}
+
+// readBlock reads a block into buffer. It hashes the block again, because a
+// file can change without a change of its size or modification time.
+func (m *model) readBlock(index int, buffer []byte) ([]byte, error) {
+	extent := m.manifest.LocateBlock(index)
+	data, err := m.source.ReadExtent(extent, buffer)
+	if err == nil && !m.manifest.MatchesBlock(index, data) {
+		err = fmt.Errorf("%w: %q was modified at offset %d", manifest.ErrSourceChanged, m.manifest.Files()[extent.FileIndex].Path, extent.Offset)
+	}
+	return data, err
+}
+
+// progressCounter sums the bytes of one step, and reports each sum in order.
+type progressCounter struct {
+	report     func(step string, doneBytes, totalBytes int64)
+	step       string
+	totalBytes int64
+
+	mutex     sync.Mutex
+	doneBytes int64
+}
+
+func (p *progressCounter) add(byteCount int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.doneBytes += byteCount
+	if p.report != nil {
+		p.report(p.step, p.doneBytes, p.totalBytes)
+	}
+}
+
+// set must not be concurrent with add.
+func (p *progressCounter) set(doneBytes int64) { p.add(doneBytes - p.doneBytes) }

@@ -1,0 +1,64 @@
+package push
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
+	"github.com/gulmora/gulmora/internal/net/frame"
+)
+
+func TestStreamReturnsRejectionToSender(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, synthetic.Generate(t.Context(), directory, synthetic.Options{Size: 100_000}))
+	model, err := hashModel(t.Context(), Request{Directory: directory})
+	require.NoError(t, err)
+	client, server := net.Pipe()
+	var received []int
+	served := make(chan error)
+	go func() {
+		served <- ServeStream(server, func(digest core.Digest, index int, data []byte) error {
+			if index == 4 || digest != model.manifest.Digest() || !model.manifest.MatchesBlock(index, data) {
+				return errors.New("disk is full")
+			}
+			received = append(received, index)
+			return nil
+		})
+	}()
+	sender := blockSender{connection: client, model: model, addProgress: func(int64) {}}
+	require.EqualError(t, sender.sendBatches(t.Context(), groupBlocksByChunk(model.manifest, bitset.From([]uint64{0b1111010}))), "disk is full")
+	require.EqualError(t, <-served, "disk is full")
+	require.Equal(t, []int{1, 3}, received)
+}
+
+// bufferConnection reads from input and writes to output.
+type bufferConnection struct {
+	net.Conn
+	input, output bytes.Buffer
+}
+
+func (c *bufferConnection) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
+func (c *bufferConnection) Write(data []byte) (int, error)  { return c.output.Write(data) }
+func (c *bufferConnection) SetDeadline(time.Time) error     { return nil }
+
+func FuzzServeStream(f *testing.F) {
+	f.Add(frame.Append(frame.Append(nil, frameBlock, make([]byte, blockHeaderSize+3)), frameEnd, nil))
+	f.Add(frame.Append(nil, frameBlock, make([]byte, blockHeaderSize-1)))
+	f.Add(frame.AppendHeader(nil, frameBlock, 1<<30))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		connection := &bufferConnection{}
+		connection.input.Write(input)
+		err := ServeStream(connection, func(core.Digest, int, []byte) error { return nil })
+		frameType, message, readErr := frame.NewReader(&connection.output, maxResultSize).Next()
+		require.NoError(t, readErr)
+		require.Equal(t, frameResult, frameType)
+		require.Equal(t, err == nil, len(message) == 0)
+	})
+}

@@ -1,0 +1,86 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
+)
+
+const (
+	// maxQueuedPayloadCount and maxQueuedMessageBytes bound the memory that a peer
+	// which does not read can occupy. A correct peer stays far below both.
+	maxQueuedPayloadCount = 8 * scheduler.MaxWindowSize
+	maxQueuedMessageBytes = 16 << 20
+)
+
+// outbox queues the messages of one connection, so that no sender blocks. Small
+// messages overtake queued payloads.
+type outbox struct {
+	ready wakeup.Signal
+
+	mutex   sync.Mutex
+	encoded []byte
+	// payloads holds BlockData and ManifestData, whose bytes are read when they are written.
+	payloads      []scheduler.Message
+	hasOverflowed bool
+}
+
+func newOutbox() *outbox { return &outbox{ready: wakeup.NewSignal()} }
+
+func (o *outbox) enqueueMessage(message scheduler.Message) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	defer o.ready.Notify()
+	if len(o.payloads) >= maxQueuedPayloadCount || len(o.encoded) >= maxQueuedMessageBytes {
+		o.hasOverflowed = true
+		return
+	}
+	switch message.(type) {
+	case scheduler.BlockData, scheduler.ManifestData:
+		o.payloads = append(o.payloads, message)
+	default:
+		o.encoded = appendMessage(o.encoded, message, 0)
+	}
+}
+
+// takeBatch removes all small messages and the first payload message, if any.
+func (o *outbox) takeBatch() (encoded []byte, payload scheduler.Message, err error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.hasOverflowed {
+		return nil, nil, fmt.Errorf("%w: more than %d payloads or %d bytes of messages are queued",
+			scheduler.ErrProtocol, maxQueuedPayloadCount, maxQueuedMessageBytes)
+	}
+	encoded, o.encoded = o.encoded, nil
+	if len(o.payloads) > 0 {
+		payload, o.payloads = o.payloads[0], o.payloads[1:]
+	}
+	if len(o.payloads) > 0 {
+		o.ready.Notify()
+	}
+	return encoded, payload, nil
+}
+
+// writeMessages writes what is queued in queue until ctx ends or a write fails.
+func (s *Service) writeMessages(ctx context.Context, writer countingStream, queue *outbox) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-queue.ready:
+		}
+		encoded, payload, err := queue.takeBatch()
+		if err == nil && len(encoded) > 0 {
+			err = writer.writeFrames(encoded, nil)
+		}
+		if err == nil && payload != nil {
+			err = s.writePayload(writer, payload)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,165 @@
+// Package relay transfers model versions between nodes. It connects the
+// scheduler, which makes every decision, to sockets, the store and the clock.
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/node"
+)
+
+const (
+	// protocolName is the ALPN name. Its suffix is the version of the wire format.
+	protocolName = "gulmora-relay/4"
+	// idleTickInterval is the period of the scheduler's Tick between downloads.
+	idleTickInterval = 500 * time.Millisecond
+)
+
+// DesiredState is what a node is asked to fetch and seed.
+type DesiredState struct {
+	// Members is the whole fleet.
+	Members []core.Member
+	// Digests are the versions, the most urgent first. Zero and repeated digests are ignored.
+	Digests []core.Digest
+	// SiteBandwidthLimit caps the rate at which each site takes in versions; 0 means no cap.
+	SiteBandwidthLimit units.Bandwidth
+}
+
+// Service fetches the desired versions into a store, and serves them to peers.
+// Its methods are safe for concurrent use.
+type Service struct {
+	config    Config
+	site      core.SiteName
+	store     *store.Store
+	dialer    *transport.Dialer
+	logger    *slog.Logger
+	metrics   *metrics
+	startTime time.Time
+	// tickRequested makes Run tick at once.
+	tickRequested wakeup.Signal
+	tasks         sync.WaitGroup
+
+	// mutex guards the fields below. It is never held during I/O.
+	mutex     sync.Mutex
+	scheduler *scheduler.Scheduler
+	// nextState is the desired state that Run has not applied yet, or nil.
+	nextState        *DesiredState
+	versions         map[scheduler.VersionKey]*version
+	sources          map[core.NodeName]*source
+	subscribers      map[scheduler.SubscriberID]*outbox
+	lastSubscriberID scheduler.SubscriberID
+	// startTask runs a goroutine until it is cancelled or Run ends. It is nil before Run.
+	startTask func(task func(context.Context)) context.CancelFunc
+}
+
+// NewService returns the service of n and registers its protocol, so it must be
+// called before n.Serve.
+func NewService(n *node.Node, versionStore *store.Store, config Config) *Service {
+	self := core.Member{Name: n.Identity.Name, Role: n.Identity.Role, Site: n.Identity.Site}
+	s := &Service{
+		config:        config,
+		site:          self.Site,
+		store:         versionStore,
+		dialer:        n.Dialer,
+		logger:        n.Logger.With("component", "relay"),
+		metrics:       newMetrics(n.Metrics),
+		startTime:     time.Now(),
+		tickRequested: wakeup.NewSignal(),
+		scheduler:     scheduler.New(self, scheduler.Options{Seed: uint64(n.Incarnation), PipelineDuration: config.PipelineDuration}),
+		versions:      map[scheduler.VersionKey]*version{},
+		sources:       map[core.NodeName]*source{},
+		subscribers:   map[scheduler.SubscriberID]*outbox{},
+	}
+	n.Server.HandleProtocol(protocolName, []core.Role{core.RoleWorker, core.RoleOrigin}, s.serveSubscriber)
+	return s
+}
+
+// SetDesiredState replaces the desired state. It does not block.
+func (s *Service) SetDesiredState(state DesiredState) {
+	state.Members, state.Digests = slices.Clone(state.Members), slices.Clone(state.Digests)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.nextState = &state
+	s.tickRequested.Notify()
+}
+
+// Run transfers versions until ctx ends, and then returns nil.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.tasks.Wait()
+	s.update(func(time.Duration) {
+		s.startTask = func(task func(context.Context)) context.CancelFunc {
+			taskContext, cancel := context.WithCancel(ctx)
+			s.tasks.Go(func() {
+				defer cancel()
+				task(taskContext)
+			})
+			return cancel
+		}
+	})
+	s.tasks.Go(func() { s.releaseIdleMemory(ctx) })
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		case <-s.tickRequested:
+		}
+		s.update(func(now time.Duration) { timer.Reset(s.tick(now)) })
+	}
+}
+
+// tick does the periodic work, and returns the time until the next tick.
+func (s *Service) tick(now time.Duration) time.Duration {
+	if state := s.nextState; state != nil {
+		s.nextState = nil
+		s.scheduler.SetDesiredState(now, scheduler.DesiredState{
+			Members:            state.Members,
+			Versions:           s.replaceVersions(state.Digests),
+			SiteBytesPerSecond: float64(state.SiteBandwidthLimit),
+		})
+	}
+	for _, v := range s.versions {
+		s.pollStore(now, v)
+	}
+	s.scheduler.Tick(now)
+	for _, src := range s.sources {
+		src.closeIdleConnections(now)
+	}
+	if s.scheduler.IsActive() {
+		return scheduler.TickInterval
+	}
+	return idleTickInterval
+}
+
+// update calls change with the mutex held, and then carries out the scheduler's effects.
+func (s *Service) update(change func(now time.Duration)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Since(s.startTime)
+	change(now)
+	for _, effect := range s.scheduler.TakeEffects() {
+		switch effect.Kind {
+		case scheduler.EffectConnect:
+			s.sources[effect.Source.Name] = s.startSource(*effect.Source)
+		case scheduler.EffectDisconnect:
+			s.sources[effect.Source.Name].stop()
+			delete(s.sources, effect.Source.Name)
+		case scheduler.EffectSendToSource:
+			s.sources[effect.Source.Name].sendMessage(now, effect.Message)
+		case scheduler.EffectSendToSubscriber:
+			s.subscribers[effect.Subscriber].enqueueMessage(effect.Message)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const (
+	// subscriberTimeout is the silence after which an accepted connection is closed.
+	subscriberTimeout = 12 * scheduler.KeepaliveInterval
+	// segmentBytes is the unit in which a block is read from the disk.
+	segmentBytes = 128 << 10
+)
+
+// serveSubscriber answers the requests on an accepted connection.
+func (s *Service) serveSubscriber(ctx context.Context, conn *transport.Conn) {
+	queue := newOutbox()
+	subscriber := scheduler.Subscriber{Name: conn.Peer.Name, IsRemote: conn.Peer.Site != s.site}
+	s.update(func(time.Duration) {
+		s.lastSubscriberID++
+		subscriber.ID = s.lastSubscriberID
+		s.subscribers[subscriber.ID] = queue
+		if src := s.sources[conn.Peer.Name]; src != nil && len(src.connections) == 0 {
+			src.redial.Notify()
+		}
+	})
+	err := s.runConnection(ctx, conn, queue, func(reader *messageReader) error {
+		for {
+			if err := conn.SetReadDeadline(time.Now().Add(subscriberTimeout)); err != nil {
+				return err
+			}
+			if err := s.receiveFromSubscriber(reader, subscriber); err != nil {
+				return err
+			}
+		}
+	})
+	s.logDisconnection(conn.Peer.Name, err)
+	s.update(func(time.Duration) {
+		delete(s.subscribers, subscriber.ID)
+		s.scheduler.HandleSubscriberDisconnected(subscriber.ID)
+	})
+}
+
+func (s *Service) logDisconnection(peer core.NodeName, err error) {
+	log := s.logger.Debug
+	if errors.Is(err, scheduler.ErrProtocol) {
+		log = s.logger.Warn
+	}
+	log("relay connection ended", "peer", peer, "error", err)
+}
+
+func (s *Service) receiveFromSubscriber(reader *messageReader, subscriber scheduler.Subscriber) error {
+	message, _, err := reader.readMessage()
+	if err != nil {
+		return err
+	}
+	if reject, isReject := message.(scheduler.Reject); isReject && !s.verifyRejectedBlock(reject) {
+		return nil
+	}
+	s.update(func(now time.Duration) { err = s.scheduler.HandleSubscriberMessage(now, subscriber, message) })
+	return err
+}
+
+// verifyRejectedBlock reports whether the stored copy of a block is intact. The
+// store marks a corrupt one as missing, and the next tick fetches it again.
+func (s *Service) verifyRejectedBlock(reject scheduler.Reject) bool {
+	v := s.getVersion(reject.Version)
+	if v.stored == nil || int(reject.Block) >= v.manifest.BlockCount() {
+		return false
+	}
+	err := v.stored.VerifyBlock(int(reject.Block))
+	if err != nil {
+		s.tickRequested.Notify()
+	}
+	return err == nil
+}
+
+func (s *Service) writePayload(writer countingStream, message scheduler.Message) error {
+	switch message := message.(type) {
+	case scheduler.BlockData:
+		return s.writeBlock(writer, message)
+	case scheduler.ManifestData:
+		return s.writeManifest(writer, message)
+	default:
+		return fmt.Errorf("message %T has no payload", message)
+	}
+}
+
+func (s *Service) writeManifest(writer countingStream, message scheduler.ManifestData) error {
+	v := s.getVersion(message.Version)
+	if v.manifest == nil {
+		return nil
+	}
+	return writer.writeFrames(appendMessage(nil, message, len(v.manifest.Bytes())), v.manifest.Bytes())
+}
+
+func (s *Service) writeBlock(writer countingStream, message scheduler.BlockData) error {
+	stored := s.getVersion(message.Version).stored
+	if stored == nil {
+		return writeUnavailable(writer, message)
+	}
+	length := stored.Manifest().BlockLength(int(message.Block))
+	return buffers.UseBuffer(min(length, segmentBytes), func(buffer []byte) error {
+		return streamBlock(writer, stored, message, buffer)
+	})
+}
+
+// streamBlock copies a block from the disk to writer through buffer. It does not
+// hash the block: the receiver does. The frame header stays out of buffer, because
+// the kernel's copy is slow if it is not aligned with the file's pages.
+func streamBlock(writer countingStream, stored *store.Version, message scheduler.BlockData, buffer []byte) error {
+	index := int(message.Block)
+	length := stored.Manifest().BlockLength(index)
+	header := appendMessage(nil, message, length)
+	for offset := 0; offset < length; header = nil {
+		segment := buffer[:min(len(buffer), length-offset)]
+		if err := stored.ReadBlockAt(index, offset, segment); err != nil {
+			if offset == 0 {
+				return writeUnavailable(writer, message)
+			}
+			return fmt.Errorf("read block %d at offset %d: %w", index, offset, err)
+		}
+		if err := writer.writeFrames(header, segment); err != nil {
+			return err
+		}
+		offset += len(segment)
+	}
+	return nil
+}
+
+func writeUnavailable(writer countingStream, message scheduler.BlockData) error {
+	return writer.writeFrames(appendMessage(nil, scheduler.Unavailable{Version: message.Version, ID: message.ID}, 0), nil)
+}

@@ -1,0 +1,280 @@
+// Package store keeps model versions on a node's disk:
+//
+//	DATA_DIR/versions/DIGEST/manifest
+//	DATA_DIR/versions/DIGEST/files/...
+//
+// Blocks are verified and then written in place into the files that an engine
+// loads. Nothing on disk records which blocks are present: Open rehashes the
+// files, so no crash, power loss or restored backup can make the store claim a
+// block that it does not have. The manifest's format version also covers this
+// layout.
+//
+// A caller stages a version in this order:
+//
+//  1. Store.RemoveExcept frees the space of versions that are not needed.
+//  2. Store.Stage reserves the space, and starts to copy blocks that other local
+//     versions have.
+//  3. Version.WriteBlock stores each block that is neither verified nor pending.
+//     Version.ReadPieces and fsync run concurrently with these writes.
+//  4. Version.WaitComplete returns when every block is verified and durable.
+//
+// A block that is later found corrupt becomes missing, which repeats step 3.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/disk"
+	"github.com/gulmora/gulmora/internal/model/manifest"
+)
+
+const (
+	versionsDirectoryName = "versions"
+	filesDirectoryName    = "files"
+	manifestFileName      = "manifest"
+
+	// maxReadConcurrency and maxReadBufferBytes limit the scans of all versions
+	// together, and each call of ReadPieces.
+	maxReadConcurrency = 8
+	maxReadBufferBytes = 4 * manifest.MaxBlockSize
+)
+
+var (
+	// ErrCorrupt means that data does not match its digest in the manifest.
+	ErrCorrupt = errors.New("data does not match its digest")
+	// ErrNoSpace means that the disk or the quota cannot hold a version.
+	ErrNoSpace = disk.ErrNoSpace
+	// ErrClosed means that the version was removed or the store was closed.
+	ErrClosed = errors.New("version is removed or its store is closed")
+)
+
+// Options configure a Store. The zero value is the real disk with no quota.
+type Options struct {
+	FS disk.FS
+	// QuotaBytes limits the total size of all versions' files; 0 is no limit.
+	QuotaBytes int64
+	Logger     *slog.Logger
+}
+
+// Store is the set of versions in a data directory. It is safe for concurrent
+// use.
+type Store struct {
+	options   Options
+	directory string
+	scans     *scanBudget
+	counters  counters
+
+	// changeMutex serializes Stage, Remove and Close, which do I/O. It is
+	// acquired before mutex.
+	changeMutex sync.Mutex
+	closed      bool
+
+	mutex    sync.RWMutex
+	versions map[core.Digest]*Version
+}
+
+// Open loads the versions under dataDirectory and starts to rehash them. It
+// succeeds on a full disk.
+func Open(dataDirectory string, options Options) (*Store, error) {
+	if options.FS == nil {
+		options.FS = disk.System{}
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s := &Store{
+		options:   options,
+		directory: filepath.Join(dataDirectory, versionsDirectoryName),
+		scans:     &scanBudget{bufferBytes: semaphore.NewWeighted(maxReadBufferBytes)},
+		counters:  newCounters(),
+		versions:  map[core.Digest]*Version{},
+	}
+	digests, err := s.ListDigests()
+	if err != nil {
+		return nil, err
+	}
+	for _, digest := range digests {
+		m, err := readManifest(options.FS, s.getVersionDirectory(digest), digest)
+		if err != nil {
+			// The files stay: Stage rehashes them when a peer supplies the manifest.
+			options.Logger.Warn("stored manifest is unusable", "digest", digest, "error", err)
+			continue
+		}
+		version := newVersion(s, m)
+		version.start(true, nil)
+		s.versions[digest] = version
+	}
+	return s, nil
+}
+
+// InspectVersion returns a stored version's manifest and the directory of its
+// files, without opening the store or verifying the files.
+func InspectVersion(dataDirectory string, digest core.Digest) (m *manifest.Manifest, filesDirectory string, err error) {
+	versionDirectory := filepath.Join(dataDirectory, versionsDirectoryName, digest.String())
+	m, err = readManifest(disk.System{}, versionDirectory, digest)
+	return m, filepath.Join(versionDirectory, filesDirectoryName), err
+}
+
+func getReadConcurrency(bufferBytes int) int {
+	return min(runtime.GOMAXPROCS(0), maxReadConcurrency, max(maxReadBufferBytes/bufferBytes, 1))
+}
+
+func (s *Store) getVersionDirectory(digest core.Digest) string {
+	return filepath.Join(s.directory, digest.String())
+}
+
+// ListDigests returns the digests of List, and of the directories on disk that
+// have no usable manifest.
+func (s *Store) ListDigests() ([]core.Digest, error) {
+	entries, err := s.options.FS.ReadDir(s.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("list stored versions: %w", err)
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	digests := slices.Collect(maps.Keys(s.versions))
+	for _, entry := range entries {
+		if digest, err := core.ParseDigest(entry.Name()); err == nil && s.versions[digest] == nil {
+			digests = append(digests, digest)
+		}
+	}
+	return digests, nil
+}
+
+func readManifest(fileSystem disk.FS, versionDirectory string, digest core.Digest) (*manifest.Manifest, error) {
+	encoded, err := disk.ReadFile(fileSystem, filepath.Join(versionDirectory, manifestFileName), manifest.MaxEncodedSize)
+	if err != nil {
+		return nil, err
+	}
+	return manifest.Decode(encoded, digest)
+}
+
+// Lookup returns a version that was staged or found on disk.
+func (s *Store) Lookup(digest core.Digest) (*Version, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	version, found := s.versions[digest]
+	return version, found
+}
+
+// List returns all versions, complete or not, in no particular order.
+func (s *Store) List() []*Version {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Values(s.versions))
+}
+
+// Stage returns the version with the digest, and creates its files if it is new.
+// It retains encodedManifest. The error matches ErrNoSpace if the version does
+// not fit, and manifest.ErrDigestMismatch if encodedManifest is wrong.
+func (s *Store) Stage(ctx context.Context, digest core.Digest, encodedManifest []byte) (*Version, error) {
+	s.changeMutex.Lock()
+	defer s.changeMutex.Unlock()
+	if s.closed {
+		return nil, ErrClosed
+	}
+	if version, found := s.Lookup(digest); found {
+		return version, nil
+	}
+	m, err := manifest.Decode(encodedManifest, digest)
+	if err != nil {
+		return nil, err
+	}
+	version := newVersion(s, m)
+	_, err = s.options.FS.Stat(version.Directory())
+	hasFiles := !errors.Is(err, fs.ErrNotExist)
+	if err := s.allocateVersion(ctx, version, hasFiles); err != nil {
+		return nil, fmt.Errorf("stage version %s: %w", digest.Short(), classifyError(err))
+	}
+	version.start(hasFiles, planReuse(m, s.List()))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.versions[digest] = version
+	return version, nil
+}
+
+// allocateVersion checks the space and creates the files. A failure leaves no
+// new directory behind, and never deletes files that existed.
+func (s *Store) allocateVersion(ctx context.Context, version *Version, hasFiles bool) error {
+	neededBytes := version.manifest.TotalBytes()
+	if usedBytes, quota := s.GetUsedBytes(), s.options.QuotaBytes; quota > 0 && usedBytes+neededBytes > quota {
+		return fmt.Errorf("%w: the version needs %s, and other versions use %s of the disk quota of %s",
+			ErrNoSpace, humanize.Bytes(uint64(neededBytes)), humanize.Bytes(uint64(usedBytes)), humanize.Bytes(uint64(quota)))
+	}
+	if hasFiles {
+		return version.files.createAll(ctx)
+	}
+	if err := s.options.FS.MkdirAll(s.directory); err != nil {
+		return err
+	}
+	if err := disk.CheckFreeSpace(s.options.FS, s.directory, neededBytes); err != nil {
+		return err
+	}
+	if err := version.files.createAll(ctx); err != nil {
+		return errors.Join(err, s.options.FS.RemoveAll(version.files.directory))
+	}
+	return nil
+}
+
+// GetUsedBytes returns the total size of all versions' files.
+func (s *Store) GetUsedBytes() int64 {
+	var usedBytes int64
+	for _, version := range s.List() {
+		usedBytes += version.manifest.TotalBytes()
+	}
+	return usedBytes
+}
+
+// Remove deletes a version, if it exists. The methods of its Version then
+// return ErrClosed.
+func (s *Store) Remove(digest core.Digest) error {
+	s.changeMutex.Lock()
+	defer s.changeMutex.Unlock()
+	if s.closed {
+		return ErrClosed
+	}
+	if version, found := s.Lookup(digest); found {
+		s.mutex.Lock()
+		delete(s.versions, digest)
+		s.mutex.Unlock()
+		version.close()
+		s.options.Logger.Info("removing stored version", "digest", digest)
+	}
+	if err := s.options.FS.RemoveAll(s.getVersionDirectory(digest)); err != nil {
+		return fmt.Errorf("remove version %s: %w", digest.Short(), err)
+	}
+	return nil
+}
+
+// RemoveExcept deletes every version on disk whose digest is not in keep.
+func (s *Store) RemoveExcept(keep ...core.Digest) error {
+	digests, err := s.ListDigests()
+	for _, digest := range digests {
+		if !slices.Contains(keep, digest) {
+			err = errors.Join(err, s.Remove(digest))
+		}
+	}
+	return err
+}
+
+// Close stops the background work and closes all files.
+func (s *Store) Close() {
+	s.changeMutex.Lock()
+	defer s.changeMutex.Unlock()
+	s.closed = true
+	for _, version := range s.List() {
+		version.close()
+	}
+}

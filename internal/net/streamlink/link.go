@@ -1,0 +1,231 @@
+package streamlink
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/net/frame"
+)
+
+var (
+	// ErrPeerSilent reports that no byte arrived within the silence timeout.
+	ErrPeerSilent = errors.New("peer is silent")
+	// ErrQueueFull reports that the peer reads more slowly than this end sends.
+	ErrQueueFull = errors.New("send queue is full")
+)
+
+const (
+	readBufferSize = 16 << 10
+	// retainedBufferLimit is the largest send buffer that is reused, in bytes.
+	retainedBufferLimit = 256 << 10
+	batchHeaderSize     = frame.HeaderSize + loadSize
+)
+
+// link is the part that both ends share: the send queue, heartbeats and the
+// read loop.
+type link struct {
+	conn     net.Conn
+	liveness liveness
+
+	localLoad atomic.Uint32
+	sentLoad  atomic.Uint32
+	peerLoad  atomic.Uint32
+	source    activityReader
+
+	// hasWritten is set by each frame, and cleared by monitorPeer.
+	hasWritten atomic.Bool
+	// heartbeatDue makes the next flush send a frame even without events.
+	heartbeatDue atomic.Bool
+	// needsFlush is set by each event that may not wait, and cleared by Flush.
+	needsFlush  atomic.Bool
+	flushSignal wakeup.Signal
+	closed      chan struct{}
+
+	mutex sync.Mutex
+	// pending is the next frame: batchHeaderSize reserved bytes, then events.
+	pending []byte
+	// closeCause is set once, before closed is closed.
+	closeCause error
+}
+
+func newLink(conn net.Conn, liveness liveness) *link {
+	return &link{
+		conn:        conn,
+		liveness:    liveness,
+		source:      activityReader{reader: conn, createdAt: time.Now()},
+		flushSignal: wakeup.NewSignal(),
+		closed:      make(chan struct{}),
+		pending:     make([]byte, batchHeaderSize),
+	}
+}
+
+// SendState sends message to the peer's HandleState. No message is skipped.
+func (l *link) SendState(message proto.Message) {
+	l.enqueueMessage(eventState, 0, message)
+	l.Flush()
+}
+
+// Flush sends all queued events in one frame, without waiting for the write.
+func (l *link) Flush() {
+	if l.needsFlush.Load() && l.needsFlush.Swap(false) {
+		l.flushSignal.Notify()
+	}
+}
+
+func (l *link) enqueueMessage(kind eventKind, streamID StreamID, message proto.Message) {
+	payload, err := proto.Marshal(message)
+	if err != nil {
+		l.close(fmt.Errorf("encode %T: %w", message, err))
+		return
+	}
+	l.enqueue(event{kind: kind, streamID: streamID, payload: payload})
+}
+
+// enqueue queues an event that must not be lost while the link is open.
+func (l *link) enqueue(e event) {
+	if err := l.tryEnqueue(e, queueLimit); err != nil {
+		l.close(err)
+	}
+}
+
+func (l *link) tryEnqueue(e event, byteLimit int) error {
+	const eventHeaderLimit = 1 + 3*binary.MaxVarintLen64
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.closeCause != nil {
+		return l.closeCause
+	}
+	if len(l.pending)+eventHeaderLimit+len(e.payload) > byteLimit {
+		return ErrQueueFull
+	}
+	l.pending = appendEvent(l.pending, e)
+	if !e.mayWait && !l.needsFlush.Load() {
+		l.needsFlush.Store(true)
+	}
+	return nil
+}
+
+func (l *link) close(cause error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.closeCause == nil {
+		l.closeCause = cause
+		close(l.closed)
+	}
+}
+
+// run serves the link until it fails or ctx ends, and returns the first cause.
+func (l *link) run(ctx context.Context, handleEvent func(event) error, handleBatchEnd func()) error {
+	var group sync.WaitGroup
+	group.Go(l.writeFrames)
+	group.Go(func() {
+		l.close(l.monitorPeer(ctx))
+		l.closeSocket()
+	})
+	l.close(l.readFrames(handleEvent, handleBatchEnd))
+	group.Wait()
+	return l.closeCause
+}
+
+// closeSocket closes beneath TLS, because tls.Conn.Close waits up to 5 s to
+// write its alert to a frozen peer.
+func (l *link) closeSocket() {
+	socket := l.conn
+	if wrapper, ok := socket.(interface{ NetConn() net.Conn }); ok {
+		socket = wrapper.NetConn()
+	}
+	_ = socket.Close()
+}
+
+func (l *link) writeFrames() {
+	batch := make([]byte, batchHeaderSize)
+	heartbeatTimer := time.NewTimer(busyHeartbeatInterval)
+	heartbeatTimer.Stop()
+	for {
+		select {
+		case <-l.closed:
+			return
+		case <-heartbeatTimer.C:
+			l.heartbeatDue.Store(true)
+		case <-l.flushSignal:
+		}
+		l.mutex.Lock()
+		batch, l.pending = l.pending, batch[:batchHeaderSize]
+		l.mutex.Unlock()
+		load := l.localLoad.Load()
+		loadChanged := l.sentLoad.Swap(load) != load
+		if !l.heartbeatDue.Swap(false) && !loadChanged && len(batch) == batchHeaderSize {
+			continue
+		}
+
+		header := frame.AppendHeader(batch[:0], frameBatch, len(batch)-frame.HeaderSize)
+		binary.BigEndian.PutUint32(batch[len(header):], load)
+		if _, err := l.conn.Write(batch); err != nil {
+			l.close(fmt.Errorf("write frame: %w", err))
+			return
+		}
+		l.hasWritten.Store(true)
+		if load > 0 {
+			heartbeatTimer.Reset(computeHeartbeatDelay(time.Now()))
+		}
+		if cap(batch) > retainedBufferLimit {
+			batch = make([]byte, batchHeaderSize)
+		}
+	}
+}
+
+func (l *link) readFrames(handleEvent func(event) error, handleBatchEnd func()) error {
+	reader := frame.NewReader(bufio.NewReaderSize(&l.source, readBufferSize), queueLimit)
+	for {
+		frameType, payload, err := reader.Next()
+		if err != nil {
+			return fmt.Errorf("read frame: %w", err)
+		}
+		if frameType != frameBatch || len(payload) < loadSize {
+			return fmt.Errorf("%w: type %d, %d bytes", errMalformedBatch, frameType, len(payload))
+		}
+		l.peerLoad.Store(binary.BigEndian.Uint32(payload))
+		err = dispatchEvents(payload[loadSize:], handleEvent)
+		handleBatchEnd()
+		if err != nil {
+			return err
+		}
+		// Any frame may be a ping, because a ping shares its frame with queued events.
+		if !l.liveness.sendsPings && l.sentLoad.Load() == 0 {
+			l.sendHeartbeat()
+		}
+	}
+}
+
+func dispatchEvents(encoded []byte, handleEvent func(event) error) error {
+	for len(encoded) > 0 {
+		next, rest, err := parseEvent(encoded)
+		if err != nil {
+			return err
+		}
+		if err := handleEvent(next); err != nil {
+			return fmt.Errorf("event of kind %d for stream %d: %w", next.kind, next.streamID, err)
+		}
+		encoded = rest
+	}
+	return nil
+}
+
+// deliverMessage decodes e's payload into message and passes it to handle.
+func deliverMessage[Message proto.Message](e event, message Message, handle func(StreamID, Message)) error {
+	if err := proto.Unmarshal(e.payload, message); err != nil {
+		return fmt.Errorf("decode %T: %w", message, err)
+	}
+	handle(e.streamID, message)
+	return nil
+}

@@ -1,0 +1,117 @@
+package streamlink
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+)
+
+// A Session whose load is 0 only answers frames, which its Client sends every
+// pingInterval. Otherwise the Session sends one at least every
+// busyHeartbeatInterval, and the Client at least every busyPingInterval.
+// An idle worker thus wakes once a second (journal/worker-link.md).
+const (
+	pingInterval          = time.Second
+	busyPingInterval      = 5 * time.Second
+	busyHeartbeatInterval = 250 * time.Millisecond
+	// Heartbeats fall on multiples of heartbeatAlignment, so that those of workers
+	// with synchronized clocks wake a router once.
+	heartbeatAlignment = busyHeartbeatInterval / 5
+)
+
+// computeHeartbeatDelay returns at most busyHeartbeatInterval, with any wall clock.
+func computeHeartbeatDelay(now time.Time) time.Duration {
+	return now.Add(busyHeartbeatInterval).Truncate(heartbeatAlignment).Sub(now)
+}
+
+// liveness configures one end's failure detector.
+type liveness struct {
+	checkInterval  time.Duration
+	silenceTimeout time.Duration
+	sendsPings     bool
+}
+
+// SinceLastReceive returns the time since bytes last arrived from the peer.
+func (l *link) SinceLastReceive() time.Duration {
+	return time.Since(l.source.getLastReadTime())
+}
+
+// IsSilent reports whether no byte has arrived for timeout, plus the longer
+// heartbeat interval of a peer whose load is 0.
+func (l *link) IsSilent(now time.Time, timeout time.Duration) bool {
+	return now.Sub(l.source.getLastReadTime()) > timeout+l.getIdleAllowance()
+}
+
+func (l *link) getIdleAllowance() time.Duration {
+	if l.peerLoad.Load() > 0 {
+		return 0
+	}
+	return pingInterval - busyHeartbeatInterval
+}
+
+func (l *link) sendHeartbeat() {
+	l.heartbeatDue.Store(true)
+	l.flushSignal.Notify()
+}
+
+// monitorPeer returns when the link must close. It measures silence in checks,
+// not elapsed time, so a pause of this process counts as one check and does not
+// close links to healthy peers.
+func (l *link) monitorPeer(ctx context.Context) error {
+	interval := l.liveness.checkInterval
+	var silence, sincePing, sinceWrite time.Duration
+	var previousReadOffset int64
+	for {
+		// Checks and pings fall on multiples of their interval, so that one
+		// wake-up serves all links of a process. Any wall clock keeps the delay
+		// between 0.5 and 1.5 intervals.
+		now := time.Now()
+		checkTime := now.Round(interval).Add(interval)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-l.closed:
+			return l.closeCause
+		case <-time.After(checkTime.Sub(now)):
+		}
+		silence, sincePing = silence+interval, sincePing+interval
+		if readOffset := l.source.lastReadOffset.Load(); readOffset != previousReadOffset {
+			previousReadOffset, silence = readOffset, 0
+		}
+		if silence >= l.liveness.silenceTimeout+l.getIdleAllowance() {
+			return fmt.Errorf("%w for %v", ErrPeerSilent, silence)
+		}
+		if sinceWrite += interval; l.hasWritten.Swap(false) {
+			sinceWrite = interval
+		}
+		isPingDue := sincePing >= pingInterval || checkTime.Equal(checkTime.Truncate(pingInterval))
+		// Pings to all busy workers at once would delay their tokens.
+		if l.liveness.sendsPings && isPingDue && (l.peerLoad.Load() == 0 || sinceWrite >= busyPingInterval-pingInterval) {
+			sincePing = 0
+			l.sendHeartbeat()
+		}
+	}
+}
+
+// activityReader records when bytes last arrived, so that a large frame on a
+// slow network is not mistaken for silence.
+type activityReader struct {
+	reader    io.Reader
+	createdAt time.Time
+	// lastReadOffset is in nanoseconds after createdAt.
+	lastReadOffset atomic.Int64
+}
+
+func (r *activityReader) getLastReadTime() time.Time {
+	return r.createdAt.Add(time.Duration(r.lastReadOffset.Load()))
+}
+
+func (r *activityReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.reader.Read(buffer)
+	if byteCount > 0 {
+		r.lastReadOffset.Store(int64(time.Since(r.createdAt)))
+	}
+	return byteCount, err
+}

@@ -1,0 +1,93 @@
+package streamlink
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+)
+
+const (
+	sessionCheckInterval = 10 * time.Second
+	loadFlushDelay       = 25 * time.Millisecond
+	// sessionSilenceTimeout is long, because closing only frees slots, whereas a
+	// router that was merely paused can still finish its streams.
+	sessionSilenceTimeout = 30 * time.Second
+)
+
+// Handler handles what a Client sends.
+type Handler interface {
+	// HandleStart opens a stream, and owns request. Unless the stream is
+	// cancelled, the handler must end it with SendEnd.
+	HandleStart(streamID StreamID, request *workerv1.Request)
+	// HandleCancel ends a stream, which may have ended already.
+	HandleCancel(streamID StreamID)
+	// HandleState receives an encoded message of the peer's SendState: at a
+	// worker, a controlv1.DesiredState. An error closes the link.
+	HandleState(encoded []byte) error
+}
+
+// Session is the end of a link that serves streams. SendAccept, SendEnd and a
+// TokenWriter only queue their events: call Flush after each batch of them.
+type Session struct {
+	*link
+	loadFlushScheduled atomic.Bool
+}
+
+// NewSession wraps conn.
+func NewSession(conn net.Conn) *Session {
+	return &Session{link: newLink(conn, liveness{checkInterval: sessionCheckInterval, silenceTimeout: sessionSilenceTimeout})}
+}
+
+// SetLoad sets the stream count that every later frame carries to PeerLoad.
+// If no frame is sent within loadFlushDelay, an empty one carries it.
+func (s *Session) SetLoad(streamCount int) {
+	s.localLoad.Store(uint32(streamCount))
+	if s.loadFlushScheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(loadFlushDelay, s.flushLoad)
+	}
+}
+
+func (s *Session) flushLoad() {
+	s.loadFlushScheduled.Store(false)
+	if s.localLoad.Load() != s.sentLoad.Load() {
+		s.flushSignal.Notify()
+	}
+}
+
+// SendAccept queues the labels of a spilled stream.
+func (s *Session) SendAccept(streamID StreamID, accept *workerv1.Accept) {
+	s.enqueueMessage(eventAccept, streamID, accept)
+}
+
+// SendEnd queues a stream's last event.
+func (s *Session) SendEnd(streamID StreamID, end *workerv1.End) {
+	s.enqueueMessage(eventEnd, streamID, end)
+}
+
+// NewFailure returns the End of a failed stream. message may hold any bytes.
+func NewFailure(code workerv1.ErrorCode, message string) *workerv1.End {
+	return &workerv1.End{ErrorCode: code, ErrorMessage: strings.ToValidUTF8(message, "\uFFFD")}
+}
+
+// Run serves the link until it fails or ctx ends. The error is never nil.
+func (s *Session) Run(ctx context.Context, handler Handler) error {
+	return s.run(ctx, func(e event) error { return deliverToHandler(e, handler) }, func() {})
+}
+
+func deliverToHandler(e event, handler Handler) error {
+	switch e.kind {
+	case eventStart:
+		return deliverMessage(e, &workerv1.Request{}, handler.HandleStart)
+	case eventCancel:
+		handler.HandleCancel(e.streamID)
+		return nil
+	case eventState:
+		return handler.HandleState(e.payload)
+	default:
+		return errMalformedBatch
+	}
+}

@@ -1,0 +1,173 @@
+// Package transport connects nodes over mutual TLS. A node has one port. ALPN
+// selects HTTP or one of the raw protocols, and each handler names the roles
+// that may call it.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/reload"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	protocolHTTP2    = "h2"
+	protocolHTTP1    = "http/1.1"
+	// An HTTP/2 connection that is silent for pingInterval gets a ping, and is
+	// closed if that has no reply within pingTimeout. This ends connections
+	// that a silent partition or a power loss left open.
+	pingInterval = 2 * time.Second
+	pingTimeout  = 5 * time.Second
+	idleTimeout  = 90 * time.Second
+)
+
+// Conn is an authenticated connection.
+type Conn struct {
+	*tls.Conn
+	Peer pki.Identity
+}
+
+// NetworkConfig adapts dialing to NAT and to machines with several addresses.
+type NetworkConfig struct {
+	// AddressMapFile is a YAML map from an advertised host:port to the
+	// host:port that this node dials instead. Changes apply without a restart.
+	AddressMapFile string `yaml:"address_map_file,omitempty"`
+	// SourceIP is the local address of outgoing connections.
+	SourceIP string `yaml:"source_ip,omitempty"`
+}
+
+// Dialer opens connections to members. It is safe for concurrent use.
+type Dialer struct {
+	credentials *pki.Credentials
+	tcp         net.Dialer
+	addressMap  *reload.Value[map[string]string] // Nil without an AddressMapFile.
+
+	mutex       sync.Mutex
+	httpClients map[core.Member]*http.Client
+}
+
+// NewDialer returns a Dialer that authenticates with credentials.
+func NewDialer(credentials *pki.Credentials, network NetworkConfig) (*Dialer, error) {
+	dialer := &Dialer{credentials: credentials, httpClients: map[core.Member]*http.Client{}}
+	if network.SourceIP != "" {
+		sourceIP := net.ParseIP(network.SourceIP)
+		if sourceIP == nil {
+			return nil, fmt.Errorf("network.source_ip %q is not an IP address", network.SourceIP)
+		}
+		dialer.tcp = NewTCPDialer(sourceIP)
+	}
+	if network.AddressMapFile != "" {
+		var err error
+		if dialer.addressMap, err = reload.Open(parseAddressMap, network.AddressMapFile); err != nil {
+			return nil, fmt.Errorf("network.address_map_file: %w", err)
+		}
+	}
+	return dialer, nil
+}
+
+// NewTCPDialer returns a plain TCP dialer whose connections come from sourceIP.
+func NewTCPDialer(sourceIP net.IP) net.Dialer {
+	return net.Dialer{LocalAddr: &net.TCPAddr{IP: sourceIP}, Control: deferPortSelection}
+}
+
+func parseAddressMap(contents [][]byte) (map[string]string, error) {
+	var addresses map[string]string
+	err := yamlfile.Decode(contents[0], &addresses)
+	return addresses, err
+}
+
+// Dial connects to member with the given ALPN protocol, and checks that the
+// peer's certificate has member's name and role. ctx bounds only the handshake.
+func (d *Dialer) Dial(ctx context.Context, member core.Member, protocol string) (*Conn, error) {
+	return d.dialMember(ctx, member, protocol, wrapSocket)
+}
+
+// DialStreaming is Dial for a protocol whose messages are small and frequent.
+func (d *Dialer) DialStreaming(ctx context.Context, member core.Member, protocol string) (*Conn, error) {
+	return d.dialMember(ctx, member, protocol, func(socket net.Conn) net.Conn { return rawsocket.Wrap(socket.(*net.TCPConn)) })
+}
+
+func (d *Dialer) dialMember(ctx context.Context, member core.Member, protocol string, wrap func(net.Conn) net.Conn) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	var peer pki.Identity
+	config := d.credentials.NewTLSConfig(protocol)
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		if peer, err = pki.ParseIdentity(state.PeerCertificates[0]); err != nil {
+			return err
+		}
+		if peer.Name != member.Name || peer.Role != member.Role {
+			return fmt.Errorf("the peer's certificate is for %s", peer)
+		}
+		return nil
+	}
+	connection, err := d.dialTLS(ctx, d.mapAddress(member.Address), config, wrap)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s %s: %w", member.Role, member.Name, err)
+	}
+	return &Conn{Conn: connection, Peer: peer}, nil
+}
+
+func (d *Dialer) dialTLS(ctx context.Context, address string, config *tls.Config, wrap func(net.Conn) net.Conn) (*tls.Conn, error) {
+	socket, err := d.tcp.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	connection := tls.Client(wrap(socket), config)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+func (d *Dialer) mapAddress(advertised string) string {
+	if d.addressMap != nil {
+		if mapped, ok := d.addressMap.Get()[advertised]; ok {
+			return mapped
+		}
+	}
+	return advertised
+}
+
+// HTTPClient returns the shared HTTP/2 client for member, and member's base URL.
+func (d *Dialer) HTTPClient(member core.Member) (*http.Client, string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	client, ok := d.httpClients[member]
+	if !ok {
+		client = &http.Client{Transport: &http.Transport{
+			ForceAttemptHTTP2: true,
+			IdleConnTimeout:   idleTimeout,
+			HTTP2:             &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
+			DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				connection, err := d.Dial(ctx, member, protocolHTTP2)
+				if err != nil {
+					return nil, err
+				}
+				return connection.Conn, nil
+			},
+		}}
+		d.httpClients[member] = client
+	}
+	return client, "https://" + member.Address
+}
+
+// Close closes the idle connections of every HTTPClient.
+func (d *Dialer) Close() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, client := range d.httpClients {
+		client.CloseIdleConnections()
+	}
+}

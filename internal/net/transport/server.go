@@ -1,0 +1,142 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/net/pki"
+)
+
+// Server accepts connections on a node's port. Register every handler, then call Serve.
+type Server struct {
+	credentials *pki.Credentials
+	logger      *slog.Logger
+	mux         *http.ServeMux
+	protocols   map[string]protocolHandler
+}
+
+type protocolHandler struct {
+	roles  []core.Role
+	handle func(context.Context, *Conn)
+}
+
+type peerContextKey struct{}
+
+// NewServer returns a Server that has no handlers.
+func NewServer(credentials *pki.Credentials, logger *slog.Logger) *Server {
+	return &Server{credentials: credentials, logger: logger, mux: http.NewServeMux(), protocols: map[string]protocolHandler{}}
+}
+
+// HandleProtocol serves an ALPN protocol to peers that have one of roles. The
+// connection is closed when handle returns or Serve's context ends.
+func (s *Server) HandleProtocol(protocol string, roles []core.Role, handle func(context.Context, *Conn)) {
+	s.protocols[protocol] = protocolHandler{roles: roles, handle: handle}
+}
+
+// HandleHTTP serves an http.ServeMux pattern to peers that have one of roles.
+// Other peers get status 403 with the Connect code permission_denied.
+func (s *Server) HandleHTTP(pattern string, roles []core.Role, handler http.Handler) {
+	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		peer, err := authorizePeer(request.TLS, roles)
+		if err != nil {
+			s.logger.Warn("request refused", "path", request.URL.Path, "error", err)
+			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodePermissionDenied, err))
+			return
+		}
+		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), peerContextKey{}, peer)))
+	})
+}
+
+// PeerFromContext returns the caller of a HandleHTTP handler.
+func PeerFromContext(ctx context.Context) pki.Identity {
+	peer, _ := ctx.Value(peerContextKey{}).(pki.Identity)
+	return peer
+}
+
+func authorizePeer(state *tls.ConnectionState, roles []core.Role) (pki.Identity, error) {
+	if state == nil {
+		return pki.Identity{}, errors.New("the request's scheme must be https")
+	}
+	peer, err := pki.ParseIdentity(state.PeerCertificates[0])
+	if err == nil && !slices.Contains(roles, peer.Role) {
+		err = fmt.Errorf("the certificate of %s is not permitted: this call needs a role in %v", peer, roles)
+	}
+	return peer, err
+}
+
+// Serve accepts connections until ctx ends. It then closes listener and every
+// connection, and waits for the protocol handlers to return.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+
+	httpListener := NewHandoffListener(ctx, listener.Addr())
+	handlers.Go(func() { _ = ServeHTTP(ctx, httpListener, s.mux, s.logger) })
+
+	protocols := append(slices.Sorted(maps.Keys(s.protocols)), protocolHTTP2, protocolHTTP1)
+	retry := backoff.Backoff{Min: 5 * time.Millisecond, Max: time.Second}
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			retry.Reset()
+			handlers.Go(func() {
+				s.serveConnection(ctx, tls.Server(wrapSocket(socket), s.credentials.NewTLSConfig(protocols...)), httpListener)
+			})
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.logger.Warn("accept failed", "error", err)
+			_ = retry.Wait(ctx)
+		}
+	}
+}
+
+func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, httpListener *HandoffListener) {
+	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	err := connection.HandshakeContext(handshakeContext)
+	cancel()
+	if err != nil {
+		level := slog.LevelDebug
+		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+			level = slog.LevelWarn
+		}
+		s.logger.Log(ctx, level, "TLS handshake failed", "remote_address", connection.RemoteAddr().String(), "error", err)
+		_ = connection.Close()
+		return
+	}
+	state := connection.ConnectionState()
+	handler, isRawProtocol := s.protocols[state.NegotiatedProtocol]
+	if !isRawProtocol {
+		httpListener.Deliver(connection)
+		return
+	}
+	// Closing the socket skips the TLS close alert, whose write blocks on a frozen peer.
+	closeSocket := func() { _ = connection.NetConn().Close() }
+	defer closeSocket()
+	defer context.AfterFunc(ctx, closeSocket)()
+	peer, err := authorizePeer(&state, handler.roles)
+	if err != nil {
+		s.logger.Warn("connection refused", "protocol", state.NegotiatedProtocol, "error", err)
+		return
+	}
+	handler.handle(ctx, &Conn{Conn: connection, Peer: peer})
+}

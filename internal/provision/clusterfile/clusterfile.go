@@ -1,0 +1,111 @@
+// Package clusterfile reads and writes cluster.json, which tells operator
+// commands and clients how to reach a fleet.
+package clusterfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const (
+	// FormatVersion is the version of the file's format.
+	FormatVersion = 1
+	// Name is the file's name in a fleet or lab directory.
+	Name = "cluster.json"
+)
+
+// File is the content of cluster.json. Relative paths start at the file's directory.
+type File struct {
+	FormatVersion int    `json:"format_version"`
+	APIKey        string `json:"api_key"`
+	// FleetDirectory holds the certificate authority and the nodes' files. A personal credential has none.
+	FleetDirectory string `json:"fleet_directory,omitempty"`
+	// Operator is the operator credential.
+	Operator pki.Files `json:"operator"`
+	// LabSocket is where the supervisor of a lab cluster takes `lab fault` commands.
+	LabSocket string `json:"lab_socket,omitempty"`
+	Nodes     []Node `json:"nodes"`
+}
+
+// Node is one node as the operator reaches it.
+type Node struct {
+	core.Member
+	DataDir string `json:"data_dir"`
+	// URL is a router's client address. For other roles it equals AdminURL.
+	URL string `json:"url,omitempty"`
+	// AdminURL serves /healthz, /readyz and /metrics.
+	AdminURL string `json:"admin_url,omitempty"`
+}
+
+// Load reads the file at path, and makes its paths absolute.
+func Load(path string) (*File, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	var file File
+	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := core.CheckFormatVersion(file.FormatVersion, FormatVersion); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &file, core.ResolvePaths(path, file.getPaths()...)
+}
+
+func (f *File) getPaths() []*string { return append(f.Operator.GetPaths(), &f.FleetDirectory) }
+
+// Save atomically writes the file, readable by its owner only. It stores paths
+// relative to the file, so that the whole directory can move.
+func (f *File) Save(path string) error {
+	stored := *f
+	stored.FormatVersion = FormatVersion
+	for _, storedPath := range stored.getPaths() {
+		if relativePath, err := filepath.Rel(filepath.Dir(path), *storedPath); err == nil && *storedPath != "" {
+			*storedPath = relativePath
+		}
+	}
+	content, err := json.MarshalIndent(stored, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, append(content, '\n'), 0o600)
+}
+
+// NodesWithRole returns the nodes that have role, in file order.
+func (f *File) NodesWithRole(role core.Role) []Node {
+	var nodes []Node
+	for _, node := range f.Nodes {
+		if node.Role == role {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// MembersWithRole returns the registry entries of NodesWithRole.
+func (f *File) MembersWithRole(role core.Role) []core.Member {
+	var members []core.Member
+	for _, node := range f.NodesWithRole(role) {
+		members = append(members, node.Member)
+	}
+	return members
+}
+
+// NewDialer returns a dialer that has the operator credential.
+func (f *File) NewDialer() (*transport.Dialer, error) {
+	credentials, err := pki.Load(f.Operator)
+	if err != nil {
+		return nil, fmt.Errorf("operator credential: %w", err)
+	}
+	return transport.NewDialer(credentials, transport.NetworkConfig{})
+}

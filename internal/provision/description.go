@@ -1,0 +1,167 @@
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"path/filepath"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/node"
+	"github.com/gulmora/gulmora/internal/node/launch"
+)
+
+const descriptionFormatVersion = 1
+
+// Description lists a fleet's nodes and their settings.
+type Description struct {
+	// FormatVersion is optional in a file that a user writes.
+	FormatVersion int `yaml:"format_version,omitempty"`
+	// DataRoot gives a node that sets no DataDir the directory DataRoot/NAME.
+	// Without it, the directory is "data", beside the configuration file.
+	DataRoot string     `yaml:"data_root,omitempty"`
+	LogLevel slog.Level `yaml:"log_level,omitempty"`
+	// Control, Router, Worker and Origin are the section of each role's configuration files.
+	Control map[string]any `yaml:"control,omitempty"`
+	Router  map[string]any `yaml:"router,omitempty"`
+	Worker  map[string]any `yaml:"worker,omitempty"`
+	Origin  map[string]any `yaml:"origin,omitempty"`
+	Nodes   []Node         `yaml:"nodes"`
+}
+
+// Node is one node of a Description.
+type Node struct {
+	core.Member `yaml:",inline"`
+	// Listen defaults to Address's port on every interface, or to Address itself if that is a loopback address.
+	Listen      string `yaml:"listen,omitempty"`
+	AdminListen string `yaml:"admin_listen,omitempty"`
+	// ClientListen is where a router accepts clients, and URL is where they reach it.
+	ClientListen string                  `yaml:"client_listen,omitempty"`
+	URL          string                  `yaml:"url,omitempty"`
+	DataDir      string                  `yaml:"data_dir,omitempty"`
+	Network      transport.NetworkConfig `yaml:"network,omitempty"`
+	// Settings overrides keys of the role's section for this node.
+	Settings map[string]any `yaml:"settings,omitempty"`
+}
+
+// Validate reports the first problem in the list of nodes or in a node's configuration.
+func (d Description) Validate() error {
+	if err := core.CheckFormatVersion(cmp.Or(d.FormatVersion, descriptionFormatVersion), descriptionFormatVersion); err != nil {
+		return err
+	}
+	names, addresses := map[core.NodeName]bool{}, map[string]bool{}
+	for index, entry := range d.Nodes {
+		switch err := entry.Validate(); {
+		case err != nil:
+			return fmt.Errorf("nodes[%d]: %w", index, err)
+		case names[entry.Name]:
+			return fmt.Errorf("nodes[%d]: another node has the name %q", index, entry.Name)
+		case addresses[entry.Address]:
+			return fmt.Errorf("node %s: another node has the address %q", entry.Name, entry.Address)
+		}
+		names[entry.Name], addresses[entry.Address] = true, true
+	}
+	if len(d.listControls()) == 0 {
+		return errors.New("nodes must include a node with role control")
+	}
+	for _, entry := range d.Nodes {
+		if _, _, err := d.renderConfig(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d Description) listMembers() []core.Member {
+	members := make([]core.Member, len(d.Nodes))
+	for index, entry := range d.Nodes {
+		members[index] = entry.Member
+	}
+	return members
+}
+
+func (d Description) listControls() []core.Member {
+	return slices.DeleteFunc(d.listMembers(), func(member core.Member) bool { return member.Role != core.RoleControl })
+}
+
+// renderConfig returns entry's configuration file, and what the node will read from it.
+func (d Description) renderConfig(entry Node) ([]byte, launch.Config, error) {
+	section := map[core.Role]map[string]any{
+		core.RoleControl: d.Control, core.RoleRouter: d.Router, core.RoleWorker: d.Worker, core.RoleOrigin: d.Origin,
+	}[entry.Role]
+	if entry.Role == core.RoleRouter {
+		section = MergeSettings(map[string]any{"api_keys_file": apiKeysFile}, section)
+	}
+	if entry.Role == core.RoleWorker {
+		section = MergeSettings(map[string]any{"slots": entry.SlotCount}, section)
+	}
+	if entry.ClientListen != "" {
+		section = MergeSettings(section, map[string]any{"client_listen": entry.ClientListen})
+	}
+	content, err := yamlfile.Encode(struct {
+		Role     core.Role      `yaml:"role"`
+		Common   node.Config    `yaml:",inline"`
+		Sections map[string]any `yaml:",inline"`
+	}{
+		Role: entry.Role,
+		Common: node.Config{
+			Name:        entry.Name,
+			Site:        entry.Site,
+			DataDir:     cmp.Or(entry.DataDir, d.getDefaultDataDir(entry.Name)),
+			Listen:      cmp.Or(entry.Listen, deriveListenAddress(entry.Address)),
+			AdminListen: entry.AdminListen,
+			TLS:         pki.FilesIn(tlsDirectory),
+			Network:     entry.Network,
+			LogLevel:    d.LogLevel,
+			Controls:    d.listControls(),
+		},
+		Sections: map[string]any{string(entry.Role): MergeSettings(section, entry.Settings)},
+	})
+	config := launch.DefaultConfig()
+	if err == nil {
+		err = yamlfile.DecodeGenerated(content, &config)
+	}
+	if err == nil && entry.Role == core.RoleWorker && config.Worker.SlotCount != entry.SlotCount {
+		err = fmt.Errorf("worker.slots is %d, but the node is registered with %d", config.Worker.SlotCount, entry.SlotCount)
+	}
+	if err != nil {
+		return nil, launch.Config{}, fmt.Errorf("configuration of node %s: %w", entry.Name, err)
+	}
+	return content, config, nil
+}
+
+func (d Description) getDefaultDataDir(name core.NodeName) string {
+	if d.DataRoot == "" {
+		return seedDirectory
+	}
+	return filepath.Join(d.DataRoot, string(name))
+}
+
+func deriveListenAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return address
+	}
+	return ":" + port
+}
+
+// MergeSettings returns base with overrides applied, key by key in nested maps. It changes neither.
+func MergeSettings(base, overrides map[string]any) map[string]any {
+	merged := map[string]any{}
+	maps.Copy(merged, base)
+	for key, value := range overrides {
+		if nested, ok := value.(map[string]any); ok {
+			nestedBase, _ := merged[key].(map[string]any)
+			value = MergeSettings(nestedBase, nested)
+		}
+		merged[key] = value
+	}
+	return merged
+}

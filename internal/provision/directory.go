@@ -1,0 +1,47 @@
+// Package provision writes the fleet directory, from which an operator installs
+// nodes and runs commands:
+//
+//	cluster.json          how commands reach the fleet
+//	provisioned.yaml      the Description from which the rest was written
+//	api-keys.yaml         digests of the clients' API keys
+//	authority/            the certificate authority
+//	operator/             the operator credential
+//	nodes/NAME/           config.yaml, tls/, a router's api-keys.yaml, and
+//	                      data/, which holds a founding control node's first state
+package provision
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
+)
+
+const (
+	descriptionFile    = "provisioned.yaml"
+	apiKeysFile        = "api-keys.yaml"
+	authorityDirectory = "authority"
+	operatorDirectory  = "operator"
+	tlsDirectory       = "tls"
+	seedDirectory      = "data"
+)
+
+// LoadDescription returns the Description that Provision last wrote to directory.
+func LoadDescription(directory string) (Description, error) {
+	var stored Description
+	if err := yamlfile.Load(filepath.Join(directory, descriptionFile), &stored); err != nil {
+		return Description{}, fmt.Errorf("read the fleet directory that `gulmora init` wrote: %w", err)
+	}
+	return stored, nil
+}
+
+// GetNodeDirectory returns the directory with the files to install on a node.
+func GetNodeDirectory(directory string, name core.NodeName) string {
+	return filepath.Join(directory, "nodes", string(name))
+}
+
+// GetConfigPath returns the path of a node's configuration file.
+func GetConfigPath(directory string, name core.NodeName) string {
+	return filepath.Join(GetNodeDirectory(directory, name), "config.yaml")
+}

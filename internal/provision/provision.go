@@ -1,0 +1,142 @@
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmora/gulmora/internal/control"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/node/launch"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
+)
+
+// concurrentWriteLimit bounds the nodes whose files are written at once. The time goes to fsync.
+const concurrentWriteLimit = 32
+
+// replacedDescription is a stored Description that Provision overwrites. An earlier
+// release may have written settings that are no longer valid.
+type replacedDescription Description
+
+// Validate checks only the format version.
+func (d replacedDescription) Validate() error {
+	return core.CheckFormatVersion(d.FormatVersion, descriptionFormatVersion)
+}
+
+// Provision writes the fleet directory for description, and returns the
+// cluster file for the caller to save there.
+//
+// Only the first successful call creates the authority, the API key and the
+// control group's first state. A later call rewrites the configuration files
+// and issues certificates for new nodes.
+func Provision(directory string, description Description) (*clusterfile.File, error) {
+	if err := description.Validate(); err != nil {
+		return nil, err
+	}
+	err := yamlfile.Load(filepath.Join(directory, descriptionFile), &replacedDescription{})
+	isNewFleet := errors.Is(err, fs.ErrNotExist)
+	if isNewFleet {
+		err = createCredentials(directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	authority, err := pki.LoadAuthority(filepath.Join(directory, authorityDirectory))
+	if err != nil {
+		return nil, err
+	}
+
+	nodes := make([]clusterfile.Node, len(description.Nodes))
+	var group errgroup.Group
+	group.SetLimit(concurrentWriteLimit)
+	for index, entry := range description.Nodes {
+		group.Go(func() error {
+			config, err := writeNodeFiles(directory, description, entry, authority)
+			if err == nil && isNewFleet && entry.Role == core.RoleControl {
+				err = control.Bootstrap(filepath.Join(GetNodeDirectory(directory, entry.Name), seedDirectory), entry.Name, description.listMembers())
+			}
+			if err != nil {
+				return fmt.Errorf("provision node %s: %w", entry.Name, err)
+			}
+			nodes[index] = describeNode(entry, config)
+			return core.ResolvePaths(GetConfigPath(directory, entry.Name), &nodes[index].DataDir)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	description.FormatVersion = descriptionFormatVersion
+	if err := yamlfile.Save(filepath.Join(directory, descriptionFile), description); err != nil {
+		return nil, err
+	}
+	if err := copyAPIKeysToRouters(directory); err != nil {
+		return nil, err
+	}
+	secret, err := os.ReadFile(getInitialKeyPath(directory))
+	return &clusterfile.File{
+		APIKey:         string(secret),
+		FleetDirectory: directory,
+		Operator:       pki.FilesIn(filepath.Join(directory, operatorDirectory)),
+		Nodes:          nodes,
+	}, err
+}
+
+func createCredentials(directory string) error {
+	authority, err := pki.CreateAuthority(filepath.Join(directory, authorityDirectory))
+	if err != nil {
+		return err
+	}
+	if _, err := authority.Issue(filepath.Join(directory, operatorDirectory), defaultOperator); err != nil {
+		return err
+	}
+	return createInitialAPIKey(directory)
+}
+
+func writeNodeFiles(directory string, description Description, entry Node, authority *pki.Authority) (launch.Config, error) {
+	content, config, err := description.renderConfig(entry)
+	if err != nil {
+		return config, err
+	}
+	holder := getNodeHolder(directory, entry.Member)
+	if existing, err := pki.Load(pki.FilesIn(holder.directory)); err != nil || existing.Identity() != holder.identity {
+		if _, err := authority.Issue(holder.directory, holder.identity); err != nil {
+			return config, err
+		}
+	}
+	return config, renameio.WriteFile(GetConfigPath(directory, entry.Name), content, 0o644)
+}
+
+func describeNode(entry Node, config launch.Config) clusterfile.Node {
+	described := clusterfile.Node{Member: entry.Member, DataDir: config.Node.DataDir}
+	if config.Node.AdminListen != "" {
+		described.AdminURL = buildURL("http", config.Node.AdminListen, entry.Address)
+	}
+	described.URL = described.AdminURL
+	if entry.Role == core.RoleRouter {
+		scheme := "http"
+		if config.Router.ClientTLS.Certificate != "" {
+			scheme = "https"
+		}
+		described.URL = cmp.Or(entry.URL, buildURL(scheme, config.Router.ClientListen, entry.Address))
+		described.AdminURL = cmp.Or(described.AdminURL, described.URL)
+	}
+	return described
+}
+
+// buildURL returns the URL of listenAddress. If that binds every interface, the host is nodeAddress's.
+func buildURL(scheme, listenAddress, nodeAddress string) string {
+	host, port, _ := net.SplitHostPort(listenAddress)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(nodeAddress)
+	}
+	return scheme + "://" + net.JoinHostPort(host, port)
+}

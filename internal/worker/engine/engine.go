@@ -1,0 +1,40 @@
+// Package engine defines what a worker needs from an inference engine. Its
+// subpackages are the adapters.
+package engine
+
+import (
+	"context"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/model/store"
+)
+
+// Engine loads versions.
+type Engine interface {
+	// Load returns an instance that holds only verified bytes of weights. It may
+	// be called while the weights are still being staged. ctx bounds only the call.
+	Load(ctx context.Context, weights *store.Version) (Instance, error)
+}
+
+// Instance is one loaded version. It shares neither weights nor caches with
+// other instances. It is safe for concurrent use.
+type Instance interface {
+	// StartStream returns at once, and generates into sink until it calls
+	// sink.End or ctx ends.
+	StartStream(ctx context.Context, request *workerv1.Request, sink Sink)
+	// Failed delivers the cause if the instance becomes unusable.
+	Failed() <-chan error
+	// Close frees the instance's memory before it returns.
+	Close()
+}
+
+// Sink receives one stream's output, from one goroutine at a time. No method blocks.
+type Sink interface {
+	// WriteTokens queues a copy of the text of the next tokenCount tokens.
+	WriteTokens(text []byte, tokenCount int)
+	// End queues the stream's last event.
+	End(end *workerv1.End)
+	// Flush sends what is queued. An engine that decodes streams in a batch
+	// writes to all of their sinks before it flushes any, which yields one frame.
+	Flush()
+}

@@ -1,0 +1,103 @@
+package fake
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+)
+
+const tokenHashSize = 3
+
+// sequence is the decode state of one stream.
+type sequence struct {
+	ctx  context.Context
+	sink engine.Sink
+	// end is sent once tokenIndex reaches its CompletionTokenCount.
+	end        *workerv1.End
+	tokenIndex uint32
+	// notBefore is the earliest time of the sequence's first decode step.
+	notBefore time.Time
+	// hashInput is the seed, followed by room for tokenIndex.
+	hashInput [sha256.Size + 4]byte
+	text      [2*tokenHashSize + 1]byte
+}
+
+func (s *sequence) isComplete() bool { return s.tokenIndex >= s.end.CompletionTokenCount }
+
+// emitToken queues the next token, and reports whether the sequence ended. A
+// sequence that resumes after its last token only ends.
+func (s *sequence) emitToken() bool {
+	if !s.isComplete() {
+		binary.BigEndian.PutUint32(s.hashInput[sha256.Size:], s.tokenIndex)
+		digest := sha256.Sum256(s.hashInput[:])
+		s.sink.WriteTokens(append(hex.AppendEncode(s.text[:0], digest[:tokenHashSize]), ' '), 1)
+		s.tokenIndex++
+	}
+	if !s.isComplete() {
+		return false
+	}
+	s.sink.End(s.end)
+	return true
+}
+
+// decoder advances every sequence by one token in each step. Its goroutine runs
+// only while there are sequences.
+type decoder struct {
+	getInterval func() time.Duration
+
+	mutex sync.Mutex
+	// sequences is not empty exactly while runSteps runs.
+	sequences []*sequence
+}
+
+func (d *decoder) addSequence(added *sequence) {
+	// Joining the step nearest to one interval from now keeps the mean gap
+	// after the first token equal to the interval.
+	added.notBefore = time.Now().Add(d.getInterval() / 2)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.sequences = append(d.sequences, added)
+	if len(d.sequences) == 1 {
+		go d.runSteps()
+	}
+}
+
+func (d *decoder) runSteps() {
+	interval := d.getInterval()
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for range ticker.C {
+		if d.runStep(time.Now()) == 0 {
+			return
+		}
+		if current := d.getInterval(); current != interval {
+			interval = current
+			ticker.Reset(interval)
+		}
+	}
+}
+
+// runStep returns the number of sequences that remain.
+func (d *decoder) runStep(now time.Time) int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, current := range d.sequences {
+		if current.ctx.Err() == nil && !now.Before(current.notBefore) {
+			current.emitToken()
+		}
+	}
+	for _, current := range d.sequences {
+		current.sink.Flush()
+	}
+	d.sequences = slices.DeleteFunc(d.sequences, func(current *sequence) bool {
+		return current.isComplete() || current.ctx.Err() != nil
+	})
+	return len(d.sequences)
+}

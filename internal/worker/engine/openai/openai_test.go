@@ -1,0 +1,87 @@
+package openai
+
+import (
+	"log/slog"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+)
+
+func newTestEngine(command ...string) *Engine {
+	config := DefaultConfig()
+	config.Command = command
+	return New(config, slog.New(slog.DiscardHandler))
+}
+
+func loadInstance(t *testing.T, adapter *Engine, weights *store.Version) *instance {
+	t.Helper()
+	loaded, err := adapter.Load(t.Context(), weights)
+	require.NoError(t, err)
+	t.Cleanup(loaded.Close)
+	return loaded.(*instance)
+}
+
+func TestValidateNamesTheFault(t *testing.T) {
+	require.NoError(t, newTestEngine("sh", "-c", `serve {directory} {port} ${HOME} '{"a":1}'`).config.Validate())
+	require.ErrorContains(t, newTestEngine().config.Validate(), "command is required")
+	require.ErrorContains(t, newTestEngine("serve", "{dir}", "{port}").config.Validate(), "unknown placeholder {dir}")
+	require.ErrorContains(t, newTestEngine("serve", "/models/fixed", "{port}").config.Validate(), "must contain {directory}")
+}
+
+func TestExitDuringLoadQuotesTheOutput(t *testing.T) {
+	weights := enginetest.Files{"weights": []byte("no GPU found")}.StageComplete(t, enginetest.OpenStore(t))
+	adapter := newTestEngine("sh", "-c", `cat "$MODEL/weights"; exit 3`)
+	adapter.config.Environment = []string{"MODEL={directory}"}
+	_, err := adapter.Load(t.Context(), weights)
+	require.ErrorContains(t, err, `exit status 3, last output "no GPU found"`)
+}
+
+func TestServerThatNeverListensAndIgnoresSIGTERMIsKilled(t *testing.T) {
+	adapter := newTestEngine("sh", "-c", `trap "" TERM; sleep 3600`)
+	adapter.config.StartTimeout, adapter.config.StopTimeout = 100*time.Millisecond, 100*time.Millisecond
+	_, err := adapter.Load(t.Context(), enginetest.Files{"weights": {1}}.StageComplete(t, enginetest.OpenStore(t)))
+	require.ErrorContains(t, err, "start_timeout")
+}
+
+func TestLlamaServerRunsTwoVersionsAndReportsACrash(t *testing.T) {
+	adapter, versions := newTestEngine(enginetest.GetLlamaCommand(t)...), enginetest.OpenStore(t)
+	first := loadInstance(t, adapter, enginetest.GenerateLlamaModel(1).StageComplete(t, versions))
+	second := loadInstance(t, adapter, enginetest.GenerateLlamaModel(2).StageComplete(t, versions))
+	for pattern, server := range map[string]*instance{`^( ?m1w\d+){8}$`: first, `^( ?m2w\d+){8}$`: second} {
+		require.NoError(t, engine.Probe(t.Context(), server, "Hi"))
+		text, end, err := engine.Complete(t.Context(), server, &workerv1.Request{
+			Body: []byte(`{"messages":[{"role":"user","content":"Hi"}],"temperature":0}`), MaxTokens: 8,
+		})
+		require.NoError(t, err)
+		require.Equal(t, "length", end.FinishReason, end.ErrorMessage)
+		require.Regexp(t, pattern, text)
+		require.Positive(t, end.PromptTokenCount)
+	}
+	first.process.signalGroup(syscall.SIGKILL)
+	require.ErrorContains(t, <-first.Failed(), "killed")
+	require.NoError(t, engine.Probe(t.Context(), second, "Hi"))
+}
+
+// llama-server itself loads a file with a wrong weight and reports itself healthy.
+func TestLlamaServerNeverKeepsCorruptWeights(t *testing.T) {
+	adapter, files := newTestEngine(enginetest.GetLlamaCommand(t)...), enginetest.GenerateLlamaModel(1)
+	weights := files.StageComplete(t, enginetest.OpenStore(t))
+	path := filepath.Join(weights.Directory(), enginetest.LlamaModelFile)
+
+	enginetest.CorruptFile(t, path)
+	_, err := adapter.Load(t.Context(), weights)
+	require.ErrorIs(t, err, store.ErrCorrupt)
+
+	files.FillVersion(t, weights)
+	server := loadInstance(t, adapter, weights)
+	enginetest.CorruptFile(t, path)
+	require.ErrorContains(t, <-server.Failed(), "was modified")
+}
