@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"path/filepath"
 	"slices"
@@ -29,11 +28,11 @@ type Description struct {
 	DataRoot string     `yaml:"data_root,omitempty"`
 	LogLevel slog.Level `yaml:"log_level,omitempty"`
 	// Control, Router, Worker and Origin are the section of each role's configuration files.
-	Control map[string]any `yaml:"control,omitempty"`
-	Router  map[string]any `yaml:"router,omitempty"`
-	Worker  map[string]any `yaml:"worker,omitempty"`
-	Origin  map[string]any `yaml:"origin,omitempty"`
-	Nodes   []Node         `yaml:"nodes"`
+	Control yamlfile.Settings `yaml:"control,omitempty"`
+	Router  yamlfile.Settings `yaml:"router,omitempty"`
+	Worker  yamlfile.Settings `yaml:"worker,omitempty"`
+	Origin  yamlfile.Settings `yaml:"origin,omitempty"`
+	Nodes   []Node            `yaml:"nodes"`
 }
 
 // Node is one node of a Description.
@@ -48,7 +47,7 @@ type Node struct {
 	DataDir      string                  `yaml:"data_dir,omitempty"`
 	Network      transport.NetworkConfig `yaml:"network,omitempty"`
 	// Settings overrides keys of the role's section for this node.
-	Settings map[string]any `yaml:"settings,omitempty"`
+	Settings yamlfile.Settings `yaml:"settings,omitempty"`
 }
 
 // Validate reports the first problem in the list of nodes or in a node's configuration.
@@ -93,22 +92,22 @@ func (d Description) listControls() []core.Member {
 
 // renderConfig returns entry's configuration file, and what the node will read from it.
 func (d Description) renderConfig(entry Node) ([]byte, launch.Config, error) {
-	section := map[core.Role]map[string]any{
+	section := map[core.Role]yamlfile.Settings{
 		core.RoleControl: d.Control, core.RoleRouter: d.Router, core.RoleWorker: d.Worker, core.RoleOrigin: d.Origin,
 	}[entry.Role]
 	if entry.Role == core.RoleRouter {
-		section = MergeSettings(map[string]any{"api_keys_file": apiKeysFile}, section)
+		section = yamlfile.Settings{}.With("api_keys_file", apiKeysFile).Merge(section)
 	}
 	if entry.Role == core.RoleWorker {
-		section = MergeSettings(map[string]any{"slots": entry.SlotCount}, section)
+		section = yamlfile.Settings{}.With("slots", entry.SlotCount).Merge(section)
 	}
 	if entry.ClientListen != "" {
-		section = MergeSettings(section, map[string]any{"client_listen": entry.ClientListen})
+		section = section.With("client_listen", entry.ClientListen)
 	}
 	content, err := yamlfile.Encode(struct {
-		Role     core.Role      `yaml:"role"`
-		Common   node.Config    `yaml:",inline"`
-		Sections map[string]any `yaml:",inline"`
+		Role     core.Role                    `yaml:"role"`
+		Common   node.Config                  `yaml:",inline"`
+		Sections map[string]yamlfile.Settings `yaml:",inline"`
 	}{
 		Role: entry.Role,
 		Common: node.Config{
@@ -122,7 +121,7 @@ func (d Description) renderConfig(entry Node) ([]byte, launch.Config, error) {
 			LogLevel:    d.LogLevel,
 			Controls:    d.listControls(),
 		},
-		Sections: map[string]any{string(entry.Role): MergeSettings(section, entry.Settings)},
+		Sections: map[string]yamlfile.Settings{string(entry.Role): section.Merge(entry.Settings)},
 	})
 	config := launch.DefaultConfig()
 	if err == nil {
@@ -150,18 +149,4 @@ func deriveListenAddress(address string) string {
 		return address
 	}
 	return ":" + port
-}
-
-// MergeSettings returns base with overrides applied, key by key in nested maps. It changes neither.
-func MergeSettings(base, overrides map[string]any) map[string]any {
-	merged := map[string]any{}
-	maps.Copy(merged, base)
-	for key, value := range overrides {
-		if nested, ok := value.(map[string]any); ok {
-			nestedBase, _ := merged[key].(map[string]any)
-			value = MergeSettings(nestedBase, nested)
-		}
-		merged[key] = value
-	}
-	return merged
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -40,10 +41,13 @@ func compilePattern(modelSeed int) *regexp.Regexp {
 func startLab(t *testing.T, residentVersionLimit int) (*labtest.Lab, []openai.Client) {
 	fleet := labtest.NewTopology()
 	fleet.SlotCount = enginetest.LlamaSlotCount
-	fleet.Settings = topology.Settings{core.RoleControl: {"stall_timeout": "2s"}, core.RoleWorker: {
-		"resident_version_limit": residentVersionLimit,
-		"engine":                 map[string]any{"type": "openai", "openai": map[string]any{"command": enginetest.GetLlamaCommand(t)}},
-	}}
+	fleet.Settings = topology.Settings{
+		core.RoleControl: yamlfile.Settings{}.With("stall_timeout", "2s"),
+		core.RoleWorker: yamlfile.Settings{}.
+			With("resident_version_limit", residentVersionLimit).
+			With("engine.type", "openai").
+			With("engine.openai.command", enginetest.GetLlamaCommand(t)),
+	}
 	lab := labtest.Start(t, labtest.Options{Topology: fleet, KeepEmpty: true})
 	for _, seed := range []uint64{1, 2} {
 		lab.Run(t, "model", "push", enginetest.GenerateLlamaModel(seed).WriteDirectory(t), "--name", fmt.Sprint("v", seed))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v4"
@@ -28,8 +29,13 @@ func Load(path string, target any) error {
 // target's Validate method if it has one. Unknown and repeated keys are errors.
 func Decode(content []byte, target any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(target); err != nil && !errors.Is(err, io.EOF) {
+	var document yaml.Node
+	err := decoder.Decode(&document)
+	if err == nil {
+		tagAmbiguousScalars(&document)
+		err = document.Load(target, yaml.WithKnownFields())
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	var extraDocument any
@@ -43,6 +49,21 @@ func Decode(content []byte, target any) error {
 		return validator.Validate()
 	}
 	return nil
+}
+
+var leadingZeroPattern = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
+
+// tagAmbiguousScalars marks as strings the scalars that the library would silently
+// alter: it reads 010 as 8, and drops null and ~ from a list. A string field then
+// receives their text, and any other field reports an error.
+func tagAmbiguousScalars(parent *yaml.Node) {
+	for _, node := range parent.Content {
+		isNullItem := parent.Kind == yaml.SequenceNode && node.ShortTag() == "!!null" && node.Value != ""
+		if node.Kind == yaml.ScalarNode && node.Style == 0 && (isNullItem || leadingZeroPattern.MatchString(node.Value)) {
+			node.Tag, node.Style = "!!str", yaml.DoubleQuotedStyle
+		}
+		tagAmbiguousScalars(node)
+	}
 }
 
 // DecodeGenerated is Decode for content that the user has not seen. Its errors

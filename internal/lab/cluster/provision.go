@@ -110,9 +110,9 @@ func haveSameNodes(first, second topology.Topology) bool {
 }
 
 func buildSettings(fleetTopology topology.Topology) topology.Settings {
-	settings := topology.Settings{core.RoleWorker: {"engine": map[string]any{"type": "fake"}}}
+	settings := topology.Settings{core.RoleWorker: yamlfile.Settings{}.With("engine.type", "fake")}
 	if fleetTopology.LeaseTTL != 0 {
-		settings[core.RoleControl] = map[string]any{"lease_ttl": fleetTopology.LeaseTTL.String()}
+		settings[core.RoleControl] = yamlfile.Settings{}.With("lease_ttl", fleetTopology.LeaseTTL)
 	}
 	return settings.Merge(fleetTopology.Settings)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/lab/load"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
@@ -26,14 +27,14 @@ func checkEmpty(directory string) error {
 // buildTopology translates the model's keys into worker settings.
 func buildTopology(plan scenario.Scenario) topology.Topology {
 	model := plan.Model
-	worker := map[string]any{"engine": map[string]any{"fake": map[string]any{"load_delay": model.LoadDelay.String()}}}
+	worker := yamlfile.Settings{}.With("engine.fake.load_delay", model.LoadDelay)
 	for key, value := range map[string]int{
 		"disk_quota":             int(model.DiskQuota),
 		"retained_versions":      model.RetainedVersionCount,
 		"resident_version_limit": model.ResidentVersionLimit,
 	} {
 		if value != 0 {
-			worker[key] = value
+			worker = worker.With(key, value)
 		}
 	}
 	result := plan.Topology

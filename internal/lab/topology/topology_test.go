@@ -82,11 +82,10 @@ func TestInvalidTopologyNamesTheField(t *testing.T) {
 }
 
 func TestSettingsMergeNestedKeys(t *testing.T) {
-	fleet, err := parseTopology("settings: {worker: {engine: {a: 1, b: 2}}, router: {c: 3}}")
+	fleet, err := parseTopology("settings: {worker: {engine: {a: 1.10, b: 2}}, router: {c: 3}}")
 	require.NoError(t, err)
 	require.NoError(t, yamlfile.Decode([]byte("settings: {worker: {engine: {b: 4}}}"), &fleet))
-	require.Equal(t, Settings{
-		core.RoleWorker: {"engine": map[string]any{"a": 1, "b": 4}},
-		core.RoleRouter: {"c": 3},
-	}, fleet.Settings)
+	content, err := yamlfile.Encode(fleet.Settings)
+	require.NoError(t, err)
+	require.Equal(t, "router:\n  c: 3\nworker:\n  engine:\n    a: 1.10\n    b: 4\n", string(content))
 }
