@@ -98,12 +98,13 @@ func newNodeListCommand() *cobra.Command {
 				if site == "" || node.Site == site {
 					values = append(values, controlapi.ToJSONValue(node))
 					rows = append(rows, []string{
-						node.Name, node.Role, node.Site, node.Address, fmt.Sprint(node.Slots), describeNodeState(node, status), describeWorkerVersions(node, status),
+						node.Name, node.Role, node.Site, node.Address, fmt.Sprint(node.Slots), describeNodeState(node, status),
+						cmp.Or(node.GetBinary().GetVersion(), "-"), describeWorkerVersions(node, status),
 					})
 				}
 			}
 			return cliutil.PrintResult(command, map[string]any{"nodes": values}, func(output io.Writer) error {
-				return cliutil.PrintTable(output, []string{"NAME", "ROLE", "SITE", "ADDRESS", "SLOTS", "STATE", "VERSIONS"}, rows)
+				return cliutil.PrintTable(output, []string{"NAME", "ROLE", "SITE", "ADDRESS", "SLOTS", "STATE", "BINARY", "VERSIONS"}, rows)
 			})
 		}),
 	}

@@ -1,17 +1,13 @@
 package cli
 
 import (
-	"cmp"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
+	"github.com/gulmora/gulmora/internal/core"
 )
-
-// releaseVersion is set by the linker in release archives.
-var releaseVersion string
 
 func newVersionCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -20,10 +16,7 @@ func newVersionCommand() *cobra.Command {
 		Example: "  gulmora version",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			version := releaseVersion
-			if build, ok := debug.ReadBuildInfo(); ok {
-				version = cmp.Or(version, build.Main.Version)
-			}
+			version := core.GetBinary().Version
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			return printMessage(command, map[string]string{"version": version, "go": runtime.Version(), "platform": platform},
 				"gulmora %s %s %s", version, runtime.Version(), platform)

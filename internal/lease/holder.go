@@ -117,12 +117,13 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 		h.nextRenewal.Duration /= 2
 	}
 	renewal := &controlv1.Renewal{
-		Router:      string(h.name),
-		Incarnation: uint64(h.incarnation),
-		Sequence:    h.sequence,
-		SeenIndex:   h.seenIndex,
-		Capacity:    h.reportedCapacity,
-		Release:     h.isReleased,
+		Router:         string(h.name),
+		Incarnation:    uint64(h.incarnation),
+		Sequence:       h.sequence,
+		SeenIndex:      h.seenIndex,
+		Capacity:       h.reportedCapacity,
+		Release:        h.isReleased,
+		ClusterVersion: core.LatestClusterVersion,
 	}
 	if h.lease.isReleasing() {
 		renewal.ReleasedBelowEpoch, renewal.ReleaseAttempt = h.desired.GetEpoch(), h.desired.GetReleaseAttempt()

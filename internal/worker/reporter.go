@@ -45,6 +45,7 @@ func (r *reporter) publishStatus(current plan, residents map[core.Digest]residen
 func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentState) *workerv1.Status {
 	report := &controlv1.WorkerReport{
 		Name:           string(r.self.Config.Name),
+		Binary:         controlapi.EncodeBinary(core.GetBinary()),
 		SingleResident: current.singleResident,
 		HighestEpoch:   uint64(r.epochs.getHighest()),
 	}

@@ -51,6 +51,8 @@ func (a *listApplication) SetLeadership(Leadership)          {}
 func (a *listApplication) IsFailoverUrgent() bool            { return slices.Contains(a.Values, "urgent") }
 func (a *listApplication) Advance(Log)                       {}
 
+func (a *listApplication) RecordBinary(core.NodeName, core.Binary) {}
+
 func (a *listApplication) EncodeFailoverEntry() ([]byte, error) { return []byte("failover"), nil }
 
 func encodeInitialState(t *testing.T, controls []core.Member) []byte {

@@ -41,18 +41,21 @@ func getPollTime(report *consensusv1.Report) clock.Instant {
 }
 
 func (r *Replica) buildReport(poll *consensusv1.Poll) *consensusv1.Report {
+	binary := core.GetBinary()
 	return &consensusv1.Report{
-		Poll:         poll,
-		Incarnation:  r.incarnation,
-		RaftId:       r.raftID,
-		IsJoining:    r.isJoining(),
-		IsVoting:     r.isVoting(),
-		IsLeader:     r.leadership.IsLeader,
-		HasLeader:    r.leadership.Leader != "",
-		HasSlowDisk:  r.slowSaves.count > 0,
-		Term:         r.getHardState().GetTerm(),
-		LastPosition: encodeLogPosition(r.lastPosition),
-		Membership:   r.membership,
+		Poll:           poll,
+		Incarnation:    r.incarnation,
+		RaftId:         r.raftID,
+		IsJoining:      r.isJoining(),
+		IsVoting:       r.isVoting(),
+		IsLeader:       r.leadership.IsLeader,
+		HasLeader:      r.leadership.Leader != "",
+		HasSlowDisk:    r.slowSaves.count > 0,
+		Term:           r.getHardState().GetTerm(),
+		LastPosition:   encodeLogPosition(r.lastPosition),
+		Membership:     r.membership,
+		BinaryVersion:  binary.Version,
+		ClusterVersion: binary.ClusterVersion,
 	}
 }
 
@@ -64,6 +67,7 @@ func (r *Replica) recordReport(sender core.NodeName, report *consensusv1.Report)
 		return nil
 	}
 	r.reports[sender] = report
+	r.options.Application.RecordBinary(sender, core.Binary{Version: report.GetBinaryVersion(), ClusterVersion: report.GetClusterVersion()})
 	if report.GetIncarnation() != r.peerIncarnations[sender] {
 		r.peerIncarnations[sender] = report.GetIncarnation()
 		r.earliestPollTime = max(r.earliestPollTime, r.readClock())

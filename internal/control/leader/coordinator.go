@@ -42,6 +42,8 @@ type Coordinator struct {
 	leadership consensus.Leadership
 	// leader is nil unless leadership.IsLeader.
 	leader *leader
+	// binaries has the latest report of each node that has contacted this member.
+	binaries map[core.NodeName]binaryReport
 
 	// Every member records when it appended these entries, in case it becomes
 	// the leader. Each time is no earlier than the entry's proposal. For entries
@@ -64,7 +66,13 @@ func getHolderKey(holder *controlv1.Holder) holderKey {
 
 // New returns a follower with an empty state.
 func New(options Options) *Coordinator {
-	return &Coordinator{options: options, config: options.Config, state: state.NewState(), grantAppendedAt: map[holderKey]clock.Instant{}}
+	return &Coordinator{
+		options:         options,
+		config:          options.Config,
+		state:           state.NewState(),
+		binaries:        map[core.NodeName]binaryReport{options.Name: {Binary: core.GetBinary()}},
+		grantAppendedAt: map[holderKey]clock.Instant{},
+	}
 }
 
 // GetState returns the replicated state, for reading.

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -14,7 +13,7 @@ func (c *Coordinator) IsFailoverUrgent() bool {
 // EncodeFailoverEntry implements consensus.Application. The entry is rejected if
 // the previous leader's activation precedes it.
 func (c *Coordinator) EncodeFailoverEntry() ([]byte, error) {
-	return state.EncodeEntry(c.newCancellation())
+	return c.state.EncodeEntry(c.newCancellation())
 }
 
 func (c *Coordinator) newCancellation() *controlv1.Entry {

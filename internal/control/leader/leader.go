@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
-	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -80,6 +79,7 @@ func (l *leader) advance(log consensus.Log) {
 	if s.now.Sub(l.lastBatchAt) >= batchInterval {
 		s.proposeRenewals()
 	}
+	s.proposeClusterVersion()
 	s.proposeCommands()
 	if l.state.IsRecovering() {
 		s.advanceRecovery()
@@ -102,7 +102,7 @@ func (s step) appendToLog(proposal proposal) bool {
 	if proposal.entry.Action == nil {
 		proposal.entry.Action = s.newAction(string(s.options.Name))
 	}
-	data, err := state.EncodeEntry(proposal.entry)
+	data, err := s.state.EncodeEntry(proposal.entry)
 	if err == nil {
 		proposal.position, err = s.log.Propose(data)
 	}

@@ -40,6 +40,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		Leader:          string(c.options.Name),
 		ChangeIndex:     desired.GetLogIndex(),
 		Rollout:         l.copyRollout(rollout, now),
+		ClusterVersion:  c.state.GetClusterVersion(),
 		Recovery:        l.describeRecovery(now),
 	}
 	var workers []siteWorker
@@ -178,6 +179,7 @@ func (l *leader) listNodeStatuses(workers []siteWorker, now clock.Instant) []*co
 			Slots:    member.GetSlots(),
 			Drained:  member.GetDrained(),
 			Versions: reports[member.GetName()].GetVersions(),
+			Binary:   cmp.Or(reports[member.GetName()].GetBinary(), controlapi.EncodeBinary(l.binaries[core.NodeName(member.GetName())].Binary)),
 		}
 		switch core.Role(member.GetRole()) {
 		case core.RoleWorker:

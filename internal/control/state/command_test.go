@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -121,12 +122,12 @@ func TestInvalidCommandChangesNothing(t *testing.T) {
 }
 
 func TestOtherStateMachineVersionIsAnError(t *testing.T) {
-	encoded, err := proto.Marshal(&controlv1.Entry{StateMachineVersion: state.StateMachineVersion + 1})
+	encoded, err := proto.Marshal(&controlv1.Entry{StateMachineVersion: core.LatestClusterVersion + 1})
 	require.NoError(t, err)
 	_, err = state.DecodeEntry(encoded)
-	require.ErrorContains(t, err, "format_version is 3")
+	require.ErrorContains(t, err, "the cluster version is 4")
 	_, err = state.DecodeSnapshot(encoded)
-	require.ErrorContains(t, err, "format_version is 3")
+	require.ErrorContains(t, err, "the cluster version is 4")
 }
 
 func TestVersion1SnapshotIsUpgraded(t *testing.T) {
@@ -138,7 +139,7 @@ func TestVersion1SnapshotIsUpgraded(t *testing.T) {
 	encoded, err = decoded.EncodeSnapshot()
 	require.NoError(t, err)
 	require.NoError(t, proto.Unmarshal(encoded, snapshot))
-	require.Equal(t, state.StateMachineVersion, snapshot.GetStateMachineVersion())
+	require.Equal(t, core.ClusterVersion2, snapshot.GetStateMachineVersion())
 	require.EqualValues(t, 2, snapshot.GetDesiredState().GetEpoch())
 }
 
@@ -152,7 +153,7 @@ func FuzzApply(f *testing.F) {
 		seeds = append(seeds, `command {idempotency_key: "key" `+command+`}`)
 	}
 	for _, seed := range seeds {
-		encoded, err := state.EncodeEntry(initial.parseEntry(seed))
+		encoded, err := initial.EncodeEntry(initial.parseEntry(seed))
 		require.NoError(f, err)
 		f.Add(validSnapshot, encoded)
 	}
@@ -168,4 +169,15 @@ func FuzzApply(f *testing.F) {
 			require.Contains(t, []uint64{2, 3}, m.GetDesiredState().GetEpoch())
 		}
 	})
+}
+
+func TestOutdatedHoldersAreListedUntilTheirLeasesEnd(t *testing.T) {
+	m := newMachine(t)
+	m.renew("a1", "cluster_version: 3")
+	m.renew("b1", "")
+	m.renew("c1", "")
+	require.Equal(t, []string{"b1", "c1"}, m.ListOutdatedHolders(core.ClusterVersion3))
+	m.renew("b1", "release: true")
+	m.expire("c1")
+	require.Empty(t, m.ListOutdatedHolders(core.ClusterVersion3))
 }

@@ -18,15 +18,6 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-const (
-	// StateMachineVersion is in every entry and snapshot. It must change whenever
-	// an older binary would apply an entry differently.
-	StateMachineVersion uint32 = 2
-	// singleAttemptVersion has one attempt at early release for each cutover. Its
-	// entries and snapshots are a subset of StateMachineVersion's.
-	singleAttemptVersion uint32 = 1
-)
-
 // State is the replicated state. It is not safe for concurrent use. Messages
 // that its methods return are valid until the next Apply, and must not be modified.
 type State struct {
@@ -48,7 +39,7 @@ type transition struct {
 // NewState returns a state with no members, for a node that awaits a snapshot.
 func NewState() *State {
 	desired := &controlv1.DesiredState{Registry: &controlv1.Registry{}}
-	return &State{desired: desired, snapshot: &controlv1.Snapshot{StateMachineVersion: StateMachineVersion, DesiredState: desired}}
+	return &State{desired: desired, snapshot: &controlv1.Snapshot{StateMachineVersion: core.LatestClusterVersion, DesiredState: desired}}
 }
 
 // EncodeInitialSnapshot returns the snapshot of a new fleet, at log index 1.
@@ -73,17 +64,17 @@ func DecodeSnapshot(data []byte) (*State, error) {
 	if registry == nil {
 		return nil, errors.New("decode control snapshot: the registry is missing")
 	}
-	snapshot.StateMachineVersion = StateMachineVersion
+	snapshot.StateMachineVersion = max(snapshot.GetStateMachineVersion(), core.ClusterVersion2)
 	return &State{snapshot: snapshot, desired: snapshot.GetDesiredState(), sites: listSites(registry)}, nil
 }
 
-// EncodeEntry sets entry's state machine version and encodes it.
-func EncodeEntry(entry *controlv1.Entry) ([]byte, error) {
-	entry.StateMachineVersion = StateMachineVersion
+// EncodeEntry labels entry with the cluster version that it needs, and encodes it.
+func (s *State) EncodeEntry(entry *controlv1.Entry) ([]byte, error) {
+	entry.StateMachineVersion = max(s.GetClusterVersion(), entry.GetRaiseClusterVersion().GetVersion())
 	return proto.Marshal(entry)
 }
 
-// DecodeEntry is the inverse of EncodeEntry. A member must stop if it fails.
+// DecodeEntry is the inverse of State.EncodeEntry. A member must stop if it fails.
 func DecodeEntry(data []byte) (*controlv1.Entry, error) {
 	entry := &controlv1.Entry{}
 	if err := decodeVersioned(data, entry); err != nil {
@@ -101,10 +92,7 @@ func decodeVersioned(data []byte, message versionedMessage) error {
 	if err := proto.Unmarshal(data, message); err != nil {
 		return err
 	}
-	if message.GetStateMachineVersion() == singleAttemptVersion {
-		return nil
-	}
-	return core.CheckFormatVersion(message.GetStateMachineVersion(), StateMachineVersion)
+	return checkClusterVersion(message.GetStateMachineVersion())
 }
 
 // Apply applies the entry at index, and takes ownership of it. A rollout command
@@ -132,6 +120,8 @@ func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout,
 		return nil, t.setPreload(operation.Preload)
 	case *controlv1.Entry_FinishRecovery:
 		return nil, t.finishRecovery(operation.FinishRecovery)
+	case *controlv1.Entry_RaiseClusterVersion:
+		return nil, t.raiseClusterVersion(operation.RaiseClusterVersion.GetVersion())
 	default:
 		return nil, errors.New("the entry has no operation")
 	}
@@ -150,6 +140,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 	registry := s.desired.GetRegistry()
 	desired := &controlv1.DesiredState{
 		LogIndex:           s.desired.GetLogIndex(),
+		ClusterVersion:     s.GetClusterVersion(),
 		Epoch:              s.desired.GetEpoch(),
 		Current:            s.desired.GetCurrent(),
 		PreviousEpoch:      s.desired.GetPreviousEpoch(),

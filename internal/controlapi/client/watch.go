@@ -90,7 +90,8 @@ func (c *Client) watchControl(ctx context.Context, control core.Member, updates 
 	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: time.Second}
 	var registry *controlv1.Registry
 	for ; ctx.Err() == nil; _ = retry.Wait(ctx) {
-		stream, err := service.Watch(ctx, connect.NewRequest(&controlv1.WatchRequest{RegistryIndex: registry.GetLogIndex()}))
+		request := &controlv1.WatchRequest{RegistryIndex: registry.GetLogIndex(), Binary: controlapi.EncodeBinary(core.GetBinary())}
+		stream, err := service.Watch(ctx, connect.NewRequest(request))
 		if err != nil {
 			continue
 		}

@@ -467,9 +467,12 @@ type Report struct {
 	// Identifies the process that answered.
 	Incarnation uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The latest write to disk was slow.
-	HasSlowDisk   bool `protobuf:"varint,11,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasSlowDisk   bool   `protobuf:"varint,11,opt,name=has_slow_disk,json=hasSlowDisk,proto3" json:"has_slow_disk,omitempty"`
+	BinaryVersion string `protobuf:"bytes,12,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
+	// The highest cluster version that the binary supports, or 0 for version 2.
+	ClusterVersion uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -577,6 +580,20 @@ func (x *Report) GetHasSlowDisk() bool {
 		return x.HasSlowDisk
 	}
 	return false
+}
+
+func (x *Report) GetBinaryVersion() string {
+	if x != nil {
+		return x.BinaryVersion
+	}
+	return ""
+}
+
+func (x *Report) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Envelope is one message between control nodes.
@@ -795,7 +812,7 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x11application_state\x18\x03 \x01(\fR\x10applicationState\"A\n" +
 	"\x04Poll\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
-	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xad\x03\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xfd\x03\n" +
 	"\x06Report\x12.\n" +
 	"\x04poll\x18\x01 \x01(\v2\x1a.gulmora.consensus.v1.PollR\x04poll\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -812,7 +829,9 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"membership\x12 \n" +
 	"\vincarnation\x18\n" +
 	" \x01(\x04R\vincarnation\x12\"\n" +
-	"\rhas_slow_disk\x18\v \x01(\bR\vhasSlowDisk\"\xdc\x01\n" +
+	"\rhas_slow_disk\x18\v \x01(\bR\vhasSlowDisk\x12%\n" +
+	"\x0ebinary_version\x18\f \x01(\tR\rbinaryVersion\x12'\n" +
+	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\"\xdc\x01\n" +
 	"\bEnvelope\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +

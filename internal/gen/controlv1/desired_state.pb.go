@@ -108,9 +108,11 @@ type DesiredState struct {
 	// drain and load `target` before the commit.
 	PreloadWorkers []string `protobuf:"bytes,9,rep,name=preload_workers,json=preloadWorkers,proto3" json:"preload_workers,omitempty"`
 	// Omitted if the receiver's request named the same Registry.log_index.
-	Registry      *Registry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Registry *Registry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
+	// The rules that every control node applies. A control node that supports only version 2 omits it.
+	ClusterVersion uint32 `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DesiredState) Reset() {
@@ -218,6 +220,13 @@ func (x *DesiredState) GetRegistry() *Registry {
 		return x.Registry
 	}
 	return nil
+}
+
+func (x *DesiredState) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Version binds a name to a manifest digest.
@@ -507,7 +516,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\"\x83\x04\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\"\xac\x04\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -520,7 +529,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x14site_bandwidth_limit\x18\b \x01(\x03R\x12siteBandwidthLimit\x12'\n" +
 	"\x0fpreload_workers\x18\t \x03(\tR\x0epreloadWorkers\x128\n" +
 	"\bregistry\x18\n" +
-	" \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\"T\n" +
+	" \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12'\n" +
+	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\"T\n" +
 	"\aVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +

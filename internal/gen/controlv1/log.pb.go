@@ -25,7 +25,7 @@ const (
 // Entry is the payload of a Raft log entry.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The rules by which the entry applies. A binary that has other rules stops.
+	// The cluster version that the entry needs. A binary that lacks it stops.
 	StateMachineVersion uint32 `protobuf:"varint,1,opt,name=state_machine_version,json=stateMachineVersion,proto3" json:"state_machine_version,omitempty"`
 	// The operator of a command, otherwise the leader.
 	Action *Action `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
@@ -40,6 +40,7 @@ type Entry struct {
 	//	*Entry_Activate
 	//	*Entry_Preload
 	//	*Entry_FinishRecovery
+	//	*Entry_RaiseClusterVersion
 	Operation     isEntry_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -177,6 +178,15 @@ func (x *Entry) GetFinishRecovery() *FinishRecovery {
 	return nil
 }
 
+func (x *Entry) GetRaiseClusterVersion() *RaiseClusterVersion {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_RaiseClusterVersion); ok {
+			return x.RaiseClusterVersion
+		}
+	}
+	return nil
+}
+
 type isEntry_Operation interface {
 	isEntry_Operation()
 }
@@ -217,6 +227,10 @@ type Entry_FinishRecovery struct {
 	FinishRecovery *FinishRecovery `protobuf:"bytes,11,opt,name=finish_recovery,json=finishRecovery,proto3,oneof"`
 }
 
+type Entry_RaiseClusterVersion struct {
+	RaiseClusterVersion *RaiseClusterVersion `protobuf:"bytes,20,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
+}
+
 func (*Entry_Command) isEntry_Operation() {}
 
 func (*Entry_RenewLeases) isEntry_Operation() {}
@@ -234,6 +248,8 @@ func (*Entry_Activate) isEntry_Operation() {}
 func (*Entry_Preload) isEntry_Operation() {}
 
 func (*Entry_FinishRecovery) isEntry_Operation() {}
+
+func (*Entry_RaiseClusterVersion) isEntry_Operation() {}
 
 type RenewLeases struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -660,10 +676,56 @@ func (x *FinishRecovery) GetRecoveryIndex() uint64 {
 	return 0
 }
 
+// RaiseClusterVersion selects the rules by which all later entries apply.
+type RaiseClusterVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseClusterVersion) Reset() {
+	*x = RaiseClusterVersion{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseClusterVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseClusterVersion) ProtoMessage() {}
+
+func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
+func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RaiseClusterVersion) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Snapshot is the whole replicated state.
 type Snapshot struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	StateMachineVersion uint32                 `protobuf:"varint,1,opt,name=state_machine_version,json=stateMachineVersion,proto3" json:"state_machine_version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster version.
+	StateMachineVersion uint32 `protobuf:"varint,1,opt,name=state_machine_version,json=stateMachineVersion,proto3" json:"state_machine_version,omitempty"`
 	// Has the registry and the preload workers of every site.
 	DesiredState *DesiredState `protobuf:"bytes,2,opt,name=desired_state,json=desiredState,proto3" json:"desired_state,omitempty"`
 	// In order of first grant.
@@ -684,7 +746,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +758,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +771,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Snapshot) GetStateMachineVersion() uint32 {
@@ -787,7 +849,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +861,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +874,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Holder) GetRenewal() *Renewal {
@@ -869,7 +931,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +943,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +956,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommandResult) GetIdempotencyKey() string {
@@ -931,7 +993,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1005,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1018,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Recovery) GetLogIndex() uint64 {
@@ -984,7 +1046,7 @@ var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\"\xd0\x05\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\"\xaf\x06\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
 	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x127\n" +
@@ -997,7 +1059,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\bactivate\x18\t \x01(\v2\x1c.gulmora.control.v1.ActivateH\x00R\bactivate\x127\n" +
 	"\apreload\x18\n" +
 	" \x01(\v2\x1b.gulmora.control.v1.PreloadH\x00R\apreload\x12M\n" +
-	"\x0ffinish_recovery\x18\v \x01(\v2\".gulmora.control.v1.FinishRecoveryH\x00R\x0efinishRecoveryB\v\n" +
+	"\x0ffinish_recovery\x18\v \x01(\v2\".gulmora.control.v1.FinishRecoveryH\x00R\x0efinishRecovery\x12]\n" +
+	"\x15raise_cluster_version\x18\x14 \x01(\v2'.gulmora.control.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersionB\v\n" +
 	"\toperation\"s\n" +
 	"\vRenewLeases\x127\n" +
 	"\brenewals\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RenewalR\brenewals\x12+\n" +
@@ -1025,7 +1088,9 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x18\n" +
 	"\aworkers\x18\x02 \x03(\tR\aworkers\"7\n" +
 	"\x0eFinishRecovery\x12%\n" +
-	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\"\xdb\x03\n" +
+	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\"/\n" +
+	"\x13RaiseClusterVersion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xdb\x03\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1066,7 +1131,7 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_log_proto_rawDescData
 }
 
-var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Entry)(nil),               // 0: gulmora.control.v1.Entry
 	(*RenewLeases)(nil),         // 1: gulmora.control.v1.RenewLeases
@@ -1077,21 +1142,22 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Activate)(nil),            // 6: gulmora.control.v1.Activate
 	(*Preload)(nil),             // 7: gulmora.control.v1.Preload
 	(*FinishRecovery)(nil),      // 8: gulmora.control.v1.FinishRecovery
-	(*Snapshot)(nil),            // 9: gulmora.control.v1.Snapshot
-	(*Holder)(nil),              // 10: gulmora.control.v1.Holder
-	(*CommandResult)(nil),       // 11: gulmora.control.v1.CommandResult
-	(*Recovery)(nil),            // 12: gulmora.control.v1.Recovery
-	(*Action)(nil),              // 13: gulmora.control.v1.Action
-	(*Command)(nil),             // 14: gulmora.control.v1.Command
-	(*Renewal)(nil),             // 15: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
-	(*DesiredState)(nil),        // 17: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),             // 18: gulmora.control.v1.Rollout
-	(*EpochRecord)(nil),         // 19: gulmora.control.v1.EpochRecord
+	(*RaiseClusterVersion)(nil), // 9: gulmora.control.v1.RaiseClusterVersion
+	(*Snapshot)(nil),            // 10: gulmora.control.v1.Snapshot
+	(*Holder)(nil),              // 11: gulmora.control.v1.Holder
+	(*CommandResult)(nil),       // 12: gulmora.control.v1.CommandResult
+	(*Recovery)(nil),            // 13: gulmora.control.v1.Recovery
+	(*Action)(nil),              // 14: gulmora.control.v1.Action
+	(*Command)(nil),             // 15: gulmora.control.v1.Command
+	(*Renewal)(nil),             // 16: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
+	(*DesiredState)(nil),        // 18: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),             // 19: gulmora.control.v1.Rollout
+	(*EpochRecord)(nil),         // 20: gulmora.control.v1.EpochRecord
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
-	13, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
-	14, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
+	14, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
+	15, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
 	2,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
 	3,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
@@ -1100,22 +1166,23 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	6,  // 7: gulmora.control.v1.Entry.activate:type_name -> gulmora.control.v1.Activate
 	7,  // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
 	8,  // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
-	15, // 10: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	16, // 11: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	17, // 12: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	10, // 13: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	18, // 14: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	11, // 15: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	16, // 16: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	12, // 17: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	15, // 18: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	16, // 19: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	19, // 20: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 10: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
+	16, // 11: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	17, // 12: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	18, // 13: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	11, // 14: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	19, // 15: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	12, // 16: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	17, // 17: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	13, // 18: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	16, // 19: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	17, // 20: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	20, // 21: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -1137,6 +1204,7 @@ func file_gulmora_control_v1_log_proto_init() {
 		(*Entry_Activate)(nil),
 		(*Entry_Preload)(nil),
 		(*Entry_FinishRecovery)(nil),
+		(*Entry_RaiseClusterVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1144,7 +1212,7 @@ func file_gulmora_control_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_log_proto_rawDesc), len(file_gulmora_control_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

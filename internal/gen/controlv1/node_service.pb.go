@@ -39,9 +39,11 @@ type Renewal struct {
 	// The incarnation admits nothing any more, and gives up its lease.
 	Release bool `protobuf:"varint,7,opt,name=release,proto3" json:"release,omitempty"`
 	// Set only while the control group is recovering.
-	EpochRecord   *EpochRecord `protobuf:"bytes,8,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpochRecord *EpochRecord `protobuf:"bytes,8,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
+	// The highest cluster version that the router supports, or 0 for version 2.
+	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Renewal) Reset() {
@@ -135,6 +137,13 @@ func (x *Renewal) GetEpochRecord() *EpochRecord {
 		return x.EpochRecord
 	}
 	return nil
+}
+
+func (x *Renewal) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // EpochRecord tells a recovering control group what its lost log may have committed.
@@ -471,7 +480,8 @@ func (x *Grant) GetNotBefore() *durationpb.Duration {
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Registry.log_index of the caller's registry.
-	RegistryIndex uint64 `protobuf:"varint,1,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
+	RegistryIndex uint64  `protobuf:"varint,1,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
+	Binary        *Binary `protobuf:"bytes,15,opt,name=binary,proto3" json:"binary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +521,13 @@ func (x *WatchRequest) GetRegistryIndex() uint64 {
 		return x.RegistryIndex
 	}
 	return 0
+}
+
+func (x *WatchRequest) GetBinary() *Binary {
+	if x != nil {
+		return x.Binary
+	}
+	return nil
 }
 
 type WatchResponse struct {
@@ -579,7 +596,7 @@ var File_gulmora_control_v1_node_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\n" +
-	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/report.proto\"\xf5\x02\n" +
+	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/report.proto\"\x9e\x03\n" +
 	"\aRenewal\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -590,7 +607,8 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x14released_below_epoch\x18\x06 \x01(\x04R\x12releasedBelowEpoch\x12'\n" +
 	"\x0frelease_attempt\x18\t \x01(\rR\x0ereleaseAttempt\x12\x18\n" +
 	"\arelease\x18\a \x01(\bR\arelease\x12B\n" +
-	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\"\x7f\n" +
+	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12'\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x7f\n" +
 	"\vEpochRecord\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -618,9 +636,10 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x06expiry\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06expiry\x12B\n" +
 	"\x0fprevious_expiry\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0epreviousExpiry\x128\n" +
 	"\n" +
-	"not_before\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tnotBefore\"5\n" +
+	"not_before\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tnotBefore\"i\n" +
 	"\fWatchRequest\x12%\n" +
-	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\"\x82\x01\n" +
+	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x122\n" +
+	"\x06binary\x18\x0f \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\"\x82\x01\n" +
 	"\rWatchResponse\x12E\n" +
 	"\rdesired_state\x18\x01 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -655,6 +674,7 @@ var file_gulmora_control_v1_node_service_proto_goTypes = []any{
 	(*SiteReport)(nil),          // 9: gulmora.control.v1.SiteReport
 	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
 	(*DesiredState)(nil),        // 11: gulmora.control.v1.DesiredState
+	(*Binary)(nil),              // 12: gulmora.control.v1.Binary
 }
 var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
 	7,  // 0: gulmora.control.v1.Renewal.capacity:type_name -> gulmora.control.v1.SiteCapacity
@@ -670,16 +690,17 @@ var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
 	10, // 10: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
 	10, // 11: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
 	10, // 12: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
-	11, // 13: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	2,  // 14: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
-	5,  // 15: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
-	3,  // 16: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
-	6,  // 17: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
-	16, // [16:18] is the sub-list for method output_type
-	14, // [14:16] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 13: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
+	11, // 14: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	2,  // 15: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
+	5,  // 16: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
+	3,  // 17: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
+	6,  // 18: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
+	17, // [17:19] is the sub-list for method output_type
+	15, // [15:17] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_node_service_proto_init() }

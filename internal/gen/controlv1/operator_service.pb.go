@@ -333,9 +333,10 @@ type Status struct {
 	// Only with include_nodes.
 	Nodes []*NodeStatus `protobuf:"bytes,10,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// What recovery from an override or a restore waits for, otherwise empty.
-	Recovery      string `protobuf:"bytes,11,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recovery       string `protobuf:"bytes,11,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -443,6 +444,13 @@ func (x *Status) GetRecovery() string {
 		return x.Recovery
 	}
 	return ""
+}
+
+func (x *Status) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // SiteStatus describes a site. Slots and bytes refer to the target version, or
@@ -712,7 +720,9 @@ type NodeStatus struct {
 	// Whether a router is renewing, or a worker is in a router's report. Absent for other roles.
 	Running *bool `protobuf:"varint,7,opt,name=running,proto3,oneof" json:"running,omitempty"`
 	// A worker's versions.
-	Versions      []*WorkerVersion `protobuf:"bytes,8,rep,name=versions,proto3" json:"versions,omitempty"`
+	Versions []*WorkerVersion `protobuf:"bytes,8,rep,name=versions,proto3" json:"versions,omitempty"`
+	// What the node last reported. Absent if it has reported none.
+	Binary        *Binary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +813,13 @@ func (x *NodeStatus) GetVersions() []*WorkerVersion {
 	return nil
 }
 
+func (x *NodeStatus) GetBinary() *Binary {
+	if x != nil {
+		return x.Binary
+	}
+	return nil
+}
+
 var File_gulmora_control_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
@@ -823,7 +840,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xd4\x03\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xfd\x03\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -836,7 +853,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\bversions\x18\t \x03(\v2!.gulmora.control.v1.VersionStatusR\bversions\x124\n" +
 	"\x05nodes\x18\n" +
 	" \x03(\v2\x1e.gulmora.control.v1.NodeStatusR\x05nodes\x12\x1a\n" +
-	"\brecovery\x18\v \x01(\tR\brecovery\"\xf3\x05\n" +
+	"\brecovery\x18\v \x01(\tR\brecovery\x12'\n" +
+	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\"\xf3\x05\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -870,7 +888,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x122\n" +
-	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xfc\x01\n" +
+	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xb0\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -880,7 +898,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x05slots\x18\x05 \x01(\x03R\x05slots\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1d\n" +
 	"\arunning\x18\a \x01(\bH\x00R\arunning\x88\x01\x01\x12=\n" +
-	"\bversions\x18\b \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversionsB\n" +
+	"\bversions\x18\b \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x122\n" +
+	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binaryB\n" +
 	"\n" +
 	"\b_running2\x9c\x02\n" +
 	"\x0fOperatorService\x12R\n" +
@@ -919,6 +938,7 @@ var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
 	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
 	(CutoverPhase)(0),           // 14: gulmora.control.v1.CutoverPhase
 	(*WorkerVersion)(nil),       // 15: gulmora.control.v1.WorkerVersion
+	(*Binary)(nil),              // 16: gulmora.control.v1.Binary
 }
 var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	11, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
@@ -933,17 +953,18 @@ var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	9,  // 9: gulmora.control.v1.Status.nodes:type_name -> gulmora.control.v1.NodeStatus
 	10, // 10: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
 	15, // 11: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
-	0,  // 12: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
-	2,  // 13: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
-	4,  // 14: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
-	1,  // 15: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	3,  // 16: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	5,  // 17: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 12: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
+	0,  // 13: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
+	2,  // 14: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
+	4,  // 15: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
+	1,  // 16: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	3,  // 17: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	5,  // 18: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_operator_service_proto_init() }

@@ -91,7 +91,8 @@ type WorkerReport struct {
 	// version that it has verified but not loaded.
 	SingleResident bool `protobuf:"varint,3,opt,name=single_resident,json=singleResident,proto3" json:"single_resident,omitempty"`
 	// The highest epoch that the worker has persisted.
-	HighestEpoch  uint64 `protobuf:"varint,4,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	HighestEpoch  uint64  `protobuf:"varint,4,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	Binary        *Binary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +153,13 @@ func (x *WorkerReport) GetHighestEpoch() uint64 {
 		return x.HighestEpoch
 	}
 	return 0
+}
+
+func (x *WorkerReport) GetBinary() *Binary {
+	if x != nil {
+		return x.Binary
+	}
+	return nil
 }
 
 // WorkerVersion is the state of one version on one worker.
@@ -389,16 +397,72 @@ func (x *SiteCapacity) GetReadySlots() int64 {
 	return 0
 }
 
+// Binary describes the program that a node runs. One that supports only cluster version 2 sends none.
+type Binary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As `gulmora version` prints it.
+	Version string `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The highest cluster version that it supports.
+	ClusterVersion uint32 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Binary) Reset() {
+	*x = Binary{}
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Binary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Binary) ProtoMessage() {}
+
+func (x *Binary) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Binary.ProtoReflect.Descriptor instead.
+func (*Binary) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Binary) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Binary) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\"\xaf\x01\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\"\xe3\x01\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
 	"\x0fsingle_resident\x18\x03 \x01(\bR\x0esingleResident\x12#\n" +
-	"\rhighest_epoch\x18\x04 \x01(\x04R\fhighestEpoch\"\xc7\x01\n" +
+	"\rhighest_epoch\x18\x04 \x01(\x04R\fhighestEpoch\x122\n" +
+	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\"\xc7\x01\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -421,7 +485,10 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\rrunning_slots\x18\x02 \x01(\x03R\frunningSlots\x12%\n" +
 	"\x0everified_slots\x18\x03 \x01(\x03R\rverifiedSlots\x12\x1f\n" +
 	"\vready_slots\x18\x04 \x01(\x03R\n" +
-	"readySlots*\xb3\x01\n" +
+	"readySlots\"K\n" +
+	"\x06Binary\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12'\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion*\xb3\x01\n" +
 	"\fVersionState\x12\x1d\n" +
 	"\x19VERSION_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14VERSION_STATE_FAILED\x10\x01\x12\x1a\n" +
@@ -443,25 +510,27 @@ func file_gulmora_control_v1_report_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(VersionState)(0),     // 0: gulmora.control.v1.VersionState
 	(*WorkerReport)(nil),  // 1: gulmora.control.v1.WorkerReport
 	(*WorkerVersion)(nil), // 2: gulmora.control.v1.WorkerVersion
 	(*SiteReport)(nil),    // 3: gulmora.control.v1.SiteReport
 	(*SiteCapacity)(nil),  // 4: gulmora.control.v1.SiteCapacity
-	nil,                   // 5: gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	(*Binary)(nil),        // 5: gulmora.control.v1.Binary
+	nil,                   // 6: gulmora.control.v1.SiteReport.ReceivedBytesEntry
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2, // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
-	0, // 1: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
-	1, // 2: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
-	5, // 3: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 1: gulmora.control.v1.WorkerReport.binary:type_name -> gulmora.control.v1.Binary
+	0, // 2: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
+	1, // 3: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
+	6, // 4: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }
@@ -475,7 +544,7 @@ func file_gulmora_control_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_report_proto_rawDesc), len(file_gulmora_control_v1_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -438,5 +438,5 @@
   unit_test: {package: control/state, name: TestOtherStateMachineVersionIsAnError}
   edits:
     - file: control/state/state.go
-      old: "core.CheckFormatVersion(message.GetStateMachineVersion(), StateMachineVersion)"
+      old: "checkClusterVersion(message.GetStateMachineVersion())"
       new: "nil"

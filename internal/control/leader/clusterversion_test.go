@@ -1,0 +1,69 @@
+package leader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+func (f *fleet) getSnapshot() *controlv1.Snapshot {
+	encoded, err := f.EncodeSnapshot()
+	require.NoError(f.t, err)
+	snapshot := &controlv1.Snapshot{}
+	require.NoError(f.t, proto.Unmarshal(encoded, snapshot))
+	return snapshot
+}
+
+// setClusterVersion replaces the state with the same one as a binary of version wrote it.
+func (f *fleet) setClusterVersion(version uint32) {
+	snapshot := f.getSnapshot()
+	snapshot.StateMachineVersion = version
+	encoded, err := proto.Marshal(snapshot)
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.RestoreSnapshot(consensus.Entry{Position: f.position, Data: encoded, AppendedAt: f.now.Boot}))
+}
+
+// requireWrittenVersion checks the label of the snapshot, and of the entries of the next 2 s.
+func (f *fleet) requireWrittenVersion(expected uint32) {
+	f.t.Helper()
+	f.hasQuorum = false
+	f.runFor(2 * time.Second)
+	failoverEntry, err := f.EncodeFailoverEntry()
+	require.NoError(f.t, err)
+	require.NotEmpty(f.t, f.uncommitted)
+	for _, proposed := range append(f.uncommitted, consensus.Entry{Data: failoverEntry}) {
+		entry, err := state.DecodeEntry(proposed.Data)
+		require.NoError(f.t, err)
+		require.Equal(f.t, expected, entry.GetStateMachineVersion())
+	}
+	f.hasQuorum = true
+	f.runStep()
+	require.Equal(f.t, expected, f.getSnapshot().GetStateMachineVersion())
+}
+
+func TestClusterVersionRisesOnlyWhenEveryControlNodeSupportsIt(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(`add_nodes {members {name: "second" role: "control" site: "s1" address: "host:2"} members {name: "third" role: "control" site: "s2" address: "host:3"}}`)
+	f.setClusterVersion(core.ClusterVersion2)
+	f.requireWrittenVersion(core.ClusterVersion2)
+
+	f.RecordBinary("second", core.GetBinary())
+	f.RecordBinary("third", core.Binary{})
+	f.requireWrittenVersion(core.ClusterVersion2)
+
+	f.runFor(2 * time.Second) // The report of second expires.
+	f.RecordBinary("third", core.GetBinary())
+	f.requireWrittenVersion(core.ClusterVersion2)
+
+	f.RecordBinary("second", core.GetBinary())
+	f.runStep()
+	f.requireWrittenVersion(core.ClusterVersion3)
+	require.Equal(t, core.ClusterVersion3, f.sites[0].holder.GetDesiredState().GetClusterVersion())
+}

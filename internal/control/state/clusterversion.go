@@ -1,0 +1,52 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/gulmora/gulmora/internal/core"
+)
+
+// GetClusterVersion returns the rules by which the next entry applies. A change
+// of the rules must depend on it, so that binaries of different releases compute
+// the same state. It rises only through the log, but a restore from a backup
+// returns to the backup's version.
+func (s *State) GetClusterVersion() uint32 { return s.snapshot.GetStateMachineVersion() }
+
+// RequireClusterVersion returns an error for the operator if feature needs a higher cluster version.
+func (s *State) RequireClusterVersion(version uint32, feature string) error {
+	if s.GetClusterVersion() < version {
+		return fmt.Errorf("%s requires cluster version %d, and the fleet has version %d: upgrade every control node that `gulmora node list` shows without a binary version",
+			feature, version, s.GetClusterVersion())
+	}
+	return nil
+}
+
+// ListOutdatedHolders returns the routers that hold a lease and do not support version, sorted by name.
+func (s *State) ListOutdatedHolders(version uint32) []string {
+	var routers []string
+	for _, holder := range s.ListHolders() {
+		if renewal := holder.GetRenewal(); IsLive(holder) && max(renewal.GetClusterVersion(), core.ClusterVersion2) < version {
+			routers = insertSorted(routers, renewal.GetRouter())
+		}
+	}
+	return routers
+}
+
+func checkClusterVersion(version uint32) error {
+	if version == 0 || version > core.LatestClusterVersion {
+		return fmt.Errorf("the cluster version is %d, but this binary supports versions 1 to %d", version, core.LatestClusterVersion)
+	}
+	return nil
+}
+
+func (t transition) raiseClusterVersion(version uint32) error {
+	if err := checkClusterVersion(version); err != nil {
+		return err
+	}
+	if version <= t.GetClusterVersion() {
+		return fmt.Errorf("cluster version %d is not above the current version %d", version, t.GetClusterVersion())
+	}
+	t.snapshot.StateMachineVersion = version
+	t.stampDesiredState()
+	return nil
+}
