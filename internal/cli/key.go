@@ -27,7 +27,7 @@ func newKeyCreateCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: withFleetDirectory(func(command *cobra.Command, directory string, arguments []string) error {
 			secret, key := apikey.Generate(arguments[0])
-			key.RequestsPerSecond, key.Burst = limits.RequestsPerSecond, limits.Burst
+			key.RequestsPerSecond, key.Burst, key.ClientIDs = limits.RequestsPerSecond, limits.Burst, limits.ClientIDs
 			if err := provision.AddAPIKey(directory, key); err != nil {
 				return err
 			}
@@ -37,6 +37,7 @@ func newKeyCreateCommand() *cobra.Command {
 	}
 	command.Flags().Float64Var(&limits.RequestsPerSecond, "rate", 0, "limit in requests per second at each router (default unlimited)")
 	command.Flags().IntVar(&limits.Burst, "burst", 0, "requests that may arrive at once (default one second at --rate)")
+	command.Flags().BoolVar(&limits.ClientIDs, "client-ids", false, "require a Gulmora-Client-Id header, so that rollouts can move end users in waves")
 	return command
 }
 

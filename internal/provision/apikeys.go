@@ -1,7 +1,10 @@
 package provision
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -12,19 +15,45 @@ import (
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 )
 
-// initialKeyName names the API key whose secret is in cluster.json.
-const initialKeyName = "default"
-
-func getInitialKeyPath(directory string) string {
-	return filepath.Join(directory, operatorDirectory, "api-key")
+// initialKey is an API key whose secret is in cluster.json.
+type initialKey struct {
+	name, secretFile string
+	hasClientIDs     bool
 }
 
-func createInitialAPIKey(directory string) error {
-	secret, key := apikey.Generate(initialKeyName)
-	if err := renameio.WriteFile(getInitialKeyPath(directory), []byte(secret), 0o600); err != nil {
-		return err
+var (
+	defaultKey  = initialKey{name: "default", secretFile: "api-key"}
+	clientIDKey = initialKey{name: "client-ids", secretFile: "client-id-api-key", hasClientIDs: true}
+)
+
+func (k initialKey) getSecretPath(directory string) string {
+	return filepath.Join(directory, operatorDirectory, k.secretFile)
+}
+
+// readSecret returns "" if the fleet was created without the key.
+func (k initialKey) readSecret(directory string) (string, error) {
+	secret, err := os.ReadFile(k.getSecretPath(directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
 	}
-	return apikey.Save(filepath.Join(directory, apiKeysFile), key)
+	return string(secret), err
+}
+
+func createInitialAPIKeys(directory string, description Description) error {
+	initialKeys := []initialKey{defaultKey}
+	if description.HasClientIDKey {
+		initialKeys = append(initialKeys, clientIDKey)
+	}
+	var keys []apikey.Key
+	for _, initial := range initialKeys {
+		secret, key := apikey.Generate(initial.name)
+		key.ClientIDs = initial.hasClientIDs
+		if err := renameio.WriteFile(initial.getSecretPath(directory), []byte(secret), 0o600); err != nil {
+			return err
+		}
+		keys = append(keys, key)
+	}
+	return apikey.Save(filepath.Join(directory, apiKeysFile), keys...)
 }
 
 // ListAPIKeys returns the fleet's API keys.

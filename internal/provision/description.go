@@ -33,6 +33,8 @@ type Description struct {
 	Worker  yamlfile.Settings `yaml:"worker,omitempty"`
 	Origin  yamlfile.Settings `yaml:"origin,omitempty"`
 	Nodes   []Node            `yaml:"nodes"`
+	// HasClientIDKey gives a new fleet a second API key, which requires client IDs.
+	HasClientIDKey bool `yaml:"-"`
 }
 
 // Node is one node of a Description.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
@@ -45,7 +44,7 @@ func Provision(directory string, description Description) (*clusterfile.File, er
 	err := yamlfile.Load(filepath.Join(directory, descriptionFile), &replacedDescription{})
 	isNewFleet := errors.Is(err, fs.ErrNotExist)
 	if isNewFleet {
-		err = createCredentials(directory)
+		err = createCredentials(directory, description)
 	}
 	if err != nil {
 		return nil, err
@@ -81,16 +80,18 @@ func Provision(directory string, description Description) (*clusterfile.File, er
 	if err := copyAPIKeysToRouters(directory); err != nil {
 		return nil, err
 	}
-	secret, err := os.ReadFile(getInitialKeyPath(directory))
+	secret, err := defaultKey.readSecret(directory)
+	clientIDSecret, clientIDErr := clientIDKey.readSecret(directory)
 	return &clusterfile.File{
-		APIKey:         string(secret),
+		APIKey:         secret,
+		ClientIDAPIKey: clientIDSecret,
 		FleetDirectory: directory,
 		Operator:       pki.FilesIn(filepath.Join(directory, operatorDirectory)),
 		Nodes:          nodes,
-	}, err
+	}, errors.Join(err, clientIDErr)
 }
 
-func createCredentials(directory string) error {
+func createCredentials(directory string, description Description) error {
 	authority, err := pki.CreateAuthority(filepath.Join(directory, authorityDirectory))
 	if err != nil {
 		return err
@@ -98,7 +99,7 @@ func createCredentials(directory string) error {
 	if _, err := authority.Issue(filepath.Join(directory, operatorDirectory), defaultOperator); err != nil {
 		return err
 	}
-	return createInitialAPIKey(directory)
+	return createInitialAPIKeys(directory, description)
 }
 
 func writeNodeFiles(directory string, description Description, entry Node, authority *pki.Authority) (launch.Config, error) {
@@ -127,7 +128,6 @@ func describeNode(entry Node, config launch.Config) clusterfile.Node {
 			scheme = "https"
 		}
 		described.URL = cmp.Or(entry.URL, buildURL(scheme, config.Router.ClientListen, entry.Address))
-		described.AdminURL = cmp.Or(described.AdminURL, described.URL)
 	}
 	return described
 }

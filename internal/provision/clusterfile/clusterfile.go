@@ -25,8 +25,11 @@ const (
 
 // File is the content of cluster.json. Relative paths start at the file's directory.
 type File struct {
-	FormatVersion int    `json:"format_version"`
-	APIKey        string `json:"api_key"`
+	FormatVersion int `json:"format_version"`
+	// APIKey is the secret of the fleet's first API key. A personal credential has none.
+	APIKey string `json:"api_key,omitempty"`
+	// ClientIDAPIKey is the secret of a lab cluster's second API key, which requires client IDs.
+	ClientIDAPIKey string `json:"client_id_api_key,omitempty"`
 	// FleetDirectory holds the certificate authority and the nodes' files. A personal credential has none.
 	FleetDirectory string `json:"fleet_directory,omitempty"`
 	// Operator is the operator credential.

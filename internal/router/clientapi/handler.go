@@ -19,9 +19,9 @@ type endpointHandler func(writer http.ResponseWriter, request *http.Request, cal
 
 func (s *Server) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
-		mux.Handle(path, s.options.Admin)
-	}
+	// Load balancers need these two. Metrics are not public.
+	mux.Handle("/healthz", s.options.Admin)
+	mux.Handle("/readyz", s.options.Admin)
 	mux.Handle(chatCompletionsPath, s.wrapEndpoint(http.MethodPost, s.newCompletionHandler(workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS)))
 	mux.Handle(completionsPath, s.wrapEndpoint(http.MethodPost, s.newCompletionHandler(workerv1.Endpoint_ENDPOINT_COMPLETIONS)))
 	mux.Handle("/v1/models", s.wrapEndpoint(http.MethodGet, s.handleModels))

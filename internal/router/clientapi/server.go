@@ -49,7 +49,7 @@ type Options struct {
 	// TLS is nil for plaintext.
 	TLS        *tls.Config
 	Dispatcher *dispatch.Dispatcher
-	// Admin serves /healthz, /readyz and /metrics.
+	// Admin serves /healthz and /readyz.
 	Admin   http.Handler
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
