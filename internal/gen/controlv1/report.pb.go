@@ -254,7 +254,9 @@ type SiteReport struct {
 	// Client requests that this router process has received.
 	RequestCount uint64 `protobuf:"varint,4,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// Those of them that it refused or that failed.
-	ErrorCount    uint64 `protobuf:"varint,5,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
+	ErrorCount uint64 `protobuf:"varint,5,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
+	// The two highest epochs at which this router has used its site's engines. Only during a bake.
+	EpochSamples  []*EpochSamples `protobuf:"bytes,40,rep,name=epoch_samples,json=epochSamples,proto3" json:"epoch_samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,13 @@ func (x *SiteReport) GetErrorCount() uint64 {
 		return x.ErrorCount
 	}
 	return 0
+}
+
+func (x *SiteReport) GetEpochSamples() []*EpochSamples {
+	if x != nil {
+		return x.EpochSamples
+	}
+	return nil
 }
 
 // SiteCapacity is the sum of a SiteReport's registered, undrained workers. It
@@ -456,7 +465,7 @@ var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\"\xe3\x01\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1dgulmora/control/v1/bake.proto\"\xe3\x01\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
@@ -468,7 +477,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
 	"\fstaged_bytes\x18\x03 \x01(\x03R\vstagedBytes\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12-\n" +
-	"\x12unavailable_chunks\x18\x05 \x03(\x03R\x11unavailableChunks\"\xd1\x02\n" +
+	"\x12unavailable_chunks\x18\x05 \x03(\x03R\x11unavailableChunks\"\x98\x03\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
@@ -476,7 +485,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x03 \x03(\v21.gulmora.control.v1.SiteReport.ReceivedBytesEntryR\rreceivedBytes\x12#\n" +
 	"\rrequest_count\x18\x04 \x01(\x04R\frequestCount\x12\x1f\n" +
 	"\verror_count\x18\x05 \x01(\x04R\n" +
-	"errorCount\x1a@\n" +
+	"errorCount\x12E\n" +
+	"\repoch_samples\x18( \x03(\v2 .gulmora.control.v1.EpochSamplesR\fepochSamples\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x93\x01\n" +
@@ -519,6 +529,7 @@ var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(*SiteCapacity)(nil),  // 4: gulmora.control.v1.SiteCapacity
 	(*Binary)(nil),        // 5: gulmora.control.v1.Binary
 	nil,                   // 6: gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	(*EpochSamples)(nil),  // 7: gulmora.control.v1.EpochSamples
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2, // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
@@ -526,11 +537,12 @@ var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	0, // 2: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
 	1, // 3: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
 	6, // 4: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }
@@ -538,6 +550,7 @@ func file_gulmora_control_v1_report_proto_init() {
 	if File_gulmora_control_v1_report_proto != nil {
 		return
 	}
+	file_gulmora_control_v1_bake_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
