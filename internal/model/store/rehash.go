@@ -51,8 +51,11 @@ func (s *Store) Scrub(ctx context.Context) error {
 // blocks become missing, which is not an error: call WaitComplete afterward.
 // Correct blocks stay readable throughout.
 func (v *Version) Reverify(ctx context.Context) error {
-	layoutErr := v.repairLayout(ctx)
-	scanErr := v.scanBlocks(ctx, func(blocks manifest.BlockRange, buffer []byte) error {
+	return cmp.Or(v.repairLayout(ctx), v.verifyAllBlocks(ctx))
+}
+
+func (v *Version) verifyAllBlocks(ctx context.Context) error {
+	return v.scanBlocks(ctx, func(blocks manifest.BlockRange, buffer []byte) error {
 		for index := blocks.Start; index < blocks.End; index++ {
 			if err := v.readVerifiedBlock(index, buffer); err != nil && !needsFetch(err) {
 				return err
@@ -60,18 +63,18 @@ func (v *Version) Reverify(ctx context.Context) error {
 		}
 		return nil
 	})
-	return cmp.Or(layoutErr, scanErr)
 }
 
-// repairLayout restores the manifest and the files' existence and sizes. Blocks
-// that were in a deleted file, or past the end of a truncated one, become
-// missing.
+// repairLayout restores the manifest and the files' existence and sizes, and
+// removes everything else. Blocks that were in a deleted file, or past the end of
+// a truncated one, become missing.
 func (v *Version) repairLayout(ctx context.Context) error {
 	v.layoutMutex.Lock()
 	defer v.layoutMutex.Unlock()
 	if v.closed {
 		return ErrClosed
 	}
+	removalErr := v.removeForeignEntries()
 	lostRanges, isIntact := v.files.findLostBlocks()
 	var err error
 	if !isIntact {
@@ -91,7 +94,7 @@ func (v *Version) repairLayout(ctx context.Context) error {
 			v.requestSyncIfDueLocked()
 		}
 	})
-	return nil
+	return removalErr
 }
 
 func (v *Version) markRangeLost(blocks manifest.BlockRange) {

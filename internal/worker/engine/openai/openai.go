@@ -50,27 +50,19 @@ func New(config Config, logger *slog.Logger) *Engine { return &Engine{config, lo
 // Load starts a server on the staged directory, and hashes the files again
 // while the server reads them.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
-	if err := weights.WaitComplete(ctx); err != nil {
-		return nil, err
-	}
-	statusBefore := weights.GetStatus()
-	files, err := takeFileSnapshot(weights)
+	files, err := weights.PrepareLoad(ctx)
 	if err != nil {
-		return nil, errors.Join(err, weights.Reverify(ctx))
+		return nil, err
 	}
 	server, err := e.startServer(weights, files)
 	if err != nil {
 		return nil, err
 	}
-	// Reverify does not use groupCtx: if a corrupt file crashes the server, it
-	// must still find the block, or it is never repaired.
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return weights.Reverify(ctx) })
-	group.Go(func() error { return server.waitUntilReady(groupCtx) })
-	err = errors.Join(group.Wait(), files.checkUnchanged())
-	if !statusBefore.Complete || weights.GetStatus().CorruptBlockCount != statusBefore.CorruptBlockCount {
-		err = fmt.Errorf("the staged files need repair: %w", store.ErrCorrupt)
-	}
+	// If a corrupt file crashes the server, Verify must still find the block, or
+	// it is never repaired.
+	var group errgroup.Group
+	group.Go(func() error { return server.waitUntilReady(ctx) })
+	err = errors.Join(files.Verify(ctx), group.Wait(), files.CheckLoaded())
 	if err != nil {
 		server.Close()
 		return nil, err
@@ -79,7 +71,7 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 	return server, nil
 }
 
-func (e *Engine) startServer(weights *store.Version, files fileSnapshot) (*instance, error) {
+func (e *Engine) startServer(weights *store.Version, files *store.Snapshot) (*instance, error) {
 	address, err := findFreeAddress()
 	if err != nil {
 		return nil, fmt.Errorf("find a free port: %w", err)
@@ -117,7 +109,7 @@ func findFreeAddress() (*net.TCPAddr, error) {
 type instance struct {
 	config    Config
 	process   *process
-	files     fileSnapshot
+	files     *store.Snapshot
 	baseURL   string
 	modelName string
 	transport *http.Transport
@@ -182,7 +174,7 @@ func (i *instance) monitorHealth() error {
 			return i.process.exitError
 		case <-time.After(monitorInterval):
 		}
-		if err := i.files.checkUnchanged(); err != nil {
+		if err := i.files.CheckUnchanged(); err != nil {
 			return err
 		}
 		if _, err := i.queryPath(context.Background(), i.config.HealthPath); err == nil {

@@ -1,0 +1,118 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Snapshot is the metadata of a version's files and directories before another
+// process loads them. That process reads at unknown times, so a hash describes
+// what it read only if nothing changed since a snapshot that precedes both.
+//
+// The caller starts the process right after PrepareLoad and runs Verify beside the
+// load. It calls CheckLoaded when both have ended, and CheckUnchanged periodically
+// while the process runs.
+type Snapshot struct {
+	version           *Version
+	corruptBlockCount int
+	files             map[string]fs.FileInfo
+	directories       map[string]fs.FileInfo
+}
+
+// PrepareLoad waits until Directory has exactly the manifest's files, with no
+// block missing.
+func (v *Version) PrepareLoad(ctx context.Context) (*Snapshot, error) {
+	for {
+		if err := v.WaitComplete(ctx); err != nil {
+			return nil, err
+		}
+		if err := v.repairLayout(ctx); err != nil {
+			return nil, err
+		}
+		if status := v.GetStatus(); status.Complete {
+			return v.takeSnapshot(status.CorruptBlockCount)
+		}
+	}
+}
+
+func (v *Version) takeSnapshot(corruptBlockCount int) (*Snapshot, error) {
+	// Verify must read the files of the snapshot, not ones that they replaced.
+	defer v.files.evictHandles()
+	s := &Snapshot{version: v, corruptBlockCount: corruptBlockCount, files: map[string]fs.FileInfo{}, directories: map[string]fs.FileInfo{}}
+	for relativePath, entryType := range listExpectedEntries(v.manifest) {
+		path := filepath.Join(v.files.directory, relativePath)
+		info, err := v.files.fs.Stat(path)
+		switch {
+		case err != nil:
+			return nil, err
+		case entryType.IsDir():
+			s.directories[path] = info
+		default:
+			s.files[path] = info
+		}
+	}
+	return s, nil
+}
+
+// Verify hashes every block. A corrupt one becomes missing, and the error then
+// matches ErrCorrupt.
+func (s *Snapshot) Verify(ctx context.Context) error {
+	if err := s.version.verifyAllBlocks(ctx); err != nil {
+		return err
+	}
+	if s.version.GetStatus().CorruptBlockCount != s.corruptBlockCount {
+		return fmt.Errorf("the staged files need repair: %w", ErrCorrupt)
+	}
+	return nil
+}
+
+// CheckLoaded fails if a file was modified, or if a directory had an additional
+// entry at any time since the snapshot.
+func (s *Snapshot) CheckLoaded() error {
+	foreignPaths, err := s.version.files.listForeignEntries()
+	if err != nil {
+		return err
+	}
+	if len(foreignPaths) > 0 {
+		return fmt.Errorf("%q appeared while the engine was loading: nothing may write into a version's directory", foreignPaths[0])
+	}
+	if err := s.compareMetadata(s.directories); err != nil {
+		return err
+	}
+	return s.CheckUnchanged()
+}
+
+// CheckUnchanged fails if a file of the manifest was modified, replaced or deleted.
+func (s *Snapshot) CheckUnchanged() error { return s.compareMetadata(s.files) }
+
+func (s *Snapshot) compareMetadata(entries map[string]fs.FileInfo) error {
+	for path, expected := range entries {
+		actual, err := s.version.files.fs.Stat(path)
+		if err != nil {
+			return err
+		}
+		if !os.SameFile(expected, actual) || expected.Size() != actual.Size() || !expected.ModTime().Equal(actual.ModTime()) {
+			return fmt.Errorf("%s was modified after the engine started", path)
+		}
+	}
+	return nil
+}
+
+// ReadFile returns the verified content of a file of the manifest. The caller
+// checks the file's size first.
+func (v *Version) ReadFile(filePath string) ([]byte, error) {
+	fileIndex, found := v.manifest.FindFile(filePath)
+	if !found {
+		return nil, &fs.PathError{Op: "read", Path: filePath, Err: fs.ErrNotExist}
+	}
+	content, blocks := make([]byte, v.manifest.Files()[fileIndex].Size), v.manifest.BlocksOfFile(fileIndex)
+	for index := blocks.Start; index < blocks.End; index++ {
+		if err := v.readVerifiedBlock(index, content[(index-blocks.Start)*v.manifest.BlockSize():]); err != nil {
+			return nil, err
+		}
+	}
+	return content, nil
+}
