@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -17,28 +16,16 @@ import (
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
-const (
-	// maxOpenFileCount bounds the idle descriptors of one version.
-	maxOpenFileCount = 64
-	// syncConcurrency lets the file system merge several fsyncs into one commit.
-	syncConcurrency = 16
-)
+// syncConcurrency lets the file system merge several fsyncs into one commit.
+const syncConcurrency = 16
 
 // fileSet does the I/O on one version's directory.
 type fileSet struct {
 	fs        disk.FS
 	directory string
 	manifest  *manifest.Manifest
-
-	mutex sync.Mutex
-	// handles caches open files by index, and is nil after close.
-	handles map[int]*fileHandle
-}
-
-type fileHandle struct {
-	disk.File
-	// referenceCount counts the operations in progress, plus 1 while cached.
-	referenceCount int
+	handles   *handleCache
+	closed    atomic.Bool
 }
 
 // classifyError makes the operating system's disk-full errors match ErrNoSpace.
@@ -114,7 +101,9 @@ func (f *fileSet) syncPaths(paths []string) error {
 	var group errgroup.Group
 	group.SetLimit(syncConcurrency)
 	for _, path := range paths {
-		group.Go(func() error { return disk.SyncPath(f.fs, path) })
+		group.Go(func() error {
+			return f.handles.useTransientSlot(func() error { return disk.SyncPath(f.fs, path) })
+		})
 	}
 	return group.Wait()
 }
@@ -144,64 +133,14 @@ func (f *fileSet) mayHaveData(extent manifest.Extent) bool {
 }
 
 func (f *fileSet) useFile(fileIndex int, use func(disk.File) error) error {
-	handle, err := f.acquireHandle(fileIndex)
-	if err != nil {
-		return err
-	}
-	err = use(handle.File)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	handle.release()
-	return err
-}
-
-func (f *fileSet) acquireHandle(fileIndex int) (*fileHandle, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.handles == nil {
-		return nil, ErrClosed
-	}
-	handle := f.handles[fileIndex]
-	if handle == nil {
-		file, err := f.fs.OpenFile(f.getPath(fileIndex), os.O_RDWR)
-		if err != nil {
-			return nil, err
-		}
-		f.evictHandlesLocked(maxOpenFileCount - 1)
-		handle = &fileHandle{File: file, referenceCount: 1}
-		f.handles[fileIndex] = handle
-	}
-	handle.referenceCount++
-	return handle, nil
-}
-
-func (h *fileHandle) release() {
-	if h.referenceCount--; h.referenceCount == 0 {
-		_ = h.Close() // Durability depends on the result of fsync, not of close.
-	}
-}
-
-func (f *fileSet) evictHandlesLocked(keepCount int) {
-	for fileIndex, handle := range f.handles {
-		if len(f.handles) <= keepCount {
-			return
-		}
-		delete(f.handles, fileIndex)
-		handle.release()
-	}
+	return f.handles.useFile(handleKey{files: f, fileIndex: fileIndex}, use)
 }
 
 // evictHandles makes later operations open their files by path, so that they
 // notice a file that was deleted or replaced.
-func (f *fileSet) evictHandles() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.evictHandlesLocked(0)
-}
+func (f *fileSet) evictHandles() { f.handles.evictFiles(f) }
 
 func (f *fileSet) close() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.evictHandlesLocked(0)
-	f.handles = nil
+	f.closed.Store(true)
+	f.evictHandles()
 }

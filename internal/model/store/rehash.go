@@ -74,6 +74,10 @@ func (v *Version) repairLayout(ctx context.Context) error {
 	if v.closed {
 		return ErrClosed
 	}
+	return v.files.handles.useTransientSlot(func() error { return v.repairLayoutLocked(ctx) })
+}
+
+func (v *Version) repairLayoutLocked(ctx context.Context) error {
 	removalErr := v.removeForeignEntries()
 	lostRanges, isIntact := v.files.findLostBlocks()
 	var err error

@@ -76,6 +76,7 @@ type Store struct {
 	options   Options
 	directory string
 	scans     *scanBudget
+	handles   *handleCache
 	counters  counters
 
 	// changeMutex serializes Stage, Remove and Close, which do I/O. It is
@@ -98,6 +99,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		options:   options,
 		directory: filepath.Join(dataDirectory, versionsDirectoryName),
 		scans:     &scanBudget{bufferBytes: semaphore.NewWeighted(maxReadBufferBytes)},
+		handles:   newHandleCache(),
 		counters:  newCounters(),
 		versions:  map[core.Digest]*Version{},
 	}

@@ -83,7 +83,7 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 	return &Version{
 		manifest: m,
 		files: &fileSet{
-			fs: s.options.FS, directory: s.getVersionDirectory(m.Digest()), manifest: m, handles: map[int]*fileHandle{},
+			fs: s.options.FS, directory: s.getVersionDirectory(m.Digest()), manifest: m, handles: s.handles,
 		},
 		logger:       s.options.Logger.With("digest", m.Digest()),
 		scans:        s.scans,
