@@ -42,6 +42,8 @@ type stager struct {
 
 	// The remaining fields are owned by run's goroutine.
 	applied *controlv1.DesiredState
+	// appliedDigests is the last list that the relay got.
+	appliedDigests []core.Digest
 	// retained is the last list of digests to keep, most recently named first.
 	retained []core.Digest
 }
@@ -76,15 +78,28 @@ func (s *stager) run(ctx context.Context) {
 }
 
 func (s *stager) directRelay(order *stagingOrder) {
-	if order.desired == s.applied {
+	digests := s.listRelayedDigests(order.plan)
+	if order.desired == s.applied && slices.Equal(digests, s.appliedDigests) {
 		return
 	}
-	s.applied = order.desired
+	s.applied, s.appliedDigests = order.desired, digests
 	s.transfers.SetDesiredState(relay.DesiredState{
 		Members:            controlapi.ListMembers(order.desired.Registry),
-		Digests:            slices.DeleteFunc(slices.Clone(order.plan.named), func(d core.Digest) bool { return order.plan.rejected[d] != nil }),
+		Digests:            digests,
 		SiteBandwidthLimit: units.Bandwidth(order.desired.SiteBandwidthLimit),
 	})
+}
+
+// listRelayedDigests returns the named versions, and then the other complete ones,
+// from which an origin that lost its disk can refill.
+func (s *stager) listRelayedDigests(current plan) []core.Digest {
+	digests := slices.DeleteFunc(slices.Clone(current.named), func(digest core.Digest) bool { return current.rejected[digest] != nil })
+	for _, digest := range s.retained {
+		if version, found := s.versions.Lookup(digest); found && version.GetStatus().Complete && !slices.Contains(digests, digest) {
+			digests = append(digests, digest)
+		}
+	}
+	return digests
 }
 
 func (s *stager) removeOldVersions(order *stagingOrder) error {
