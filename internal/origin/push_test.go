@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/originv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
@@ -140,4 +143,18 @@ func TestPushNeedsOperatorCredential(t *testing.T) {
 	f := startFleet(t, 2, DefaultConfig())
 	f.client.Dialer = f.origins[0].node.Dialer
 	f.requireRefusal(t, newRequest(t, "v1", synthetic.Options{}), `needs a role in \[operator\]`)
+}
+
+func TestPushPastTheVersionLimitUploadsNothing(t *testing.T) {
+	f := startFleet(t, 1, DefaultConfig())
+	registered := newRequest(t, "v0", synthetic.Options{Seed: 1})
+	digest := f.publishVersion(t, registered)
+	for index := 1; index < controlapi.MaxVersionCount; index++ {
+		require.NoError(t, f.control.RegisterVersion(t.Context(), core.VersionName(fmt.Sprint("v", index)), digest, modelSize))
+	}
+	f.requireRefusal(t, newRequest(t, "last", synthetic.Options{Seed: 2}), "limit of 1024 versions")
+	reports, err := f.client.ListCopies(t.Context())
+	require.NoError(t, err)
+	require.Len(t, reports[0].Copies, 1)
+	f.publishVersion(t, registered)
 }

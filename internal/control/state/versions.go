@@ -11,12 +11,8 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-const (
-	// MaxVersionCount is the limit of registered versions.
-	MaxVersionCount = 1024
-	// maxTombstoneCount is how many removed versions keep their names bound.
-	maxTombstoneCount = 8192
-)
+// maxTombstoneCount is how many removed versions keep their names bound.
+const maxTombstoneCount = 8192
 
 func (t transition) registerVersion(version *controlv1.Version) error {
 	if err := validateVersion(version); err != nil {
@@ -29,8 +25,8 @@ func (t transition) registerVersion(version *controlv1.Version) error {
 			return fmt.Errorf("version %s already has digest %s, and a name never changes its content: choose another name",
 				bound.GetName(), controlapi.GetDigest(bound).Short())
 		}
-		if registered == nil && len(registry.GetVersions()) >= MaxVersionCount {
-			return fmt.Errorf("the registry has reached its limit of %d versions: run `gulmora model remove` for old ones", MaxVersionCount)
+		if err := controlapi.CheckVersionLimit(registry, version.GetName()); err != nil {
+			return err
 		}
 		insertVersion(registry, version)
 		return nil

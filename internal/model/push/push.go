@@ -87,6 +87,9 @@ func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifes
 	if err != nil {
 		return nil, err
 	}
+	if err := controlapi.CheckVersionLimit(before.GetRegistry(), string(request.Name)); err != nil {
+		return nil, err
+	}
 	model, err := hashModel(ctx, request)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,20 @@
+package controlapi
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// MaxVersionCount is the limit of registered versions.
+const MaxVersionCount = 1024
+
+// CheckVersionLimit returns an error if registering name would exceed MaxVersionCount.
+func CheckVersionLimit(registry *controlv1.Registry, name string) error {
+	hasName := func(version *controlv1.Version) bool { return version.GetName() == name }
+	if versions := registry.GetVersions(); len(versions) >= MaxVersionCount && !slices.ContainsFunc(versions, hasName) {
+		return fmt.Errorf("the registry has reached its limit of %d versions: run `gulmora model remove` for old ones", MaxVersionCount)
+	}
+	return nil
+}
