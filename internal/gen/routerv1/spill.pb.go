@@ -65,9 +65,13 @@ type Capacity struct {
 	AnswersProbe bool                   `protobuf:"varint,1,opt,name=answers_probe,json=answersProbe,proto3" json:"answers_probe,omitempty"`
 	// The versions that a worker of the site has ready. Empty while the router
 	// has no lease or is shutting down.
-	Versions      []*VersionCapacity `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Versions []*VersionCapacity `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	// The slots for resumptions, which may also use versions that are draining.
+	ResumableVersions []*VersionCapacity `protobuf:"bytes,3,rep,name=resumable_versions,json=resumableVersions,proto3" json:"resumable_versions,omitempty"`
+	// False for a router that carries only the text of responses.
+	HasPassThrough bool `protobuf:"varint,4,opt,name=has_pass_through,json=hasPassThrough,proto3" json:"has_pass_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Capacity) Reset() {
@@ -112,6 +116,20 @@ func (x *Capacity) GetVersions() []*VersionCapacity {
 		return x.Versions
 	}
 	return nil
+}
+
+func (x *Capacity) GetResumableVersions() []*VersionCapacity {
+	if x != nil {
+		return x.ResumableVersions
+	}
+	return nil
+}
+
+func (x *Capacity) GetHasPassThrough() bool {
+	if x != nil {
+		return x.HasPassThrough
+	}
+	return false
 }
 
 // VersionCapacity is the free stream slots of the workers that have one version ready.
@@ -172,10 +190,12 @@ var File_gulmora_router_v1_spill_proto protoreflect.FileDescriptor
 const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\n" +
 	"\x1dgulmora/router/v1/spill.proto\x12\x11gulmora.router.v1\"\r\n" +
-	"\x05ProbeJ\x04\b\x01\x10\x02\"o\n" +
+	"\x05ProbeJ\x04\b\x01\x10\x02\"\xec\x01\n" +
 	"\bCapacity\x12#\n" +
 	"\ranswers_probe\x18\x01 \x01(\bR\fanswersProbe\x12>\n" +
-	"\bversions\x18\x02 \x03(\v2\".gulmora.router.v1.VersionCapacityR\bversions\"J\n" +
+	"\bversions\x18\x02 \x03(\v2\".gulmora.router.v1.VersionCapacityR\bversions\x12Q\n" +
+	"\x12resumable_versions\x18\x03 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11resumableVersions\x12(\n" +
+	"\x10has_pass_through\x18\x04 \x01(\bR\x0ehasPassThrough\"J\n" +
 	"\x0fVersionCapacity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vspare_slots\x18\x02 \x01(\x03R\n" +
@@ -201,11 +221,12 @@ var file_gulmora_router_v1_spill_proto_goTypes = []any{
 }
 var file_gulmora_router_v1_spill_proto_depIdxs = []int32{
 	2, // 0: gulmora.router.v1.Capacity.versions:type_name -> gulmora.router.v1.VersionCapacity
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: gulmora.router.v1.Capacity.resumable_versions:type_name -> gulmora.router.v1.VersionCapacity
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_router_v1_spill_proto_init() }

@@ -28,6 +28,8 @@ const (
 	Endpoint_ENDPOINT_UNSPECIFIED      Endpoint = 0
 	Endpoint_ENDPOINT_CHAT_COMPLETIONS Endpoint = 1
 	Endpoint_ENDPOINT_COMPLETIONS      Endpoint = 2
+	Endpoint_ENDPOINT_RESPONSES        Endpoint = 3
+	Endpoint_ENDPOINT_EMBEDDINGS       Endpoint = 4
 )
 
 // Enum value maps for Endpoint.
@@ -36,11 +38,15 @@ var (
 		0: "ENDPOINT_UNSPECIFIED",
 		1: "ENDPOINT_CHAT_COMPLETIONS",
 		2: "ENDPOINT_COMPLETIONS",
+		3: "ENDPOINT_RESPONSES",
+		4: "ENDPOINT_EMBEDDINGS",
 	}
 	Endpoint_value = map[string]int32{
 		"ENDPOINT_UNSPECIFIED":      0,
 		"ENDPOINT_CHAT_COMPLETIONS": 1,
 		"ENDPOINT_COMPLETIONS":      2,
+		"ENDPOINT_RESPONSES":        3,
+		"ENDPOINT_EMBEDDINGS":       4,
 	}
 )
 
@@ -85,7 +91,7 @@ const (
 	ErrorCode_ERROR_CODE_UNAVAILABLE ErrorCode = 3
 	// The engine failed. Another worker may resume the stream.
 	ErrorCode_ERROR_CODE_ENGINE_FAILED ErrorCode = 4
-	// The engine rejected the body. A retry fails too.
+	// The engine's error is the response. A retry fails too.
 	ErrorCode_ERROR_CODE_INVALID_REQUEST ErrorCode = 5
 	// The engine cannot continue exactly from resume_token_count. A retry fails too.
 	ErrorCode_ERROR_CODE_NOT_RESUMABLE ErrorCode = 6
@@ -140,6 +146,66 @@ func (ErrorCode) EnumDescriptor() ([]byte, []int) {
 	return file_gulmora_worker_v1_stream_proto_rawDescGZIP(), []int{1}
 }
 
+// Kind is what was observed.
+type SuspectUpdate_Kind int32
+
+const (
+	SuspectUpdate_KIND_UNSPECIFIED SuspectUpdate_Kind = 0
+	// The request may have caused the crash with crash_id.
+	SuspectUpdate_KIND_CRASHED SuspectUpdate_Kind = 1
+	// A router has sent the request to another engine.
+	SuspectUpdate_KIND_TRIAL_STARTED SuspectUpdate_Kind = 2
+	// That attempt ended without a verdict.
+	SuspectUpdate_KIND_TRIAL_ENDED SuspectUpdate_Kind = 3
+	// An engine has served the request.
+	SuspectUpdate_KIND_CLEARED SuspectUpdate_Kind = 4
+)
+
+// Enum value maps for SuspectUpdate_Kind.
+var (
+	SuspectUpdate_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_CRASHED",
+		2: "KIND_TRIAL_STARTED",
+		3: "KIND_TRIAL_ENDED",
+		4: "KIND_CLEARED",
+	}
+	SuspectUpdate_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED":   0,
+		"KIND_CRASHED":       1,
+		"KIND_TRIAL_STARTED": 2,
+		"KIND_TRIAL_ENDED":   3,
+		"KIND_CLEARED":       4,
+	}
+)
+
+func (x SuspectUpdate_Kind) Enum() *SuspectUpdate_Kind {
+	p := new(SuspectUpdate_Kind)
+	*p = x
+	return p
+}
+
+func (x SuspectUpdate_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SuspectUpdate_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_gulmora_worker_v1_stream_proto_enumTypes[2].Descriptor()
+}
+
+func (SuspectUpdate_Kind) Type() protoreflect.EnumType {
+	return &file_gulmora_worker_v1_stream_proto_enumTypes[2]
+}
+
+func (x SuspectUpdate_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SuspectUpdate_Kind.Descriptor instead.
+func (SuspectUpdate_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_gulmora_worker_v1_stream_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // Request starts or resumes a stream.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -166,6 +232,27 @@ type Request struct {
 	// The client receives nothing before the end, so tokens after the first may
 	// be sent late and together.
 	AllowsTokenDelay bool `protobuf:"varint,12,opt,name=allows_token_delay,json=allowsTokenDelay,proto3" json:"allows_token_delay,omitempty"`
+	// The labels that replace the engine's own ID and model name. A request
+	// without response_id is from, or for, a node that carries only text.
+	ResponseId string `protobuf:"bytes,13,opt,name=response_id,json=responseId,proto3" json:"response_id,omitempty"`
+	ModelName  string `protobuf:"bytes,14,opt,name=model_name,json=modelName,proto3" json:"model_name,omitempty"`
+	// Unix seconds.
+	CreatedAt int64 `protobuf:"varint,15,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// The body's stream and stream_options.include_usage.
+	IsStreamed    bool `protobuf:"varint,16,opt,name=is_streamed,json=isStreamed,proto3" json:"is_streamed,omitempty"`
+	IncludesUsage bool `protobuf:"varint,17,opt,name=includes_usage,json=includesUsage,proto3" json:"includes_usage,omitempty"`
+	// The fleet's limit on a response's tokens, whatever the body says. 0 is none.
+	TokenLimit uint32 `protobuf:"varint,18,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
+	// The client has the start of the response, so the stream must continue it.
+	IsResumption bool `protobuf:"varint,19,opt,name=is_resumption,json=isResumption,proto3" json:"is_resumption,omitempty"`
+	// All text records that the client has, as package streamlink encodes them.
+	Checkpoint []byte `protobuf:"bytes,20,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The hash of the end user's ID, or 0 if the API key has no client IDs.
+	ClientHash uint64 `protobuf:"fixed64,21,opt,name=client_hash,json=clientHash,proto3" json:"client_hash,omitempty"`
+	// The request may have crashed an engine. A worker starts one such request at a time.
+	NeedsIsolation bool `protobuf:"varint,22,opt,name=needs_isolation,json=needsIsolation,proto3" json:"needs_isolation,omitempty"`
+	// The response can hold more than one choice of text.
+	NeedsPassThrough bool `protobuf:"varint,23,opt,name=needs_pass_through,json=needsPassThrough,proto3" json:"needs_pass_through,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -284,6 +371,83 @@ func (x *Request) GetAllowsTokenDelay() bool {
 	return false
 }
 
+func (x *Request) GetResponseId() string {
+	if x != nil {
+		return x.ResponseId
+	}
+	return ""
+}
+
+func (x *Request) GetModelName() string {
+	if x != nil {
+		return x.ModelName
+	}
+	return ""
+}
+
+func (x *Request) GetCreatedAt() int64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
+}
+
+func (x *Request) GetIsStreamed() bool {
+	if x != nil {
+		return x.IsStreamed
+	}
+	return false
+}
+
+func (x *Request) GetIncludesUsage() bool {
+	if x != nil {
+		return x.IncludesUsage
+	}
+	return false
+}
+
+func (x *Request) GetTokenLimit() uint32 {
+	if x != nil {
+		return x.TokenLimit
+	}
+	return 0
+}
+
+func (x *Request) GetIsResumption() bool {
+	if x != nil {
+		return x.IsResumption
+	}
+	return false
+}
+
+func (x *Request) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *Request) GetClientHash() uint64 {
+	if x != nil {
+		return x.ClientHash
+	}
+	return 0
+}
+
+func (x *Request) GetNeedsIsolation() bool {
+	if x != nil {
+		return x.NeedsIsolation
+	}
+	return false
+}
+
+func (x *Request) GetNeedsPassThrough() bool {
+	if x != nil {
+		return x.NeedsPassThrough
+	}
+	return false
+}
+
 // Accept labels a spilled stream before its first token. Workers do not send it.
 type Accept struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -353,7 +517,7 @@ func (x *Accept) GetSite() string {
 	return ""
 }
 
-// End is the last event of a stream. It has a finish_reason or an error_code.
+// End is the last event of a stream. Its error_code is set unless the stream succeeded.
 type End struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	FinishReason     string                 `protobuf:"bytes,1,opt,name=finish_reason,json=finishReason,proto3" json:"finish_reason,omitempty"`
@@ -363,9 +527,19 @@ type End struct {
 	// Tokens of the whole response, resumed tokens included.
 	CompletionTokenCount uint32    `protobuf:"varint,4,opt,name=completion_token_count,json=completionTokenCount,proto3" json:"completion_token_count,omitempty"`
 	ErrorCode            ErrorCode `protobuf:"varint,5,opt,name=error_code,json=errorCode,proto3,enum=gulmora.worker.v1.ErrorCode" json:"error_code,omitempty"`
-	ErrorMessage         string    `protobuf:"bytes,6,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For logs, so it never quotes the engine, whose errors can quote the prompt.
+	ErrorMessage string `protobuf:"bytes,6,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	// After success, the rest of the response: the last events of a stream, or the
+	// whole of an unstreamed one. Otherwise the engine's error in JSON, if any.
+	Body []byte `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
+	// The HTTP status of the engine's error.
+	Status uint32 `protobuf:"varint,8,opt,name=status,proto3" json:"status,omitempty"`
+	// With ERROR_CODE_ENGINE_FAILED: the engine's process died or was stopped.
+	HasCrashed bool `protobuf:"varint,9,opt,name=has_crashed,json=hasCrashed,proto3" json:"has_crashed,omitempty"`
+	// Identifies that crash if this request may have caused it, and is otherwise 0.
+	SuspectedCrashId uint64 `protobuf:"fixed64,10,opt,name=suspected_crash_id,json=suspectedCrashId,proto3" json:"suspected_crash_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *End) Reset() {
@@ -440,11 +614,147 @@ func (x *End) GetErrorMessage() string {
 	return ""
 }
 
+func (x *End) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *End) GetStatus() uint32 {
+	if x != nil {
+		return x.Status
+	}
+	return 0
+}
+
+func (x *End) GetHasCrashed() bool {
+	if x != nil {
+		return x.HasCrashed
+	}
+	return false
+}
+
+func (x *End) GetSuspectedCrashId() uint64 {
+	if x != nil {
+		return x.SuspectedCrashId
+	}
+	return 0
+}
+
+// SuspectUpdates tells routers about requests that may crash engines. Workers
+// relay it between the routers of their site.
+type SuspectUpdates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Updates       []*SuspectUpdate       `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspectUpdates) Reset() {
+	*x = SuspectUpdates{}
+	mi := &file_gulmora_worker_v1_stream_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspectUpdates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspectUpdates) ProtoMessage() {}
+
+func (x *SuspectUpdates) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_worker_v1_stream_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspectUpdates.ProtoReflect.Descriptor instead.
+func (*SuspectUpdates) Descriptor() ([]byte, []int) {
+	return file_gulmora_worker_v1_stream_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SuspectUpdates) GetUpdates() []*SuspectUpdate {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
+// SuspectUpdate is one observation of a request.
+type SuspectUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  SuspectUpdate_Kind     `protobuf:"varint,1,opt,name=kind,proto3,enum=gulmora.worker.v1.SuspectUpdate_Kind" json:"kind,omitempty"`
+	// The hash of the request's endpoint, body and version.
+	Fingerprint   uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	CrashId       uint64 `protobuf:"fixed64,3,opt,name=crash_id,json=crashId,proto3" json:"crash_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspectUpdate) Reset() {
+	*x = SuspectUpdate{}
+	mi := &file_gulmora_worker_v1_stream_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspectUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspectUpdate) ProtoMessage() {}
+
+func (x *SuspectUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_worker_v1_stream_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspectUpdate.ProtoReflect.Descriptor instead.
+func (*SuspectUpdate) Descriptor() ([]byte, []int) {
+	return file_gulmora_worker_v1_stream_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SuspectUpdate) GetKind() SuspectUpdate_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return SuspectUpdate_KIND_UNSPECIFIED
+}
+
+func (x *SuspectUpdate) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *SuspectUpdate) GetCrashId() uint64 {
+	if x != nil {
+		return x.CrashId
+	}
+	return 0
+}
+
 var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xa2\x03\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xa7\x06\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -461,12 +771,31 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\tmin_epoch\x18\n" +
 	" \x01(\x04R\bminEpoch\x12!\n" +
 	"\faffinity_key\x18\v \x01(\x04R\vaffinityKey\x12,\n" +
-	"\x12allows_token_delay\x18\f \x01(\bR\x10allowsTokenDelay\"d\n" +
+	"\x12allows_token_delay\x18\f \x01(\bR\x10allowsTokenDelay\x12\x1f\n" +
+	"\vresponse_id\x18\r \x01(\tR\n" +
+	"responseId\x12\x1d\n" +
+	"\n" +
+	"model_name\x18\x0e \x01(\tR\tmodelName\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x0f \x01(\x03R\tcreatedAt\x12\x1f\n" +
+	"\vis_streamed\x18\x10 \x01(\bR\n" +
+	"isStreamed\x12%\n" +
+	"\x0eincludes_usage\x18\x11 \x01(\bR\rincludesUsage\x12\x1f\n" +
+	"\vtoken_limit\x18\x12 \x01(\rR\n" +
+	"tokenLimit\x12#\n" +
+	"\ris_resumption\x18\x13 \x01(\bR\fisResumption\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x14 \x01(\fR\n" +
+	"checkpoint\x12\x1f\n" +
+	"\vclient_hash\x18\x15 \x01(\x06R\n" +
+	"clientHash\x12'\n" +
+	"\x0fneeds_isolation\x18\x16 \x01(\bR\x0eneedsIsolation\x12,\n" +
+	"\x12needs_pass_through\x18\x17 \x01(\bR\x10needsPassThrough\"d\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\tR\x04site\"\x9e\x02\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\"\x99\x03\n" +
 	"\x03End\x12#\n" +
 	"\rfinish_reason\x18\x01 \x01(\tR\ffinishReason\x12,\n" +
 	"\x12prompt_token_count\x18\x02 \x01(\rR\x10promptTokenCount\x12,\n" +
@@ -474,11 +803,31 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x16completion_token_count\x18\x04 \x01(\rR\x14completionTokenCount\x12;\n" +
 	"\n" +
 	"error_code\x18\x05 \x01(\x0e2\x1c.gulmora.worker.v1.ErrorCodeR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage*]\n" +
+	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage\x12\x12\n" +
+	"\x04body\x18\a \x01(\fR\x04body\x12\x16\n" +
+	"\x06status\x18\b \x01(\rR\x06status\x12\x1f\n" +
+	"\vhas_crashed\x18\t \x01(\bR\n" +
+	"hasCrashed\x12,\n" +
+	"\x12suspected_crash_id\x18\n" +
+	" \x01(\x06R\x10suspectedCrashId\"L\n" +
+	"\x0eSuspectUpdates\x12:\n" +
+	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\xf7\x01\n" +
+	"\rSuspectUpdate\x129\n" +
+	"\x04kind\x18\x01 \x01(\x0e2%.gulmora.worker.v1.SuspectUpdate.KindR\x04kind\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x19\n" +
+	"\bcrash_id\x18\x03 \x01(\x06R\acrashId\"n\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fKIND_CRASHED\x10\x01\x12\x16\n" +
+	"\x12KIND_TRIAL_STARTED\x10\x02\x12\x14\n" +
+	"\x10KIND_TRIAL_ENDED\x10\x03\x12\x10\n" +
+	"\fKIND_CLEARED\x10\x04*\x8e\x01\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\x14ENDPOINT_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19ENDPOINT_CHAT_COMPLETIONS\x10\x01\x12\x18\n" +
-	"\x14ENDPOINT_COMPLETIONS\x10\x02*\xd6\x01\n" +
+	"\x14ENDPOINT_COMPLETIONS\x10\x02\x12\x16\n" +
+	"\x12ENDPOINT_RESPONSES\x10\x03\x12\x17\n" +
+	"\x13ENDPOINT_EMBEDDINGS\x10\x04*\xd6\x01\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ERROR_CODE_NO_CAPACITY\x10\x01\x12\x19\n" +
@@ -500,23 +849,28 @@ func file_gulmora_worker_v1_stream_proto_rawDescGZIP() []byte {
 	return file_gulmora_worker_v1_stream_proto_rawDescData
 }
 
-var file_gulmora_worker_v1_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gulmora_worker_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_gulmora_worker_v1_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_gulmora_worker_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_gulmora_worker_v1_stream_proto_goTypes = []any{
-	(Endpoint)(0),   // 0: gulmora.worker.v1.Endpoint
-	(ErrorCode)(0),  // 1: gulmora.worker.v1.ErrorCode
-	(*Request)(nil), // 2: gulmora.worker.v1.Request
-	(*Accept)(nil),  // 3: gulmora.worker.v1.Accept
-	(*End)(nil),     // 4: gulmora.worker.v1.End
+	(Endpoint)(0),           // 0: gulmora.worker.v1.Endpoint
+	(ErrorCode)(0),          // 1: gulmora.worker.v1.ErrorCode
+	(SuspectUpdate_Kind)(0), // 2: gulmora.worker.v1.SuspectUpdate.Kind
+	(*Request)(nil),         // 3: gulmora.worker.v1.Request
+	(*Accept)(nil),          // 4: gulmora.worker.v1.Accept
+	(*End)(nil),             // 5: gulmora.worker.v1.End
+	(*SuspectUpdates)(nil),  // 6: gulmora.worker.v1.SuspectUpdates
+	(*SuspectUpdate)(nil),   // 7: gulmora.worker.v1.SuspectUpdate
 }
 var file_gulmora_worker_v1_stream_proto_depIdxs = []int32{
 	0, // 0: gulmora.worker.v1.Request.endpoint:type_name -> gulmora.worker.v1.Endpoint
 	1, // 1: gulmora.worker.v1.End.error_code:type_name -> gulmora.worker.v1.ErrorCode
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7, // 2: gulmora.worker.v1.SuspectUpdates.updates:type_name -> gulmora.worker.v1.SuspectUpdate
+	2, // 3: gulmora.worker.v1.SuspectUpdate.kind:type_name -> gulmora.worker.v1.SuspectUpdate.Kind
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_worker_v1_stream_proto_init() }
@@ -529,8 +883,8 @@ func file_gulmora_worker_v1_stream_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_worker_v1_stream_proto_rawDesc), len(file_gulmora_worker_v1_stream_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   3,
+			NumEnums:      3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
