@@ -5,12 +5,10 @@ package openai
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
@@ -18,7 +16,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
@@ -72,44 +69,31 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 }
 
 func (e *Engine) startServer(weights *store.Version, files *store.Snapshot) (*instance, error) {
-	address, err := findFreeAddress()
+	port, err := findFreePort()
 	if err != nil {
-		return nil, fmt.Errorf("find a free port: %w", err)
+		return nil, err
 	}
-	modelName := "gulmora-" + weights.Manifest().Digest().Short()
+	modelName := fmt.Sprintf("gulmora-%s-%08x", weights.Manifest().Digest().Short(), rand.Uint32())
 	replacer := strings.NewReplacer(
-		directoryPlaceholder, weights.Directory(), portPlaceholder, strconv.Itoa(address.Port), modelPlaceholder, modelName)
+		directoryPlaceholder, weights.Directory(), portPlaceholder, strconv.Itoa(port), modelPlaceholder, modelName)
 	child, err := startProcess(expandTemplates(e.config.Command, replacer), expandTemplates(e.config.Environment, replacer),
 		e.logger.With("digest", weights.Manifest().Digest()))
 	if err != nil {
 		return nil, err
 	}
-	return &instance{
-		config:    e.config,
-		process:   child,
-		files:     files,
-		baseURL:   "http://" + address.String(),
-		modelName: modelName,
-		transport: &http.Transport{
-			DisableCompression: true, MaxIdleConnsPerHost: idleConnectionLimit, IdleConnTimeout: idleConnectionTimeout,
-		},
-		failed: make(chan error, 1),
-	}, nil
-}
-
-func findFreeAddress() (*net.TCPAddr, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
-	}
-	return listener.Addr().(*net.TCPAddr), listener.Close()
+	server := &instance{config: e.config, process: child, files: files, endpoint: endpoint{port: port}, modelName: modelName, failed: make(chan error, 1)}
+	server.baseURL = "http://" + server.endpoint.getAddress()
+	server.transport = &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: idleConnectionLimit, IdleConnTimeout: idleConnectionTimeout}
+	return server, nil
 }
 
 // instance is one server process.
 type instance struct {
-	config    Config
-	process   *process
-	files     *store.Snapshot
+	config  Config
+	process *process
+	files   *store.Snapshot
+	// endpoint has no listener, and so refuses to dial, until the server is ready.
+	endpoint  endpoint
 	baseURL   string
 	modelName string
 	transport *http.Transport
@@ -120,85 +104,24 @@ func (i *instance) Failed() <-chan error { return i.failed }
 
 func (i *instance) Close() {
 	i.transport.CloseIdleConnections()
-	i.process.stop(i.config.StopTimeout)
-}
-
-func (i *instance) waitUntilReady(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, i.config.StartTimeout)
-	defer cancel()
-	for {
-		_, healthError := i.queryPath(ctx, i.config.HealthPath)
-		if healthError == nil {
-			return i.resolveModelName(ctx)
-		}
-		select {
-		case <-i.process.exited:
-			return i.process.exitError
-		default:
-		}
-		if err := backoff.Sleep(ctx, startPollInterval); err != nil {
-			return fmt.Errorf("engine is not healthy within start_timeout %v: %w", i.config.StartTimeout, healthError)
-		}
-	}
-}
-
-// resolveModelName sets the model name of requests. With {model} in the command
-// it also detects that another version's server took the port first.
-func (i *instance) resolveModelName(ctx context.Context) error {
-	body, err := i.queryPath(ctx, "/v1/models")
-	if err != nil {
-		return err
-	}
-	var models struct {
-		Data []struct {
-			ID string `json:"id"`
-		} `json:"data"`
-	}
-	if err := json.Unmarshal(body, &models); err != nil {
-		return fmt.Errorf("decode /v1/models: %w", err)
-	}
-	for _, model := range models.Data {
-		if model.ID == i.modelName || !i.config.hasPlaceholder(modelPlaceholder) {
-			i.modelName = model.ID
-			return nil
-		}
-	}
-	return fmt.Errorf("%s/v1/models lists %v, expected %q", i.baseURL, models.Data, i.modelName)
+	i.process.Stop(i.config.StopTimeout)
 }
 
 // monitorHealth blocks until the instance is unusable or closed, and returns the cause.
 func (i *instance) monitorHealth() error {
 	for failureCount := 0; ; {
 		select {
-		case <-i.process.exited:
-			return i.process.exitError
+		case <-i.process.Exited():
+			return i.process.describeExit()
 		case <-time.After(monitorInterval):
 		}
 		if err := i.files.CheckUnchanged(); err != nil {
 			return err
 		}
-		if _, err := i.queryPath(context.Background(), i.config.HealthPath); err == nil {
+		if _, err := queryPath(context.Background(), i.endpoint, i.config.HealthPath); err == nil {
 			failureCount = 0
 		} else if failureCount++; failureCount == healthFailureLimit {
 			return fmt.Errorf("%d health checks failed: %w", failureCount, err)
 		}
 	}
-}
-
-func (i *instance) queryPath(ctx context.Context, path string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, i.baseURL+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := i.transport.RoundTrip(request)
-	if err != nil {
-		return nil, fmt.Errorf("GET %s: %w", path, err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: status %d", path, response.StatusCode)
-	}
-	return io.ReadAll(io.LimitReader(response.Body, responseSizeLimit))
 }

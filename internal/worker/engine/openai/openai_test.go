@@ -13,7 +13,17 @@ import (
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest/mockserver"
 )
+
+func TestMain(m *testing.M) {
+	mockserver.RunIfRequested()
+	m.Run()
+}
+
+func stageMockModel(t *testing.T, token string) *store.Version {
+	return enginetest.Files{mockserver.TokenFile: []byte(token)}.StageComplete(t, enginetest.OpenStore(t))
+}
 
 func newTestEngine(command ...string) *Engine {
 	config := DefaultConfig()
@@ -65,7 +75,7 @@ func TestLlamaServerRunsTwoVersionsAndReportsACrash(t *testing.T) {
 		require.Regexp(t, pattern, text)
 		require.Positive(t, end.PromptTokenCount)
 	}
-	first.process.signalGroup(syscall.SIGKILL)
+	require.NoError(t, syscall.Kill(first.process.ProcessID(), syscall.SIGKILL))
 	require.ErrorContains(t, <-first.Failed(), "killed")
 	require.NoError(t, engine.Probe(t.Context(), second, "Hi"))
 }

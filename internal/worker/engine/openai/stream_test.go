@@ -122,13 +122,3 @@ func TestResumptionIsRefused(t *testing.T) {
 	require.Empty(t, text)
 	require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, end.ErrorCode)
 }
-
-func TestServerOfAnotherVersionOnThePortIsRejected(t *testing.T) {
-	server := newMockInstance(t, newFixedResponse(200, `{"data":[{"id":"other"}]}`))
-	server.config.Command = []string{modelPlaceholder}
-	require.ErrorContains(t, server.resolveModelName(t.Context()), `expected "expected"`)
-
-	server.config.Command = nil
-	require.NoError(t, server.resolveModelName(t.Context()))
-	require.Equal(t, "other", server.modelName)
-}

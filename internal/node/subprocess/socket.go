@@ -1,0 +1,5 @@
+package subprocess
+
+// SocketID is the kernel's identity of an open socket. A socket that is later
+// bound to the same address has another one.
+type SocketID uint64

@@ -1,0 +1,219 @@
+// Package mockserver turns a test binary into an OpenAI-compatible server with
+// the faults of real engines. Every token is the content of the version's TokenFile.
+//
+// A prompt controls the server with words of the form NAME=VALUE:
+//
+//	prefill=DURATION  blocks the scheduler, and so all output, before the first token
+//	status=CODE       fails this request
+//	fault=hang        stops the scheduler; /health still passes, as vLLM's does
+//	fault=error       fails every later request with status 500
+//	fault=unlisten    closes the listener and all connections, and keeps the process
+//	fault=exit        ends the process
+package mockserver
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// TokenFile is the model.
+	TokenFile = "token.txt"
+
+	subcommand        = "mock-engine"
+	tokenInterval     = 5 * time.Millisecond
+	defaultTokenCount = 4
+)
+
+var directivePattern = regexp.MustCompile(`(\w+)=([\w.-]+)`)
+
+// GetCommand returns an engine command that runs the server with flags. The
+// test binary's TestMain must call RunIfRequested.
+func GetCommand(flags ...string) []string {
+	executable, err := os.Executable()
+	if err != nil {
+		panic(err)
+	}
+	return append([]string{executable, subcommand, "--directory", "{directory}", "--port", "{port}"}, flags...)
+}
+
+// RunIfRequested does not return if GetCommand's command started this process.
+func RunIfRequested() {
+	if len(os.Args) > 1 && os.Args[1] == subcommand {
+		fmt.Fprintln(os.Stderr, run(os.Args[2:]))
+		os.Exit(1)
+	}
+}
+
+// Listen binds a loopback port with SO_REUSEPORT, as vLLM does.
+func Listen(port int) (net.Listener, error) {
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		})
+	}}
+	return config.Listen(context.Background(), "tcp", fmt.Sprint("127.0.0.1:", port))
+}
+
+type server struct {
+	http.Server
+	directory, modelName, token string
+	healthWaitsForScheduler     bool
+	// scheduler is a semaphore that each step holds.
+	scheduler chan struct{}
+	isFailing atomic.Bool
+}
+
+func run(arguments []string) error {
+	s := &server{scheduler: make(chan struct{}, 1)}
+	flags := flag.NewFlagSet(subcommand, flag.ContinueOnError)
+	flags.StringVar(&s.directory, "directory", "", "the version's files")
+	flags.StringVar(&s.modelName, "model", "mock", "the name in /v1/models")
+	flags.BoolVar(&s.healthWaitsForScheduler, "sglang-health", false, "make /health wait for a scheduler step, as SGLang's does")
+	port := flags.Int("port", 0, "the loopback port")
+	loadDelay := flags.Duration("load-delay", 0, "the time before the server listens")
+	tokenSuffix := flags.String("token-suffix", "", "text after each token")
+	if err := flags.Parse(arguments); err != nil {
+		return err
+	}
+	token, err := os.ReadFile(filepath.Join(s.directory, TokenFile))
+	if err != nil {
+		return err
+	}
+	s.token = string(token) + *tokenSuffix
+	time.Sleep(*loadDelay)
+	listener, err := Listen(*port)
+	if err != nil {
+		return err
+	}
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /health", func(_ http.ResponseWriter, request *http.Request) {
+		if s.healthWaitsForScheduler {
+			s.runStep(request.Context(), 0)
+		}
+	})
+	routes.HandleFunc("GET /v1/models", func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"object":"list","data":[{"id":%q,"object":"model"}]}`, s.modelName)
+	})
+	routes.HandleFunc("POST /v1/", s.serveCompletion)
+	s.Handler = routes
+	if err = s.Serve(listener); errors.Is(err, http.ErrServerClosed) {
+		time.Sleep(time.Hour)
+	}
+	return err
+}
+
+// runStep occupies the scheduler for duration. It aborts the handler if ctx ends first.
+func (s *server) runStep(ctx context.Context, duration time.Duration) {
+	select {
+	case s.scheduler <- struct{}{}:
+		time.Sleep(duration)
+		<-s.scheduler
+	case <-ctx.Done():
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// applyDirectives returns the response's status.
+func (s *server) applyDirectives(ctx context.Context, directives map[string]string) int {
+	switch directives["fault"] {
+	case "hang":
+		s.scheduler <- struct{}{}
+	case "error":
+		s.isFailing.Store(true)
+	case "unlisten":
+		_ = s.Close()
+	case "exit":
+		syscall.Exit(1)
+	}
+	if s.isFailing.Load() {
+		return http.StatusInternalServerError
+	}
+	if status, err := strconv.Atoi(directives["status"]); err == nil {
+		return status
+	}
+	prefillDuration, _ := time.ParseDuration(directives["prefill"])
+	s.runStep(ctx, prefillDuration)
+	return http.StatusOK
+}
+
+func (s *server) serveCompletion(writer http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	directives := map[string]string{}
+	for _, match := range directivePattern.FindAllStringSubmatch(string(body), -1) {
+		directives[match[1]] = match[2]
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	if status := s.applyDirectives(request.Context(), directives); status != http.StatusOK {
+		writer.WriteHeader(status)
+		fmt.Fprintf(writer, `{"error":{"message":"mock failure","type":%q,"param":null,"code":%d}}`, http.StatusText(status), status)
+		return
+	}
+	var parameters struct {
+		Stream    bool `json:"stream"`
+		MaxTokens int  `json:"max_tokens"`
+	}
+	_ = json.Unmarshal(body, &parameters)
+	format := completionFormat{s.modelName, strings.Contains(request.URL.Path, "chat"), parameters.Stream}
+	tokenCount := cmp.Or(parameters.MaxTokens, defaultTokenCount)
+	usage := fmt.Sprintf(`{"prompt_tokens":1,"completion_tokens":%d,"total_tokens":%d}`, tokenCount, tokenCount+1)
+	if parameters.Stream {
+		writer.Header().Set("Content-Type", "text/event-stream; charset=utf-8")
+	}
+	for range tokenCount {
+		s.runStep(request.Context(), 0)
+		time.Sleep(tokenInterval)
+		if parameters.Stream {
+			fmt.Fprintf(writer, "data: %s\n\n", format.formatBody(format.formatChoice(s.token, "null"), "null"))
+			_ = http.NewResponseController(writer).Flush()
+		}
+	}
+	if parameters.Stream {
+		fmt.Fprintf(writer, "data: %s\n\ndata: %s\n\ndata: [DONE]\n\n", format.formatBody(format.formatChoice("", `"length"`), "null"), format.formatBody("", usage))
+	} else {
+		fmt.Fprint(writer, format.formatBody(format.formatChoice(strings.Repeat(s.token, tokenCount), `"length"`), usage))
+	}
+}
+
+type completionFormat struct {
+	modelName          string
+	isChat, isStreamed bool
+}
+
+func (f completionFormat) selectTemplates() (object, content string) {
+	switch {
+	case !f.isChat:
+		return "text_completion", `"text":%q`
+	case f.isStreamed:
+		return "chat.completion.chunk", `"delta":{"content":%q}`
+	default:
+		return "chat.completion", `"message":{"role":"assistant","content":%q}`
+	}
+}
+
+func (f completionFormat) formatChoice(text, finishReason string) string {
+	_, content := f.selectTemplates()
+	return fmt.Sprintf(`{"index":0,%s,"logprobs":null,"finish_reason":%s}`, fmt.Sprintf(content, text), finishReason)
+}
+
+func (f completionFormat) formatBody(choice, usage string) string {
+	object, _ := f.selectTemplates()
+	return fmt.Sprintf(`{"id":"mock","object":%q,"created":1,"model":%q,"choices":[%s],"usage":%s}`, object, f.modelName, choice, usage)
+}

@@ -1,0 +1,76 @@
+package openai
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/node/subprocess"
+)
+
+// endpoint is a loopback port together with the sockets that listened on it at
+// one instant. A port alone does not identify a server: any process can bind it
+// after the server has closed it, or beside the server with SO_REUSEPORT.
+type endpoint struct {
+	port      int
+	listeners []subprocess.SocketID
+}
+
+func findFreePort() (int, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return 0, fmt.Errorf("find a free port: %w", err)
+	}
+	return listener.Addr().(*net.TCPAddr).Port, listener.Close()
+}
+
+// findEndpoint returns the present listeners of port.
+func findEndpoint(port int) (endpoint, error) {
+	listeners, err := subprocess.ListListeners(port)
+	if err != nil {
+		return endpoint{}, fmt.Errorf("list the listeners of port %d: %w", port, err)
+	}
+	if len(listeners) == 0 {
+		return endpoint{}, fmt.Errorf("the engine is not listening on 127.0.0.1:%d", port)
+	}
+	return endpoint{port, listeners}, nil
+}
+
+func (e endpoint) getAddress() string { return fmt.Sprint("127.0.0.1:", e.port) }
+
+func (e endpoint) isSubsetOf(sockets []subprocess.SocketID) bool {
+	return !slices.ContainsFunc(e.listeners, func(listener subprocess.SocketID) bool { return !slices.Contains(sockets, listener) })
+}
+
+// checkUnchanged passes if the port has a listener, and no new one.
+func (e endpoint) checkUnchanged() error {
+	present, err := findEndpoint(e.port)
+	if err == nil && !present.isSubsetOf(e.listeners) {
+		err = fmt.Errorf("another server listens on the engine's port %d", e.port)
+	}
+	return err
+}
+
+// dial returns a connection to one of the listeners. They were open before the
+// handshake, and are the only ones after it.
+func (e endpoint) dial(ctx context.Context) (*net.TCPConn, error) {
+	connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", e.getAddress())
+	if err != nil {
+		return nil, err
+	}
+	if err := e.checkUnchanged(); err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	return connection.(*net.TCPConn), nil
+}
+
+// dialHTTP adapts dial to http.Transport.
+func (e endpoint) dialHTTP(ctx context.Context, _, _ string) (net.Conn, error) {
+	connection, err := e.dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return connection, nil
+}

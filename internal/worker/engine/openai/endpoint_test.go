@@ -1,0 +1,60 @@
+package openai
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest/mockserver"
+)
+
+// startOtherServer binds port, passes health checks, and counts the completions that reach it.
+func startOtherServer(t *testing.T, port int) *atomic.Int64 {
+	listener, err := mockserver.Listen(port)
+	require.NoError(t, err)
+	var requestCount atomic.Int64
+	other := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			requestCount.Add(1)
+		}
+		fmt.Fprint(writer, `{"data":[{"id":"mock"}]}`)
+	})}
+	go func() { _ = other.Serve(listener) }()
+	t.Cleanup(func() { _ = other.Close() })
+	return &requestCount
+}
+
+func TestNoRequestReachesAnotherServerOnThePort(t *testing.T) {
+	for name, prompt := range map[string]string{"after the listener closed": "fault=unlisten", "beside the listener": "Hi"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := loadInstance(t, newTestEngine(mockserver.GetCommand()...), stageMockModel(t, "a"))
+			_ = engine.Probe(t.Context(), server, prompt)
+			requestCount := startOtherServer(t, server.endpoint.port)
+			var requests sync.WaitGroup
+			for range 32 {
+				requests.Go(func() { _ = engine.Probe(t.Context(), server, "Hi") })
+			}
+			requests.Wait()
+			require.Zero(t, requestCount.Load())
+			require.ErrorContains(t, <-server.Failed(), "listen")
+		})
+	}
+}
+
+func TestServerThatBindsThePortFirstIsRejected(t *testing.T) {
+	server, err := newTestEngine(mockserver.GetCommand("--load-delay=1h")...).startServer(stageMockModel(t, "a"), nil)
+	require.NoError(t, err)
+	defer server.Close()
+	startOtherServer(t, server.endpoint.port)
+	require.ErrorContains(t, server.waitUntilReady(t.Context()), "another server listens")
+
+	// A container's server is outside the process tree too, but knows the name.
+	server.modelName = "mock"
+	require.NoError(t, server.waitUntilReady(t.Context()))
+}
