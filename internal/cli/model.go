@@ -10,10 +10,8 @@ import (
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/push"
-	"github.com/gulmora/gulmora/internal/model/synthetic"
 )
 
 func newModelCommand() *cobra.Command {
@@ -21,37 +19,6 @@ func newModelCommand() *cobra.Command {
 		newModelGenerateCommand(), newModelPushCommand(), newModelListCommand(), newModelRemoveCommand())
 	cliutil.AddClusterFlag(command)
 	cliutil.AddJSONFlag(command)
-	return command
-}
-
-func newModelGenerateCommand() *cobra.Command {
-	var options synthetic.Options
-	command := &cobra.Command{
-		Use:   "generate DIR",
-		Short: "Write synthetic, incompressible weights into an empty directory",
-		Example: `  gulmora model generate /tmp/v1 --size 2GB --seed 1
-  gulmora model generate /tmp/v2 --from /tmp/v1 --changed 0.1 --seed 2`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if command.Flags().Changed("changed") && options.From == "" {
-				return cliutil.NewUsageError("--changed needs --from")
-			}
-			if err := options.Validate(); err != nil {
-				return cliutil.NewUsageError("%w", err)
-			}
-			if err := synthetic.Generate(command.Context(), arguments[0], options); err != nil {
-				return err
-			}
-			return printMessage(command, map[string]string{"directory": arguments[0]}, "Generated %s.", arguments[0])
-		},
-	}
-	flags := command.Flags()
-	flags.Var((*units.Bytes)(&options.Size), "size", "total size, such as 2GB (default: the size of --from)")
-	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the random bytes")
-	flags.StringVar(&options.From, "from", "", "derive the model from this `directory`")
-	flags.Float64Var(&options.ChangedFraction, "changed", 1, "`fraction` of the bytes of --from to change, in whole chunks and part of one more")
-	flags.Var((*units.Bytes)(&options.ChunkSize), "chunk-size", "size of the changed chunks (default 64MB)")
-	command.MarkFlagsOneRequired("size", "from")
 	return command
 }
 

@@ -19,13 +19,15 @@ import (
 func TestModelUsageErrors(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for arguments, expected := range map[string]string{
-		"generate out":                          "[size from] is required",
-		"generate out --size 1MB --changed 0.1": "--changed needs --from",
-		"generate out --from in --changed 10":   "changed fraction 10 must be from 0 to 1",
-		"push in":                               `"name" not set`,
-		"push in --name ../v1":                  `name "../v1" must be`,
-		"push in --name v1 --block-size 1MB":    "block size 1000000 must be a power of two",
-		"push in --name v1 --hash md5":          `hash algorithm "md5" is unknown`,
+		"generate out":                                   "[size from] is required",
+		"generate out --size 1MB --changed 0.1":          "--changed needs --from",
+		"generate out --from in --changed 10":            "changed fraction 10 must be from 0 to 1",
+		"generate out --size 1MB --drift 1e-3":           "--drift needs --from",
+		"generate out --from in --reshard --changed 0.1": "--changed applies only to random bytes",
+		"push in":                            `"name" not set`,
+		"push in --name ../v1":               `name "../v1" must be`,
+		"push in --name v1 --block-size 1MB": "block size 1000000 must be a power of two",
+		"push in --name v1 --hash md5":       `hash algorithm "md5" is unknown`,
 	} {
 		var errorOutput strings.Builder
 		require.Equal(t, exitUsage, Execute(t.Context(), strings.Fields("model "+arguments), io.Discard, &errorOutput), arguments)

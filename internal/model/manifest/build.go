@@ -81,7 +81,7 @@ func (s *Source) BuildManifest(ctx context.Context, options Options, addProgress
 	blockSize, chunkSize := options.ResolveSizes(s.TotalBytes())
 	l, err := newLayout(options.Algorithm, int(blockSize), int(chunkSize/blockSize), s.files)
 	if err != nil {
-		return nil, fmt.Errorf("model directory %s: %w", s.directory, err)
+		return nil, fmt.Errorf("%s: %w", s.storage, err)
 	}
 	header := l.encode()
 	m := &Manifest{layout: l, encoded: make([]byte, len(header)+l.BlockCount()*core.DigestSize)}

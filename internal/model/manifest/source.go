@@ -3,129 +3,81 @@ package manifest
 import (
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"maps"
-	"os"
-	"path"
-	"path/filepath"
 	"slices"
 )
 
-// maxDirectoryCount bounds a scan, in which symbolic links can multiply paths.
-const maxDirectoryCount = 10 * MaxFileCount
-
-// ErrSourceChanged means that a model directory was modified after its scan.
+// ErrSourceChanged means that a model's files were modified after their scan.
 var ErrSourceChanged = errors.New("model directory changed while it was being read")
 
-// Source is a model directory as it was when ScanDirectory listed it.
-type Source struct {
-	directory      string
-	directoryCount int
-	files          []File
-	infos          map[string]fs.FileInfo
+// ErrFileCount means that a model has more than MaxFileCount files.
+var ErrFileCount = fmt.Errorf("file count exceeds the limit of %d", MaxFileCount)
+
+// Storage holds the files of a model that is not published yet. It is safe for concurrent use.
+type Storage interface {
+	// String names the storage in error messages.
+	fmt.Stringer
+	// ListFiles returns the current revision of each file by path, or ErrFileCount.
+	ListFiles() (map[string]Revision, error)
+	// ReadAt fills data. It returns ErrSourceChanged if it finds that the file no longer has that revision.
+	ReadAt(path string, revision Revision, data []byte, offset int64) error
 }
 
-// ScanDirectory lists the regular files under directory. It follows symbolic
-// links, also to targets outside directory, because a Hugging Face snapshot
-// consists of such links. Empty directories and permissions are not recorded.
-func ScanDirectory(directory string) (*Source, error) {
-	s := &Source{directory: directory, infos: map[string]fs.FileInfo{}}
-	if err := s.scanPath(".", nil); err != nil {
-		return nil, fmt.Errorf("scan model directory %s: %w", directory, err)
+// Revision identifies one state of a file.
+type Revision struct {
+	Size int64
+	// Tag changes when the file is modified or replaced.
+	Tag string
+}
+
+// Source is a model's Storage as it was when Scan listed it.
+type Source struct {
+	storage   Storage
+	files     []File
+	revisions map[string]Revision
+}
+
+// Scan lists the files of storage.
+func Scan(storage Storage) (*Source, error) {
+	revisions, err := storage.ListFiles()
+	if err != nil {
+		return nil, fmt.Errorf("scan %s: %w", storage, err)
 	}
-	for _, filePath := range slices.Sorted(maps.Keys(s.infos)) {
-		s.files = append(s.files, File{Path: filePath, Size: s.infos[filePath].Size()})
+	s := &Source{storage: storage, revisions: revisions}
+	for _, path := range slices.Sorted(maps.Keys(revisions)) {
+		s.files = append(s.files, File{Path: path, Size: revisions[path].Size})
 	}
 	return s, nil
-}
-
-func (s *Source) scanPath(relativePath string, ancestors []fs.FileInfo) error {
-	info, err := os.Stat(s.resolvePath(relativePath))
-	switch {
-	case err != nil:
-		if target, linkErr := os.Readlink(s.resolvePath(relativePath)); linkErr == nil {
-			return fmt.Errorf("symbolic link %q to %q is broken: %w", relativePath, target, err)
-		}
-		return err
-	case info.IsDir():
-		return s.scanChildren(relativePath, info, ancestors)
-	case relativePath == ".":
-		return errors.New("not a directory")
-	case !info.Mode().IsRegular():
-		return fmt.Errorf("%q has mode %s, expected a regular file or a directory", relativePath, info.Mode())
-	case len(s.infos) == MaxFileCount:
-		return fmt.Errorf("file count exceeds the limit of %d", MaxFileCount)
-	}
-	s.infos[relativePath] = info
-	return nil
-}
-
-func (s *Source) scanChildren(relativePath string, info fs.FileInfo, ancestors []fs.FileInfo) error {
-	if slices.ContainsFunc(ancestors, func(ancestor fs.FileInfo) bool { return os.SameFile(ancestor, info) }) {
-		return fmt.Errorf("symbolic link cycle at %q", relativePath)
-	}
-	if s.directoryCount++; s.directoryCount > maxDirectoryCount {
-		return fmt.Errorf("directory count exceeds the limit of %d", maxDirectoryCount)
-	}
-	entries, err := os.ReadDir(s.resolvePath(relativePath))
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		if err := s.scanPath(path.Join(relativePath, entry.Name()), append(ancestors, info)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Source) resolvePath(relativePath string) string {
-	return filepath.Join(s.directory, relativePath)
 }
 
 // Files returns the files in bytewise order of their paths.
 func (s *Source) Files() []File { return s.files }
 
 // TotalBytes returns the sum of the file sizes.
-func (s *Source) TotalBytes() int64 {
-	var totalBytes int64
-	for _, file := range s.files {
-		totalBytes += file.Size
-	}
-	return totalBytes
-}
+func (s *Source) TotalBytes() int64 { return SumSizes(s.files) }
 
 // ReadExtent reads extent into the start of buffer and returns that part.
 func (s *Source) ReadExtent(extent Extent, buffer []byte) ([]byte, error) {
-	filePath := s.files[extent.FileIndex].Path
-	data := buffer[:extent.Length]
-	file, err := os.Open(s.resolvePath(filePath))
-	if err == nil {
-		_, err = file.ReadAt(data, extent.Offset)
-		err = errors.Join(err, file.Close())
-	}
-	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %q was truncated or removed", ErrSourceChanged, filePath)
-	}
-	return data, err
+	path, data := s.files[extent.FileIndex].Path, buffer[:extent.Length]
+	return data, s.storage.ReadAt(path, s.revisions[path], data, extent.Offset)
 }
 
 // CheckUnchanged returns ErrSourceChanged if a file was added, removed,
 // replaced or modified after the scan.
 func (s *Source) CheckUnchanged() error {
-	current, err := ScanDirectory(s.directory)
+	current, err := Scan(s.storage)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrSourceChanged, err)
+		return err
 	}
 	for _, file := range slices.Concat(s.files, current.files) {
-		before, after := s.infos[file.Path], current.infos[file.Path]
+		before, existedBefore := s.revisions[file.Path]
+		after, existsNow := current.revisions[file.Path]
 		switch {
-		case before == nil:
+		case !existedBefore:
 			return fmt.Errorf("%w: %q was added", ErrSourceChanged, file.Path)
-		case after == nil:
+		case !existsNow:
 			return fmt.Errorf("%w: %q was removed", ErrSourceChanged, file.Path)
-		case !os.SameFile(before, after) || before.Size() != after.Size() || !before.ModTime().Equal(after.ModTime()):
+		case before != after:
 			return fmt.Errorf("%w: %q was modified", ErrSourceChanged, file.Path)
 		}
 	}

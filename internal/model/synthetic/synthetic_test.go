@@ -69,6 +69,9 @@ func TestGenerateRejectsInvalidOptions(t *testing.T) {
 		"changed fraction NaN": {From: baseDirectory, ChangedFraction: math.NaN()},
 		"size 11 differs":      {From: baseDirectory, Size: 11},
 		"is empty":             {From: t.TempDir()},
+		"drift -1 must be":     {From: baseDirectory, Recipe: &Recipe{Drift: -1}},
+		"has no tensor":        {From: baseDirectory, Recipe: &Recipe{}},
+		"must be even":         {Size: 11, Recipe: &Recipe{}},
 		"chunk size 5 must be": {Size: 10, ChunkSize: 5},
 	} {
 		require.ErrorContains(t, Generate(t.Context(), t.TempDir(), options), expected)

@@ -1,0 +1,95 @@
+package manifest
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"syscall"
+)
+
+// maxDirectoryCount bounds a scan, in which symbolic links can multiply paths.
+const maxDirectoryCount = 10 * MaxFileCount
+
+// ScanDirectory lists the regular files under directory. It follows symbolic
+// links, also to targets outside directory, because a Hugging Face snapshot
+// consists of such links. Empty directories and permissions are not recorded.
+func ScanDirectory(directory string) (*Source, error) { return Scan(localDirectory(directory)) }
+
+// localDirectory implements Storage.
+type localDirectory string
+
+func (d localDirectory) String() string { return "model directory " + string(d) }
+
+func (d localDirectory) resolvePath(relativePath string) string {
+	return filepath.Join(string(d), relativePath)
+}
+
+func (d localDirectory) ListFiles() (map[string]Revision, error) {
+	s := directoryScan{root: d, revisions: map[string]Revision{}}
+	return s.revisions, s.scanPath(".", nil)
+}
+
+func (d localDirectory) ReadAt(filePath string, _ Revision, data []byte, offset int64) error {
+	file, err := os.Open(d.resolvePath(filePath))
+	if err == nil {
+		_, err = file.ReadAt(data, offset)
+		err = errors.Join(err, file.Close())
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %q was truncated or removed", ErrSourceChanged, filePath)
+	}
+	return err
+}
+
+type directoryScan struct {
+	root           localDirectory
+	directoryCount int
+	revisions      map[string]Revision
+}
+
+func (s *directoryScan) scanPath(relativePath string, ancestors []fs.FileInfo) error {
+	info, err := os.Stat(s.root.resolvePath(relativePath))
+	switch {
+	case err != nil:
+		if target, linkErr := os.Readlink(s.root.resolvePath(relativePath)); linkErr == nil {
+			return fmt.Errorf("symbolic link %q to %q is broken: %w", relativePath, target, err)
+		}
+		return err
+	case info.IsDir():
+		return s.scanChildren(relativePath, info, ancestors)
+	case relativePath == ".":
+		return errors.New("not a directory")
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%q has mode %s, expected a regular file or a directory", relativePath, info.Mode())
+	case len(s.revisions) == MaxFileCount:
+		return ErrFileCount
+	}
+	inode := info.Sys().(*syscall.Stat_t)
+	s.revisions[relativePath] = Revision{Size: info.Size(), Tag: fmt.Sprint(inode.Dev, inode.Ino, info.ModTime().UnixNano())}
+	return nil
+}
+
+func (s *directoryScan) scanChildren(relativePath string, info fs.FileInfo, ancestors []fs.FileInfo) error {
+	if slices.ContainsFunc(ancestors, func(ancestor fs.FileInfo) bool { return os.SameFile(ancestor, info) }) {
+		return fmt.Errorf("symbolic link cycle at %q", relativePath)
+	}
+	s.directoryCount++
+	if s.directoryCount > maxDirectoryCount {
+		return fmt.Errorf("directory count exceeds the limit of %d", maxDirectoryCount)
+	}
+	entries, err := os.ReadDir(s.root.resolvePath(relativePath))
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := s.scanPath(path.Join(relativePath, entry.Name()), append(ancestors, info)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
