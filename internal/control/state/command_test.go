@@ -26,6 +26,51 @@ func TestRepeatedUndoDoesNotRestoreTheBadVersion(t *testing.T) {
 	require.Len(t, m.ListRollouts(), 3)
 }
 
+func TestRepeatedUndoKeepsTheVersionThatAnotherCommandRestored(t *testing.T) {
+	const urgentStart = `start_rollout {version: "v1" options {urgent: true}}`
+	for _, commands := range [][]string{{urgentStart}, {"abort_rollout {}", urgentStart}, {urgentStart, "undo_rollout {}"}} {
+		m := newMachine(t)
+		m.rollOut("v1")
+		m.rollOut("v2")
+		require.NoError(t, m.execute("undo_rollout {}"))
+		for _, command := range commands {
+			require.NoError(t, m.execute("%s", command))
+		}
+		require.True(t, m.GetStagingRollout().GetOptions().GetUrgent(), commands)
+		m.reportAllSites()
+		m.commitAndActivate()
+		require.NoError(t, m.execute("undo_rollout {}"))
+		require.Nil(t, m.GetStagingRollout(), commands)
+		m.requireCurrent(3, "v1")
+	}
+}
+
+func TestUndoNeverSelectsAVersionWhoseRollbackWasAbandoned(t *testing.T) {
+	m := newMachine(t)
+	m.rollOut("v1")
+	m.rollOut("v2")
+	require.NoError(t, m.execute("undo_rollout {}"))
+	require.NoError(t, m.execute("abort_rollout {}"))
+	m.rollOut("v3")
+	require.ErrorContains(t, m.execute("undo_rollout {}"), "tried to roll back the previous version v2")
+
+	m.rollOut("v2")
+	m.rollOut("v3")
+	require.NoError(t, m.execute("undo_rollout {}"))
+	require.Equal(t, "v2", m.GetStagingRollout().GetVersion())
+}
+
+func TestRepeatedStageOnlyCommandKeepsThePromotion(t *testing.T) {
+	const stageOnly = `start_rollout {version: "v1" options {stage_only: true}}`
+	m := newMachine(t)
+	require.NoError(t, m.execute(stageOnly))
+	require.NoError(t, m.execute("promote_rollout {accept_shedding: true}"))
+	require.NoError(t, m.execute(stageOnly))
+	require.True(t, m.GetStagingRollout().GetOptions().GetAcceptShedding())
+	m.reportAllSites()
+	require.NoError(t, m.commit())
+}
+
 func TestDelayedDuplicateKeepsItsFirstResult(t *testing.T) {
 	const undo = "command {idempotency_key: %q undo_rollout {}}"
 	m := newMachine(t)

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -62,7 +64,7 @@ func (t transition) undoRollout(undo *controlv1.UndoRollout) (*controlv1.Rollout
 // before it, so that repeating the command does not bring the bad version back.
 func (s *State) getDefaultRollbackVersion() (string, error) {
 	switch latest := cmp.Or(s.GetStagingRollout(), s.findCommittedRollout()); {
-	case latest.GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK:
+	case IsRollback(latest):
 		return latest.GetVersion(), nil
 	case s.GetStagingRollout() != nil:
 		return "", fmt.Errorf("the rollout of %s is not committed: `gulmora rollout abort` ends it, "+
@@ -72,9 +74,35 @@ func (s *State) getDefaultRollbackVersion() (string, error) {
 			"name a version with `gulmora rollout undo --to VERSION`")
 	case s.desired.GetPrevious() == nil:
 		return "", errors.New("there is no previous version: name one with `gulmora rollout undo --to VERSION`")
-	default:
-		return s.desired.GetPrevious().GetName(), nil
 	}
+	previous := s.desired.GetPrevious().GetName()
+	switch rollback := s.findRollbackOfPrevious(); {
+	case rollback == nil || s.GetClusterVersion() < core.ClusterVersion3:
+		return previous, nil
+	case rollback.GetVersion() == s.desired.GetCurrent().GetName():
+		return rollback.GetVersion(), nil
+	default:
+		return "", fmt.Errorf("rollout %d tried to roll back the previous version %s: name a version with `gulmora rollout undo --to VERSION`", rollback.GetId(), previous)
+	}
+}
+
+// findRollbackOfPrevious returns the last rollback that started while the previous epoch was the highest, or nil.
+func (s *State) findRollbackOfPrevious() *controlv1.Rollout {
+	rollouts := s.ListRollouts()
+	for _, rollout := range slices.Backward(rollouts[:max(slices.Index(rollouts, s.findCommittedRollout()), 0)]) {
+		if rollout.GetEpoch() != 0 {
+			break
+		}
+		if IsRollback(rollout) {
+			return rollout
+		}
+	}
+	return nil
+}
+
+// IsRollback reports whether an undo command started rollout, or repeated its start.
+func IsRollback(rollout *controlv1.Rollout) bool {
+	return rollout.GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK
 }
 
 // stageVersion makes the named version the target, in place of any other.
@@ -97,10 +125,26 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 		rollout = t.appendRollout(name)
 		t.desired.PreloadWorkers = nil
 	}
+	if t.GetClusterVersion() >= core.ClusterVersion3 {
+		kind, options = mergeRepeatedCommand(rollout, kind, options)
+	}
 	rollout.Kind, rollout.Options = kind, options
 	t.desired.Target, t.desired.SiteBandwidthLimit = version, options.GetSiteBandwidthLimit()
 	t.stampDesiredState()
 	return rollout, nil
+}
+
+// mergeRepeatedCommand returns the kind and options of rollout after another command
+// names its version. That command may be stale, so it revokes no decision to proceed.
+func mergeRepeatedCommand(rollout *controlv1.Rollout, kind controlv1.RolloutKind, options *controlv1.RolloutOptions) (controlv1.RolloutKind, *controlv1.RolloutOptions) {
+	if IsRollback(rollout) {
+		kind = rollout.GetKind()
+	}
+	options = cmp.Or(options, &controlv1.RolloutOptions{})
+	options.StageOnly = options.StageOnly && rollout.GetPromoted() == nil && !IsRollback(rollout)
+	options.Urgent = options.Urgent || rollout.GetOptions().GetUrgent()
+	options.AcceptShedding = options.AcceptShedding || rollout.GetOptions().GetAcceptShedding()
+	return kind, options
 }
 
 func validateOptions(options *controlv1.RolloutOptions) error {
