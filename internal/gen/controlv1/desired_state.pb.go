@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// CutoverPhase is the progress from the previous epoch to the committed one.
+// CutoverPhase is the progress of the latest wave to the committed epoch.
 type CutoverPhase int32
 
 const (
@@ -35,6 +35,8 @@ const (
 	CutoverPhase_CUTOVER_PHASE_RELEASE_CANCELED CutoverPhase = 3
 	// No router admits at the previous epoch.
 	CutoverPhase_CUTOVER_PHASE_ACTIVE CutoverPhase = 4
+	// The latest wave is active, and other cohorts remain at the previous epoch.
+	CutoverPhase_CUTOVER_PHASE_BETWEEN_WAVES CutoverPhase = 5
 )
 
 // Enum value maps for CutoverPhase.
@@ -45,6 +47,7 @@ var (
 		2: "CUTOVER_PHASE_RELEASING",
 		3: "CUTOVER_PHASE_RELEASE_CANCELED",
 		4: "CUTOVER_PHASE_ACTIVE",
+		5: "CUTOVER_PHASE_BETWEEN_WAVES",
 	}
 	CutoverPhase_value = map[string]int32{
 		"CUTOVER_PHASE_UNSPECIFIED":      0,
@@ -52,6 +55,7 @@ var (
 		"CUTOVER_PHASE_RELEASING":        2,
 		"CUTOVER_PHASE_RELEASE_CANCELED": 3,
 		"CUTOVER_PHASE_ACTIVE":           4,
+		"CUTOVER_PHASE_BETWEEN_WAVES":    5,
 	}
 )
 
@@ -100,12 +104,19 @@ type DesiredState struct {
 	// The version that a rollout is staging. It may equal `previous`.
 	Target *Version     `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
 	Phase  CutoverPhase `protobuf:"varint,7,opt,name=phase,proto3,enum=gulmora.control.v1.CutoverPhase" json:"phase,omitempty"`
-	// The latest attempt at early release in the cutover to `epoch`, counted from 0.
+	// The latest wave of the cutover to `epoch`, counted from 0.
+	WaveIndex uint32 `protobuf:"varint,12,opt,name=wave_index,json=waveIndex,proto3" json:"wave_index,omitempty"`
+	// The cohorts that `epoch` is not active for. Empty if one wave moves all cohorts from `previous_epoch`.
+	LaggingGroups []*CohortGroup `protobuf:"bytes,13,rep,name=lagging_groups,json=laggingGroups,proto3" json:"lagging_groups,omitempty"`
+	// The cohorts of `lagging_groups` that the pending wave moves, as a bitmap.
+	MovingCohorts []byte `protobuf:"bytes,14,opt,name=moving_cohorts,json=movingCohorts,proto3" json:"moving_cohorts,omitempty"`
+	// The latest attempt at early release in the latest wave, counted from 0.
 	ReleaseAttempt uint32 `protobuf:"varint,11,opt,name=release_attempt,json=releaseAttempt,proto3" json:"release_attempt,omitempty"`
 	// Cap on wide-area bytes per second into each site, or 0 for none.
 	SiteBandwidthLimit int64 `protobuf:"varint,8,opt,name=site_bandwidth_limit,json=siteBandwidthLimit,proto3" json:"site_bandwidth_limit,omitempty"`
-	// Workers of the receiver's site that hold one version in memory, and must
-	// drain and load `target` before the commit.
+	// Names of the versions that workers of the receiver's site must have in memory, by worker name.
+	Assignments map[string]string `protobuf:"bytes,16,rep,name=assignments,proto3" json:"assignments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The form of `assignments` in cluster version 2: the workers that load the incoming version.
 	PreloadWorkers []string `protobuf:"bytes,9,rep,name=preload_workers,json=preloadWorkers,proto3" json:"preload_workers,omitempty"`
 	// Omitted if the receiver's request named the same Registry.log_index.
 	Registry *Registry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
@@ -194,6 +205,27 @@ func (x *DesiredState) GetPhase() CutoverPhase {
 	return CutoverPhase_CUTOVER_PHASE_UNSPECIFIED
 }
 
+func (x *DesiredState) GetWaveIndex() uint32 {
+	if x != nil {
+		return x.WaveIndex
+	}
+	return 0
+}
+
+func (x *DesiredState) GetLaggingGroups() []*CohortGroup {
+	if x != nil {
+		return x.LaggingGroups
+	}
+	return nil
+}
+
+func (x *DesiredState) GetMovingCohorts() []byte {
+	if x != nil {
+		return x.MovingCohorts
+	}
+	return nil
+}
+
 func (x *DesiredState) GetReleaseAttempt() uint32 {
 	if x != nil {
 		return x.ReleaseAttempt
@@ -206,6 +238,13 @@ func (x *DesiredState) GetSiteBandwidthLimit() int64 {
 		return x.SiteBandwidthLimit
 	}
 	return 0
+}
+
+func (x *DesiredState) GetAssignments() map[string]string {
+	if x != nil {
+		return x.Assignments
+	}
+	return nil
 }
 
 func (x *DesiredState) GetPreloadWorkers() []string {
@@ -229,6 +268,68 @@ func (x *DesiredState) GetClusterVersion() uint32 {
 	return 0
 }
 
+// CohortGroup is the cohorts that are admitted at one epoch.
+type CohortGroup struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Version *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	// A bitmap.
+	Cohorts       []byte `protobuf:"bytes,3,opt,name=cohorts,proto3" json:"cohorts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CohortGroup) Reset() {
+	*x = CohortGroup{}
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CohortGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CohortGroup) ProtoMessage() {}
+
+func (x *CohortGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CohortGroup.ProtoReflect.Descriptor instead.
+func (*CohortGroup) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CohortGroup) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CohortGroup) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *CohortGroup) GetCohorts() []byte {
+	if x != nil {
+		return x.Cohorts
+	}
+	return nil
+}
+
 // Version binds a name to a manifest digest.
 type Version struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -241,7 +342,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +354,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +367,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{1}
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Version) GetName() string {
@@ -310,7 +411,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +423,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +436,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{2}
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Registry) GetLogIndex() uint64 {
@@ -382,14 +483,16 @@ type Member struct {
 	Address string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	Slots   int64                  `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
 	// A drained worker gets no new requests, and a drained router no renewals.
-	Drained       bool `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
+	Drained bool `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
+	// A worker that was added to a serving fleet and has not loaded any version yet. The gate ignores it.
+	Joining       bool `protobuf:"varint,12,opt,name=joining,proto3" json:"joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +504,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +517,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetName() string {
@@ -459,6 +562,13 @@ func (x *Member) GetDrained() bool {
 	return false
 }
 
+func (x *Member) GetJoining() bool {
+	if x != nil {
+		return x.Joining
+	}
+	return false
+}
+
 // RemovedVersion is the tombstone of a version. It keeps the name bound to the digest.
 type RemovedVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -470,7 +580,7 @@ type RemovedVersion struct {
 
 func (x *RemovedVersion) Reset() {
 	*x = RemovedVersion{}
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +592,7 @@ func (x *RemovedVersion) String() string {
 func (*RemovedVersion) ProtoMessage() {}
 
 func (x *RemovedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +605,7 @@ func (x *RemovedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedVersion.ProtoReflect.Descriptor instead.
 func (*RemovedVersion) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RemovedVersion) GetVersion() *Version {
@@ -516,7 +626,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\"\xac\x04\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\"\xcf\x06\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -524,13 +634,25 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x0eprevious_epoch\x18\x04 \x01(\x04R\rpreviousEpoch\x127\n" +
 	"\bprevious\x18\x05 \x01(\v2\x1b.gulmora.control.v1.VersionR\bprevious\x123\n" +
 	"\x06target\x18\x06 \x01(\v2\x1b.gulmora.control.v1.VersionR\x06target\x126\n" +
-	"\x05phase\x18\a \x01(\x0e2 .gulmora.control.v1.CutoverPhaseR\x05phase\x12'\n" +
+	"\x05phase\x18\a \x01(\x0e2 .gulmora.control.v1.CutoverPhaseR\x05phase\x12\x1d\n" +
+	"\n" +
+	"wave_index\x18\f \x01(\rR\twaveIndex\x12F\n" +
+	"\x0elagging_groups\x18\r \x03(\v2\x1f.gulmora.control.v1.CohortGroupR\rlaggingGroups\x12%\n" +
+	"\x0emoving_cohorts\x18\x0e \x01(\fR\rmovingCohorts\x12'\n" +
 	"\x0frelease_attempt\x18\v \x01(\rR\x0ereleaseAttempt\x120\n" +
-	"\x14site_bandwidth_limit\x18\b \x01(\x03R\x12siteBandwidthLimit\x12'\n" +
+	"\x14site_bandwidth_limit\x18\b \x01(\x03R\x12siteBandwidthLimit\x12S\n" +
+	"\vassignments\x18\x10 \x03(\v21.gulmora.control.v1.DesiredState.AssignmentsEntryR\vassignments\x12'\n" +
 	"\x0fpreload_workers\x18\t \x03(\tR\x0epreloadWorkers\x128\n" +
 	"\bregistry\x18\n" +
 	" \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12'\n" +
-	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\"T\n" +
+	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x1a>\n" +
+	"\x10AssignmentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"t\n" +
+	"\vCohortGroup\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x125\n" +
+	"\aversion\x18\x02 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x12\x18\n" +
+	"\acohorts\x18\x03 \x01(\fR\acohorts\"T\n" +
 	"\aVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
@@ -541,23 +663,25 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x1a.gulmora.control.v1.MemberR\amembers\x12#\n" +
 	"\rdrained_sites\x18\x03 \x03(\tR\fdrainedSites\x127\n" +
 	"\bversions\x18\x04 \x03(\v2\x1b.gulmora.control.v1.VersionR\bversions\x12M\n" +
-	"\x10removed_versions\x18\x05 \x03(\v2\".gulmora.control.v1.RemovedVersionR\x0fremovedVersions\"\x8e\x01\n" +
+	"\x10removed_versions\x18\x05 \x03(\v2\".gulmora.control.v1.RemovedVersionR\x0fremovedVersions\"\xa8\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05slots\x18\x05 \x01(\x03R\x05slots\x12\x18\n" +
-	"\adrained\x18\x06 \x01(\bR\adrained\"d\n" +
+	"\adrained\x18\x06 \x01(\bR\adrained\x12\x18\n" +
+	"\ajoining\x18\f \x01(\bR\ajoining\"d\n" +
 	"\x0eRemovedVersion\x125\n" +
 	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex*\xa5\x01\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex*\xc6\x01\n" +
 	"\fCutoverPhase\x12\x1d\n" +
 	"\x19CUTOVER_PHASE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CUTOVER_PHASE_SCHEDULED\x10\x01\x12\x1b\n" +
 	"\x17CUTOVER_PHASE_RELEASING\x10\x02\x12\"\n" +
 	"\x1eCUTOVER_PHASE_RELEASE_CANCELED\x10\x03\x12\x18\n" +
-	"\x14CUTOVER_PHASE_ACTIVE\x10\x04B3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x14CUTOVER_PHASE_ACTIVE\x10\x04\x12\x1f\n" +
+	"\x1bCUTOVER_PHASE_BETWEEN_WAVES\x10\x05B3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_desired_state_proto_rawDescOnce sync.Once
@@ -572,30 +696,35 @@ func file_gulmora_control_v1_desired_state_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_desired_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_desired_state_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_gulmora_control_v1_desired_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_gulmora_control_v1_desired_state_proto_goTypes = []any{
 	(CutoverPhase)(0),      // 0: gulmora.control.v1.CutoverPhase
 	(*DesiredState)(nil),   // 1: gulmora.control.v1.DesiredState
-	(*Version)(nil),        // 2: gulmora.control.v1.Version
-	(*Registry)(nil),       // 3: gulmora.control.v1.Registry
-	(*Member)(nil),         // 4: gulmora.control.v1.Member
-	(*RemovedVersion)(nil), // 5: gulmora.control.v1.RemovedVersion
+	(*CohortGroup)(nil),    // 2: gulmora.control.v1.CohortGroup
+	(*Version)(nil),        // 3: gulmora.control.v1.Version
+	(*Registry)(nil),       // 4: gulmora.control.v1.Registry
+	(*Member)(nil),         // 5: gulmora.control.v1.Member
+	(*RemovedVersion)(nil), // 6: gulmora.control.v1.RemovedVersion
+	nil,                    // 7: gulmora.control.v1.DesiredState.AssignmentsEntry
 }
 var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
-	2, // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
-	2, // 1: gulmora.control.v1.DesiredState.previous:type_name -> gulmora.control.v1.Version
-	2, // 2: gulmora.control.v1.DesiredState.target:type_name -> gulmora.control.v1.Version
-	0, // 3: gulmora.control.v1.DesiredState.phase:type_name -> gulmora.control.v1.CutoverPhase
-	3, // 4: gulmora.control.v1.DesiredState.registry:type_name -> gulmora.control.v1.Registry
-	4, // 5: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
-	2, // 6: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
-	5, // 7: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
-	2, // 8: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
+	3,  // 1: gulmora.control.v1.DesiredState.previous:type_name -> gulmora.control.v1.Version
+	3,  // 2: gulmora.control.v1.DesiredState.target:type_name -> gulmora.control.v1.Version
+	0,  // 3: gulmora.control.v1.DesiredState.phase:type_name -> gulmora.control.v1.CutoverPhase
+	2,  // 4: gulmora.control.v1.DesiredState.lagging_groups:type_name -> gulmora.control.v1.CohortGroup
+	7,  // 5: gulmora.control.v1.DesiredState.assignments:type_name -> gulmora.control.v1.DesiredState.AssignmentsEntry
+	4,  // 6: gulmora.control.v1.DesiredState.registry:type_name -> gulmora.control.v1.Registry
+	3,  // 7: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
+	5,  // 8: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
+	3,  // 9: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
+	6,  // 10: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
+	3,  // 11: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_desired_state_proto_init() }
@@ -609,7 +738,7 @@ func file_gulmora_control_v1_desired_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_desired_state_proto_rawDesc), len(file_gulmora_control_v1_desired_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

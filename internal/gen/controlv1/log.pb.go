@@ -40,6 +40,9 @@ type Entry struct {
 	//	*Entry_Activate
 	//	*Entry_Preload
 	//	*Entry_FinishRecovery
+	//	*Entry_AssignWorkers
+	//	*Entry_EndBake
+	//	*Entry_CompleteJoin
 	//	*Entry_RaiseClusterVersion
 	Operation     isEntry_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -178,6 +181,33 @@ func (x *Entry) GetFinishRecovery() *FinishRecovery {
 	return nil
 }
 
+func (x *Entry) GetAssignWorkers() *AssignWorkers {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_AssignWorkers); ok {
+			return x.AssignWorkers
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetEndBake() *EndBake {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_EndBake); ok {
+			return x.EndBake
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetCompleteJoin() *CompleteJoin {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_CompleteJoin); ok {
+			return x.CompleteJoin
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetRaiseClusterVersion() *RaiseClusterVersion {
 	if x != nil {
 		if x, ok := x.Operation.(*Entry_RaiseClusterVersion); ok {
@@ -227,6 +257,18 @@ type Entry_FinishRecovery struct {
 	FinishRecovery *FinishRecovery `protobuf:"bytes,11,opt,name=finish_recovery,json=finishRecovery,proto3,oneof"`
 }
 
+type Entry_AssignWorkers struct {
+	AssignWorkers *AssignWorkers `protobuf:"bytes,12,opt,name=assign_workers,json=assignWorkers,proto3,oneof"`
+}
+
+type Entry_EndBake struct {
+	EndBake *EndBake `protobuf:"bytes,13,opt,name=end_bake,json=endBake,proto3,oneof"`
+}
+
+type Entry_CompleteJoin struct {
+	CompleteJoin *CompleteJoin `protobuf:"bytes,14,opt,name=complete_join,json=completeJoin,proto3,oneof"`
+}
+
 type Entry_RaiseClusterVersion struct {
 	RaiseClusterVersion *RaiseClusterVersion `protobuf:"bytes,20,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
 }
@@ -248,6 +290,12 @@ func (*Entry_Activate) isEntry_Operation() {}
 func (*Entry_Preload) isEntry_Operation() {}
 
 func (*Entry_FinishRecovery) isEntry_Operation() {}
+
+func (*Entry_AssignWorkers) isEntry_Operation() {}
+
+func (*Entry_EndBake) isEntry_Operation() {}
+
+func (*Entry_CompleteJoin) isEntry_Operation() {}
 
 func (*Entry_RaiseClusterVersion) isEntry_Operation() {}
 
@@ -364,15 +412,18 @@ func (x *ExpireLease) GetGrantIndex() uint64 {
 	return 0
 }
 
-// Commit makes the staging rollout's version `epoch`, if the gate passes.
+// Commit starts a wave, if the gate passes. Wave 0 makes the staging rollout's version `epoch`.
 type Commit struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RolloutId uint64                 `protobuf:"varint,1,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
 	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Reports with a lower seen_index are stale.
 	OldestFreshIndex uint64 `protobuf:"varint,3,opt,name=oldest_fresh_index,json=oldestFreshIndex,proto3" json:"oldest_fresh_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	WaveIndex        uint32 `protobuf:"varint,4,opt,name=wave_index,json=waveIndex,proto3" json:"wave_index,omitempty"`
+	// The cohorts that keep their epoch, as a bitmap.
+	DeferredCohorts []byte `protobuf:"bytes,5,opt,name=deferred_cohorts,json=deferredCohorts,proto3" json:"deferred_cohorts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -426,12 +477,27 @@ func (x *Commit) GetOldestFreshIndex() uint64 {
 	return 0
 }
 
+func (x *Commit) GetWaveIndex() uint32 {
+	if x != nil {
+		return x.WaveIndex
+	}
+	return 0
+}
+
+func (x *Commit) GetDeferredCohorts() []byte {
+	if x != nil {
+		return x.DeferredCohorts
+	}
+	return nil
+}
+
 // BeginRelease starts an attempt at early release.
 type BeginRelease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The number of canceled attempts in this cutover.
+	// The number of canceled attempts in this wave.
 	Attempt       uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	WaveIndex     uint32 `protobuf:"varint,3,opt,name=wave_index,json=waveIndex,proto3" json:"wave_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +546,13 @@ func (x *BeginRelease) GetAttempt() uint32 {
 	return 0
 }
 
+func (x *BeginRelease) GetWaveIndex() uint32 {
+	if x != nil {
+		return x.WaveIndex
+	}
+	return 0
+}
+
 type CancelRelease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -524,12 +597,13 @@ func (x *CancelRelease) GetEpoch() uint64 {
 	return 0
 }
 
-// Activate ends the cutover to `epoch`.
+// Activate ends a wave.
 type Activate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The fence has not passed, so every holder must have released the previous epoch.
-	Early         bool `protobuf:"varint,2,opt,name=early,proto3" json:"early,omitempty"`
+	Early         bool   `protobuf:"varint,2,opt,name=early,proto3" json:"early,omitempty"`
+	WaveIndex     uint32 `protobuf:"varint,3,opt,name=wave_index,json=waveIndex,proto3" json:"wave_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,7 +652,182 @@ func (x *Activate) GetEarly() bool {
 	return false
 }
 
-// Preload replaces the workers that load the target before the commit.
+func (x *Activate) GetWaveIndex() uint32 {
+	if x != nil {
+		return x.WaveIndex
+	}
+	return 0
+}
+
+// AssignWorkers changes DesiredState.assignments, unless a later rollout than `rollout_id` exists.
+type AssignWorkers struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RolloutId uint64                 `protobuf:"varint,1,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
+	// Version names by worker name. An empty map removes all assignments.
+	Changes       map[string]string `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssignWorkers) Reset() {
+	*x = AssignWorkers{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignWorkers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignWorkers) ProtoMessage() {}
+
+func (x *AssignWorkers) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignWorkers.ProtoReflect.Descriptor instead.
+func (*AssignWorkers) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AssignWorkers) GetRolloutId() uint64 {
+	if x != nil {
+		return x.RolloutId
+	}
+	return 0
+}
+
+func (x *AssignWorkers) GetChanges() map[string]string {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// EndBake records the verdict on a committed rollout. A failure stages a rollback.
+type EndBake struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RolloutId     uint64                 `protobuf:"varint,1,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
+	Passed        bool                   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Evidence      *BakeEvidence          `protobuf:"bytes,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndBake) Reset() {
+	*x = EndBake{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndBake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndBake) ProtoMessage() {}
+
+func (x *EndBake) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndBake.ProtoReflect.Descriptor instead.
+func (*EndBake) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EndBake) GetRolloutId() uint64 {
+	if x != nil {
+		return x.RolloutId
+	}
+	return 0
+}
+
+func (x *EndBake) GetPassed() bool {
+	if x != nil {
+		return x.Passed
+	}
+	return false
+}
+
+func (x *EndBake) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *EndBake) GetEvidence() *BakeEvidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+// CompleteJoin clears Member.joining.
+type CompleteJoin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workers       []string               `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteJoin) Reset() {
+	*x = CompleteJoin{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteJoin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteJoin) ProtoMessage() {}
+
+func (x *CompleteJoin) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteJoin.ProtoReflect.Descriptor instead.
+func (*CompleteJoin) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CompleteJoin) GetWorkers() []string {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+// Preload replaces DesiredState.preload_workers. Only leaders of cluster version 2 propose it.
 type Preload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RolloutId     uint64                 `protobuf:"varint,1,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
@@ -589,7 +838,7 @@ type Preload struct {
 
 func (x *Preload) Reset() {
 	*x = Preload{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +850,7 @@ func (x *Preload) String() string {
 func (*Preload) ProtoMessage() {}
 
 func (x *Preload) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +863,7 @@ func (x *Preload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preload.ProtoReflect.Descriptor instead.
 func (*Preload) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Preload) GetRolloutId() uint64 {
@@ -641,7 +890,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +902,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +915,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FinishRecovery) GetRecoveryIndex() uint64 {
@@ -686,7 +935,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +947,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +960,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaiseClusterVersion) GetVersion() uint32 {
@@ -726,7 +975,7 @@ type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster version.
 	StateMachineVersion uint32 `protobuf:"varint,1,opt,name=state_machine_version,json=stateMachineVersion,proto3" json:"state_machine_version,omitempty"`
-	// Has the registry and the preload workers of every site.
+	// Has the registry and the assignments of every site.
 	DesiredState *DesiredState `protobuf:"bytes,2,opt,name=desired_state,json=desiredState,proto3" json:"desired_state,omitempty"`
 	// In order of first grant.
 	Holders []*Holder `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
@@ -746,7 +995,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +1007,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +1020,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Snapshot) GetStateMachineVersion() uint32 {
@@ -849,7 +1098,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1110,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1123,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Holder) GetRenewal() *Renewal {
@@ -931,7 +1180,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1192,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1205,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommandResult) GetIdempotencyKey() string {
@@ -993,7 +1242,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1254,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1267,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recovery) GetLogIndex() uint64 {
@@ -1046,7 +1295,7 @@ var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\"\xaf\x06\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\"\xfe\a\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
 	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x127\n" +
@@ -1059,7 +1308,10 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\bactivate\x18\t \x01(\v2\x1c.gulmora.control.v1.ActivateH\x00R\bactivate\x127\n" +
 	"\apreload\x18\n" +
 	" \x01(\v2\x1b.gulmora.control.v1.PreloadH\x00R\apreload\x12M\n" +
-	"\x0ffinish_recovery\x18\v \x01(\v2\".gulmora.control.v1.FinishRecoveryH\x00R\x0efinishRecovery\x12]\n" +
+	"\x0ffinish_recovery\x18\v \x01(\v2\".gulmora.control.v1.FinishRecoveryH\x00R\x0efinishRecovery\x12J\n" +
+	"\x0eassign_workers\x18\f \x01(\v2!.gulmora.control.v1.AssignWorkersH\x00R\rassignWorkers\x128\n" +
+	"\bend_bake\x18\r \x01(\v2\x1b.gulmora.control.v1.EndBakeH\x00R\aendBake\x12G\n" +
+	"\rcomplete_join\x18\x0e \x01(\v2 .gulmora.control.v1.CompleteJoinH\x00R\fcompleteJoin\x12]\n" +
 	"\x15raise_cluster_version\x18\x14 \x01(\v2'.gulmora.control.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersionB\v\n" +
 	"\toperation\"s\n" +
 	"\vRenewLeases\x127\n" +
@@ -1069,20 +1321,42 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vgrant_index\x18\x03 \x01(\x04R\n" +
-	"grantIndex\"k\n" +
+	"grantIndex\"\xb5\x01\n" +
 	"\x06Commit\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
-	"\x12oldest_fresh_index\x18\x03 \x01(\x04R\x10oldestFreshIndex\">\n" +
+	"\x12oldest_fresh_index\x18\x03 \x01(\x04R\x10oldestFreshIndex\x12\x1d\n" +
+	"\n" +
+	"wave_index\x18\x04 \x01(\rR\twaveIndex\x12)\n" +
+	"\x10deferred_cohorts\x18\x05 \x01(\fR\x0fdeferredCohorts\"]\n" +
 	"\fBeginRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\rR\aattempt\"%\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1d\n" +
+	"\n" +
+	"wave_index\x18\x03 \x01(\rR\twaveIndex\"%\n" +
 	"\rCancelRelease\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"6\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"U\n" +
 	"\bActivate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05early\x18\x02 \x01(\bR\x05early\"B\n" +
+	"\x05early\x18\x02 \x01(\bR\x05early\x12\x1d\n" +
+	"\n" +
+	"wave_index\x18\x03 \x01(\rR\twaveIndex\"\xb4\x01\n" +
+	"\rAssignWorkers\x12\x1d\n" +
+	"\n" +
+	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12H\n" +
+	"\achanges\x18\x02 \x03(\v2..gulmora.control.v1.AssignWorkers.ChangesEntryR\achanges\x1a:\n" +
+	"\fChangesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\x01\n" +
+	"\aEndBake\x12\x1d\n" +
+	"\n" +
+	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x16\n" +
+	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12<\n" +
+	"\bevidence\x18\x04 \x01(\v2 .gulmora.control.v1.BakeEvidenceR\bevidence\"(\n" +
+	"\fCompleteJoin\x12\x18\n" +
+	"\aworkers\x18\x01 \x03(\tR\aworkers\"B\n" +
 	"\aPreload\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x18\n" +
@@ -1131,7 +1405,7 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_log_proto_rawDescData
 }
 
-var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Entry)(nil),               // 0: gulmora.control.v1.Entry
 	(*RenewLeases)(nil),         // 1: gulmora.control.v1.RenewLeases
@@ -1140,49 +1414,59 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*BeginRelease)(nil),        // 4: gulmora.control.v1.BeginRelease
 	(*CancelRelease)(nil),       // 5: gulmora.control.v1.CancelRelease
 	(*Activate)(nil),            // 6: gulmora.control.v1.Activate
-	(*Preload)(nil),             // 7: gulmora.control.v1.Preload
-	(*FinishRecovery)(nil),      // 8: gulmora.control.v1.FinishRecovery
-	(*RaiseClusterVersion)(nil), // 9: gulmora.control.v1.RaiseClusterVersion
-	(*Snapshot)(nil),            // 10: gulmora.control.v1.Snapshot
-	(*Holder)(nil),              // 11: gulmora.control.v1.Holder
-	(*CommandResult)(nil),       // 12: gulmora.control.v1.CommandResult
-	(*Recovery)(nil),            // 13: gulmora.control.v1.Recovery
-	(*Action)(nil),              // 14: gulmora.control.v1.Action
-	(*Command)(nil),             // 15: gulmora.control.v1.Command
-	(*Renewal)(nil),             // 16: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
-	(*DesiredState)(nil),        // 18: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),             // 19: gulmora.control.v1.Rollout
-	(*EpochRecord)(nil),         // 20: gulmora.control.v1.EpochRecord
+	(*AssignWorkers)(nil),       // 7: gulmora.control.v1.AssignWorkers
+	(*EndBake)(nil),             // 8: gulmora.control.v1.EndBake
+	(*CompleteJoin)(nil),        // 9: gulmora.control.v1.CompleteJoin
+	(*Preload)(nil),             // 10: gulmora.control.v1.Preload
+	(*FinishRecovery)(nil),      // 11: gulmora.control.v1.FinishRecovery
+	(*RaiseClusterVersion)(nil), // 12: gulmora.control.v1.RaiseClusterVersion
+	(*Snapshot)(nil),            // 13: gulmora.control.v1.Snapshot
+	(*Holder)(nil),              // 14: gulmora.control.v1.Holder
+	(*CommandResult)(nil),       // 15: gulmora.control.v1.CommandResult
+	(*Recovery)(nil),            // 16: gulmora.control.v1.Recovery
+	nil,                         // 17: gulmora.control.v1.AssignWorkers.ChangesEntry
+	(*Action)(nil),              // 18: gulmora.control.v1.Action
+	(*Command)(nil),             // 19: gulmora.control.v1.Command
+	(*Renewal)(nil),             // 20: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil), // 21: google.protobuf.Duration
+	(*BakeEvidence)(nil),        // 22: gulmora.control.v1.BakeEvidence
+	(*DesiredState)(nil),        // 23: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),             // 24: gulmora.control.v1.Rollout
+	(*EpochRecord)(nil),         // 25: gulmora.control.v1.EpochRecord
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
-	14, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
-	15, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
+	18, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
+	19, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
 	2,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
 	3,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
 	4,  // 5: gulmora.control.v1.Entry.begin_release:type_name -> gulmora.control.v1.BeginRelease
 	5,  // 6: gulmora.control.v1.Entry.cancel_release:type_name -> gulmora.control.v1.CancelRelease
 	6,  // 7: gulmora.control.v1.Entry.activate:type_name -> gulmora.control.v1.Activate
-	7,  // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
-	8,  // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
-	9,  // 10: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
-	16, // 11: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	17, // 12: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	18, // 13: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	11, // 14: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	19, // 15: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	12, // 16: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	17, // 17: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	13, // 18: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	16, // 19: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	17, // 20: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	20, // 21: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	10, // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
+	11, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
+	7,  // 10: gulmora.control.v1.Entry.assign_workers:type_name -> gulmora.control.v1.AssignWorkers
+	8,  // 11: gulmora.control.v1.Entry.end_bake:type_name -> gulmora.control.v1.EndBake
+	9,  // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
+	12, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
+	20, // 14: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	21, // 15: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	17, // 16: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
+	22, // 17: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	23, // 18: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	14, // 19: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	24, // 20: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	15, // 21: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	21, // 22: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	16, // 23: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	20, // 24: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	21, // 25: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	25, // 26: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -1190,6 +1474,7 @@ func file_gulmora_control_v1_log_proto_init() {
 	if File_gulmora_control_v1_log_proto != nil {
 		return
 	}
+	file_gulmora_control_v1_bake_proto_init()
 	file_gulmora_control_v1_command_proto_init()
 	file_gulmora_control_v1_desired_state_proto_init()
 	file_gulmora_control_v1_node_service_proto_init()
@@ -1204,6 +1489,9 @@ func file_gulmora_control_v1_log_proto_init() {
 		(*Entry_Activate)(nil),
 		(*Entry_Preload)(nil),
 		(*Entry_FinishRecovery)(nil),
+		(*Entry_AssignWorkers)(nil),
+		(*Entry_EndBake)(nil),
+		(*Entry_CompleteJoin)(nil),
 		(*Entry_RaiseClusterVersion)(nil),
 	}
 	type x struct{}
@@ -1212,7 +1500,7 @@ func file_gulmora_control_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_log_proto_rawDesc), len(file_gulmora_control_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

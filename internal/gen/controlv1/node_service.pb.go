@@ -33,8 +33,9 @@ type Renewal struct {
 	// The highest log index that the router saw before it sampled `capacity`.
 	SeenIndex uint64        `protobuf:"varint,4,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
 	Capacity  *SiteCapacity `protobuf:"bytes,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	// The router admits nothing below this epoch unless `release_attempt` is canceled.
+	// The router admits no cohort of the wave below this epoch, unless `release_attempt` is canceled.
 	ReleasedBelowEpoch uint64 `protobuf:"varint,6,opt,name=released_below_epoch,json=releasedBelowEpoch,proto3" json:"released_below_epoch,omitempty"`
+	ReleasedWaveIndex  uint32 `protobuf:"varint,10,opt,name=released_wave_index,json=releasedWaveIndex,proto3" json:"released_wave_index,omitempty"`
 	ReleaseAttempt     uint32 `protobuf:"varint,9,opt,name=release_attempt,json=releaseAttempt,proto3" json:"release_attempt,omitempty"`
 	// The incarnation admits nothing any more, and gives up its lease.
 	Release bool `protobuf:"varint,7,opt,name=release,proto3" json:"release,omitempty"`
@@ -114,6 +115,13 @@ func (x *Renewal) GetCapacity() *SiteCapacity {
 func (x *Renewal) GetReleasedBelowEpoch() uint64 {
 	if x != nil {
 		return x.ReleasedBelowEpoch
+	}
+	return 0
+}
+
+func (x *Renewal) GetReleasedWaveIndex() uint32 {
+	if x != nil {
+		return x.ReleasedWaveIndex
 	}
 	return 0
 }
@@ -421,7 +429,9 @@ type Grant struct {
 	// From sending the request until admission at the previous epoch ends.
 	PreviousExpiry *durationpb.Duration `protobuf:"bytes,2,opt,name=previous_expiry,json=previousExpiry,proto3" json:"previous_expiry,omitempty"`
 	// From receiving the response until clients may see the committed epoch.
-	NotBefore     *durationpb.Duration `protobuf:"bytes,3,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	NotBefore *durationpb.Duration `protobuf:"bytes,3,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	// How long an early release may queue requests before the holder refuses them.
+	PauseTimeout  *durationpb.Duration `protobuf:"bytes,4,opt,name=pause_timeout,json=pauseTimeout,proto3" json:"pause_timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +483,13 @@ func (x *Grant) GetPreviousExpiry() *durationpb.Duration {
 func (x *Grant) GetNotBefore() *durationpb.Duration {
 	if x != nil {
 		return x.NotBefore
+	}
+	return nil
+}
+
+func (x *Grant) GetPauseTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.PauseTimeout
 	}
 	return nil
 }
@@ -596,7 +613,7 @@ var File_gulmora_control_v1_node_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\n" +
-	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/report.proto\"\x9e\x03\n" +
+	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/report.proto\"\xce\x03\n" +
 	"\aRenewal\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -604,7 +621,9 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\n" +
 	"seen_index\x18\x04 \x01(\x04R\tseenIndex\x12<\n" +
 	"\bcapacity\x18\x05 \x01(\v2 .gulmora.control.v1.SiteCapacityR\bcapacity\x120\n" +
-	"\x14released_below_epoch\x18\x06 \x01(\x04R\x12releasedBelowEpoch\x12'\n" +
+	"\x14released_below_epoch\x18\x06 \x01(\x04R\x12releasedBelowEpoch\x12.\n" +
+	"\x13released_wave_index\x18\n" +
+	" \x01(\rR\x11releasedWaveIndex\x12'\n" +
 	"\x0frelease_attempt\x18\t \x01(\rR\x0ereleaseAttempt\x12\x18\n" +
 	"\arelease\x18\a \x01(\bR\arelease\x12B\n" +
 	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12'\n" +
@@ -631,12 +650,13 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12!\n" +
 	"\fworkers_hash\x18\a \x01(\x06R\vworkersHash\x12B\n" +
 	"\x0fprocessing_time\x18\b \x01(\v2\x19.google.protobuf.DurationR\x0eprocessingTime\x12G\n" +
-	"\x12longest_round_trip\x18\t \x01(\v2\x19.google.protobuf.DurationR\x10longestRoundTrip\"\xb8\x01\n" +
+	"\x12longest_round_trip\x18\t \x01(\v2\x19.google.protobuf.DurationR\x10longestRoundTrip\"\xf8\x01\n" +
 	"\x05Grant\x121\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06expiry\x12B\n" +
 	"\x0fprevious_expiry\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0epreviousExpiry\x128\n" +
 	"\n" +
-	"not_before\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tnotBefore\"i\n" +
+	"not_before\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tnotBefore\x12>\n" +
+	"\rpause_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"i\n" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x122\n" +
 	"\x06binary\x18\x0f \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\"\x82\x01\n" +
@@ -690,17 +710,18 @@ var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
 	10, // 10: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
 	10, // 11: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
 	10, // 12: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
-	12, // 13: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
-	11, // 14: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	2,  // 15: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
-	5,  // 16: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
-	3,  // 17: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
-	6,  // 18: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 13: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
+	12, // 14: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
+	11, // 15: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	2,  // 16: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
+	5,  // 17: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
+	3,  // 18: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
+	6,  // 19: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
+	18, // [18:20] is the sub-list for method output_type
+	16, // [16:18] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_node_service_proto_init() }

@@ -9,6 +9,7 @@ package controlv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -91,10 +92,13 @@ type WorkerReport struct {
 	// version that it has verified but not loaded.
 	SingleResident bool `protobuf:"varint,3,opt,name=single_resident,json=singleResident,proto3" json:"single_resident,omitempty"`
 	// The highest epoch that the worker has persisted.
-	HighestEpoch  uint64  `protobuf:"varint,4,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
-	Binary        *Binary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HighestEpoch uint64 `protobuf:"varint,4,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	// The worker keeps the previous version in place of the target for the fleet's
+	// remaining streams, so the gate counts it like a single-resident one.
+	RetainsPrevious bool    `protobuf:"varint,12,opt,name=retains_previous,json=retainsPrevious,proto3" json:"retains_previous,omitempty"`
+	Binary          *Binary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WorkerReport) Reset() {
@@ -155,6 +159,13 @@ func (x *WorkerReport) GetHighestEpoch() uint64 {
 	return 0
 }
 
+func (x *WorkerReport) GetRetainsPrevious() bool {
+	if x != nil {
+		return x.RetainsPrevious
+	}
+	return false
+}
+
 func (x *WorkerReport) GetBinary() *Binary {
 	if x != nil {
 		return x.Binary
@@ -172,8 +183,12 @@ type WorkerVersion struct {
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// The first few chunks that no reachable peer has.
 	UnavailableChunks []int64 `protobuf:"varint,5,rep,packed,name=unavailable_chunks,json=unavailableChunks,proto3" json:"unavailable_chunks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The latest time from being both verified and planned until READY, the drain of another version included.
+	ReloadDuration *durationpb.Duration `protobuf:"bytes,12,opt,name=reload_duration,json=reloadDuration,proto3" json:"reload_duration,omitempty"`
+	// The version is loaded, and is unloaded once its streams have ended.
+	Draining      bool `protobuf:"varint,13,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerVersion) Reset() {
@@ -241,6 +256,20 @@ func (x *WorkerVersion) GetUnavailableChunks() []int64 {
 	return nil
 }
 
+func (x *WorkerVersion) GetReloadDuration() *durationpb.Duration {
+	if x != nil {
+		return x.ReloadDuration
+	}
+	return nil
+}
+
+func (x *WorkerVersion) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 // SiteReport is one router's view of its site.
 type SiteReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -254,7 +283,8 @@ type SiteReport struct {
 	// Client requests that this router process has received.
 	RequestCount uint64 `protobuf:"varint,4,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// Those of them that it refused or that failed.
-	ErrorCount uint64 `protobuf:"varint,5,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
+	ErrorCount uint64      `protobuf:"varint,5,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
+	Load       *LoadReport `protobuf:"bytes,12,opt,name=load,proto3" json:"load,omitempty"`
 	// The two highest epochs at which this router has used its site's engines. Only during a bake.
 	EpochSamples  []*EpochSamples `protobuf:"bytes,40,rep,name=epoch_samples,json=epochSamples,proto3" json:"epoch_samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -326,11 +356,133 @@ func (x *SiteReport) GetErrorCount() uint64 {
 	return 0
 }
 
+func (x *SiteReport) GetLoad() *LoadReport {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 func (x *SiteReport) GetEpochSamples() []*EpochSamples {
 	if x != nil {
 		return x.EpochSamples
 	}
 	return nil
+}
+
+// LoadReport counts the open requests of one router's own clients, wherever they are served.
+type LoadReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indexed by cohort, without trailing zeros.
+	CohortStreamCounts []uint32 `protobuf:"varint,1,rep,packed,name=cohort_stream_counts,json=cohortStreamCounts,proto3" json:"cohort_stream_counts,omitempty"`
+	// Element i counts the streams that are younger than 2^(i/2 - 1) seconds.
+	YoungerStreamCounts []uint32       `protobuf:"varint,2,rep,packed,name=younger_stream_counts,json=youngerStreamCounts,proto3" json:"younger_stream_counts,omitempty"`
+	Versions            []*VersionLoad `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *LoadReport) Reset() {
+	*x = LoadReport{}
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReport) ProtoMessage() {}
+
+func (x *LoadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
+func (*LoadReport) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LoadReport) GetCohortStreamCounts() []uint32 {
+	if x != nil {
+		return x.CohortStreamCounts
+	}
+	return nil
+}
+
+func (x *LoadReport) GetYoungerStreamCounts() []uint32 {
+	if x != nil {
+		return x.YoungerStreamCounts
+	}
+	return nil
+}
+
+func (x *LoadReport) GetVersions() []*VersionLoad {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+type VersionLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	StreamCount   uint32                 `protobuf:"varint,2,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionLoad) Reset() {
+	*x = VersionLoad{}
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionLoad) ProtoMessage() {}
+
+func (x *VersionLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionLoad.ProtoReflect.Descriptor instead.
+func (*VersionLoad) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VersionLoad) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *VersionLoad) GetStreamCount() uint32 {
+	if x != nil {
+		return x.StreamCount
+	}
+	return 0
 }
 
 // SiteCapacity is the sum of a SiteReport's registered, undrained workers. It
@@ -350,7 +502,7 @@ type SiteCapacity struct {
 
 func (x *SiteCapacity) Reset() {
 	*x = SiteCapacity{}
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +514,7 @@ func (x *SiteCapacity) String() string {
 func (*SiteCapacity) ProtoMessage() {}
 
 func (x *SiteCapacity) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +527,7 @@ func (x *SiteCapacity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCapacity.ProtoReflect.Descriptor instead.
 func (*SiteCapacity) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SiteCapacity) GetDigest() []byte {
@@ -419,7 +571,7 @@ type Binary struct {
 
 func (x *Binary) Reset() {
 	*x = Binary{}
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +583,7 @@ func (x *Binary) String() string {
 func (*Binary) ProtoMessage() {}
 
 func (x *Binary) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +596,7 @@ func (x *Binary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binary.ProtoReflect.Descriptor instead.
 func (*Binary) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Binary) GetVersion() string {
@@ -465,19 +617,22 @@ var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1dgulmora/control/v1/bake.proto\"\xe3\x01\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\"\x8e\x02\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
 	"\x0fsingle_resident\x18\x03 \x01(\bR\x0esingleResident\x12#\n" +
-	"\rhighest_epoch\x18\x04 \x01(\x04R\fhighestEpoch\x122\n" +
-	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\"\xc7\x01\n" +
+	"\rhighest_epoch\x18\x04 \x01(\x04R\fhighestEpoch\x12)\n" +
+	"\x10retains_previous\x18\f \x01(\bR\x0fretainsPrevious\x122\n" +
+	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\"\xa7\x02\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
 	"\fstaged_bytes\x18\x03 \x01(\x03R\vstagedBytes\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12-\n" +
-	"\x12unavailable_chunks\x18\x05 \x03(\x03R\x11unavailableChunks\"\x98\x03\n" +
+	"\x12unavailable_chunks\x18\x05 \x03(\x03R\x11unavailableChunks\x12B\n" +
+	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
+	"\bdraining\x18\r \x01(\bR\bdraining\"\xcc\x03\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
@@ -485,11 +640,20 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x03 \x03(\v21.gulmora.control.v1.SiteReport.ReceivedBytesEntryR\rreceivedBytes\x12#\n" +
 	"\rrequest_count\x18\x04 \x01(\x04R\frequestCount\x12\x1f\n" +
 	"\verror_count\x18\x05 \x01(\x04R\n" +
-	"errorCount\x12E\n" +
+	"errorCount\x122\n" +
+	"\x04load\x18\f \x01(\v2\x1e.gulmora.control.v1.LoadReportR\x04load\x12E\n" +
 	"\repoch_samples\x18( \x03(\v2 .gulmora.control.v1.EpochSamplesR\fepochSamples\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x93\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xaf\x01\n" +
+	"\n" +
+	"LoadReport\x120\n" +
+	"\x14cohort_stream_counts\x18\x01 \x03(\rR\x12cohortStreamCounts\x122\n" +
+	"\x15younger_stream_counts\x18\x02 \x03(\rR\x13youngerStreamCounts\x12;\n" +
+	"\bversions\x18\x03 \x03(\v2\x1f.gulmora.control.v1.VersionLoadR\bversions\"H\n" +
+	"\vVersionLoad\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12!\n" +
+	"\fstream_count\x18\x02 \x01(\rR\vstreamCount\"\x93\x01\n" +
 	"\fSiteCapacity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12#\n" +
 	"\rrunning_slots\x18\x02 \x01(\x03R\frunningSlots\x12%\n" +
@@ -520,29 +684,35 @@ func file_gulmora_control_v1_report_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_gulmora_control_v1_report_proto_goTypes = []any{
-	(VersionState)(0),     // 0: gulmora.control.v1.VersionState
-	(*WorkerReport)(nil),  // 1: gulmora.control.v1.WorkerReport
-	(*WorkerVersion)(nil), // 2: gulmora.control.v1.WorkerVersion
-	(*SiteReport)(nil),    // 3: gulmora.control.v1.SiteReport
-	(*SiteCapacity)(nil),  // 4: gulmora.control.v1.SiteCapacity
-	(*Binary)(nil),        // 5: gulmora.control.v1.Binary
-	nil,                   // 6: gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	(*EpochSamples)(nil),  // 7: gulmora.control.v1.EpochSamples
+	(VersionState)(0),           // 0: gulmora.control.v1.VersionState
+	(*WorkerReport)(nil),        // 1: gulmora.control.v1.WorkerReport
+	(*WorkerVersion)(nil),       // 2: gulmora.control.v1.WorkerVersion
+	(*SiteReport)(nil),          // 3: gulmora.control.v1.SiteReport
+	(*LoadReport)(nil),          // 4: gulmora.control.v1.LoadReport
+	(*VersionLoad)(nil),         // 5: gulmora.control.v1.VersionLoad
+	(*SiteCapacity)(nil),        // 6: gulmora.control.v1.SiteCapacity
+	(*Binary)(nil),              // 7: gulmora.control.v1.Binary
+	nil,                         // 8: gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
+	(*EpochSamples)(nil),        // 10: gulmora.control.v1.EpochSamples
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
-	2, // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
-	5, // 1: gulmora.control.v1.WorkerReport.binary:type_name -> gulmora.control.v1.Binary
-	0, // 2: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
-	1, // 3: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
-	6, // 4: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	7, // 5: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
+	7,  // 1: gulmora.control.v1.WorkerReport.binary:type_name -> gulmora.control.v1.Binary
+	0,  // 2: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
+	9,  // 3: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
+	1,  // 4: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
+	8,  // 5: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	4,  // 6: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
+	10, // 7: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	5,  // 8: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }
@@ -557,7 +727,7 @@ func file_gulmora_control_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_report_proto_rawDesc), len(file_gulmora_control_v1_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,11 +81,13 @@ type RolloutState int32
 const (
 	RolloutState_ROLLOUT_STATE_UNSPECIFIED RolloutState = 0
 	RolloutState_ROLLOUT_STATE_STAGING     RolloutState = 1
-	// The leader's view of a STAGING rollout that makes no progress. It is not logged.
-	RolloutState_ROLLOUT_STATE_STALLED   RolloutState = 2
+	// The leader's view of a STAGING or COMMITTED rollout that makes no progress. It is not logged.
+	RolloutState_ROLLOUT_STATE_STALLED RolloutState = 2
+	// From the first wave until the last is active and the bake has passed.
 	RolloutState_ROLLOUT_STATE_COMMITTED RolloutState = 3
 	RolloutState_ROLLOUT_STATE_ACTIVE    RolloutState = 4
-	RolloutState_ROLLOUT_STATE_ABORTED   RolloutState = 5
+	// A rollout that a rollback interrupted keeps its epoch.
+	RolloutState_ROLLOUT_STATE_ABORTED RolloutState = 5
 )
 
 // Enum value maps for RolloutState.
@@ -160,6 +162,14 @@ type Rollout struct {
 	Shares []*SiteShare `protobuf:"bytes,14,rep,name=shares,proto3" json:"shares,omitempty"`
 	// The epoch was activated before its fence.
 	ReleasedEarly bool `protobuf:"varint,15,opt,name=released_early,json=releasedEarly,proto3" json:"released_early,omitempty"`
+	// Committed waves.
+	WaveCount uint32 `protobuf:"varint,16,opt,name=wave_count,json=waveCount,proto3" json:"wave_count,omitempty"`
+	// The leader's estimates for an unfinished rollout. They are not logged.
+	Progress *WaveProgress `protobuf:"bytes,17,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The activation of the first wave, if the rollout has a bake.
+	BakeStarted   *Action       `protobuf:"bytes,18,opt,name=bake_started,json=bakeStarted,proto3" json:"bake_started,omitempty"`
+	BakePassed    *Action       `protobuf:"bytes,19,opt,name=bake_passed,json=bakePassed,proto3" json:"bake_passed,omitempty"`
+	BakeEvidence  *BakeEvidence `protobuf:"bytes,30,opt,name=bake_evidence,json=bakeEvidence,proto3" json:"bake_evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,25 +309,128 @@ func (x *Rollout) GetReleasedEarly() bool {
 	return false
 }
 
+func (x *Rollout) GetWaveCount() uint32 {
+	if x != nil {
+		return x.WaveCount
+	}
+	return 0
+}
+
+func (x *Rollout) GetProgress() *WaveProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Rollout) GetBakeStarted() *Action {
+	if x != nil {
+		return x.BakeStarted
+	}
+	return nil
+}
+
+func (x *Rollout) GetBakePassed() *Action {
+	if x != nil {
+		return x.BakePassed
+	}
+	return nil
+}
+
+func (x *Rollout) GetBakeEvidence() *BakeEvidence {
+	if x != nil {
+		return x.BakeEvidence
+	}
+	return nil
+}
+
+// WaveProgress is computed from measured load and reload times.
+type WaveProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of the traffic that is admitted at the rollout's version, from 0 to 1.
+	MovedShare float64 `protobuf:"fixed64,1,opt,name=moved_share,json=movedShare,proto3" json:"moved_share,omitempty"`
+	// Committed and remaining waves, or 0 if unknown.
+	EstimatedWaveCount uint32 `protobuf:"varint,2,opt,name=estimated_wave_count,json=estimatedWaveCount,proto3" json:"estimated_wave_count,omitempty"`
+	// Until every client has moved and the bake has passed. Absent while the gate does not pass, or if no plan fits.
+	TimeLeft      *durationpb.Duration `protobuf:"bytes,3,opt,name=time_left,json=timeLeft,proto3" json:"time_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaveProgress) Reset() {
+	*x = WaveProgress{}
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaveProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaveProgress) ProtoMessage() {}
+
+func (x *WaveProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaveProgress.ProtoReflect.Descriptor instead.
+func (*WaveProgress) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WaveProgress) GetMovedShare() float64 {
+	if x != nil {
+		return x.MovedShare
+	}
+	return 0
+}
+
+func (x *WaveProgress) GetEstimatedWaveCount() uint32 {
+	if x != nil {
+		return x.EstimatedWaveCount
+	}
+	return 0
+}
+
+func (x *WaveProgress) GetTimeLeft() *durationpb.Duration {
+	if x != nil {
+		return x.TimeLeft
+	}
+	return nil
+}
+
 type RolloutOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Do not commit until PromoteRollout.
 	StageOnly bool `protobuf:"varint,1,opt,name=stage_only,json=stageOnly,proto3" json:"stage_only,omitempty"`
-	// Commit at the 70% minimum, whatever the load.
+	// Move every cohort at the 70% minimum, whatever the load.
 	Urgent bool `protobuf:"varint,2,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// Commit even if workers that hold one version cannot preload enough capacity.
+	// If no sequence of waves fits the load, move every cohort once half of the workers have the version.
 	AcceptShedding bool `protobuf:"varint,3,opt,name=accept_shedding,json=acceptShedding,proto3" json:"accept_shedding,omitempty"`
 	// Cap on wide-area bytes per second into each site, or 0 for none.
 	SiteBandwidthLimit int64 `protobuf:"varint,4,opt,name=site_bandwidth_limit,json=siteBandwidthLimit,proto3" json:"site_bandwidth_limit,omitempty"`
 	// Abort if not committed within this time. Absent means the leader's rollout_deadline.
-	Deadline      *durationpb.Duration `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Deadline *durationpb.Duration `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// The share of the clients in the first wave, or 0 for no canary. Absent means the leader's default.
+	CanaryShare *float64 `protobuf:"fixed64,6,opt,name=canary_share,json=canaryShare,proto3,oneof" json:"canary_share,omitempty"`
+	// How long the first wave is compared with the previous version. Absent means the leader's default.
+	Bake          *durationpb.Duration `protobuf:"bytes,7,opt,name=bake,proto3" json:"bake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RolloutOptions) Reset() {
 	*x = RolloutOptions{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +442,7 @@ func (x *RolloutOptions) String() string {
 func (*RolloutOptions) ProtoMessage() {}
 
 func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +455,7 @@ func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutOptions.ProtoReflect.Descriptor instead.
 func (*RolloutOptions) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{1}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RolloutOptions) GetStageOnly() bool {
@@ -380,6 +493,20 @@ func (x *RolloutOptions) GetDeadline() *durationpb.Duration {
 	return nil
 }
 
+func (x *RolloutOptions) GetCanaryShare() float64 {
+	if x != nil && x.CanaryShare != nil {
+		return *x.CanaryShare
+	}
+	return 0
+}
+
+func (x *RolloutOptions) GetBake() *durationpb.Duration {
+	if x != nil {
+		return x.Bake
+	}
+	return nil
+}
+
 // Action records who did something, and when by the leader's wall clock.
 type Action struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -391,7 +518,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +530,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +543,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{2}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Action) GetActor() string {
@@ -445,7 +572,7 @@ type SiteShare struct {
 
 func (x *SiteShare) Reset() {
 	*x = SiteShare{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +584,7 @@ func (x *SiteShare) String() string {
 func (*SiteShare) ProtoMessage() {}
 
 func (x *SiteShare) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +597,7 @@ func (x *SiteShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteShare.ProtoReflect.Descriptor instead.
 func (*SiteShare) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SiteShare) GetSite() string {
@@ -498,7 +625,7 @@ var File_gulmora_control_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x83\x05\n" +
+	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\xa3\a\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.gulmora.control.v1.RolloutKindR\x04kind\x126\n" +
@@ -515,14 +642,29 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\tcommitted\x18\f \x01(\v2\x1a.gulmora.control.v1.ActionR\tcommitted\x120\n" +
 	"\x05ended\x18\r \x01(\v2\x1a.gulmora.control.v1.ActionR\x05ended\x125\n" +
 	"\x06shares\x18\x0e \x03(\v2\x1d.gulmora.control.v1.SiteShareR\x06shares\x12%\n" +
-	"\x0ereleased_early\x18\x0f \x01(\bR\rreleasedEarly\"\xd9\x01\n" +
+	"\x0ereleased_early\x18\x0f \x01(\bR\rreleasedEarly\x12\x1d\n" +
+	"\n" +
+	"wave_count\x18\x10 \x01(\rR\twaveCount\x12<\n" +
+	"\bprogress\x18\x11 \x01(\v2 .gulmora.control.v1.WaveProgressR\bprogress\x12=\n" +
+	"\fbake_started\x18\x12 \x01(\v2\x1a.gulmora.control.v1.ActionR\vbakeStarted\x12;\n" +
+	"\vbake_passed\x18\x13 \x01(\v2\x1a.gulmora.control.v1.ActionR\n" +
+	"bakePassed\x12E\n" +
+	"\rbake_evidence\x18\x1e \x01(\v2 .gulmora.control.v1.BakeEvidenceR\fbakeEvidence\"\x99\x01\n" +
+	"\fWaveProgress\x12\x1f\n" +
+	"\vmoved_share\x18\x01 \x01(\x01R\n" +
+	"movedShare\x120\n" +
+	"\x14estimated_wave_count\x18\x02 \x01(\rR\x12estimatedWaveCount\x126\n" +
+	"\ttime_left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\xc1\x02\n" +
 	"\x0eRolloutOptions\x12\x1d\n" +
 	"\n" +
 	"stage_only\x18\x01 \x01(\bR\tstageOnly\x12\x16\n" +
 	"\x06urgent\x18\x02 \x01(\bR\x06urgent\x12'\n" +
 	"\x0faccept_shedding\x18\x03 \x01(\bR\x0eacceptShedding\x120\n" +
 	"\x14site_bandwidth_limit\x18\x04 \x01(\x03R\x12siteBandwidthLimit\x125\n" +
-	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\"N\n" +
+	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12&\n" +
+	"\fcanary_share\x18\x06 \x01(\x01H\x00R\vcanaryShare\x88\x01\x01\x12-\n" +
+	"\x04bake\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04bakeB\x0f\n" +
+	"\r_canary_share\"N\n" +
 	"\x06Action\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"q\n" +
@@ -556,33 +698,41 @@ func file_gulmora_control_v1_rollout_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_rollout_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_gulmora_control_v1_rollout_proto_goTypes = []any{
 	(RolloutKind)(0),              // 0: gulmora.control.v1.RolloutKind
 	(RolloutState)(0),             // 1: gulmora.control.v1.RolloutState
 	(*Rollout)(nil),               // 2: gulmora.control.v1.Rollout
-	(*RolloutOptions)(nil),        // 3: gulmora.control.v1.RolloutOptions
-	(*Action)(nil),                // 4: gulmora.control.v1.Action
-	(*SiteShare)(nil),             // 5: gulmora.control.v1.SiteShare
-	(*durationpb.Duration)(nil),   // 6: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(*WaveProgress)(nil),          // 3: gulmora.control.v1.WaveProgress
+	(*RolloutOptions)(nil),        // 4: gulmora.control.v1.RolloutOptions
+	(*Action)(nil),                // 5: gulmora.control.v1.Action
+	(*SiteShare)(nil),             // 6: gulmora.control.v1.SiteShare
+	(*BakeEvidence)(nil),          // 7: gulmora.control.v1.BakeEvidence
+	(*durationpb.Duration)(nil),   // 8: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
 }
 var file_gulmora_control_v1_rollout_proto_depIdxs = []int32{
 	0,  // 0: gulmora.control.v1.Rollout.kind:type_name -> gulmora.control.v1.RolloutKind
 	1,  // 1: gulmora.control.v1.Rollout.state:type_name -> gulmora.control.v1.RolloutState
-	3,  // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	4,  // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
-	4,  // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
-	4,  // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
-	4,  // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
-	5,  // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
-	6,  // 8: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
-	7,  // 9: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
+	5,  // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
+	5,  // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
+	5,  // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
+	5,  // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
+	6,  // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
+	3,  // 8: gulmora.control.v1.Rollout.progress:type_name -> gulmora.control.v1.WaveProgress
+	5,  // 9: gulmora.control.v1.Rollout.bake_started:type_name -> gulmora.control.v1.Action
+	5,  // 10: gulmora.control.v1.Rollout.bake_passed:type_name -> gulmora.control.v1.Action
+	7,  // 11: gulmora.control.v1.Rollout.bake_evidence:type_name -> gulmora.control.v1.BakeEvidence
+	8,  // 12: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
+	8,  // 13: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
+	8,  // 14: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
+	9,  // 15: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_rollout_proto_init() }
@@ -590,13 +740,15 @@ func file_gulmora_control_v1_rollout_proto_init() {
 	if File_gulmora_control_v1_rollout_proto != nil {
 		return
 	}
+	file_gulmora_control_v1_bake_proto_init()
+	file_gulmora_control_v1_rollout_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_rollout_proto_rawDesc), len(file_gulmora_control_v1_rollout_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
