@@ -17,13 +17,15 @@ import (
 )
 
 type loadOptions struct {
-	trafficPath string
-	historyPath string
-	duration    time.Duration
-	rate        float64
-	sites       []string
-	model       string
-	caPath      string
+	trafficPath      string
+	historyPath      string
+	duration         time.Duration
+	rate             float64
+	sites            []string
+	model            string
+	caPath           string
+	clientIDFraction float64
+	usesHTTP2        bool
 }
 
 func newLoadCommand() *cobra.Command {
@@ -47,6 +49,8 @@ Failed requests do not fail this command: 'gulmora lab check' evaluates the hist
 	flags.StringSliceVar(&options.sites, "site", nil, "divide the rate among these `sites` only; hops, retries and probes still reach all")
 	flags.StringVar(&options.model, "model", load.DefaultModelName, "`name` of the served model")
 	flags.StringVar(&options.caPath, "ca", "", "PEM `file` with the CA of https routers (default: the system's roots)")
+	flags.Float64Var(&options.clientIDFraction, "client-id-fraction", 0, "`fraction` of requests that have a client ID; replaces the traffic file's")
+	flags.BoolVar(&options.usesHTTP2, "http2", false, "use HTTP/2: over TLS to https routers, with prior knowledge to the others")
 	cliutil.AddClusterFlag(command)
 	return command
 }
@@ -88,6 +92,12 @@ func (o *loadOptions) loadTraffic(command *cobra.Command) (load.Config, error) {
 	}
 	if command.Flags().Changed("rate") {
 		config.Rate = o.rate
+	}
+	if command.Flags().Changed("client-id-fraction") {
+		config.ClientIDs.Fraction = o.clientIDFraction
+	}
+	if command.Flags().Changed("http2") {
+		config.Clients.UsesHTTP2 = o.usesHTTP2
 	}
 	if len(o.sites) == 0 {
 		return config, nil

@@ -24,9 +24,6 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/scenario"
 )
 
-// overloadSendDelay is the p99 send delay above which a failure names the host as a possible cause.
-const overloadSendDelay report.Seconds = 0.25
-
 // caseStartInterval keeps parallel cases out of phase, so that they do not all
 // stage, which is when they load the host most, at the same time.
 const caseStartInterval = 3 * time.Second
@@ -127,7 +124,7 @@ func runAndPrintReport(command *cobra.Command, plan scenario.Scenario, options r
 		return err
 	}
 	command.PrintErrln()
-	return errors.Join(cliutil.PrintResult(command, result, result.WriteText), getVerdict(result))
+	return errors.Join(cliutil.PrintResult(command, result, result.WriteText), result.Err())
 }
 
 // runSuite runs every case, also after a failure, and prints one verdict for each.
@@ -176,18 +173,10 @@ func (o *runOptions) runCase(ctx context.Context, plan scenario.Scenario) caseRe
 	options.OutputDirectory, options.Progress = filepath.Join(options.OutputDirectory, plan.Name), io.Discard
 	result, err := runner.Run(ctx, plan, options)
 	if err == nil {
-		err = getVerdict(result)
+		err = result.Err()
 	}
 	if err != nil {
 		return caseResult{Name: plan.Name, Error: err.Error(), Report: result}
 	}
 	return caseResult{Name: plan.Name, HasPassed: true, Report: result}
-}
-
-func getVerdict(result *report.Report) error {
-	err := result.Err()
-	if err != nil && result.SendDelay.P99 > overloadSendDelay {
-		return fmt.Errorf("%w\nthe host was overloaded, which distorts timings: 1%% of requests were sent over %.1fs late", err, float64(result.SendDelay.P99))
-	}
-	return err
 }

@@ -62,8 +62,8 @@ func (i SiteInterval) endsAfter(t history.Time) bool {
 // responses and facts.
 func Check(evidence *Evidence, facts Facts) Violations {
 	run := checkRun{evidence: evidence, facts: facts, violations: maps.Clone(evidence.Violations)}
+	run.checkEpochOrder()
 	for _, epoch := range slices.Sorted(maps.Keys(evidence.Epochs)) {
-		run.checkEpochOrder(epoch)
 		run.checkEpochVersion(epoch)
 	}
 	workers := replayWorkerRecords(facts)
@@ -84,23 +84,6 @@ type checkRun struct {
 	evidence   *Evidence
 	facts      Facts
 	violations Violations
-}
-
-func (c checkRun) checkEpochOrder(higherEpoch core.Epoch) {
-	for lowerEpoch, lower := range iterateSorted(c.evidence.Epochs) {
-		if lowerEpoch >= higherEpoch {
-			continue
-		}
-		for receiver, received := range iterateSorted(c.evidence.Epochs[higherEpoch].Bounds) {
-			for sender, sent := range iterateSorted(lower.Bounds) {
-				overlap := sent.LastSentAt.Sub(received.FirstByteAt)
-				if overlap > c.facts.ClockUncertainty || (overlap > 0 && sender == receiver) {
-					c.violations.add(EpochRegression, "history %s received epoch %d at %v; a request of history %s sent %v later returned epoch %d",
-						receiver, higherEpoch, received.FirstByteAt, sender, overlap, lowerEpoch)
-				}
-			}
-		}
-	}
 }
 
 func (c checkRun) checkEpochVersion(epoch core.Epoch) {

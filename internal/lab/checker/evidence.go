@@ -30,7 +30,7 @@ type Source struct {
 }
 
 // Evidence is what Check needs from any number of records. Its size depends on
-// the numbers of epochs, sites and seconds, not on the number of records.
+// the numbers of epochs, clients, sites and seconds, not on the number of records.
 type Evidence struct {
 	ResponseCount int `json:"response_count"`
 	// TokenCount counts the tokens that were recomputed.
@@ -45,17 +45,12 @@ type Evidence struct {
 // EpochEvidence summarizes the responses at one epoch.
 type EpochEvidence struct {
 	Versions []core.VersionName `json:"versions"`
-	// Bounds is keyed by Source.Name.
+	// Bounds covers the requests without a client ID. It is keyed by Source.Name.
 	Bounds map[string]orderBounds `json:"bounds"`
+	// ClientBounds covers the other requests. It is keyed by Source.Name, then by client.
+	ClientBounds map[string]map[history.ClientID]orderBounds `json:"client_bounds,omitempty"`
 	// FirstTokens is keyed by serving site.
 	FirstTokens map[core.SiteName]FirstTokens `json:"first_tokens"`
-}
-
-// orderBounds decides promise 2: some pair of responses is out of order exactly
-// if a lower epoch's LastSentAt is after a higher epoch's FirstByteAt.
-type orderBounds struct {
-	FirstByteAt history.Time `json:"first_byte_at"`
-	LastSentAt  history.Time `json:"last_sent_at"`
 }
 
 // FirstTokens holds when a site's workers first delivered a token of an epoch,
@@ -104,7 +99,8 @@ func (e *Evidence) Observe(source Source, record *history.Record) {
 		}
 	}
 	e.mergeSecond(record.IngressSite, cmp.Or(record.SentAt, record.EndedAt).Unix(), second)
-	if isAdmitted(record) && record.Epoch != 0 {
+	// An engine's error is also a response at the epoch of its label.
+	if (isAdmitted(record) || record.Outcome == history.ErrorStatus) && record.Epoch != 0 {
 		e.ensureEpoch(record.Epoch).observe(source.Name, record)
 	}
 }
@@ -126,7 +122,11 @@ func (e *Evidence) Merge(other *Evidence) {
 
 func (e *Evidence) ensureEpoch(epoch core.Epoch) *EpochEvidence {
 	if e.Epochs[epoch] == nil {
-		e.Epochs[epoch] = &EpochEvidence{Bounds: map[string]orderBounds{}, FirstTokens: map[core.SiteName]FirstTokens{}}
+		e.Epochs[epoch] = &EpochEvidence{
+			Bounds:       map[string]orderBounds{},
+			ClientBounds: map[string]map[history.ClientID]orderBounds{},
+			FirstTokens:  map[core.SiteName]FirstTokens{},
+		}
 	}
 	return e.Epochs[epoch]
 }
@@ -147,7 +147,7 @@ func (e *Evidence) mergeSecond(site core.SiteName, unixSecond int64, added siteS
 
 func (e *EpochEvidence) observe(sourceName string, record *history.Record) {
 	e.addVersion(record.Version)
-	e.mergeBounds(sourceName, orderBounds{FirstByteAt: record.FirstByteAt, LastSentAt: record.SentAt})
+	e.mergeBounds(observer{sourceName, record.Client}, orderBounds{FirstByteAt: record.FirstByteAt, LastSentAt: record.SentAt})
 	if record.FirstTokenAt == 0 {
 		return
 	}
@@ -165,8 +165,8 @@ func (e *EpochEvidence) merge(other *EpochEvidence) {
 	for _, version := range other.Versions {
 		e.addVersion(version)
 	}
-	for sourceName, added := range other.Bounds {
-		e.mergeBounds(sourceName, added)
+	for key, added := range other.iterateBounds {
+		e.mergeBounds(key, added)
 	}
 	for site, added := range other.FirstTokens {
 		e.mergeFirstTokens(site, added)
@@ -179,27 +179,10 @@ func (e *EpochEvidence) addVersion(version core.VersionName) {
 	}
 }
 
-func (e *EpochEvidence) mergeBounds(sourceName string, added orderBounds) {
-	existing := e.Bounds[sourceName]
-	e.Bounds[sourceName] = orderBounds{
-		FirstByteAt: history.Earliest(existing.FirstByteAt, added.FirstByteAt),
-		LastSentAt:  max(existing.LastSentAt, added.LastSentAt),
-	}
-}
-
 func (e *EpochEvidence) mergeFirstTokens(site core.SiteName, added FirstTokens) {
 	existing := e.FirstTokens[site]
 	e.FirstTokens[site] = FirstTokens{
 		AnyAt:   history.Earliest(existing.AnyAt, added.AnyAt),
 		LocalAt: history.Earliest(existing.LocalAt, added.LocalAt),
 	}
-}
-
-// FindFirstByte returns when any client first received the epoch.
-func (e *EpochEvidence) FindFirstByte() history.Time {
-	var first history.Time
-	for _, bounds := range e.Bounds {
-		first = history.Earliest(first, bounds.FirstByteAt)
-	}
-	return first
 }

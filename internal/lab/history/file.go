@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	formatName    = "gulmora-history"
-	formatVersion = 1
+	formatName = "gulmora-history"
+	// formatVersion 2 added optional fields to the records of version 1.
+	formatVersion = 2
 	// maxLineByteCount limits one line of a history.
 	maxLineByteCount = 64 << 10
 	idLength         = 10
@@ -115,7 +116,7 @@ func NewReader(input io.Reader) (*Reader, error) {
 	if decoded.Format != formatName {
 		return nil, fmt.Errorf("line 1: format is %q, expected %q", decoded.Format, formatName)
 	}
-	if err := core.CheckFormatVersion(decoded.FormatVersion, formatVersion); err != nil {
+	if err := core.CheckFormatVersion(decoded.FormatVersion, formatVersion); err != nil && decoded.FormatVersion != 1 {
 		return nil, fmt.Errorf("line 1: %w", err)
 	}
 	return &Reader{ID: decoded.ID, scanner: scanner}, nil

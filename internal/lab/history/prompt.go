@@ -18,7 +18,12 @@ type Prompt struct {
 	TokenCount   int    `json:"tokens"`
 	// IsCompletion selects /v1/completions instead of /v1/chat/completions.
 	IsCompletion bool `json:"completion,omitempty"`
+	// HasSystemPrompt puts SystemPrompt before the messages of a chat request.
+	HasSystemPrompt bool `json:"system,omitempty"`
 }
+
+// SystemPrompt is part of the history format.
+const SystemPrompt = "you are the production assistant"
 
 // Message is one chat message. Content holds lowercase letters and spaces only,
 // so it needs no escaping in JSON.
@@ -40,10 +45,14 @@ func (p Prompt) GenerateMessages() []Message {
 	text := p.GenerateText()
 	openingEnd := openingTokenCount * promptTokenByteCount
 	turnStart := len(text) - turnTokenCount*promptTokenByteCount
-	if turnStart <= openingEnd {
-		return []Message{{"user", text}}
+	var messages []Message
+	if p.HasSystemPrompt {
+		messages = append(messages, Message{"system", []byte(SystemPrompt)})
 	}
-	return []Message{{"user", text[:openingEnd]}, {"assistant", text[openingEnd:turnStart]}, {"user", text[turnStart:]}}
+	if turnStart <= openingEnd {
+		return append(messages, Message{"user", text})
+	}
+	return append(messages, Message{"user", text[:openingEnd]}, Message{"assistant", text[openingEnd:turnStart]}, Message{"user", text[turnStart:]})
 }
 
 // appendWords appends three-letter words drawn from Knuth's 64-bit linear

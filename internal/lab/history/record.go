@@ -82,6 +82,13 @@ const (
 // IsFailure reports whether the client received less than it asked for.
 func (o Outcome) IsFailure() bool { return o != Completed && o != Cancelled }
 
+// ClientID identifies an end user in all histories of a run. 0 stands for all
+// traffic on a key without client IDs.
+type ClientID uint32
+
+// FormatHeader returns the value of the Gulmora-Client-Id header.
+func (c ClientID) FormatHeader() string { return fmt.Sprintf("client-%d", c) }
+
 // Request holds what all attempts of one request have in common.
 type Request struct {
 	// ID is unique within one history.
@@ -90,11 +97,14 @@ type Request struct {
 	ScheduledAt Time `json:"scheduled_at"`
 	// ClientSite is the site that the client chose, before any failover.
 	ClientSite core.SiteName `json:"client_site"`
+	Client     ClientID      `json:"client,omitempty"`
 	Prompt     Prompt        `json:"prompt"`
 	MaxTokens  int           `json:"max_tokens"`
 	// IsProbe marks the closed-loop one-token requests that go from site to site.
 	IsProbe      bool `json:"probe,omitempty"`
 	IsUnstreamed bool `json:"unstreamed,omitempty"`
+	// IsInvalid marks a request that every engine must reject.
+	IsInvalid bool `json:"invalid,omitempty"`
 }
 
 // Record is one attempt of one request.
@@ -106,6 +116,8 @@ type Record struct {
 	IsRetried   bool          `json:"retried,omitempty"`
 	IngressSite core.SiteName `json:"ingress_site"`
 
+	// StartedAt is read before the client connects. Format version 1 lacks it.
+	StartedAt Time `json:"started_at,omitempty"`
 	// SentAt is read before the first byte is written, and FirstByteAt after the
 	// first byte is read, so admission lies between them.
 	SentAt       Time `json:"sent_at,omitempty"`
@@ -158,7 +170,7 @@ func (r *Record) validate() error {
 	if r.ScheduledAt <= 0 || r.EndedAt < r.ScheduledAt || r.EndedAt.Sub(r.ScheduledAt) > maxRecordDuration {
 		return fmt.Errorf("ended_at (%d) must be at most %v after a positive scheduled_at (%d)", r.EndedAt, maxRecordDuration, r.ScheduledAt)
 	}
-	for _, t := range []Time{r.SentAt, r.FirstByteAt, r.FirstTokenAt, r.MaxTokenGapAt} {
+	for _, t := range []Time{r.StartedAt, r.SentAt, r.FirstByteAt, r.FirstTokenAt, r.MaxTokenGapAt} {
 		if t != 0 && (t < r.ScheduledAt || t > r.EndedAt) {
 			return fmt.Errorf("time %d is outside scheduled_at (%d) to ended_at (%d)", t, r.ScheduledAt, r.EndedAt)
 		}

@@ -20,6 +20,9 @@ const (
 	// probeTimeout keeps a silent site from blocking a probe.
 	probeTimeout          = 2 * time.Second
 	probePromptTokenCount = 8
+	// These IDs are outside every population.
+	invalidClientID    history.ClientID = maxPopulationCount + 1
+	firstProbeClientID                  = invalidClientID + 1
 )
 
 // arrivalProcess is a gamma renewal process with a time-varying rate: an arrival
@@ -60,16 +63,30 @@ func (g *Generator) computeRate(home *site, elapsed time.Duration) float64 {
 	return rate
 }
 
-// runArrivals calls start at each of a site's arrivals until ctx ends. The
-// schedule never depends on responses or on how late this loop runs.
-func (g *Generator) runArrivals(ctx context.Context, home *site, start func(*request)) {
+// runSiteArrivals calls start at each of a site's arrivals until ctx ends.
+func (g *Generator) runSiteArrivals(ctx context.Context, home *site, start func(*request)) {
 	random := rand.New(rand.NewPCG(g.config.Seed, xxhash.Sum64String(string(home.name))))
-	process := arrivalProcess{
-		random:            random,
-		cv:                g.config.ArrivalCV,
-		getRate:           func(elapsed time.Duration) float64 { return g.computeRate(home, elapsed) },
-		remainingIntegral: random.Float64(),
-	}
+	getRate := func(elapsed time.Duration) float64 { return g.computeRate(home, elapsed) }
+	g.runArrivals(ctx, random, getRate, func(scheduledAt history.Time) { start(g.sampleRequest(random, home, scheduledAt)) })
+}
+
+// runInvalidClient calls start for each request of Config.InvalidRate until ctx ends.
+func (g *Generator) runInvalidClient(ctx context.Context, start func(*request)) {
+	random := rand.New(rand.NewPCG(g.config.Seed, math.MaxUint64))
+	g.runArrivals(ctx, random, func(time.Duration) float64 { return g.config.InvalidRate }, func(scheduledAt history.Time) {
+		next := g.sampleRequest(random, g.sites[random.IntN(len(g.sites))], scheduledAt)
+		next.IsInvalid = true
+		if g.config.ClientIDs.Fraction > 0 {
+			next.Client = invalidClientID
+		}
+		start(next)
+	})
+}
+
+// runArrivals calls handleArrival until ctx ends. The schedule never depends on
+// responses or on how late this loop runs.
+func (g *Generator) runArrivals(ctx context.Context, random *rand.Rand, getRate func(time.Duration) float64, handleArrival func(scheduledAt history.Time)) {
+	process := arrivalProcess{random: random, cv: g.config.ArrivalCV, getRate: getRate, remainingIntegral: random.Float64()}
 	startedAt := g.clock.now()
 	for ctx.Err() == nil {
 		hasArrival := process.advance()
@@ -78,7 +95,7 @@ func (g *Generator) runArrivals(ctx context.Context, home *site, start func(*req
 			return
 		}
 		if hasArrival {
-			start(g.sampleRequest(random, home, scheduledAt))
+			handleArrival(scheduledAt)
 		}
 	}
 }
@@ -94,13 +111,17 @@ func (g *Generator) sampleRequest(random *rand.Rand, home *site, scheduledAt his
 		ScheduledAt: scheduledAt,
 		ClientSite:  sampled.site.name,
 		Prompt: history.Prompt{
-			Conversation: uint32(xxhash.Sum64String(string(home.name))) + uint32(g.conversationWeights.sampleIndex(random)),
-			Turn:         random.Uint32(),
-			TokenCount:   class.PromptTokens.sampleTokenCount(random),
-			IsCompletion: class.IsCompletion,
+			Conversation:    uint32(xxhash.Sum64String(string(home.name))) + uint32(g.conversationWeights.sampleIndex(random)),
+			Turn:            random.Uint32(),
+			TokenCount:      class.PromptTokens.sampleTokenCount(random),
+			IsCompletion:    class.IsCompletion,
+			HasSystemPrompt: g.config.HasSystemPrompt,
 		},
 		MaxTokens:    class.OutputTokens.sampleTokenCount(random),
 		IsUnstreamed: class.IsUnstreamed,
+	}
+	if fraction := g.config.ClientIDs.Fraction; fraction > 0 && random.Float64() < fraction {
+		sampled.Client = history.ClientID(1 + g.clientWeights.sampleIndex(random))
 	}
 	if !class.IsUnstreamed {
 		sampled.firstTokenTimeout = g.config.Clients.FirstTokenTimeout
@@ -113,16 +134,21 @@ func (g *Generator) sampleRequest(random *rand.Rand, home *site, scheduledAt his
 
 // runProbe calls send for a one-token request to each site in turn until ctx
 // ends. Each request starts as soon as the previous one has returned, which is
-// the tightest test of epoch order.
+// the tightest test of epoch order. In mixed traffic, every second probe has a client ID.
 func (g *Generator) runProbe(ctx context.Context, probeIndex int, send func(*request) history.Outcome) {
 	random := rand.New(rand.NewPCG(g.config.Seed, uint64(probeIndex)))
+	var client history.ClientID
+	if fraction := g.config.ClientIDs.Fraction; fraction == 1 || fraction > 0 && probeIndex%2 == 1 {
+		client = firstProbeClientID + history.ClientID(probeIndex)
+	}
 	for siteIndex := probeIndex * len(g.sites) / g.config.ProbeCount; ctx.Err() == nil; siteIndex++ {
 		target := g.sites[siteIndex%len(g.sites)]
 		outcome := send(&request{site: target, firstTokenTimeout: probeTimeout, Request: history.Request{
 			ID:          g.lastRequestID.Add(1),
 			ScheduledAt: g.clock.now(),
 			ClientSite:  target.name,
-			Prompt:      history.Prompt{Turn: random.Uint32(), TokenCount: probePromptTokenCount},
+			Prompt:      history.Prompt{Turn: random.Uint32(), TokenCount: probePromptTokenCount, HasSystemPrompt: g.config.HasSystemPrompt},
+			Client:      client,
 			MaxTokens:   1,
 			IsProbe:     true,
 		}})

@@ -63,7 +63,8 @@ func decodeChunk(payload []byte) (parsed chunk, textLiteral []byte, err error) {
 	var decoded struct {
 		Epoch core.Epoch `json:"epoch"`
 		Error *struct {
-			Code string `json:"code"`
+			// Code is a number in some engines' errors.
+			Code json.RawMessage `json:"code"`
 		} `json:"error"`
 		Choices []struct {
 			Text           json.RawMessage `json:"text"`
@@ -75,7 +76,7 @@ func decodeChunk(payload []byte) (parsed chunk, textLiteral []byte, err error) {
 		return chunk{}, nil, fmt.Errorf("decode chunk: %w", err)
 	}
 	if decoded.Error != nil {
-		return chunk{isError: true, errorCode: truncateDetail(decoded.Error.Code)}, nil, nil
+		return chunk{isError: true, errorCode: truncateDetail(string(bytes.Trim(decoded.Error.Code, `"`)))}, nil, nil
 	}
 	parsed.epoch = decoded.Epoch
 	for _, choice := range decoded.Choices {

@@ -11,10 +11,10 @@ import (
 
 // Limits on a Config.
 const (
-	maxRate              = 1e6
-	maxCV                = 20
-	maxConversationCount = 10_000_000
-	maxDuration          = 12 * time.Hour
+	maxRate            = 1e6
+	maxCV              = 20
+	maxPopulationCount = 10_000_000
+	maxDuration        = 12 * time.Hour
 )
 
 // Config describes traffic. docs/load-and-check.md documents each key.
@@ -26,12 +26,18 @@ type Config struct {
 	SiteRates map[core.SiteName]float64 `yaml:"site_rates"`
 	// ArrivalCV is the coefficient of variation of the gamma-distributed
 	// interarrival times: 0 is periodic and 1 is Poisson.
-	ArrivalCV     float64        `yaml:"arrival_cv"`
-	Modulation    Modulation     `yaml:"modulation"`
-	Surges        []Surge        `yaml:"surges"`
-	Mix           []RequestClass `yaml:"mix"`
-	Conversations Conversations  `yaml:"conversations"`
-	Clients       Clients        `yaml:"clients"`
+	ArrivalCV  float64        `yaml:"arrival_cv"`
+	Modulation Modulation     `yaml:"modulation"`
+	Surges     []Surge        `yaml:"surges"`
+	Mix        []RequestClass `yaml:"mix"`
+	// Conversations is each site's population of conversations.
+	Conversations Population `yaml:"conversations"`
+	ClientIDs     ClientIDs  `yaml:"client_ids"`
+	// HasSystemPrompt starts every chat request with history.SystemPrompt.
+	HasSystemPrompt bool `yaml:"system_prompt"`
+	// InvalidRate is the requests/s of one more client, whose requests engines reject.
+	InvalidRate float64 `yaml:"invalid_rate"`
+	Clients     Clients `yaml:"clients"`
 	// ProbeCount is the number of closed-loop clients that send one-token
 	// requests to each site in turn.
 	ProbeCount int `yaml:"probes"`
@@ -74,15 +80,25 @@ type Length struct {
 	Max int `yaml:"max"`
 }
 
-// Conversations gives each site Count conversations. The one of rank k is drawn
-// in proportion to 1/k^ZipfExponent.
-type Conversations struct {
+// ClientIDs describes the requests that name their end user. All sites and all
+// generators draw from the same IDs.
+type ClientIDs struct {
+	// Fraction of the requests use Target.ClientIDAPIKey.
+	Fraction   float64 `yaml:"fraction"`
+	Population `yaml:",inline"`
+}
+
+// Population has Count members. The one of rank k is drawn in proportion to 1/k^ZipfExponent.
+type Population struct {
 	Count        int     `yaml:"count"`
 	ZipfExponent float64 `yaml:"zipf_exponent"`
 }
 
 // Clients describes the behavior of clients.
 type Clients struct {
+	// UsesHTTP2 multiplexes streams over HTTP/2, with prior knowledge for http URLs.
+	// ReadInterval then has no effect.
+	UsesHTTP2 bool `yaml:"http2"`
 	// HopFraction of requests go to a site other than their conversation's.
 	HopFraction float64 `yaml:"hop_fraction"`
 	// CancelFraction of streams are closed after a random number of tokens.
@@ -121,7 +137,8 @@ func DefaultConfig() Config {
 			OutputTokens: Length{Mean: 211, CV: 0.8, Max: 1800},
 		}},
 		Modulation:      Modulation{Period: time.Minute},
-		Conversations:   Conversations{Count: 10000, ZipfExponent: 1},
+		Conversations:   Population{Count: 10000, ZipfExponent: 1},
+		ClientIDs:       ClientIDs{Population: Population{Count: 100_000, ZipfExponent: 1}},
 		Clients:         Clients{ConnectTimeout: 5 * time.Second, StallTimeout: 30 * time.Second},
 		ProbeCount:      2,
 		DrainTimeout:    100 * time.Second,
@@ -137,8 +154,10 @@ func (c Config) Validate() error {
 		core.CheckRange("modulation.amplitude", c.Modulation.Amplitude, 0, 1),
 		core.CheckRange("modulation.period", c.Modulation.Period, time.Second, 2*maxDuration),
 		core.CheckRange("length of mix", len(c.Mix), 1, 100),
-		core.CheckRange("conversations.count", c.Conversations.Count, 1, maxConversationCount),
-		core.CheckRange("conversations.zipf_exponent", c.Conversations.ZipfExponent, 0, 10),
+		c.Conversations.validate("conversations"),
+		c.ClientIDs.validate("client_ids"),
+		core.CheckRange("client_ids.fraction", c.ClientIDs.Fraction, 0, 1),
+		core.CheckRange("invalid_rate", c.InvalidRate, 0, maxRate),
 		core.CheckRange("probes", c.ProbeCount, 0, 10_000),
 		core.CheckRange("drain_timeout", c.DrainTimeout, 0, maxDuration),
 		core.CheckRange("max_open_requests", c.MaxOpenRequests, 1, 10_000_000),
@@ -162,6 +181,12 @@ func (c Config) Validate() error {
 			class.OutputTokens.validate(key+".output_tokens"))
 	}
 	return errors.Join(problems...)
+}
+
+func (p Population) validate(key string) error {
+	return errors.Join(
+		core.CheckRange(key+".count", p.Count, 1, maxPopulationCount),
+		core.CheckRange(key+".zipf_exponent", p.ZipfExponent, 0, 10))
 }
 
 func (l Length) validate(key string) error {

@@ -55,9 +55,9 @@ func newCumulativeWeights(count int, getWeight func(index int) float64) cumulati
 }
 
 // newZipfWeights accepts exponents up to 1 too, which rand.Zipf does not.
-func newZipfWeights(conversations Conversations) cumulativeWeights {
-	return newCumulativeWeights(conversations.Count, func(index int) float64 {
-		return math.Pow(float64(index+1), -conversations.ZipfExponent)
+func newZipfWeights(population Population) cumulativeWeights {
+	return newCumulativeWeights(population.Count, func(index int) float64 {
+		return math.Pow(float64(index+1), -population.ZipfExponent)
 	})
 }
 

@@ -39,7 +39,7 @@ func TestDistributionsHaveTheConfiguredMoments(t *testing.T) {
 }
 
 func TestZipfFrequenciesFollowRank(t *testing.T) {
-	random, weights := newRandom(), newZipfWeights(Conversations{Count: 100, ZipfExponent: 0.5})
+	random, weights := newRandom(), newZipfWeights(Population{Count: 100, ZipfExponent: 0.5})
 	counts := make([]float64, 100)
 	for range 1_000_000 {
 		counts[weights.sampleIndex(random)]++

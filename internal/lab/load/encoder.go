@@ -11,37 +11,57 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/history"
 )
 
-// requestEncoder produces the bytes of HTTP/1.1 requests.
+// invalidMessages passes a router, which leaves the type of a content to the engine.
+const invalidMessages = `"messages":[{"role":"user","content":7}]}`
+
+// encodedRequest is a POST request of any HTTP version.
+type encodedRequest struct {
+	path string
+	// headers holds pairs of name and value.
+	headers [][2]string
+	body    []byte
+}
+
+// requestEncoder produces the requests that a history describes.
 type requestEncoder struct {
-	apiKey    string
-	modelJSON []byte
+	apiKey, clientIDAPIKey string
+	modelJSON              []byte
 }
 
 func newRequestEncoder(target Target) (requestEncoder, error) {
-	if strings.ContainsFunc(target.APIKey, unicode.IsControl) {
+	if strings.ContainsFunc(target.APIKey+target.ClientIDAPIKey, unicode.IsControl) {
 		return requestEncoder{}, errors.New("the API key contains a control character")
 	}
 	modelJSON, err := json.Marshal(cmp.Or(target.Model, DefaultModelName))
 	if err != nil {
 		return requestEncoder{}, fmt.Errorf("encode model name: %w", err)
 	}
-	return requestEncoder{apiKey: target.APIKey, modelJSON: modelJSON}, nil
+	return requestEncoder{apiKey: target.APIKey, clientIDAPIKey: target.ClientIDAPIKey, modelJSON: modelJSON}, nil
 }
 
-func (e requestEncoder) encodeRequest(host string, encoded *history.Request) []byte {
-	path := "/v1/chat/completions"
-	body := fmt.Appendf(nil, `{"model":%s,"max_tokens":%d,"stream":%t,`, e.modelJSON, encoded.MaxTokens, !encoded.IsUnstreamed)
-	if encoded.Prompt.IsCompletion {
-		path = "/v1/completions"
-		body = fmt.Appendf(body, `"prompt":"%s"}`, encoded.Prompt.GenerateText())
-	} else {
+func (e requestEncoder) encodeRequest(described *history.Request) encodedRequest {
+	encoded := encodedRequest{path: "/v1/chat/completions"}
+	apiKey := e.apiKey
+	if described.Client != 0 {
+		apiKey = e.clientIDAPIKey
+		encoded.headers = append(encoded.headers, [2]string{"Gulmora-Client-Id", described.Client.FormatHeader()})
+	}
+	encoded.headers = append(encoded.headers, [2]string{"Authorization", "Bearer " + apiKey}, [2]string{"Content-Type", "application/json"})
+
+	body := fmt.Appendf(nil, `{"model":%s,"max_tokens":%d,"stream":%t,`, e.modelJSON, described.MaxTokens, !described.IsUnstreamed)
+	switch {
+	case described.IsInvalid:
+		encoded.body = append(body, invalidMessages...)
+	case described.Prompt.IsCompletion:
+		encoded.path = "/v1/completions"
+		encoded.body = fmt.Appendf(body, `"prompt":"%s"}`, described.Prompt.GenerateText())
+	default:
 		separator := `"messages":[`
-		for _, message := range encoded.Prompt.GenerateMessages() {
+		for _, message := range described.Prompt.GenerateMessages() {
 			body = fmt.Appendf(body, `%s{"role":"%s","content":"%s"}`, separator, message.Role, message.Content)
 			separator = ","
 		}
-		body = append(body, "]}"...)
+		encoded.body = append(body, "]}"...)
 	}
-	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n"+
-		"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", path, host, e.apiKey, len(body), body)
+	return encoded
 }

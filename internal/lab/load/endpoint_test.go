@@ -22,12 +22,12 @@ func BenchmarkAcquireConnection(b *testing.B) {
 					_ = accepted.Close()
 				}
 			}()
-			router, err := newEndpoint("http://"+listener.Addr().String(), nil)
+			router, err := newEndpoint("http://"+listener.Addr().String(), nil, false)
 			require.NoError(b, err)
 			dial := func() *connection {
-				dialed, err := router.acquireConnection(b.Context(), time.Minute)
+				dialed, err := router.pool.openExchange(b.Context(), time.Minute)
 				require.NoError(b, err)
-				return dialed
+				return dialed.(*connection)
 			}
 			for range openCount {
 				b.Cleanup(dial().abort)

@@ -1,8 +1,8 @@
 // Package load generates open-loop traffic for the client API and records a
 // history of every attempt.
 //
-// Each open request costs one goroutine, one HTTP/1.1 connection and two small
-// buffers. Received text is hashed as it arrives and is not retained.
+// Each open request costs one goroutine, one HTTP/1.1 connection or HTTP/2 stream,
+// and two small buffers. Received text is hashed as it arrives and is not retained.
 package load
 
 import (
@@ -29,6 +29,7 @@ type Generator struct {
 	encoder             requestEncoder
 	classWeights        cumulativeWeights
 	conversationWeights cumulativeWeights
+	clientWeights       cumulativeWeights
 	lastRequestID       atomic.Uint64
 	openRequestCount    atomic.Int64
 }
@@ -37,6 +38,9 @@ type Generator struct {
 func New(config Config, target Target) (*Generator, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
+	}
+	if config.ClientIDs.Fraction > 0 && target.ClientIDAPIKey == "" {
+		return nil, fmt.Errorf("client_ids.fraction is %v, but the cluster file has no client_id_api_key: add the secret from `gulmora key create NAME --client-ids`", config.ClientIDs.Fraction)
 	}
 	sites, err := newSiteList(config, target)
 	if err != nil {
@@ -53,6 +57,7 @@ func New(config Config, target Target) (*Generator, error) {
 		sites:               sites,
 		encoder:             encoder,
 		conversationWeights: newZipfWeights(config.Conversations),
+		clientWeights:       newZipfWeights(config.ClientIDs.Population),
 		classWeights: newCumulativeWeights(len(config.Mix), func(index int) float64 {
 			return cmp.Or(config.Mix[index].Weight, 1)
 		}),
@@ -80,10 +85,12 @@ func (g *Generator) Run(ctx context.Context, historyPath string) error {
 	send := func(next *request) history.Outcome { return g.sendRequest(requestContext, next, save) }
 
 	var running sync.WaitGroup
+	start := func(next *request) { running.Go(func() { send(next) }) }
+	if g.config.InvalidRate > 0 {
+		running.Go(func() { g.runInvalidClient(arrivalContext, start) })
+	}
 	for _, home := range g.sites {
-		running.Go(func() {
-			g.runArrivals(arrivalContext, home, func(next *request) { running.Go(func() { send(next) }) })
-		})
+		running.Go(func() { g.runSiteArrivals(arrivalContext, home, start) })
 		for _, router := range home.routers {
 			running.Go(func() { router.runHealthChecks(arrivalContext, g.config.Clients.HealthCheckInterval) })
 		}

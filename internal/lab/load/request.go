@@ -41,11 +41,11 @@ func (g *Generator) sendRequest(ctx context.Context, next *request, save func(*h
 	}
 	var failedSites []*site
 	for attemptIndex := 0; ; attemptIndex++ {
-		record := &history.Record{Request: next.Request, AttemptIndex: attemptIndex, IngressSite: ingress.name}
+		record := &history.Record{Request: next.Request, AttemptIndex: attemptIndex, IngressSite: ingress.name, StartedAt: g.clock.now()}
 		g.sendAttempt(ctx, next, ingress, record)
 		record.EndedAt = g.clock.now()
 		// As in the OpenAI SDKs, a stream that has delivered a token is not retried.
-		record.IsRetried = record.Outcome.IsFailure() && record.FirstTokenAt == 0 && !next.IsProbe &&
+		record.IsRetried = record.Outcome.IsFailure() && record.FirstTokenAt == 0 && !next.IsProbe && !next.IsInvalid &&
 			attemptIndex < clients.RetryCount && backoff.Sleep(ctx, clients.RetryDelay) == nil
 		save(record)
 		if !record.IsRetried {
@@ -60,7 +60,7 @@ func (g *Generator) sendRequest(ctx context.Context, next *request, save func(*h
 func (g *Generator) sendAttempt(ctx context.Context, next *request, ingress *site, record *history.Record) {
 	clients := &g.config.Clients
 	router := ingress.selectRouter()
-	conn, err := router.acquireConnection(ctx, min(clients.ConnectTimeout, cmp.Or(next.firstTokenTimeout, clients.ConnectTimeout)))
+	conn, err := router.pool.openExchange(ctx, min(clients.ConnectTimeout, cmp.Or(next.firstTokenTimeout, clients.ConnectTimeout)))
 	if err != nil {
 		recordTransportError(ctx, next, record, err)
 		return
@@ -74,19 +74,12 @@ func (g *Generator) sendAttempt(ctx context.Context, next *request, ingress *sit
 		reader.readInterval = clients.ReadInterval
 	}
 	conn.setTimeout(next.computeFirstTimeout(clients.StallTimeout))
-	encoded := g.encoder.encodeRequest(router.url.Host, &next.Request)
-	record.SentAt = g.clock.now()
-	_, writeErr := conn.Write(encoded)
-	// A server may refuse and close before it has read the whole request.
-	isReusable, err := reader.readResponse()
+	isReusable, err := reader.readResponse(router.url.Host, g.encoder.encodeRequest(&next.Request))
 	if err != nil {
-		recordTransportError(ctx, next, record, cmp.Or(writeErr, err))
+		recordTransportError(ctx, next, record, err)
 	}
-	if stopAbort() && isReusable && writeErr == nil {
-		router.releaseConnection(conn)
-	} else {
-		conn.abort()
-	}
+	isOpen := stopAbort()
+	conn.close(isOpen && isReusable)
 }
 
 // unstreamedTimeoutPerToken extends the stall timeout of an unstreamed request,

@@ -206,7 +206,7 @@ func TestTLSConnectionIsReusedUntilTheServerClosesIt(t *testing.T) {
 	require.Equal(t, firstAddress, <-addresses)
 
 	server.CloseClientConnections()
-	require.Eventually(t, func() bool { return !generator.sites[0].routers[0].idle[0].isOpen() }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return !generator.sites[0].routers[0].pool.(*http1Pool).idle[0].isOpen() }, time.Minute, time.Millisecond)
 	require.Equal(t, history.Completed, sendTestRequest(t, generator, request{})[0].Outcome)
 	require.NotEqual(t, firstAddress, <-addresses)
 }

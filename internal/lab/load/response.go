@@ -28,7 +28,7 @@ const (
 // responseReader reads one response into a record.
 type responseReader struct {
 	clock            monotonicClock
-	conn             *connection
+	conn             exchange
 	ingress          *site
 	record           *history.Record
 	stallTimeout     time.Duration
@@ -42,19 +42,16 @@ type responseReader struct {
 	hasFinishReason bool
 }
 
-// readResponse sets record.Outcome unless it returns a transport error.
-func (r *responseReader) readResponse() (isReusable bool, err error) {
-	r.conn.socket.readInterval = 0
-	if _, err := r.conn.reader.Peek(1); err != nil {
-		return false, err
-	}
-	r.record.FirstByteAt = r.clock.now()
+// readResponse sends a request, and sets record.Outcome unless it returns a transport error.
+func (r *responseReader) readResponse(host string, sent encodedRequest) (isReusable bool, err error) {
+	r.record.SentAt = r.clock.now()
 	// The body is not closed, as that would drain a cancelled stream; the caller owns the connection.
-	response, err := http.ReadResponse(r.conn.reader, nil)
+	response, err := r.conn.roundTrip(host, sent, func() { r.record.FirstByteAt = r.clock.now() })
 	if err != nil {
 		return false, err
 	}
 	r.record.StatusCode = response.StatusCode
+	r.recordLabels(response)
 	isKeptAlive := !response.Close
 	if response.StatusCode == http.StatusOK {
 		err = r.readSuccess(response)
@@ -62,16 +59,19 @@ func (r *responseReader) readResponse() (isReusable bool, err error) {
 		err = r.readErrorBody(response)
 	}
 	isBodyRead := r.record.Outcome == history.Completed || r.record.Outcome == history.Refused
-	return err == nil && isKeptAlive && isBodyRead && r.conn.reader.Buffered() == 0, err
+	return err == nil && isKeptAlive && isBodyRead, err
 }
 
-func (r *responseReader) readSuccess(response *http.Response) (err error) {
+func (r *responseReader) recordLabels(response *http.Response) {
 	// An invalid header is recorded as epoch 0, which the checker rejects.
 	if epoch, err := strconv.ParseUint(response.Header.Get("Gulmora-Epoch"), 10, 64); err == nil {
 		r.record.Epoch = core.Epoch(epoch)
 	}
 	r.record.Version = core.VersionName(truncateDetail(response.Header.Get("Gulmora-Version")))
 	r.record.ServingSite = core.SiteName(truncateDetail(response.Header.Get("Gulmora-Site")))
+}
+
+func (r *responseReader) readSuccess(response *http.Response) (err error) {
 	r.textHash.Reset()
 	if r.record.IsUnstreamed {
 		err = r.readCompletion(response.Body)
@@ -184,13 +184,13 @@ func (r *responseReader) handleChunk(payload []byte) {
 func (r *responseReader) recordText(text []byte) {
 	record, now := r.record, r.clock.now()
 	if record.FirstTokenAt == 0 {
-		record.FirstTokenAt, r.conn.socket.readInterval = now, r.readInterval
+		record.FirstTokenAt = now
 		if record.ServingSite == r.ingress.name {
 			r.ingress.observeLocalEpoch(record.Epoch)
 		}
 	}
 	r.recordTokenGap(now)
-	r.lastTokenAt, r.conn.socket.pausedDuration = now, 0
+	r.lastTokenAt = now
 	record.TextByteCount += len(text)
 	_, _ = r.textHash.Write(text)
 	// The slack saves a timer update for each token.
@@ -204,7 +204,8 @@ func (r *responseReader) recordText(text []byte) {
 }
 
 func (r *responseReader) recordTokenGap(now history.Time) {
-	if gap := now.Sub(r.lastTokenAt) - r.conn.socket.pausedDuration; r.lastTokenAt != 0 && gap > r.record.MaxTokenGap {
+	pausedDuration := r.conn.paceReads(r.readInterval)
+	if gap := now.Sub(r.lastTokenAt) - pausedDuration; r.lastTokenAt != 0 && gap > r.record.MaxTokenGap {
 		r.record.MaxTokenGap, r.record.MaxTokenGapAt = gap, now
 	}
 }

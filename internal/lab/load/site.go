@@ -55,7 +55,7 @@ func newSiteList(config Config, target Target) (siteList, error) {
 	}
 	var sites siteList
 	for _, router := range target.Routers {
-		parsed, err := newEndpoint(router.URL, target.TLS)
+		parsed, err := newEndpoint(router.URL, target.TLS, config.Clients.UsesHTTP2)
 		if err != nil {
 			return nil, fmt.Errorf("router of site %s: %w", router.Site, err)
 		}
@@ -110,7 +110,7 @@ func (l siteList) selectAlternative(excluded []*site, preferred core.SiteName) *
 func (l siteList) closeConnections() {
 	for _, owner := range l {
 		for _, router := range owner.routers {
-			router.closeIdleConnections()
+			router.pool.closeConnections()
 		}
 	}
 }

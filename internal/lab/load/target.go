@@ -18,8 +18,10 @@ type Router struct {
 
 // Target is the cluster under load.
 type Target struct {
-	APIKey  string
-	Routers []Router
+	APIKey string
+	// ClientIDAPIKey is a key created with --client-ids.
+	ClientIDAPIKey string
+	Routers        []Router
 	// TLS applies to https URLs; nil uses the system's roots.
 	TLS *tls.Config
 	// Model is the served model's name; empty means DefaultModelName.
@@ -28,7 +30,7 @@ type Target struct {
 
 // NewTarget returns the routers and the API key of a cluster file.
 func NewTarget(file *clusterfile.File) Target {
-	target := Target{APIKey: file.APIKey}
+	target := Target{APIKey: file.APIKey, ClientIDAPIKey: file.ClientIDAPIKey}
 	for _, router := range file.NodesWithRole(core.RoleRouter) {
 		target.Routers = append(target.Routers, Router{Site: router.Site, URL: router.URL})
 	}

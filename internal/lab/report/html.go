@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -41,8 +42,29 @@ func (r *Report) writeHTML(output io.Writer) error {
 	}
 	return page.Execute(output, map[string]any{
 		"Title": cmp.Or(r.Name, "gulmora run"), "HasPassed": r.Err() == nil,
-		"Verdict": r.describeVerdict(), "Coverage": r.describeCoverage(), "Drawings": drawings, "Tables": tables,
+		"Verdict": r.describeVerdict(), "Coverage": r.describeCoverage(), "Causes": r.listCauses(), "Drawings": drawings, "Tables": tables,
 	})
+}
+
+// listCauses returns why the run failed, followed by what can explain it.
+func (r *Report) listCauses() []string {
+	err := r.Err()
+	if err == nil {
+		return nil
+	}
+	causes := strings.Split(err.Error(), "\n")
+	for _, kind := range r.Violations.ListKinds() {
+		causes = append(causes, fmt.Sprintf("%s: %s", kind, cmp.Or(r.Violations[kind].Examples...)))
+	}
+	for _, result := range r.Rollouts {
+		if result.Reason != "" {
+			causes = append(causes, fmt.Sprintf("%s is %s: %s", result.describe(), result.Outcome, result.Reason))
+		}
+	}
+	for _, cause := range slices.Sorted(maps.Keys(r.Traffic.Errors)) {
+		causes = append(causes, fmt.Sprintf("%d attempts failed with %s", r.Traffic.Errors[cause], cause))
+	}
+	return causes
 }
 
 func (r *Report) buildPlots() []plot {

@@ -45,6 +45,16 @@ type Rollout struct {
 	Epoch core.Epoch `yaml:"epoch"`
 	// Outcome is the rollout's last state.
 	Outcome Outcome `yaml:"outcome"`
+	// Reason is the control group's explanation of a stall, an abort or a rollback.
+	Reason string `yaml:"reason"`
+	// CommittedAt is when the first wave was committed. It defaults to the epoch's first byte.
+	CommittedAt time.Time `yaml:"committed_at"`
+	// RolledBackAt is when the rollback of an aborted rollout became active.
+	RolledBackAt time.Time `yaml:"rolled_back_at"`
+	// WaveCount is the number of waves that were committed.
+	WaveCount int `yaml:"waves"`
+	// LoadedSlotCount is the capacity that had the version loaded at Start.
+	LoadedSlotCount int `yaml:"loaded_slots"`
 	// ReplicatedAt is when every healthy worker had the version, or zero if never.
 	ReplicatedAt time.Time     `yaml:"replicated_at"`
 	NewBytes     units.Bytes   `yaml:"new_bytes"`

@@ -21,6 +21,9 @@ import (
 
 const reportFormatVersion = 1
 
+// overloadSendDelay is the p99 send delay above which a failure names the host as a possible cause.
+const overloadSendDelay Seconds = 0.25
+
 // Report is the result of one run.
 type Report struct {
 	FormatVersion int       `json:"format_version"`
@@ -37,11 +40,14 @@ type Report struct {
 	Epochs   []EpochResult   `json:"epochs"`
 	Traffic  Traffic         `json:"traffic"`
 	Windows  []Traffic       `json:"windows,omitempty"`
-	// SendDelay is how late the generators sent requests, connecting included.
-	SendDelay Percentiles `json:"send_delay"`
-	Links     []LinkBytes `json:"links,omitempty"`
-	Events    []Event     `json:"events,omitempty"`
-	Series    []Sample    `json:"series"`
+	// SendDelay is how late the generators started requests, and ConnectTime how long connecting took.
+	SendDelay   Percentiles `json:"send_delay"`
+	ConnectTime Percentiles `json:"connect_time"`
+	// InvalidOutcomes counts the requests that were invalid on purpose.
+	InvalidOutcomes map[string]int `json:"invalid_outcomes,omitempty"`
+	Links           []LinkBytes    `json:"links,omitempty"`
+	Events          []Event        `json:"events,omitempty"`
+	Series          []Sample       `json:"series"`
 
 	summary *summary
 	staging []StagingSample
@@ -77,15 +83,17 @@ func Build(ctx context.Context, input Input) (*Report, error) {
 			CommitCount: len(input.Facts.Commits), IsolationCount: len(input.Facts.Isolations),
 			ClockUncertainty: toSeconds(input.Facts.ClockUncertainty),
 		},
-		Violations:   checker.Check(merged.Evidence, input.Facts),
-		Expectations: slices.Clone(input.Expectations),
-		Epochs:       listEpochs(merged.Evidence),
-		SendDelay:    merged.Statistics.SendDelay.computePercentiles(),
-		Links:        input.Links,
-		Events:       input.Events,
-		Series:       merged.Statistics.computeSeries(),
-		summary:      merged,
-		staging:      input.Staging,
+		Violations:      checker.Check(merged.Evidence, input.Facts),
+		Expectations:    slices.Clone(input.Expectations),
+		Epochs:          listEpochs(merged.Evidence),
+		SendDelay:       merged.Statistics.SendDelay.computePercentiles(),
+		ConnectTime:     merged.Statistics.ConnectTime.computePercentiles(),
+		InvalidOutcomes: merged.Statistics.InvalidOutcomes,
+		Links:           input.Links,
+		Events:          input.Events,
+		Series:          merged.Statistics.computeSeries(),
+		summary:         merged,
+		staging:         input.Staging,
 	}
 	report.addRollouts(input.Rollouts)
 	report.addWindows(input.Windows)
@@ -96,6 +104,7 @@ func Build(ctx context.Context, input Input) (*Report, error) {
 func (r *Report) addRollouts(rollouts []Rollout) {
 	for _, rollout := range rollouts {
 		result := measureRollout(rollout, r.listSites(rollout.Network), r.summary.Evidence)
+		result.Exposure, result.Return = r.summary.measureExposure(rollout), r.summary.measureReturn(rollout)
 		r.Rollouts = append(r.Rollouts, result)
 		r.Expectations = append(r.Expectations, rollout.Expect.evaluate(result)...)
 	}
@@ -137,6 +146,9 @@ func (r *Report) Err() error {
 		if !result.IsMet {
 			problems = append(problems, fmt.Errorf("%s: %s is %s, measured %s", result.Subject, result.Key, result.Limit, result.Measured))
 		}
+	}
+	if len(problems) > 0 && r.SendDelay.P99 > overloadSendDelay {
+		problems = append(problems, fmt.Errorf("a generator's host was overloaded, which distorts timings: 1%% of requests started over %.1fs late", float64(r.SendDelay.P99)))
 	}
 	return errors.Join(problems...)
 }

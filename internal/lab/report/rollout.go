@@ -27,6 +27,8 @@ const (
 	OutcomeActive  Outcome = "active"
 	OutcomeAborted Outcome = "aborted"
 	OutcomeStalled Outcome = "stalled"
+	// OutcomeRolledBack is a rollout that was aborted after its first wave.
+	OutcomeRolledBack Outcome = "rolled_back"
 	// OutcomeEither accepts active or aborted.
 	OutcomeEither Outcome = "either"
 )
@@ -42,12 +44,25 @@ type RolloutExpectation struct {
 	// 0 is no limit.
 	Deadline      time.Duration `yaml:"deadline"`
 	MaxFloorRatio float64       `yaml:"max_floor_ratio"`
+	// MinWaveCount proves that a scenario exercises waves.
+	MinWaveCount int `yaml:"min_waves"`
+	// ReturnDeadline limits a rollback's Return.Time.
+	ReturnDeadline *time.Duration `yaml:"return_deadline"`
+	// MaxClientShare and MaxExposure limit the Exposure of a version that is rolled back.
+	MaxClientShare *float64       `yaml:"max_client_share"`
+	MaxExposure    *time.Duration `yaml:"max_exposure"`
 }
 
 // Validate reports an invalid key.
 func (e RolloutExpectation) Validate() error {
-	if !slices.Contains([]Outcome{"", OutcomeActive, OutcomeAborted, OutcomeStalled, OutcomeEither}, e.Outcome) {
-		return fmt.Errorf("outcome is %q, expected active, aborted, stalled or either", e.Outcome)
+	if !slices.Contains([]Outcome{"", OutcomeActive, OutcomeAborted, OutcomeStalled, OutcomeRolledBack, OutcomeEither}, e.Outcome) {
+		return fmt.Errorf("outcome is %q, expected active, aborted, stalled, rolled_back or either", e.Outcome)
+	}
+	if (e.MaxClientShare != nil || e.MaxExposure != nil) && e.Outcome != OutcomeRolledBack {
+		return fmt.Errorf("max_client_share and max_exposure require the outcome rolled_back, not %q", e.Outcome)
+	}
+	if share := e.MaxClientShare; share != nil && !(*share >= 0 && *share <= 1) {
+		return fmt.Errorf("max_client_share is %v, expected 0 to 1", *share)
 	}
 	if e.Deadline < 0 || !(e.MaxFloorRatio >= 0) {
 		return fmt.Errorf("deadline (%v) and max_floor_ratio (%v) must not be negative", e.Deadline, e.MaxFloorRatio)
@@ -71,7 +86,10 @@ type RolloutResult struct {
 	Start      time.Time        `json:"start"`
 	Epoch      core.Epoch       `json:"epoch,omitempty"`
 	Outcome    Outcome          `json:"outcome"`
-	// Time ends when every required site has returned a token from its own workers.
+	Reason     string           `json:"reason,omitempty"`
+	WaveCount  int              `json:"waves,omitempty"`
+	// Time ends when every required site has returned a token from its own workers,
+	// and the last request that returned a lower epoch has been sent.
 	Time       Seconds         `json:"seconds,omitempty"`
 	NewBytes   units.Bytes     `json:"new_bytes"`
 	MinimumCut units.Bandwidth `json:"minimum_cut_bytes_per_second,omitempty"`
@@ -83,13 +101,15 @@ type RolloutResult struct {
 	SiteTimes map[core.SiteName]Seconds `json:"site_seconds,omitempty"`
 	// MissingSites lists the required sites that returned no such token.
 	MissingSites []core.SiteName `json:"missing_sites,omitempty"`
+	Exposure     *Exposure       `json:"exposure,omitempty"`
+	Return       *Return         `json:"return,omitempty"`
 }
 
 func measureRollout(rollout Rollout, allSites []core.SiteName, evidence *checker.Evidence) RolloutResult {
 	requiredSites := rollout.Expect.SelectSites(allSites)
 	result := RolloutResult{
 		Version: rollout.Version, IsRollback: rollout.IsRollback, Start: rollout.Start,
-		Epoch: rollout.Epoch, Outcome: rollout.Outcome, NewBytes: rollout.NewBytes,
+		Epoch: rollout.Epoch, Outcome: rollout.Outcome, Reason: rollout.Reason, WaveCount: rollout.WaveCount, NewBytes: rollout.NewBytes,
 		MinimumCut: cmp.Or(rollout.MinimumCut, rollout.Network.ComputeMinimumCut(requiredSites)),
 	}
 	result.Floor = toSeconds(rollout.LoadTime)
@@ -99,7 +119,7 @@ func measureRollout(rollout Rollout, allSites []core.SiteName, evidence *checker
 	if !rollout.ReplicatedAt.IsZero() {
 		result.ReplicationTime = toSeconds(rollout.ReplicatedAt.Sub(rollout.Start))
 	}
-	if rollout.Epoch == 0 {
+	if rollout.Epoch == 0 || rollout.Outcome == OutcomeRolledBack {
 		return result
 	}
 	result.SiteTimes = measureSiteTimes(rollout, evidence)
@@ -108,6 +128,11 @@ func measureRollout(rollout Rollout, allSites []core.SiteName, evidence *checker
 		result.Time = max(result.Time, siteTime)
 		if !hasServed {
 			result.MissingSites = append(result.MissingSites, site)
+		}
+	}
+	for epoch, served := range evidence.Epochs {
+		if epoch < rollout.Epoch {
+			result.Time = max(result.Time, toSeconds(served.FindLastRequest().Sub(history.TimeOf(rollout.Start))))
 		}
 	}
 	if len(result.MissingSites) > 0 {
@@ -146,6 +171,12 @@ func (e RolloutExpectation) evaluate(result RolloutResult) []Expectation {
 	expected := cmp.Or(e.Outcome, OutcomeActive)
 	isFinished := result.Outcome == OutcomeActive || result.Outcome == OutcomeAborted
 	checks.add("outcome", expected, result.Outcome, result.Outcome == expected || (expected == OutcomeEither && isFinished))
+	if e.MinWaveCount > 0 {
+		checks.add("min_waves", e.MinWaveCount, result.WaveCount, result.WaveCount >= e.MinWaveCount)
+	}
+	if result.Exposure != nil {
+		e.evaluateExposure(&checks, *result.Exposure)
+	}
 	if result.Outcome != OutcomeActive {
 		return checks.results
 	}
@@ -156,6 +187,9 @@ func (e RolloutExpectation) evaluate(result RolloutResult) []Expectation {
 	if len(result.MissingSites) > 0 {
 		checks.add("required_sites", "a token from each", fmt.Sprintf("none from %v", result.MissingSites), false)
 		return checks.results
+	}
+	if e.ReturnDeadline != nil {
+		e.evaluateReturn(&checks, result.Return)
 	}
 	if e.Deadline > 0 {
 		checks.addMaxDuration("deadline", &e.Deadline, result.Time)

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -33,6 +34,10 @@ type bucket struct {
 	SpilledFirstToken histogram      `json:"spilled_first_token,omitzero"`
 	Refusal           histogram      `json:"refusal,omitzero"`
 	MaxTokenGap       time.Duration  `json:"max_token_gap,omitempty"`
+	// TokenGap holds each stream's longest gap, which is that of its migration if it had one.
+	TokenGap histogram `json:"token_gap,omitzero"`
+	// EpochCounts counts the served requests that were sent in this bucket.
+	EpochCounts map[core.Epoch]int `json:"epochs,omitempty"`
 }
 
 func (b *bucket) merge(other *bucket) {
@@ -49,6 +54,10 @@ func (b *bucket) merge(other *bucket) {
 	b.LocalFirstToken.merge(other.LocalFirstToken)
 	b.SpilledFirstToken.merge(other.SpilledFirstToken)
 	b.Refusal.merge(other.Refusal)
+	b.TokenGap.merge(other.TokenGap)
+	for epoch, count := range other.EpochCounts {
+		addCount(&b.EpochCounts, epoch, count)
+	}
 	b.MaxTokenGap = max(b.MaxTokenGap, other.MaxTokenGap)
 }
 
@@ -60,6 +69,10 @@ type streamSecond struct {
 	TokenCount int `json:"tokens"`
 	// EpochCounts counts responses by the second of their first token.
 	EpochCounts map[core.Epoch]int `json:"epochs,omitempty"`
+	// Clients has the client ID of each attempt scheduled in this second, and
+	// FailedClients that of each such attempt that failed.
+	Clients       []history.ClientID `json:"clients,omitempty"`
+	FailedClients []history.ClientID `json:"failed_clients,omitempty"`
 }
 
 // statistics is the mergeable form of a history's figures.
@@ -73,9 +86,13 @@ type statistics struct {
 	// FirstArrivalAt and LastArrivalAt bound the scheduled times.
 	FirstArrivalAt history.Time `json:"first_arrival_at"`
 	LastArrivalAt  history.Time `json:"last_arrival_at"`
-	// SendDelay is the time from a scheduled arrival to its first attempt's first
-	// byte, connecting included. It grows when a generator is saturated.
+	// SendDelay is the time from a scheduled arrival to the start of its first
+	// attempt. It grows only when a generator is saturated.
 	SendDelay histogram `json:"send_delay"`
+	// ConnectTime is the time from an attempt's start until it has a connection.
+	ConnectTime histogram `json:"connect_time,omitzero"`
+	// InvalidOutcomes counts the invalid requests, which no other figure includes.
+	InvalidOutcomes map[string]int `json:"invalid_outcomes,omitempty"`
 }
 
 func newStatistics(bucketWidth time.Duration) *statistics {
@@ -96,7 +113,14 @@ func (s *statistics) computeBucketStart(bucketIndex int64) history.Time {
 func (s *statistics) observe(record *history.Record) {
 	s.FirstArrivalAt = history.Earliest(s.FirstArrivalAt, record.ScheduledAt)
 	s.LastArrivalAt = max(s.LastArrivalAt, record.ScheduledAt)
+	if record.IsInvalid {
+		addCount(&s.InvalidOutcomes, describeFailure(record), 1)
+		return
+	}
 	s.observeAttempt(record)
+	if record.Client != 0 {
+		s.observeClient(record)
+	}
 	if !record.IsProbe && !record.IsRetried {
 		s.observeRequest(record)
 	}
@@ -106,8 +130,11 @@ func (s *statistics) observe(record *history.Record) {
 }
 
 func (s *statistics) observeAttempt(record *history.Record) {
-	if record.AttemptIndex == 0 && record.SentAt != 0 && !record.IsProbe {
-		s.SendDelay.observe(record.SentAt.Sub(record.ScheduledAt))
+	if startedAt := cmp.Or(record.StartedAt, record.SentAt); record.AttemptIndex == 0 && startedAt != 0 && !record.IsProbe {
+		s.SendDelay.observe(startedAt.Sub(record.ScheduledAt))
+	}
+	if record.StartedAt != 0 && record.SentAt != 0 {
+		s.ConnectTime.observe(record.SentAt.Sub(record.StartedAt))
 	}
 	if record.StatusCode == http.StatusOK {
 		s.ensureBucket(record.IngressSite, record.SentAt).AdmittedAttemptCount++
@@ -119,6 +146,14 @@ func (s *statistics) observeAttempt(record *history.Record) {
 		if record.Outcome == history.Refused {
 			ended.Refusal.observe(record.EndedAt.Sub(record.SentAt))
 		}
+	}
+}
+
+func (s *statistics) observeClient(record *history.Record) {
+	second := ensureEntry(s.Seconds, record.ScheduledAt.Unix())
+	second.Clients = append(second.Clients, record.Client)
+	if record.Outcome.IsFailure() || isOverdue(record) {
+		second.FailedClients = append(second.FailedClients, record.Client)
 	}
 }
 
@@ -155,9 +190,11 @@ func (s *statistics) observeRequest(record *history.Record) {
 			latencies = &arrived.SpilledFirstToken
 		}
 		latencies.observe(record.FirstTokenAt.Sub(record.ScheduledAt))
+		addCount(&s.ensureBucket(record.ClientSite, record.SentAt).EpochCounts, record.Epoch, 1)
 	}
 	if record.MaxTokenGapAt != 0 {
 		resumed := s.ensureBucket(record.ClientSite, record.MaxTokenGapAt)
+		resumed.TokenGap.observe(record.MaxTokenGap)
 		resumed.MaxTokenGap = max(resumed.MaxTokenGap, record.MaxTokenGap)
 	}
 }
@@ -193,6 +230,10 @@ func (s *statistics) merge(other *statistics) {
 	s.FirstArrivalAt = history.Earliest(s.FirstArrivalAt, other.FirstArrivalAt)
 	s.LastArrivalAt = max(s.LastArrivalAt, other.LastArrivalAt)
 	s.SendDelay.merge(other.SendDelay)
+	s.ConnectTime.merge(other.ConnectTime)
+	for outcome, count := range other.InvalidOutcomes {
+		addCount(&s.InvalidOutcomes, outcome, count)
+	}
 	for site, buckets := range other.Buckets {
 		for bucketIndex := range buckets {
 			s.ensureBucket(site, other.computeBucketStart(bucketIndex)).merge(ensureEntry(buckets, bucketIndex))
@@ -202,6 +243,8 @@ func (s *statistics) merge(other *statistics) {
 		merged, added := ensureEntry(s.Seconds, unixSecond), ensureEntry(other.Seconds, unixSecond)
 		merged.OpenStreamCount += added.OpenStreamCount
 		merged.TokenCount += added.TokenCount
+		merged.Clients = append(merged.Clients, added.Clients...)
+		merged.FailedClients = append(merged.FailedClients, added.FailedClients...)
 		for epoch, count := range added.EpochCounts {
 			addCount(&merged.EpochCounts, epoch, count)
 		}

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	summaryFormatVersion = 1
+	// summaryFormatVersion 2 added optional fields to version 1.
+	summaryFormatVersion = 2
 	// maxSummaryByteCount limits a decompressed summary.
 	maxSummaryByteCount = 1 << 30
 	// Windows have the resolution historyBucketWidth, or summaryBucketWidth if any
@@ -142,7 +143,7 @@ func decodeSummary(file io.Reader) (*summary, error) {
 	if err := json.Unmarshal(content, &decoded); err != nil {
 		return nil, fmt.Errorf("decode the first %d bytes: %w", len(content), err)
 	}
-	if err := core.CheckFormatVersion(decoded.FormatVersion, summaryFormatVersion); err != nil {
+	if err := core.CheckFormatVersion(decoded.FormatVersion, summaryFormatVersion); err != nil && decoded.FormatVersion != 1 {
 		return nil, err
 	}
 	if decoded.Evidence == nil || decoded.Statistics == nil || decoded.Statistics.BucketWidth != summaryBucketWidth {

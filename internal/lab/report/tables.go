@@ -79,15 +79,32 @@ func (r *Report) describeVerdict() string {
 func (r *Report) buildTables() []table {
 	return slices.DeleteFunc([]table{
 		r.buildLinkTable(), r.buildEpochTable(), r.buildThroughputTable(), r.buildTrafficTable(), r.buildLatencyTable(),
-		r.buildErrorTable(), r.buildRolloutTable(), r.buildExpectationTable(), r.buildViolationTable(),
+		r.buildErrorTable(), r.buildRolloutTable(), r.buildClientTable(), r.buildExpectationTable(), r.buildViolationTable(),
 	}, func(section table) bool { return len(section.Rows) == 1 })
 }
 
 func (r *Report) buildRolloutTable() table {
-	section := newTable("Rollouts", "", "OUTCOME", "EPOCH", "TIME", "FLOOR", "RATIO", "ALL WORKERS", "NEW BYTES", "MINIMUM CUT")
+	section := newTable("Rollouts", "", "OUTCOME", "EPOCH", "WAVES", "TIME", "FLOOR", "RATIO", "ALL WORKERS", "NEW BYTES", "MINIMUM CUT")
 	for _, result := range r.Rollouts {
-		section.addRow(result.describe(), result.Outcome, replaceZero(result.Epoch), replaceZero(result.Time), replaceZero(result.Floor),
+		section.addRow(result.describe(), result.Outcome, replaceZero(result.Epoch), replaceZero(result.WaveCount), replaceZero(result.Time), replaceZero(result.Floor),
 			replaceZero(result.FloorRatio), replaceZero(result.ReplicationTime), result.NewBytes, replaceZero(result.MinimumCut))
+	}
+	return section
+}
+
+func (r *Report) buildClientTable() table {
+	section := newTable("Clients", "", "RESULT")
+	for _, result := range r.Rollouts {
+		if exposure := result.Exposure; exposure != nil {
+			reach := "had no clients with IDs"
+			if exposure.ActiveClientCount > 0 {
+				reach = fmt.Sprintf("reached %d of %d active clients (%.2f%%)", exposure.ClientCount, exposure.ActiveClientCount, 100*exposure.ClientShare)
+			}
+			section.addRow(result.describe(), fmt.Sprintf("%s, and was gone after %v", reach, exposure.Time))
+		}
+		if measured := result.Return; measured != nil && measured.Time > 0 && measured.Share > 0 {
+			section.addRow(result.describe(), fmt.Sprintf("the loaded capacity carried %.0f%% of the traffic, which returned in %v", 100*measured.Share, measured.Time))
+		}
 	}
 	return section
 }
@@ -149,10 +166,12 @@ func (r *Report) buildLatencyTable() table {
 		}
 	}
 	addPercentiles(r.Traffic.Name, "generator send delay", r.SendDelay)
+	addPercentiles(r.Traffic.Name, "connecting", r.ConnectTime)
 	for _, traffic := range r.listTraffic() {
 		addPercentiles(traffic.Name, "first token", traffic.FirstToken)
 		addPercentiles(traffic.Name, "first token, spilled", traffic.SpilledFirstToken)
 		addPercentiles(traffic.Name, "refusal", traffic.Refusal)
+		addPercentiles(traffic.Name, "longest gap of a stream", traffic.TokenGap)
 	}
 	return section
 }
@@ -161,6 +180,9 @@ func (r *Report) buildErrorTable() table {
 	section := newTable("Failed attempts", "CAUSE", "COUNT")
 	for _, cause := range slices.Sorted(maps.Keys(r.Traffic.Errors)) {
 		section.addRow(cause, r.Traffic.Errors[cause])
+	}
+	for _, outcome := range slices.Sorted(maps.Keys(r.InvalidOutcomes)) {
+		section.addRow("invalid on purpose:"+outcome, r.InvalidOutcomes[outcome])
 	}
 	return section
 }

@@ -77,7 +77,9 @@ type Traffic struct {
 	FirstToken        Percentiles `json:"first_token"`
 	SpilledFirstToken Percentiles `json:"spilled_first_token"`
 	// Refusal is the time from sending an attempt to its refusal.
-	Refusal     Percentiles `json:"refusal"`
+	Refusal Percentiles `json:"refusal"`
+	// TokenGap is over the longest gap of each stream.
+	TokenGap    Percentiles `json:"token_gap"`
 	MaxTokenGap Seconds     `json:"max_token_gap_seconds"`
 }
 
@@ -98,6 +100,7 @@ func (b *bucket) computeTraffic(name string, duration time.Duration) Traffic {
 		FirstToken:        firstToken.computePercentiles(),
 		SpilledFirstToken: b.SpilledFirstToken.computePercentiles(),
 		Refusal:           b.Refusal.computePercentiles(),
+		TokenGap:          b.TokenGap.computePercentiles(),
 		MaxTokenGap:       toSeconds(b.MaxTokenGap),
 	}
 	traffic.LocalFraction = divide(traffic.FirstToken.Count-traffic.SpilledFirstToken.Count, float64(traffic.FirstToken.Count))

@@ -85,7 +85,7 @@ func (t *rolloutTracker) observeRollout(rollout *controlv1.Rollout, sentAt time.
 	if t.commit.Epoch == 0 {
 		t.observeCommit(rollout, sentAt)
 	}
-	t.result.Outcome = report.Outcome(controlapi.FormatEnum(rollout.GetState()))
+	t.result.Outcome, t.result.Reason = report.Outcome(controlapi.FormatEnum(rollout.GetState())), rollout.GetReason()
 	switch event := scenario.Event(t.result.Outcome); event {
 	case scenario.EventStalled, scenario.EventActive, scenario.EventAborted:
 		if !t.recordEvent(event, time.Now()) {
