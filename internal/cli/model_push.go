@@ -27,16 +27,20 @@ func newModelPushCommand() *cobra.Command {
 	var request push.Request
 	var algorithmName string
 	command := &cobra.Command{
-		Use:   "push DIR --name NAME",
+		Use:   "push DIR|s3://BUCKET/PREFIX --name NAME",
 		Short: "Publish a directory of files as a version",
 		Long: `Publish a directory of files as a version. Symbolic links are followed. Only
 blocks that an origin lacks are uploaded. The command succeeds once the version
 is fsynced on two origins, or on the fleet's only origin.
 
+An s3:// URL is read with no local copy. AWS_ENDPOINT_URL, AWS_REGION and the
+usual AWS credentials apply.
+
 Repeat the command to resume an interrupted push, or to repair the origins'
 copies. A name never changes its content.`,
 		Example: `  gulmora model push ./weights --name v2
-  gulmora model push ~/.cache/huggingface/hub/models--org--name/snapshots/REVISION --name v3`,
+  gulmora model push ~/.cache/huggingface/hub/models--org--name/snapshots/REVISION --name v3
+  gulmora model push s3://models/releases/v4 --name v4`,
 		Args: cobra.ExactArgs(1),
 		PreRunE: func(*cobra.Command, []string) (err error) {
 			request.Manifest.Algorithm, err = manifest.ParseAlgorithm(algorithmName)

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/objectstore"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
@@ -37,6 +39,7 @@ const (
 
 // Request describes a push.
 type Request struct {
+	// Directory is a local path, or a URL that starts with objectstore.Scheme.
 	Directory string
 	Name      core.VersionName
 	Manifest  manifest.Options
@@ -207,8 +210,15 @@ type model struct {
 	manifest *manifest.Manifest
 }
 
+func scanSource(ctx context.Context, location string) (*manifest.Source, error) {
+	if strings.HasPrefix(location, objectstore.Scheme) {
+		return objectstore.Scan(ctx, location)
+	}
+	return manifest.ScanDirectory(location)
+}
+
 func hashModel(ctx context.Context, request Request) (*model, error) {
-	source, err := manifest.ScanDirectory(request.Directory)
+	source, err := scanSource(ctx, request.Directory)
 	if err != nil {
 		return nil, err
 	}

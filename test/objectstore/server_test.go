@@ -1,0 +1,80 @@
+package objectstore_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/lab/labtest"
+	"github.com/gulmora/gulmora/internal/lab/loopback"
+	"github.com/gulmora/gulmora/internal/lab/process"
+)
+
+const bucketName = "models"
+
+// objectServer is a SeaweedFS process with one bucket.
+type objectServer struct{ client *minio.Client }
+
+// startObjectServer also puts the server's credentials into the environment.
+func startObjectServer(t *testing.T) objectServer {
+	executable, err := exec.LookPath("weed")
+	if err != nil {
+		t.Skip("SeaweedFS is not installed")
+	}
+	t.Setenv("AWS_ACCESS_KEY_ID", "test-access-key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key")
+	services := []string{"s3", "filer", "volume", "master"}
+	reservation, err := loopback.Reserve(1, 2*len(services), true)
+	require.NoError(t, err)
+	t.Cleanup(reservation.Release)
+	directory := t.TempDir()
+	arguments := []string{
+		"server", "-s3", "-ip=127.0.0.1", "-dir=" + directory, "-master.telemetry=false", "-master.peers=none", "-s3.port.iceberg=0",
+		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=0",
+		"-filer.localSocket=" + filepath.Join(directory, "filer.sock"), "-s3.localSocket=" + filepath.Join(directory, "s3.sock"),
+	}
+	for i, service := range services {
+		arguments = append(arguments,
+			fmt.Sprintf("-%s.port=%d", service, reservation.Address(0, 2*i).Port()),
+			fmt.Sprintf("-%s.port.grpc=%d", service, reservation.Address(0, 2*i+1).Port()))
+	}
+	child, err := process.Start(process.Command{Executable: executable, Arguments: arguments, LogPath: filepath.Join(directory, "log")})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, child.Kill()) })
+
+	client, err := minio.New(reservation.Address(0, 0).String(), &minio.Options{Creds: credentials.NewEnvAWS(), MaxRetries: 1})
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.NoError(c, client.MakeBucket(t.Context(), bucketName, minio.MakeBucketOptions{}))
+	}, labtest.Timeout, 200*time.Millisecond)
+	return objectServer{client}
+}
+
+func (s objectServer) putObject(t *testing.T, key string, content []byte) {
+	_, err := s.client.PutObject(t.Context(), bucketName, key, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
+	assert.NoError(t, err)
+}
+
+// interceptResponses directs the test's commands to the server, through a proxy that calls modify on each response.
+func (s objectServer) interceptResponses(t *testing.T, modify func(*http.Response)) {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.client.EndpointURL().Host})
+	proxy.ModifyResponse = func(response *http.Response) error {
+		modify(response)
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
+}
