@@ -30,6 +30,9 @@ func newStatusCommand() *cobra.Command {
 				if status.Recovery != "" {
 					fmt.Fprintf(output, "Recovery: %s\n", status.Recovery)
 				}
+				if status.LeaseTtlWarning != "" {
+					fmt.Fprintf(output, "Leases:   %s\n", status.LeaseTtlWarning)
+				}
 				return printRolloutAndSites(output, status)
 			})
 		}),

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -49,15 +48,13 @@ func (s *server) Watch(ctx context.Context, call *connect.Request[controlv1.Watc
 		return toConnectError(err)
 	}
 	peer, registryIndex := transport.PeerFromContext(ctx), call.Msg.GetRegistryIndex()
-	if peer.Role != core.RoleOperator {
-		if err := s.group.Do(ctx, func() { s.coordinator.RecordBinary(peer.Name, controlapi.DecodeBinary(call.Msg.GetBinary())) }); err != nil {
-			return toConnectError(err)
-		}
-	}
 	for {
 		var response *controlv1.WatchResponse
 		var changed <-chan struct{}
 		err := s.group.Do(ctx, func() {
+			if peer.Role.IsNode() {
+				s.coordinator.RecordWatch(peer.Name, call.Msg)
+			}
 			response, changed = s.coordinator.NewWatchResponse(peer.Site, registryIndex), s.changes.subscribe()
 		})
 		if err != nil {

@@ -9,7 +9,8 @@
 //  2. Pass each response to HandleResponse, with a reading from after it arrived.
 //  3. Pass each state that any control node pushes to HandleDesiredState.
 //  4. After steps 2 and 3, persist GetEpochRecord. The next Lease may be used
-//     once a record whose HighestEpoch covers its epoch is on disk.
+//     once a record whose HighestEpoch covers its epoch is on disk. Set each
+//     request's PersistedTtlLimitIndex from the record on disk.
 //  5. Call Lease.Admit for each client request, with a reading from after the
 //     request was read, and send no byte until Lease.GetHoldDuration is 0.
 //  6. Stop using an older Lease before sending any later request: a request

@@ -36,6 +36,7 @@ type Holder struct {
 	// seenIndex is the highest log index of any message.
 	seenIndex    uint64
 	isRecovering bool
+	hasHeldLease bool
 	// isReleased never becomes false again.
 	isReleased bool
 
@@ -72,8 +73,7 @@ func (h *Holder) GetLease() *Lease { return new(h.lease) }
 // GetDesiredState returns the newest desired state, with its registry, or nil.
 func (h *Holder) GetDesiredState() *controlv1.DesiredState { return h.desired }
 
-// GetEpochRecord returns what the router must persist, or nil. Its HighestEpoch
-// is one above the committed epoch, so that no cutover waits for the disk.
+// GetEpochRecord returns what the router must persist, or nil. A change replaces the message.
 func (h *Holder) GetEpochRecord() *controlv1.EpochRecord { return h.record }
 
 // IsRenewalDue is true at each interval, and at once after a change of the
@@ -97,7 +97,7 @@ func (h *Holder) permitsCommit(capacity *controlv1.SiteCapacity) bool {
 		controlapi.MeetsGate(capacity.GetVerifiedSlots(), controlapi.SumRegisteredSlots(h.desired.GetRegistry(), h.site))
 }
 
-// Release gives up the lease for good. The next request tells the control group.
+// Release ends the lease permanently. The next request tells the control group.
 func (h *Holder) Release() {
 	h.isReleased = true
 	h.lease.revoke()
@@ -128,18 +128,13 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 	if h.lease.isReleasing() {
 		renewal.ReleasedBelowEpoch, renewal.ReleaseAttempt = h.desired.GetEpoch(), h.desired.GetReleaseAttempt()
 	}
+	request := &controlv1.RenewRequest{Renewal: renewal, Report: report, RegistryIndex: h.desired.GetRegistry().GetLogIndex(), StateIndex: h.desired.GetLogIndex()}
 	if h.isRecovering {
-		renewal.EpochRecord = h.newSiteEpochRecord(report)
+		renewal.EpochRecord = controlapi.CopyEpochRecord(h.record)
+		renewal.EpochRecord.Registry = nil // It is too large for the log.
+		request.RecordedRegistry, request.HasHeldLease = h.record.GetRegistry(), h.hasHeldLease
 	}
-	return &controlv1.RenewRequest{Renewal: renewal, Report: report, RegistryIndex: h.desired.GetRegistry().GetLogIndex(), StateIndex: h.desired.GetLogIndex()}
-}
-
-func (h *Holder) newSiteEpochRecord(report *controlv1.SiteReport) *controlv1.EpochRecord {
-	record := &controlv1.EpochRecord{HighestEpoch: h.record.GetHighestEpoch(), Epoch: h.record.GetEpoch(), Version: h.record.GetVersion()}
-	for _, worker := range report.GetWorkers() {
-		record.HighestEpoch = max(record.HighestEpoch, worker.GetHighestEpoch())
-	}
-	return record
+	return request
 }
 
 // HandleResponse applies the response to a renewal, and takes ownership of it.
@@ -161,6 +156,7 @@ func (h *Holder) HandleResponse(now clock.Reading, response *controlv1.RenewResp
 	h.HandleDesiredState(response.GetDesiredState())
 	if grant := response.GetGrant(); grant != nil && !h.isReleased {
 		h.lease.applyGrant(request.sentAt, now, grant)
+		h.hasHeldLease = true
 		h.interval = min(RenewalInterval, grant.GetExpiry().AsDuration()/minRenewalsPerTTL)
 	}
 }
@@ -191,9 +187,7 @@ func (h *Holder) HandleDesiredState(desired *controlv1.DesiredState) {
 	h.seenIndex = max(h.seenIndex, h.stateIndex)
 	h.isRecovering = false
 	h.lease.applyDesiredState(desired)
-	if epoch := desired.GetEpoch(); epoch > h.record.GetEpoch() {
-		h.record = &controlv1.EpochRecord{HighestEpoch: epoch + 1, Epoch: epoch, Version: desired.GetCurrent()}
-	}
+	h.record = controlapi.AdvanceRecordedRegistry(controlapi.AdvanceEpochRecord(h.record, desired), h.desired.GetRegistry())
 	h.RequestRenewal()
 }
 

@@ -198,9 +198,10 @@ func TestRecoveryDropsLeaseAndReportsHighestEpoch(t *testing.T) {
 	holder.HandleResponse(readClock(2300), newResponse(toLostLog, newState(2, active), 0, 0))
 	require.Equal(t, lease.ErrNoLease.Error(), describeAdmission(holder, 2300))
 
-	require.EqualValues(t, 2, holder.NewRequest(readClock(2300), nil).GetRenewal().GetEpochRecord().GetHighestEpoch())
-	renewal := holder.NewRequest(readClock(2300), &controlv1.SiteReport{Workers: []*controlv1.WorkerReport{{HighestEpoch: 9}}}).GetRenewal()
-	require.EqualValues(t, 9, renewal.GetEpochRecord().GetHighestEpoch())
+	request := holder.NewRequest(readClock(2300), nil)
+	renewal := request.GetRenewal()
+	require.EqualValues(t, 2, renewal.GetEpochRecord().GetHighestEpoch())
+	require.True(t, request.GetHasHeldLease())
 	require.EqualValues(t, 1000, renewal.GetSeenIndex())
 }
 

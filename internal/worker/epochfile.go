@@ -2,53 +2,57 @@ package worker
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
-	"sync/atomic"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/statefile"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease/epochfile"
 )
 
+// Workers of cluster version 2 stored only a number, in this file.
 const (
-	epochFileName          = "highest-epoch.json"
-	epochFileFormatVersion = 1
+	epochNumberFileName      = "highest-epoch.json"
+	epochNumberFormatVersion = 1
 )
 
-// epochFile persists the highest epoch that the worker has seen, so that a
-// control group restored from a backup can commit above it.
-type epochFile struct {
-	path string
-	// highest never exceeds the value on disk.
-	highest atomic.Uint64
+// epochFile is the worker's epoch record.
+type epochFile struct{ *epochfile.File }
+
+func openEpochFile(dataDirectory string, logger *slog.Logger) (*epochFile, error) {
+	opened, err := epochfile.Open(dataDirectory, logger)
+	if err != nil {
+		return nil, err
+	}
+	file := &epochFile{opened}
+	return file, file.migrateEpochNumber(filepath.Join(dataDirectory, epochNumberFileName), logger)
 }
 
-// openEpochFile treats a corrupt file like an erased disk: the next raiseHighest
-// replaces it, and every other worker has a copy.
-func openEpochFile(dataDirectory string, logger *slog.Logger) (*epochFile, error) {
-	file := &epochFile{path: filepath.Join(dataDirectory, epochFileName)}
-	highest, err := statefile.Read[uint64](file.path, epochFileFormatVersion)
+func (f *epochFile) migrateEpochNumber(path string, logger *slog.Logger) error {
+	epoch, err := statefile.Read[uint64](path, epochNumberFormatVersion)
 	if errors.Is(err, statefile.ErrCorrupt) {
 		logger.Error("epoch record discarded", "error", err)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	file.highest.Store(highest)
-	return file, nil
+	if core.Epoch(epoch) > f.getHighest() {
+		// Epoch stays 0 until a desired state names the version.
+		if err := f.Save(&controlv1.EpochRecord{HighestEpoch: epoch + 1}); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(path)
 }
 
-// getHighest may be called from any goroutine, and never blocks.
-func (f *epochFile) getHighest() core.Epoch { return core.Epoch(f.highest.Load()) }
+// getHighest returns the highest committed epoch on disk. It may be called from any goroutine, and never blocks.
+func (f *epochFile) getHighest() core.Epoch {
+	return core.Epoch(max(f.GetRecord().GetHighestEpoch(), 1) - 1)
+}
 
-// raiseHighest must not be called concurrently.
-func (f *epochFile) raiseHighest(epoch core.Epoch) error {
-	if epoch <= f.getHighest() {
-		return nil
-	}
-	if err := statefile.Write(f.path, epochFileFormatVersion, epoch); err != nil {
-		return fmt.Errorf("persist epoch %d: %w", epoch, err)
-	}
-	f.highest.Store(uint64(epoch))
-	return nil
+// recordState must not be called concurrently.
+func (f *epochFile) recordState(desired *controlv1.DesiredState) error {
+	return f.Save(controlapi.AdvanceEpochRecord(f.GetRecord(), desired))
 }

@@ -1,27 +1,30 @@
 package worker
 
 import (
-	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-func TestEpochFileReplacesCorruptionAndNeverDecreases(t *testing.T) {
-	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, epochFileName), []byte("\x00\x00"), 0o600))
-	var output bytes.Buffer
-	logger := slog.New(slog.NewTextHandler(&output, nil))
-	file, err := openEpochFile(directory, logger)
-	require.NoError(t, err)
-	require.Contains(t, output.String(), epochFileName)
-	require.NoError(t, file.raiseHighest(7))
-	require.NoError(t, file.raiseHighest(3))
+func TestEpochNumberFileIsMigrated(t *testing.T) {
+	for content, expectedEpoch := range map[string]uint64{`{"format_version":1,"record":7}`: 7, "\x00\x00": 0} {
+		directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, epochNumberFileName), []byte(content), 0o600))
+		_, err := openEpochFile(directory, logger)
+		require.NoError(t, err)
+		require.NoFileExists(t, filepath.Join(directory, epochNumberFileName))
 
-	reopened, err := openEpochFile(directory, logger)
-	require.NoError(t, err)
-	require.EqualValues(t, 7, reopened.getHighest())
+		file, err := openEpochFile(directory, logger)
+		require.NoError(t, err)
+		require.EqualValues(t, expectedEpoch, file.getHighest())
+		require.NoError(t, file.recordState(&controlv1.DesiredState{Epoch: 3}))
+		require.EqualValues(t, max(expectedEpoch, 3), file.getHighest())
+		require.NoError(t, file.recordState(&controlv1.DesiredState{Epoch: 7, Current: &controlv1.Version{Name: "v7"}}))
+		require.Equal(t, "v7", file.GetRecord().GetVersion().GetName())
+	}
 }

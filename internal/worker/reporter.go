@@ -46,6 +46,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 	report := &controlv1.WorkerReport{
 		Name:           string(r.self.Config.Name),
 		Binary:         controlapi.EncodeBinary(core.GetBinary()),
+		EpochRecord:    r.epochs.GetRecord(),
 		SingleResident: current.singleResident,
 		HighestEpoch:   uint64(r.epochs.getHighest()),
 	}

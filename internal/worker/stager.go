@@ -69,7 +69,7 @@ func (s *stager) run(ctx context.Context) {
 		// Deletion comes first, because a new target may need the space.
 		err := s.removeOldVersions(order)
 		s.directRelay(order)
-		err = errors.Join(err, s.epochs.raiseHighest(core.Epoch(order.desired.Epoch)))
+		err = errors.Join(err, s.epochs.recordState(order.desired))
 		if err != nil && previousError == nil {
 			s.logger.Error("cannot update the data directory", "error", err)
 		}

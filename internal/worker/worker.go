@@ -45,6 +45,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	self.Server.HandleProtocol(streamlink.Protocol, []core.Role{core.RoleRouter}, parts.links.serveRouter)
 	self.SetReadiness(func() error { return checkReadiness(parts.routers.getStatus(), parts.desired.getLatest()) })
 	control := client.New(self.Dialer, self.Config.Controls)
+	control.GetEpochRecord = epochs.GetRecord
 
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	group, serveCtx := errgroup.WithContext(serveCtx)

@@ -11,7 +11,7 @@ type binaryReport struct {
 	receivedAt clock.Instant
 }
 
-// RecordBinary implements consensus.Application. The caller also passes it the binary of each node that starts a watch.
+// RecordBinary implements consensus.Application.
 func (c *Coordinator) RecordBinary(node core.NodeName, binary core.Binary) {
 	c.binaries[node] = binaryReport{binary, c.readClock()}
 }

@@ -49,6 +49,8 @@ type Coordinator struct {
 	// the leader. Each time is no earlier than the entry's proposal. For entries
 	// inside a snapshot, it is the time of the snapshot's installation.
 	grantAppendedAt map[holderKey]clock.Instant
+	// longGrantExpiry is when every grant with a TTL above config.LeaseTTL has expired.
+	longGrantExpiry clock.Instant
 	// fenceAppendedAt is for the latest commit or the start of recovery.
 	fenceAppendedAt clock.Instant
 	// rolloutAppendedAt is for the latest command that started or promoted the staging rollout.
@@ -87,6 +89,16 @@ func (c *Coordinator) NewWatchResponse(site core.SiteName, registryIndex uint64)
 	}
 }
 
+// RecordWatch takes what node reports in its watch. The caller repeats it after
+// each change, because this member may have become the leader.
+func (c *Coordinator) RecordWatch(node core.NodeName, request *controlv1.WatchRequest) {
+	c.RecordBinary(node, controlapi.DecodeBinary(request.GetBinary()))
+	if record := request.GetEpochRecord(); record != nil && c.leader != nil {
+		c.leader.recordPersistedLimit(string(node), record.GetTtlLimit().GetLogIndex())
+		c.leader.collectWorkerRecord(string(node), record)
+	}
+}
+
 // Apply implements consensus.Application.
 func (c *Coordinator) Apply(committed consensus.Entry) error {
 	entry, err := state.DecodeEntry(committed.Data)
@@ -114,6 +126,7 @@ func (c *Coordinator) Apply(committed consensus.Entry) error {
 func (c *Coordinator) recordAppendTime(committed consensus.Entry, entry *controlv1.Entry) {
 	switch operation := entry.GetOperation().(type) {
 	case *controlv1.Entry_RenewLeases:
+		c.recordGrantTTL(committed.AppendedAt, operation.RenewLeases.GetTtl().AsDuration())
 		for _, holder := range c.state.ListHolders() {
 			if holder.GetGrantIndex() == committed.Index {
 				c.grantAppendedAt[getHolderKey(holder)] = committed.AppendedAt
@@ -156,6 +169,7 @@ func (c *Coordinator) RestoreSnapshot(snapshot consensus.Entry) error {
 	for _, holder := range state.ListHolders() {
 		c.grantAppendedAt[getHolderKey(holder)] = snapshot.AppendedAt
 	}
+	c.recordGrantTTL(snapshot.AppendedAt, state.GetLongestTTL())
 	c.fenceAppendedAt, c.rolloutAppendedAt = snapshot.AppendedAt, snapshot.AppendedAt
 	c.options.OnChange()
 	return nil

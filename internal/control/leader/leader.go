@@ -33,6 +33,9 @@ type leader struct {
 	recentProposals []proposalTime
 
 	routers map[string]*routerView // By name. Only registered routers.
+	// persistedLimitIndexes has, by node name, the log index of the TTL limit on its disk.
+	persistedLimitIndexes map[string]uint64
+	records               recordCollection
 	// fence is valid only for fence.epoch, and only if this leader proposed that commit.
 	fence fence
 	// releaseDeadline is when this leader's attempt at early release is canceled.
@@ -71,11 +74,18 @@ type step struct {
 }
 
 func newLeader(coordinator *Coordinator) *leader {
-	return &leader{Coordinator: coordinator, electedAt: coordinator.readClock(), routers: map[string]*routerView{}}
+	return &leader{
+		Coordinator:           coordinator,
+		electedAt:             coordinator.readClock(),
+		routers:               map[string]*routerView{},
+		persistedLimitIndexes: map[string]uint64{},
+		records:               recordCollection{isComplete: map[string]bool{}},
+	}
 }
 
 func (l *leader) advance(log consensus.Log) {
 	s := step{leader: l, log: log, now: l.readClock()}
+	s.proposeTTLLimit()
 	if s.now.Sub(l.lastBatchAt) >= batchInterval {
 		s.proposeRenewals()
 	}

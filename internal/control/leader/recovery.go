@@ -1,35 +1,157 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// getRecoveryWait returns the time until every lease of the lost log has expired.
-func (l *leader) getRecoveryWait(now clock.Instant) time.Duration {
-	longestTTL := max(l.state.GetFenceDelay(), l.config.LeaseTTL)
-	return l.fenceAppendedAt.Add(l.config.toUpperBound(longestTTL)).Sub(now)
+// recordCollectionPeriod is long enough for a running worker to find that no
+// router is connected, and to report to the leader itself. Recovery therefore
+// also reads the disks of running nodes that are drained or not registered.
+const recordCollectionPeriod = 10 * time.Second
+
+// recordCollection is what one leader has received during recovery.
+type recordCollection struct {
+	merged *controlv1.EpochRecord
+	// proposed is the last record that this leader appended to the log.
+	proposed *controlv1.EpochRecord
+	// registry is the newest one on any router's disk, and nil once its members are proposed.
+	registry      *controlv1.Registry
+	registryIndex uint64
+	// isComplete has the workers that have reported, and the routers that have
+	// held a lease since they started.
+	isComplete map[string]bool
+}
+
+// collectSiteRecords ignores a request whose sender has not seen the recovery, because it may be older than the loss.
+func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) {
+	renewal := request.GetRenewal()
+	if !l.state.IsRecovering() || renewal.GetEpochRecord() == nil || renewal.GetSeenIndex() < l.state.GetRecoveryIndex() {
+		return
+	}
+	l.records.merged = state.MergeEpochRecords(l.records.merged, renewal.GetEpochRecord())
+	if request.GetHasHeldLease() {
+		l.records.isComplete[renewal.GetRouter()] = true
+	}
+	if registry := request.GetRecordedRegistry(); registry.GetLogIndex() > max(l.records.registryIndex, l.state.GetRecovery().GetRegistryIndex()) {
+		l.records.registry, l.records.registryIndex = registry, registry.GetLogIndex()
+	}
+	for _, worker := range request.GetReport().GetWorkers() {
+		// A worker of cluster version 2 reports only a number.
+		l.collectWorkerRecord(worker.GetName(), cmp.Or(worker.GetEpochRecord(), &controlv1.EpochRecord{HighestEpoch: worker.GetHighestEpoch()}))
+	}
+}
+
+func (l *leader) collectWorkerRecord(worker string, record *controlv1.EpochRecord) {
+	if l.state.IsRecovering() {
+		l.records.merged = state.MergeEpochRecords(l.records.merged, record)
+		l.records.isComplete[worker] = true
+	}
 }
 
 func (s step) advanceRecovery() {
-	if s.getRecoveryWait(s.now) > 0 || len(s.state.ListUnreportedRouters()) > 0 || isPending(s.leader, (*controlv1.Entry).GetFinishRecovery) {
+	s.proposeRecordedMembers()
+	isIdle := !isPending(s.leader, (*controlv1.Entry).GetCommand) && !isPending(s.leader, (*controlv1.Entry).GetFinishRecovery)
+	logged := s.state.GetRecovery().GetEpochRecord()
+	if merged := state.MergeEpochRecords(logged, s.records.merged); !proto.Equal(merged, logged) {
+		s.proposeRecord(merged)
+	} else if isIdle && s.getLeaseWait(s.now) <= 0 && s.getCollectionWait(s.now) <= 0 && len(s.state.ListUnreportedRouters())+len(s.listUnreportedWorkers()) == 0 {
+		finish := &controlv1.FinishRecovery{RecoveryIndex: s.state.GetRecoveryIndex()}
+		s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_FinishRecovery{FinishRecovery: finish}}})
+	}
+}
+
+// proposeRecord logs record as the leader's own report. Members of every cluster
+// version apply that, and a restored backup can have any version.
+func (s step) proposeRecord(record *controlv1.EpochRecord) {
+	if proto.Equal(record, s.records.proposed) {
 		return
 	}
-	finish := &controlv1.FinishRecovery{RecoveryIndex: s.state.GetRecoveryIndex()}
-	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_FinishRecovery{FinishRecovery: finish}}})
+	report := &controlv1.Renewal{Router: string(s.options.Name), SeenIndex: s.state.GetRecoveryIndex(), EpochRecord: record}
+	batch := &controlv1.RenewLeases{Renewals: []*controlv1.Renewal{report}}
+	if s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_RenewLeases{RenewLeases: batch}}}) {
+		s.records.proposed = record
+	}
+}
+
+// proposeRecordedMembers registers the routers and workers that only the lost log
+// had, so that recovery waits for them too. The idempotency key keeps a later
+// leader from adding those that the operator has removed since.
+func (s step) proposeRecordedMembers() {
+	members := slices.DeleteFunc(slices.Clone(s.records.registry.GetMembers()), func(member *controlv1.Member) bool {
+		return controlapi.FindMember(s.getRegistry(), member.GetName()) != nil
+	})
+	if len(members) > 0 {
+		command := &controlv1.Command{
+			IdempotencyKey: fmt.Sprintf("recovery-%d-registry-%d", s.state.GetRecoveryIndex(), s.records.registryIndex),
+			Operation:      &controlv1.Command_AddNodes{AddNodes: &controlv1.AddNodes{Members: members}},
+		}
+		if isAppended := s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_Command{Command: command}}}); !isAppended {
+			return
+		}
+	}
+	s.records.registry = nil
+}
+
+// needsWorkerRecords reports whether some router may have served an epoch that it
+// has not reported: it is lost, or it restarted, perhaps on an erased or restored disk.
+func (l *leader) needsWorkerRecords() bool {
+	routers := controlapi.ListMembers(l.getRegistry(), core.RoleRouter)
+	return len(routers) == 0 || l.state.GetRecovery().GetHasRemovedRouter() ||
+		slices.ContainsFunc(routers, func(router core.Member) bool { return !l.records.isComplete[string(router.Name)] })
+}
+
+func (l *leader) listUnreportedWorkers() []string {
+	if !l.needsWorkerRecords() {
+		return nil
+	}
+	var workers []string
+	for _, worker := range controlapi.ListMembers(l.getRegistry(), core.RoleWorker) {
+		if name := string(worker.Name); !l.records.isComplete[name] && !l.state.IsSettled(name) {
+			workers = append(workers, name)
+		}
+	}
+	return workers
+}
+
+func (l *leader) getCollectionWait(now clock.Instant) time.Duration {
+	if !l.needsWorkerRecords() {
+		return 0
+	}
+	return l.electedAt.Add(recordCollectionPeriod).Sub(now)
+}
+
+// getLeaseWait returns the time until every lease of the lost log has expired.
+func (l *leader) getLeaseWait(now clock.Instant) time.Duration {
+	reportedTTL := l.state.GetRecovery().GetEpochRecord().GetTtlLimit().GetTtl().AsDuration()
+	longestTTL := max(l.state.GetFenceDelay(), l.config.LeaseTTL, reportedTTL)
+	return l.fenceAppendedAt.Add(l.config.toUpperBound(longestTTL)).Sub(now)
 }
 
 // describeRecovery returns what recovery waits for, or "" outside recovery.
 func (l *leader) describeRecovery(now clock.Instant) string {
+	const format = "waiting for the highest epoch of %s %s: start them, or run `gulmora node drain NAME` or `gulmora site drain SITE` for those that are lost"
 	if !l.state.IsRecovering() {
 		return ""
 	}
 	if routers := l.state.ListUnreportedRouters(); len(routers) > 0 {
-		return fmt.Sprintf("waiting for the highest epoch of routers %s: start them, "+
-			"or run `gulmora node drain NAME` or `gulmora site drain SITE` for those that are lost", joinFirst(routers, ", "))
+		return fmt.Sprintf(format, "routers", joinFirst(routers, ", "))
 	}
-	return fmt.Sprintf("waiting %v for earlier leases to expire", max(l.getRecoveryWait(now), 0).Round(time.Second))
+	if workers := l.listUnreportedWorkers(); len(workers) > 0 {
+		return fmt.Sprintf(format, "workers", joinFirst(workers, ", "))
+	}
+	if wait := l.getCollectionWait(now); wait > max(l.getLeaseWait(now), 0) {
+		return fmt.Sprintf("waiting %v for the highest epoch of drained and unregistered nodes", wait.Round(time.Second))
+	}
+	return fmt.Sprintf("waiting %v for earlier leases to expire", max(l.getLeaseWait(now), 0).Round(time.Second))
 }

@@ -38,6 +38,8 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 	queued := queuedRenewal{request, c.options.Clock.Now(), reply}
 	c.leader.queuedRenewals = append(c.leader.queuedRenewals, queued)
 	c.leader.updateRouterView(queued)
+	c.leader.recordPersistedLimits(request)
+	c.leader.collectSiteRecords(request)
 }
 
 func (s step) proposeRenewals() {
@@ -46,7 +48,8 @@ func (s step) proposeRenewals() {
 	}
 	renewals := s.queuedRenewals
 	s.queuedRenewals, s.lastBatchAt = nil, s.now
-	batch := &controlv1.RenewLeases{Ttl: durationpb.New(s.config.LeaseTTL)}
+	ttl := s.getLeaseTTL()
+	batch := &controlv1.RenewLeases{Ttl: durationpb.New(ttl), EarlierGrantLifetime: s.getEarlierGrantLifetime()}
 	for _, renewal := range renewals {
 		batch.Renewals = append(batch.Renewals, s.omitUnusedCapacity(renewal.request.GetRenewal()))
 	}
@@ -55,7 +58,7 @@ func (s step) proposeRenewals() {
 		onFailed: func(err error) { failRenewals(renewals, err) },
 		onApplied: func(outcome outcome) {
 			for _, renewal := range renewals {
-				renewal.reply(s.newRenewResponse(renewal, outcome.index), nil)
+				renewal.reply(s.newRenewResponse(renewal, outcome.index, ttl), nil)
 			}
 		},
 	})
@@ -79,7 +82,7 @@ func failRenewals(renewals []queuedRenewal, err error) {
 }
 
 // newRenewResponse requires that the entry at index, which logged queued, is the last one applied.
-func (l *leader) newRenewResponse(queued queuedRenewal, index uint64) *controlv1.RenewResponse {
+func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.Duration) *controlv1.RenewResponse {
 	renewal, now := queued.request.GetRenewal(), l.readClock()
 	site := controlapi.FindMember(l.getRegistry(), renewal.GetRouter()).GetSite()
 	response := &controlv1.RenewResponse{
@@ -99,15 +102,15 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64) *controlv1
 	if err := l.state.CheckGrant(renewal); err != nil {
 		response.Refusal = err.Error()
 	} else {
-		response.Grant = l.newGrant(queued.receivedAt)
+		response.Grant = l.newGrant(queued.receivedAt, ttl)
 	}
 	return response
 }
 
 // newGrant measures expiries from receivedAt, which is after the holder sent
 // its request, and not-before from now, which is before it receives the response.
-func (l *leader) newGrant(receivedAt clock.Reading) *controlv1.Grant {
-	grant := &controlv1.Grant{Expiry: durationpb.New(l.config.toLowerBound(l.config.LeaseTTL))}
+func (l *leader) newGrant(receivedAt clock.Reading, ttl time.Duration) *controlv1.Grant {
+	grant := &controlv1.Grant{Expiry: durationpb.New(l.config.toLowerBound(ttl))}
 	desired := l.state.GetDesiredState()
 	if !controlapi.IsCutoverPending(desired) {
 		return grant
@@ -115,7 +118,7 @@ func (l *leader) newGrant(receivedAt clock.Reading) *controlv1.Grant {
 	fenceTime, isExact := l.getFence()
 	grant.NotBefore = durationpb.New(l.config.toUpperBound(fenceTime.Sub(l.readClock())))
 	if isExact && desired.GetPhase() != controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING {
-		grant.PreviousExpiry = durationpb.New(l.config.toLowerBound(min(l.fence.GetRemaining(receivedAt), l.config.LeaseTTL)))
+		grant.PreviousExpiry = durationpb.New(l.config.toLowerBound(min(l.fence.GetRemaining(receivedAt), ttl)))
 	}
 	return grant
 }

@@ -41,6 +41,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		ChangeIndex:     desired.GetLogIndex(),
 		Rollout:         l.copyRollout(rollout, now),
 		ClusterVersion:  c.state.GetClusterVersion(),
+		LeaseTtlWarning: l.describeTTLLimit(),
 		Recovery:        l.describeRecovery(now),
 	}
 	var workers []siteWorker

@@ -57,7 +57,7 @@ func (t transition) commit(commit *controlv1.Commit) error {
 		return errors.New("the commit gate does not pass")
 	}
 	rollout.Shares = gate.listShares()
-	t.snapshot.FenceDelay = durationpb.New(t.getLongestTTL())
+	t.snapshot.FenceDelay = durationpb.New(t.GetLongestTTL())
 	t.desired.PreviousEpoch, t.desired.Previous = t.desired.GetEpoch(), t.desired.GetCurrent()
 	t.commitVersion(rollout, t.desired.GetTarget())
 	return nil

@@ -50,14 +50,14 @@ func (t transition) renewLeases(batch *controlv1.RenewLeases) {
 		if t.IsRecovering() {
 			t.recordEpoch(renewal)
 		} else {
-			t.renewLease(renewal, batch.GetTtl().AsDuration())
+			t.renewLease(renewal, batch)
 		}
 	}
 }
 
 // renewLease also grants a duplicated or reordered request. That is safe,
 // because the holder counts the grant from when it sent that request.
-func (t transition) renewLease(renewal *controlv1.Renewal, ttl time.Duration) {
+func (t transition) renewLease(renewal *controlv1.Renewal, batch *controlv1.RenewLeases) {
 	holder := t.findHolder(renewal.GetRouter(), renewal.GetIncarnation())
 	if t.CheckGrant(renewal) == nil {
 		if holder == nil {
@@ -65,7 +65,11 @@ func (t transition) renewLease(renewal *controlv1.Renewal, ttl time.Duration) {
 			t.snapshot.Holders = append(t.snapshot.Holders, holder)
 		}
 		holder.GrantIndex, holder.Epoch = t.index, t.desired.GetEpoch()
-		holder.Ttl = durationpb.New(max(ttl, holder.GetTtl().AsDuration()))
+		earlierLifetime := holder.GetTtl().AsDuration()
+		if bound := batch.GetEarlierGrantLifetime(); bound != nil {
+			earlierLifetime = min(earlierLifetime, bound.AsDuration())
+		}
+		holder.Ttl = durationpb.New(max(batch.GetTtl().AsDuration(), earlierLifetime))
 	}
 	if holder == nil {
 		return
@@ -87,8 +91,8 @@ func (t transition) expireLease(expiry *controlv1.ExpireLease) error {
 	return nil
 }
 
-// getLongestTTL bounds how long after now any outstanding grant can expire.
-func (s *State) getLongestTTL() time.Duration {
+// GetLongestTTL bounds how long after now any outstanding grant can expire.
+func (s *State) GetLongestTTL() time.Duration {
 	var longest time.Duration
 	for _, holder := range s.ListHolders() {
 		if IsLive(holder) {
@@ -96,4 +100,17 @@ func (s *State) getLongestTTL() time.Duration {
 		}
 	}
 	return longest
+}
+
+// GetGrantableTTL returns the longest TTL that may be granted, or 0 if no limit is announced.
+func (s *State) GetGrantableTTL() time.Duration { return s.snapshot.GetGrantableTtl().AsDuration() }
+
+func (t transition) setTTLLimit(limit *controlv1.SetTtlLimit) {
+	if limit.GetTtl().AsDuration() != t.desired.GetTtlLimit().GetTtl().AsDuration() {
+		t.desired.TtlLimit = &controlv1.TtlLimit{Ttl: limit.GetTtl(), LogIndex: t.index}
+		t.stampDesiredState()
+	}
+	if limit.GetGrantable() {
+		t.snapshot.GrantableTtl = limit.GetTtl()
+	}
 }

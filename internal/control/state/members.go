@@ -73,6 +73,7 @@ func (t transition) editRegistry(edit func(*controlv1.Registry) error) error {
 	if len(controlapi.ListMembers(registry, core.RoleControl)) == 0 {
 		return errors.New("the fleet must keep at least one control node")
 	}
+	t.recordRouterRemoval(registry)
 	registry.LogIndex = t.index
 	t.desired.Registry, t.sites = registry, listSites(registry)
 	t.stampDesiredState()
@@ -139,7 +140,7 @@ func (t transition) drainNode(drain *controlv1.DrainNode) error {
 		}
 		member.Drained = drain.GetDrained()
 		if member.Drained {
-			t.excludeFromRecovery(member.GetName())
+			t.excludeFromRecovery(func(other *controlv1.Member) bool { return other.GetName() == member.GetName() })
 		}
 		return nil
 	})
@@ -154,7 +155,7 @@ func (t transition) drainSite(drain *controlv1.DrainSite) error {
 		registry.DrainedSites = slices.DeleteFunc(registry.DrainedSites, func(site string) bool { return site == drain.GetName() })
 		if drain.GetDrained() {
 			registry.DrainedSites = insertSorted(registry.DrainedSites, drain.GetName())
-			t.excludeFromRecovery(site.Routers...)
+			t.excludeFromRecovery(func(member *controlv1.Member) bool { return member.GetSite() == site.Name })
 		}
 		return nil
 	})

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -16,6 +15,9 @@ import (
 // epoch that replaces theirs is not committed yet.
 func (s *State) IsRecovering() bool { return s.snapshot.GetRecovery() != nil }
 
+// GetRecovery returns the current recovery, or nil.
+func (s *State) GetRecovery() *controlv1.Recovery { return s.snapshot.GetRecovery() }
+
 // GetRecoveryIndex returns the log index at which the current recovery began, or 0.
 func (s *State) GetRecoveryIndex() uint64 { return s.snapshot.GetRecovery().GetLogIndex() }
 
@@ -29,12 +31,19 @@ func (s *State) BeginRecovery(index uint64, action *controlv1.Action) {
 	if controlapi.IsCutoverPending(t.desired) {
 		t.endCutover(false)
 	}
-	record := cmp.Or(
-		t.snapshot.GetRecovery().GetEpochRecord(),
-		&controlv1.EpochRecord{HighestEpoch: t.snapshot.GetHighestEpoch(), Epoch: t.desired.GetEpoch(), Version: t.desired.GetCurrent()},
-	)
-	t.snapshot.Recovery = &controlv1.Recovery{LogIndex: index, EpochRecord: record}
-	t.snapshot.FenceDelay = durationpb.New(max(t.GetFenceDelay(), t.getLongestTTL()))
+	recovery := t.snapshot.GetRecovery()
+	if recovery == nil {
+		longestTTL := max(t.GetLongestTTL(), t.desired.GetTtlLimit().GetTtl().AsDuration())
+		t.snapshot.FenceDelay = durationpb.New(longestTTL)
+		recovery = &controlv1.Recovery{
+			EpochRecord:   &controlv1.EpochRecord{HighestEpoch: t.snapshot.GetHighestEpoch(), Epoch: t.desired.GetEpoch(), Version: t.desired.GetCurrent()},
+			RegistryIndex: t.desired.GetRegistry().GetLogIndex(),
+		}
+	}
+	recovery.LogIndex, recovery.SettledNodes = index, nil
+	t.snapshot.Recovery = recovery
+	// Nodes may have persisted a lower limit of the lost log, so the leader announces one again.
+	t.desired.TtlLimit, t.snapshot.GrantableTtl = nil, nil
 	t.snapshot.Holders = nil
 	t.stampDesiredState()
 }
@@ -47,13 +56,32 @@ func (t transition) recordEpoch(renewal *controlv1.Renewal) {
 	if reported == nil || renewal.GetSeenIndex() < recovery.GetLogIndex() {
 		return
 	}
-	newest := recovery.GetEpochRecord()
-	highestEpoch := max(newest.GetHighestEpoch(), reported.GetHighestEpoch())
-	if reported.GetEpoch() > newest.GetEpoch() && validateVersion(reported.GetVersion()) == nil {
+	recovery.EpochRecord = MergeEpochRecords(recovery.GetEpochRecord(), reported)
+	recovery.SettledNodes = insertSorted(recovery.SettledNodes, renewal.GetRouter())
+}
+
+// MergeEpochRecords returns the highest epoch, the newest version and the longest TTL of both records.
+func MergeEpochRecords(known, reported *controlv1.EpochRecord) *controlv1.EpochRecord {
+	newest, limit := known, known.GetTtlLimit()
+	if reported.GetEpoch() > known.GetEpoch() && validateVersion(reported.GetVersion()) == nil {
 		newest = reported
 	}
-	recovery.EpochRecord = &controlv1.EpochRecord{HighestEpoch: highestEpoch, Epoch: newest.GetEpoch(), Version: newest.GetVersion()}
-	recovery.ReportedRouters = insertSorted(recovery.ReportedRouters, renewal.GetRouter())
+	if reported.GetTtlLimit().GetTtl().AsDuration() > limit.GetTtl().AsDuration() {
+		limit = reported.GetTtlLimit()
+	}
+	return &controlv1.EpochRecord{
+		HighestEpoch: max(known.GetHighestEpoch(), reported.GetHighestEpoch()),
+		Epoch:        newest.GetEpoch(),
+		Version:      newest.GetVersion(),
+		TtlLimit:     limit,
+	}
+}
+
+// IsSettled reports whether node is a router that has reported in the current
+// recovery, or was drained during it.
+func (s *State) IsSettled(node string) bool {
+	_, isSettled := slices.BinarySearch(s.GetRecovery().GetSettledNodes(), node)
+	return isSettled
 }
 
 // ListUnreportedRouters returns the routers that recovery waits for. Any of them
@@ -62,23 +90,31 @@ func (t transition) recordEpoch(renewal *controlv1.Renewal) {
 func (s *State) ListUnreportedRouters() []string {
 	var routers []string
 	for _, member := range s.desired.GetRegistry().GetMembers() {
-		if hasRole(member, core.RoleRouter) && !slices.Contains(s.snapshot.GetRecovery().GetReportedRouters(), member.GetName()) {
+		if hasRole(member, core.RoleRouter) && !s.IsSettled(member.GetName()) {
 			routers = append(routers, member.GetName())
 		}
 	}
 	return routers
 }
 
-// excludeFromRecovery records the operator's decision not to wait for routers.
-func (t transition) excludeFromRecovery(routers ...string) {
-	if recovery := t.snapshot.GetRecovery(); recovery != nil {
-		for _, router := range routers {
-			recovery.ReportedRouters = insertSorted(recovery.ReportedRouters, router)
+// excludeFromRecovery records the operator's decision not to wait for the members that match.
+func (t transition) excludeFromRecovery(matches func(*controlv1.Member) bool) {
+	for _, member := range t.desired.GetRegistry().GetMembers() {
+		if recovery := t.GetRecovery(); recovery != nil && matches(member) {
+			recovery.SettledNodes = insertSorted(recovery.SettledNodes, member.GetName())
 		}
 	}
 }
 
-// finishRecovery commits the newest version that any router knows, under an
+// recordRouterRemoval must run before edited replaces the registry.
+func (t transition) recordRouterRemoval(edited *controlv1.Registry) {
+	recovery := t.GetRecovery()
+	if recovery != nil && len(controlapi.ListMembers(edited, core.RoleRouter)) < len(controlapi.ListMembers(t.desired.GetRegistry(), core.RoleRouter)) {
+		recovery.HasRemovedRouter = true
+	}
+}
+
+// finishRecovery commits the newest version that any node knows, under an
 // epoch above every reported one.
 func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 	if !t.IsRecovering() || finish.GetRecoveryIndex() != t.GetRecoveryIndex() {

@@ -120,6 +120,9 @@ func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout,
 		return nil, t.setPreload(operation.Preload)
 	case *controlv1.Entry_FinishRecovery:
 		return nil, t.finishRecovery(operation.FinishRecovery)
+	case *controlv1.Entry_SetTtlLimit:
+		t.setTTLLimit(operation.SetTtlLimit)
+		return nil, nil
 	case *controlv1.Entry_RaiseClusterVersion:
 		return nil, t.raiseClusterVersion(operation.RaiseClusterVersion.GetVersion())
 	default:
@@ -140,6 +143,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 	registry := s.desired.GetRegistry()
 	desired := &controlv1.DesiredState{
 		LogIndex:           s.desired.GetLogIndex(),
+		TtlLimit:           s.desired.GetTtlLimit(),
 		ClusterVersion:     s.GetClusterVersion(),
 		Epoch:              s.desired.GetEpoch(),
 		Current:            s.desired.GetCurrent(),

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
@@ -35,6 +36,9 @@ var ErrUnavailable = errors.New("the control group is unavailable")
 // Client finds the leader and calls it, through a follower if necessary. It is
 // safe for concurrent use.
 type Client struct {
+	// GetEpochRecord, if set before the first call, supplies the record that each watch reports.
+	GetEpochRecord func() *controlv1.EpochRecord
+
 	dialer *transport.Dialer
 
 	mutex     sync.Mutex

@@ -91,6 +91,9 @@ func (c *Client) watchControl(ctx context.Context, control core.Member, updates 
 	var registry *controlv1.Registry
 	for ; ctx.Err() == nil; _ = retry.Wait(ctx) {
 		request := &controlv1.WatchRequest{RegistryIndex: registry.GetLogIndex(), Binary: controlapi.EncodeBinary(core.GetBinary())}
+		if c.GetEpochRecord != nil {
+			request.EpochRecord = c.GetEpochRecord()
+		}
 		stream, err := service.Watch(ctx, connect.NewRequest(request))
 		if err != nil {
 			continue

@@ -9,6 +9,7 @@ package controlv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -87,7 +88,7 @@ func (CutoverPhase) EnumDescriptor() ([]byte, []int) {
 }
 
 // DesiredState is what the control group expects every node to hold and serve.
-// It contains no durations, so it is valid however late it arrives.
+// It contains no deadlines, so it is valid however late it arrives.
 type DesiredState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Index of the log entry that last changed this message. A receiver ignores
@@ -122,8 +123,10 @@ type DesiredState struct {
 	Registry *Registry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
 	// The rules that every control node applies. A control node that supports only version 2 omits it.
 	ClusterVersion uint32 `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent below cluster version 3.
+	TtlLimit      *TtlLimit `protobuf:"bytes,21,opt,name=ttl_limit,json=ttlLimit,proto3" json:"ttl_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DesiredState) Reset() {
@@ -266,6 +269,13 @@ func (x *DesiredState) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *DesiredState) GetTtlLimit() *TtlLimit {
+	if x != nil {
+		return x.TtlLimit
+	}
+	return nil
 }
 
 // CohortGroup is the cohorts that are admitted at one epoch.
@@ -622,11 +632,66 @@ func (x *RemovedVersion) GetLogIndex() uint64 {
 	return 0
 }
 
+// TtlLimit bounds the TTL of every outstanding lease. No longer one is granted
+// until every router and worker has persisted a later limit.
+type TtlLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ttl   *durationpb.Duration   `protobuf:"bytes,1,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// Index of the log entry that set `ttl`.
+	LogIndex      uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TtlLimit) Reset() {
+	*x = TtlLimit{}
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TtlLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TtlLimit) ProtoMessage() {}
+
+func (x *TtlLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TtlLimit.ProtoReflect.Descriptor instead.
+func (*TtlLimit) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TtlLimit) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *TtlLimit) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\"\xcf\x06\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8a\a\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -645,7 +710,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x0fpreload_workers\x18\t \x03(\tR\x0epreloadWorkers\x128\n" +
 	"\bregistry\x18\n" +
 	" \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12'\n" +
-	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x1a>\n" +
+	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x129\n" +
+	"\tttl_limit\x18\x15 \x01(\v2\x1c.gulmora.control.v1.TtlLimitR\bttlLimit\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"t\n" +
@@ -674,6 +740,9 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\ajoining\x18\f \x01(\bR\ajoining\"d\n" +
 	"\x0eRemovedVersion\x125\n" +
 	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"T\n" +
+	"\bTtlLimit\x12+\n" +
+	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex*\xc6\x01\n" +
 	"\fCutoverPhase\x12\x1d\n" +
 	"\x19CUTOVER_PHASE_UNSPECIFIED\x10\x00\x12\x1b\n" +
@@ -696,16 +765,18 @@ func file_gulmora_control_v1_desired_state_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_desired_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_desired_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_gulmora_control_v1_desired_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_gulmora_control_v1_desired_state_proto_goTypes = []any{
-	(CutoverPhase)(0),      // 0: gulmora.control.v1.CutoverPhase
-	(*DesiredState)(nil),   // 1: gulmora.control.v1.DesiredState
-	(*CohortGroup)(nil),    // 2: gulmora.control.v1.CohortGroup
-	(*Version)(nil),        // 3: gulmora.control.v1.Version
-	(*Registry)(nil),       // 4: gulmora.control.v1.Registry
-	(*Member)(nil),         // 5: gulmora.control.v1.Member
-	(*RemovedVersion)(nil), // 6: gulmora.control.v1.RemovedVersion
-	nil,                    // 7: gulmora.control.v1.DesiredState.AssignmentsEntry
+	(CutoverPhase)(0),           // 0: gulmora.control.v1.CutoverPhase
+	(*DesiredState)(nil),        // 1: gulmora.control.v1.DesiredState
+	(*CohortGroup)(nil),         // 2: gulmora.control.v1.CohortGroup
+	(*Version)(nil),             // 3: gulmora.control.v1.Version
+	(*Registry)(nil),            // 4: gulmora.control.v1.Registry
+	(*Member)(nil),              // 5: gulmora.control.v1.Member
+	(*RemovedVersion)(nil),      // 6: gulmora.control.v1.RemovedVersion
+	(*TtlLimit)(nil),            // 7: gulmora.control.v1.TtlLimit
+	nil,                         // 8: gulmora.control.v1.DesiredState.AssignmentsEntry
+	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
 }
 var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	3,  // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
@@ -713,18 +784,20 @@ var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	3,  // 2: gulmora.control.v1.DesiredState.target:type_name -> gulmora.control.v1.Version
 	0,  // 3: gulmora.control.v1.DesiredState.phase:type_name -> gulmora.control.v1.CutoverPhase
 	2,  // 4: gulmora.control.v1.DesiredState.lagging_groups:type_name -> gulmora.control.v1.CohortGroup
-	7,  // 5: gulmora.control.v1.DesiredState.assignments:type_name -> gulmora.control.v1.DesiredState.AssignmentsEntry
+	8,  // 5: gulmora.control.v1.DesiredState.assignments:type_name -> gulmora.control.v1.DesiredState.AssignmentsEntry
 	4,  // 6: gulmora.control.v1.DesiredState.registry:type_name -> gulmora.control.v1.Registry
-	3,  // 7: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
-	5,  // 8: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
-	3,  // 9: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
-	6,  // 10: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
-	3,  // 11: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 7: gulmora.control.v1.DesiredState.ttl_limit:type_name -> gulmora.control.v1.TtlLimit
+	3,  // 8: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
+	5,  // 9: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
+	3,  // 10: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
+	6,  // 11: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
+	3,  // 12: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
+	9,  // 13: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_desired_state_proto_init() }
@@ -738,7 +811,7 @@ func file_gulmora_control_v1_desired_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_desired_state_proto_rawDesc), len(file_gulmora_control_v1_desired_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

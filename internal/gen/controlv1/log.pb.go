@@ -44,6 +44,7 @@ type Entry struct {
 	//	*Entry_EndBake
 	//	*Entry_CompleteJoin
 	//	*Entry_RaiseClusterVersion
+	//	*Entry_SetTtlLimit
 	Operation     isEntry_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -217,6 +218,15 @@ func (x *Entry) GetRaiseClusterVersion() *RaiseClusterVersion {
 	return nil
 }
 
+func (x *Entry) GetSetTtlLimit() *SetTtlLimit {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_SetTtlLimit); ok {
+			return x.SetTtlLimit
+		}
+	}
+	return nil
+}
+
 type isEntry_Operation interface {
 	isEntry_Operation()
 }
@@ -273,6 +283,10 @@ type Entry_RaiseClusterVersion struct {
 	RaiseClusterVersion *RaiseClusterVersion `protobuf:"bytes,20,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
 }
 
+type Entry_SetTtlLimit struct {
+	SetTtlLimit *SetTtlLimit `protobuf:"bytes,21,opt,name=set_ttl_limit,json=setTtlLimit,proto3,oneof"`
+}
+
 func (*Entry_Command) isEntry_Operation() {}
 
 func (*Entry_RenewLeases) isEntry_Operation() {}
@@ -299,12 +313,17 @@ func (*Entry_CompleteJoin) isEntry_Operation() {}
 
 func (*Entry_RaiseClusterVersion) isEntry_Operation() {}
 
+func (*Entry_SetTtlLimit) isEntry_Operation() {}
+
 type RenewLeases struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Renewals      []*Renewal             `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
-	Ttl           *durationpb.Duration   `protobuf:"bytes,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Renewals []*Renewal             `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	Ttl      *durationpb.Duration   `protobuf:"bytes,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// If present, no earlier grant outlasts this entry's proposal by more than
+	// this or `ttl`. Absent below cluster version 3.
+	EarlierGrantLifetime *durationpb.Duration `protobuf:"bytes,20,opt,name=earlier_grant_lifetime,json=earlierGrantLifetime,proto3" json:"earlier_grant_lifetime,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RenewLeases) Reset() {
@@ -351,6 +370,67 @@ func (x *RenewLeases) GetTtl() *durationpb.Duration {
 	return nil
 }
 
+func (x *RenewLeases) GetEarlierGrantLifetime() *durationpb.Duration {
+	if x != nil {
+		return x.EarlierGrantLifetime
+	}
+	return nil
+}
+
+// SetTtlLimit announces DesiredState.ttl_limit.
+type SetTtlLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ttl   *durationpb.Duration   `protobuf:"bytes,1,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// Leases of `ttl` may be granted from this entry on.
+	Grantable     bool `protobuf:"varint,2,opt,name=grantable,proto3" json:"grantable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTtlLimit) Reset() {
+	*x = SetTtlLimit{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTtlLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTtlLimit) ProtoMessage() {}
+
+func (x *SetTtlLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTtlLimit.ProtoReflect.Descriptor instead.
+func (*SetTtlLimit) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetTtlLimit) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *SetTtlLimit) GetGrantable() bool {
+	if x != nil {
+		return x.Grantable
+	}
+	return false
+}
+
 // ExpireLease removes a holder, unless it has a later grant than `grant_index`.
 type ExpireLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -363,7 +443,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +455,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +468,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExpireLease) GetRouter() string {
@@ -428,7 +508,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +520,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +533,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Commit) GetRolloutId() uint64 {
@@ -504,7 +584,7 @@ type BeginRelease struct {
 
 func (x *BeginRelease) Reset() {
 	*x = BeginRelease{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +596,7 @@ func (x *BeginRelease) String() string {
 func (*BeginRelease) ProtoMessage() {}
 
 func (x *BeginRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +609,7 @@ func (x *BeginRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRelease.ProtoReflect.Descriptor instead.
 func (*BeginRelease) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BeginRelease) GetEpoch() uint64 {
@@ -562,7 +642,7 @@ type CancelRelease struct {
 
 func (x *CancelRelease) Reset() {
 	*x = CancelRelease{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +654,7 @@ func (x *CancelRelease) String() string {
 func (*CancelRelease) ProtoMessage() {}
 
 func (x *CancelRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +667,7 @@ func (x *CancelRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRelease.ProtoReflect.Descriptor instead.
 func (*CancelRelease) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CancelRelease) GetEpoch() uint64 {
@@ -610,7 +690,7 @@ type Activate struct {
 
 func (x *Activate) Reset() {
 	*x = Activate{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +702,7 @@ func (x *Activate) String() string {
 func (*Activate) ProtoMessage() {}
 
 func (x *Activate) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +715,7 @@ func (x *Activate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activate.ProtoReflect.Descriptor instead.
 func (*Activate) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Activate) GetEpoch() uint64 {
@@ -671,7 +751,7 @@ type AssignWorkers struct {
 
 func (x *AssignWorkers) Reset() {
 	*x = AssignWorkers{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +763,7 @@ func (x *AssignWorkers) String() string {
 func (*AssignWorkers) ProtoMessage() {}
 
 func (x *AssignWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +776,7 @@ func (x *AssignWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignWorkers.ProtoReflect.Descriptor instead.
 func (*AssignWorkers) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AssignWorkers) GetRolloutId() uint64 {
@@ -726,7 +806,7 @@ type EndBake struct {
 
 func (x *EndBake) Reset() {
 	*x = EndBake{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +818,7 @@ func (x *EndBake) String() string {
 func (*EndBake) ProtoMessage() {}
 
 func (x *EndBake) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +831,7 @@ func (x *EndBake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndBake.ProtoReflect.Descriptor instead.
 func (*EndBake) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EndBake) GetRolloutId() uint64 {
@@ -792,7 +872,7 @@ type CompleteJoin struct {
 
 func (x *CompleteJoin) Reset() {
 	*x = CompleteJoin{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +884,7 @@ func (x *CompleteJoin) String() string {
 func (*CompleteJoin) ProtoMessage() {}
 
 func (x *CompleteJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +897,7 @@ func (x *CompleteJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteJoin.ProtoReflect.Descriptor instead.
 func (*CompleteJoin) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CompleteJoin) GetWorkers() []string {
@@ -838,7 +918,7 @@ type Preload struct {
 
 func (x *Preload) Reset() {
 	*x = Preload{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +930,7 @@ func (x *Preload) String() string {
 func (*Preload) ProtoMessage() {}
 
 func (x *Preload) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +943,7 @@ func (x *Preload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preload.ProtoReflect.Descriptor instead.
 func (*Preload) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Preload) GetRolloutId() uint64 {
@@ -890,7 +970,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +982,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +995,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FinishRecovery) GetRecoveryIndex() uint64 {
@@ -935,7 +1015,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1027,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1040,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaiseClusterVersion) GetVersion() uint32 {
@@ -988,14 +1068,16 @@ type Snapshot struct {
 	// Present from an override or a restore until FinishRecovery.
 	Recovery *Recovery `protobuf:"bytes,7,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// No epoch above this was ever served, under this log or a lost one.
-	HighestEpoch  uint64 `protobuf:"varint,8,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	HighestEpoch uint64 `protobuf:"varint,8,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	// The longest TTL that may be granted. It is at most DesiredState.ttl_limit, and absent with it.
+	GrantableTtl  *durationpb.Duration `protobuf:"bytes,20,opt,name=grantable_ttl,json=grantableTtl,proto3" json:"grantable_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1089,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1102,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Snapshot) GetStateMachineVersion() uint32 {
@@ -1079,6 +1161,13 @@ func (x *Snapshot) GetHighestEpoch() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetGrantableTtl() *durationpb.Duration {
+	if x != nil {
+		return x.GrantableTtl
+	}
+	return nil
+}
+
 // Holder is a router incarnation whose expiry is not logged yet.
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1088,7 +1177,7 @@ type Holder struct {
 	// Index of the latest grant, and the committed epoch at that index.
 	GrantIndex uint64 `protobuf:"varint,3,opt,name=grant_index,json=grantIndex,proto3" json:"grant_index,omitempty"`
 	Epoch      uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The longest TTL that the holder was granted.
+	// No grant of the holder outlasts the proposal of `grant_index` by more than this.
 	Ttl *durationpb.Duration `protobuf:"bytes,5,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// Early release waits for this holder.
 	MustRelease   bool `protobuf:"varint,6,opt,name=must_release,json=mustRelease,proto3" json:"must_release,omitempty"`
@@ -1098,7 +1187,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1199,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1212,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Holder) GetRenewal() *Renewal {
@@ -1180,7 +1269,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1281,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1294,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommandResult) GetIdempotencyKey() string {
@@ -1232,17 +1321,21 @@ func (x *CommandResult) GetRejection() string {
 type Recovery struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LogIndex uint64                 `protobuf:"varint,1,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	// Sorted. Includes the routers that an operator drained during this recovery.
-	ReportedRouters []string `protobuf:"bytes,2,rep,name=reported_routers,json=reportedRouters,proto3" json:"reported_routers,omitempty"`
+	// The routers that have reported, and the nodes that an operator drained during this recovery. Sorted.
+	SettledNodes []string `protobuf:"bytes,2,rep,name=settled_nodes,json=settledNodes,proto3" json:"settled_nodes,omitempty"`
 	// The maximum of the surviving state and all reports.
-	EpochRecord   *EpochRecord `protobuf:"bytes,3,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpochRecord *EpochRecord `protobuf:"bytes,3,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
+	// Registry.log_index of the surviving state.
+	RegistryIndex uint64 `protobuf:"varint,4,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
+	// The operator has removed a router during this recovery.
+	HasRemovedRouter bool `protobuf:"varint,5,opt,name=has_removed_router,json=hasRemovedRouter,proto3" json:"has_removed_router,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1347,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1360,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recovery) GetLogIndex() uint64 {
@@ -1277,9 +1370,9 @@ func (x *Recovery) GetLogIndex() uint64 {
 	return 0
 }
 
-func (x *Recovery) GetReportedRouters() []string {
+func (x *Recovery) GetSettledNodes() []string {
 	if x != nil {
-		return x.ReportedRouters
+		return x.SettledNodes
 	}
 	return nil
 }
@@ -1291,11 +1384,25 @@ func (x *Recovery) GetEpochRecord() *EpochRecord {
 	return nil
 }
 
+func (x *Recovery) GetRegistryIndex() uint64 {
+	if x != nil {
+		return x.RegistryIndex
+	}
+	return 0
+}
+
+func (x *Recovery) GetHasRemovedRouter() bool {
+	if x != nil {
+		return x.HasRemovedRouter
+	}
+	return false
+}
+
 var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\"\xfe\a\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\"\xc5\b\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
 	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x127\n" +
@@ -1312,11 +1419,16 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x0eassign_workers\x18\f \x01(\v2!.gulmora.control.v1.AssignWorkersH\x00R\rassignWorkers\x128\n" +
 	"\bend_bake\x18\r \x01(\v2\x1b.gulmora.control.v1.EndBakeH\x00R\aendBake\x12G\n" +
 	"\rcomplete_join\x18\x0e \x01(\v2 .gulmora.control.v1.CompleteJoinH\x00R\fcompleteJoin\x12]\n" +
-	"\x15raise_cluster_version\x18\x14 \x01(\v2'.gulmora.control.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersionB\v\n" +
-	"\toperation\"s\n" +
+	"\x15raise_cluster_version\x18\x14 \x01(\v2'.gulmora.control.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersion\x12E\n" +
+	"\rset_ttl_limit\x18\x15 \x01(\v2\x1f.gulmora.control.v1.SetTtlLimitH\x00R\vsetTtlLimitB\v\n" +
+	"\toperation\"\xc4\x01\n" +
 	"\vRenewLeases\x127\n" +
 	"\brenewals\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RenewalR\brenewals\x12+\n" +
-	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"h\n" +
+	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12O\n" +
+	"\x16earlier_grant_lifetime\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x14earlierGrantLifetime\"X\n" +
+	"\vSetTtlLimit\x12+\n" +
+	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1c\n" +
+	"\tgrantable\x18\x02 \x01(\bR\tgrantable\"h\n" +
 	"\vExpireLease\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
@@ -1364,7 +1476,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x0eFinishRecovery\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\"/\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\xdb\x03\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\x9b\x04\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1374,7 +1486,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\vfence_delay\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"fenceDelay\x128\n" +
 	"\brecovery\x18\a \x01(\v2\x1c.gulmora.control.v1.RecoveryR\brecovery\x12#\n" +
-	"\rhighest_epoch\x18\b \x01(\x04R\fhighestEpoch\"\xda\x01\n" +
+	"\rhighest_epoch\x18\b \x01(\x04R\fhighestEpoch\x12>\n" +
+	"\rgrantable_ttl\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\fgrantableTtl\"\xda\x01\n" +
 	"\x06Holder\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1f\n" +
@@ -1387,11 +1500,13 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x02 \x01(\x04R\trolloutId\x12\x1c\n" +
-	"\trejection\x18\x03 \x01(\tR\trejection\"\x96\x01\n" +
+	"\trejection\x18\x03 \x01(\tR\trejection\"\xe5\x01\n" +
 	"\bRecovery\x12\x1b\n" +
-	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12)\n" +
-	"\x10reported_routers\x18\x02 \x03(\tR\x0freportedRouters\x12B\n" +
-	"\fepoch_record\x18\x03 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecordB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12#\n" +
+	"\rsettled_nodes\x18\x02 \x03(\tR\fsettledNodes\x12B\n" +
+	"\fepoch_record\x18\x03 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12%\n" +
+	"\x0eregistry_index\x18\x04 \x01(\x04R\rregistryIndex\x12,\n" +
+	"\x12has_removed_router\x18\x05 \x01(\bR\x10hasRemovedRouterB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_log_proto_rawDescOnce sync.Once
@@ -1405,68 +1520,73 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_log_proto_rawDescData
 }
 
-var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Entry)(nil),               // 0: gulmora.control.v1.Entry
 	(*RenewLeases)(nil),         // 1: gulmora.control.v1.RenewLeases
-	(*ExpireLease)(nil),         // 2: gulmora.control.v1.ExpireLease
-	(*Commit)(nil),              // 3: gulmora.control.v1.Commit
-	(*BeginRelease)(nil),        // 4: gulmora.control.v1.BeginRelease
-	(*CancelRelease)(nil),       // 5: gulmora.control.v1.CancelRelease
-	(*Activate)(nil),            // 6: gulmora.control.v1.Activate
-	(*AssignWorkers)(nil),       // 7: gulmora.control.v1.AssignWorkers
-	(*EndBake)(nil),             // 8: gulmora.control.v1.EndBake
-	(*CompleteJoin)(nil),        // 9: gulmora.control.v1.CompleteJoin
-	(*Preload)(nil),             // 10: gulmora.control.v1.Preload
-	(*FinishRecovery)(nil),      // 11: gulmora.control.v1.FinishRecovery
-	(*RaiseClusterVersion)(nil), // 12: gulmora.control.v1.RaiseClusterVersion
-	(*Snapshot)(nil),            // 13: gulmora.control.v1.Snapshot
-	(*Holder)(nil),              // 14: gulmora.control.v1.Holder
-	(*CommandResult)(nil),       // 15: gulmora.control.v1.CommandResult
-	(*Recovery)(nil),            // 16: gulmora.control.v1.Recovery
-	nil,                         // 17: gulmora.control.v1.AssignWorkers.ChangesEntry
-	(*Action)(nil),              // 18: gulmora.control.v1.Action
-	(*Command)(nil),             // 19: gulmora.control.v1.Command
-	(*Renewal)(nil),             // 20: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil), // 21: google.protobuf.Duration
-	(*BakeEvidence)(nil),        // 22: gulmora.control.v1.BakeEvidence
-	(*DesiredState)(nil),        // 23: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),             // 24: gulmora.control.v1.Rollout
-	(*EpochRecord)(nil),         // 25: gulmora.control.v1.EpochRecord
+	(*SetTtlLimit)(nil),         // 2: gulmora.control.v1.SetTtlLimit
+	(*ExpireLease)(nil),         // 3: gulmora.control.v1.ExpireLease
+	(*Commit)(nil),              // 4: gulmora.control.v1.Commit
+	(*BeginRelease)(nil),        // 5: gulmora.control.v1.BeginRelease
+	(*CancelRelease)(nil),       // 6: gulmora.control.v1.CancelRelease
+	(*Activate)(nil),            // 7: gulmora.control.v1.Activate
+	(*AssignWorkers)(nil),       // 8: gulmora.control.v1.AssignWorkers
+	(*EndBake)(nil),             // 9: gulmora.control.v1.EndBake
+	(*CompleteJoin)(nil),        // 10: gulmora.control.v1.CompleteJoin
+	(*Preload)(nil),             // 11: gulmora.control.v1.Preload
+	(*FinishRecovery)(nil),      // 12: gulmora.control.v1.FinishRecovery
+	(*RaiseClusterVersion)(nil), // 13: gulmora.control.v1.RaiseClusterVersion
+	(*Snapshot)(nil),            // 14: gulmora.control.v1.Snapshot
+	(*Holder)(nil),              // 15: gulmora.control.v1.Holder
+	(*CommandResult)(nil),       // 16: gulmora.control.v1.CommandResult
+	(*Recovery)(nil),            // 17: gulmora.control.v1.Recovery
+	nil,                         // 18: gulmora.control.v1.AssignWorkers.ChangesEntry
+	(*Action)(nil),              // 19: gulmora.control.v1.Action
+	(*Command)(nil),             // 20: gulmora.control.v1.Command
+	(*Renewal)(nil),             // 21: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil), // 22: google.protobuf.Duration
+	(*BakeEvidence)(nil),        // 23: gulmora.control.v1.BakeEvidence
+	(*DesiredState)(nil),        // 24: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),             // 25: gulmora.control.v1.Rollout
+	(*EpochRecord)(nil),         // 26: gulmora.control.v1.EpochRecord
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
-	18, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
-	19, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
+	19, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
+	20, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
-	2,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
-	3,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
-	4,  // 5: gulmora.control.v1.Entry.begin_release:type_name -> gulmora.control.v1.BeginRelease
-	5,  // 6: gulmora.control.v1.Entry.cancel_release:type_name -> gulmora.control.v1.CancelRelease
-	6,  // 7: gulmora.control.v1.Entry.activate:type_name -> gulmora.control.v1.Activate
-	10, // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
-	11, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
-	7,  // 10: gulmora.control.v1.Entry.assign_workers:type_name -> gulmora.control.v1.AssignWorkers
-	8,  // 11: gulmora.control.v1.Entry.end_bake:type_name -> gulmora.control.v1.EndBake
-	9,  // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
-	12, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
-	20, // 14: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	21, // 15: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	17, // 16: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
-	22, // 17: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
-	23, // 18: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	14, // 19: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	24, // 20: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	15, // 21: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	21, // 22: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	16, // 23: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	20, // 24: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	21, // 25: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	25, // 26: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	3,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
+	4,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
+	5,  // 5: gulmora.control.v1.Entry.begin_release:type_name -> gulmora.control.v1.BeginRelease
+	6,  // 6: gulmora.control.v1.Entry.cancel_release:type_name -> gulmora.control.v1.CancelRelease
+	7,  // 7: gulmora.control.v1.Entry.activate:type_name -> gulmora.control.v1.Activate
+	11, // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
+	12, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
+	8,  // 10: gulmora.control.v1.Entry.assign_workers:type_name -> gulmora.control.v1.AssignWorkers
+	9,  // 11: gulmora.control.v1.Entry.end_bake:type_name -> gulmora.control.v1.EndBake
+	10, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
+	13, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
+	2,  // 14: gulmora.control.v1.Entry.set_ttl_limit:type_name -> gulmora.control.v1.SetTtlLimit
+	21, // 15: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	22, // 16: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	22, // 17: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
+	22, // 18: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
+	18, // 19: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
+	23, // 20: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	24, // 21: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	15, // 22: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	25, // 23: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	16, // 24: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	22, // 25: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	17, // 26: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	22, // 27: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
+	21, // 28: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	22, // 29: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	26, // 30: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -1477,6 +1597,7 @@ func file_gulmora_control_v1_log_proto_init() {
 	file_gulmora_control_v1_bake_proto_init()
 	file_gulmora_control_v1_command_proto_init()
 	file_gulmora_control_v1_desired_state_proto_init()
+	file_gulmora_control_v1_epoch_record_proto_init()
 	file_gulmora_control_v1_node_service_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()
 	file_gulmora_control_v1_log_proto_msgTypes[0].OneofWrappers = []any{
@@ -1493,6 +1614,7 @@ func file_gulmora_control_v1_log_proto_init() {
 		(*Entry_EndBake)(nil),
 		(*Entry_CompleteJoin)(nil),
 		(*Entry_RaiseClusterVersion)(nil),
+		(*Entry_SetTtlLimit)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1500,7 +1622,7 @@ func file_gulmora_control_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_log_proto_rawDesc), len(file_gulmora_control_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -154,69 +154,6 @@ func (x *Renewal) GetClusterVersion() uint32 {
 	return 0
 }
 
-// EpochRecord tells a recovering control group what its lost log may have committed.
-type EpochRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Upper bound on the epochs that the router and its workers have served.
-	HighestEpoch uint64 `protobuf:"varint,1,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
-	// The highest committed epoch that the router knows, and its version.
-	Epoch         uint64   `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Version       *Version `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EpochRecord) Reset() {
-	*x = EpochRecord{}
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EpochRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EpochRecord) ProtoMessage() {}
-
-func (x *EpochRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EpochRecord.ProtoReflect.Descriptor instead.
-func (*EpochRecord) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *EpochRecord) GetHighestEpoch() uint64 {
-	if x != nil {
-		return x.HighestEpoch
-	}
-	return 0
-}
-
-func (x *EpochRecord) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *EpochRecord) GetVersion() *Version {
-	if x != nil {
-		return x.Version
-	}
-	return nil
-}
-
 type RenewRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Renewal *Renewal               `protobuf:"bytes,1,opt,name=renewal,proto3" json:"renewal,omitempty"`
@@ -228,14 +165,21 @@ type RenewRequest struct {
 	// DesiredState.log_index of the caller's state.
 	StateIndex uint64 `protobuf:"varint,5,opt,name=state_index,json=stateIndex,proto3" json:"state_index,omitempty"`
 	// The caller's estimate of its network round trip to the leader.
-	RoundTrip     *durationpb.Duration `protobuf:"bytes,6,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	RoundTrip *durationpb.Duration `protobuf:"bytes,6,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// TtlLimit.log_index of the record on the caller's disk.
+	PersistedTtlLimitIndex uint64 `protobuf:"varint,20,opt,name=persisted_ttl_limit_index,json=persistedTtlLimitIndex,proto3" json:"persisted_ttl_limit_index,omitempty"`
+	// Set only while the control group is recovering: EpochRecord.registry.
+	RecordedRegistry *Registry `protobuf:"bytes,21,opt,name=recorded_registry,json=recordedRegistry,proto3" json:"recorded_registry,omitempty"`
+	// Set only while the control group is recovering: this incarnation has received
+	// a grant, so its record is complete even if its disk was erased or restored.
+	HasHeldLease  bool `protobuf:"varint,22,opt,name=has_held_lease,json=hasHeldLease,proto3" json:"has_held_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +191,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +204,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{2}
+	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *RenewRequest) GetRenewal() *Renewal {
@@ -305,6 +249,27 @@ func (x *RenewRequest) GetRoundTrip() *durationpb.Duration {
 	return nil
 }
 
+func (x *RenewRequest) GetPersistedTtlLimitIndex() uint64 {
+	if x != nil {
+		return x.PersistedTtlLimitIndex
+	}
+	return 0
+}
+
+func (x *RenewRequest) GetRecordedRegistry() *Registry {
+	if x != nil {
+		return x.RecordedRegistry
+	}
+	return nil
+}
+
+func (x *RenewRequest) GetHasHeldLease() bool {
+	if x != nil {
+		return x.HasHeldLease
+	}
+	return false
+}
+
 type RenewResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -329,7 +294,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +306,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +319,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RenewResponse) GetIncarnation() uint64 {
@@ -438,7 +403,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +415,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +428,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Grant) GetExpiry() *durationpb.Duration {
@@ -499,13 +464,15 @@ type WatchRequest struct {
 	// Registry.log_index of the caller's registry.
 	RegistryIndex uint64  `protobuf:"varint,1,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
 	Binary        *Binary `protobuf:"bytes,15,opt,name=binary,proto3" json:"binary,omitempty"`
+	// The record on the disk of a worker that no router reports.
+	EpochRecord   *EpochRecord `protobuf:"bytes,20,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +484,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +497,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{5}
+	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WatchRequest) GetRegistryIndex() uint64 {
@@ -543,6 +510,13 @@ func (x *WatchRequest) GetRegistryIndex() uint64 {
 func (x *WatchRequest) GetBinary() *Binary {
 	if x != nil {
 		return x.Binary
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetEpochRecord() *EpochRecord {
+	if x != nil {
+		return x.EpochRecord
 	}
 	return nil
 }
@@ -560,7 +534,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +546,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +559,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{6}
+	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchResponse) GetDesiredState() *DesiredState {
@@ -613,7 +587,7 @@ var File_gulmora_control_v1_node_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\n" +
-	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/report.proto\"\xce\x03\n" +
+	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/report.proto\"\xce\x03\n" +
 	"\aRenewal\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -627,11 +601,7 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x0frelease_attempt\x18\t \x01(\rR\x0ereleaseAttempt\x12\x18\n" +
 	"\arelease\x18\a \x01(\bR\arelease\x12B\n" +
 	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x7f\n" +
-	"\vEpochRecord\x12#\n" +
-	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
-	"\aversion\x18\x03 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\"\xa2\x02\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\xce\x03\n" +
 	"\fRenewRequest\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1e.gulmora.control.v1.SiteReportR\x06report\x12!\n" +
@@ -640,7 +610,10 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\vstate_index\x18\x05 \x01(\x04R\n" +
 	"stateIndex\x128\n" +
 	"\n" +
-	"round_trip\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\troundTrip\"\xac\x03\n" +
+	"round_trip\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x129\n" +
+	"\x19persisted_ttl_limit_index\x18\x14 \x01(\x04R\x16persistedTtlLimitIndex\x12I\n" +
+	"\x11recorded_registry\x18\x15 \x01(\v2\x1c.gulmora.control.v1.RegistryR\x10recordedRegistry\x12$\n" +
+	"\x0ehas_held_lease\x18\x16 \x01(\bR\fhasHeldLease\"\xac\x03\n" +
 	"\rRenewResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -656,10 +629,11 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x0fprevious_expiry\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0epreviousExpiry\x128\n" +
 	"\n" +
 	"not_before\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tnotBefore\x12>\n" +
-	"\rpause_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"i\n" +
+	"\rpause_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"\xad\x01\n" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x122\n" +
-	"\x06binary\x18\x0f \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\"\x82\x01\n" +
+	"\x06binary\x18\x0f \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\x12B\n" +
+	"\fepoch_record\x18\x14 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\"\x82\x01\n" +
 	"\rWatchResponse\x12E\n" +
 	"\rdesired_state\x18\x01 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -680,48 +654,49 @@ func file_gulmora_control_v1_node_service_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_node_service_proto_rawDescData
 }
 
-var file_gulmora_control_v1_node_service_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_gulmora_control_v1_node_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_gulmora_control_v1_node_service_proto_goTypes = []any{
 	(*Renewal)(nil),             // 0: gulmora.control.v1.Renewal
-	(*EpochRecord)(nil),         // 1: gulmora.control.v1.EpochRecord
-	(*RenewRequest)(nil),        // 2: gulmora.control.v1.RenewRequest
-	(*RenewResponse)(nil),       // 3: gulmora.control.v1.RenewResponse
-	(*Grant)(nil),               // 4: gulmora.control.v1.Grant
-	(*WatchRequest)(nil),        // 5: gulmora.control.v1.WatchRequest
-	(*WatchResponse)(nil),       // 6: gulmora.control.v1.WatchResponse
-	(*SiteCapacity)(nil),        // 7: gulmora.control.v1.SiteCapacity
-	(*Version)(nil),             // 8: gulmora.control.v1.Version
-	(*SiteReport)(nil),          // 9: gulmora.control.v1.SiteReport
-	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
+	(*RenewRequest)(nil),        // 1: gulmora.control.v1.RenewRequest
+	(*RenewResponse)(nil),       // 2: gulmora.control.v1.RenewResponse
+	(*Grant)(nil),               // 3: gulmora.control.v1.Grant
+	(*WatchRequest)(nil),        // 4: gulmora.control.v1.WatchRequest
+	(*WatchResponse)(nil),       // 5: gulmora.control.v1.WatchResponse
+	(*SiteCapacity)(nil),        // 6: gulmora.control.v1.SiteCapacity
+	(*EpochRecord)(nil),         // 7: gulmora.control.v1.EpochRecord
+	(*SiteReport)(nil),          // 8: gulmora.control.v1.SiteReport
+	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
+	(*Registry)(nil),            // 10: gulmora.control.v1.Registry
 	(*DesiredState)(nil),        // 11: gulmora.control.v1.DesiredState
 	(*Binary)(nil),              // 12: gulmora.control.v1.Binary
 }
 var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
-	7,  // 0: gulmora.control.v1.Renewal.capacity:type_name -> gulmora.control.v1.SiteCapacity
-	1,  // 1: gulmora.control.v1.Renewal.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	8,  // 2: gulmora.control.v1.EpochRecord.version:type_name -> gulmora.control.v1.Version
-	0,  // 3: gulmora.control.v1.RenewRequest.renewal:type_name -> gulmora.control.v1.Renewal
-	9,  // 4: gulmora.control.v1.RenewRequest.report:type_name -> gulmora.control.v1.SiteReport
-	10, // 5: gulmora.control.v1.RenewRequest.round_trip:type_name -> google.protobuf.Duration
+	6,  // 0: gulmora.control.v1.Renewal.capacity:type_name -> gulmora.control.v1.SiteCapacity
+	7,  // 1: gulmora.control.v1.Renewal.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	0,  // 2: gulmora.control.v1.RenewRequest.renewal:type_name -> gulmora.control.v1.Renewal
+	8,  // 3: gulmora.control.v1.RenewRequest.report:type_name -> gulmora.control.v1.SiteReport
+	9,  // 4: gulmora.control.v1.RenewRequest.round_trip:type_name -> google.protobuf.Duration
+	10, // 5: gulmora.control.v1.RenewRequest.recorded_registry:type_name -> gulmora.control.v1.Registry
 	11, // 6: gulmora.control.v1.RenewResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	4,  // 7: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
-	10, // 8: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
-	10, // 9: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
-	10, // 10: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
-	10, // 11: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
-	10, // 12: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
-	10, // 13: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
+	3,  // 7: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
+	9,  // 8: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
+	9,  // 9: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
+	9,  // 10: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
+	9,  // 11: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
+	9,  // 12: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
+	9,  // 13: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
 	12, // 14: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
-	11, // 15: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	2,  // 16: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
-	5,  // 17: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
-	3,  // 18: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
-	6,  // 19: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
-	18, // [18:20] is the sub-list for method output_type
-	16, // [16:18] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 15: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	11, // 16: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	1,  // 17: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
+	4,  // 18: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
+	2,  // 19: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
+	5,  // 20: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
+	19, // [19:21] is the sub-list for method output_type
+	17, // [17:19] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_node_service_proto_init() }
@@ -730,6 +705,7 @@ func file_gulmora_control_v1_node_service_proto_init() {
 		return
 	}
 	file_gulmora_control_v1_desired_state_proto_init()
+	file_gulmora_control_v1_epoch_record_proto_init()
 	file_gulmora_control_v1_report_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -737,7 +713,7 @@ func file_gulmora_control_v1_node_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_node_service_proto_rawDesc), len(file_gulmora_control_v1_node_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

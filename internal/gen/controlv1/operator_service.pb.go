@@ -335,8 +335,10 @@ type Status struct {
 	// What recovery from an override or a restore waits for, otherwise empty.
 	Recovery       string `protobuf:"bytes,11,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	ClusterVersion uint32 `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why leases are shorter than the leader's lease_ttl, otherwise empty.
+	LeaseTtlWarning string `protobuf:"bytes,21,opt,name=lease_ttl_warning,json=leaseTtlWarning,proto3" json:"lease_ttl_warning,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -451,6 +453,13 @@ func (x *Status) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Status) GetLeaseTtlWarning() string {
+	if x != nil {
+		return x.LeaseTtlWarning
+	}
+	return ""
 }
 
 // SiteStatus describes a site. Slots and bytes refer to the target version, or
@@ -840,7 +849,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xfd\x03\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xa9\x04\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -854,7 +863,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x05nodes\x18\n" +
 	" \x03(\v2\x1e.gulmora.control.v1.NodeStatusR\x05nodes\x12\x1a\n" +
 	"\brecovery\x18\v \x01(\tR\brecovery\x12'\n" +
-	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\"\xf3\x05\n" +
+	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x12*\n" +
+	"\x11lease_ttl_warning\x18\x15 \x01(\tR\x0fleaseTtlWarning\"\xf3\x05\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -97,8 +97,10 @@ type WorkerReport struct {
 	// remaining streams, so the gate counts it like a single-resident one.
 	RetainsPrevious bool    `protobuf:"varint,12,opt,name=retains_previous,json=retainsPrevious,proto3" json:"retains_previous,omitempty"`
 	Binary          *Binary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The record on the worker's disk.
+	EpochRecord   *EpochRecord `protobuf:"bytes,21,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerReport) Reset() {
@@ -169,6 +171,13 @@ func (x *WorkerReport) GetRetainsPrevious() bool {
 func (x *WorkerReport) GetBinary() *Binary {
 	if x != nil {
 		return x.Binary
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetEpochRecord() *EpochRecord {
+	if x != nil {
+		return x.EpochRecord
 	}
 	return nil
 }
@@ -617,14 +626,15 @@ var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\"\x8e\x02\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\"\xd2\x02\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
 	"\x0fsingle_resident\x18\x03 \x01(\bR\x0esingleResident\x12#\n" +
 	"\rhighest_epoch\x18\x04 \x01(\x04R\fhighestEpoch\x12)\n" +
 	"\x10retains_previous\x18\f \x01(\bR\x0fretainsPrevious\x122\n" +
-	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\"\xa7\x02\n" +
+	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\x12B\n" +
+	"\fepoch_record\x18\x15 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\"\xa7\x02\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -695,24 +705,26 @@ var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(*SiteCapacity)(nil),        // 6: gulmora.control.v1.SiteCapacity
 	(*Binary)(nil),              // 7: gulmora.control.v1.Binary
 	nil,                         // 8: gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
-	(*EpochSamples)(nil),        // 10: gulmora.control.v1.EpochSamples
+	(*EpochRecord)(nil),         // 9: gulmora.control.v1.EpochRecord
+	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
+	(*EpochSamples)(nil),        // 11: gulmora.control.v1.EpochSamples
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
 	7,  // 1: gulmora.control.v1.WorkerReport.binary:type_name -> gulmora.control.v1.Binary
-	0,  // 2: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
-	9,  // 3: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
-	1,  // 4: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
-	8,  // 5: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	4,  // 6: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
-	10, // 7: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	5,  // 8: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 2: gulmora.control.v1.WorkerReport.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	0,  // 3: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
+	10, // 4: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
+	1,  // 5: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
+	8,  // 6: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	4,  // 7: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
+	11, // 8: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	5,  // 9: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }
@@ -721,6 +733,7 @@ func file_gulmora_control_v1_report_proto_init() {
 		return
 	}
 	file_gulmora_control_v1_bake_proto_init()
+	file_gulmora_control_v1_epoch_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

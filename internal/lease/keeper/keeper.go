@@ -17,6 +17,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
+	"github.com/gulmora/gulmora/internal/lease/epochfile"
 	"github.com/gulmora/gulmora/internal/node"
 )
 
@@ -47,7 +48,7 @@ type Keeper struct {
 
 	// Run's goroutine owns the remaining fields.
 	holder       *lease.Holder
-	epochFile    *epochFile
+	records      *recordWriter
 	reports      reportFilter
 	release      releaseScheduler
 	desired      *controlv1.DesiredState // The last argument of OnDesiredState.
@@ -64,7 +65,7 @@ type renewalResult struct {
 
 // New returns a keeper that has no lease until Run obtains one.
 func New(router *node.Node, callbacks Callbacks) (*Keeper, error) {
-	file, err := openEpochFile(router.Config.DataDir, router.Logger)
+	file, err := epochfile.Open(router.Config.DataDir, router.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -74,8 +75,8 @@ func New(router *node.Node, callbacks Callbacks) (*Keeper, error) {
 		client:        client.New(router.Dialer, router.Config.Controls),
 		callbacks:     callbacks,
 		reportChanged: wakeup.NewSignal(),
-		holder:        lease.NewHolder(router.Identity.Name, router.Identity.Site, router.Incarnation, file.record),
-		epochFile:     file,
+		holder:        lease.NewHolder(router.Identity.Name, router.Identity.Site, router.Incarnation, file.GetRecord()),
+		records:       &recordWriter{file: file, logger: router.Logger},
 		lapseCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "gulmora_router_lease_lapses_total",
 			Help: "Times that the router's lease expired.",
@@ -97,7 +98,7 @@ func (k *Keeper) NotifyReportChanged() {
 
 // Run renews the lease until ctx ends. It then stops admission, releases the lease and returns nil.
 func (k *Keeper) Run(ctx context.Context) error {
-	defer k.epochFile.close()
+	defer k.records.close()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	updates := make(chan *controlv1.WatchResponse)
@@ -133,6 +134,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 func (k *Keeper) newRequest() *controlv1.RenewRequest {
 	request := k.holder.NewRequest(k.node.Clock.Now(), k.callbacks.SampleReport())
 	request.RoundTrip = durationpb.New(k.release.getRoundTrip())
+	request.PersistedTtlLimitIndex = k.records.file.GetRecord().GetTtlLimit().GetLogIndex()
 	k.reports.omitKnownWorkers(request, time.Now())
 	return request
 }
@@ -176,7 +178,7 @@ func (k *Keeper) publishLease() {
 	if desired := k.holder.GetDesiredState(); desired != k.desired {
 		k.desired = desired
 		k.callbacks.OnDesiredState(desired)
-		k.epochFile.save(k.holder.GetEpochRecord())
+		k.records.save(k.holder.GetEpochRecord())
 		k.node.Logger.Info("desired state received", "log_index", desired.GetLogIndex(), "epoch", desired.GetEpoch(),
 			"phase", controlapi.FormatEnum(desired.GetPhase()), "target", desired.GetTarget().GetName())
 	}

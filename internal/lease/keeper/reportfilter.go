@@ -22,7 +22,8 @@ type reportFilter struct {
 // omitKnownWorkers removes the worker reports from request, unless the leader needs them.
 func (f *reportFilter) omitKnownWorkers(request *controlv1.RenewRequest, now time.Time) {
 	hash := hashWorkers(request.GetReport().GetWorkers())
-	if hash == f.leaderHash || now.Sub(f.sentAt) < minWorkerReportInterval {
+	isRecovering := request.GetRenewal().GetEpochRecord() != nil
+	if !isRecovering && (hash == f.leaderHash || now.Sub(f.sentAt) < minWorkerReportInterval) {
 		request.Report.Workers = nil
 		return
 	}

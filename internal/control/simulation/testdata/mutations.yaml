@@ -7,7 +7,7 @@
   edits:
     - file: control/leader/renewals.go
       old: "batch.Renewals = append("
-      new: "renewal.reply(s.newRenewResponse(renewal, 0), nil); batch.Renewals = append("
+      new: "renewal.reply(s.newRenewResponse(renewal, 0, ttl), nil); batch.Renewals = append("
 - name: holders-keyed-by-name
   rule: Holders are keyed by process incarnation.
   edits:
@@ -160,14 +160,14 @@
   rule: The fence is the commit's time plus the longest outstanding TTL.
   edits:
     - file: control/state/cutover.go
-      old: "durationpb.New(t.getLongestTTL())"
-      new: "durationpb.New(t.getLongestTTL() / 2)"
+      old: "durationpb.New(t.GetLongestTTL())"
+      new: "durationpb.New(t.GetLongestTTL() / 2)"
 - name: previous-epoch-past-fence
   rule: A grant allows the previous epoch only until the fence.
   edits:
     - file: control/leader/renewals.go
-      old: "min(l.fence.GetRemaining(receivedAt), l.config.LeaseTTL)"
-      new: "l.config.LeaseTTL"
+      old: "min(l.fence.GetRemaining(receivedAt), ttl)"
+      new: "ttl"
 - name: first-byte-not-held
   rule: The new epoch's first byte is held until the latest estimate of the fence.
   edits:
@@ -409,14 +409,14 @@
   rule: After an override, nothing is granted for one TTL.
   edits:
     - file: control/leader/recovery.go
-      old: "s.getRecoveryWait(s.now) > 0 || "
+      old: "s.getLeaseWait(s.now) <= 0 && "
       new: ""
 - name: epoch-records-ignored
   rule: The epoch after an override is above every persisted one.
   edits:
     - file: control/state/recovery.go
-      old: "max(newest.GetHighestEpoch(), reported.GetHighestEpoch())"
-      new: "newest.GetHighestEpoch()"
+      old: "max(known.GetHighestEpoch(), reported.GetHighestEpoch())"
+      new: "known.GetHighestEpoch()"
 
 # Code that the simulation does not run. The named unit test must fail instead.
 - name: silent-workers-reported
