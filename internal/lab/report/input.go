@@ -9,6 +9,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/checker"
+	"github.com/gulmora/gulmora/internal/model/relay/mincut"
 )
 
 // Input describes one run. Its YAML form is the run file of `lab check`.
@@ -59,10 +60,10 @@ type Rollout struct {
 	ReplicatedAt time.Time     `yaml:"replicated_at"`
 	NewBytes     units.Bytes   `yaml:"new_bytes"`
 	LoadTime     time.Duration `yaml:"load_time"`
-	// MinimumCut is computed from Network if it is 0.
-	MinimumCut units.Bandwidth    `yaml:"minimum_cut"`
-	Network    Network            `yaml:"-"`
-	Expect     RolloutExpectation `yaml:"expect"`
+	// MinimumCut replaces NetworkPhases, which is empty for a cluster outside the lab.
+	MinimumCut    units.Bandwidth    `yaml:"minimum_cut"`
+	NetworkPhases []mincut.Phase     `yaml:"-"`
+	Expect        RolloutExpectation `yaml:"expect"`
 }
 
 // Window is an interval with its own figures and limits.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/checker"
+	"github.com/gulmora/gulmora/internal/model/relay/mincut"
 )
 
 const reportFormatVersion = 1
@@ -103,18 +104,20 @@ func Build(ctx context.Context, input Input) (*Report, error) {
 
 func (r *Report) addRollouts(rollouts []Rollout) {
 	for _, rollout := range rollouts {
-		result := measureRollout(rollout, r.listSites(rollout.Network), r.summary.Evidence)
+		result := measureRollout(rollout, r.listSites(rollout.NetworkPhases), r.summary.Evidence)
 		result.Exposure, result.Return = r.summary.measureExposure(rollout), r.summary.measureReturn(rollout)
 		r.Rollouts = append(r.Rollouts, result)
 		r.Expectations = append(r.Expectations, rollout.Expect.evaluate(result)...)
 	}
 }
 
-// listSites returns the sites of network and those that received an attempt.
-func (r *Report) listSites(network Network) []core.SiteName {
+// listSites returns the sites of phases and those that received an attempt.
+func (r *Report) listSites(phases []mincut.Phase) []core.SiteName {
 	sites := slices.Collect(maps.Keys(r.summary.Evidence.Seconds))
-	for _, site := range network.Sites {
-		sites = append(sites, site.Name)
+	for _, phase := range phases {
+		for _, site := range phase.Network.Sites {
+			sites = append(sites, site.Name)
+		}
 	}
 	slices.Sort(sites)
 	return slices.Compact(sites)

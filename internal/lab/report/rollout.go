@@ -11,6 +11,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/lab/history"
+	"github.com/gulmora/gulmora/internal/model/relay/mincut"
 )
 
 // Outcome is a rollout's last state, or the state that a scenario expects.
@@ -110,11 +111,10 @@ func measureRollout(rollout Rollout, allSites []core.SiteName, evidence *checker
 	result := RolloutResult{
 		Version: rollout.Version, IsRollback: rollout.IsRollback, Start: rollout.Start,
 		Epoch: rollout.Epoch, Outcome: rollout.Outcome, Reason: rollout.Reason, WaveCount: rollout.WaveCount, NewBytes: rollout.NewBytes,
-		MinimumCut: cmp.Or(rollout.MinimumCut, rollout.Network.ComputeMinimumCut(requiredSites)),
+		MinimumCut: rollout.MinimumCut, Floor: rollout.computeFloor(rollout.NewBytes, requiredSites),
 	}
-	result.Floor = toSeconds(rollout.LoadTime)
-	if result.MinimumCut > 0 {
-		result.Floor += Seconds(float64(rollout.NewBytes) / float64(result.MinimumCut))
+	if len(rollout.NetworkPhases) > 0 {
+		result.MinimumCut = rollout.NetworkPhases[0].Network.ComputeMinimumCut(requiredSites)
 	}
 	if !rollout.ReplicatedAt.IsZero() {
 		result.ReplicationTime = toSeconds(rollout.ReplicatedAt.Sub(rollout.Start))
@@ -142,6 +142,14 @@ func measureRollout(rollout Rollout, allSites []core.SiteName, evidence *checker
 		result.FloorRatio = float64(result.Time / result.Floor)
 	}
 	return result
+}
+
+// computeFloor returns the shortest time to transfer size to requiredSites and load it.
+func (r Rollout) computeFloor(size units.Bytes, requiredSites []core.SiteName) Seconds {
+	if r.MinimumCut > 0 {
+		return toSeconds(r.LoadTime) + Seconds(float64(size)/float64(r.MinimumCut))
+	}
+	return toSeconds(r.LoadTime + mincut.ComputeTransferTime(r.NetworkPhases, size, requiredSites))
 }
 
 // measureSiteTimes accepts a higher epoch too, because promise 2 forbids a site to

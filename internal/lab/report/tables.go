@@ -216,10 +216,11 @@ func (r *Report) buildLinkTable() table {
 	if len(r.Links) == 0 {
 		return section
 	}
-	totals := map[Link]units.Bytes{}
+	type sitePair struct{ from, to core.SiteName }
+	totals := map[sitePair]units.Bytes{}
 	var sites []core.SiteName
 	for _, link := range r.Links {
-		for _, key := range []Link{{link.From, link.To}, {link.From, allSites}, {allSites, link.To}, {allSites, allSites}} {
+		for _, key := range []sitePair{{link.From, link.To}, {link.From, allSites}, {allSites, link.To}, {allSites, allSites}} {
 			totals[key] += link.Bytes
 		}
 		sites = append(sites, link.From, link.To)
@@ -230,7 +231,7 @@ func (r *Report) buildLinkTable() table {
 		section.Rows[0] = append(section.Rows[0], string(from))
 		row := []any{from}
 		for _, to := range sites {
-			row = append(row, fmt.Sprintf("%.1f", float64(totals[Link{from, to}])/float64(units.MB)))
+			row = append(row, fmt.Sprintf("%.1f", float64(totals[sitePair{from, to}])/float64(units.MB)))
 		}
 		section.addRow(row...)
 	}

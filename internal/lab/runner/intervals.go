@@ -36,14 +36,9 @@ func listOutages(faults []*faultRecord) []checker.SiteInterval {
 // listIsolations returns when the injected faults left a site without a path to
 // any majority of the control nodes. It does not consult the system under test.
 func listIsolations(faults []*faultRecord, sites []core.SiteName, controls []clusterfile.Node) []checker.SiteInterval {
-	var changes []time.Time
-	for _, record := range faults {
-		changes = append(changes, record.from, record.to)
-	}
-	slices.SortFunc(changes, time.Time.Compare)
 	var isolations []checker.SiteInterval
 	openIndexes := make(map[core.SiteName]int)
-	for _, instant := range slices.DeleteFunc(changes, time.Time.IsZero) {
+	for _, instant := range listFaultChanges(faults) {
 		active := selectActiveFaults(faults, instant)
 		for _, site := range sites {
 			index, wasIsolated := openIndexes[site]
@@ -58,6 +53,16 @@ func listIsolations(faults []*faultRecord, sites []core.SiteName, controls []clu
 		}
 	}
 	return isolations
+}
+
+// listFaultChanges returns, in ascending order, when a fault began or ended.
+func listFaultChanges(faults []*faultRecord) []time.Time {
+	var changes []time.Time
+	for _, record := range faults {
+		changes = append(changes, record.from, record.to)
+	}
+	slices.SortFunc(changes, time.Time.Compare)
+	return slices.DeleteFunc(changes, time.Time.IsZero)
 }
 
 // faultSet is the faults in effect at one instant.
