@@ -20,10 +20,16 @@ const (
 	CohortCount = ClientCohortCount + 1
 )
 
-// SelectCohort returns the cohort of a client ID. Routers of all releases must
-// agree on it, or a client's epoch could decrease.
-func SelectCohort(clientID string) Cohort {
-	return 1 + Cohort(xxhash.Sum64String(clientID)%ClientCohortCount)
+// HashClientID never returns 0. Routers of all releases must agree on it and on
+// SelectCohort, or a client's epoch could decrease.
+func HashClientID(clientID string) uint64 { return max(xxhash.Sum64String(clientID), 1) }
+
+// SelectCohort returns the cohort of a result of HashClientID, or DefaultCohort for 0.
+func SelectCohort(clientHash uint64) Cohort {
+	if clientHash == 0 {
+		return DefaultCohort
+	}
+	return 1 + Cohort(clientHash>>56)
 }
 
 // CohortSet is a bitmap of cohorts. The zero value is empty.

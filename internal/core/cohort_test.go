@@ -14,7 +14,7 @@ import (
 func TestClientIDsSpreadOverAllCohortsButTheDefault(t *testing.T) {
 	var clientCounts [core.CohortCount]int
 	for index := range 1000 * core.ClientCohortCount {
-		clientCounts[core.SelectCohort(fmt.Sprint("user-", index))]++
+		clientCounts[core.SelectCohort(core.HashClientID(fmt.Sprint("user-", index)))]++
 	}
 	require.Zero(t, clientCounts[core.DefaultCohort])
 	require.Greater(t, slices.Min(clientCounts[1:]), 850)
@@ -23,7 +23,7 @@ func TestClientIDsSpreadOverAllCohortsButTheDefault(t *testing.T) {
 
 func TestCohortHashIsStable(t *testing.T) {
 	// XXH64 of "a" is 0xd24ec4f1a98c6e5b.
-	require.Equal(t, core.Cohort(1+0x5b), core.SelectCohort("a"))
+	require.Equal(t, core.Cohort(1+0xd2), core.SelectCohort(core.HashClientID("a")))
 }
 
 func TestCohortSetSurvivesEncoding(t *testing.T) {

@@ -229,8 +229,6 @@ type Request struct {
 	MinEpoch uint64 `protobuf:"varint,10,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
 	// Between routers only: the hash of the conversation prefix.
 	AffinityKey uint64 `protobuf:"varint,11,opt,name=affinity_key,json=affinityKey,proto3" json:"affinity_key,omitempty"`
-	// Between routers only: the core.Cohort that selects the epoch.
-	Cohort uint32 `protobuf:"varint,30,opt,name=cohort,proto3" json:"cohort,omitempty"`
 	// The client receives nothing before the end, so tokens after the first may
 	// be sent late and together.
 	AllowsTokenDelay bool `protobuf:"varint,12,opt,name=allows_token_delay,json=allowsTokenDelay,proto3" json:"allows_token_delay,omitempty"`
@@ -362,13 +360,6 @@ func (x *Request) GetMinEpoch() uint64 {
 func (x *Request) GetAffinityKey() uint64 {
 	if x != nil {
 		return x.AffinityKey
-	}
-	return 0
-}
-
-func (x *Request) GetCohort() uint32 {
-	if x != nil {
-		return x.Cohort
 	}
 	return 0
 }
@@ -763,7 +754,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xbf\x06\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xa7\x06\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -779,8 +770,7 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"traceState\x12\x1b\n" +
 	"\tmin_epoch\x18\n" +
 	" \x01(\x04R\bminEpoch\x12!\n" +
-	"\faffinity_key\x18\v \x01(\x04R\vaffinityKey\x12\x16\n" +
-	"\x06cohort\x18\x1e \x01(\rR\x06cohort\x12,\n" +
+	"\faffinity_key\x18\v \x01(\x04R\vaffinityKey\x12,\n" +
 	"\x12allows_token_delay\x18\f \x01(\bR\x10allowsTokenDelay\x12\x1f\n" +
 	"\vresponse_id\x18\r \x01(\tR\n" +
 	"responseId\x12\x1d\n" +
