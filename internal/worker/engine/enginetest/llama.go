@@ -3,7 +3,6 @@ package enginetest
 import (
 	"fmt"
 	"math/rand/v2"
-	"os/exec"
 	"testing"
 )
 
@@ -36,12 +35,8 @@ const LlamaSlotCount = 4
 // test if the program is not installed.
 func GetLlamaCommand(test testing.TB) []string {
 	test.Helper()
-	path, err := exec.LookPath("llama-server")
-	if err != nil {
-		test.Skip("llama-server is not on PATH; see docs/engines.md")
-	}
 	return []string{
-		path, "--model", "{directory}/" + LlamaModelFile, "--alias", "{model}", "--host", "127.0.0.1", "--port", "{port}",
+		findProgram(test, "llama-server"), "--model", "{directory}/" + LlamaModelFile, "--alias", "{model}", "--host", "127.0.0.1", "--port", "{port}",
 		"--offline", "--no-mmap", "--chat-template", "chatml", "--threads", "1",
 		"--parallel", fmt.Sprint(LlamaSlotCount), "--ctx-size", fmt.Sprint(contextLength),
 	}

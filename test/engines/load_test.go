@@ -1,5 +1,4 @@
-// Package llama tests a cluster of real processes whose engine is llama-server.
-package llama
+package engines
 
 import (
 	"context"
@@ -8,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,12 +15,8 @@ import (
 	"github.com/openai/openai-go/v3/option"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
-	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
-	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
 const (
@@ -35,33 +29,6 @@ var responsePatterns = map[int]*regexp.Regexp{1: compilePattern(1), 2: compilePa
 
 func compilePattern(modelSeed int) *regexp.Regexp {
 	return regexp.MustCompile(fmt.Sprintf(`^( ?m%dw\d+){%d}$`, modelSeed, responseTokenCount))
-}
-
-// startLab pushes the models v1 and v2, and rolls out v1.
-func startLab(t *testing.T, residentVersionLimit int) (*labtest.Lab, []openai.Client) {
-	fleet := labtest.NewTopology()
-	fleet.SlotCount = enginetest.LlamaSlotCount
-	fleet.Settings = topology.Settings{
-		core.RoleControl: yamlfile.Settings{}.With("stall_timeout", "2s"),
-		core.RoleWorker: yamlfile.Settings{}.
-			With("resident_version_limit", residentVersionLimit).
-			With("engine.type", "openai").
-			With("engine.openai.command", enginetest.GetLlamaCommand(t)),
-	}
-	lab := labtest.Start(t, labtest.Options{Topology: fleet, KeepEmpty: true})
-	for _, seed := range []uint64{1, 2} {
-		lab.Run(t, "model", "push", enginetest.GenerateLlamaModel(seed).WriteDirectory(t), "--name", fmt.Sprint("v", seed))
-	}
-	lab.Run(t, "rollout", "start", "v1")
-	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
-	defer cancel()
-	_, err := lab.Operator.WaitUntilCurrent(ctx, lab.File.Nodes)
-	require.NoError(t, err)
-	var clients []openai.Client
-	for _, router := range lab.File.NodesWithRole(core.RoleRouter) {
-		clients = append(clients, openai.NewClient(option.WithBaseURL(router.URL+"/v1"), option.WithAPIKey(lab.File.APIKey), option.WithMaxRetries(0)))
-	}
-	return lab, clients
 }
 
 func newChat(tokenCount int64) openai.ChatCompletionNewParams {
@@ -140,48 +107,4 @@ func startLoad(t *testing.T, clients []openai.Client) (waitForResponses func(epo
 		expected := observed.addResponses(epoch, 0) + responsesPerEpoch
 		require.Eventually(t, func() bool { return t.Failed() || observed.addResponses(epoch, 0) >= expected }, labtest.Timeout, 10*time.Millisecond)
 	}
-}
-
-func TestRolloutAndRollbackUnderLoad(t *testing.T) {
-	for _, limit := range []int{2, 1} {
-		t.Run(fmt.Sprint("resident_version_limit=", limit), func(t *testing.T) {
-			lab, clients := startLab(t, limit)
-			waitForResponses := startLoad(t, clients)
-			waitForResponses(1)
-			lab.Run(t, "rollout", "start", "v2")
-			waitForResponses(2)
-			lab.Run(t, "rollout", "undo")
-			waitForResponses(3)
-		})
-	}
-}
-
-func TestPreloadOfAnInvalidModelFailsNoRequest(t *testing.T) {
-	lab, clients := startLab(t, 1)
-	lab.Run(t, "model", "push", enginetest.Files{enginetest.LlamaModelFile: []byte("not a model")}.WriteDirectory(t), "--name", "invalid")
-	waitForResponses := startLoad(t, clients)
-	lab.Run(t, "rollout", "start", "invalid", "--detach")
-	for deadline := time.Now().Add(labtest.Timeout); !strings.Contains(lab.Run(t, "rollout", "status"), "engine process ended"); {
-		require.True(t, time.Now().Before(deadline), "rollout status does not quote the engine's error")
-		waitForResponses(1)
-	}
-	waitForResponses(1)
-	lab.Run(t, "rollout", "abort")
-	waitForResponses(1)
-}
-
-func TestInterruptedStreamEndsWithTheErrorEvent(t *testing.T) {
-	lab, clients := startLab(t, 2)
-	var response *http.Response
-	stream := clients[0].Chat.Completions.NewStreaming(t.Context(), newChat(8000), option.WithResponseInto(&response))
-	defer stream.Close()
-	require.True(t, stream.Next(), stream.Err())
-	// The other site has the version loaded, but cannot continue the stream exactly.
-	for _, worker := range []string{"-worker1", "-worker2"} {
-		lab.Run(t, "lab", "fault", "kill", response.Header.Get("Gulmora-Site")+worker)
-	}
-	for stream.Next() {
-		require.Empty(t, stream.Current().Choices[0].FinishReason)
-	}
-	require.ErrorContains(t, stream.Err(), "cannot resume")
 }

@@ -1,0 +1,61 @@
+package engines
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/openai/openai-go/v3/option"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/lab/labtest"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+)
+
+func TestRolloutAndRollbackUnderLoadOnRealServers(t *testing.T) {
+	enginetest.RunOnRealServers(t, func(t *testing.T, server enginetest.Server) {
+		for _, limit := range []int{2, 1} {
+			t.Run(fmt.Sprint("resident_version_limit=", limit), func(t *testing.T) {
+				lab := startFleet(t, fleetOptions{server: server, residentVersionLimit: limit})
+				waitForResponses := startLoad(t, lab.clients)
+				waitForResponses(1)
+				lab.Run(t, "rollout", "start", "v2")
+				waitForResponses(2)
+				lab.Run(t, "rollout", "undo")
+				waitForResponses(3)
+			})
+		}
+	})
+}
+
+func TestPreloadOfAnInvalidModelFailsNoRequest(t *testing.T) {
+	lab := startFleet(t, fleetOptions{server: enginetest.GetLlamaServer(t), residentVersionLimit: 1})
+	lab.Run(t, "model", "push", enginetest.Files{enginetest.LlamaModelFile: []byte("not a model")}.WriteDirectory(t), "--name", "invalid")
+	waitForResponses := startLoad(t, lab.clients)
+	lab.Run(t, "rollout", "start", "invalid", "--detach")
+	for deadline := time.Now().Add(labtest.Timeout); !strings.Contains(lab.Run(t, "rollout", "status"), "engine process ended"); {
+		require.True(t, time.Now().Before(deadline), "rollout status does not quote the engine's error")
+		waitForResponses(1)
+	}
+	waitForResponses(1)
+	lab.Run(t, "rollout", "abort")
+	waitForResponses(1)
+}
+
+func TestInterruptedStreamEndsWithTheErrorEvent(t *testing.T) {
+	lab := startFleet(t, fleetOptions{server: enginetest.GetLlamaServer(t), residentVersionLimit: 2})
+	var response *http.Response
+	stream := lab.clients[0].Chat.Completions.NewStreaming(t.Context(), newChat(8000), option.WithResponseInto(&response))
+	defer stream.Close()
+	require.True(t, stream.Next(), stream.Err())
+	// The other site has the version loaded, but cannot continue the stream exactly.
+	for _, worker := range []string{"-worker1", "-worker2"} {
+		lab.Run(t, "lab", "fault", "kill", response.Header.Get("Gulmora-Site")+worker)
+	}
+	for stream.Next() {
+		require.Empty(t, stream.Current().Choices[0].FinishReason)
+	}
+	require.ErrorContains(t, stream.Err(), "cannot resume")
+}
