@@ -41,8 +41,11 @@ type Status struct {
 	ReceivedBytes map[string]int64 `protobuf:"bytes,6,rep,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// False for a worker that carries only the text of responses.
 	HasPassThrough bool `protobuf:"varint,12,opt,name=has_pass_through,json=hasPassThrough,proto3" json:"has_pass_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An engine produces no output, which a long prefill also causes. Routers use
+	// the worker only as a last resort, and leave its open streams in place.
+	EngineStalled bool `protobuf:"varint,20,opt,name=engine_stalled,json=engineStalled,proto3" json:"engine_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -124,11 +127,18 @@ func (x *Status) GetHasPassThrough() bool {
 	return false
 }
 
+func (x *Status) GetEngineStalled() bool {
+	if x != nil {
+		return x.EngineStalled
+	}
+	return false
+}
+
 var File_gulmora_worker_v1_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dgulmora/worker/v1/state.proto\x12\x11gulmora.worker.v1\x1a\x1fgulmora/control/v1/report.proto\"\x94\x03\n" +
+	"\x1dgulmora/worker/v1/state.proto\x12\x11gulmora.worker.v1\x1a\x1fgulmora/control/v1/report.proto\"\xbb\x03\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x128\n" +
 	"\x06report\x18\x02 \x01(\v2 .gulmora.control.v1.WorkerReportR\x06report\x12\x1d\n" +
@@ -137,7 +147,8 @@ const file_gulmora_worker_v1_state_proto_rawDesc = "" +
 	"\rshutting_down\x18\x04 \x01(\bR\fshuttingDown\x12)\n" +
 	"\x10draining_digests\x18\x05 \x03(\fR\x0fdrainingDigests\x12S\n" +
 	"\x0ereceived_bytes\x18\x06 \x03(\v2,.gulmora.worker.v1.Status.ReceivedBytesEntryR\rreceivedBytes\x12(\n" +
-	"\x10has_pass_through\x18\f \x01(\bR\x0ehasPassThrough\x1a@\n" +
+	"\x10has_pass_through\x18\f \x01(\bR\x0ehasPassThrough\x12%\n" +
+	"\x0eengine_stalled\x18\x14 \x01(\bR\rengineStalled\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B2Z0github.com/gulmora/gulmora/internal/gen/workerv1b\x06proto3"
