@@ -6,15 +6,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/provision"
-	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 func newCertificateCommand() *cobra.Command {
-	return cliutil.NewGroup("certificate", "Manage certificates in the fleet directory",
-		newCertificateRenewCommand(), newCertificateRotateCommand(), newCertificateOperatorCommand())
+	return cliutil.NewGroup("certificate", "Issue, renew and revoke certificates",
+		newCertificateRenewCommand(), newCertificateRotateCommand(), newCertificateOperatorCommand(), newCertificateListCommand(), newCertificateRevokeCommand())
 }
 
 func printRenewal(command *cobra.Command, directory string) error {
@@ -53,30 +51,6 @@ Run the three steps in order. After each one, copy the new files to every node.`
 				return err
 			}
 			return printRenewal(command, directory)
-		}),
-	}
-}
-
-func newCertificateOperatorCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "operator NAME DIR",
-		Short:   "Write a personal operator credential, whose name `rollout history` shows",
-		Example: "  gulmora certificate operator alice ./alice\n  gulmora status --cluster alice/cluster.json",
-		Args:    cobra.ExactArgs(2),
-		RunE: withFleetDirectory(func(command *cobra.Command, directory string, arguments []string) error {
-			cluster, err := cliutil.LoadCluster(command)
-			if err != nil {
-				return err
-			}
-			if cluster.Operator, err = provision.IssueOperator(directory, core.NodeName(arguments[0]), arguments[1]); err != nil {
-				return err
-			}
-			cluster.FleetDirectory = "" // The holder's machine does not have it.
-			path := filepath.Join(arguments[1], clusterfile.Name)
-			if err := cluster.Save(path); err != nil {
-				return err
-			}
-			return printMessage(command, map[string]string{"cluster": path}, "Wrote %s and its credential.", path)
 		}),
 	}
 }

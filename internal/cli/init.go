@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
-	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/provision"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
@@ -21,36 +20,22 @@ func newInitCommand() *cobra.Command {
 		Long: `Write certificates, node configurations and cluster.json for real machines.
 
 Run it again on the same directory to apply changed settings. That keeps the
-certificate authority and the API keys, and never creates a second control group.`,
+certificate authority and the API keys, and never creates a second control group.
+A node registers a changed address, site or number of slots when it restarts.`,
 		Example: "  gulmora init fleet.yaml --dir fleet",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			var description provision.Description
-			if err := yamlfile.Load(arguments[0], &description); err != nil {
-				return err
-			}
-			clusterPath := filepath.Join(directory, clusterfile.Name)
-			if err := provisionFleet(directory, description, clusterPath); err != nil {
+			description, err := provision.Initialize(directory, arguments[0])
+			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote the files of %d nodes. Install %s on each machine, then:\n  export GULMORA_CLUSTER=%s\n",
-				len(description.Nodes), provision.GetNodeDirectory(directory, "NAME"), clusterPath)
+				len(description.Nodes), provision.GetNodeDirectory(directory, "NAME"), filepath.Join(directory, clusterfile.Name))
 			return nil
 		},
 	}
 	command.Flags().StringVar(&directory, "dir", "fleet", "the fleet `directory` to write")
 	return command
-}
-
-func provisionFleet(directory string, description provision.Description, clusterPath string) error {
-	cluster, err := provision.Provision(directory, description)
-	if err != nil {
-		return err
-	}
-	if previous, err := clusterfile.Load(clusterPath); err == nil {
-		cluster.LabSocket = previous.LabSocket
-	}
-	return cluster.Save(clusterPath)
 }
 
 // updateFleetNodes applies update to the fleet directory's list of nodes, and rewrites the cluster file.
@@ -60,12 +45,7 @@ func updateFleetNodes(command *cobra.Command, update func([]provision.Node) []pr
 		if err != nil {
 			return err
 		}
-		description, err := provision.LoadDescription(directory)
-		if err != nil {
-			return err
-		}
-		description.Nodes = update(description.Nodes)
-		return provisionFleet(directory, description, clusterPath)
+		return provision.UpdateNodes(directory, clusterPath, update)
 	})(command, nil)
 }
 

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,53 +8,116 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/provision"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
-// membershipCommands builds the subcommands that `site` and `node` share.
-type membershipCommands[Name ~string] struct {
-	noun        string
-	exampleName Name
-	complete    cobra.CompletionFunc
-	setDrained  func(*client.Client, context.Context, Name, bool) error
-	remove      func(*client.Client, context.Context, Name) error
-	getName     func(provision.Node) Name
+const acceptOutageFlag = "accept-outage"
+
+func addAcceptOutageFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool(acceptOutageFlag, false, "proceed even if the fleet is left with no serving capacity")
+	return command
 }
 
-func (m membershipCommands[Name]) newCommand(verb, short string, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
+// executeChange applies change, with the command's --accept-outage if it has that flag.
+func executeChange(command *cobra.Command, control *client.Client, change *controlv1.Command) error {
+	change.AcceptOutage, _ = command.Flags().GetBool(acceptOutageFlag)
+	_, err := control.Execute(command.Context(), change)
+	return err
+}
+
+// addNode writes entry's files and registers it. If the control group refuses
+// the node, the fleet directory drops it again.
+func addNode(command *cobra.Command, control *client.Client, entry provision.Node) error {
+	isEntry := func(other provision.Node) bool { return other.Member == entry.Member }
+	var isRetry bool
+	err := updateFleetNodes(command, func(nodes []provision.Node) []provision.Node {
+		isRetry = slices.ContainsFunc(nodes, isEntry)
+		return append(slices.DeleteFunc(nodes, isEntry), entry)
+	})
+	if err != nil {
+		return err
+	}
+	err = control.AddNodes(command.Context(), []core.Member{entry.Member})
+	if _, isRejected := errors.AsType[client.RejectionError](err); isRejected && !isRetry {
+		return errors.Join(err, dropFleetNodes(command, isEntry))
+	}
+	return err
+}
+
+// dropFleetNodes removes the matching nodes from the fleet directory, if the cluster file has one.
+func dropFleetNodes(command *cobra.Command, matches func(provision.Node) bool) error {
+	err := updateFleetNodes(command, func(nodes []provision.Node) []provision.Node { return slices.DeleteFunc(nodes, matches) })
+	if err != nil && !errors.Is(err, errNoFleetDirectory) {
+		return fmt.Errorf("the fleet directory still lists unregistered nodes: %w", err)
+	}
+	return nil
+}
+
+// newNodesCommand returns a subcommand of `node` that passes its distinct arguments to run.
+func newNodesCommand(verb, short string, run func(command *cobra.Command, control *client.Client, names []string) error) *cobra.Command {
+	complete := completeNames((*controlv1.Status).GetNodes)
 	return &cobra.Command{
-		Use:               verb + " " + strings.ToUpper(m.noun),
-		Short:             short,
-		Example:           fmt.Sprintf("  gulmora %s %s %s", m.noun, verb, m.exampleName),
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: m.complete,
-		RunE:              withControlClient(run),
+		Use:     verb + " NODE...",
+		Short:   short,
+		Example: fmt.Sprintf("  gulmora node %s eu-west-worker-7 eu-west-worker-8", verb),
+		Args:    cobra.MinimumNArgs(1),
+		ValidArgsFunction: func(command *cobra.Command, _ []string, prefix string) ([]string, cobra.ShellCompDirective) {
+			return complete(command, nil, prefix)
+		},
+		RunE: withControlClient(func(command *cobra.Command, control *client.Client, names []string) error {
+			slices.Sort(names)
+			return run(command, control, slices.Compact(names))
+		}),
 	}
 }
 
-func (m membershipCommands[Name]) newDrainCommand(verb string, drained bool, short string) *cobra.Command {
-	return m.newCommand(verb, short, func(command *cobra.Command, client *client.Client, arguments []string) error {
-		name := Name(arguments[0])
-		if err := m.setDrained(client, command.Context(), name, drained); err != nil {
-			return err
-		}
-		return printMessage(command, map[string]any{m.noun: name, "drained": drained}, "The %s %s is %sed.", m.noun, name, verb)
-	})
+// printNodesResult reports that each of names is in state, and as JSON that field has value.
+func printNodesResult(command *cobra.Command, names []string, state, field string, value bool) error {
+	result := map[string]any{"nodes": names, field: value}
+	if len(names) > 1 {
+		return printMessage(command, result, "The nodes %s are %s.", strings.Join(names, ", "), state)
+	}
+	result["node"] = names[0]
+	return printMessage(command, result, "The node %s is %s.", names[0], state)
 }
 
-func (m membershipCommands[Name]) newRemoveCommand(short string) *cobra.Command {
-	return m.newCommand("remove", short, func(command *cobra.Command, client *client.Client, arguments []string) error {
-		name := Name(arguments[0])
-		if err := m.remove(client, command.Context(), name); err != nil {
-			return err
-		}
-		err := updateFleetNodes(command, func(nodes []provision.Node) []provision.Node {
-			return slices.DeleteFunc(nodes, func(entry provision.Node) bool { return m.getName(entry) == name })
-		})
-		if err != nil && !errors.Is(err, errNoFleetDirectory) {
-			return fmt.Errorf("the %s %s is unregistered, but the fleet directory still lists it: %w", m.noun, name, err)
-		}
-		return printMessage(command, map[string]any{m.noun: name, "removed": true}, "The %s %s is removed.", m.noun, name)
-	})
+func newNodeRemoveCommand() *cobra.Command {
+	return addAcceptOutageFlag(newNodesCommand("remove", "Unregister nodes, all or none. A worker's slots then leave the commit gate", removeNodes))
+}
+
+func removeNodes(command *cobra.Command, control *client.Client, names []string) error {
+	pending, err := omitUnregisteredFleetNodes(command, control, names)
+	switch {
+	case err != nil, len(pending) == 0:
+	case len(pending) == 1: // Control nodes of every cluster version know this operation.
+		err = executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveNode{RemoveNode: &controlv1.RemoveNode{Name: pending[0]}}})
+	default:
+		err = executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveNodes{RemoveNodes: &controlv1.RemoveNodes{Names: pending}}})
+	}
+	if err != nil {
+		return err
+	}
+	if err := dropFleetNodes(command, func(entry provision.Node) bool { return slices.Contains(names, string(entry.Name)) }); err != nil {
+		return err
+	}
+	return printNodesResult(command, names, "removed", "removed", true)
+}
+
+// omitUnregisteredFleetNodes returns names without the nodes that only the fleet
+// directory has, because they were removed with another credential or never started.
+func omitUnregisteredFleetNodes(command *cobra.Command, control *client.Client, names []string) ([]string, error) {
+	cluster, err := cliutil.LoadCluster(command)
+	if err != nil || cluster.FleetDirectory == "" {
+		return names, err
+	}
+	status, err := control.GetStatus(command.Context(), &controlv1.GetStatusRequest{IncludeNodes: true})
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return string(node.Name) == name }) &&
+			!slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return node.GetName() == name })
+	}), err
 }

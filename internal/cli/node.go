@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,29 +17,12 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	nodes := membershipCommands[core.NodeName]{
-		noun:        "node",
-		exampleName: "eu-west-worker-7",
-		complete:    completeNames((*controlv1.Status).GetNodes),
-		setDrained:  (*client.Client).SetNodeDrained,
-		remove:      (*client.Client).RemoveNode,
-		getName:     func(entry provision.Node) core.NodeName { return entry.Name },
-	}
 	return cliutil.NewGroup("node", "List, add, drain and remove nodes",
-		newNodeListCommand(),
-		newNodeAddCommand(),
-		nodes.newDrainCommand("drain", true, "Send no new requests to a worker, or stop renewing a router's lease"),
-		nodes.newDrainCommand("undrain", false, "Return a drained node to service"),
-		nodes.newRemoveCommand("Unregister a node. A worker's slots then leave the commit gate"),
-	)
+		newNodeListCommand(), newNodeAddCommand(), newNodeDrainCommand(), newNodeUndrainCommand(), newNodeRemoveCommand())
 }
 
 func newNodeAddCommand() *cobra.Command {
 	var entry provision.Node
-	// Replacing an equal member makes a retry succeed.
-	appendEntry := func(nodes []provision.Node) []provision.Node {
-		return append(slices.DeleteFunc(nodes, func(other provision.Node) bool { return other.Member == entry.Member }), entry)
-	}
 	command := &cobra.Command{
 		Use:   "add NAME --role ROLE --site SITE --address HOST:PORT",
 		Short: "Write a new node's files to the fleet directory, and register it",
@@ -55,10 +37,7 @@ directory, and votes after it has caught up.`,
 			if err := entry.Validate(); err != nil {
 				return cliutil.NewUsageError("%w", err)
 			}
-			if err := updateFleetNodes(command, appendEntry); err != nil {
-				return err
-			}
-			if err := client.AddNodes(command.Context(), []core.Member{entry.Member}); err != nil {
+			if err := addNode(command, client, entry); err != nil {
 				return err
 			}
 			return printMessage(command, entry.Member, "Registered %s. Install %s from the fleet directory on its machine, and start it.",

@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/provision"
 )
 
 // completionTimeout bounds the status query behind shell completion.
@@ -26,6 +27,13 @@ func withControlDialer(run func(command *cobra.Command, dialer *transport.Dialer
 			return err
 		}
 		dialer, err := cluster.NewDialer()
+		if err != nil && cluster.FleetDirectory != "" {
+			// A concurrent `certificate renew` may have replaced only some of the credential's files.
+			_ = provision.WithLock(cluster.FleetDirectory, func() error {
+				dialer, err = cluster.NewDialer()
+				return nil
+			})
+		}
 		if err != nil {
 			return err
 		}

@@ -1,27 +1,54 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/provision"
 )
 
 func newSiteCommand() *cobra.Command {
-	sites := membershipCommands[core.SiteName]{
-		noun:        "site",
-		exampleName: "eu-west",
-		complete:    completeNames((*controlv1.Status).GetSites),
-		setDrained:  (*client.Client).SetSiteDrained,
-		remove:      (*client.Client).RemoveSite,
-		getName:     func(entry provision.Node) core.SiteName { return entry.Site },
-	}
 	return cliutil.NewGroup("site", "Take sites out of service and back",
-		sites.newDrainCommand("drain", true, "Stop renewing a site's leases, so that it refuses requests and blocks no rollout"),
-		sites.newDrainCommand("undrain", false, "Return a drained site to service"),
-		sites.newRemoveCommand("Unregister every node of a drained site"),
+		addAcceptOutageFlag(newSiteDrainCommand("drain", true, "Stop renewing a site's leases, so that it refuses requests and blocks no rollout")),
+		newSiteDrainCommand("undrain", false, "Return a drained site to service"),
+		newSiteSubcommand("remove", "Unregister every node of a drained site", removeSite),
 	)
+}
+
+func newSiteSubcommand(verb, short string, run func(command *cobra.Command, control *client.Client, site string) error) *cobra.Command {
+	return &cobra.Command{
+		Use:               verb + " SITE",
+		Short:             short,
+		Example:           fmt.Sprintf("  gulmora site %s eu-west", verb),
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeNames((*controlv1.Status).GetSites),
+		RunE: withControlClient(func(command *cobra.Command, control *client.Client, arguments []string) error {
+			return run(command, control, arguments[0])
+		}),
+	}
+}
+
+func newSiteDrainCommand(verb string, isDrained bool, short string) *cobra.Command {
+	return newSiteSubcommand(verb, short, func(command *cobra.Command, control *client.Client, site string) error {
+		drain := &controlv1.DrainSite{Name: site, Drained: isDrained}
+		if err := executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_DrainSite{DrainSite: drain}}); err != nil {
+			return err
+		}
+		return printMessage(command, map[string]any{"site": site, "drained": isDrained}, "The site %s is %sed.", site, verb)
+	})
+}
+
+func removeSite(command *cobra.Command, control *client.Client, site string) error {
+	remove := &controlv1.RemoveSite{Name: site}
+	if err := executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveSite{RemoveSite: remove}}); err != nil {
+		return err
+	}
+	if err := dropFleetNodes(command, func(entry provision.Node) bool { return string(entry.Site) == site }); err != nil {
+		return err
+	}
+	return printMessage(command, map[string]any{"site": site, "removed": true}, "The site %s is removed.", site)
 }

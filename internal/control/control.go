@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,21 +17,28 @@ import (
 	"github.com/gulmora/gulmora/internal/node"
 )
 
+const minWorkerCertificateLifetime = 10 * time.Second
+
 // Config is the control section of a node's configuration file.
 type Config struct {
 	leader.Config `yaml:",inline"`
 	Raft          consensus.Config `yaml:"raft"`
+	// WorkerCertificateLifetime is how long a joined worker can stay off before it must join again.
+	WorkerCertificateLifetime time.Duration `yaml:"worker_certificate_lifetime"`
 }
 
 // DefaultConfig returns the production defaults.
 func DefaultConfig() Config {
-	return Config{Config: leader.DefaultConfig(), Raft: consensus.DefaultConfig()}
+	return Config{Config: leader.DefaultConfig(), Raft: consensus.DefaultConfig(), WorkerCertificateLifetime: 90 * 24 * time.Hour}
 }
 
 // Validate reports the first invalid key.
 func (c Config) Validate() error {
 	if err := c.Raft.Validate(); err != nil {
 		return fmt.Errorf("raft: %w", err)
+	}
+	if c.WorkerCertificateLifetime < minWorkerCertificateLifetime {
+		return fmt.Errorf("worker_certificate_lifetime is %v, expected at least %v", c.WorkerCertificateLifetime, minWorkerCertificateLifetime)
 	}
 	return c.Config.Validate()
 }
@@ -54,18 +62,22 @@ func Bootstrap(dataDirectory string, name core.NodeName, members []core.Member) 
 
 // Run runs the role until ctx ends. A leader then transfers its leadership.
 func Run(ctx context.Context, host *node.Node, config Config, dependencies Dependencies) error {
-	server := &server{node: host, changes: newNotifier()}
+	server := &server{node: host, changes: newNotifier(), workerCertificateLifetime: config.WorkerCertificateLifetime}
 	server.coordinator = leader.New(leader.Options{
-		Name:     host.Config.Name,
-		Config:   config.Config,
-		Clock:    host.Clock,
-		Logger:   host.Logger,
-		OnChange: server.changes.notify,
+		Name:   host.Config.Name,
+		Config: config.Config,
+		Clock:  host.Clock,
+		Logger: host.Logger,
+		OnChange: func() {
+			host.ApplyRegistry(server.coordinator.GetState().GetDesiredState().GetRegistry())
+			server.changes.notify()
+		},
 	})
 	var err error
 	if server.group, err = consensus.Open(host, config.Raft, server.coordinator, dependencies.WrapStorage); err != nil {
 		return err
 	}
+	server.group.OnOverride = server.coordinator.RecordOverrideRequest
 	server.registerHandlers()
 	server.registerMetrics()
 	host.SetReadiness(server.group.CheckReady)

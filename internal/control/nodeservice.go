@@ -60,6 +60,9 @@ func (s *server) Watch(ctx context.Context, call *connect.Request[controlv1.Watc
 		if err != nil {
 			return toConnectError(err)
 		}
+		if err := s.node.Credentials.CheckRevocation(peer); err != nil {
+			return connect.NewError(connect.CodePermissionDenied, err)
+		}
 		if registry := response.GetDesiredState().GetRegistry(); registry != nil {
 			registryIndex = registry.GetLogIndex()
 		}

@@ -17,10 +17,20 @@ const maxStatusWait = 2 * time.Second
 func (s *server) Execute(ctx context.Context, call *connect.Request[controlv1.ExecuteRequest]) (*connect.Response[controlv1.ExecuteResponse], error) {
 	request := call.Msg
 	if !isForwarded(ctx) {
-		request.Actor = string(transport.PeerFromContext(ctx).Name)
+		caller := transport.PeerFromContext(ctx)
+		if err := authorizeCommand(caller, request.GetCommand()); err != nil {
+			return nil, err
+		}
+		request.Actor = string(caller.Name)
 	}
 	return leaderCall[controlv1.ExecuteResponse]{
-		handle: func(reply func(*controlv1.ExecuteResponse, error)) { s.coordinator.Execute(request, reply) },
+		handle: func(reply func(*controlv1.ExecuteResponse, error)) {
+			if err := s.coordinator.CheckOutage(request.GetCommand()); err != nil {
+				reply(nil, err)
+				return
+			}
+			s.coordinator.Execute(request, reply)
+		},
 		forward: func(httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.ExecuteResponse], error) {
 			return controlv1connect.NewOperatorServiceClient(httpClient, baseURL).Execute(ctx, connect.NewRequest(request))
 		},
@@ -64,13 +74,38 @@ func (s *server) waitForChange(ctx context.Context, afterIndex uint64, timeout t
 
 // GetHistory implements controlv1connect.OperatorServiceHandler.
 func (s *server) GetHistory(ctx context.Context, call *connect.Request[controlv1.GetHistoryRequest]) (*connect.Response[controlv1.GetHistoryResponse], error) {
-	return leaderCall[controlv1.GetHistoryResponse]{
-		handle: func(reply func(*controlv1.GetHistoryResponse, error)) {
-			rollouts, err := s.coordinator.GetHistory()
-			reply(&controlv1.GetHistoryResponse{Rollouts: rollouts}, err)
-		},
-		forward: func(httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.GetHistoryResponse], error) {
-			return controlv1connect.NewOperatorServiceClient(httpClient, baseURL).GetHistory(ctx, connect.NewRequest(call.Msg))
+	return queryLeader(ctx, s, call.Msg, controlv1connect.OperatorServiceClient.GetHistory, func() (*controlv1.GetHistoryResponse, error) {
+		rollouts, err := s.coordinator.GetHistory()
+		return &controlv1.GetHistoryResponse{Rollouts: rollouts}, err
+	})
+}
+
+// GetAccess implements controlv1connect.OperatorServiceHandler.
+func (s *server) GetAccess(ctx context.Context, call *connect.Request[controlv1.GetAccessRequest]) (*connect.Response[controlv1.GetAccessResponse], error) {
+	return queryLeader(ctx, s, call.Msg, controlv1connect.OperatorServiceClient.GetAccess, func() (*controlv1.GetAccessResponse, error) {
+		access, err := s.coordinator.GetAccess()
+		return &controlv1.GetAccessResponse{Access: access}, err
+	})
+}
+
+// GetChanges implements controlv1connect.OperatorServiceHandler.
+func (s *server) GetChanges(ctx context.Context, call *connect.Request[controlv1.GetChangesRequest]) (*connect.Response[controlv1.GetChangesResponse], error) {
+	return queryLeader(ctx, s, call.Msg, controlv1connect.OperatorServiceClient.GetChanges, func() (*controlv1.GetChangesResponse, error) {
+		changes, err := s.coordinator.GetChanges()
+		return &controlv1.GetChangesResponse{Changes: changes}, err
+	})
+}
+
+// queryLeader answers request with read on the leader, and with a call of method on a follower.
+func queryLeader[Request, Response any](
+	ctx context.Context, s *server, request *Request,
+	method func(controlv1connect.OperatorServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+	read func() (*Response, error),
+) (*connect.Response[Response], error) {
+	return leaderCall[Response]{
+		handle: func(reply func(*Response, error)) { reply(read()) },
+		forward: func(httpClient connect.HTTPClient, baseURL string) (*connect.Response[Response], error) {
+			return method(controlv1connect.NewOperatorServiceClient(httpClient, baseURL), ctx, connect.NewRequest(request))
 		},
 	}.serve(ctx, s)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,7 +14,6 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
 )
@@ -27,15 +27,8 @@ type server struct {
 	changes        *notifier
 	renewalSeconds prometheus.Histogram
 	renewalBytes   prometheus.Counter
-}
 
-// registerHandlers admits control nodes wherever they forward calls.
-func (s *server) registerHandlers() {
-	_, nodeHandler := controlv1connect.NewNodeServiceHandler(s, controlapi.WithHandlerLimits())
-	s.node.Server.HandleHTTP(controlv1connect.NodeServiceRenewProcedure, []core.Role{core.RoleRouter, core.RoleControl}, nodeHandler)
-	s.node.Server.HandleHTTP(controlv1connect.NodeServiceWatchProcedure, []core.Role{core.RoleRouter, core.RoleWorker, core.RoleOrigin, core.RoleOperator}, nodeHandler)
-	operatorPath, operatorHandler := controlv1connect.NewOperatorServiceHandler(s, controlapi.WithHandlerLimits())
-	s.node.Server.HandleHTTP(operatorPath, []core.Role{core.RoleOperator, core.RoleControl}, operatorHandler)
+	workerCertificateLifetime time.Duration
 }
 
 // isForwarded reports whether the caller is a follower, which has already authenticated the request.
@@ -98,7 +91,8 @@ func (call leaderCall[Response]) forwardTo(ctx context.Context, s *server, leade
 	if member == nil || leader == s.node.Config.Name {
 		return nil, cmp.Or(s.group.CheckReady(), consensus.ErrNotLeader)
 	}
-	response, err := call.forward(s.node.Dialer.HTTPClient(controlapi.DecodeMember(member)))
+	httpClient, baseURL := s.node.Dialer.HTTPClient(controlapi.DecodeMember(member))
+	response, err := call.forward(forwardingClient{httpClient, transport.PeerFromContext(ctx)}, baseURL)
 	if err != nil {
 		return nil, err
 	}

@@ -35,19 +35,39 @@ func NewIncarnation() Incarnation {
 // Role is the job of a certificate's holder.
 type Role string
 
-// The four node roles, and the role of the operator credential.
+// The four node roles, the three roles of operator credentials, and the role of a join token.
 const (
-	RoleControl  Role = "control"
-	RoleRouter   Role = "router"
-	RoleWorker   Role = "worker"
-	RoleOrigin   Role = "origin"
+	RoleControl Role = "control"
+	RoleRouter  Role = "router"
+	RoleWorker  Role = "worker"
+	RoleOrigin  Role = "origin"
+	// RoleOperator may make every operator call. The command line calls it admin.
 	RoleOperator Role = "operator"
+	RoleReleaser Role = "releaser"
+	RoleViewer   Role = "viewer"
+	RoleJoiner   Role = "joiner"
 )
+
+// ListViewerRoles returns the roles that may read the fleet's state, followed by others.
+func ListViewerRoles(others ...Role) []Role { return append(ListReleaserRoles(RoleViewer), others...) }
+
+// ListReleaserRoles returns the roles that may push and roll out versions, followed by others.
+func ListReleaserRoles(others ...Role) []Role {
+	return append([]Role{RoleOperator, RoleReleaser}, others...)
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
 func (r *Role) UnmarshalText(text []byte) error {
 	*r = Role(strings.ToLower(string(text)))
 	return nil
+}
+
+// GetDisplayName returns the name that operators know the role by.
+func (r Role) GetDisplayName() string {
+	if r == RoleOperator {
+		return "admin"
+	}
+	return string(r)
 }
 
 // IsNode reports whether r is one of the four node roles.

@@ -15,6 +15,9 @@ type Config struct {
 	Name    core.NodeName `yaml:"name"`
 	Site    core.SiteName `yaml:"site"`
 	DataDir string        `yaml:"data_dir"`
+	// Address is the host:port at which other nodes reach Listen. If it is set,
+	// the node updates its registry entry when it starts.
+	Address string `yaml:"address,omitempty"`
 	// Listen is the host:port of the mutual TLS listener.
 	Listen string `yaml:"listen"`
 	// AdminListen is the host:port for /healthz, /readyz and /metrics in plain
@@ -40,6 +43,9 @@ func (c Config) Validate() error {
 	}
 	if err := core.ValidateAddress(c.Listen); err != nil {
 		return fmt.Errorf("listen: %w", err)
+	}
+	if err := core.ValidateAddress(c.Address); err != nil && c.Address != "" {
+		return err
 	}
 	if c.TLS.CA == "" || c.TLS.Certificate == "" || c.TLS.Key == "" {
 		return errors.New("tls.ca, tls.certificate and tls.key are required")

@@ -24,6 +24,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
@@ -32,6 +33,7 @@ import (
 type Node struct {
 	Config      Config
 	Identity    pki.Identity
+	Credentials *pki.Credentials
 	Incarnation core.Incarnation
 	Logger      *slog.Logger
 	Metrics     *prometheus.Registry
@@ -42,6 +44,7 @@ type Node struct {
 	listener      net.Listener
 	adminListener net.Listener // Nil without Config.AdminListen.
 	readiness     atomic.Pointer[func() error]
+	registry      atomic.Pointer[controlv1.Registry]
 }
 
 // New loads the node's credentials, creates its data directory and binds its
@@ -66,6 +69,7 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 	node := &Node{
 		Config:      config,
 		Identity:    identity,
+		Credentials: credentials,
 		Incarnation: core.NewIncarnation(),
 		Logger:      logger,
 		Metrics:     newRegistry(credentials),
@@ -75,6 +79,9 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 	}
 	node.SetReadiness(func() error { return errors.New("the node is starting") })
 	node.registerDiagnostics()
+	if err := node.loadRevocations(); err != nil {
+		return nil, err
+	}
 	if node.listener, err = net.Listen("tcp", config.Listen); err != nil {
 		return nil, err
 	}
@@ -114,7 +121,7 @@ func (n *Node) registerDiagnostics() {
 	}))
 	operators := []core.Role{core.RoleOperator}
 	for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
-		n.Server.HandleHTTP(path, operators, n.AdminHandler())
+		n.Server.HandleHTTP(path, core.ListViewerRoles(), n.AdminHandler())
 	}
 	n.Server.HandleHTTP("/debug/pprof/", operators, http.HandlerFunc(pprof.Index))
 	n.Server.HandleHTTP("/debug/pprof/profile", operators, http.HandlerFunc(pprof.Profile))

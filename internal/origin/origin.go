@@ -81,6 +81,7 @@ func (o *origin) runCollectionLoop(ctx context.Context) error {
 
 func (o *origin) applyDesiredState(state *controlv1.DesiredState) {
 	o.registry.Store(state.GetRegistry())
+	o.node.ApplyRegistry(state.GetRegistry())
 	o.relay.SetDesiredState(relay.DesiredState{
 		Members:            controlapi.ListMembers(state.GetRegistry()),
 		Digests:            listDigestsByUrgency(state),

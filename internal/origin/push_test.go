@@ -142,7 +142,7 @@ func TestOriginRefusesManifestWithEscapingPath(t *testing.T) {
 func TestPushNeedsOperatorCredential(t *testing.T) {
 	f := startFleet(t, 2, DefaultConfig())
 	f.client.Dialer = f.origins[0].node.Dialer
-	f.requireRefusal(t, newRequest(t, "v1", synthetic.Options{}), `needs a role in \[operator\]`)
+	f.requireRefusal(t, newRequest(t, "v1", synthetic.Options{}), `needs a role in \[admin releaser\]`)
 }
 
 func TestPushPastTheVersionLimitUploadsNothing(t *testing.T) {

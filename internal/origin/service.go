@@ -20,10 +20,11 @@ import (
 const maxRequestSize = manifest.MaxEncodedSize + 1024
 
 func (o *origin) registerHandlers() {
-	operators := []core.Role{core.RoleOperator}
+	releasers := core.ListReleaserRoles()
 	path, handler := originv1connect.NewOriginServiceHandler(o, connect.WithReadMaxBytes(maxRequestSize))
-	o.node.Server.HandleHTTP(path, operators, handler)
-	o.node.Server.HandleProtocol(push.Protocol, operators, func(_ context.Context, connection *transport.Conn) {
+	o.node.Server.HandleHTTP(path, releasers, handler)
+	o.node.Server.HandleHTTP(originv1connect.OriginServiceListCopiesProcedure, core.ListViewerRoles(), handler)
+	o.node.Server.HandleProtocol(push.Protocol, releasers, func(_ context.Context, connection *transport.Conn) {
 		if err := push.ServeStream(connection, o.writeBlock); err != nil {
 			o.node.Logger.Warn("push stream failed", "operator", connection.Peer.Name, "error", err)
 		}

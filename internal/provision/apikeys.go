@@ -65,6 +65,10 @@ func ListAPIKeys(directory string) ([]apikey.Key, error) {
 
 // AddAPIKey adds key to the key file of the fleet and of each router.
 func AddAPIKey(directory string, key apikey.Key) error {
+	return WithLock(directory, func() error { return addAPIKey(directory, key) })
+}
+
+func addAPIKey(directory string, key apikey.Key) error {
 	keys, err := ListAPIKeys(directory)
 	if err != nil {
 		return err
@@ -74,6 +78,10 @@ func AddAPIKey(directory string, key apikey.Key) error {
 
 // RevokeAPIKey removes the named key from the key file of the fleet and of each router.
 func RevokeAPIKey(directory, name string) error {
+	return WithLock(directory, func() error { return revokeAPIKey(directory, name) })
+}
+
+func revokeAPIKey(directory, name string) error {
 	keys, err := ListAPIKeys(directory)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/net/pki"
@@ -57,9 +58,12 @@ func (d Description) Validate() error {
 	if err := core.CheckFormatVersion(cmp.Or(d.FormatVersion, descriptionFormatVersion), descriptionFormatVersion); err != nil {
 		return err
 	}
+	if len(d.Nodes) > state.MaxMemberCount {
+		return fmt.Errorf("nodes has %d entries, above the limit of %d", len(d.Nodes), state.MaxMemberCount)
+	}
 	names, addresses := map[core.NodeName]bool{}, map[string]bool{}
 	for index, entry := range d.Nodes {
-		switch err := entry.Validate(); {
+		switch err := state.ValidateMember(entry.Member); {
 		case err != nil:
 			return fmt.Errorf("nodes[%d]: %w", index, err)
 		case names[entry.Name]:
@@ -69,11 +73,12 @@ func (d Description) Validate() error {
 		}
 		names[entry.Name], addresses[entry.Address] = true, true
 	}
-	if len(d.listControls()) == 0 {
+	controls := d.listControls()
+	if len(controls) == 0 {
 		return errors.New("nodes must include a node with role control")
 	}
 	for _, entry := range d.Nodes {
-		if _, _, err := d.renderConfig(entry); err != nil {
+		if _, _, err := d.renderConfig(entry, controls); err != nil {
 			return err
 		}
 	}
@@ -93,7 +98,7 @@ func (d Description) listControls() []core.Member {
 }
 
 // renderConfig returns entry's configuration file, and what the node will read from it.
-func (d Description) renderConfig(entry Node) ([]byte, launch.Config, error) {
+func (d Description) renderConfig(entry Node, controls []core.Member) ([]byte, launch.Config, error) {
 	section := map[core.Role]yamlfile.Settings{
 		core.RoleControl: d.Control, core.RoleRouter: d.Router, core.RoleWorker: d.Worker, core.RoleOrigin: d.Origin,
 	}[entry.Role]
@@ -116,12 +121,13 @@ func (d Description) renderConfig(entry Node) ([]byte, launch.Config, error) {
 			Name:        entry.Name,
 			Site:        entry.Site,
 			DataDir:     cmp.Or(entry.DataDir, d.getDefaultDataDir(entry.Name)),
+			Address:     entry.Address,
 			Listen:      cmp.Or(entry.Listen, deriveListenAddress(entry.Address)),
 			AdminListen: entry.AdminListen,
 			TLS:         pki.FilesIn(tlsDirectory),
 			Network:     entry.Network,
 			LogLevel:    d.LogLevel,
-			Controls:    d.listControls(),
+			Controls:    controls,
 		},
 		Sections: map[string]yamlfile.Settings{string(entry.Role): section.Merge(entry.Settings)},
 	})

@@ -8,11 +8,16 @@
 //	operator/             the operator credential
 //	nodes/NAME/           config.yaml, tls/, a router's api-keys.yaml, and
 //	                      data/, which holds a founding control node's first state
+//	removed/NAME/         what nodes/NAME/ held when the node was removed
+//
+// Every function that writes the directory holds its lock, so commands can run concurrently.
 package provision
 
 import (
 	"fmt"
 	"path/filepath"
+
+	"github.com/gofrs/flock"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
@@ -24,6 +29,9 @@ const (
 	authorityDirectory = "authority"
 	operatorDirectory  = "operator"
 	tlsDirectory       = "tls"
+	lockFile           = ".lock"
+	nodesDirectory     = "nodes"
+	removedDirectory   = "removed"
 	seedDirectory      = "data"
 )
 
@@ -38,10 +46,20 @@ func LoadDescription(directory string) (Description, error) {
 
 // GetNodeDirectory returns the directory with the files to install on a node.
 func GetNodeDirectory(directory string, name core.NodeName) string {
-	return filepath.Join(directory, "nodes", string(name))
+	return filepath.Join(directory, nodesDirectory, string(name))
 }
 
 // GetConfigPath returns the path of a node's configuration file.
 func GetConfigPath(directory string, name core.NodeName) string {
 	return filepath.Join(GetNodeDirectory(directory, name), "config.yaml")
+}
+
+// WithLock calls run while no other process or goroutine writes the fleet directory.
+func WithLock(directory string, run func() error) error {
+	lock := flock.New(filepath.Join(directory, lockFile))
+	if err := lock.Lock(); err != nil {
+		return fmt.Errorf("lock the fleet directory: %w", err)
+	}
+	defer lock.Close()
+	return run()
 }

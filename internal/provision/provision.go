@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/node/launch"
@@ -37,10 +38,22 @@ func (d replacedDescription) Validate() error {
 // Only the first successful call creates the authority, the API key and the
 // control group's first state. A later call rewrites the configuration files
 // and issues certificates for new nodes.
-func Provision(directory string, description Description) (*clusterfile.File, error) {
+func Provision(directory string, description Description) (cluster *clusterfile.File, err error) {
 	if err := description.Validate(); err != nil {
 		return nil, err
 	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	err = WithLock(directory, func() error {
+		cluster, err = writeFleet(directory, description)
+		return err
+	})
+	return cluster, err
+}
+
+// writeFleet requires the lock, and a valid description.
+func writeFleet(directory string, description Description) (*clusterfile.File, error) {
 	err := yamlfile.Load(filepath.Join(directory, descriptionFile), &replacedDescription{})
 	isNewFleet := errors.Is(err, fs.ErrNotExist)
 	if isNewFleet {
@@ -49,17 +62,25 @@ func Provision(directory string, description Description) (*clusterfile.File, er
 	if err != nil {
 		return nil, err
 	}
-	authority, err := pki.LoadAuthority(filepath.Join(directory, authorityDirectory))
+	authority, err := loadAuthority(directory)
 	if err != nil {
 		return nil, err
 	}
 
+	operator := pki.FilesIn(filepath.Join(directory, operatorDirectory))
+	if err := authority.SaveTrust(operator, core.RoleOperator); err != nil {
+		return nil, err
+	}
+	controls := description.listControls()
 	nodes := make([]clusterfile.Node, len(description.Nodes))
 	var group errgroup.Group
 	group.SetLimit(concurrentWriteLimit)
 	for index, entry := range description.Nodes {
 		group.Go(func() error {
-			config, err := writeNodeFiles(directory, description, entry, authority)
+			content, config, err := description.renderConfig(entry, controls)
+			if err == nil {
+				err = writeNodeFiles(directory, entry.Member, content, authority)
+			}
 			if err == nil && isNewFleet && entry.Role == core.RoleControl {
 				err = control.Bootstrap(filepath.Join(GetNodeDirectory(directory, entry.Name), seedDirectory), entry.Name, description.listMembers())
 			}
@@ -86,7 +107,7 @@ func Provision(directory string, description Description) (*clusterfile.File, er
 		APIKey:         secret,
 		ClientIDAPIKey: clientIDSecret,
 		FleetDirectory: directory,
-		Operator:       pki.FilesIn(filepath.Join(directory, operatorDirectory)),
+		Operator:       operator,
 		Nodes:          nodes,
 	}, errors.Join(err, clientIDErr)
 }
@@ -102,18 +123,18 @@ func createCredentials(directory string, description Description) error {
 	return createInitialAPIKeys(directory, description)
 }
 
-func writeNodeFiles(directory string, description Description, entry Node, authority *pki.Authority) (launch.Config, error) {
-	content, config, err := description.renderConfig(entry)
+func writeNodeFiles(directory string, member core.Member, configContent []byte, authority *pki.Authority) error {
+	holder := getNodeHolder(directory, member)
+	var err error
+	if holder.hasCertificate() {
+		err = authority.SaveTrust(pki.FilesIn(holder.directory), member.Role)
+	} else {
+		_, err = authority.Issue(holder.directory, holder.identity)
+	}
 	if err != nil {
-		return config, err
+		return err
 	}
-	holder := getNodeHolder(directory, entry.Member)
-	if existing, err := pki.Load(pki.FilesIn(holder.directory)); err != nil || existing.Identity() != holder.identity {
-		if _, err := authority.Issue(holder.directory, holder.identity); err != nil {
-			return config, err
-		}
-	}
-	return config, renameio.WriteFile(GetConfigPath(directory, entry.Name), content, 0o644)
+	return disk.UpdateFile(GetConfigPath(directory, member.Name), configContent, 0o644)
 }
 
 func describeNode(entry Node, config launch.Config) clusterfile.Node {

@@ -22,6 +22,8 @@ const (
 // desiredState keeps the newest desired state from any source.
 type desiredState struct {
 	changed wakeup.Signal
+	// applyRegistry receives the registry of each newer state.
+	applyRegistry func(*controlv1.Registry)
 
 	mutex sync.Mutex
 	// latest is immutable, and nil until the first update.
@@ -40,6 +42,7 @@ func (d *desiredState) mergeUpdate(received *controlv1.DesiredState) {
 	defer d.mutex.Unlock()
 	if d.latest = controlapi.MergeDesiredState(d.latest, received); d.latest == received {
 		d.changed.Notify()
+		d.applyRegistry(received.GetRegistry())
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 func TestControlIsPolledOnlyAfterRoutersAreSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		desired := &desiredState{changed: wakeup.NewSignal()}
+		desired := &desiredState{applyRegistry: func(*controlv1.Registry) {}, changed: wakeup.NewSignal()}
 		fetch := func(context.Context) (*controlv1.DesiredState, error) {
 			return &controlv1.DesiredState{LogIndex: 9}, nil
 		}

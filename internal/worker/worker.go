@@ -85,7 +85,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 	changed := wakeup.NewSignal()
 	counters := newMetrics(self.Metrics, config.SlotCount)
 	c := components{
-		desired:   &desiredState{changed: changed},
+		desired:   &desiredState{changed: changed, applyRegistry: self.ApplyRegistry},
 		routers:   newRouterSet(),
 		transfers: relay.NewService(self, versions, config.Relay),
 	}

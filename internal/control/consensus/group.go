@@ -20,6 +20,10 @@ const maxBatchInputCount = 256
 
 // Group runs a Replica on a node's disk, clock and mutual TLS port.
 type Group struct {
+	// OnOverride, if set before Run, is called on its goroutine when this member accepts an
+	// override or a restore. Application.ApplyRecovery follows, unless the override is abandoned.
+	OnOverride func(operator core.NodeName, isRestore bool)
+
 	config  Config
 	replica *Replica // Only Run's goroutine uses it.
 	storage *boltStorage

@@ -22,6 +22,7 @@ type quorumService struct {
 func registerQuorumService(server *transport.Server, group *Group) {
 	pattern, handler := consensusv1connect.NewQuorumServiceHandler(quorumService{group}, connect.WithReadMaxBytes(MaxSnapshotBytes))
 	server.HandleHTTP(pattern, []core.Role{core.RoleOperator}, handler)
+	server.HandleHTTP(consensusv1connect.QuorumServiceGetMemberStatusProcedure, core.ListViewerRoles(), handler)
 }
 
 func (s quorumService) GetMemberStatus(context.Context, *connect.Request[consensusv1.GetMemberStatusRequest]) (*connect.Response[consensusv1.GetMemberStatusResponse], error) {
@@ -42,6 +43,9 @@ func (s quorumService) Override(ctx context.Context, request *connect.Request[co
 	for {
 		err := s.callReplica(ctx, func(replica *Replica) error {
 			err := replica.Override(request.Msg.GetBackup())
+			if err == nil && s.group.OnOverride != nil {
+				s.group.OnOverride(transport.PeerFromContext(ctx).Name, len(request.Msg.GetBackup()) > 0)
+			}
 			generation = replica.GetStatus().Generation
 			return err
 		})

@@ -10,6 +10,9 @@ import (
 // other error, the outcome of a request is unknown.
 type RejectionError struct{ error }
 
+// NewRejectionError marks cause as a definite refusal.
+func NewRejectionError(cause error) error { return RejectionError{cause} }
+
 // Execute queues an operator's command, and calls reply exactly once.
 func (c *Coordinator) Execute(request *controlv1.ExecuteRequest, reply func(*controlv1.ExecuteResponse, error)) {
 	if err := c.checkAcceptsRequests(); err != nil {

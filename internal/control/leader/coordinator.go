@@ -42,6 +42,8 @@ type Coordinator struct {
 	leadership consensus.Leadership
 	// leader is nil unless leadership.IsLeader.
 	leader *leader
+	// override is the latest one that this member accepted.
+	override overrideRequest
 	// binaries has the latest report of each node that has contacted this member.
 	binaries map[core.NodeName]binaryReport
 
@@ -148,7 +150,9 @@ func (c *Coordinator) logDesiredState(action *controlv1.Action) {
 
 // ApplyRecovery implements consensus.Application.
 func (c *Coordinator) ApplyRecovery(entry consensus.Entry) error {
-	c.state.BeginRecovery(entry.Index, c.newAction(string(c.options.Name)))
+	change := c.describeOverride(entry.Index)
+	c.state.BeginRecovery(entry.Index, change.GetAction())
+	c.state.RecordChange(change)
 	clear(c.grantAppendedAt)
 	c.fenceAppendedAt = entry.AppendedAt
 	c.options.OnChange()

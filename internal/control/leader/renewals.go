@@ -38,6 +38,7 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 	queued := queuedRenewal{request, c.options.Clock.Now(), reply}
 	c.leader.queuedRenewals = append(c.leader.queuedRenewals, queued)
 	c.leader.updateRouterView(queued)
+	c.restoreAccess(request)
 	c.leader.recordPersistedLimits(request)
 	c.leader.collectSiteRecords(request)
 }

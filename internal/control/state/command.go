@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -26,7 +27,7 @@ func (t transition) executeOnce(command *controlv1.Command) (*controlv1.Rollout,
 	}
 	result := find(t.snapshot.GetCommandResults(), func(result *controlv1.CommandResult) bool { return result.GetIdempotencyKey() == key })
 	if result == nil {
-		rollout, err := t.execute(command)
+		rollout, err := t.executeAndRecord(command)
 		result = &controlv1.CommandResult{IdempotencyKey: key, RolloutId: rollout.GetId()}
 		if err != nil {
 			result.Rejection = truncateText(err.Error())
@@ -40,18 +41,42 @@ func (t transition) executeOnce(command *controlv1.Command) (*controlv1.Rollout,
 }
 
 func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, error) {
-	// Recovery can need these commands, to exclude routers that will not return.
+	// Recovery can need these commands, to exclude routers that will not return and to restore revocations.
 	switch operation := command.GetOperation().(type) {
 	case *controlv1.Command_AddNodes:
 		return nil, t.addNodes(operation.AddNodes.GetMembers())
 	case *controlv1.Command_RemoveNode:
-		return nil, t.removeNode(operation.RemoveNode.GetName())
+		return nil, t.removeNodes(operation.RemoveNode.GetName())
+	case *controlv1.Command_RemoveNodes:
+		if err := t.RequireClusterVersion(core.ClusterVersion3, "a removal of several nodes"); err != nil {
+			return nil, err
+		}
+		return nil, t.removeNodes(operation.RemoveNodes.GetNames()...)
 	case *controlv1.Command_DrainNode:
-		return nil, t.drainNode(operation.DrainNode)
+		return nil, t.drainNodes(operation.DrainNode.GetDrained(), operation.DrainNode.GetName())
+	case *controlv1.Command_DrainNodes:
+		if err := t.RequireClusterVersion(core.ClusterVersion3, "a drain of several nodes"); err != nil {
+			return nil, err
+		}
+		return nil, t.drainNodes(operation.DrainNodes.GetDrained(), operation.DrainNodes.GetNames()...)
 	case *controlv1.Command_DrainSite:
 		return nil, t.drainSite(operation.DrainSite)
 	case *controlv1.Command_RemoveSite:
 		return nil, t.removeSite(operation.RemoveSite.GetName())
+	case *controlv1.Command_RegisterNode:
+		return nil, t.registerNode(operation.RegisterNode)
+	case *controlv1.Command_CreateKey:
+		return nil, t.createKey(operation.CreateKey)
+	case *controlv1.Command_RevokeKey:
+		return nil, t.revokeKey(operation.RevokeKey.GetName())
+	case *controlv1.Command_ImportKeys:
+		return nil, t.importKeys(operation.ImportKeys.GetKeys())
+	case *controlv1.Command_IssueCredential:
+		return nil, t.issueCredential(operation.IssueCredential)
+	case *controlv1.Command_RevokeCredential:
+		return nil, t.revokeCredential(operation.RevokeCredential.GetName())
+	case *controlv1.Command_RestoreAccess:
+		return nil, t.restoreAccess(operation.RestoreAccess)
 	}
 	if t.IsRecovering() {
 		return nil, errors.New("the control group is recovering from an override or a restore: `gulmora status` shows what it waits for")

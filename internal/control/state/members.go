@@ -75,6 +75,7 @@ func (t transition) editRegistry(edit func(*controlv1.Registry) error) error {
 	}
 	t.recordRouterRemoval(registry)
 	registry.LogIndex = t.index
+	t.recordRemovedNodes(t.desired.GetRegistry(), registry)
 	t.desired.Registry, t.sites = registry, listSites(registry)
 	t.stampDesiredState()
 	return nil
@@ -91,8 +92,8 @@ func (t transition) addNodes(members []*controlv1.Member) error {
 	})
 }
 
-func insertMember(registry *controlv1.Registry, message *controlv1.Member) error {
-	member := controlapi.DecodeMember(message)
+// ValidateMember returns why the registry would refuse member's fields, or nil.
+func ValidateMember(member core.Member) error {
 	if err := member.Validate(); err != nil {
 		return err
 	}
@@ -102,11 +103,23 @@ func insertMember(registry *controlv1.Registry, message *controlv1.Member) error
 	if len(member.Address) > maxTextLength {
 		return fmt.Errorf("node %s: address has %d bytes, above the limit of %d", member.Name, len(member.Address), maxTextLength)
 	}
+	return nil
+}
+
+func newConflictError(existing core.Member) error {
+	return fmt.Errorf("node %s is already registered as a %s in site %s at %s with %d slots: run `gulmora node remove %[1]s` first",
+		existing.Name, existing.Role, existing.Site, existing.Address, existing.SlotCount)
+}
+
+func insertMember(registry *controlv1.Registry, message *controlv1.Member) error {
+	member := controlapi.DecodeMember(message)
+	if err := ValidateMember(member); err != nil {
+		return err
+	}
 	index, found := controlapi.SearchMembers(registry, message.GetName())
 	if found {
 		if existing := controlapi.DecodeMember(registry.GetMembers()[index]); existing != member {
-			return fmt.Errorf("node %s is already registered as a %s in site %s at %s with %d slots: run `gulmora node remove %[1]s` first",
-				existing.Name, existing.Role, existing.Site, existing.Address, existing.SlotCount)
+			return newConflictError(existing)
 		}
 		return nil
 	}
@@ -117,30 +130,34 @@ func insertMember(registry *controlv1.Registry, message *controlv1.Member) error
 	return nil
 }
 
-func (t transition) removeNode(name string) error {
+func (t transition) removeNodes(names ...string) error {
 	return t.editRegistry(func(registry *controlv1.Registry) error {
-		index, found := controlapi.SearchMembers(registry, name)
-		if !found {
-			return newUnknownNodeError(name)
+		for _, name := range names {
+			index, found := controlapi.SearchMembers(registry, name)
+			if !found {
+				return newUnknownNodeError(name)
+			}
+			registry.Members = slices.Delete(registry.Members, index, index+1)
 		}
-		registry.Members = slices.Delete(registry.Members, index, index+1)
 		forgetEmptySites(registry)
 		return nil
 	})
 }
 
-func (t transition) drainNode(drain *controlv1.DrainNode) error {
+func (t transition) drainNodes(isDrained bool, names ...string) error {
 	return t.editRegistry(func(registry *controlv1.Registry) error {
-		member := controlapi.FindMember(registry, drain.GetName())
-		if member == nil {
-			return newUnknownNodeError(drain.GetName())
+		for _, name := range names {
+			member := controlapi.FindMember(registry, name)
+			if member == nil {
+				return newUnknownNodeError(name)
+			}
+			if !hasRole(member, core.RoleWorker) && !hasRole(member, core.RoleRouter) {
+				return fmt.Errorf("node %s has the role %s: only workers and routers can be drained", name, member.GetRole())
+			}
+			member.Drained = isDrained
 		}
-		if !hasRole(member, core.RoleWorker) && !hasRole(member, core.RoleRouter) {
-			return fmt.Errorf("node %s has the role %s: only workers and routers can be drained", member.GetName(), member.GetRole())
-		}
-		member.Drained = drain.GetDrained()
-		if member.Drained {
-			t.excludeFromRecovery(func(other *controlv1.Member) bool { return other.GetName() == member.GetName() })
+		if isDrained {
+			t.excludeFromRecovery(func(member *controlv1.Member) bool { return slices.Contains(names, member.GetName()) })
 		}
 		return nil
 	})

@@ -119,12 +119,6 @@ func (c *Client) RemoveNode(ctx context.Context, name core.NodeName) error {
 	return c.changeRegistry(ctx, &controlv1.Command{Operation: &controlv1.Command_RemoveNode{RemoveNode: remove}})
 }
 
-// RemoveSite unregisters every node of a drained site.
-func (c *Client) RemoveSite(ctx context.Context, name core.SiteName) error {
-	remove := &controlv1.RemoveSite{Name: string(name)}
-	return c.changeRegistry(ctx, &controlv1.Command{Operation: &controlv1.Command_RemoveSite{RemoveSite: remove}})
-}
-
 // SetNodeDrained drains or undrains a worker or a router.
 func (c *Client) SetNodeDrained(ctx context.Context, name core.NodeName, isDrained bool) error {
 	drain := &controlv1.DrainNode{Name: string(name), Drained: isDrained}

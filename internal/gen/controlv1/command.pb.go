@@ -39,7 +39,18 @@ type Command struct {
 	//	*Command_DrainNode
 	//	*Command_DrainSite
 	//	*Command_RemoveSite
-	Operation     isCommand_Operation `protobuf_oneof:"operation"`
+	//	*Command_RegisterNode
+	//	*Command_RemoveNodes
+	//	*Command_DrainNodes
+	//	*Command_CreateKey
+	//	*Command_RevokeKey
+	//	*Command_ImportKeys
+	//	*Command_IssueCredential
+	//	*Command_RevokeCredential
+	//	*Command_RestoreAccess
+	Operation isCommand_Operation `protobuf_oneof:"operation"`
+	// The operator accepts that the command takes the last serving capacity out of service.
+	AcceptOutage  bool `protobuf:"varint,49,opt,name=accept_outage,json=acceptOutage,proto3" json:"accept_outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +198,94 @@ func (x *Command) GetRemoveSite() *RemoveSite {
 	return nil
 }
 
+func (x *Command) GetRegisterNode() *RegisterNode {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RegisterNode); ok {
+			return x.RegisterNode
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRemoveNodes() *RemoveNodes {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RemoveNodes); ok {
+			return x.RemoveNodes
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDrainNodes() *DrainNodes {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DrainNodes); ok {
+			return x.DrainNodes
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCreateKey() *ApiKey {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CreateKey); ok {
+			return x.CreateKey
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeKey() *RevokeKey {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RevokeKey); ok {
+			return x.RevokeKey
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetImportKeys() *ImportKeys {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ImportKeys); ok {
+			return x.ImportKeys
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetIssueCredential() *Credential {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_IssueCredential); ok {
+			return x.IssueCredential
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeCredential() *RevokeCredential {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RevokeCredential); ok {
+			return x.RevokeCredential
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRestoreAccess() *Access {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RestoreAccess); ok {
+			return x.RestoreAccess
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAcceptOutage() bool {
+	if x != nil {
+		return x.AcceptOutage
+	}
+	return false
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -235,6 +334,43 @@ type Command_RemoveSite struct {
 	RemoveSite *RemoveSite `protobuf:"bytes,12,opt,name=remove_site,json=removeSite,proto3,oneof"`
 }
 
+type Command_RegisterNode struct {
+	RegisterNode *RegisterNode `protobuf:"bytes,40,opt,name=register_node,json=registerNode,proto3,oneof"`
+}
+
+type Command_RemoveNodes struct {
+	RemoveNodes *RemoveNodes `protobuf:"bytes,41,opt,name=remove_nodes,json=removeNodes,proto3,oneof"`
+}
+
+type Command_DrainNodes struct {
+	DrainNodes *DrainNodes `protobuf:"bytes,42,opt,name=drain_nodes,json=drainNodes,proto3,oneof"`
+}
+
+type Command_CreateKey struct {
+	CreateKey *ApiKey `protobuf:"bytes,43,opt,name=create_key,json=createKey,proto3,oneof"`
+}
+
+type Command_RevokeKey struct {
+	RevokeKey *RevokeKey `protobuf:"bytes,44,opt,name=revoke_key,json=revokeKey,proto3,oneof"`
+}
+
+type Command_ImportKeys struct {
+	ImportKeys *ImportKeys `protobuf:"bytes,45,opt,name=import_keys,json=importKeys,proto3,oneof"`
+}
+
+type Command_IssueCredential struct {
+	IssueCredential *Credential `protobuf:"bytes,46,opt,name=issue_credential,json=issueCredential,proto3,oneof"`
+}
+
+type Command_RevokeCredential struct {
+	RevokeCredential *RevokeCredential `protobuf:"bytes,47,opt,name=revoke_credential,json=revokeCredential,proto3,oneof"`
+}
+
+type Command_RestoreAccess struct {
+	// A router's copy, which an override or a restore may have lost.
+	RestoreAccess *Access `protobuf:"bytes,48,opt,name=restore_access,json=restoreAccess,proto3,oneof"`
+}
+
 func (*Command_RegisterVersion) isCommand_Operation() {}
 
 func (*Command_RemoveVersion) isCommand_Operation() {}
@@ -256,6 +392,24 @@ func (*Command_DrainNode) isCommand_Operation() {}
 func (*Command_DrainSite) isCommand_Operation() {}
 
 func (*Command_RemoveSite) isCommand_Operation() {}
+
+func (*Command_RegisterNode) isCommand_Operation() {}
+
+func (*Command_RemoveNodes) isCommand_Operation() {}
+
+func (*Command_DrainNodes) isCommand_Operation() {}
+
+func (*Command_CreateKey) isCommand_Operation() {}
+
+func (*Command_RevokeKey) isCommand_Operation() {}
+
+func (*Command_ImportKeys) isCommand_Operation() {}
+
+func (*Command_IssueCredential) isCommand_Operation() {}
+
+func (*Command_RevokeCredential) isCommand_Operation() {}
+
+func (*Command_RestoreAccess) isCommand_Operation() {}
 
 // RegisterVersion publishes a version that the origins have stored.
 type RegisterVersion struct {
@@ -802,11 +956,367 @@ func (x *RemoveSite) GetName() string {
 	return ""
 }
 
+// RegisterNode adds or updates the entry of the node that requests it.
+type RegisterNode struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The caller has a join token, so it may take the name of a removed node.
+	Join          bool `protobuf:"varint,2,opt,name=join,proto3" json:"join,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterNode) Reset() {
+	*x = RegisterNode{}
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterNode) ProtoMessage() {}
+
+func (x *RegisterNode) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterNode.ProtoReflect.Descriptor instead.
+func (*RegisterNode) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RegisterNode) GetMember() *Member {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *RegisterNode) GetJoin() bool {
+	if x != nil {
+		return x.Join
+	}
+	return false
+}
+
+// RemoveNodes unregisters all of the nodes or none.
+type RemoveNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveNodes) Reset() {
+	*x = RemoveNodes{}
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveNodes) ProtoMessage() {}
+
+func (x *RemoveNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveNodes.ProtoReflect.Descriptor instead.
+func (*RemoveNodes) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RemoveNodes) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+// DrainNodes drains all of the nodes or none.
+type DrainNodes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// False undrains.
+	Drained       bool `protobuf:"varint,2,opt,name=drained,proto3" json:"drained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainNodes) Reset() {
+	*x = DrainNodes{}
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodes) ProtoMessage() {}
+
+func (x *DrainNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodes.ProtoReflect.Descriptor instead.
+func (*DrainNodes) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DrainNodes) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *DrainNodes) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+type RevokeKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeKey) Reset() {
+	*x = RevokeKey{}
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeKey) ProtoMessage() {}
+
+func (x *RevokeKey) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeKey.ProtoReflect.Descriptor instead.
+func (*RevokeKey) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RevokeKey) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// ImportKeys adds the keys of a key file that are not revoked. Routers then ignore their key files.
+type ImportKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*ApiKey              `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportKeys) Reset() {
+	*x = ImportKeys{}
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportKeys) ProtoMessage() {}
+
+func (x *ImportKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportKeys.ProtoReflect.Descriptor instead.
+func (*ImportKeys) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ImportKeys) GetKeys() []*ApiKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// RevokeCredential revokes every operator certificate and join token issued so far with the name.
+type RevokeCredential struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeCredential) Reset() {
+	*x = RevokeCredential{}
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCredential) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCredential) ProtoMessage() {}
+
+func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCredential.ProtoReflect.Descriptor instead.
+func (*RevokeCredential) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RevokeCredential) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// Change is the audit record of an applied command, an override or a restore.
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LogIndex      uint64                 `protobuf:"varint,1,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Action        *Action                `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	Operation     string                 `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	Arguments     string                 `protobuf:"bytes,4,opt,name=arguments,proto3" json:"arguments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Change) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *Change) GetAction() *Action {
+	if x != nil {
+		return x.Action
+	}
+	return nil
+}
+
+func (x *Change) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *Change) GetArguments() string {
+	if x != nil {
+		return x.Arguments
+	}
+	return ""
+}
+
 var File_gulmora_control_v1_command_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\n" +
-	" gulmora/control/v1/command.proto\x12\x12gulmora.control.v1\x1a&gulmora/control/v1/desired_state.proto\x1a gulmora/control/v1/rollout.proto\"\xc7\x06\n" +
+	" gulmora/control/v1/command.proto\x12\x12gulmora.control.v1\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a gulmora/control/v1/rollout.proto\"\xe5\v\n" +
 	"\aCommand\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12P\n" +
 	"\x10register_version\x18\x02 \x01(\v2#.gulmora.control.v1.RegisterVersionH\x00R\x0fregisterVersion\x12J\n" +
@@ -824,7 +1334,21 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"drain_site\x18\v \x01(\v2\x1d.gulmora.control.v1.DrainSiteH\x00R\tdrainSite\x12A\n" +
 	"\vremove_site\x18\f \x01(\v2\x1e.gulmora.control.v1.RemoveSiteH\x00R\n" +
-	"removeSiteB\v\n" +
+	"removeSite\x12G\n" +
+	"\rregister_node\x18( \x01(\v2 .gulmora.control.v1.RegisterNodeH\x00R\fregisterNode\x12D\n" +
+	"\fremove_nodes\x18) \x01(\v2\x1f.gulmora.control.v1.RemoveNodesH\x00R\vremoveNodes\x12A\n" +
+	"\vdrain_nodes\x18* \x01(\v2\x1e.gulmora.control.v1.DrainNodesH\x00R\n" +
+	"drainNodes\x12;\n" +
+	"\n" +
+	"create_key\x18+ \x01(\v2\x1a.gulmora.control.v1.ApiKeyH\x00R\tcreateKey\x12>\n" +
+	"\n" +
+	"revoke_key\x18, \x01(\v2\x1d.gulmora.control.v1.RevokeKeyH\x00R\trevokeKey\x12A\n" +
+	"\vimport_keys\x18- \x01(\v2\x1e.gulmora.control.v1.ImportKeysH\x00R\n" +
+	"importKeys\x12K\n" +
+	"\x10issue_credential\x18. \x01(\v2\x1e.gulmora.control.v1.CredentialH\x00R\x0fissueCredential\x12S\n" +
+	"\x11revoke_credential\x18/ \x01(\v2$.gulmora.control.v1.RevokeCredentialH\x00R\x10revokeCredential\x12C\n" +
+	"\x0erestore_access\x180 \x01(\v2\x1a.gulmora.control.v1.AccessH\x00R\rrestoreAccess\x12#\n" +
+	"\raccept_outage\x181 \x01(\bR\facceptOutageB\v\n" +
 	"\toperation\"H\n" +
 	"\x0fRegisterVersion\x125\n" +
 	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\"#\n" +
@@ -856,7 +1380,28 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\adrained\x18\x02 \x01(\bR\adrained\" \n" +
 	"\n" +
 	"RemoveSite\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04nameB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x04name\x18\x01 \x01(\tR\x04name\"V\n" +
+	"\fRegisterNode\x122\n" +
+	"\x06member\x18\x01 \x01(\v2\x1a.gulmora.control.v1.MemberR\x06member\x12\x12\n" +
+	"\x04join\x18\x02 \x01(\bR\x04join\"#\n" +
+	"\vRemoveNodes\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"<\n" +
+	"\n" +
+	"DrainNodes\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x18\n" +
+	"\adrained\x18\x02 \x01(\bR\adrained\"\x1f\n" +
+	"\tRevokeKey\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"<\n" +
+	"\n" +
+	"ImportKeys\x12.\n" +
+	"\x04keys\x18\x01 \x03(\v2\x1a.gulmora.control.v1.ApiKeyR\x04keys\"&\n" +
+	"\x10RevokeCredential\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x95\x01\n" +
+	"\x06Change\x12\x1b\n" +
+	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x122\n" +
+	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x12\x1c\n" +
+	"\toperation\x18\x03 \x01(\tR\toperation\x12\x1c\n" +
+	"\targuments\x18\x04 \x01(\tR\targumentsB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_command_proto_rawDescOnce sync.Once
@@ -870,23 +1415,34 @@ func file_gulmora_control_v1_command_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_command_proto_rawDescData
 }
 
-var file_gulmora_control_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_gulmora_control_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_gulmora_control_v1_command_proto_goTypes = []any{
-	(*Command)(nil),         // 0: gulmora.control.v1.Command
-	(*RegisterVersion)(nil), // 1: gulmora.control.v1.RegisterVersion
-	(*RemoveVersion)(nil),   // 2: gulmora.control.v1.RemoveVersion
-	(*StartRollout)(nil),    // 3: gulmora.control.v1.StartRollout
-	(*UndoRollout)(nil),     // 4: gulmora.control.v1.UndoRollout
-	(*PromoteRollout)(nil),  // 5: gulmora.control.v1.PromoteRollout
-	(*AbortRollout)(nil),    // 6: gulmora.control.v1.AbortRollout
-	(*AddNodes)(nil),        // 7: gulmora.control.v1.AddNodes
-	(*RemoveNode)(nil),      // 8: gulmora.control.v1.RemoveNode
-	(*DrainNode)(nil),       // 9: gulmora.control.v1.DrainNode
-	(*DrainSite)(nil),       // 10: gulmora.control.v1.DrainSite
-	(*RemoveSite)(nil),      // 11: gulmora.control.v1.RemoveSite
-	(*Version)(nil),         // 12: gulmora.control.v1.Version
-	(*RolloutOptions)(nil),  // 13: gulmora.control.v1.RolloutOptions
-	(*Member)(nil),          // 14: gulmora.control.v1.Member
+	(*Command)(nil),          // 0: gulmora.control.v1.Command
+	(*RegisterVersion)(nil),  // 1: gulmora.control.v1.RegisterVersion
+	(*RemoveVersion)(nil),    // 2: gulmora.control.v1.RemoveVersion
+	(*StartRollout)(nil),     // 3: gulmora.control.v1.StartRollout
+	(*UndoRollout)(nil),      // 4: gulmora.control.v1.UndoRollout
+	(*PromoteRollout)(nil),   // 5: gulmora.control.v1.PromoteRollout
+	(*AbortRollout)(nil),     // 6: gulmora.control.v1.AbortRollout
+	(*AddNodes)(nil),         // 7: gulmora.control.v1.AddNodes
+	(*RemoveNode)(nil),       // 8: gulmora.control.v1.RemoveNode
+	(*DrainNode)(nil),        // 9: gulmora.control.v1.DrainNode
+	(*DrainSite)(nil),        // 10: gulmora.control.v1.DrainSite
+	(*RemoveSite)(nil),       // 11: gulmora.control.v1.RemoveSite
+	(*RegisterNode)(nil),     // 12: gulmora.control.v1.RegisterNode
+	(*RemoveNodes)(nil),      // 13: gulmora.control.v1.RemoveNodes
+	(*DrainNodes)(nil),       // 14: gulmora.control.v1.DrainNodes
+	(*RevokeKey)(nil),        // 15: gulmora.control.v1.RevokeKey
+	(*ImportKeys)(nil),       // 16: gulmora.control.v1.ImportKeys
+	(*RevokeCredential)(nil), // 17: gulmora.control.v1.RevokeCredential
+	(*Change)(nil),           // 18: gulmora.control.v1.Change
+	(*ApiKey)(nil),           // 19: gulmora.control.v1.ApiKey
+	(*Credential)(nil),       // 20: gulmora.control.v1.Credential
+	(*Access)(nil),           // 21: gulmora.control.v1.Access
+	(*Version)(nil),          // 22: gulmora.control.v1.Version
+	(*RolloutOptions)(nil),   // 23: gulmora.control.v1.RolloutOptions
+	(*Member)(nil),           // 24: gulmora.control.v1.Member
+	(*Action)(nil),           // 25: gulmora.control.v1.Action
 }
 var file_gulmora_control_v1_command_proto_depIdxs = []int32{
 	1,  // 0: gulmora.control.v1.Command.register_version:type_name -> gulmora.control.v1.RegisterVersion
@@ -900,15 +1456,27 @@ var file_gulmora_control_v1_command_proto_depIdxs = []int32{
 	9,  // 8: gulmora.control.v1.Command.drain_node:type_name -> gulmora.control.v1.DrainNode
 	10, // 9: gulmora.control.v1.Command.drain_site:type_name -> gulmora.control.v1.DrainSite
 	11, // 10: gulmora.control.v1.Command.remove_site:type_name -> gulmora.control.v1.RemoveSite
-	12, // 11: gulmora.control.v1.RegisterVersion.version:type_name -> gulmora.control.v1.Version
-	13, // 12: gulmora.control.v1.StartRollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	13, // 13: gulmora.control.v1.UndoRollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	14, // 14: gulmora.control.v1.AddNodes.members:type_name -> gulmora.control.v1.Member
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 11: gulmora.control.v1.Command.register_node:type_name -> gulmora.control.v1.RegisterNode
+	13, // 12: gulmora.control.v1.Command.remove_nodes:type_name -> gulmora.control.v1.RemoveNodes
+	14, // 13: gulmora.control.v1.Command.drain_nodes:type_name -> gulmora.control.v1.DrainNodes
+	19, // 14: gulmora.control.v1.Command.create_key:type_name -> gulmora.control.v1.ApiKey
+	15, // 15: gulmora.control.v1.Command.revoke_key:type_name -> gulmora.control.v1.RevokeKey
+	16, // 16: gulmora.control.v1.Command.import_keys:type_name -> gulmora.control.v1.ImportKeys
+	20, // 17: gulmora.control.v1.Command.issue_credential:type_name -> gulmora.control.v1.Credential
+	17, // 18: gulmora.control.v1.Command.revoke_credential:type_name -> gulmora.control.v1.RevokeCredential
+	21, // 19: gulmora.control.v1.Command.restore_access:type_name -> gulmora.control.v1.Access
+	22, // 20: gulmora.control.v1.RegisterVersion.version:type_name -> gulmora.control.v1.Version
+	23, // 21: gulmora.control.v1.StartRollout.options:type_name -> gulmora.control.v1.RolloutOptions
+	23, // 22: gulmora.control.v1.UndoRollout.options:type_name -> gulmora.control.v1.RolloutOptions
+	24, // 23: gulmora.control.v1.AddNodes.members:type_name -> gulmora.control.v1.Member
+	24, // 24: gulmora.control.v1.RegisterNode.member:type_name -> gulmora.control.v1.Member
+	19, // 25: gulmora.control.v1.ImportKeys.keys:type_name -> gulmora.control.v1.ApiKey
+	25, // 26: gulmora.control.v1.Change.action:type_name -> gulmora.control.v1.Action
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_command_proto_init() }
@@ -916,6 +1484,7 @@ func file_gulmora_control_v1_command_proto_init() {
 	if File_gulmora_control_v1_command_proto != nil {
 		return
 	}
+	file_gulmora_control_v1_access_proto_init()
 	file_gulmora_control_v1_desired_state_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()
 	file_gulmora_control_v1_command_proto_msgTypes[0].OneofWrappers = []any{
@@ -930,6 +1499,15 @@ func file_gulmora_control_v1_command_proto_init() {
 		(*Command_DrainNode)(nil),
 		(*Command_DrainSite)(nil),
 		(*Command_RemoveSite)(nil),
+		(*Command_RegisterNode)(nil),
+		(*Command_RemoveNodes)(nil),
+		(*Command_DrainNodes)(nil),
+		(*Command_CreateKey)(nil),
+		(*Command_RevokeKey)(nil),
+		(*Command_ImportKeys)(nil),
+		(*Command_IssueCredential)(nil),
+		(*Command_RevokeCredential)(nil),
+		(*Command_RestoreAccess)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -937,7 +1515,7 @@ func file_gulmora_control_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_command_proto_rawDesc), len(file_gulmora_control_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

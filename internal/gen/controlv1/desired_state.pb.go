@@ -424,6 +424,7 @@ type Registry struct {
 	// Origins delete only these. A version that is merely absent from `versions`
 	// may have been pushed after the backup from which the group was restored.
 	RemovedVersions []*RemovedVersion `protobuf:"bytes,5,rep,name=removed_versions,json=removedVersions,proto3" json:"removed_versions,omitempty"`
+	Access          *Access           `protobuf:"bytes,40,opt,name=access,proto3" json:"access,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -493,6 +494,13 @@ func (x *Registry) GetRemovedVersions() []*RemovedVersion {
 	return nil
 }
 
+func (x *Registry) GetAccess() *Access {
+	if x != nil {
+		return x.Access
+	}
+	return nil
+}
+
 // Member is a registered node.
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -504,7 +512,9 @@ type Member struct {
 	// A drained worker gets no new requests, and a drained router no renewals.
 	Drained bool `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
 	// A worker that was added to a serving fleet and has not loaded any version yet. The gate ignores it.
-	Joining       bool `protobuf:"varint,12,opt,name=joining,proto3" json:"joining,omitempty"`
+	Joining bool `protobuf:"varint,12,opt,name=joining,proto3" json:"joining,omitempty"`
+	// The digest of the public key of a worker that joined with a token, otherwise empty.
+	KeySha256     []byte `protobuf:"bytes,40,opt,name=key_sha256,json=keySha256,proto3" json:"key_sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +596,13 @@ func (x *Member) GetJoining() bool {
 		return x.Joining
 	}
 	return false
+}
+
+func (x *Member) GetKeySha256() []byte {
+	if x != nil {
+		return x.KeySha256
+	}
+	return nil
 }
 
 // RemovedVersion is the tombstone of a version. It keeps the name bound to the digest.
@@ -700,7 +717,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa2\a\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\"\xa2\a\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -733,13 +750,14 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\x8a\x02\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\xbe\x02\n" +
 	"\bRegistry\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.gulmora.control.v1.MemberR\amembers\x12#\n" +
 	"\rdrained_sites\x18\x03 \x03(\tR\fdrainedSites\x127\n" +
 	"\bversions\x18\x04 \x03(\v2\x1b.gulmora.control.v1.VersionR\bversions\x12M\n" +
-	"\x10removed_versions\x18\x05 \x03(\v2\".gulmora.control.v1.RemovedVersionR\x0fremovedVersions\"\xa8\x01\n" +
+	"\x10removed_versions\x18\x05 \x03(\v2\".gulmora.control.v1.RemovedVersionR\x0fremovedVersions\x122\n" +
+	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\xc7\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -747,7 +765,9 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05slots\x18\x05 \x01(\x03R\x05slots\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x18\n" +
-	"\ajoining\x18\f \x01(\bR\ajoining\"d\n" +
+	"\ajoining\x18\f \x01(\bR\ajoining\x12\x1d\n" +
+	"\n" +
+	"key_sha256\x18( \x01(\fR\tkeySha256\"d\n" +
 	"\x0eRemovedVersion\x125\n" +
 	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"T\n" +
@@ -786,7 +806,8 @@ var file_gulmora_control_v1_desired_state_proto_goTypes = []any{
 	(*RemovedVersion)(nil),      // 6: gulmora.control.v1.RemovedVersion
 	(*TtlLimit)(nil),            // 7: gulmora.control.v1.TtlLimit
 	nil,                         // 8: gulmora.control.v1.DesiredState.AssignmentsEntry
-	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
+	(*Access)(nil),              // 9: gulmora.control.v1.Access
+	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
 }
 var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	3,  // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
@@ -801,13 +822,14 @@ var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	5,  // 9: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
 	3,  // 10: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
 	6,  // 11: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
-	3,  // 12: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
-	9,  // 13: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 12: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
+	3,  // 13: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
+	10, // 14: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_desired_state_proto_init() }
@@ -815,6 +837,7 @@ func file_gulmora_control_v1_desired_state_proto_init() {
 	if File_gulmora_control_v1_desired_state_proto != nil {
 		return
 	}
+	file_gulmora_control_v1_access_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

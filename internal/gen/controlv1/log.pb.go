@@ -1070,7 +1070,11 @@ type Snapshot struct {
 	// No epoch above this was ever served, under this log or a lost one.
 	HighestEpoch uint64 `protobuf:"varint,8,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
 	// The longest TTL that may be granted. It is at most DesiredState.ttl_limit, and absent with it.
-	GrantableTtl  *durationpb.Duration `protobuf:"bytes,20,opt,name=grantable_ttl,json=grantableTtl,proto3" json:"grantable_ttl,omitempty"`
+	GrantableTtl *durationpb.Duration `protobuf:"bytes,20,opt,name=grantable_ttl,json=grantableTtl,proto3" json:"grantable_ttl,omitempty"`
+	// Names of the latest removed nodes, which may not register themselves. Oldest first.
+	RemovedNodes []string `protobuf:"bytes,40,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	// Oldest first.
+	Changes       []*Change `protobuf:"bytes,41,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,6 +1168,20 @@ func (x *Snapshot) GetHighestEpoch() uint64 {
 func (x *Snapshot) GetGrantableTtl() *durationpb.Duration {
 	if x != nil {
 		return x.GrantableTtl
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRemovedNodes() []string {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
+func (x *Snapshot) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
 	}
 	return nil
 }
@@ -1476,7 +1494,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x0eFinishRecovery\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\"/\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\x9b\x04\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xf6\x04\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1487,7 +1505,9 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"fenceDelay\x128\n" +
 	"\brecovery\x18\a \x01(\v2\x1c.gulmora.control.v1.RecoveryR\brecovery\x12#\n" +
 	"\rhighest_epoch\x18\b \x01(\x04R\fhighestEpoch\x12>\n" +
-	"\rgrantable_ttl\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\fgrantableTtl\"\xda\x01\n" +
+	"\rgrantable_ttl\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\fgrantableTtl\x12#\n" +
+	"\rremoved_nodes\x18( \x03(\tR\fremovedNodes\x124\n" +
+	"\achanges\x18) \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges\"\xda\x01\n" +
 	"\x06Holder\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1f\n" +
@@ -1548,7 +1568,8 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*BakeEvidence)(nil),        // 23: gulmora.control.v1.BakeEvidence
 	(*DesiredState)(nil),        // 24: gulmora.control.v1.DesiredState
 	(*Rollout)(nil),             // 25: gulmora.control.v1.Rollout
-	(*EpochRecord)(nil),         // 26: gulmora.control.v1.EpochRecord
+	(*Change)(nil),              // 26: gulmora.control.v1.Change
+	(*EpochRecord)(nil),         // 27: gulmora.control.v1.EpochRecord
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	19, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
@@ -1579,14 +1600,15 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	22, // 25: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
 	17, // 26: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
 	22, // 27: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
-	21, // 28: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	22, // 29: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	26, // 30: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	26, // 28: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
+	21, // 29: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	22, // 30: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	27, // 31: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }

@@ -172,7 +172,9 @@ type RenewRequest struct {
 	RecordedRegistry *Registry `protobuf:"bytes,21,opt,name=recorded_registry,json=recordedRegistry,proto3" json:"recorded_registry,omitempty"`
 	// Set only while the control group is recovering: this incarnation has received
 	// a grant, so its record is complete even if its disk was erased or restored.
-	HasHeldLease  bool `protobuf:"varint,22,opt,name=has_held_lease,json=hasHeldLease,proto3" json:"has_held_lease,omitempty"`
+	HasHeldLease bool `protobuf:"varint,22,opt,name=has_held_lease,json=hasHeldLease,proto3" json:"has_held_lease,omitempty"`
+	// The router's stored copy. Set only if the control group may have lost part of it.
+	Access        *Access `protobuf:"bytes,40,opt,name=access,proto3" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *RenewRequest) GetHasHeldLease() bool {
 		return x.HasHeldLease
 	}
 	return false
+}
+
+func (x *RenewRequest) GetAccess() *Access {
+	if x != nil {
+		return x.Access
+	}
+	return nil
 }
 
 type RenewResponse struct {
@@ -583,11 +592,128 @@ func (x *WatchResponse) GetTerm() uint64 {
 	return 0
 }
 
+type RegisterRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The PKIX public key of a worker that joins or has joined with a token. After
+	// the join, the control node sets it from the caller's certificate.
+	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The name of the caller's join token. Set by the control node from the caller's certificate.
+	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterRequest) Reset() {
+	*x = RegisterRequest{}
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterRequest) ProtoMessage() {}
+
+func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterRequest.ProtoReflect.Descriptor instead.
+func (*RegisterRequest) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RegisterRequest) GetMember() *Member {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *RegisterRequest) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *RegisterRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+// RegisterResponse is empty unless the request has a public key.
+type RegisterResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A new certificate for the public key, and the trusted authorities, as PEM.
+	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Authorities   []byte `protobuf:"bytes,2,opt,name=authorities,proto3" json:"authorities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterResponse) Reset() {
+	*x = RegisterResponse{}
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterResponse) ProtoMessage() {}
+
+func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
+func (*RegisterResponse) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RegisterResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *RegisterResponse) GetAuthorities() []byte {
+	if x != nil {
+		return x.Authorities
+	}
+	return nil
+}
+
 var File_gulmora_control_v1_node_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\n" +
-	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/report.proto\"\xce\x03\n" +
+	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/report.proto\"\xce\x03\n" +
 	"\aRenewal\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -601,7 +727,7 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x0frelease_attempt\x18\t \x01(\rR\x0ereleaseAttempt\x12\x18\n" +
 	"\arelease\x18\a \x01(\bR\arelease\x12B\n" +
 	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\xce\x03\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x82\x04\n" +
 	"\fRenewRequest\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1e.gulmora.control.v1.SiteReportR\x06report\x12!\n" +
@@ -613,7 +739,8 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"round_trip\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x129\n" +
 	"\x19persisted_ttl_limit_index\x18\x14 \x01(\x04R\x16persistedTtlLimitIndex\x12I\n" +
 	"\x11recorded_registry\x18\x15 \x01(\v2\x1c.gulmora.control.v1.RegistryR\x10recordedRegistry\x12$\n" +
-	"\x0ehas_held_lease\x18\x16 \x01(\bR\fhasHeldLease\"\xac\x03\n" +
+	"\x0ehas_held_lease\x18\x16 \x01(\bR\fhasHeldLease\x122\n" +
+	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\xac\x03\n" +
 	"\rRenewResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -637,10 +764,19 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\rWatchResponse\x12E\n" +
 	"\rdesired_state\x18\x01 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term2\xab\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"z\n" +
+	"\x0fRegisterRequest\x122\n" +
+	"\x06member\x18\x01 \x01(\v2\x1a.gulmora.control.v1.MemberR\x06member\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"V\n" +
+	"\x10RegisterResponse\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
+	"\vauthorities\x18\x02 \x01(\fR\vauthorities2\x82\x02\n" +
 	"\vNodeService\x12L\n" +
 	"\x05Renew\x12 .gulmora.control.v1.RenewRequest\x1a!.gulmora.control.v1.RenewResponse\x12N\n" +
-	"\x05Watch\x12 .gulmora.control.v1.WatchRequest\x1a!.gulmora.control.v1.WatchResponse0\x01B3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x05Watch\x12 .gulmora.control.v1.WatchRequest\x1a!.gulmora.control.v1.WatchResponse0\x01\x12U\n" +
+	"\bRegister\x12#.gulmora.control.v1.RegisterRequest\x1a$.gulmora.control.v1.RegisterResponseB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_node_service_proto_rawDescOnce sync.Once
@@ -654,7 +790,7 @@ func file_gulmora_control_v1_node_service_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_node_service_proto_rawDescData
 }
 
-var file_gulmora_control_v1_node_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_gulmora_control_v1_node_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_gulmora_control_v1_node_service_proto_goTypes = []any{
 	(*Renewal)(nil),             // 0: gulmora.control.v1.Renewal
 	(*RenewRequest)(nil),        // 1: gulmora.control.v1.RenewRequest
@@ -662,41 +798,49 @@ var file_gulmora_control_v1_node_service_proto_goTypes = []any{
 	(*Grant)(nil),               // 3: gulmora.control.v1.Grant
 	(*WatchRequest)(nil),        // 4: gulmora.control.v1.WatchRequest
 	(*WatchResponse)(nil),       // 5: gulmora.control.v1.WatchResponse
-	(*SiteCapacity)(nil),        // 6: gulmora.control.v1.SiteCapacity
-	(*EpochRecord)(nil),         // 7: gulmora.control.v1.EpochRecord
-	(*SiteReport)(nil),          // 8: gulmora.control.v1.SiteReport
-	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
-	(*Registry)(nil),            // 10: gulmora.control.v1.Registry
-	(*DesiredState)(nil),        // 11: gulmora.control.v1.DesiredState
-	(*Binary)(nil),              // 12: gulmora.control.v1.Binary
+	(*RegisterRequest)(nil),     // 6: gulmora.control.v1.RegisterRequest
+	(*RegisterResponse)(nil),    // 7: gulmora.control.v1.RegisterResponse
+	(*SiteCapacity)(nil),        // 8: gulmora.control.v1.SiteCapacity
+	(*EpochRecord)(nil),         // 9: gulmora.control.v1.EpochRecord
+	(*SiteReport)(nil),          // 10: gulmora.control.v1.SiteReport
+	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
+	(*Registry)(nil),            // 12: gulmora.control.v1.Registry
+	(*Access)(nil),              // 13: gulmora.control.v1.Access
+	(*DesiredState)(nil),        // 14: gulmora.control.v1.DesiredState
+	(*Binary)(nil),              // 15: gulmora.control.v1.Binary
+	(*Member)(nil),              // 16: gulmora.control.v1.Member
 }
 var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
-	6,  // 0: gulmora.control.v1.Renewal.capacity:type_name -> gulmora.control.v1.SiteCapacity
-	7,  // 1: gulmora.control.v1.Renewal.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	8,  // 0: gulmora.control.v1.Renewal.capacity:type_name -> gulmora.control.v1.SiteCapacity
+	9,  // 1: gulmora.control.v1.Renewal.epoch_record:type_name -> gulmora.control.v1.EpochRecord
 	0,  // 2: gulmora.control.v1.RenewRequest.renewal:type_name -> gulmora.control.v1.Renewal
-	8,  // 3: gulmora.control.v1.RenewRequest.report:type_name -> gulmora.control.v1.SiteReport
-	9,  // 4: gulmora.control.v1.RenewRequest.round_trip:type_name -> google.protobuf.Duration
-	10, // 5: gulmora.control.v1.RenewRequest.recorded_registry:type_name -> gulmora.control.v1.Registry
-	11, // 6: gulmora.control.v1.RenewResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	3,  // 7: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
-	9,  // 8: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
-	9,  // 9: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
-	9,  // 10: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
-	9,  // 11: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
-	9,  // 12: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
-	9,  // 13: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
-	12, // 14: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
-	7,  // 15: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	11, // 16: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	1,  // 17: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
-	4,  // 18: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
-	2,  // 19: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
-	5,  // 20: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
-	19, // [19:21] is the sub-list for method output_type
-	17, // [17:19] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 3: gulmora.control.v1.RenewRequest.report:type_name -> gulmora.control.v1.SiteReport
+	11, // 4: gulmora.control.v1.RenewRequest.round_trip:type_name -> google.protobuf.Duration
+	12, // 5: gulmora.control.v1.RenewRequest.recorded_registry:type_name -> gulmora.control.v1.Registry
+	13, // 6: gulmora.control.v1.RenewRequest.access:type_name -> gulmora.control.v1.Access
+	14, // 7: gulmora.control.v1.RenewResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	3,  // 8: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
+	11, // 9: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
+	11, // 10: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
+	11, // 11: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
+	11, // 12: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
+	11, // 13: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
+	11, // 14: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
+	15, // 15: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
+	9,  // 16: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	14, // 17: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	16, // 18: gulmora.control.v1.RegisterRequest.member:type_name -> gulmora.control.v1.Member
+	1,  // 19: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
+	4,  // 20: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
+	6,  // 21: gulmora.control.v1.NodeService.Register:input_type -> gulmora.control.v1.RegisterRequest
+	2,  // 22: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
+	5,  // 23: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
+	7,  // 24: gulmora.control.v1.NodeService.Register:output_type -> gulmora.control.v1.RegisterResponse
+	22, // [22:25] is the sub-list for method output_type
+	19, // [19:22] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_node_service_proto_init() }
@@ -704,6 +848,7 @@ func file_gulmora_control_v1_node_service_proto_init() {
 	if File_gulmora_control_v1_node_service_proto != nil {
 		return
 	}
+	file_gulmora_control_v1_access_proto_init()
 	file_gulmora_control_v1_desired_state_proto_init()
 	file_gulmora_control_v1_epoch_record_proto_init()
 	file_gulmora_control_v1_report_proto_init()
@@ -713,7 +858,7 @@ func file_gulmora_control_v1_node_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_node_service_proto_rawDesc), len(file_gulmora_control_v1_node_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

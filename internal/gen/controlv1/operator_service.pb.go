@@ -829,11 +829,172 @@ func (x *NodeStatus) GetBinary() *Binary {
 	return nil
 }
 
+type GetAccessRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccessRequest) Reset() {
+	*x = GetAccessRequest{}
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccessRequest) ProtoMessage() {}
+
+func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
+func (*GetAccessRequest) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{10}
+}
+
+type GetAccessResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Access        *Access                `protobuf:"bytes,1,opt,name=access,proto3" json:"access,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccessResponse) Reset() {
+	*x = GetAccessResponse{}
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccessResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccessResponse) ProtoMessage() {}
+
+func (x *GetAccessResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccessResponse.ProtoReflect.Descriptor instead.
+func (*GetAccessResponse) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetAccessResponse) GetAccess() *Access {
+	if x != nil {
+		return x.Access
+	}
+	return nil
+}
+
+type GetChangesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChangesRequest) Reset() {
+	*x = GetChangesRequest{}
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChangesRequest) ProtoMessage() {}
+
+func (x *GetChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChangesRequest.ProtoReflect.Descriptor instead.
+func (*GetChangesRequest) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{12}
+}
+
+type GetChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last 10,000 changes, oldest first.
+	Changes       []*Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChangesResponse) Reset() {
+	*x = GetChangesResponse{}
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChangesResponse) ProtoMessage() {}
+
+func (x *GetChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChangesResponse.ProtoReflect.Descriptor instead.
+func (*GetChangesResponse) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetChangesResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 var File_gulmora_control_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	")gulmora/control/v1/operator_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/report.proto\x1a gulmora/control/v1/rollout.proto\"]\n" +
+	")gulmora/control/v1/operator_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/report.proto\x1a gulmora/control/v1/rollout.proto\"]\n" +
 	"\x0eExecuteRequest\x125\n" +
 	"\acommand\x18\x01 \x01(\v2\x1b.gulmora.control.v1.CommandR\acommand\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\"H\n" +
@@ -911,12 +1072,21 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\bversions\x18\b \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x122\n" +
 	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binaryB\n" +
 	"\n" +
-	"\b_running2\x9c\x02\n" +
+	"\b_running\"\x12\n" +
+	"\x10GetAccessRequest\"G\n" +
+	"\x11GetAccessResponse\x122\n" +
+	"\x06access\x18\x01 \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\x13\n" +
+	"\x11GetChangesRequest\"J\n" +
+	"\x12GetChangesResponse\x124\n" +
+	"\achanges\x18\x01 \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges2\xd3\x03\n" +
 	"\x0fOperatorService\x12R\n" +
 	"\aExecute\x12\".gulmora.control.v1.ExecuteRequest\x1a#.gulmora.control.v1.ExecuteResponse\x12X\n" +
 	"\tGetStatus\x12$.gulmora.control.v1.GetStatusRequest\x1a%.gulmora.control.v1.GetStatusResponse\x12[\n" +
 	"\n" +
-	"GetHistory\x12%.gulmora.control.v1.GetHistoryRequest\x1a&.gulmora.control.v1.GetHistoryResponseB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"GetHistory\x12%.gulmora.control.v1.GetHistoryRequest\x1a&.gulmora.control.v1.GetHistoryResponse\x12X\n" +
+	"\tGetAccess\x12$.gulmora.control.v1.GetAccessRequest\x1a%.gulmora.control.v1.GetAccessResponse\x12[\n" +
+	"\n" +
+	"GetChanges\x12%.gulmora.control.v1.GetChangesRequest\x1a&.gulmora.control.v1.GetChangesResponseB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_operator_service_proto_rawDescOnce sync.Once
@@ -930,7 +1100,7 @@ func file_gulmora_control_v1_operator_service_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_operator_service_proto_rawDescData
 }
 
-var file_gulmora_control_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_gulmora_control_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
 	(*ExecuteRequest)(nil),      // 0: gulmora.control.v1.ExecuteRequest
 	(*ExecuteResponse)(nil),     // 1: gulmora.control.v1.ExecuteResponse
@@ -942,39 +1112,51 @@ var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
 	(*SiteStatus)(nil),          // 7: gulmora.control.v1.SiteStatus
 	(*VersionStatus)(nil),       // 8: gulmora.control.v1.VersionStatus
 	(*NodeStatus)(nil),          // 9: gulmora.control.v1.NodeStatus
-	nil,                         // 10: gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	(*Command)(nil),             // 11: gulmora.control.v1.Command
-	(*Rollout)(nil),             // 12: gulmora.control.v1.Rollout
-	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
-	(CutoverPhase)(0),           // 14: gulmora.control.v1.CutoverPhase
-	(*WorkerVersion)(nil),       // 15: gulmora.control.v1.WorkerVersion
-	(*Binary)(nil),              // 16: gulmora.control.v1.Binary
+	(*GetAccessRequest)(nil),    // 10: gulmora.control.v1.GetAccessRequest
+	(*GetAccessResponse)(nil),   // 11: gulmora.control.v1.GetAccessResponse
+	(*GetChangesRequest)(nil),   // 12: gulmora.control.v1.GetChangesRequest
+	(*GetChangesResponse)(nil),  // 13: gulmora.control.v1.GetChangesResponse
+	nil,                         // 14: gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	(*Command)(nil),             // 15: gulmora.control.v1.Command
+	(*Rollout)(nil),             // 16: gulmora.control.v1.Rollout
+	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
+	(CutoverPhase)(0),           // 18: gulmora.control.v1.CutoverPhase
+	(*WorkerVersion)(nil),       // 19: gulmora.control.v1.WorkerVersion
+	(*Binary)(nil),              // 20: gulmora.control.v1.Binary
+	(*Access)(nil),              // 21: gulmora.control.v1.Access
+	(*Change)(nil),              // 22: gulmora.control.v1.Change
 }
 var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
-	11, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
-	12, // 1: gulmora.control.v1.ExecuteResponse.rollout:type_name -> gulmora.control.v1.Rollout
-	13, // 2: gulmora.control.v1.GetStatusRequest.wait:type_name -> google.protobuf.Duration
+	15, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
+	16, // 1: gulmora.control.v1.ExecuteResponse.rollout:type_name -> gulmora.control.v1.Rollout
+	17, // 2: gulmora.control.v1.GetStatusRequest.wait:type_name -> google.protobuf.Duration
 	6,  // 3: gulmora.control.v1.GetStatusResponse.status:type_name -> gulmora.control.v1.Status
-	12, // 4: gulmora.control.v1.GetHistoryResponse.rollouts:type_name -> gulmora.control.v1.Rollout
-	14, // 5: gulmora.control.v1.Status.phase:type_name -> gulmora.control.v1.CutoverPhase
-	12, // 6: gulmora.control.v1.Status.rollout:type_name -> gulmora.control.v1.Rollout
+	16, // 4: gulmora.control.v1.GetHistoryResponse.rollouts:type_name -> gulmora.control.v1.Rollout
+	18, // 5: gulmora.control.v1.Status.phase:type_name -> gulmora.control.v1.CutoverPhase
+	16, // 6: gulmora.control.v1.Status.rollout:type_name -> gulmora.control.v1.Rollout
 	7,  // 7: gulmora.control.v1.Status.sites:type_name -> gulmora.control.v1.SiteStatus
 	8,  // 8: gulmora.control.v1.Status.versions:type_name -> gulmora.control.v1.VersionStatus
 	9,  // 9: gulmora.control.v1.Status.nodes:type_name -> gulmora.control.v1.NodeStatus
-	10, // 10: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	15, // 11: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
-	16, // 12: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
-	0,  // 13: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
-	2,  // 14: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
-	4,  // 15: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
-	1,  // 16: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	3,  // 17: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	5,  // 18: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 10: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	19, // 11: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
+	20, // 12: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
+	21, // 13: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
+	22, // 14: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
+	0,  // 15: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
+	2,  // 16: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
+	4,  // 17: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
+	10, // 18: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
+	12, // 19: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
+	1,  // 20: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	3,  // 21: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	5,  // 22: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	11, // 23: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
+	13, // 24: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_operator_service_proto_init() }
@@ -982,6 +1164,7 @@ func file_gulmora_control_v1_operator_service_proto_init() {
 	if File_gulmora_control_v1_operator_service_proto != nil {
 		return
 	}
+	file_gulmora_control_v1_access_proto_init()
 	file_gulmora_control_v1_command_proto_init()
 	file_gulmora_control_v1_desired_state_proto_init()
 	file_gulmora_control_v1_report_proto_init()
@@ -993,7 +1176,7 @@ func file_gulmora_control_v1_operator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_operator_service_proto_rawDesc), len(file_gulmora_control_v1_operator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

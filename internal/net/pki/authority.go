@@ -1,21 +1,19 @@
 package pki
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/disk"
 )
 
 const (
@@ -39,7 +37,7 @@ const (
 // authority: current.pem signs, and the others exist only during a rotation.
 type Authority struct {
 	signer tls.Certificate
-	bundle []byte // The PEM certificates of every trusted authority.
+	bundle []byte // The PEM certificates of every trusted authority, and of their worker issuers.
 }
 
 // CreateAuthority writes a new authority to directory, unless it already has one, and loads it.
@@ -54,18 +52,28 @@ func createAuthorityFile(path string) error {
 	if fileExists(path) {
 		return nil
 	}
-	certificate, key, err := generateKeyPair(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "gulmora fleet authority " + rand.Text()[:8]},
+	key, keyPEM, err := generateKey()
+	if err != nil {
+		return err
+	}
+	template := newAuthorityTemplate(pkix.Name{CommonName: "gulmora fleet authority " + rand.Text()[:8]})
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return err
+	}
+	return writeSecret(path, append(encodeCertificate(certificate), keyPEM...))
+}
+
+func newAuthorityTemplate(subject pkix.Name) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:               subject,
+		NotBefore:             time.Now().Add(-backdating),
 		NotAfter:              time.Now().Add(authorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
-	}, nil)
-	if err != nil {
-		return err
 	}
-	return writeSecret(path, append(certificate, key...))
 }
 
 // LoadAuthority reads the authority in directory.
@@ -82,20 +90,68 @@ func LoadAuthority(directory string) (*Authority, error) {
 		if err != nil {
 			return nil, fmt.Errorf("load certificate authority: %w", err)
 		}
-		authority.bundle = append(authority.bundle, encodeCertificate(keyPair.Leaf.Raw)...)
+		issuer, _, err := deriveWorkerIssuer(keyPair)
+		if err != nil {
+			return nil, fmt.Errorf("derive the worker issuer of %s: %w", path, err)
+		}
+		authority.bundle = slices.Concat(authority.bundle, encodeCertificate(keyPair.Leaf.Raw), issuer)
 	}
 	return authority, nil
 }
 
-// Issue writes a new key and certificate for identity, and the trusted
-// authorities, to FilesIn(directory).
+// GetBundle returns the PEM certificates that the fleet trusts.
+func (a *Authority) GetBundle() []byte { return a.bundle }
+
+// Issue writes a new key and certificate for identity to FilesIn(directory), and calls SaveTrust.
 func (a *Authority) Issue(directory string, identity Identity) (Files, error) {
-	if err := identity.validate(); err != nil {
+	issued, err := a.Generate(identity, CertificateLifetime)
+	if err != nil {
 		return Files{}, err
+	}
+	files := FilesIn(directory)
+	return files, errors.Join(
+		writeSecret(files.Key, []byte(issued.Key)),
+		disk.UpdateFile(files.Certificate, []byte(issued.Certificate), 0o644),
+		a.SaveTrust(files, identity.Role),
+	)
+}
+
+// SaveTrust writes the trusted authorities and, for a control node, the worker issuer.
+func (a *Authority) SaveTrust(files Files, role core.Role) error {
+	if err := disk.UpdateFile(files.CA, a.bundle, 0o644); err != nil || role != core.RoleControl {
+		return err
+	}
+	certificate, key, err := deriveWorkerIssuer(a.signer)
+	if err != nil {
+		return err
+	}
+	return writeSecret(getWorkerIssuerPath(files), append(certificate, key...))
+}
+
+// Generate returns a new key, and its certificate for identity.
+func (a *Authority) Generate(identity Identity, lifetime time.Duration) (PEM, error) {
+	key, keyPEM, err := generateKey()
+	if err != nil {
+		return PEM{}, err
+	}
+	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
+	if err != nil {
+		return PEM{}, err
+	}
+	certificate, err := a.Sign(identity, publicKey, lifetime)
+	return PEM{CA: string(a.bundle), Certificate: string(certificate), Key: string(keyPEM)}, err
+}
+
+// Sign returns a PEM certificate that binds identity to a PKIX public key.
+func (a *Authority) Sign(identity Identity, publicKey []byte, lifetime time.Duration) ([]byte, error) {
+	key, err := x509.ParsePKIXPublicKey(publicKey)
+	if err := errors.Join(identity.validate(), err); err != nil {
+		return nil, err
 	}
 	template := &x509.Certificate{
 		Subject:     identity.buildSubject(),
-		NotAfter:    time.Now().Add(CertificateLifetime),
+		NotBefore:   time.Now().Add(-backdating),
+		NotAfter:    time.Now().Add(lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -103,43 +159,9 @@ func (a *Authority) Issue(directory string, identity Identity) (Files, error) {
 		template.DNSNames = []string{serverName}
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
-	certificate, key, err := generateKeyPair(template, &a.signer)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, a.signer.Leaf, key, a.signer.PrivateKey)
 	if err != nil {
-		return Files{}, fmt.Errorf("issue certificate for %s: %w", identity, err)
+		return nil, fmt.Errorf("issue certificate for %s: %w", identity, err)
 	}
-	files := FilesIn(directory)
-	return files, errors.Join(
-		writeSecret(files.Key, key),
-		renameio.WriteFile(files.Certificate, certificate, 0o644),
-		renameio.WriteFile(files.CA, a.bundle, 0o644),
-	)
-}
-
-// generateKeyPair returns template's certificate and its new key as PEM. A nil signer makes it self-signed.
-func generateKeyPair(template *x509.Certificate, signer *tls.Certificate) (certificatePEM, keyPEM []byte, err error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, nil, err
-	}
-	if signer == nil {
-		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
-	}
-	template.NotBefore = time.Now().Add(-backdating)
-	certificateDER, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
-	if err != nil {
-		return nil, nil, err
-	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	return encodeCertificate(certificateDER), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), err
-}
-
-func encodeCertificate(der []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
-}
-
-func writeSecret(path string, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return renameio.WriteFile(path, content, 0o600)
+	return encodeCertificate(certificate), nil
 }

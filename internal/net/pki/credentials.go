@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/file/reload"
 )
 
@@ -30,11 +32,27 @@ func FilesIn(directory string) Files {
 // GetPaths returns a pointer to each path.
 func (f *Files) GetPaths() []*string { return []*string{&f.CA, &f.Certificate, &f.Key} }
 
+// SaveCertificate replaces the certificate of the existing key, and the trusted authorities.
+func (f *Files) SaveCertificate(certificate, authorities []byte) error {
+	if err := disk.UpdateFile(f.CA, authorities, 0o644); err != nil {
+		return err
+	}
+	return disk.UpdateFile(f.Certificate, certificate, 0o644)
+}
+
+// PEM is the content of a holder's Files.
+type PEM struct {
+	CA          string `yaml:"ca"`
+	Certificate string `yaml:"certificate"`
+	Key         string `yaml:"key"`
+}
+
 // Credentials are a holder's key, certificate and trusted authorities. New
 // connections use replaced files without a restart.
 type Credentials struct {
-	identity Identity // Fixed by the first load.
-	material *reload.Value[material]
+	identity    Identity // Fixed by the first load.
+	getMaterial func() material
+	revocations atomic.Pointer[Revocations]
 }
 
 type material struct {
@@ -45,10 +63,22 @@ type material struct {
 // Load reads files and checks that the certificate is trusted and current.
 func Load(files Files) (*Credentials, error) {
 	credentials := &Credentials{}
-	var err error
-	if credentials.material, err = reload.Open(credentials.parseMaterial, files.CA, files.Certificate, files.Key); err != nil {
+	value, err := reload.Open(credentials.parseMaterial, files.CA, files.Certificate, files.Key)
+	if err != nil {
 		return nil, fmt.Errorf("load TLS credentials: %w", err)
 	}
+	credentials.getMaterial = value.Get
+	return credentials, nil
+}
+
+// Parse is Load for credentials that have no files.
+func Parse(content PEM) (*Credentials, error) {
+	credentials := &Credentials{}
+	parsed, err := credentials.parseMaterial([][]byte{[]byte(content.CA), []byte(content.Certificate), []byte(content.Key)})
+	if err != nil {
+		return nil, err
+	}
+	credentials.getMaterial = func() material { return parsed }
 	return credentials, nil
 }
 
@@ -80,11 +110,14 @@ func (c *Credentials) parseMaterial(contents [][]byte) (material, error) {
 func (c *Credentials) Identity() Identity { return c.identity }
 
 // Expiry returns the time at which the current certificate expires.
-func (c *Credentials) Expiry() time.Time { return c.material.Get().keyPair.Leaf.NotAfter }
+func (c *Credentials) Expiry() time.Time { return c.getMaterial().keyPair.Leaf.NotAfter }
+
+// IsJoined reports whether the holder is a worker that joined with a token.
+func (c *Credentials) IsJoined() bool { return IsJoined(c.getMaterial().keyPair.Leaf) }
 
 // NewTLSConfig returns a mutual TLS 1.3 configuration for either end of one connection.
 func (c *Credentials) NewTLSConfig(protocols ...string) *tls.Config {
-	current := c.material.Get()
+	current := c.getMaterial()
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{current.keyPair},

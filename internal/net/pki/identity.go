@@ -3,20 +3,26 @@
 package pki
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"slices"
+	"strconv"
 
 	"github.com/gulmora/gulmora/internal/core"
 )
 
 // Identity is what a certificate says about its holder. The subject holds it:
-// Name is the common name, Role the organizational unit and Site the locality.
+// Name is the common name, Role the organizational unit, Site the locality and
+// Generation the serial number attribute.
 type Identity struct {
 	Name core.NodeName
 	Role core.Role
 	// Site is empty for an operator.
 	Site core.SiteName
+	// Generation is 0, unless Name was revoked before the certificate was issued. See Revocations.
+	Generation uint64
 }
 
 // IdentityOf returns the Identity that member's certificate has.
@@ -34,18 +40,36 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	if len(subject.Locality) == 1 {
 		identity.Site = core.SiteName(subject.Locality[0])
 	}
+	if subject.SerialNumber != "" {
+		var err error
+		if identity.Generation, err = strconv.ParseUint(subject.SerialNumber, 10, 64); err != nil {
+			return Identity{}, fmt.Errorf("generation of %s: %w", identity, err)
+		}
+	}
+	if IsJoined(certificate) && identity.Role != core.RoleWorker {
+		return Identity{}, fmt.Errorf("the certificate of %s is signed by the issuer for workers", identity)
+	}
 	return identity, identity.validate()
 }
 
+// ReadIdentity returns the Identity in files, even if the certificate has expired.
+func ReadIdentity(files Files) (Identity, error) {
+	keyPair, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	if err != nil {
+		return Identity{}, err
+	}
+	return ParseIdentity(keyPair.Leaf)
+}
+
 // String returns the role and the name.
-func (i Identity) String() string { return fmt.Sprintf("%s %s", i.Role, i.Name) }
+func (i Identity) String() string { return fmt.Sprintf("%s %s", i.Role.GetDisplayName(), i.Name) }
 
 func (i Identity) validate() error {
-	if i.Role.IsNode() {
+	if i.Role.IsNode() || i.Role == core.RoleJoiner {
 		if err := core.ValidateName(i.Site); err != nil {
 			return fmt.Errorf("site of %s: %w", i, err)
 		}
-	} else if i.Role != core.RoleOperator {
+	} else if !slices.Contains(core.ListViewerRoles(), i.Role) {
 		return fmt.Errorf("unknown role %q for %q", i.Role, i.Name)
 	}
 	return core.ValidateName(i.Name)
@@ -55,6 +79,9 @@ func (i Identity) buildSubject() pkix.Name {
 	subject := pkix.Name{CommonName: string(i.Name), OrganizationalUnit: []string{string(i.Role)}}
 	if i.Site != "" {
 		subject.Locality = []string{string(i.Site)}
+	}
+	if i.Generation != 0 {
+		subject.SerialNumber = strconv.FormatUint(i.Generation, 10)
 	}
 	return subject
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -35,6 +36,12 @@ type protocolHandler struct {
 
 type peerContextKey struct{}
 
+// httpPeer is the value of peerContextKey.
+type httpPeer struct {
+	identity    pki.Identity
+	certificate *x509.Certificate
+}
+
 // NewServer returns a Server that has no handlers.
 func NewServer(credentials *pki.Credentials, logger *slog.Logger) *Server {
 	return &Server{credentials: credentials, logger: logger, mux: http.NewServeMux(), protocols: map[string]protocolHandler{}}
@@ -50,31 +57,49 @@ func (s *Server) HandleProtocol(protocol string, roles []core.Role, handle func(
 // Other peers get status 403 with the Connect code permission_denied.
 func (s *Server) HandleHTTP(pattern string, roles []core.Role, handler http.Handler) {
 	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		peer, err := authorizePeer(request.TLS, roles)
+		peer, err := s.authorizePeer(request.TLS, roles)
 		if err != nil {
 			s.logger.Warn("request refused", "path", request.URL.Path, "error", err)
 			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodePermissionDenied, err))
 			return
 		}
-		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), peerContextKey{}, peer)))
+		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), peerContextKey{}, httpPeer{peer, request.TLS.PeerCertificates[0]})))
 	})
 }
 
 // PeerFromContext returns the caller of a HandleHTTP handler.
 func PeerFromContext(ctx context.Context) pki.Identity {
-	peer, _ := ctx.Value(peerContextKey{}).(pki.Identity)
-	return peer
+	peer, _ := ctx.Value(peerContextKey{}).(httpPeer)
+	return peer.identity
 }
 
-func authorizePeer(state *tls.ConnectionState, roles []core.Role) (pki.Identity, error) {
+// CertificateFromContext returns the certificate of the caller of a HandleHTTP handler.
+func CertificateFromContext(ctx context.Context) *x509.Certificate {
+	peer, _ := ctx.Value(peerContextKey{}).(httpPeer)
+	return peer.certificate
+}
+
+// authorizePeer runs for each request, because a connection can outlast a revocation or a join token.
+func (s *Server) authorizePeer(state *tls.ConnectionState, roles []core.Role) (pki.Identity, error) {
 	if state == nil {
 		return pki.Identity{}, errors.New("the request's scheme must be https")
 	}
-	peer, err := pki.ParseIdentity(state.PeerCertificates[0])
-	if err == nil && !slices.Contains(roles, peer.Role) {
-		err = fmt.Errorf("the certificate of %s is not permitted: this call needs a role in %v", peer, roles)
+	certificate := state.PeerCertificates[0]
+	peer, err := pki.ParseIdentity(certificate)
+	switch {
+	case err != nil:
+		return peer, err
+	case !slices.Contains(roles, peer.Role):
+		var names []string
+		for _, role := range roles {
+			names = append(names, role.GetDisplayName())
+		}
+		return peer, fmt.Errorf("the certificate of %s is not permitted: this call needs a role in %v", peer, names)
+	case !peer.Role.IsNode() && time.Now().After(certificate.NotAfter):
+		return peer, fmt.Errorf("the certificate of %s expired at %s", peer, certificate.NotAfter.Format(time.RFC3339))
+	default:
+		return peer, s.credentials.CheckRevocation(peer)
 	}
-	return peer, err
 }
 
 // Serve accepts connections until ctx ends. It then closes listener and every
@@ -133,7 +158,7 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, http
 	closeSocket := func() { _ = connection.NetConn().Close() }
 	defer closeSocket()
 	defer context.AfterFunc(ctx, closeSocket)()
-	peer, err := authorizePeer(&state, handler.roles)
+	peer, err := s.authorizePeer(&state, handler.roles)
 	if err != nil {
 		s.logger.Warn("connection refused", "protocol", state.NegotiatedProtocol, "error", err)
 		return

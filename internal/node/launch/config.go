@@ -64,3 +64,12 @@ func (c Config) Validate() error {
 	}
 	return nil
 }
+
+// GetMember returns the registry entry that matches the configuration.
+func (c Config) GetMember() core.Member {
+	member := core.Member{Name: c.Node.Name, Role: c.Role, Site: c.Node.Site, Address: c.Node.Address}
+	if c.Role == core.RoleWorker {
+		member.SlotCount = c.Worker.SlotCount
+	}
+	return member
+}

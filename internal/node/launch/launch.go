@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync"
 
 	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/heapbudget"
+	"github.com/gulmora/gulmora/internal/node/registration"
 	"github.com/gulmora/gulmora/internal/origin"
 	"github.com/gulmora/gulmora/internal/router"
 	"github.com/gulmora/gulmora/internal/worker"
@@ -43,6 +45,13 @@ func Run(ctx context.Context, role core.Role, configPath string, dependencies De
 	slog.SetDefault(self.Logger)
 	if dependencies.Clock != nil {
 		self.Clock = dependencies.Clock
+	}
+	if config.Node.Address != "" {
+		var registering sync.WaitGroup
+		defer registering.Wait()
+		registrationContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		registering.Go(func() { registration.Maintain(registrationContext, self, config.GetMember()) })
 	}
 	switch role {
 	case core.RoleControl:

@@ -40,6 +40,7 @@ type ControlState struct {
 
 // Control is a control node without a log. It starts with version v1 active at epoch 1.
 type Control struct {
+	controlv1connect.UnimplementedNodeServiceHandler
 	Member core.Member
 
 	mutex    sync.Mutex

@@ -37,6 +37,8 @@ const (
 	NodeServiceRenewProcedure = "/gulmora.control.v1.NodeService/Renew"
 	// NodeServiceWatchProcedure is the fully-qualified name of the NodeService's Watch RPC.
 	NodeServiceWatchProcedure = "/gulmora.control.v1.NodeService/Watch"
+	// NodeServiceRegisterProcedure is the fully-qualified name of the NodeService's Register RPC.
+	NodeServiceRegisterProcedure = "/gulmora.control.v1.NodeService/Register"
 )
 
 // NodeServiceClient is a client for the gulmora.control.v1.NodeService service.
@@ -45,6 +47,8 @@ type NodeServiceClient interface {
 	Renew(context.Context, *connect.Request[controlv1.RenewRequest]) (*connect.Response[controlv1.RenewResponse], error)
 	// Watch sends the receiving control node's state at once and after each change.
 	Watch(context.Context, *connect.Request[controlv1.WatchRequest]) (*connect.ServerStreamForClient[controlv1.WatchResponse], error)
+	// Register makes the registry match the caller's configuration. A follower forwards it.
+	Register(context.Context, *connect.Request[controlv1.RegisterRequest]) (*connect.Response[controlv1.RegisterResponse], error)
 }
 
 // NewNodeServiceClient constructs a client for the gulmora.control.v1.NodeService service. By
@@ -70,13 +74,20 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("Watch")),
 			connect.WithClientOptions(opts...),
 		),
+		register: connect.NewClient[controlv1.RegisterRequest, controlv1.RegisterResponse](
+			httpClient,
+			baseURL+NodeServiceRegisterProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("Register")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // nodeServiceClient implements NodeServiceClient.
 type nodeServiceClient struct {
-	renew *connect.Client[controlv1.RenewRequest, controlv1.RenewResponse]
-	watch *connect.Client[controlv1.WatchRequest, controlv1.WatchResponse]
+	renew    *connect.Client[controlv1.RenewRequest, controlv1.RenewResponse]
+	watch    *connect.Client[controlv1.WatchRequest, controlv1.WatchResponse]
+	register *connect.Client[controlv1.RegisterRequest, controlv1.RegisterResponse]
 }
 
 // Renew calls gulmora.control.v1.NodeService.Renew.
@@ -89,12 +100,19 @@ func (c *nodeServiceClient) Watch(ctx context.Context, req *connect.Request[cont
 	return c.watch.CallServerStream(ctx, req)
 }
 
+// Register calls gulmora.control.v1.NodeService.Register.
+func (c *nodeServiceClient) Register(ctx context.Context, req *connect.Request[controlv1.RegisterRequest]) (*connect.Response[controlv1.RegisterResponse], error) {
+	return c.register.CallUnary(ctx, req)
+}
+
 // NodeServiceHandler is an implementation of the gulmora.control.v1.NodeService service.
 type NodeServiceHandler interface {
 	// Renew logs a router's report and extends its lease. A follower forwards it.
 	Renew(context.Context, *connect.Request[controlv1.RenewRequest]) (*connect.Response[controlv1.RenewResponse], error)
 	// Watch sends the receiving control node's state at once and after each change.
 	Watch(context.Context, *connect.Request[controlv1.WatchRequest], *connect.ServerStream[controlv1.WatchResponse]) error
+	// Register makes the registry match the caller's configuration. A follower forwards it.
+	Register(context.Context, *connect.Request[controlv1.RegisterRequest]) (*connect.Response[controlv1.RegisterResponse], error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -116,12 +134,20 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceRegisterHandler := connect.NewUnaryHandler(
+		NodeServiceRegisterProcedure,
+		svc.Register,
+		connect.WithSchema(nodeServiceMethods.ByName("Register")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/gulmora.control.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServiceRenewProcedure:
 			nodeServiceRenewHandler.ServeHTTP(w, r)
 		case NodeServiceWatchProcedure:
 			nodeServiceWatchHandler.ServeHTTP(w, r)
+		case NodeServiceRegisterProcedure:
+			nodeServiceRegisterHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -137,4 +163,8 @@ func (UnimplementedNodeServiceHandler) Renew(context.Context, *connect.Request[c
 
 func (UnimplementedNodeServiceHandler) Watch(context.Context, *connect.Request[controlv1.WatchRequest], *connect.ServerStream[controlv1.WatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.control.v1.NodeService.Watch is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) Register(context.Context, *connect.Request[controlv1.RegisterRequest]) (*connect.Response[controlv1.RegisterResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.control.v1.NodeService.Register is not implemented"))
 }

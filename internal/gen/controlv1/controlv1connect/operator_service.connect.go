@@ -41,6 +41,12 @@ const (
 	// OperatorServiceGetHistoryProcedure is the fully-qualified name of the OperatorService's
 	// GetHistory RPC.
 	OperatorServiceGetHistoryProcedure = "/gulmora.control.v1.OperatorService/GetHistory"
+	// OperatorServiceGetAccessProcedure is the fully-qualified name of the OperatorService's GetAccess
+	// RPC.
+	OperatorServiceGetAccessProcedure = "/gulmora.control.v1.OperatorService/GetAccess"
+	// OperatorServiceGetChangesProcedure is the fully-qualified name of the OperatorService's
+	// GetChanges RPC.
+	OperatorServiceGetChangesProcedure = "/gulmora.control.v1.OperatorService/GetChanges"
 )
 
 // OperatorServiceClient is a client for the gulmora.control.v1.OperatorService service.
@@ -49,6 +55,8 @@ type OperatorServiceClient interface {
 	Execute(context.Context, *connect.Request[controlv1.ExecuteRequest]) (*connect.Response[controlv1.ExecuteResponse], error)
 	GetStatus(context.Context, *connect.Request[controlv1.GetStatusRequest]) (*connect.Response[controlv1.GetStatusResponse], error)
 	GetHistory(context.Context, *connect.Request[controlv1.GetHistoryRequest]) (*connect.Response[controlv1.GetHistoryResponse], error)
+	GetAccess(context.Context, *connect.Request[controlv1.GetAccessRequest]) (*connect.Response[controlv1.GetAccessResponse], error)
+	GetChanges(context.Context, *connect.Request[controlv1.GetChangesRequest]) (*connect.Response[controlv1.GetChangesResponse], error)
 }
 
 // NewOperatorServiceClient constructs a client for the gulmora.control.v1.OperatorService service.
@@ -80,6 +88,18 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("GetHistory")),
 			connect.WithClientOptions(opts...),
 		),
+		getAccess: connect.NewClient[controlv1.GetAccessRequest, controlv1.GetAccessResponse](
+			httpClient,
+			baseURL+OperatorServiceGetAccessProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("GetAccess")),
+			connect.WithClientOptions(opts...),
+		),
+		getChanges: connect.NewClient[controlv1.GetChangesRequest, controlv1.GetChangesResponse](
+			httpClient,
+			baseURL+OperatorServiceGetChangesProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("GetChanges")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -88,6 +108,8 @@ type operatorServiceClient struct {
 	execute    *connect.Client[controlv1.ExecuteRequest, controlv1.ExecuteResponse]
 	getStatus  *connect.Client[controlv1.GetStatusRequest, controlv1.GetStatusResponse]
 	getHistory *connect.Client[controlv1.GetHistoryRequest, controlv1.GetHistoryResponse]
+	getAccess  *connect.Client[controlv1.GetAccessRequest, controlv1.GetAccessResponse]
+	getChanges *connect.Client[controlv1.GetChangesRequest, controlv1.GetChangesResponse]
 }
 
 // Execute calls gulmora.control.v1.OperatorService.Execute.
@@ -105,12 +127,24 @@ func (c *operatorServiceClient) GetHistory(ctx context.Context, req *connect.Req
 	return c.getHistory.CallUnary(ctx, req)
 }
 
+// GetAccess calls gulmora.control.v1.OperatorService.GetAccess.
+func (c *operatorServiceClient) GetAccess(ctx context.Context, req *connect.Request[controlv1.GetAccessRequest]) (*connect.Response[controlv1.GetAccessResponse], error) {
+	return c.getAccess.CallUnary(ctx, req)
+}
+
+// GetChanges calls gulmora.control.v1.OperatorService.GetChanges.
+func (c *operatorServiceClient) GetChanges(ctx context.Context, req *connect.Request[controlv1.GetChangesRequest]) (*connect.Response[controlv1.GetChangesResponse], error) {
+	return c.getChanges.CallUnary(ctx, req)
+}
+
 // OperatorServiceHandler is an implementation of the gulmora.control.v1.OperatorService service.
 type OperatorServiceHandler interface {
 	// Execute returns once the command is committed and applied.
 	Execute(context.Context, *connect.Request[controlv1.ExecuteRequest]) (*connect.Response[controlv1.ExecuteResponse], error)
 	GetStatus(context.Context, *connect.Request[controlv1.GetStatusRequest]) (*connect.Response[controlv1.GetStatusResponse], error)
 	GetHistory(context.Context, *connect.Request[controlv1.GetHistoryRequest]) (*connect.Response[controlv1.GetHistoryResponse], error)
+	GetAccess(context.Context, *connect.Request[controlv1.GetAccessRequest]) (*connect.Response[controlv1.GetAccessResponse], error)
+	GetChanges(context.Context, *connect.Request[controlv1.GetChangesRequest]) (*connect.Response[controlv1.GetChangesResponse], error)
 }
 
 // NewOperatorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -138,6 +172,18 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("GetHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceGetAccessHandler := connect.NewUnaryHandler(
+		OperatorServiceGetAccessProcedure,
+		svc.GetAccess,
+		connect.WithSchema(operatorServiceMethods.ByName("GetAccess")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceGetChangesHandler := connect.NewUnaryHandler(
+		OperatorServiceGetChangesProcedure,
+		svc.GetChanges,
+		connect.WithSchema(operatorServiceMethods.ByName("GetChanges")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/gulmora.control.v1.OperatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case OperatorServiceExecuteProcedure:
@@ -146,6 +192,10 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceGetStatusHandler.ServeHTTP(w, r)
 		case OperatorServiceGetHistoryProcedure:
 			operatorServiceGetHistoryHandler.ServeHTTP(w, r)
+		case OperatorServiceGetAccessProcedure:
+			operatorServiceGetAccessHandler.ServeHTTP(w, r)
+		case OperatorServiceGetChangesProcedure:
+			operatorServiceGetChangesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -165,4 +215,12 @@ func (UnimplementedOperatorServiceHandler) GetStatus(context.Context, *connect.R
 
 func (UnimplementedOperatorServiceHandler) GetHistory(context.Context, *connect.Request[controlv1.GetHistoryRequest]) (*connect.Response[controlv1.GetHistoryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.control.v1.OperatorService.GetHistory is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) GetAccess(context.Context, *connect.Request[controlv1.GetAccessRequest]) (*connect.Response[controlv1.GetAccessResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.control.v1.OperatorService.GetAccess is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) GetChanges(context.Context, *connect.Request[controlv1.GetChangesRequest]) (*connect.Response[controlv1.GetChangesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.control.v1.OperatorService.GetChanges is not implemented"))
 }

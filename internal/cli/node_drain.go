@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"github.com/spf13/cobra"
+
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const (
+	// drainPropagationDelay is the time within which every connected router applies a drain.
+	drainPropagationDelay = 2 * time.Second
+	drainPollInterval     = 500 * time.Millisecond
+	streamCountTimeout    = 3 * time.Second
+)
+
+func newNodeDrainCommand() *cobra.Command {
+	var shouldWait bool
+	var timeout time.Duration
+	command := newNodesCommand("drain", "Send no new requests to workers, or stop renewing routers' leases", func(command *cobra.Command, control *client.Client, names []string) error {
+		if err := setNodesDrained(command, control, names, true); err != nil {
+			return err
+		}
+		if shouldWait || command.Flags().Changed("timeout") {
+			if err := waitUntilIdle(command.Context(), control, names, timeout); err != nil {
+				return fmt.Errorf("the drain applies, but the wait for its streams failed: %w", err)
+			}
+		}
+		return printNodesResult(command, names, "drained", "drained", true)
+	})
+	command.Flags().BoolVar(&shouldWait, "wait", false, "return once the nodes have no open stream")
+	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "fail if streams remain after this time; implies --wait")
+	return addAcceptOutageFlag(command)
+}
+
+func newNodeUndrainCommand() *cobra.Command {
+	return newNodesCommand("undrain", "Return drained nodes to service", func(command *cobra.Command, control *client.Client, names []string) error {
+		if err := setNodesDrained(command, control, names, false); err != nil {
+			return err
+		}
+		return printNodesResult(command, names, "undrained", "drained", false)
+	})
+}
+
+func setNodesDrained(command *cobra.Command, control *client.Client, names []string, isDrained bool) error {
+	change := &controlv1.Command{Operation: &controlv1.Command_DrainNodes{DrainNodes: &controlv1.DrainNodes{Names: names, Drained: isDrained}}}
+	if len(names) == 1 { // Control nodes of every cluster version know this operation.
+		change.Operation = &controlv1.Command_DrainNode{DrainNode: &controlv1.DrainNode{Name: names[0], Drained: isDrained}}
+	}
+	return executeChange(command, control, change)
+}
+
+// waitUntilIdle returns once none of the named nodes has an open stream.
+func waitUntilIdle(ctx context.Context, control *client.Client, names []string, timeout time.Duration) error {
+	deadline := time.Now().Add(timeout)
+	for delay := drainPropagationDelay; backoff.Sleep(ctx, delay) == nil; delay = drainPollInterval {
+		status, err := control.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true})
+		if err != nil {
+			return err
+		}
+		nodes := slices.DeleteFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return !slices.Contains(names, node.GetName()) })
+		problems := make([]error, len(nodes))
+		var checks sync.WaitGroup
+		for index, node := range nodes {
+			checks.Go(func() { problems[index] = checkIdle(ctx, control.Dialer(), node) })
+		}
+		checks.Wait()
+		if err := errors.Join(problems...); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// checkIdle accepts a node that neither this command nor the fleet can reach.
+func checkIdle(ctx context.Context, dialer *transport.Dialer, node *controlv1.NodeStatus) error {
+	member := core.Member{Name: core.NodeName(node.GetName()), Role: core.Role(node.GetRole()), Address: node.GetAddress()}
+	switch streamCount, err := fetchStreamCount(ctx, dialer, member); {
+	case err != nil && node.GetRunning():
+		return fmt.Errorf("count the streams of %s: %w", member.Name, err)
+	case streamCount > 0:
+		return fmt.Errorf("%s has %d open streams", member.Name, streamCount)
+	default:
+		return nil
+	}
+}
+
+func fetchStreamCount(ctx context.Context, dialer *transport.Dialer, member core.Member) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, streamCountTimeout)
+	defer cancel()
+	httpClient, baseURL := dialer.HTTPClient(member)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/metrics", nil)
+	if err != nil {
+		return 0, err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	parser, name := expfmt.NewTextParser(model.UTF8Validation), fmt.Sprintf("gulmora_%s_open_streams", member.Role)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	if err != nil || families[name] == nil {
+		return 0, errors.Join(fmt.Errorf("/metrics returned status %d without %s", response.StatusCode, name), err)
+	}
+	var streamCount int
+	for _, series := range families[name].GetMetric() {
+		streamCount += int(series.GetGauge().GetValue())
+	}
+	return streamCount, nil
+}

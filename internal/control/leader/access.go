@@ -1,0 +1,78 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// GetAccess returns the API keys and the credentials. The result is never modified.
+func (c *Coordinator) GetAccess() (*controlv1.Access, error) {
+	if c.leader == nil {
+		return nil, consensus.ErrNotLeader
+	}
+	return c.state.GetAccess(), nil
+}
+
+// GetChanges returns the audit log, oldest first.
+func (c *Coordinator) GetChanges() ([]*controlv1.Change, error) {
+	if c.leader == nil {
+		return nil, consensus.ErrNotLeader
+	}
+	return slices.Clone(c.state.ListChanges()), nil
+}
+
+// Register is Execute for a RegisterNode command. It logs nothing if the registry
+// is current or the node is refused, because every node calls it at each start.
+func (c *Coordinator) Register(request *controlv1.ExecuteRequest, reply func(*controlv1.ExecuteResponse, error)) {
+	switch isCurrent, err := c.state.CheckRegistration(request.GetCommand().GetRegisterNode()); {
+	case c.leader == nil:
+		reply(nil, consensus.ErrNotLeader)
+	case err != nil:
+		reply(nil, RejectionError{err})
+	case isCurrent:
+		reply(&controlv1.ExecuteResponse{}, nil)
+	default:
+		c.Execute(request, reply)
+	}
+}
+
+// restoreAccess logs the keys and revocations that only the renewing router still has.
+// Recovery waits for every router's renewal, so they apply before any lease is granted.
+func (c *Coordinator) restoreAccess(request *controlv1.RenewRequest) {
+	if c.state.MergeRouterAccess(request.GetAccess()) == nil {
+		return
+	}
+	renewal := request.GetRenewal()
+	c.Execute(&controlv1.ExecuteRequest{Actor: renewal.GetRouter(), Command: &controlv1.Command{
+		IdempotencyKey: fmt.Sprintf("%x-%d", renewal.GetIncarnation(), renewal.GetSequence()),
+		Operation:      &controlv1.Command_RestoreAccess{RestoreAccess: request.GetAccess()},
+	}}, func(*controlv1.ExecuteResponse, error) {})
+}
+
+type overrideRequest struct {
+	operator  core.NodeName
+	isRestore bool
+}
+
+// RecordOverrideRequest names the operator behind the next ApplyRecovery.
+func (c *Coordinator) RecordOverrideRequest(operator core.NodeName, isRestore bool) {
+	c.override = overrideRequest{operator, isRestore}
+}
+
+func (c *Coordinator) describeOverride(index uint64) *controlv1.Change {
+	change := &controlv1.Change{
+		LogIndex:  index,
+		Action:    c.newAction(string(cmp.Or(c.override.operator, c.options.Name))),
+		Operation: "override_quorum",
+		Arguments: "node=" + string(c.options.Name),
+	}
+	if c.override.isRestore {
+		change.Operation = "restore_backup"
+	}
+	return change
+}

@@ -1,0 +1,77 @@
+package leader
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+var (
+	errLastCapacity   = errors.New("this would take the fleet's last serving capacity out of service, and every request would be refused: repeat the command with --accept-outage to confirm")
+	errReportsPending = errors.New("the new leader is waiting for the routers' reports")
+)
+
+// withdrawal is the nodes and sites that some commands drain or remove.
+type withdrawal struct{ nodes, sites map[string]bool }
+
+func newWithdrawal(commands ...*controlv1.Command) withdrawal {
+	withdrawn := withdrawal{map[string]bool{}, map[string]bool{}}
+	add := func(set map[string]bool, isWithdrawn bool, names ...string) {
+		for _, name := range names {
+			if isWithdrawn && name != "" {
+				set[name] = true
+			}
+		}
+	}
+	for _, command := range commands {
+		add(withdrawn.nodes, true, command.GetRemoveNode().GetName())
+		add(withdrawn.nodes, true, command.GetRemoveNodes().GetNames()...)
+		add(withdrawn.nodes, command.GetDrainNode().GetDrained(), command.GetDrainNode().GetName())
+		add(withdrawn.nodes, command.GetDrainNodes().GetDrained(), command.GetDrainNodes().GetNames()...)
+		add(withdrawn.sites, command.GetDrainSite().GetDrained(), command.GetDrainSite().GetName())
+	}
+	return withdrawn
+}
+
+// CheckOutage refuses a command after which a serving fleet would serve nothing,
+// unless it has AcceptOutage. Commands that are not applied yet count too.
+// A fleet in recovery serves nothing, so its drains need no confirmation.
+func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
+	l, withdrawn := c.leader, newWithdrawal(command)
+	if l == nil || command.GetAcceptOutage() || len(withdrawn.nodes)+len(withdrawn.sites) == 0 || c.state.IsRecovering() {
+		return nil
+	}
+	commands := []*controlv1.Command{command}
+	for _, unapplied := range slices.Concat(l.pending, l.queuedCommands) {
+		commands = append(commands, unapplied.entry.GetCommand())
+	}
+	switch {
+	case l.isServingWithout(newWithdrawal(commands...)):
+		return nil
+	case len(c.state.ListHolders()) > 0 && l.readClock().Sub(l.electedAt) < reportLifetime:
+		return errReportsPending
+	case l.isServingWithout(withdrawal{}):
+		return RejectionError{errLastCapacity}
+	default:
+		return nil
+	}
+}
+
+// isServingWithout reports whether some site keeps a running router and a worker with a loaded version.
+func (l *leader) isServingWithout(withdrawn withdrawal) bool {
+	now := l.readClock()
+	isInService := func(member *controlv1.Member) bool { return !member.GetDrained() && !withdrawn.nodes[member.GetName()] }
+	isServingRouter := func(router string) bool {
+		return isInService(controlapi.FindMember(l.getRegistry(), router)) && l.findRunningView(router, now) != nil
+	}
+	isServingWorker := func(worker siteWorker) bool {
+		return isInService(worker.member) && slices.ContainsFunc(worker.report.GetVersions(), controlapi.IsReady)
+	}
+	return slices.ContainsFunc(l.state.ListSites(), func(site state.Site) bool {
+		return !site.IsDrained && !withdrawn.sites[site.Name] &&
+			slices.ContainsFunc(site.Routers, isServingRouter) && slices.ContainsFunc(l.listSiteWorkers(site, now), isServingWorker)
+	})
+}

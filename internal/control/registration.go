@@ -1,0 +1,90 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+// Register implements controlv1connect.NodeServiceHandler.
+func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.RegisterRequest]) (*connect.Response[controlv1.RegisterResponse], error) {
+	request := call.Msg
+	if !isForwarded(ctx) {
+		if err := bindRegistration(ctx, request); err != nil {
+			return nil, connect.NewError(connect.CodePermissionDenied, err)
+		}
+	}
+	// Signing stays off the coordinator's goroutine. Only the leader's result is sent.
+	response, signingError := s.signWorkerCertificate(request)
+	return leaderCall[controlv1.RegisterResponse]{
+		handle: func(reply func(*controlv1.RegisterResponse, error)) {
+			if signingError != nil {
+				reply(nil, leader.NewRejectionError(signingError))
+				return
+			}
+			s.coordinator.Register(newRegisterCommand(request), func(_ *controlv1.ExecuteResponse, err error) { reply(response, err) })
+		},
+		forward: func(httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.RegisterResponse], error) {
+			return controlv1connect.NewNodeServiceClient(httpClient, baseURL).Register(ctx, connect.NewRequest(request))
+		},
+	}.serve(ctx, s)
+}
+
+// bindRegistration checks request against the caller's certificate, and sets the fields that come from it.
+func bindRegistration(ctx context.Context, request *controlv1.RegisterRequest) error {
+	caller, certificate := transport.PeerFromContext(ctx), transport.CertificateFromContext(ctx)
+	requested, permitted := pki.IdentityOf(controlapi.DecodeMember(request.GetMember())), caller
+	switch {
+	case caller.Role == core.RoleJoiner && len(request.GetPublicKey()) == 0:
+		return errors.New("a join needs a public_key")
+	case caller.Role == core.RoleJoiner:
+		request.Token, permitted = string(caller.Name), pki.Identity{Name: requested.Name, Role: core.RoleWorker, Site: caller.Site}
+	case pki.IsJoined(certificate):
+		request.Token, request.PublicKey = "", certificate.RawSubjectPublicKeyInfo
+	default:
+		request.Token, request.PublicKey = "", nil
+	}
+	if requested != permitted {
+		return fmt.Errorf("the certificate of %s in site %q cannot register %s in site %q", caller, caller.Site, requested, requested.Site)
+	}
+	return nil
+}
+
+func newRegisterCommand(request *controlv1.RegisterRequest) *controlv1.ExecuteRequest {
+	// The conversion drops the fields that a node may not set.
+	member := controlapi.EncodeMembers([]core.Member{controlapi.DecodeMember(request.GetMember())})[0]
+	if len(request.GetPublicKey()) > 0 {
+		member.KeySha256 = new(sha256.Sum256(request.GetPublicKey()))[:]
+	}
+	register := &controlv1.RegisterNode{Member: member, Join: request.GetToken() != ""}
+	return &controlv1.ExecuteRequest{
+		Actor:   cmp.Or(request.GetToken(), member.GetName()),
+		Command: &controlv1.Command{IdempotencyKey: rand.Text(), Operation: &controlv1.Command_RegisterNode{RegisterNode: register}},
+	}
+}
+
+func (s *server) signWorkerCertificate(request *controlv1.RegisterRequest) (*controlv1.RegisterResponse, error) {
+	if len(request.GetPublicKey()) == 0 {
+		return &controlv1.RegisterResponse{}, nil
+	}
+	issuer, err := pki.LoadWorkerIssuer(s.node.Config.TLS)
+	if err != nil {
+		return nil, fmt.Errorf("control node %s cannot sign certificates; run `gulmora init` and install every node again: %w", s.node.Config.Name, err)
+	}
+	identity := pki.IdentityOf(controlapi.DecodeMember(request.GetMember()))
+	certificate, err := issuer.Sign(identity, request.GetPublicKey(), s.workerCertificateLifetime)
+	return &controlv1.RegisterResponse{Certificate: certificate, Authorities: issuer.GetBundle()}, err
+}

@@ -1,0 +1,160 @@
+package state
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// maxCredentialCount limits the names of credentials and unexpired join tokens. It never blocks a revocation.
+const maxCredentialCount = 4096
+
+var errKeysNotImported = errors.New("the routers still read their key files: run `gulmora key import FILE` with the fleet's api-keys.yaml")
+
+// GetAccess returns the API keys and the operator credentials.
+func (s *State) GetAccess() *controlv1.Access { return s.desired.GetRegistry().GetAccess() }
+
+func (t transition) editAccess(edit func(*controlv1.Access) error) error {
+	if err := t.RequireClusterVersion(core.ClusterVersion3, "a change of API keys or credentials"); err != nil {
+		return err
+	}
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		registry.Access = cmp.Or(registry.Access, &controlv1.Access{})
+		return edit(registry.Access)
+	})
+}
+
+// editKeys refuses a change that a serving router would ignore.
+func (t transition) editKeys(edit func(*controlv1.ApiKeySet) error) error {
+	return t.editAccess(func(access *controlv1.Access) error {
+		if routers := t.ListOutdatedHolders(core.ClusterVersion3); len(routers) > 0 {
+			return fmt.Errorf("routers %v run a binary that reads only its key file: upgrade them first", routers)
+		}
+		access.ApiKeys = cmp.Or(access.ApiKeys, &controlv1.ApiKeySet{})
+		return edit(access.ApiKeys)
+	})
+}
+
+func (t transition) createKey(key *controlv1.ApiKey) error {
+	if t.GetAccess().GetApiKeys() == nil {
+		return errKeysNotImported
+	}
+	return t.importKeys([]*controlv1.ApiKey{key})
+}
+
+func (t transition) importKeys(keys []*controlv1.ApiKey) error {
+	if err := validateKeys(keys); err != nil {
+		return err
+	}
+	return t.editKeys(func(keySet *controlv1.ApiKeySet) error {
+		if conflicts := controlapi.AddKeys(keySet, keys); len(conflicts) > 0 {
+			return fmt.Errorf("key %q: another key has the same name or sha256", conflicts[0].GetName())
+		}
+		if len(keySet.GetKeys()) > controlapi.MaxKeyCount {
+			return fmt.Errorf("the fleet would have %d API keys, above the limit of %d", len(keySet.GetKeys()), controlapi.MaxKeyCount)
+		}
+		return nil
+	})
+}
+
+func validateKeys(keys []*controlv1.ApiKey) error {
+	for _, key := range keys {
+		if err := core.ValidateName(key.GetName()); err != nil {
+			return err
+		}
+		if len(key.GetSha256()) != sha256.Size {
+			return fmt.Errorf("key %q: sha256 has %d bytes, expected %d", key.GetName(), len(key.GetSha256()), sha256.Size)
+		}
+		if rate := key.GetRequestsPerSecond(); !(rate >= 0) || math.IsInf(rate, 1) || key.GetBurst() < 0 {
+			return fmt.Errorf("key %q: the rate is %v and the burst is %d, expected finite values of 0 or more", key.GetName(), rate, key.GetBurst())
+		}
+	}
+	return nil
+}
+
+func (t transition) revokeKey(name string) error {
+	if t.GetAccess().GetApiKeys() == nil {
+		return errKeysNotImported
+	}
+	return t.editKeys(func(keySet *controlv1.ApiKeySet) error {
+		index := slices.IndexFunc(keySet.Keys, func(key *controlv1.ApiKey) bool { return key.GetName() == name })
+		if index < 0 {
+			return fmt.Errorf("no API key is named %q: `gulmora key list` shows the names", name)
+		}
+		keySet.RevokedSha256 = appendBounded(keySet.RevokedSha256, keySet.Keys[index].GetSha256(), controlapi.MaxKeyCount)
+		keySet.Keys = slices.Delete(keySet.Keys, index, index+1)
+		return nil
+	})
+}
+
+// issueCredential records a certificate that is about to be signed, and forgets expired join tokens.
+func (t transition) issueCredential(credential *controlv1.Credential) error {
+	if err := errors.Join(core.ValidateName(credential.GetName()), core.ValidateName(credential.GetRole())); err != nil {
+		return err
+	}
+	return t.editAccess(func(access *controlv1.Access) error {
+		if generation := controlapi.FindCredential(access, credential.GetName()).GetGeneration(); generation != credential.GetGeneration() {
+			return fmt.Errorf("credential %s has generation %d, not %d: it was revoked during the command", credential.GetName(), generation, credential.GetGeneration())
+		}
+		access.Credentials = slices.DeleteFunc(access.Credentials, func(other *controlv1.Credential) bool {
+			return other.GetExpiry() != nil && other.GetExpiry().AsTime().Before(t.action.GetTime().AsTime())
+		})
+		controlapi.PutCredential(access, credential)
+		if len(access.Credentials) > maxCredentialCount {
+			return fmt.Errorf("the fleet has reached its limit of %d credential names", maxCredentialCount)
+		}
+		return nil
+	})
+}
+
+// revokeCredential accepts an unknown name, because a certificate can be issued without a record.
+func (t transition) revokeCredential(name string) error {
+	if err := core.ValidateName(name); err != nil {
+		return err
+	}
+	if name == t.action.GetActor() {
+		return fmt.Errorf("%s is the credential of this command: revoke it with another admin credential", name)
+	}
+	return t.editAccess(func(access *controlv1.Access) error {
+		revoked := controlapi.FindCredential(access, name)
+		controlapi.PutCredential(access, &controlv1.Credential{Name: name, Generation: t.index, Site: revoked.GetSite(), Expiry: revoked.GetExpiry()})
+		return nil
+	})
+}
+
+// MergeRouterAccess returns this state's keys and credentials with what only a
+// router's copy has, or nil if that changes nothing. It trusts a router only if
+// committed entries may have been lost: during recovery, and after the restore
+// of a backup that is older than the import of the keys.
+func (s *State) MergeRouterAccess(reported *controlv1.Access) *controlv1.Access {
+	hasLostKeys := s.GetAccess().GetApiKeys() == nil && reported.GetApiKeys() != nil
+	if reported == nil || !s.IsRecovering() && !hasLostKeys || validateKeys(reported.GetApiKeys().GetKeys()) != nil {
+		return nil
+	}
+	merged := controlapi.MergeRevocations(s.GetAccess(), reported)
+	controlapi.AddKeys(merged.GetApiKeys(), reported.GetApiKeys().GetKeys())
+	if s.GetClusterVersion() < core.ClusterVersion3 || proto.Equal(merged, cmp.Or(s.GetAccess(), &controlv1.Access{})) {
+		return nil
+	}
+	return merged
+}
+
+func (t transition) restoreAccess(reported *controlv1.Access) error {
+	merged := t.MergeRouterAccess(reported)
+	if merged == nil {
+		return errors.New("the router's keys and revocations add nothing")
+	}
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		registry.Access = merged
+		return nil
+	})
+}

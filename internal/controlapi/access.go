@@ -1,0 +1,89 @@
+package controlapi
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// MaxKeyCount limits a fleet's API keys, and separately the revoked keys that it remembers.
+const MaxKeyCount = 10000
+
+// SearchCredentials returns the index at which name is, or would be, in access.Credentials.
+func SearchCredentials(access *controlv1.Access, name string) (index int, found bool) {
+	return slices.BinarySearchFunc(access.GetCredentials(), name, func(credential *controlv1.Credential, name string) int {
+		return cmp.Compare(credential.GetName(), name)
+	})
+}
+
+// FindCredential returns the credential called name, or nil.
+func FindCredential(access *controlv1.Access, name string) *controlv1.Credential {
+	if index, found := SearchCredentials(access, name); found {
+		return access.GetCredentials()[index]
+	}
+	return nil
+}
+
+// PutCredential adds credential to access, or replaces the one with its name.
+func PutCredential(access *controlv1.Access, credential *controlv1.Credential) {
+	if index, found := SearchCredentials(access, credential.GetName()); found {
+		access.Credentials[index] = credential
+	} else {
+		access.Credentials = slices.Insert(access.Credentials, index, credential)
+	}
+}
+
+// MergeRevocations returns a copy of access in which every revocation of other applies too.
+// If access has no key set, the copy has that of other.
+func MergeRevocations(access, other *controlv1.Access) *controlv1.Access {
+	merged := &controlv1.Access{Credentials: slices.Clone(access.GetCredentials())}
+	for _, credential := range other.GetCredentials() {
+		if credential.GetGeneration() > FindCredential(merged, credential.GetName()).GetGeneration() {
+			PutCredential(merged, credential)
+		}
+	}
+	keySet := cmp.Or(access.GetApiKeys(), other.GetApiKeys())
+	if keySet == nil {
+		return merged
+	}
+	isKnown := indexDigests(keySet.GetRevokedSha256())
+	revoked := slices.DeleteFunc(slices.Clone(other.GetApiKeys().GetRevokedSha256()), func(digest []byte) bool { return isKnown[string(digest)] })
+	revoked = append(revoked, keySet.GetRevokedSha256()...)
+	merged.ApiKeys = &controlv1.ApiKeySet{RevokedSha256: revoked}
+	AddKeys(merged.ApiKeys, keySet.GetKeys())
+	merged.ApiKeys.RevokedSha256 = revoked[max(len(revoked)-MaxKeyCount, 0):]
+	return merged
+}
+
+// AddKeys adds to keySet each of keys that it neither has nor has revoked. It
+// skips and returns those whose name or digest belongs to a different key.
+func AddKeys(keySet *controlv1.ApiKeySet, keys []*controlv1.ApiKey) (conflicts []*controlv1.ApiKey) {
+	isRevoked := indexDigests(keySet.GetRevokedSha256())
+	byName, byDigest := map[string]*controlv1.ApiKey{}, map[string]*controlv1.ApiKey{}
+	for _, key := range keySet.GetKeys() {
+		byName[key.GetName()], byDigest[string(key.GetSha256())] = key, key
+	}
+	for _, key := range keys {
+		digest := string(key.GetSha256())
+		switch existing := cmp.Or(byName[key.GetName()], byDigest[digest]); {
+		case isRevoked[digest]:
+		case existing == nil:
+			byName[key.GetName()], byDigest[digest] = key, key
+			keySet.Keys = append(keySet.Keys, key)
+		case !proto.Equal(existing, key):
+			conflicts = append(conflicts, key)
+		}
+	}
+	return conflicts
+}
+
+func indexDigests(digests [][]byte) map[string]bool {
+	set := make(map[string]bool, len(digests))
+	for _, digest := range digests {
+		set[string(digest)] = true
+	}
+	return set
+}

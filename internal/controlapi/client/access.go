@@ -1,0 +1,32 @@
+package client
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
+)
+
+// Register makes member the caller's registry entry. publicKey is required with a join token, and otherwise nil.
+func (c *Client) Register(ctx context.Context, member core.Member, publicKey []byte) (*controlv1.RegisterResponse, error) {
+	request := &controlv1.RegisterRequest{Member: controlapi.EncodeMembers([]core.Member{member})[0], PublicKey: publicKey}
+	return callWithRetry(ctx, c, 0, func(ctx context.Context, httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.RegisterResponse], error) {
+		return controlv1connect.NewNodeServiceClient(httpClient, baseURL).Register(ctx, connect.NewRequest(request))
+	})
+}
+
+// GetAccess returns the API keys and the credentials.
+func (c *Client) GetAccess(ctx context.Context) (*controlv1.Access, error) {
+	response, err := callOperator(ctx, c, 0, controlv1connect.OperatorServiceClient.GetAccess, &controlv1.GetAccessRequest{})
+	return response.GetAccess(), err
+}
+
+// GetChanges returns the audit log, oldest first.
+func (c *Client) GetChanges(ctx context.Context) ([]*controlv1.Change, error) {
+	response, err := callOperator(ctx, c, 0, controlv1connect.OperatorServiceClient.GetChanges, &controlv1.GetChangesRequest{})
+	return response.GetChanges(), err
+}

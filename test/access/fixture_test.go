@@ -1,0 +1,108 @@
+// Package access_test checks API keys, credentials and membership on a cluster of real processes.
+package access_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/lab/labtest"
+	"github.com/gulmora/gulmora/internal/lab/loopback"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
+)
+
+// fleet has two sites, with one router and one worker each.
+type fleet struct {
+	*labtest.Lab
+	t *testing.T
+}
+
+func startFleet(t *testing.T, controlCount int) fleet {
+	t.Parallel()
+	topology := labtest.NewTopology()
+	topology.WorkerCount, topology.ControlCount = 1, controlCount
+	return fleet{labtest.Start(t, labtest.Options{Topology: topology}), t}
+}
+
+// run runs a command line that must succeed, and returns its standard output.
+func (f fleet) run(format string, arguments ...any) string {
+	f.t.Helper()
+	return f.Run(f.t, strings.Fields(fmt.Sprintf(format, arguments...))...)
+}
+
+// requireFailure runs a command line that must exit with status 1 and print expected.
+func (f fleet) requireFailure(expected, format string, arguments ...any) {
+	f.t.Helper()
+	output, err := f.NewCommand(f.t.Context(), strings.Fields(fmt.Sprintf(format, arguments...))...).CombinedOutput()
+	require.EqualError(f.t, err, "exit status 1", "%s: %s", format, output)
+	require.Contains(f.t, string(output), expected, format)
+}
+
+// start runs a command line until stop is called or the test ends.
+func (f fleet) start(format string, arguments ...any) (stop func()) {
+	var output bytes.Buffer
+	command := exec.Command(f.Executable, strings.Fields(fmt.Sprintf(format, arguments...))...)
+	command.Stderr = &output
+	require.NoError(f.t, command.Start())
+	return nodetest.Start(f.t, func(ctx context.Context) error {
+		defer context.AfterFunc(ctx, func() { _ = command.Process.Signal(os.Interrupt) })()
+		if err := command.Wait(); err != nil {
+			return fmt.Errorf("%v: %w: %s", command.Args, err, &output)
+		}
+		return nil
+	})
+}
+
+func (f fleet) waitUntil(check func(*assert.CollectT)) {
+	f.t.Helper()
+	require.EventuallyWithT(f.t, check, labtest.Timeout, 100*time.Millisecond)
+}
+
+func (f fleet) waitForNode(pattern string) {
+	f.t.Helper()
+	f.waitUntil(func(collect *assert.CollectT) { assert.Regexp(collect, pattern, f.run("node list")) })
+}
+
+func (f fleet) reserveAddresses(count int) (addresses []string) {
+	reservation, err := loopback.Reserve(count, 1, true)
+	require.NoError(f.t, err)
+	f.t.Cleanup(reservation.Release)
+	for index := range count {
+		addresses = append(addresses, reservation.Address(index, 0).String())
+	}
+	return addresses
+}
+
+func openStream(url, secret string, tokenCount int) (*http.Response, error) {
+	body := fmt.Sprintf(`{"model":"gulmora","prompt":"a","max_tokens":%d,"stream":true}`, tokenCount)
+	request, err := http.NewRequest(http.MethodPost, url+"/v1/completions", strings.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(secret))
+	return http.DefaultClient.Do(request)
+}
+
+// requestCompletion returns the site that served a complete response.
+func requestCompletion(url, secret string) (site string, err error) {
+	response, err := openStream(url, secret, 4)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && !bytes.Contains(body, []byte("data: [DONE]")) {
+		err = fmt.Errorf("status %d: %s", response.StatusCode, body)
+	}
+	return response.Header.Get("Gulmora-Site"), err
+}

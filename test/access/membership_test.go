@@ -1,0 +1,48 @@
+package access_test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/provision"
+)
+
+func TestRegistryFollowsAnEditedDescription(t *testing.T) {
+	f := startFleet(t, 1)
+	addresses, directory := f.reserveAddresses(3), f.File.FleetDirectory
+	description, err := provision.LoadDescription(directory)
+	require.NoError(t, err)
+	findNode := func(name core.NodeName) *provision.Node {
+		return &description.Nodes[slices.IndexFunc(description.Nodes, func(entry provision.Node) bool { return entry.Name == name })]
+	}
+	description.Nodes = append(description.Nodes, provision.Node{Member: core.Member{Name: "listed", Role: core.RoleWorker, Site: "site2", Address: addresses[2], SlotCount: 3}})
+	worker, origin, moved := findNode("site1-worker1"), findNode(f.File.NodesWithRole(core.RoleOrigin)[0].Name), findNode("site2-worker1")
+	worker.Address, worker.Listen, worker.SlotCount = addresses[0], "", 7
+	origin.Address, origin.Listen = addresses[1], ""
+	moved.Site = "site3"
+	path := filepath.Join(directory, "provisioned.yaml")
+	require.NoError(t, yamlfile.Save(path, description))
+	f.run("init %s --dir %s", path, directory)
+	require.NotContains(t, f.run("node list"), addresses[0], "the worker has its old address until it restarts")
+
+	for _, node := range []*provision.Node{worker, origin, moved} {
+		f.run("lab fault kill %s", node.Name)
+		f.run("lab fault start %s", node.Name)
+	}
+	f.start("worker --config %s", provision.GetConfigPath(directory, "listed"))
+	f.waitForNode(`site1-worker1 .* ` + addresses[0] + ` +7 .*initial ready`)
+	f.waitForNode(`origin .* ` + addresses[1])
+	f.waitForNode(`site2-worker1 +worker +site3`)
+	f.waitForNode(`listed .*initial ready`)
+	f.waitUntil(func(collect *assert.CollectT) {
+		site, err := requestCompletion(f.File.NodesWithRole(core.RoleRouter)[0].URL, f.File.APIKey)
+		assert.NoError(collect, err)
+		assert.Equal(collect, "site1", site)
+	})
+}
