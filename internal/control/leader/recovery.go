@@ -106,9 +106,10 @@ func (s step) proposeRecordedMembers() {
 // needsWorkerRecords reports whether some router may have served an epoch that it
 // has not reported: it is lost, or it restarted, perhaps on an erased or restored disk.
 func (l *leader) needsWorkerRecords() bool {
-	routers := controlapi.ListMembers(l.getRegistry(), core.RoleRouter)
-	return len(routers) == 0 || l.state.GetRecovery().GetHasRemovedRouter() ||
-		slices.ContainsFunc(routers, func(router core.Member) bool { return !l.records.isComplete[string(router.Name)] })
+	return l.state.GetRecovery().GetHasRemovedRouter() || slices.ContainsFunc(l.state.ListSites(), func(site state.Site) bool {
+		hasUnknownRouters := len(site.Routers) == 0 && site.WorkerCount > 0
+		return hasUnknownRouters || slices.ContainsFunc(site.Routers, func(router string) bool { return !l.records.isComplete[router] })
+	})
 }
 
 func (l *leader) listUnreportedWorkers() []string {

@@ -9,7 +9,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// faultKind is one way to disturb the fleet.
+// faultKind is one type of injected failure.
 type faultKind struct {
 	name string
 	// role is the role of the target, or empty for a control node or a router.
@@ -44,10 +44,14 @@ func listFaultKinds() []faultKind {
 		{"control node removal", core.RoleControl, fault.removeControlNode},
 		{"whole group restart", core.RoleControl, fault.restartGroup},
 		{"quorum loss", core.RoleControl, fault.loseQuorum},
+		{"quorum loss with a stale survivor", core.RoleControl, fault.loseQuorumExceptStaleSite},
+		{"quorum loss after a TTL raise", core.RoleControl, fault.loseQuorumAfterTTLRaise},
+		{"lease TTL change", core.RoleControl, fault.changeLeaseTTL},
+		{"replaced router disk", core.RoleRouter, fault.replaceRouterDisk},
 		{"router shutdown", core.RoleRouter, fault.shutDownRouter},
 		{"delayed release", core.RoleRouter, fault.delayNextRelease},
 		{"router removal", core.RoleRouter, fault.removeRouter},
-		{"clock discontinuity", core.RoleRouter, fault.disturbClock},
+		{"clock discontinuity", core.RoleRouter, fault.skewClock},
 		{"site drain", core.RoleRouter, fault.drainSite},
 		{"worker loss", core.RoleRouter, fault.loseWorker},
 		{"site outage", core.RoleRouter, fault.loseSite},
@@ -214,6 +218,10 @@ func (f fault) delayNextRelease() bool {
 }
 
 func (f fault) removeRouter() bool {
+	if f.getRouter().isWitness {
+		return false
+	}
+	f.getRouter().isUnreliable = true
 	f.executeThenUndo(newRemoveCommand(f.target.Name), func() { f.operator.executeCommand(newAddCommand(f.target.Member), nil) })
 	return true
 }
@@ -235,14 +243,14 @@ func (f fault) freezeControlNode() bool {
 	return true
 }
 
-func (f fault) disturbClock() bool {
-	disturbed := f.getRouter()
-	if disturbed.isVirtual {
-		disturbed.freezeFor(f.length)
+func (f fault) skewClock() bool {
+	skewed := f.getRouter()
+	if skewed.isVirtual {
+		skewed.freezeFor(f.length)
 		return true
 	}
-	disturbed.wallOffset += chooseOne(f.random, f.length, -f.length)
-	disturbed.runInProcess(disturbed.incarnation, disturbed.probeLease)
+	skewed.wallOffset += chooseOne(f.random, f.length, -f.length)
+	skewed.runInProcess(skewed.incarnation, skewed.probeLease)
 	return true
 }
 
@@ -251,7 +259,8 @@ func (f fault) loseWorker() bool {
 	affected := f.getRouter().site
 	affected.recordVerifiedVersions()
 	lost := chooseOne(f.random, affected.workers...)
-	lost.downUntil = f.now + f.length
+	lost.downUntil = max(lost.downUntil, f.now+f.length)
+	f.replaceRecordDisk(&lost.recordDisk)
 	lost.setVersions(nil)
 	return true
 }

@@ -10,7 +10,12 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 )
 
-const overrideRetryInterval = 500 * time.Millisecond
+const (
+	overrideRetryInterval = 500 * time.Millisecond
+	longLeaseTTL          = 30 * time.Second
+	// siteLossDuration exceeds every lease TTL.
+	siteLossDuration = 40 * time.Second
+)
 
 // quorumLoss is the loss of a majority of the control nodes, and the operator's
 // response as docs/recovery.md prescribes it.
@@ -19,21 +24,92 @@ type quorumLoss struct {
 	lostGeneration uint64
 	// missing stay down until after the override.
 	missing []*controlNode
+	// witnessSite has a disk that knows the last epoch. The operator may drain any other site.
+	witnessSite *site
 }
 
 func (f fault) loseQuorum() bool {
-	leader := f.findLeader()
-	if f.countRecoveringControls() > 0 || f.operator.backup == nil || leader == nil || f.checker.visibleEpoch == 0 {
+	var survivors []*controlNode
+	for _, index := range f.random.Perm(len(f.controls))[:f.random.IntN(len(f.controls)/2+1)] {
+		survivors = append(survivors, f.controls[index])
+	}
+	return f.loseQuorumExcept(survivors, chooseOne(f.random, f.sites...))
+}
+
+// loseQuorumExceptStaleSite stops the target and one site's routers, and loses the
+// other control nodes two epochs later. Of that site, only the workers know those epochs.
+func (f fault) loseQuorumExceptStaleSite() bool {
+	if f.now > faultDuration/2 || f.drawBoolean(0.7) {
 		return false
 	}
-	loss := &quorumLoss{world: f.world, lostGeneration: leader.replica.GetStatus().Generation}
-	survivorCount := f.random.IntN(len(f.controls)/2 + 1)
+	staleSite, staleEpoch := chooseOne(f.random, f.sites...), f.checker.committedEpoch
+	f.stopUntil(staleSite.routers, func() bool { return f.checker.visibleEpoch >= staleEpoch+2 }, func() {
+		f.loseQuorumExcept([]*controlNode{f.getControl()}, staleSite)
+	})
+	return true
+}
+
+// loseQuorumAfterTTLRaise stops the target and perhaps one site, raises the lease
+// TTL, and loses the other control nodes once a router holds a long lease.
+func (f fault) loseQuorumAfterTTLRaise() bool {
+	if f.checker.visibleEpoch == 0 || f.drawBoolean(0.7) {
+		return false
+	}
+	witnessSite := chooseOne(f.random, f.sites...)
+	var stoppedRouters []*router
+	if f.drawBoolean(0.5) {
+		stoppedRouters = witnessSite.routers
+		for _, member := range witnessSite.workers {
+			member.downUntil = f.now + longLeaseTTL/2
+		}
+	}
+	f.parameters.coordinator.LeaseTTL = longLeaseTTL
+	fault{f.world, f.target, 0}.restartGroup()
+	hasLongLease := func(member *router) bool {
+		return member.hasLease() && member.holder.GetLease().GetRemaining(member.Now()) > longLeaseTTL*3/4
+	}
+	f.stopUntil(stoppedRouters, func() bool { return slices.ContainsFunc(f.routers, hasLongLease) }, func() {
+		f.parameters.coordinator.LeaseTTL = 2 * time.Second
+		f.loseQuorumExcept([]*controlNode{f.getControl()}, witnessSite)
+	})
+	return true
+}
+
+// stopUntil keeps the target and routers down until condition holds or a timeout passes, and then until next has returned.
+func (f fault) stopUntil(routers []*router, condition func() bool, next func()) {
+	stopped := []*machine{f.target}
+	for _, member := range routers {
+		stopped = append(stopped, member.machine)
+	}
+	for _, member := range stopped {
+		member.crashProcess()
+	}
+	f.waitUntil(faultDuration/2, condition, func() {
+		next()
+		for _, member := range stopped {
+			member.endCrash()
+		}
+	})
+}
+
+// loseQuorumExcept needs one disk in witnessSite that knows the last epoch. Whether recovery reads it is left to the code under test.
+func (f fault) loseQuorumExcept(survivors []*controlNode, witnessSite *site) bool {
+	leader := f.findLeader()
+	witnesses := slices.DeleteFunc(witnessSite.listRecordDisks(), func(disk *recordDisk) bool {
+		return disk.isUnreliable || core.Epoch(disk.record.GetEpoch()) < f.checker.committedEpoch
+	})
+	if f.countRecoveringControls() > 0 || f.operator.backup == nil || leader == nil || f.checker.visibleEpoch == 0 || len(witnesses) == 0 {
+		return false
+	}
+	chooseOne(f.random, witnesses...).isWitness = true
+	loss := &quorumLoss{world: f.world, lostGeneration: leader.replica.GetStatus().Generation, witnessSite: witnessSite}
+	f.latestLoss = loss
 	missingCount := 1 + f.random.IntN(len(f.controls)/2+1)
 	erasureRate := chooseOne(f.random, 0, 0.5, 1)
-	for rank, index := range f.random.Perm(len(f.controls)) {
+	for _, index := range f.random.Perm(len(f.controls)) {
 		control := f.controls[index]
 		control.catchUpIndex = math.MaxUint64
-		if rank < survivorCount {
+		if slices.Contains(survivors, control) {
 			continue
 		}
 		if len(loss.missing) < missingCount {
@@ -49,8 +125,37 @@ func (f fault) loseQuorum() bool {
 	if f.drawBoolean(0.5) {
 		fault{f.world, chooseOne(f.random, f.routers...).machine, 2 * f.parameters.coordinator.LeaseTTL}.isolateTarget()
 	}
+	if f.drawBoolean(0.75) {
+		lossRate, restartRate := chooseOne(f.random, 0, 0.7, 1), chooseOne(f.random, 0.5, 1)
+		for _, damaged := range f.sites {
+			loss.damageSite(damaged, lossRate, restartRate)
+		}
+	}
 	loss.attemptOverride()
 	return true
+}
+
+// damageSite cuts a site off, or restarts some of its nodes on replaced disks.
+func (l *quorumLoss) damageSite(damaged *site, lossRate, restartRate float64) {
+	if damaged != l.witnessSite && l.drawBoolean(lossRate) {
+		isRouter := func(node *machine) bool { return node.Site == damaged.name && node.Role == core.RoleRouter }
+		l.network.blockLinks(siteLossDuration, func(sender, recipient *machine) bool { return isRouter(sender) || isRouter(recipient) })
+		for _, member := range damaged.workers {
+			member.downUntil = l.now + siteLossDuration
+		}
+		return
+	}
+	for _, member := range damaged.routers {
+		if l.drawBoolean(restartRate) {
+			fault{l.world, member.machine, l.drawFaultLength()}.replaceRouterDisk()
+		}
+	}
+	for _, member := range damaged.workers {
+		if l.drawBoolean(restartRate) {
+			member.downUntil = max(member.downUntil, l.now+l.drawUniform(0, siteLossDuration))
+			l.replaceRecordDisk(&member.recordDisk)
+		}
+	}
 }
 
 // attemptOverride repeats until some disk holds a Raft ID of a new generation.
@@ -99,26 +204,18 @@ func (l *quorumLoss) finishOverride() {
 	l.runAfter(l.drawUniform(time.Second, 4*time.Second), l.drainUnreportedSites)
 }
 
-// drainUnreportedSites stops recovery from waiting for routers that are cut off.
-// The operator may do that only if another router has reported the highest epoch.
+// drainUnreportedSites stops recovery from waiting for any site but the witness's.
 func (l *quorumLoss) drainUnreportedSites() {
 	leader := l.findLeader()
-	if leader == nil || !leader.application.GetState().IsRecovering() {
+	if l != l.latestLoss || leader == nil || !leader.application.GetState().IsRecovering() {
 		return
 	}
 	state := leader.application.GetState()
-	registry, unreported := state.GetDesiredState().GetRegistry(), state.ListUnreportedRouters()
-	isHighestEpochReported := slices.ContainsFunc(l.routers, func(candidate *router) bool {
-		member := controlapi.FindMember(registry, candidate.Name)
-		hasReported := member != nil && !controlapi.IsDrained(registry, member) && !slices.Contains(unreported, member.GetName())
-		return hasReported && core.Epoch(candidate.record.GetHighestEpoch()) >= l.checker.committedEpoch
-	})
-	if !isHighestEpochReported {
-		return
-	}
-	for _, name := range unreported {
-		command := newDrainCommand(controlapi.FindMember(registry, name).GetSite(), true)
-		l.operator.recoveryIndexes[command] = state.GetRecoveryIndex()
-		l.operator.executeCommand(command, nil)
+	for _, name := range state.ListUnreportedRouters() {
+		if site := controlapi.FindMember(state.GetDesiredState().GetRegistry(), name).GetSite(); site != string(l.witnessSite.name) {
+			command := newDrainCommand(site, true)
+			l.operator.recoveryIndexes[command] = state.GetRecoveryIndex()
+			l.operator.executeCommand(command, nil)
+		}
 	}
 }

@@ -15,9 +15,8 @@ const routerPollInterval = 200 * time.Millisecond
 // request at every instant.
 type router struct {
 	*machine
+	recordDisk
 	site *site
-	// record is on disk.
-	record *controlv1.EpochRecord
 	// isVirtual routers freeze; the wall clocks of the others step backward. No
 	// lease survives both at once.
 	isVirtual bool
@@ -49,7 +48,7 @@ func (r *router) handlePoll() {
 func (r *router) sampleReport() *controlv1.SiteReport {
 	report := &controlv1.SiteReport{}
 	for _, reported := range r.site.workers {
-		if reported.isRunning(r.world.now) && (reported != r.hiddenWorker || r.world.now >= r.hiddenUntil) {
+		if r.isConnectedTo(reported) {
 			report.Workers = append(report.Workers, reported.report)
 		}
 	}
@@ -65,6 +64,7 @@ func (r *router) renewIfDue() {
 func (r *router) sendRenewal() {
 	request := r.holder.NewRequest(r.Now(), r.sampleReport())
 	request.WorkersHash = request.GetRenewal().GetSequence()
+	request.PersistedTtlLimitIndex = r.record.GetTtlLimit().GetLogIndex()
 	r.site.renewedAt = r.world.now
 	if r.delaysRelease && request.GetRenewal().GetReleasedBelowEpoch() != 0 {
 		r.sendInNextAttempt(request)
@@ -106,7 +106,7 @@ func (r *router) handleDesiredState(desired *controlv1.DesiredState) {
 }
 
 func (r *router) publishLease() {
-	r.record = r.holder.GetEpochRecord()
+	r.saveRecord(r.holder.GetEpochRecord())
 	if desired := r.holder.GetDesiredState(); desired.GetLogIndex() > r.site.desired.GetLogIndex() {
 		r.site.desired = desired
 	}

@@ -46,6 +46,8 @@ type world struct {
 	network  *network
 	operator *operator
 	checker  *checker
+	// latestLoss is nil until a quorum is lost.
+	latestLoss *quorumLoss
 }
 
 // Run simulates seed. It returns the first Violation, if any, and writes the

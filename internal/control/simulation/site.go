@@ -27,6 +27,8 @@ type site struct {
 // worker stages the desired versions at its own speed.
 type worker struct {
 	core.Member
+	recordDisk
+	nextPollAt time.Duration
 	// advanceRate is the probability that a version advances in one stagingInterval.
 	advanceRate float64
 	downUntil   time.Duration
@@ -72,6 +74,7 @@ func (s *site) scheduleStaging() {
 	s.recordVerifiedVersions()
 	for _, staging := range s.workers {
 		if staging.isRunning(s.world.now) {
+			s.advanceRecord(staging)
 			s.advanceWorker(staging)
 		}
 	}
@@ -124,5 +127,5 @@ func (w *worker) getVersionState(version *controlv1.Version) controlv1.VersionSt
 }
 
 func (w *worker) setVersions(versions []*controlv1.WorkerVersion) {
-	w.report = &controlv1.WorkerReport{Name: w.report.GetName(), SingleResident: w.report.GetSingleResident(), Versions: versions}
+	w.report = &controlv1.WorkerReport{Name: w.report.GetName(), SingleResident: w.report.GetSingleResident(), Versions: versions, EpochRecord: w.record}
 }

@@ -41,7 +41,7 @@ func WaitUntilReady(ctx context.Context, nodes []clusterfile.Node) error {
 func waitForEndpoint(ctx context.Context, nodes []clusterfile.Node, path string) error {
 	for _, node := range nodes {
 		err := WaitUntil(ctx, func() error {
-			_, err := readEndpoint(ctx, node, path)
+			_, err := ReadEndpoint(ctx, node, path)
 			return err
 		})
 		if err != nil {
@@ -58,14 +58,15 @@ func (c *Cluster) SaveMetrics(ctx context.Context) error {
 		return err
 	}
 	return c.forEachMachine(c.File.Nodes, func(target *machine) error {
-		if metrics, err := readEndpoint(ctx, target.node, "/metrics"); err == nil {
+		if metrics, err := ReadEndpoint(ctx, target.node, "/metrics"); err == nil {
 			return os.WriteFile(c.getPath(metricsDirectory, string(target.node.Name)+".txt"), metrics, 0o600)
 		}
 		return nil
 	})
 }
 
-func readEndpoint(ctx context.Context, node clusterfile.Node, path string) ([]byte, error) {
+// ReadEndpoint returns the body of a successful response from path on the admin address of node.
+func ReadEndpoint(ctx context.Context, node clusterfile.Node, path string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.AdminURL+path, nil)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +23,9 @@ import (
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
-// testFleet is a lab with five control nodes, under traffic.
+const leaseTTL = 3 * time.Second
+
+// testFleet is a lab under traffic.
 type testFleet struct {
 	*labtest.Lab
 	t         *testing.T
@@ -33,10 +36,13 @@ type testFleet struct {
 	servedEpoch core.Epoch
 }
 
-// runFleet calls run, and then checks the history of the traffic.
-func runFleet(t *testing.T, run func(*testFleet)) {
+// runFleet is runFleetOfSize with two sites and five control nodes.
+func runFleet(t *testing.T, run func(*testFleet)) { runFleetOfSize(t, 2, 5, run) }
+
+// runFleetOfSize calls run, and then checks the history of the traffic.
+func runFleetOfSize(t *testing.T, siteCount, controlCount int, run func(*testFleet)) {
 	topology := labtest.NewTopology()
-	topology.ControlCount, topology.WorkerCount, topology.LeaseTTL = 5, 1, 3*time.Second
+	topology.SiteCount, topology.ControlCount, topology.WorkerCount, topology.LeaseTTL = siteCount, controlCount, 1, leaseTTL
 	lab := labtest.Start(t, labtest.Options{Topology: topology})
 	traffic := load.DefaultConfig()
 	traffic.Rate, traffic.ProbeCount = 10, 1
@@ -76,17 +82,24 @@ func (f *testFleet) restartNodes(spec fault.Spec, nodes ...clusterfile.Node) {
 	f.injectFault(spec, nodes...)()
 }
 
-func (f *testFleet) rollOutNewVersion() {
+func (f *testFleet) publishNewVersion() core.VersionName {
 	name := core.VersionName(fmt.Sprint("v", len(f.versions)))
 	f.versions = append(f.versions, name)
 	require.NoError(f.t, f.Operator.PublishVersion(f.newContext(), name, synthetic.Options{Size: 1 << 16, Seed: uint64(len(f.versions))}, 0))
-	f.Run(f.t, "rollout", "start", string(name))
+	return name
+}
+
+func (f *testFleet) rollOutNewVersion() {
+	f.Run(f.t, "rollout", "start", string(f.publishNewVersion()))
 	f.requireHigherEpoch()
 }
 
-// requireHigherEpoch waits until every site serves the newest version at a new epoch.
-func (f *testFleet) requireHigherEpoch() {
-	require.NoError(f.t, f.generator.WaitForEpoch(f.newContext(), f.servedEpoch+1, cluster.ListSites(f.File.Nodes)))
+// requireHigherEpoch waits until each of sites, by default every site, serves the newest version at a new epoch.
+func (f *testFleet) requireHigherEpoch(sites ...core.SiteName) {
+	if len(sites) == 0 {
+		sites = cluster.ListSites(f.File.Nodes)
+	}
+	require.NoError(f.t, f.generator.WaitForEpoch(f.newContext(), f.servedEpoch+1, sites))
 	var status struct {
 		Epoch   core.Epoch
 		Version core.VersionName
@@ -131,4 +144,24 @@ func (f *testFleet) requireRefusal(expectedMessage string, arguments ...string) 
 	output, _ := command.CombinedOutput()
 	require.Equal(f.t, 1, command.ProcessState.ExitCode(), "%s", output)
 	require.Contains(f.t, string(output), expectedMessage)
+}
+
+// readMetric returns a node's gauge without labels.
+func (f *testFleet) readMetric(node, name string) float64 {
+	metrics, err := cluster.ReadEndpoint(f.newContext(), f.findNodes(node)[0], "/metrics")
+	require.NoError(f.t, err)
+	_, sample, _ := strings.Cut(string(metrics), "\n"+name+" ")
+	var value float64
+	_, err = fmt.Sscan(sample, &value)
+	require.NoError(f.t, err, "metric %s of %s", name, node)
+	return value
+}
+
+func (f *testFleet) waitForMetric(node, name string, minimum float64) {
+	require.NoError(f.t, cluster.WaitUntil(f.newContext(), func() error {
+		if value := f.readMetric(node, name); value < minimum {
+			return fmt.Errorf("%s of %s is %v, expected at least %v", name, node, value, minimum)
+		}
+		return nil
+	}))
 }

@@ -417,6 +417,45 @@
     - file: control/state/recovery.go
       old: "max(known.GetHighestEpoch(), reported.GetHighestEpoch())"
       new: "known.GetHighestEpoch()"
+- name: polling-workers-ignored
+  rule: Recovery reads the record of a worker that no router reports, and waits for it.
+  edits:
+    - file: control/leader/coordinator.go
+      old: "c.leader.collectWorkerRecord(string(node), record)"
+      new: ""
+    - file: control/leader/recovery.go
+      old: "needsWorkerRecords() bool {"
+      new: "needsWorkerRecords() bool { if true { return false }"
+- name: stopped-workers-not-awaited
+  rule: If a router is lost or has restarted, recovery waits for every worker.
+  edits:
+    - file: control/leader/recovery.go
+      old: "+len(s.listUnreportedWorkers())"
+      new: ""
+- name: restarted-router-trusted
+  rule: Only a router that has held a lease since it started knows every epoch that it served.
+  edits:
+    - file: control/leader/recovery.go
+      old: "request.GetHasHeldLease()"
+      new: "true"
+- name: recorded-ttl-ignored
+  rule: Recovery waits for the longest TTL limit that any node has persisted.
+  edits:
+    - file: control/leader/recovery.go
+      old: ", reportedTTL)"
+      new: ", 0*reportedTTL)"
+- name: ttl-granted-before-persisted
+  rule: A longer TTL is granted only after every router and worker has persisted it.
+  edits:
+    - file: control/leader/leasettl.go
+      old: "case len(s.listNodesWithoutLimit()) > 0:"
+      new: "case false:"
+- name: lowered-ttl-shortens-earlier-grants
+  rule: A lowered TTL applies to a holder only once its longer grants have expired.
+  edits:
+    - file: control/leader/leasettl.go
+      old: "s.longGrantExpiry.Sub(s.now)"
+      new: "0"
 
 # Code that the simulation does not run. The named unit test must fail instead.
 - name: silent-workers-reported

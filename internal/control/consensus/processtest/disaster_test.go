@@ -1,0 +1,80 @@
+package processtest
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/lab/fault"
+	"github.com/gulmora/gulmora/internal/provision"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
+)
+
+// findNodes returns the nodes that each target, a node or a site, names.
+func (f *testFleet) findNodes(targets ...string) (nodes []clusterfile.Node) {
+	for _, target := range targets {
+		found, err := f.FindNodes(target)
+		require.NoError(f.t, err)
+		nodes = append(nodes, found...)
+	}
+	return nodes
+}
+
+// setLeaseTTL edits the configuration of every control node, without restarting it.
+func (f *testFleet) setLeaseTTL(ttl time.Duration) {
+	setting := regexp.MustCompile(`lease_ttl: \S+`)
+	for _, control := range f.controls {
+		path := provision.GetConfigPath(f.FleetDirectory(), control.Name)
+		config, err := os.ReadFile(path)
+		require.NoError(f.t, err)
+		require.Regexp(f.t, setting, string(config))
+		require.NoError(f.t, os.WriteFile(path, setting.ReplaceAll(config, []byte("lease_ttl: "+ttl.String())), 0o600))
+	}
+}
+
+func TestOverrideFindsEpochThatOnlyWorkersKnow(t *testing.T) {
+	t.Parallel()
+	runFleetOfSize(t, 3, 3, func(fleet *testFleet) {
+		startStaleNodes := fleet.injectFault(crash, fleet.findNodes("control3", "site3-router1")...)
+		for range 3 {
+			fleet.Run(t, "rollout", "start", string(fleet.publishNewVersion()))
+		}
+		fleet.waitForMetric("site3-worker1", "gulmora_worker_highest_epoch", 4)
+		fleet.servedEpoch = 4
+		startLostSites := fleet.injectFault(erasedDisk, fleet.findNodes("site1", "site2")...)
+		startStaleNodes()
+		fleet.waitForStatuses(func(statuses []consensus.NodeStatus) bool { return statuses[2].Phase == consensus.PhasePolling })
+
+		fleet.Run(t, "quorum", "override")
+		fleet.Run(t, "site", "drain", "site1")
+		fleet.Run(t, "site", "drain", "site2")
+		fleet.requireHigherEpoch("site3")
+		startLostSites()
+	})
+}
+
+func TestRestoreOutlastsLeaseThatIsLongerThanTheBackupKnows(t *testing.T) {
+	t.Parallel()
+	const raisedTTL = 30 * time.Second
+	runFleetOfSize(t, 3, 3, func(fleet *testFleet) {
+		backupPath := filepath.Join(t.TempDir(), "backup")
+		fleet.Run(t, "quorum", "backup", backupPath)
+		fleet.setLeaseTTL(raisedTTL)
+		fleet.restartNodes(crash, fleet.controls...)
+		fleet.waitForMetric("site3-router1", "gulmora_router_lease_remaining_seconds", raisedTTL.Seconds()-3)
+
+		heal := fleet.injectFault(fault.Spec{Kind: fault.Partition}, fleet.findNodes("site3")...)
+		fleet.setLeaseTTL(leaseTTL)
+		fleet.restartNodes(erasedDisk, fleet.controls...)
+		fleet.Run(t, "quorum", "restore", backupPath)
+		fleet.Run(t, "site", "drain", "site3")
+		fleet.requireHigherEpoch("site1", "site2")
+		require.Zero(t, fleet.readMetric("site3-router1", "gulmora_router_lease_remaining_seconds"))
+		heal()
+	})
+}
