@@ -111,7 +111,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 
 func newEngine(self *node.Node, config EngineConfig, dependencies Dependencies) engine.Engine {
 	if config.Type == EngineOpenAI {
-		return openai.New(config.OpenAI, self.Logger)
+		return openai.New(config.OpenAI, self.Config.DataDir, self.Logger)
 	}
 	return fake.New(config.Fake, dependencies.EngineSlowdown)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/objectstore"
+	"github.com/gulmora/gulmora/internal/model/release"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
@@ -220,6 +221,9 @@ func scanSource(ctx context.Context, location string) (*manifest.Source, error) 
 func hashModel(ctx context.Context, request Request) (*model, error) {
 	source, err := scanSource(ctx, request.Directory)
 	if err != nil {
+		return nil, err
+	}
+	if err := release.ValidateSource(source); err != nil {
 		return nil, err
 	}
 	progress := &progressCounter{report: request.ReportProgress, step: HashStep, totalBytes: source.TotalBytes()}

@@ -20,7 +20,11 @@ const (
 	killInterval = 50 * time.Millisecond
 )
 
-type startRequest struct{ Arguments, Environment []string }
+type startRequest struct {
+	Arguments, Environment []string
+	// HeldFileCount descriptors follow standard error.
+	HeldFileCount int
+}
 
 type startReport struct {
 	ProgramID int
@@ -78,6 +82,9 @@ func startProgram() (programID int, err error) {
 	}
 	if err := adoptOrphans(); err != nil {
 		return 0, fmt.Errorf("become a subreaper: %w", err)
+	}
+	for index := range request.HeldFileCount {
+		syscall.CloseOnExec(syscall.Stderr + 1 + index)
 	}
 	program := exec.Command(request.Arguments[0], request.Arguments[1:]...)
 	program.Env = append(os.Environ(), request.Environment...)

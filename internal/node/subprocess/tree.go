@@ -64,7 +64,7 @@ func StartTree(options TreeOptions) (*Tree, error) {
 		return nil, fmt.Errorf("start %s: %w", reaperName, err)
 	}
 	reports := gob.NewDecoder(output)
-	programID, err := requestStart(input, reports, startRequest{options.Arguments, options.Environment})
+	programID, err := requestStart(input, reports, startRequest{options.Arguments, options.Environment, len(options.HeldFiles)})
 	if err != nil {
 		_ = input.Close()
 		_ = reaper.Wait()

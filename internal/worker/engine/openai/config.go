@@ -3,10 +3,13 @@ package openai
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/model/release"
 )
 
 // Placeholders in Config.Command and Config.Environment.
@@ -25,6 +28,10 @@ type Config struct {
 	// {directory} becomes the version's directory, {port} a free loopback port,
 	// and {model} the name under which the server must list the model.
 	Command []string `yaml:"command,omitempty"`
+	// Commands are the alternatives to Command that a release may select by name.
+	Commands map[string][]string `yaml:"commands,omitempty"`
+	// AllowedArguments are those that a release may append to a command.
+	AllowedArguments release.Allowlist `yaml:"allowed_arguments,omitempty"`
 	// Environment holds NAME=value entries, with the same placeholders, that are
 	// added to the worker's environment.
 	Environment []string `yaml:"environment,omitempty"`
@@ -45,6 +52,32 @@ func DefaultConfig() Config {
 
 // Validate reports the first invalid key.
 func (c Config) Validate() error {
+	if err := c.validateCommand(); err != nil {
+		return err
+	}
+	for name, command := range c.Commands {
+		if err := (Config{Command: command, Environment: c.Environment}).validateCommand(); err != nil {
+			return fmt.Errorf("commands: %s: %w", name, err)
+		}
+	}
+	if err := c.AllowedArguments.Validate(); err != nil {
+		return fmt.Errorf("allowed_arguments: %w", err)
+	}
+	for _, entry := range c.Environment {
+		if !strings.Contains(entry, "=") {
+			return fmt.Errorf("environment entry %q must have the form NAME=value", entry)
+		}
+	}
+	switch {
+	case !strings.HasPrefix(c.HealthPath, "/"):
+		return fmt.Errorf("health_path %q must start with /", c.HealthPath)
+	case min(c.StartTimeout, c.IdleTimeout, c.StopTimeout) <= 0:
+		return fmt.Errorf("start_timeout %v, idle_timeout %v and stop_timeout %v must be positive", c.StartTimeout, c.IdleTimeout, c.StopTimeout)
+	}
+	return nil
+}
+
+func (c Config) validateCommand() error {
 	if len(c.Command) == 0 {
 		return errors.New("command is required")
 	}
@@ -54,20 +87,24 @@ func (c Config) Validate() error {
 			return fmt.Errorf("command has the unknown placeholder %s, expected one of %v", match[1], known)
 		}
 	}
-	for _, entry := range c.Environment {
-		if !strings.Contains(entry, "=") {
-			return fmt.Errorf("environment entry %q must have the form NAME=value", entry)
-		}
-	}
-	switch {
-	case !c.hasPlaceholder(directoryPlaceholder) || !c.hasPlaceholder(portPlaceholder):
+	if !c.hasPlaceholder(directoryPlaceholder) || !c.hasPlaceholder(portPlaceholder) {
 		return fmt.Errorf("command or environment must contain %s and %s", directoryPlaceholder, portPlaceholder)
-	case !strings.HasPrefix(c.HealthPath, "/"):
-		return fmt.Errorf("health_path %q must start with /", c.HealthPath)
-	case min(c.StartTimeout, c.IdleTimeout, c.StopTimeout) <= 0:
-		return fmt.Errorf("start_timeout %v, idle_timeout %v and stop_timeout %v must be positive", c.StartTimeout, c.IdleTimeout, c.StopTimeout)
 	}
 	return nil
+}
+
+// applyRelease returns c with the Command that settings select and extend.
+func (c Config) applyRelease(settings release.Release) (Config, error) {
+	if settings.Engine != "" {
+		if c.Command = c.Commands[settings.Engine]; c.Command == nil {
+			return Config{}, fmt.Errorf("%s: engine %s is not among the worker's commands %v", release.FileName, settings.Engine, slices.Sorted(maps.Keys(c.Commands)))
+		}
+	}
+	if err := c.AllowedArguments.CheckArguments(settings.Arguments); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", release.FileName, err)
+	}
+	c.Command = slices.Concat(c.Command, []string(settings.Arguments))
+	return c, nil
 }
 
 func (c Config) joinTemplates() string {

@@ -33,7 +33,7 @@ func TestNoRequestReachesAnotherServerOnThePort(t *testing.T) {
 	for name, prompt := range map[string]string{"after the listener closed": "fault=unlisten", "beside the listener": "Hi"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			server := loadInstance(t, newTestEngine(mockserver.GetCommand()...), stageMockModel(t, "a"))
+			server := loadInstance(t, newTestEngine(t, mockserver.GetCommand()...), stageMockModel(t, "a"))
 			_ = engine.Probe(t.Context(), server, prompt)
 			requestCount := startOtherServer(t, server.endpoint.port)
 			var requests sync.WaitGroup
@@ -48,7 +48,7 @@ func TestNoRequestReachesAnotherServerOnThePort(t *testing.T) {
 }
 
 func TestServerThatBindsThePortFirstIsRejected(t *testing.T) {
-	server, err := newTestEngine(mockserver.GetCommand("--load-delay=1h")...).startServer(stageMockModel(t, "a"), nil)
+	server, err := newTestEngine(t, mockserver.GetCommand("--load-delay=1h")...).startServer(stageMockModel(t, "a"), nil)
 	require.NoError(t, err)
 	defer server.Close()
 	startOtherServer(t, server.endpoint.port)

@@ -25,6 +25,9 @@ const (
 	monitorInterval   = 500 * time.Millisecond
 	// queryTimeout bounds a health or model list request.
 	queryTimeout = 5 * time.Second
+	// repairTimeout bounds the time for which a version that was damaged while it
+	// waited for the startGate delays other versions.
+	repairTimeout = 30 * time.Second
 	// healthFailureLimit is the number of consecutive failed health checks that
 	// fails an instance.
 	healthFailureLimit = 3
@@ -38,18 +41,31 @@ const (
 // Engine implements engine.Engine.
 type Engine struct {
 	config Config
+	gate   *startGate
 	logger *slog.Logger
 }
 
-// New returns an Engine for a valid config.
-func New(config Config, logger *slog.Logger) *Engine { return &Engine{config, logger} }
+// New returns an Engine for a valid config. It keeps a lock file in dataDirectory.
+func New(config Config, dataDirectory string, logger *slog.Logger) *Engine {
+	return &Engine{config, newStartGate(dataDirectory), logger}
+}
 
 // Load starts a server on the staged directory, and hashes the files again
 // while the server reads them.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
-	files, err := weights.PrepareLoad(ctx)
-	if err != nil {
+	// A version that is still being staged must not hold the gate.
+	if _, err := weights.PrepareLoad(ctx); err != nil {
 		return nil, err
+	}
+	if err := e.gate.beginStart(ctx); err != nil {
+		return nil, err
+	}
+	defer e.gate.endStart()
+	prepareCtx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	files, err := weights.PrepareLoad(prepareCtx)
+	if err != nil {
+		return nil, fmt.Errorf("check the staged files: %w", err)
 	}
 	server, err := e.startServer(weights, files)
 	if err != nil {
@@ -64,11 +80,20 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 		server.Close()
 		return nil, err
 	}
+	server.process.output.beginRedaction()
 	go func() { server.failed <- server.monitorHealth() }()
 	return server, nil
 }
 
 func (e *Engine) startServer(weights *store.Version, files *store.Snapshot) (*instance, error) {
+	settings, err := engine.ReadRelease(weights)
+	if err != nil {
+		return nil, err
+	}
+	config, err := e.config.applyRelease(settings)
+	if err != nil {
+		return nil, err
+	}
 	port, err := findFreePort()
 	if err != nil {
 		return nil, err
@@ -76,12 +101,12 @@ func (e *Engine) startServer(weights *store.Version, files *store.Snapshot) (*in
 	modelName := fmt.Sprintf("gulmora-%s-%08x", weights.Manifest().Digest().Short(), rand.Uint32())
 	replacer := strings.NewReplacer(
 		directoryPlaceholder, weights.Directory(), portPlaceholder, strconv.Itoa(port), modelPlaceholder, modelName)
-	child, err := startProcess(expandTemplates(e.config.Command, replacer), expandTemplates(e.config.Environment, replacer),
+	child, err := startProcess(e.gate, expandTemplates(config.Command, replacer), expandTemplates(config.Environment, replacer),
 		e.logger.With("digest", weights.Manifest().Digest()))
 	if err != nil {
 		return nil, err
 	}
-	server := &instance{config: e.config, process: child, files: files, endpoint: endpoint{port: port}, modelName: modelName, failed: make(chan error, 1)}
+	server := &instance{config: config, process: child, files: files, endpoint: endpoint{port: port}, modelName: modelName, failed: make(chan error, 1)}
 	server.baseURL = "http://" + server.endpoint.getAddress()
 	server.transport = &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: idleConnectionLimit, IdleConnTimeout: idleConnectionTimeout}
 	return server, nil
@@ -104,7 +129,7 @@ func (i *instance) Failed() <-chan error { return i.failed }
 
 func (i *instance) Close() {
 	i.transport.CloseIdleConnections()
-	i.process.Stop(i.config.StopTimeout)
+	i.process.stop(i.config.StopTimeout)
 }
 
 // monitorHealth blocks until the instance is unusable or closed, and returns the cause.

@@ -25,10 +25,10 @@ func stageMockModel(t *testing.T, token string) *store.Version {
 	return enginetest.Files{mockserver.TokenFile: []byte(token)}.StageComplete(t, enginetest.OpenStore(t))
 }
 
-func newTestEngine(command ...string) *Engine {
+func newTestEngine(t *testing.T, command ...string) *Engine {
 	config := DefaultConfig()
 	config.Command = command
-	return New(config, slog.New(slog.DiscardHandler))
+	return New(config, t.TempDir(), slog.New(slog.DiscardHandler))
 }
 
 func loadInstance(t *testing.T, adapter *Engine, weights *store.Version) *instance {
@@ -40,29 +40,29 @@ func loadInstance(t *testing.T, adapter *Engine, weights *store.Version) *instan
 }
 
 func TestValidateNamesTheFault(t *testing.T) {
-	require.NoError(t, newTestEngine("sh", "-c", `serve {directory} {port} ${HOME} '{"a":1}'`).config.Validate())
-	require.ErrorContains(t, newTestEngine().config.Validate(), "command is required")
-	require.ErrorContains(t, newTestEngine("serve", "{dir}", "{port}").config.Validate(), "unknown placeholder {dir}")
-	require.ErrorContains(t, newTestEngine("serve", "/models/fixed", "{port}").config.Validate(), "must contain {directory}")
+	require.NoError(t, newTestEngine(t, "sh", "-c", `serve {directory} {port} ${HOME} '{"a":1}'`).config.Validate())
+	require.ErrorContains(t, newTestEngine(t).config.Validate(), "command is required")
+	require.ErrorContains(t, newTestEngine(t, "serve", "{dir}", "{port}").config.Validate(), "unknown placeholder {dir}")
+	require.ErrorContains(t, newTestEngine(t, "serve", "/models/fixed", "{port}").config.Validate(), "must contain {directory}")
 }
 
 func TestExitDuringLoadQuotesTheOutput(t *testing.T) {
 	weights := enginetest.Files{"weights": []byte("no GPU found")}.StageComplete(t, enginetest.OpenStore(t))
-	adapter := newTestEngine("sh", "-c", `cat "$MODEL/weights"; exit 3`)
+	adapter := newTestEngine(t, "sh", "-c", `cat "$MODEL/weights"; exit 3`)
 	adapter.config.Environment = []string{"MODEL={directory}"}
 	_, err := adapter.Load(t.Context(), weights)
-	require.ErrorContains(t, err, `exit status 3, last output "no GPU found"`)
+	require.ErrorContains(t, err, "exit status 3: no GPU found")
 }
 
 func TestServerThatNeverListensAndIgnoresSIGTERMIsKilled(t *testing.T) {
-	adapter := newTestEngine("sh", "-c", `trap "" TERM; sleep 3600`)
+	adapter := newTestEngine(t, "sh", "-c", `trap "" TERM; sleep 3600`)
 	adapter.config.StartTimeout, adapter.config.StopTimeout = 100*time.Millisecond, 100*time.Millisecond
 	_, err := adapter.Load(t.Context(), enginetest.Files{"weights": {1}}.StageComplete(t, enginetest.OpenStore(t)))
 	require.ErrorContains(t, err, "start_timeout")
 }
 
 func TestLlamaServerRunsTwoVersionsAndReportsACrash(t *testing.T) {
-	adapter, versions := newTestEngine(enginetest.GetLlamaCommand(t)...), enginetest.OpenStore(t)
+	adapter, versions := newTestEngine(t, enginetest.GetLlamaCommand(t)...), enginetest.OpenStore(t)
 	first := loadInstance(t, adapter, enginetest.GenerateLlamaModel(1).StageComplete(t, versions))
 	second := loadInstance(t, adapter, enginetest.GenerateLlamaModel(2).StageComplete(t, versions))
 	for pattern, server := range map[string]*instance{`^( ?m1w\d+){8}$`: first, `^( ?m2w\d+){8}$`: second} {
@@ -82,7 +82,7 @@ func TestLlamaServerRunsTwoVersionsAndReportsACrash(t *testing.T) {
 
 // llama-server itself loads a file with a wrong weight and reports itself healthy.
 func TestLlamaServerNeverKeepsCorruptWeights(t *testing.T) {
-	adapter, files := newTestEngine(enginetest.GetLlamaCommand(t)...), enginetest.GenerateLlamaModel(1)
+	adapter, files := newTestEngine(t, enginetest.GetLlamaCommand(t)...), enginetest.GenerateLlamaModel(1)
 	weights := files.StageComplete(t, enginetest.OpenStore(t))
 	path := filepath.Join(weights.Directory(), enginetest.LlamaModelFile)
 

@@ -29,7 +29,7 @@ func (i *instance) waitUntilReady(ctx context.Context) error {
 		default:
 		}
 		if err := backoff.Sleep(ctx, startPollInterval); err != nil {
-			return fmt.Errorf("engine is not healthy within start_timeout %v: %w", i.config.StartTimeout, healthError)
+			return i.process.output.annotateError(fmt.Errorf("engine is not healthy within start_timeout %v: %w", i.config.StartTimeout, healthError))
 		}
 	}
 }

@@ -1,0 +1,62 @@
+package release
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+)
+
+const (
+	defaultCheckTimeout = 2 * time.Minute
+	// quotedLength is the number of a response's characters in an error.
+	quotedLength = 120
+)
+
+// Check is a request that a version must answer as expected before it serves.
+type Check struct {
+	Name    string  `yaml:"name"`
+	Request Request `yaml:"request"`
+	// Expect must match, and Forbid must not match, a part of the answer's text.
+	Expect *regexp.Regexp `yaml:"expect"`
+	Forbid *regexp.Regexp `yaml:"forbid"`
+	// ExpectBody must match a part of the response's JSON.
+	ExpectBody *regexp.Regexp `yaml:"expect_body"`
+	Timeout    time.Duration  `yaml:"timeout"`
+}
+
+func (c Check) validate() error {
+	switch {
+	case c.Name == "":
+		return errors.New("name is required")
+	case c.Request.HasField("messages") == c.Request.HasField("prompt"):
+		return errors.New("request must have either messages or prompt")
+	case c.Expect == nil && c.Forbid == nil && c.ExpectBody == nil:
+		return errors.New("expect, forbid or expect_body is required")
+	case c.Timeout < 0:
+		return fmt.Errorf("timeout %v must not be negative", c.Timeout)
+	}
+	return nil
+}
+
+// GetTimeout returns the limit on the check's request.
+func (c Check) GetTimeout() time.Duration { return cmp.Or(c.Timeout, defaultCheckTimeout) }
+
+// CheckResponse compares a response's text and JSON body with the patterns.
+func (c Check) CheckResponse(text string, body []byte) error {
+	switch {
+	case c.Expect != nil && !c.Expect.MatchString(text):
+		return fmt.Errorf("expected `%s`, got %#.*q", c.Expect, quotedLength, text)
+	case c.Forbid != nil && c.Forbid.MatchString(text):
+		return fmt.Errorf("the forbidden `%s` matches %#.*q", c.Forbid, quotedLength, c.Forbid.FindString(text))
+	case c.ExpectBody != nil && !c.ExpectBody.Match(body):
+		var response struct {
+			Choices json.RawMessage `json:"choices"`
+		}
+		_ = json.Unmarshal(body, &response)
+		return fmt.Errorf("expected `%s` in the body, got the choices %#.*q", c.ExpectBody, quotedLength, string(response.Choices))
+	}
+	return nil
+}
