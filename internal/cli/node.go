@@ -18,7 +18,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	return cliutil.NewGroup("node", "List, add, drain and remove nodes",
-		newNodeListCommand(), newNodeAddCommand(), newNodeDrainCommand(), newNodeUndrainCommand(), newNodeRemoveCommand())
+		newNodeListCommand(), newNodeAddCommand(), newNodeDrainCommand(), newNodeUndrainCommand(), newNodeWaitCommand(), newNodeRemoveCommand())
 }
 
 func newNodeAddCommand() *cobra.Command {

@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +24,6 @@ const (
 	// drainPropagationDelay is the time within which every connected router applies a drain.
 	drainPropagationDelay = 2 * time.Second
 	drainPollInterval     = 500 * time.Millisecond
-	streamCountTimeout    = 3 * time.Second
 )
 
 func newNodeDrainCommand() *cobra.Command {
@@ -99,22 +98,14 @@ func checkIdle(ctx context.Context, dialer *transport.Dialer, node *controlv1.No
 }
 
 func fetchStreamCount(ctx context.Context, dialer *transport.Dialer, member core.Member) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, streamCountTimeout)
-	defer cancel()
-	httpClient, baseURL := dialer.HTTPClient(member)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/metrics", nil)
+	metrics, err := queryNode(ctx, dialer, member, "/metrics")
 	if err != nil {
 		return 0, err
 	}
-	response, err := httpClient.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
 	parser, name := expfmt.NewTextParser(model.UTF8Validation), fmt.Sprintf("gulmora_%s_open_streams", member.Role)
-	families, err := parser.TextToMetricFamilies(response.Body)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(metrics))
 	if err != nil || families[name] == nil {
-		return 0, errors.Join(fmt.Errorf("/metrics returned status %d without %s", response.StatusCode, name), err)
+		return 0, errors.Join(fmt.Errorf("/metrics has no %s", name), err)
 	}
 	var streamCount int
 	for _, series := range families[name].GetMetric() {
