@@ -94,6 +94,19 @@ func (o *origin) GetCopy(_ context.Context, request *connect.Request[originv1.Ge
 	return connect.NewResponse(&originv1.GetCopyResponse{Copy: o.describeCopy(digest), MissingBlocks: missing.Words()}), nil
 }
 
+// GetManifest implements originv1connect.OriginServiceHandler.
+func (o *origin) GetManifest(_ context.Context, request *connect.Request[originv1.GetManifestRequest]) (*connect.Response[originv1.GetManifestResponse], error) {
+	digest, err := parseDigest(request.Msg.GetDigest())
+	if err != nil {
+		return nil, err
+	}
+	version, err := o.lookupVersion(digest)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&originv1.GetManifestResponse{Manifest: version.Manifest().Bytes()}), nil
+}
+
 // ListCopies implements originv1connect.OriginServiceHandler.
 func (o *origin) ListCopies(context.Context, *connect.Request[originv1.ListCopiesRequest]) (*connect.Response[originv1.ListCopiesResponse], error) {
 	digests := collectRegisteredDigests(o.registry.Load())

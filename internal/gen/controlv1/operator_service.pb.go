@@ -478,6 +478,7 @@ type SiteStatus struct {
 	// Sums over the site's registered workers.
 	StagedBytes         int64 `protobuf:"varint,9,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	TotalBytes          int64 `protobuf:"varint,10,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	WireBytes           int64 `protobuf:"varint,64,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
 	WorkerCount         int64 `protobuf:"varint,11,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
 	RunningWorkerCount  int64 `protobuf:"varint,12,opt,name=running_worker_count,json=runningWorkerCount,proto3" json:"running_worker_count,omitempty"`
 	VerifiedWorkerCount int64 `protobuf:"varint,13,opt,name=verified_worker_count,json=verifiedWorkerCount,proto3" json:"verified_worker_count,omitempty"`
@@ -589,6 +590,13 @@ func (x *SiteStatus) GetStagedBytes() int64 {
 func (x *SiteStatus) GetTotalBytes() int64 {
 	if x != nil {
 		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetWireBytes() int64 {
+	if x != nil {
+		return x.WireBytes
 	}
 	return 0
 }
@@ -1025,7 +1033,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	" \x03(\v2\x1e.gulmora.control.v1.NodeStatusR\x05nodes\x12\x1a\n" +
 	"\brecovery\x18\v \x01(\tR\brecovery\x12'\n" +
 	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x12*\n" +
-	"\x11lease_ttl_warning\x18\x15 \x01(\tR\x0fleaseTtlWarning\"\xf3\x05\n" +
+	"\x11lease_ttl_warning\x18\x15 \x01(\tR\x0fleaseTtlWarning\"\x92\x06\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1040,7 +1048,9 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\n" +
 	" \x01(\x03R\n" +
-	"totalBytes\x12!\n" +
+	"totalBytes\x12\x1d\n" +
+	"\n" +
+	"wire_bytes\x18@ \x01(\x03R\twireBytes\x12!\n" +
 	"\fworker_count\x18\v \x01(\x03R\vworkerCount\x120\n" +
 	"\x14running_worker_count\x18\f \x01(\x03R\x12runningWorkerCount\x122\n" +
 	"\x15verified_worker_count\x18\r \x01(\x03R\x13verifiedWorkerCount\x12\x1f\n" +

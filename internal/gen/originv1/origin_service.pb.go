@@ -181,9 +181,11 @@ func (x *BeginPushRequest) GetLogIndex() uint64 {
 }
 
 type BeginPushResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The origin decodes coded blocks, and exchanges the version with the other origins of the push.
+	AcceptsCodedBlocks bool `protobuf:"varint,1,opt,name=accepts_coded_blocks,json=acceptsCodedBlocks,proto3" json:"accepts_coded_blocks,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BeginPushResponse) Reset() {
@@ -216,6 +218,101 @@ func (*BeginPushResponse) Descriptor() ([]byte, []int) {
 	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *BeginPushResponse) GetAcceptsCodedBlocks() bool {
+	if x != nil {
+		return x.AcceptsCodedBlocks
+	}
+	return false
+}
+
+type GetManifestRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManifestRequest) Reset() {
+	*x = GetManifestRequest{}
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManifestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManifestRequest) ProtoMessage() {}
+
+func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManifestRequest.ProtoReflect.Descriptor instead.
+func (*GetManifestRequest) Descriptor() ([]byte, []int) {
+	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetManifestRequest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type GetManifestResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Manifest      []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManifestResponse) Reset() {
+	*x = GetManifestResponse{}
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManifestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManifestResponse) ProtoMessage() {}
+
+func (x *GetManifestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManifestResponse.ProtoReflect.Descriptor instead.
+func (*GetManifestResponse) Descriptor() ([]byte, []int) {
+	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetManifestResponse) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
 type GetCopyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -225,7 +322,7 @@ type GetCopyRequest struct {
 
 func (x *GetCopyRequest) Reset() {
 	*x = GetCopyRequest{}
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[3]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +334,7 @@ func (x *GetCopyRequest) String() string {
 func (*GetCopyRequest) ProtoMessage() {}
 
 func (x *GetCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[3]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +347,7 @@ func (x *GetCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCopyRequest.ProtoReflect.Descriptor instead.
 func (*GetCopyRequest) Descriptor() ([]byte, []int) {
-	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetCopyRequest) GetDigest() []byte {
@@ -271,7 +368,7 @@ type GetCopyResponse struct {
 
 func (x *GetCopyResponse) Reset() {
 	*x = GetCopyResponse{}
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[4]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +380,7 @@ func (x *GetCopyResponse) String() string {
 func (*GetCopyResponse) ProtoMessage() {}
 
 func (x *GetCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[4]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +393,7 @@ func (x *GetCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCopyResponse.ProtoReflect.Descriptor instead.
 func (*GetCopyResponse) Descriptor() ([]byte, []int) {
-	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetCopyResponse) GetCopy() *Copy {
@@ -321,7 +418,7 @@ type ListCopiesRequest struct {
 
 func (x *ListCopiesRequest) Reset() {
 	*x = ListCopiesRequest{}
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[5]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +430,7 @@ func (x *ListCopiesRequest) String() string {
 func (*ListCopiesRequest) ProtoMessage() {}
 
 func (x *ListCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[5]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +443,7 @@ func (x *ListCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopiesRequest.ProtoReflect.Descriptor instead.
 func (*ListCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{5}
+	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{7}
 }
 
 type ListCopiesResponse struct {
@@ -359,7 +456,7 @@ type ListCopiesResponse struct {
 
 func (x *ListCopiesResponse) Reset() {
 	*x = ListCopiesResponse{}
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[6]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +468,7 @@ func (x *ListCopiesResponse) String() string {
 func (*ListCopiesResponse) ProtoMessage() {}
 
 func (x *ListCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[6]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +481,7 @@ func (x *ListCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopiesResponse.ProtoReflect.Descriptor instead.
 func (*ListCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{6}
+	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListCopiesResponse) GetCopies() []*Copy {
@@ -403,7 +500,7 @@ type DiscardCopyRequest struct {
 
 func (x *DiscardCopyRequest) Reset() {
 	*x = DiscardCopyRequest{}
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[7]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +512,7 @@ func (x *DiscardCopyRequest) String() string {
 func (*DiscardCopyRequest) ProtoMessage() {}
 
 func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[7]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +525,7 @@ func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCopyRequest.ProtoReflect.Descriptor instead.
 func (*DiscardCopyRequest) Descriptor() ([]byte, []int) {
-	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiscardCopyRequest) GetDigest() []byte {
@@ -447,7 +544,7 @@ type DiscardCopyResponse struct {
 
 func (x *DiscardCopyResponse) Reset() {
 	*x = DiscardCopyResponse{}
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[8]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +556,7 @@ func (x *DiscardCopyResponse) String() string {
 func (*DiscardCopyResponse) ProtoMessage() {}
 
 func (x *DiscardCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[8]
+	mi := &file_gulmora_origin_v1_origin_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +569,7 @@ func (x *DiscardCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCopyResponse.ProtoReflect.Descriptor instead.
 func (*DiscardCopyResponse) Descriptor() ([]byte, []int) {
-	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{8}
+	return file_gulmora_origin_v1_origin_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiscardCopyResponse) GetExisted() bool {
@@ -499,8 +596,13 @@ const file_gulmora_origin_v1_origin_service_proto_rawDesc = "" +
 	"\x10BeginPushRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x1b\n" +
-	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"\x13\n" +
-	"\x11BeginPushResponse\"(\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"E\n" +
+	"\x11BeginPushResponse\x120\n" +
+	"\x14accepts_coded_blocks\x18\x01 \x01(\bR\x12acceptsCodedBlocks\",\n" +
+	"\x12GetManifestRequest\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\"1\n" +
+	"\x13GetManifestResponse\x12\x1a\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"(\n" +
 	"\x0eGetCopyRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\"e\n" +
 	"\x0fGetCopyResponse\x12+\n" +
@@ -512,10 +614,11 @@ const file_gulmora_origin_v1_origin_service_proto_rawDesc = "" +
 	"\x12DiscardCopyRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\"/\n" +
 	"\x13DiscardCopyResponse\x12\x18\n" +
-	"\aexisted\x18\x01 \x01(\bR\aexisted2\xf2\x02\n" +
+	"\aexisted\x18\x01 \x01(\bR\aexisted2\xd0\x03\n" +
 	"\rOriginService\x12V\n" +
 	"\tBeginPush\x12#.gulmora.origin.v1.BeginPushRequest\x1a$.gulmora.origin.v1.BeginPushResponse\x12P\n" +
-	"\aGetCopy\x12!.gulmora.origin.v1.GetCopyRequest\x1a\".gulmora.origin.v1.GetCopyResponse\x12Y\n" +
+	"\aGetCopy\x12!.gulmora.origin.v1.GetCopyRequest\x1a\".gulmora.origin.v1.GetCopyResponse\x12\\\n" +
+	"\vGetManifest\x12%.gulmora.origin.v1.GetManifestRequest\x1a&.gulmora.origin.v1.GetManifestResponse\x12Y\n" +
 	"\n" +
 	"ListCopies\x12$.gulmora.origin.v1.ListCopiesRequest\x1a%.gulmora.origin.v1.ListCopiesResponse\x12\\\n" +
 	"\vDiscardCopy\x12%.gulmora.origin.v1.DiscardCopyRequest\x1a&.gulmora.origin.v1.DiscardCopyResponseB2Z0github.com/gulmora/gulmora/internal/gen/originv1b\x06proto3"
@@ -532,34 +635,38 @@ func file_gulmora_origin_v1_origin_service_proto_rawDescGZIP() []byte {
 	return file_gulmora_origin_v1_origin_service_proto_rawDescData
 }
 
-var file_gulmora_origin_v1_origin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_gulmora_origin_v1_origin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_gulmora_origin_v1_origin_service_proto_goTypes = []any{
 	(*Copy)(nil),                // 0: gulmora.origin.v1.Copy
 	(*BeginPushRequest)(nil),    // 1: gulmora.origin.v1.BeginPushRequest
 	(*BeginPushResponse)(nil),   // 2: gulmora.origin.v1.BeginPushResponse
-	(*GetCopyRequest)(nil),      // 3: gulmora.origin.v1.GetCopyRequest
-	(*GetCopyResponse)(nil),     // 4: gulmora.origin.v1.GetCopyResponse
-	(*ListCopiesRequest)(nil),   // 5: gulmora.origin.v1.ListCopiesRequest
-	(*ListCopiesResponse)(nil),  // 6: gulmora.origin.v1.ListCopiesResponse
-	(*DiscardCopyRequest)(nil),  // 7: gulmora.origin.v1.DiscardCopyRequest
-	(*DiscardCopyResponse)(nil), // 8: gulmora.origin.v1.DiscardCopyResponse
+	(*GetManifestRequest)(nil),  // 3: gulmora.origin.v1.GetManifestRequest
+	(*GetManifestResponse)(nil), // 4: gulmora.origin.v1.GetManifestResponse
+	(*GetCopyRequest)(nil),      // 5: gulmora.origin.v1.GetCopyRequest
+	(*GetCopyResponse)(nil),     // 6: gulmora.origin.v1.GetCopyResponse
+	(*ListCopiesRequest)(nil),   // 7: gulmora.origin.v1.ListCopiesRequest
+	(*ListCopiesResponse)(nil),  // 8: gulmora.origin.v1.ListCopiesResponse
+	(*DiscardCopyRequest)(nil),  // 9: gulmora.origin.v1.DiscardCopyRequest
+	(*DiscardCopyResponse)(nil), // 10: gulmora.origin.v1.DiscardCopyResponse
 }
 var file_gulmora_origin_v1_origin_service_proto_depIdxs = []int32{
-	0, // 0: gulmora.origin.v1.GetCopyResponse.copy:type_name -> gulmora.origin.v1.Copy
-	0, // 1: gulmora.origin.v1.ListCopiesResponse.copies:type_name -> gulmora.origin.v1.Copy
-	1, // 2: gulmora.origin.v1.OriginService.BeginPush:input_type -> gulmora.origin.v1.BeginPushRequest
-	3, // 3: gulmora.origin.v1.OriginService.GetCopy:input_type -> gulmora.origin.v1.GetCopyRequest
-	5, // 4: gulmora.origin.v1.OriginService.ListCopies:input_type -> gulmora.origin.v1.ListCopiesRequest
-	7, // 5: gulmora.origin.v1.OriginService.DiscardCopy:input_type -> gulmora.origin.v1.DiscardCopyRequest
-	2, // 6: gulmora.origin.v1.OriginService.BeginPush:output_type -> gulmora.origin.v1.BeginPushResponse
-	4, // 7: gulmora.origin.v1.OriginService.GetCopy:output_type -> gulmora.origin.v1.GetCopyResponse
-	6, // 8: gulmora.origin.v1.OriginService.ListCopies:output_type -> gulmora.origin.v1.ListCopiesResponse
-	8, // 9: gulmora.origin.v1.OriginService.DiscardCopy:output_type -> gulmora.origin.v1.DiscardCopyResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: gulmora.origin.v1.GetCopyResponse.copy:type_name -> gulmora.origin.v1.Copy
+	0,  // 1: gulmora.origin.v1.ListCopiesResponse.copies:type_name -> gulmora.origin.v1.Copy
+	1,  // 2: gulmora.origin.v1.OriginService.BeginPush:input_type -> gulmora.origin.v1.BeginPushRequest
+	5,  // 3: gulmora.origin.v1.OriginService.GetCopy:input_type -> gulmora.origin.v1.GetCopyRequest
+	3,  // 4: gulmora.origin.v1.OriginService.GetManifest:input_type -> gulmora.origin.v1.GetManifestRequest
+	7,  // 5: gulmora.origin.v1.OriginService.ListCopies:input_type -> gulmora.origin.v1.ListCopiesRequest
+	9,  // 6: gulmora.origin.v1.OriginService.DiscardCopy:input_type -> gulmora.origin.v1.DiscardCopyRequest
+	2,  // 7: gulmora.origin.v1.OriginService.BeginPush:output_type -> gulmora.origin.v1.BeginPushResponse
+	6,  // 8: gulmora.origin.v1.OriginService.GetCopy:output_type -> gulmora.origin.v1.GetCopyResponse
+	4,  // 9: gulmora.origin.v1.OriginService.GetManifest:output_type -> gulmora.origin.v1.GetManifestResponse
+	8,  // 10: gulmora.origin.v1.OriginService.ListCopies:output_type -> gulmora.origin.v1.ListCopiesResponse
+	10, // 11: gulmora.origin.v1.OriginService.DiscardCopy:output_type -> gulmora.origin.v1.DiscardCopyResponse
+	7,  // [7:12] is the sub-list for method output_type
+	2,  // [2:7] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_origin_v1_origin_service_proto_init() }
@@ -573,7 +680,7 @@ func file_gulmora_origin_v1_origin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_origin_v1_origin_service_proto_rawDesc), len(file_gulmora_origin_v1_origin_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

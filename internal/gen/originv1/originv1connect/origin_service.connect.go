@@ -37,6 +37,9 @@ const (
 	OriginServiceBeginPushProcedure = "/gulmora.origin.v1.OriginService/BeginPush"
 	// OriginServiceGetCopyProcedure is the fully-qualified name of the OriginService's GetCopy RPC.
 	OriginServiceGetCopyProcedure = "/gulmora.origin.v1.OriginService/GetCopy"
+	// OriginServiceGetManifestProcedure is the fully-qualified name of the OriginService's GetManifest
+	// RPC.
+	OriginServiceGetManifestProcedure = "/gulmora.origin.v1.OriginService/GetManifest"
 	// OriginServiceListCopiesProcedure is the fully-qualified name of the OriginService's ListCopies
 	// RPC.
 	OriginServiceListCopiesProcedure = "/gulmora.origin.v1.OriginService/ListCopies"
@@ -51,6 +54,7 @@ type OriginServiceClient interface {
 	// already, it rehashes it, so that the push replaces corrupt blocks.
 	BeginPush(context.Context, *connect.Request[originv1.BeginPushRequest]) (*connect.Response[originv1.BeginPushResponse], error)
 	GetCopy(context.Context, *connect.Request[originv1.GetCopyRequest]) (*connect.Response[originv1.GetCopyResponse], error)
+	GetManifest(context.Context, *connect.Request[originv1.GetManifestRequest]) (*connect.Response[originv1.GetManifestResponse], error)
 	ListCopies(context.Context, *connect.Request[originv1.ListCopiesRequest]) (*connect.Response[originv1.ListCopiesResponse], error)
 	// DiscardCopy deletes a version that is not registered.
 	DiscardCopy(context.Context, *connect.Request[originv1.DiscardCopyRequest]) (*connect.Response[originv1.DiscardCopyResponse], error)
@@ -79,6 +83,12 @@ func NewOriginServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(originServiceMethods.ByName("GetCopy")),
 			connect.WithClientOptions(opts...),
 		),
+		getManifest: connect.NewClient[originv1.GetManifestRequest, originv1.GetManifestResponse](
+			httpClient,
+			baseURL+OriginServiceGetManifestProcedure,
+			connect.WithSchema(originServiceMethods.ByName("GetManifest")),
+			connect.WithClientOptions(opts...),
+		),
 		listCopies: connect.NewClient[originv1.ListCopiesRequest, originv1.ListCopiesResponse](
 			httpClient,
 			baseURL+OriginServiceListCopiesProcedure,
@@ -98,6 +108,7 @@ func NewOriginServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 type originServiceClient struct {
 	beginPush   *connect.Client[originv1.BeginPushRequest, originv1.BeginPushResponse]
 	getCopy     *connect.Client[originv1.GetCopyRequest, originv1.GetCopyResponse]
+	getManifest *connect.Client[originv1.GetManifestRequest, originv1.GetManifestResponse]
 	listCopies  *connect.Client[originv1.ListCopiesRequest, originv1.ListCopiesResponse]
 	discardCopy *connect.Client[originv1.DiscardCopyRequest, originv1.DiscardCopyResponse]
 }
@@ -110,6 +121,11 @@ func (c *originServiceClient) BeginPush(ctx context.Context, req *connect.Reques
 // GetCopy calls gulmora.origin.v1.OriginService.GetCopy.
 func (c *originServiceClient) GetCopy(ctx context.Context, req *connect.Request[originv1.GetCopyRequest]) (*connect.Response[originv1.GetCopyResponse], error) {
 	return c.getCopy.CallUnary(ctx, req)
+}
+
+// GetManifest calls gulmora.origin.v1.OriginService.GetManifest.
+func (c *originServiceClient) GetManifest(ctx context.Context, req *connect.Request[originv1.GetManifestRequest]) (*connect.Response[originv1.GetManifestResponse], error) {
+	return c.getManifest.CallUnary(ctx, req)
 }
 
 // ListCopies calls gulmora.origin.v1.OriginService.ListCopies.
@@ -128,6 +144,7 @@ type OriginServiceHandler interface {
 	// already, it rehashes it, so that the push replaces corrupt blocks.
 	BeginPush(context.Context, *connect.Request[originv1.BeginPushRequest]) (*connect.Response[originv1.BeginPushResponse], error)
 	GetCopy(context.Context, *connect.Request[originv1.GetCopyRequest]) (*connect.Response[originv1.GetCopyResponse], error)
+	GetManifest(context.Context, *connect.Request[originv1.GetManifestRequest]) (*connect.Response[originv1.GetManifestResponse], error)
 	ListCopies(context.Context, *connect.Request[originv1.ListCopiesRequest]) (*connect.Response[originv1.ListCopiesResponse], error)
 	// DiscardCopy deletes a version that is not registered.
 	DiscardCopy(context.Context, *connect.Request[originv1.DiscardCopyRequest]) (*connect.Response[originv1.DiscardCopyResponse], error)
@@ -152,6 +169,12 @@ func NewOriginServiceHandler(svc OriginServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(originServiceMethods.ByName("GetCopy")),
 		connect.WithHandlerOptions(opts...),
 	)
+	originServiceGetManifestHandler := connect.NewUnaryHandler(
+		OriginServiceGetManifestProcedure,
+		svc.GetManifest,
+		connect.WithSchema(originServiceMethods.ByName("GetManifest")),
+		connect.WithHandlerOptions(opts...),
+	)
 	originServiceListCopiesHandler := connect.NewUnaryHandler(
 		OriginServiceListCopiesProcedure,
 		svc.ListCopies,
@@ -170,6 +193,8 @@ func NewOriginServiceHandler(svc OriginServiceHandler, opts ...connect.HandlerOp
 			originServiceBeginPushHandler.ServeHTTP(w, r)
 		case OriginServiceGetCopyProcedure:
 			originServiceGetCopyHandler.ServeHTTP(w, r)
+		case OriginServiceGetManifestProcedure:
+			originServiceGetManifestHandler.ServeHTTP(w, r)
 		case OriginServiceListCopiesProcedure:
 			originServiceListCopiesHandler.ServeHTTP(w, r)
 		case OriginServiceDiscardCopyProcedure:
@@ -189,6 +214,10 @@ func (UnimplementedOriginServiceHandler) BeginPush(context.Context, *connect.Req
 
 func (UnimplementedOriginServiceHandler) GetCopy(context.Context, *connect.Request[originv1.GetCopyRequest]) (*connect.Response[originv1.GetCopyResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.origin.v1.OriginService.GetCopy is not implemented"))
+}
+
+func (UnimplementedOriginServiceHandler) GetManifest(context.Context, *connect.Request[originv1.GetManifestRequest]) (*connect.Response[originv1.GetManifestResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.origin.v1.OriginService.GetManifest is not implemented"))
 }
 
 func (UnimplementedOriginServiceHandler) ListCopies(context.Context, *connect.Request[originv1.ListCopiesRequest]) (*connect.Response[originv1.ListCopiesResponse], error) {
