@@ -1,5 +1,5 @@
 /*
- * Leases, the scheduled fence and early release (internal/control/state,
+ * Leases, waves, the scheduled fence and early release (internal/control/state,
  * internal/control/leader, internal/lease).
  *
  * Time is discrete and unbounded: each timer counts down to 0. Any step may be
@@ -11,16 +11,19 @@
  * until it commits is part of the response's delay. An expiry is the exception:
  * the leader decides it from the applied state, so it takes two steps.
  *
- * One router stands for any number. The assertions compare it with one instant
- * for each epoch, which does not depend on the router: it shows no byte of the
- * epoch before that instant, and admits nothing lower after it. Other routers
- * could only forbid an early activation that this model allows.
+ * Waves are numbered across epochs. Each starts an epoch or continues the last
+ * one. A new epoch may interrupt another's waves, as a rollback does.
+ *
+ * One router and one cohort stand for any number. The assertions compare them with
+ * one instant for each wave, which does not depend on the router: it shows the cohort
+ * no byte of its next epoch before that instant, and admits nothing lower after it.
+ * Other routers could only forbid an early activation that this model allows.
  *
  * Each BROKEN_ macro removes one rule, and must make an assertion fail.
  */
 
 #define TTL 4
-#define LAST_EPOCH 3
+#define LAST_WAVE 3
 #define ATTEMPT_COUNT 2
 
 /* Each attempt at early release has two phases: releasing (odd), then canceled (even). */
@@ -28,8 +31,8 @@
 #define ACTIVE (2 * ATTEMPT_COUNT + 1)
 
 /* A state increases with each entry that changes it, so it is also its own log index. */
-#define STATE(epoch, phase) ((ACTIVE + 1) * ((epoch) - 1) + (phase))
-#define EPOCH(state) ((state) / (ACTIVE + 1) + 1)
+#define STATE(wave, phase) ((ACTIVE + 1) * ((wave) - 1) + (phase))
+#define WAVE(state) ((state) / (ACTIVE + 1) + 1)
 #define PHASE(state) ((state) % (ACTIVE + 1))
 #define IS_RELEASING(state) (PHASE(state) % 2 == 1 && PHASE(state) != ACTIVE)
 #define IS_CANCELED(state) (PHASE(state) % 2 == 0 && PHASE(state) != SCHEDULED)
@@ -76,7 +79,23 @@ Holder holder;
 Lease lease;
 Renewal renewal;
 
-/* Not known to the protocol: the time until the committed epoch's instant. */
+typedef Wave {
+	byte epoch = 1;
+	/* The cohort's epoch once the wave is active. */
+	byte cohort_epoch = 1;
+	/* Some cohort keeps a lower epoch. */
+	bool defers;
+}
+
+Wave waves[LAST_WAVE + 1];
+/* The router knows no cohorts, and so treats every wave as moving all of them. */
+bool is_old_router;
+
+#define EPOCH(state) waves[WAVE(state)].epoch
+#define IS_SPLIT (waves[WAVE(state)].defers || PHASE(state) != ACTIVE && waves[WAVE(state) - 1].defers)
+#define LABEL(wave) (is_old_router -> waves[wave].epoch : waves[wave].cohort_epoch)
+
+/* Not known to the protocol: the time until the latest wave's instant. */
 byte true_fence;
 
 #define ADMITS_CURRENT (PHASE(lease.state) == ACTIVE || lease.previous_expiry == 0)
@@ -91,18 +110,18 @@ byte true_fence;
 #define IS_VISIBLE (PHASE(lease.state) == ACTIVE || lease.not_before == 0)
 #endif
 #define IS_ADMITTING (lease.expiry > 0 && !IS_PAUSED)
-#define EFFECTIVE_EPOCH (EPOCH(state) - (true_fence > 0))
+#define EFFECTIVE_EPOCH waves[WAVE(state) - (true_fence > 0)].cohort_epoch
 
 inline check_promises() {
 	/* Promise 2. */
-	assert(EPOCH(lease.state) - !IS_VISIBLE <= EFFECTIVE_EPOCH);
-	assert(!IS_ADMITTING || EPOCH(lease.state) - !ADMITS_CURRENT >= EFFECTIVE_EPOCH);
+	assert(is_old_router && !IS_ADMITTING || LABEL(WAVE(lease.state) - !IS_VISIBLE) <= EFFECTIVE_EPOCH);
+	assert(!IS_ADMITTING || LABEL(WAVE(lease.state) - !ADMITS_CURRENT) >= EFFECTIVE_EPOCH);
 	/* Promises 4 and 5: a router that admits is in the live set. */
 	assert(!IS_ADMITTING || holder.is_live)
 }
 
-inline log_state(epoch, phase) {
-	state = STATE(epoch, phase);
+inline log_state(wave, phase) {
+	state = STATE(wave, phase);
 	past_states = past_states | 1 << state;
 	check_promises()
 }
@@ -112,7 +131,7 @@ inline activate() {
 	is_fence_exact = false;
 	true_fence = 0;
 	holder.must_release = false;
-	log_state(EPOCH(state), ACTIVE)
+	log_state(WAVE(state), ACTIVE)
 }
 
 active proctype Time() {
@@ -141,28 +160,46 @@ active proctype Time() {
 #define MUST_RELEASE_AT_BEGIN holder.is_live
 #endif
 
+#ifdef BROKEN_COMMIT_BEFORE_ACTIVATE
+#define CAN_COMMIT (WAVE(state) < LAST_WAVE)
+#else
+#define CAN_COMMIT (WAVE(state) < LAST_WAVE && PHASE(state) == ACTIVE)
+#endif
+#ifdef BROKEN_SPLIT_WITH_OLD_HOLDER
+#define CAN_DEFER CAN_COMMIT
+#else
+#define CAN_DEFER (CAN_COMMIT && !(is_old_router && holder.is_live))
+#endif
+#define IS_UNFINISHED waves[WAVE(state)].defers
+
+inline commit(is_new_epoch, defers_some, moves_cohort) {
+	waves[WAVE(state) + 1].epoch = EPOCH(state) + is_new_epoch;
+	waves[WAVE(state) + 1].cohort_epoch = (moves_cohort -> EPOCH(state) + is_new_epoch : waves[WAVE(state)].cohort_epoch);
+	waves[WAVE(state) + 1].defers = defers_some;
+	fence = TTL;
+#ifdef BROKEN_SHORT_FENCE
+	fence--;
+#endif
+	true_fence = fence;
+	is_fence_exact = true;
+	log_state(WAVE(state) + 1, SCHEDULED)
+}
+
 active proctype Leader() {
 	do
-	:: d_step {
-#ifndef BROKEN_COMMIT_BEFORE_ACTIVATE
-		PHASE(state) == ACTIVE &&
-#endif
-		EPOCH(state) < LAST_EPOCH ->
-		fence = TTL;
-#ifdef BROKEN_SHORT_FENCE
-		fence--;
-#endif
-		true_fence = fence;
-		is_fence_exact = true;
-		log_state(EPOCH(state) + 1, SCHEDULED)
-	}
+	:: d_step { CAN_COMMIT -> commit(true, false, true) }
+	:: d_step { CAN_DEFER -> commit(true, true, true) }
+	:: d_step { CAN_DEFER -> commit(true, true, false) }
+	:: d_step { CAN_COMMIT && IS_UNFINISHED -> commit(false, false, true) }
+	:: d_step { CAN_DEFER && IS_UNFINISHED -> commit(false, true, true) }
+	:: d_step { CAN_DEFER && IS_UNFINISHED -> commit(false, true, false) }
 	:: d_step { PHASE(state) != ACTIVE && fence == 0 -> activate() }
 	:: d_step {
 		(PHASE(state) == SCHEDULED || IS_CANCELED(state)) && IS_RELEASING(state + 1) ->
 		holder.must_release = MUST_RELEASE_AT_BEGIN;
-		log_state(EPOCH(state), PHASE(state) + 1)
+		log_state(WAVE(state), PHASE(state) + 1)
 	}
-	:: d_step { IS_RELEASING(state) -> log_state(EPOCH(state), PHASE(state) + 1) }
+	:: d_step { IS_RELEASING(state) -> log_state(WAVE(state), PHASE(state) + 1) }
 	:: d_step { IS_RELEASING(state) && HAVE_ALL_RELEASED -> activate() }
 #ifdef BROKEN_ACTIVATE_AFTER_CANCEL
 	:: d_step { IS_CANCELED(state) && HAVE_ALL_RELEASED -> activate() }
@@ -173,9 +210,15 @@ active proctype Leader() {
 	od
 }
 
+#ifdef BROKEN_WAVE_KEEPS_FENCE
+#define IS_NEW_WAVE(new_state) (EPOCH(new_state) != EPOCH(lease.state))
+#else
+#define IS_NEW_WAVE(new_state) (WAVE(new_state) != WAVE(lease.state))
+#endif
+
 inline apply_state(new_state) {
 	if
-	:: EPOCH(new_state) != EPOCH(lease.state) -> lease.previous_expiry = lease.expiry; lease.not_before = UNKNOWN
+	:: IS_NEW_WAVE(new_state) -> lease.previous_expiry = lease.expiry; lease.not_before = UNKNOWN
 	:: else
 	fi;
 	lease.state = new_state;
@@ -220,14 +263,23 @@ inline log_grant() {
 #define IS_CURRENT(received_state) (received_state >= lease.state)
 #endif
 #ifdef BROKEN_RELEASE_NAMES_NO_ATTEMPT
-#define IS_RELEASED (renewal.released_state != 0 && EPOCH(renewal.released_state) == EPOCH(state))
+#define IS_RELEASED (renewal.released_state != 0 && WAVE(renewal.released_state) == WAVE(state))
+#elif defined(BROKEN_RELEASE_NAMES_NO_WAVE)
+#define IS_RELEASED (EPOCH(renewal.released_state) == EPOCH(state) && PHASE(renewal.released_state) == PHASE(state))
 #else
 #define IS_RELEASED (renewal.released_state == state)
 #endif
 #ifdef BROKEN_GRANT_NAMES_NO_EPOCH
-#define IS_SAME_EPOCH(received_state) true
+#define IS_SAME_WAVE(received_state) true
+#elif defined(BROKEN_GRANT_NAMES_NO_WAVE)
+#define IS_SAME_WAVE(received_state) (EPOCH(received_state) == EPOCH(lease.state))
 #else
-#define IS_SAME_EPOCH(received_state) (EPOCH(received_state) == EPOCH(lease.state))
+#define IS_SAME_WAVE(received_state) (WAVE(received_state) == WAVE(lease.state))
+#endif
+#ifdef BROKEN_GRANT_TO_OLD_ROUTER
+#define CAN_GRANT true
+#else
+#define CAN_GRANT !(is_old_router && IS_SPLIT)
 #endif
 
 inline apply_grant() {
@@ -240,6 +292,10 @@ hidden byte cursor;
 
 /* One router, and the control group's handling of that router. */
 active proctype Router() {
+	if
+	:: is_old_router = true
+	:: skip
+	fi;
 	do
 	:: d_step {
 		renewal.stage == IDLE ->
@@ -247,7 +303,7 @@ active proctype Router() {
 		renewal.released_state = (IS_RELEASING(lease.state) -> lease.state : 0)
 	}
 	:: d_step {
-		renewal.stage == REQUEST ->
+		renewal.stage == REQUEST && CAN_GRANT ->
 		log_grant();
 		holder.must_release = holder.must_release && !IS_RELEASED;
 		renewal.released_state = 0;
@@ -266,12 +322,12 @@ active proctype Router() {
 		clear_renewal();
 		check_promises()
 	}
-	/* A response that arrives after a newer state extends only its own epoch. */
+	/* A response that arrives after a newer state extends only its own wave. */
 	:: d_step {
 		renewal.stage == RESPONSE && !IS_CURRENT(renewal.state) ->
 		if
-		:: IS_SAME_EPOCH(renewal.state) -> apply_grant()
-		:: EPOCH(renewal.state) == EPOCH(lease.state) - 1 -> lease.previous_expiry = MAX(lease.previous_expiry, FROM_SENDING(TTL))
+		:: IS_SAME_WAVE(renewal.state) -> apply_grant()
+		:: WAVE(renewal.state) == WAVE(lease.state) - 1 -> lease.previous_expiry = MAX(lease.previous_expiry, FROM_SENDING(TTL))
 		:: else
 		fi;
 		clear_renewal();
@@ -280,7 +336,7 @@ active proctype Router() {
 	/* The request or the response is lost. */
 	:: d_step { renewal.stage != IDLE -> clear_renewal() }
 	/* A duplicate or abandoned request arrives. */
-	:: d_step { log_grant() }
+	:: d_step { CAN_GRANT -> log_grant() }
 	/* Some control node, however far behind, pushes the next state. */
 	:: d_step {
 		lease.state < state ->

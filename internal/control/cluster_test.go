@@ -123,7 +123,7 @@ func (c *cluster) waitUntil(description string, condition func() bool) {
 func (c *cluster) waitForAdmission(leaseKeeper *keeper.Keeper, epoch core.Epoch, version core.VersionName) {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprintf("the router admits %s at epoch %d", version, epoch), func() bool {
-		admission, err := leaseKeeper.Admit()
+		admission, err := leaseKeeper.Admit(core.DefaultCohort)
 		return err == nil && admission.Epoch == epoch && admission.Version == version && !admission.IsHeld
 	})
 }

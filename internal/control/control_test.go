@@ -52,7 +52,7 @@ func TestWholeGroupRestartsFromDisk(t *testing.T) {
 		c.reopenNode(member.Name)
 	}
 	c.waitUntil("the lease lapses", func() bool {
-		_, err := keeper.Admit()
+		_, err := keeper.Admit(core.DefaultCohort)
 		return err != nil
 	})
 	for _, member := range c.controls {
@@ -105,7 +105,7 @@ func TestRouterReleasesLeaseOnShutdown(t *testing.T) {
 	c.waitForAdmission(keeper, 1, "v1")
 	c.stops["router"]()
 
-	_, err := keeper.Admit()
+	_, err := keeper.Admit(core.DefaultCohort)
 	require.ErrorIs(t, err, lease.ErrNoLease)
 	require.False(t, c.getStatus().GetSites()[0].GetLive())
 	require.FileExists(t, filepath.Join(c.nodes["router"].Config.DataDir, "epoch.json"))

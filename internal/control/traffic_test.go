@@ -73,7 +73,7 @@ func startReportingFleet(b *testing.B, siteCount, workerCount int, isStaging boo
 	for _, leaseKeeper := range keepers {
 		nodetest.Start(b, leaseKeeper.Run)
 		require.Eventually(b, func() bool {
-			_, err := leaseKeeper.Admit()
+			_, err := leaseKeeper.Admit(core.DefaultCohort)
 			return errors.Is(err, lease.ErrNoEpoch)
 		}, waitTimeout, pollInterval)
 	}

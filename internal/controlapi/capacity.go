@@ -16,12 +16,20 @@ func MeetsGate(verifiedSlots, registeredSlots int64) bool {
 	return verifiedSlots*100 >= registeredSlots*GatePercent
 }
 
-// SumRegisteredSlots returns the slots of site's workers, dead and drained ones included.
+// GetGateSlots returns the slots of member that the gate counts, even if it is dead or drained.
+func GetGateSlots(member *controlv1.Member) int64 {
+	if member.GetJoining() {
+		return 0
+	}
+	return member.GetSlots()
+}
+
+// SumRegisteredSlots adds up GetGateSlots for site.
 func SumRegisteredSlots(registry *controlv1.Registry, site core.SiteName) int64 {
 	var slotCount int64
 	for _, member := range registry.GetMembers() {
 		if member.GetSite() == string(site) {
-			slotCount += member.GetSlots()
+			slotCount += GetGateSlots(member)
 		}
 	}
 	return slotCount
@@ -50,13 +58,13 @@ func IsReady(version *controlv1.WorkerVersion) bool {
 // CountsTowardGate reports whether worker's slots count as verified for digest.
 func CountsTowardGate(worker *controlv1.WorkerReport, digest []byte) bool {
 	version := FindWorkerVersion(worker, digest)
-	return IsReady(version) || worker.GetSingleResident() && HasCompleteCopy(version)
+	return IsReady(version) || (worker.GetSingleResident() || worker.GetRetainsPrevious()) && HasCompleteCopy(version)
 }
 
-// SumCapacity adds up the registered slots of workers for the newest version of
+// SumCapacity adds up the registered slots of workers for the incoming version of
 // desired. A worker counts once, and only if it is an undrained member of site.
 func SumCapacity(desired *controlv1.DesiredState, site core.SiteName, workers []*controlv1.WorkerReport) *controlv1.SiteCapacity {
-	capacity := &controlv1.SiteCapacity{Digest: GetNewestVersion(desired).GetDigest()}
+	capacity := &controlv1.SiteCapacity{Digest: GetIncomingVersion(desired).GetDigest()}
 	counted := make(map[string]bool, len(workers))
 	for _, worker := range workers {
 		member := FindMember(desired.GetRegistry(), worker.GetName())
@@ -64,12 +72,12 @@ func SumCapacity(desired *controlv1.DesiredState, site core.SiteName, workers []
 			continue
 		}
 		counted[worker.GetName()] = true
-		capacity.RunningSlots += member.GetSlots()
+		capacity.RunningSlots += GetGateSlots(member)
 		if CountsTowardGate(worker, capacity.Digest) {
-			capacity.VerifiedSlots += member.GetSlots()
+			capacity.VerifiedSlots += GetGateSlots(member)
 		}
 		if IsReady(FindWorkerVersion(worker, capacity.Digest)) {
-			capacity.ReadySlots += member.GetSlots()
+			capacity.ReadySlots += GetGateSlots(member)
 		}
 	}
 	return capacity

@@ -80,11 +80,6 @@ func GetNewestVersion(desired *controlv1.DesiredState) *controlv1.Version {
 	return cmp.Or(desired.GetTarget(), desired.GetCurrent())
 }
 
-// IsCutoverPending reports whether the committed epoch is not active yet.
-func IsCutoverPending(desired *controlv1.DesiredState) bool {
-	return desired.GetEpoch() != 0 && desired.GetPhase() != controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE
-}
-
 // MergeDesiredState returns update if it is newer than known, otherwise known.
 // It gives update the registry of known if the sender omitted it.
 func MergeDesiredState(known, update *controlv1.DesiredState) *controlv1.DesiredState {

@@ -11,9 +11,18 @@ import (
 // record itself if nothing is, and never modifies it. HighestEpoch is one above
 // the committed epoch, so that no cutover waits for the disk.
 func AdvanceEpochRecord(record *controlv1.EpochRecord, desired *controlv1.DesiredState) *controlv1.EpochRecord {
-	if epoch := desired.GetEpoch(); epoch > record.GetEpoch() {
+	if epoch := desired.GetEpoch(); epoch > 0 && epoch >= record.GetHighestEpoch() {
 		record = CopyEpochRecord(record)
-		record.HighestEpoch, record.Epoch, record.Version = max(record.GetHighestEpoch(), epoch+1), epoch, desired.GetCurrent()
+		record.HighestEpoch = epoch + 1
+	}
+	// Recovery must not give every client a version that has not finished its bake.
+	epoch, version := desired.GetEpoch(), desired.GetCurrent()
+	if desired.GetBaking() {
+		epoch, version = desired.GetPreviousEpoch(), desired.GetPrevious()
+	}
+	if epoch > record.GetEpoch() {
+		record = CopyEpochRecord(record)
+		record.Epoch, record.Version = epoch, version
 	}
 	if limit := desired.GetTtlLimit(); limit.GetLogIndex() > record.GetTtlLimit().GetLogIndex() {
 		record = CopyEpochRecord(record)

@@ -50,8 +50,8 @@ type Holder struct {
 // pendingRequest is a renewal that has no response yet.
 type pendingRequest struct {
 	sentAt clock.Reading
-	// epoch is that of the holder's state at sentAt. A response omits it if the state is unchanged.
-	epoch uint64
+	// wave is that of the holder's state at sentAt. A response omits it if the state is unchanged.
+	wave waveID
 }
 
 // NewHolder returns a Holder without a lease. record is what an earlier
@@ -91,9 +91,9 @@ func (h *Holder) ObserveReport(report *controlv1.SiteReport) {
 	}
 }
 
-// permitsCommit reports whether a rollout is staging and capacity passes this site's gate.
+// permitsCommit reports whether a wave is expected and capacity passes this site's gate.
 func (h *Holder) permitsCommit(capacity *controlv1.SiteCapacity) bool {
-	return h.desired.GetTarget() != nil &&
+	return (h.desired.GetTarget() != nil || controlapi.AreCohortsSplit(h.desired)) &&
 		controlapi.MeetsGate(capacity.GetVerifiedSlots(), controlapi.SumRegisteredSlots(h.desired.GetRegistry(), h.site))
 }
 
@@ -107,13 +107,13 @@ func (h *Holder) Release() {
 // after its last call of HandleResponse or HandleDesiredState.
 func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *controlv1.RenewRequest {
 	h.sequence++
-	h.pendingRequests[h.sequence] = pendingRequest{sentAt: now, epoch: h.desired.GetEpoch()}
+	h.pendingRequests[h.sequence] = pendingRequest{sentAt: now, wave: getWaveID(h.desired)}
 	delete(h.pendingRequests, h.sequence-maxPendingRequests)
 	h.nextRenewal = clock.Deadline{Start: now, Duration: h.interval}
 	h.reportedCapacity = controlapi.SumCapacity(h.desired, h.site, report.GetWorkers())
-	if h.permitsCommit(h.reportedCapacity) {
-		// If the leader fails just after it proposes the commit, the hold at the
-		// fence grows by the age of the last grant.
+	if h.permitsCommit(h.reportedCapacity) || len(h.desired.GetAssignments()) > 0 {
+		// If the leader fails just after it proposes the commit, the hold at the fence
+		// grows by the age of the last grant. A worker's reload waits for a load report.
 		h.nextRenewal.Duration /= 2
 	}
 	renewal := &controlv1.Renewal{
@@ -127,6 +127,8 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 	}
 	if h.lease.isReleasing() {
 		renewal.ReleasedBelowEpoch, renewal.ReleaseAttempt = h.desired.GetEpoch(), h.desired.GetReleaseAttempt()
+		renewal.ReleasedWaveIndex = h.desired.GetWaveIndex()
+		h.lease.startPause(now)
 	}
 	request := &controlv1.RenewRequest{Renewal: renewal, Report: report, RegistryIndex: h.desired.GetRegistry().GetLogIndex(), StateIndex: h.desired.GetLogIndex()}
 	if h.isRecovering {
@@ -169,10 +171,10 @@ func (h *Holder) handleReorderedResponse(request pendingRequest, now clock.Readi
 	if response.GetGrant() == nil || h.isReleased || h.isRecovering {
 		return
 	}
-	switch cmp.Or(response.GetDesiredState().GetEpoch(), request.epoch) {
-	case h.desired.GetEpoch():
+	switch wave := cmp.Or(getWaveID(response.GetDesiredState()), request.wave); {
+	case wave == getWaveID(h.desired):
 		h.lease.applyGrant(request.sentAt, now, response.GetGrant())
-	case h.desired.GetPreviousEpoch():
+	case wave.epoch == h.desired.GetEpoch(), wave.epoch == h.desired.GetPreviousEpoch():
 		h.lease.applyPreviousGrant(request.sentAt, now, response.GetGrant())
 	}
 }

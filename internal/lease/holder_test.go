@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -45,7 +46,7 @@ func newHolder() *lease.Holder {
 }
 
 func describeAdmission(holder *lease.Holder, milliseconds int) string {
-	admission, err := holder.GetLease().Admit(readClock(milliseconds))
+	admission, err := holder.GetLease().Admit(readClock(milliseconds), core.DefaultCohort)
 	switch {
 	case err != nil:
 		return err.Error()
@@ -77,7 +78,7 @@ func TestWallClockStepNeverExtendsLease(t *testing.T) {
 	require.False(t, holder.IsRenewalDue(forward))
 	forward.Wall, backward.Wall = forward.Wall.Add(time.Minute), backward.Wall.Add(-time.Minute)
 	for _, now := range []clock.Reading{forward, backward} {
-		_, err := holder.GetLease().Admit(now)
+		_, err := holder.GetLease().Admit(now, core.DefaultCohort)
 		require.ErrorIs(t, err, lease.ErrNoLease)
 	}
 	require.True(t, holder.IsRenewalDue(forward))
@@ -91,7 +92,7 @@ func TestFenceHoldsNewEpochForOneRoundTrip(t *testing.T) {
 	holder.HandleResponse(readClock(3200), newResponse(holder.NewRequest(readClock(3000), nil), newState(2, scheduled), 8*time.Second, 8*time.Second))
 	require.Equal(t, "epoch 1", describeAdmission(holder, 10999))
 	require.Equal(t, "epoch 2, held", describeAdmission(holder, 11000))
-	require.Equal(t, 200*time.Millisecond, holder.GetLease().GetHoldDuration(readClock(11000), 2))
+	require.Equal(t, 200*time.Millisecond, holder.GetLease().GetHoldDuration(readClock(11000), core.DefaultCohort, 2))
 	require.Equal(t, "epoch 2", describeAdmission(holder, 11200))
 }
 

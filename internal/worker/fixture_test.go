@@ -124,7 +124,10 @@ func (f *fixture) sendDesiredState() {
 }
 
 func (f *fixture) setTarget(version *controlv1.Version, preloadWorkers ...string) {
-	f.desired.Target, f.desired.PreloadWorkers = version, preloadWorkers
+	f.desired.Target, f.desired.Assignments = version, map[string]string{}
+	for _, name := range preloadWorkers {
+		f.desired.Assignments[name] = version.GetName()
+	}
 	f.sendDesiredState()
 }
 

@@ -21,12 +21,16 @@ type plan struct {
 	// singleResident means that the versions before and after the next cutover
 	// cannot be loaded together.
 	singleResident bool
+	// retainsPrevious means that the previous version stays loaded in place of the target.
+	retainsPrevious bool
 }
 
-func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Config) plan {
+func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Config, isLoaded func(core.Digest) bool) plan {
 	result := plan{rejected: map[core.Digest]error{}}
+	previous := desired.GetPrevious()
+	isRetained := config.ResidentVersionLimit > 1 && previous != nil && controlapi.FindAssignment(desired, name) == previous && isLoaded(controlapi.GetDigest(previous))
 	var candidates []*controlv1.Version
-	for _, version := range listByUrgency(desired) {
+	for _, version := range listByUrgency(desired, isRetained) {
 		digest := controlapi.GetDigest(version)
 		if digest.IsZero() || slices.Contains(result.named, digest) {
 			continue
@@ -42,7 +46,7 @@ func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Con
 		len(candidates) > 1 && !config.canHold(2, candidates[0].SizeBytes+candidates[1].SizeBytes)
 
 	if result.singleResident {
-		preferred := controlapi.GetDigest(selectSingleResident(desired, name))
+		preferred := controlapi.GetDigest(controlapi.GetResidentVersion(desired, name))
 		if index := slices.IndexFunc(candidates, func(v *controlv1.Version) bool { return controlapi.GetDigest(v) == preferred }); index >= 0 {
 			candidates = candidates[index : index+1]
 		}
@@ -54,35 +58,23 @@ func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Con
 		}
 		result.resident = append(result.resident, controlapi.GetDigest(version))
 	}
+	target := desired.GetTarget()
+	result.retainsPrevious = isRetained && target != nil && !slices.Contains(result.resident, controlapi.GetDigest(target))
 	return result
 }
 
 // listByUrgency returns the versions of desired. Some may be nil or equal.
-func listByUrgency(desired *controlv1.DesiredState) []*controlv1.Version {
-	if controlapi.IsCutoverPending(desired) {
-		// Routers still admit at the previous epoch.
+func listByUrgency(desired *controlv1.DesiredState, isPreviousRetained bool) []*controlv1.Version {
+	if isPreviousRetained || controlapi.IsCutoverPending(desired) || desired.GetBaking() {
+		// Routers still use the previous version, or will if the bake fails.
 		return []*controlv1.Version{desired.GetCurrent(), desired.GetPrevious(), desired.GetTarget()}
 	}
 	return []*controlv1.Version{desired.GetCurrent(), desired.GetTarget(), desired.GetPrevious()}
 }
 
-// selectSingleResident puts the preload workers on the incoming side of a
-// cutover, and the others on the outgoing side until the new epoch is active.
-func selectSingleResident(desired *controlv1.DesiredState, name core.NodeName) *controlv1.Version {
-	preloads, pending := slices.Contains(desired.GetPreloadWorkers(), string(name)), controlapi.IsCutoverPending(desired)
-	switch {
-	case pending && !preloads:
-		return desired.GetPrevious()
-	case !pending && preloads:
-		return desired.GetTarget()
-	default:
-		return desired.GetCurrent()
-	}
-}
-
 // findVersionSize returns the size in bytes of the version of desired that has digest.
 func findVersionSize(desired *controlv1.DesiredState, digest core.Digest) int64 {
-	for _, version := range listByUrgency(desired) {
+	for _, version := range listByUrgency(desired, false) {
 		if controlapi.GetDigest(version) == digest {
 			return version.GetSizeBytes()
 		}

@@ -58,7 +58,9 @@ func (r *reconciler) run(ctx context.Context) {
 
 func (r *reconciler) reconcile(ctx context.Context) (isStaging bool) {
 	desired := r.desired.getLatest()
-	current := computePlan(desired, r.name, r.config)
+	current := computePlan(desired, r.name, r.config, func(digest core.Digest) bool {
+		return r.residents[digest] != nil && r.residents[digest].getState().loaded
+	})
 	for digest, version := range r.residents {
 		version.setDraining(!slices.Contains(current.resident, digest))
 		if version.getState().released {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -32,10 +33,12 @@ type reporter struct {
 	routers   *routerSet
 	gate      *gateRecorder
 	metrics   *metrics
+	reloads   reloadTimer
 }
 
 func (r *reporter) publishStatus(current plan, residents map[core.Digest]residentState) *workerv1.Status {
 	status := r.buildStatus(current, residents)
+	r.reloads.setDurations(status.Report, current.resident, time.Now())
 	r.gate.recordChanges(status.Report)
 	r.routers.publishStatus(status)
 	r.metrics.setVersions(status.Report)
@@ -44,11 +47,12 @@ func (r *reporter) publishStatus(current plan, residents map[core.Digest]residen
 
 func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentState) *workerv1.Status {
 	report := &controlv1.WorkerReport{
-		Name:           string(r.self.Config.Name),
-		Binary:         controlapi.EncodeBinary(core.GetBinary()),
-		EpochRecord:    r.epochs.GetRecord(),
-		SingleResident: current.singleResident,
-		HighestEpoch:   uint64(r.epochs.getHighest()),
+		Name:            string(r.self.Config.Name),
+		Binary:          controlapi.EncodeBinary(core.GetBinary()),
+		EpochRecord:     r.epochs.GetRecord(),
+		SingleResident:  current.singleResident,
+		RetainsPrevious: current.retainsPrevious,
+		HighestEpoch:    uint64(r.epochs.getHighest()),
 	}
 	status := &workerv1.Status{
 		Incarnation:   uint64(r.self.Incarnation),
@@ -70,6 +74,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		if controlapi.HasCompleteCopy(version) {
 			state, isResident := residents[digest]
 			version.State, problem = describeLoad(state, isResident, slices.Contains(current.resident, digest))
+			version.Draining = state.loaded && !controlapi.IsReady(version)
 		}
 		if problem != nil {
 			version.Error = strings.ToValidUTF8(problem.Error(), "\uFFFD")

@@ -18,7 +18,7 @@ import (
 // maxListedCount is how many sites, workers or routers a reason spells out.
 const maxListedCount = 3
 
-// blocker is one cause for which the staging rollout does not commit.
+// blocker is one cause for which the next wave does not commit.
 type blocker struct {
 	sites []string
 	// since is the time of the last progress toward removing the cause.
@@ -28,21 +28,28 @@ type blocker struct {
 	remedy string
 }
 
-// describeRollout returns a copy of the staging rollout with its state, reason and blocking sites.
+// describeRollout returns a copy of the incoming rollout with its state, progress, reason and blocking sites.
 func (a assessment) describeRollout() *controlv1.Rollout {
 	rollout := proto.CloneOf(a.rollout)
+	rollout.Progress = a.estimateProgress()
 	var blockers []blocker
 	switch desired := a.state.GetDesiredState(); {
+	case rollout.GetEpoch() != 0 && controlapi.IsWavePending(desired):
+		a.explainCutover(rollout, a.now)
+		return rollout
+	case a.state.IsBakePending():
+		rollout.Reason = fmt.Sprintf("baking for %v", rollout.GetOptions().GetBake().AsDuration())
+		return rollout
 	case !a.gate.Passes():
 		blockers = a.listGateBlockers()
 	case rollout.GetOptions().GetStageOnly():
 		rollout.Staged, rollout.Reason = true, "staged: `gulmora rollout promote` commits it"
 		return rollout
-	case controlapi.IsCutoverPending(desired):
+	case controlapi.IsWavePending(desired):
 		rollout.Reason = fmt.Sprintf("waiting for epoch %d to become active", desired.GetEpoch())
 		return rollout
 	default:
-		blockers = a.listCapacityBlockers()
+		blockers = []blocker{a.newCapacityBlocker()}
 	}
 	isRecent := func(blocker blocker) bool { return a.now.Sub(blocker.since) < a.config.StallTimeout }
 	if stalled := slices.DeleteFunc(slices.Clone(blockers), isRecent); len(stalled) > 0 {
@@ -107,7 +114,7 @@ func (a assessment) newSiteBlocker(site state.SiteGate) blocker {
 // the gate, and lists the distinct remedies.
 func (a assessment) diagnoseWorkers(site state.Site) (descriptions, remedies []string) {
 	reports := indexReports(a.listSiteWorkers(site, a.now))
-	target := a.state.GetDesiredState().GetTarget()
+	target := controlapi.GetIncomingVersion(a.state.GetDesiredState())
 	for _, member := range a.getRegistry().GetMembers() {
 		if member.GetSite() != site.Name || member.GetRole() != string(core.RoleWorker) {
 			continue

@@ -2,56 +2,140 @@ package leader
 
 import (
 	"fmt"
-	"math"
 	"slices"
+	"time"
 
-	"github.com/gulmora/gulmora/internal/control/state"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gulmora/gulmora/internal/control/planner"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// isLoadAware reports whether the rollout may wait for more than the gate's minimum.
-func (a assessment) isLoadAware() bool {
-	return !a.rollout.GetOptions().GetUrgent() && a.state.GetDesiredState().GetEpoch() != 0
+// reloadStallTimeout is added to Config.StallTimeout while workers drain or load, which shows no progress until it ends.
+const reloadStallTimeout = 15 * time.Minute
+
+// newCapacityBlocker returns why the next wave has not committed. It requires that a commit is permitted.
+func (a assessment) newCapacityBlocker() blocker {
+	plan, version := a.getPlan(), a.rollout.GetVersion()
+	if plan.fleet.lacksReport {
+		return blocker{since: a.now, reason: "waiting for the workers' reports"}
+	}
+	hasState := func(state planner.VersionState) func(*planner.Worker) bool {
+		return func(worker *planner.Worker) bool { return worker.States[planner.Incoming] == state }
+	}
+	ready := a.selectWorkers(hasState(planner.StateReady))
+	failed := a.selectWorkers(hasState(planner.StateFailed))
+	incomplete := a.selectWorkers(hasState(planner.StateIncomplete))
+	loading := a.selectWorkers(func(worker *planner.Worker) bool {
+		return worker.IsLoading() && worker.States[planner.Incoming] != planner.StateIncomplete
+	})
+	const urgentRemedy = "`gulmora rollout promote --urgent` moves all clients now, and refuses those that do not fit"
+	switch {
+	case plan.Obstacle != planner.ObstacleNone && len(failed.names) > 0:
+		return blocker{
+			sites: failed.sites, since: a.progress.feasibleAt,
+			reason: fmt.Sprintf("%s has failed on %s, and %s reports %.300q", version, joinFirst(failed.names, ", "), failed.names[0], a.getWorkerError(failed.names[0])),
+			remedy: "fix the reported errors, or run `gulmora rollout " + a.getCancelCommand() + "` if the version is at fault",
+		}
+	case plan.Obstacle != planner.ObstacleNone:
+		return a.newLoadBlocker()
+	case len(loading.names) > 0:
+		return blocker{
+			sites: loading.sites, since: a.progress.capacityAdvancedAt.Add(reloadStallTimeout),
+			reason: fmt.Sprintf("%d workers are draining or loading %s, and %d have it loaded", len(loading.names), version, len(ready.names)),
+			remedy: fmt.Sprintf("check the engines of %s; %s", joinFirst(loading.names, ", "), urgentRemedy),
+		}
+	case len(incomplete.names) > 0:
+		return blocker{
+			sites: incomplete.sites, since: a.progress.capacityAdvancedAt,
+			reason: fmt.Sprintf("the load needs more than the %.0f slots that have %s loaded, and %s must still fetch it", ready.slots, version, joinFirst(incomplete.names, ", ")),
+			remedy: "check the origins and those workers' links; " + urgentRemedy,
+		}
+	default:
+		return blocker{since: a.progress.capacityAdvancedAt.Add(reloadStallTimeout), reason: "waiting for earlier streams to end", remedy: urgentRemedy}
+	}
 }
 
-func (a assessment) isRollback() bool {
-	return a.rollout.GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK
-}
-
-// lacksReport is true after a failover, until the leader knows whether site's workers are single-resident.
-func (a assessment) lacksReport(site state.SiteGate) bool {
-	return site.Capacity == nil || a.getSiteView(site.Site, a.now).workersHash == 0
-}
-
-// addSlack returns the slots that streamCount open streams should have.
-func (c Config) addSlack(streamCount int64) int64 {
-	return streamCount + int64(math.Ceil(float64(streamCount)*c.CapacitySlack))
-}
-
-// listCapacityBlockers returns why a commit now would shed load. It requires that the gate passes.
-func (a assessment) listCapacityBlockers() []blocker {
-	if !a.isLoadAware() {
-		return nil
-	}
-	if slices.ContainsFunc(a.gate.Sites, a.lacksReport) {
-		return []blocker{{since: a.now, reason: "waiting for the workers' reports"}}
-	}
-	if fleet := a.measureFleet(); fleet.singleResidentSlots > 0 {
-		return a.listPreloadBlockers(fleet)
-	}
-	if a.isRollback() {
-		return nil
-	}
-	var blockers []blocker
-	for _, site := range a.gate.Sites {
-		streamCount := a.getSiteView(site.Site, a.now).report.GetActiveStreams()
-		neededSlots := min(a.config.addSlack(streamCount), site.Capacity.GetRunningSlots())
-		grownAt := a.getSiteProgress(site.Name).grownAt
-		if site.Capacity.GetReadySlots() < neededSlots && a.now.Sub(grownAt) < a.config.CapacityGrowthTimeout {
-			reason := fmt.Sprintf("site %s has loaded %d of the %d slots that its %d open streams need",
-				site.Name, site.Capacity.GetReadySlots(), neededSlots, streamCount)
-			blockers = append(blockers, blocker{sites: []string{site.Name}, since: grownAt, reason: reason, remedy: "`gulmora rollout promote --urgent` commits now"})
+// newLoadBlocker explains planner.ObstacleLoad.
+func (a assessment) newLoadBlocker() blocker {
+	fleet := a.getPlan().fleet
+	all := a.selectWorkers(func(*planner.Worker) bool { return true })
+	streamCount := fleet.SumDemand(core.GetAllCohorts()).GetStreamCount()
+	largest := core.DefaultCohort
+	for cohort := range core.Cohort(core.CohortCount) {
+		if fleet.Demands[cohort].GetStreamCount() > fleet.Demands[largest].GetStreamCount() {
+			largest = cohort
 		}
 	}
-	return blockers
+	groupCount, group, remedy := fleet.Demands[largest].GetStreamCount(), "of the busiest cohort", "give a very busy client several client IDs"
+	if err := a.state.CheckSplit(); err != nil {
+		groupCount, group, remedy = streamCount, "of all clients", fmt.Sprintf("finish the upgrade (%v)", err)
+	} else if largest == core.DefaultCohort {
+		group, remedy = "without a client ID", "move traffic to a key from `gulmora key create NAME --client-ids`"
+	}
+	return blocker{
+		sites: all.sites, since: a.progress.feasibleAt,
+		reason: fmt.Sprintf("%.0f open streams use %.0f%% of %.0f slots, which leaves too few workers to load %s for the %.0f streams %s, which must move together",
+			streamCount, 100*streamCount/max(all.slots, 1), all.slots, a.rollout.GetVersion(), groupCount, group),
+		remedy: fmt.Sprintf("%s, add workers or wait until under %.0f%% of the slots are used, or run `gulmora rollout promote --accept-shedding`",
+			remedy, 100*streamCount/max(streamCount+groupCount, 1)/(1+a.config.CapacitySlack)),
+	}
+}
+
+func (a assessment) getCancelCommand() string {
+	if a.rollout.GetEpoch() == 0 {
+		return "abort"
+	}
+	return "undo"
+}
+
+func (a assessment) getWorkerError(name string) string {
+	for _, site := range a.gate.Sites {
+		if report := indexReports(a.listSiteWorkers(site.Site, a.now))[name]; report != nil {
+			return controlapi.FindWorkerVersion(report, controlapi.GetIncomingVersion(a.state.GetDesiredState()).GetDigest()).GetError()
+		}
+	}
+	return ""
+}
+
+type workerSelection struct {
+	names, sites []string
+	slots        float64
+}
+
+func (a assessment) selectWorkers(matches func(*planner.Worker) bool) workerSelection {
+	var selection workerSelection
+	plan := a.getPlan()
+	for index := range plan.Workers {
+		if worker := &plan.Workers[index]; matches(worker) {
+			name := plan.fleet.workerNames[index]
+			selection.names = append(selection.names, name)
+			selection.sites = append(selection.sites, controlapi.FindMember(a.getRegistry(), name).GetSite())
+			selection.slots += worker.Slots
+		}
+	}
+	selection.sites = slices.Compact(selection.sites)
+	return selection
+}
+
+func (a assessment) estimateProgress() *controlv1.WaveProgress {
+	plan := a.getPlan()
+	moved := plan.fleet.Cohorts[planner.Incoming].Subtract(plan.fleet.Cohorts[planner.Outgoing])
+	progress := &controlv1.WaveProgress{MovedShare: float64(moved.Len()) / core.CohortCount}
+	if streamCount := plan.fleet.SumDemand(core.GetAllCohorts()).Smoothed; streamCount >= 1 {
+		progress.MovedShare = plan.fleet.SumDemand(moved).Smoothed / streamCount
+	}
+	if plan.Obstacle != planner.ObstacleNone || a.rollout.GetEpoch() == 0 && !a.gate.Passes() {
+		return progress
+	}
+	timeLeft := plan.TimeLeft
+	if bake := a.rollout.GetOptions().GetBake().AsDuration(); a.rollout.GetBakeStarted() == nil {
+		timeLeft += bake
+	} else if a.state.IsBakePending() {
+		timeLeft += max(bake-a.options.Clock.Now().Wall.Sub(a.rollout.GetBakeStarted().GetTime().AsTime()), 0)
+	}
+	progress.EstimatedWaveCount, progress.TimeLeft = a.rollout.GetWaveCount()+uint32(plan.RoundCount), durationpb.New(timeLeft.Round(time.Second))
+	return progress
 }

@@ -1,8 +1,12 @@
 package leader
 
 import (
-	"google.golang.org/protobuf/proto"
+	"cmp"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -19,8 +23,13 @@ func (c *Coordinator) Execute(request *controlv1.ExecuteRequest, reply func(*con
 		reply(nil, err)
 		return
 	}
+	command, err := c.applyRolloutDefaults(request.GetCommand())
+	if err != nil {
+		reply(nil, RejectionError{err})
+		return
+	}
 	c.leader.queuedCommands = append(c.leader.queuedCommands, proposal{
-		entry:    &controlv1.Entry{Action: c.newAction(request.GetActor()), Operation: &controlv1.Entry_Command{Command: request.GetCommand()}},
+		entry:    &controlv1.Entry{Action: c.newAction(request.GetActor()), Operation: &controlv1.Entry_Command{Command: command}},
 		onFailed: func(err error) { reply(nil, err) },
 		onApplied: func(outcome outcome) {
 			if outcome.rejection != nil {
@@ -30,6 +39,22 @@ func (c *Coordinator) Execute(request *controlv1.ExecuteRequest, reply func(*con
 			reply(&controlv1.ExecuteResponse{Rollout: proto.CloneOf(outcome.rollout)}, nil)
 		},
 	})
+}
+
+// applyRolloutDefaults gives a start command the fleet's canary and bake, unless it has its own.
+func (c *Coordinator) applyRolloutDefaults(command *controlv1.Command) (*controlv1.Command, error) {
+	if command.GetStartRollout() == nil {
+		return command, nil
+	}
+	command = proto.CloneOf(command)
+	options := cmp.Or(command.GetStartRollout().GetOptions(), &controlv1.RolloutOptions{})
+	options.CanaryShare = cmp.Or(options.CanaryShare, new(float64(c.config.Canary)))
+	options.Bake = cmp.Or(options.Bake, durationpb.New(c.config.Bake))
+	command.GetStartRollout().Options = options
+	if options.GetCanaryShare() == 0 && options.GetBake().AsDuration() == 0 {
+		return command, nil
+	}
+	return command, c.state.RequireClusterVersion(core.ClusterVersion3, "a canary or a bake")
 }
 
 func (s step) proposeCommands() {

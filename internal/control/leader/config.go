@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/core/units"
 )
 
 const (
@@ -27,10 +29,13 @@ type Config struct {
 	StallTimeout time.Duration `yaml:"stall_timeout"`
 	// RolloutDeadline applies to rollouts that set no deadline.
 	RolloutDeadline time.Duration `yaml:"rollout_deadline"`
-	// CapacitySlack is the share by which a planned rollout's loaded slots should exceed the open streams.
+	// CapacitySlack is the share by which each version's loaded slots should exceed its open streams during a rollout.
 	CapacitySlack float64 `yaml:"capacity_slack"`
-	// CapacityGrowthTimeout is how long a planned rollout waits for one more worker to load, once the gate passes.
+	// CapacityGrowthTimeout is how long a first wave that fits the fleet waits for one more worker to load.
 	CapacityGrowthTimeout time.Duration `yaml:"capacity_growth_timeout"`
+	// Canary and Bake apply to rollouts that do not set them.
+	Canary units.Share   `yaml:"canary"`
+	Bake   time.Duration `yaml:"bake"`
 }
 
 // DefaultConfig suits round trips of up to about 300 ms.
@@ -62,6 +67,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("stall_timeout %v must be positive", c.StallTimeout)
 	case c.RolloutDeadline <= 0:
 		return fmt.Errorf("rollout_deadline %v must be positive", c.RolloutDeadline)
+	case c.Bake < 0:
+		return fmt.Errorf("bake %v must not be negative", c.Bake)
 	case c.CapacityGrowthTimeout < 0:
 		return fmt.Errorf("capacity_growth_timeout %v must not be negative", c.CapacityGrowthTimeout)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -15,16 +16,17 @@ import (
 const responsivenessTimeout = lease.RenewalInterval * 3 / 2
 
 // fence is the instant, on the clock of the leader that proposed the commit of
-// epoch, after which nothing is admitted at the previous epoch.
+// a wave, after which none of its cohorts is admitted at a lower epoch.
 type fence struct {
-	epoch uint64
+	epoch     uint64
+	waveIndex uint32
 	clock.Deadline
 }
 
-// getFence returns the fence of the committed epoch, or an upper bound on it if
+// getFence returns the fence of the latest wave, or an upper bound on it if
 // another leader fixed it.
 func (l *leader) getFence() (fenceTime clock.Instant, isExact bool) {
-	if l.fence.epoch == l.state.GetDesiredState().GetEpoch() {
+	if desired := l.state.GetDesiredState(); l.fence.epoch == desired.GetEpoch() && l.fence.waveIndex == desired.GetWaveIndex() {
 		return l.fence.Start.Boot.Add(l.fence.Duration), true
 	}
 	return l.fenceAppendedAt.Add(l.config.toUpperBound(l.state.GetFenceDelay())), false
@@ -32,9 +34,10 @@ func (l *leader) getFence() (fenceTime clock.Instant, isExact bool) {
 
 // proposeCommit fixes the fence from proposedAt. Every renewal that precedes the
 // commit in the log was sent before then, and no member appends it earlier.
-func (s step) proposeCommit(rollout *controlv1.Rollout) {
+func (s step) proposeCommit(rollout *controlv1.Rollout, deferred core.CohortSet) {
 	proposedAt := s.options.Clock.Now()
-	commit := &controlv1.Commit{RolloutId: rollout.GetId(), Epoch: s.state.GetNextEpoch(), OldestFreshIndex: s.getOldestFreshIndex(s.now)}
+	commit := s.state.NewCommit()
+	commit.OldestFreshIndex, commit.DeferredCohorts = s.getOldestFreshIndex(s.now), deferred.Encode()
 	isAppended := s.propose(proposal{
 		entry: &controlv1.Entry{Operation: &controlv1.Entry_Commit{Commit: commit}},
 		onApplied: func(outcome outcome) {
@@ -42,33 +45,33 @@ func (s step) proposeCommit(rollout *controlv1.Rollout) {
 				s.options.Logger.Info("commit rejected", "epoch", commit.GetEpoch(), "error", outcome.rejection)
 				return
 			}
-			s.fence = fence{epoch: commit.GetEpoch(), Deadline: clock.Deadline{Start: proposedAt, Duration: s.state.GetFenceDelay()}}
+			s.fence = fence{commit.GetEpoch(), commit.GetWaveIndex(), clock.Deadline{Start: proposedAt, Duration: s.state.GetFenceDelay()}}
 		},
 	})
 	if !isAppended {
 		return
 	}
-	s.options.Logger.Info("commit proposed", "epoch", commit.GetEpoch(), "version", rollout.GetVersion(),
-		"unresponsive_routers", s.listRouters(s.isUnresponsive))
+	s.options.Logger.Info("commit proposed", "epoch", commit.GetEpoch(), "version", rollout.GetVersion(), "wave_index", commit.GetWaveIndex(),
+		"deferred_cohort_count", deferred.Len(), "unresponsive_routers", s.listRouters(s.isUnresponsive))
 	if s.state.GetDesiredState().GetEpoch() != 0 {
-		s.proposeEarlyRelease(&controlv1.BeginRelease{Epoch: commit.GetEpoch()})
+		s.proposeEarlyRelease(&controlv1.BeginRelease{Epoch: commit.GetEpoch(), WaveIndex: commit.GetWaveIndex()})
 	}
 }
 
 func (s step) advanceCutover() {
 	desired := s.state.GetDesiredState()
-	if !controlapi.IsCutoverPending(desired) || isPending(s.leader, (*controlv1.Entry).GetActivate) {
+	if !controlapi.IsWavePending(desired) || isPending(s.leader, (*controlv1.Entry).GetActivate) {
 		return
 	}
 	fenceTime, _ := s.getFence()
 	attempt, isAttemptAllowed := s.state.GetNextReleaseAttempt()
 	switch {
 	case s.now >= fenceTime || desired.GetPreviousEpoch() == 0:
-		s.proposeActivation(&controlv1.Activate{Epoch: desired.GetEpoch()})
+		s.proposeActivation(false)
 	case desired.GetPhase() == controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING:
 		s.advanceEarlyRelease(desired.GetEpoch())
 	case isAttemptAllowed && fenceTime.Sub(s.now) > 2*s.config.EarlyReleaseTimeout && (attempt == 0 || s.canRetryRelease()):
-		s.proposeEarlyRelease(&controlv1.BeginRelease{Epoch: desired.GetEpoch(), Attempt: attempt})
+		s.proposeEarlyRelease(&controlv1.BeginRelease{Epoch: desired.GetEpoch(), WaveIndex: desired.GetWaveIndex(), Attempt: attempt})
 	}
 }
 
@@ -85,7 +88,9 @@ func (s step) canRetryRelease() bool {
 	})
 }
 
-func (s step) proposeActivation(activate *controlv1.Activate) {
+func (s step) proposeActivation(isEarly bool) {
+	desired := s.state.GetDesiredState()
+	activate := &controlv1.Activate{Epoch: desired.GetEpoch(), WaveIndex: desired.GetWaveIndex(), Early: isEarly}
 	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_Activate{Activate: activate}}})
 }
 
@@ -130,7 +135,7 @@ func (s step) advanceEarlyRelease(epoch uint64) {
 	})
 	switch {
 	case len(awaitedRouters) == 0:
-		s.proposeActivation(&controlv1.Activate{Epoch: epoch, Early: true})
+		s.proposeActivation(true)
 	case s.now >= s.releaseDeadline:
 		s.options.Logger.Warn("early release canceled", "epoch", epoch, "awaited_routers", awaitedRouters)
 		s.propose(proposal{entry: s.newCancellation()})

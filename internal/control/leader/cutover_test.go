@@ -8,6 +8,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
 )
@@ -36,7 +37,7 @@ func TestLeaderThatCannotCommitGrantsNothing(t *testing.T) {
 	f.Renew(f.sites[0].holder.NewRequest(f.now, nil), func(_ *controlv1.RenewResponse, err error) { replies = append(replies, err) })
 	f.runFor(10 * time.Second)
 	require.Empty(t, replies)
-	_, err := f.sites[0].holder.GetLease().Admit(f.now)
+	_, err := f.sites[0].holder.GetLease().Admit(f.now, core.DefaultCohort)
 	require.ErrorIs(t, err, lease.ErrNoLease)
 	f.electLeader()
 	require.Equal(t, []error{consensus.ErrNotLeader}, replies)
@@ -72,7 +73,7 @@ func TestDeadHolderDelaysRolloutByAtMostOneTTL(t *testing.T) {
 
 	f.sites[1].isPartitioned = false
 	f.runFor(time.Second)
-	admission, err := f.sites[1].holder.GetLease().Admit(f.now)
+	admission, err := f.sites[1].holder.GetLease().Admit(f.now, core.DefaultCohort)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, admission.Epoch)
 }
@@ -100,7 +101,7 @@ func TestCutoverDurationAndPause(t *testing.T) {
 			var duration, pause time.Duration
 			for ; f.getRolloutState() != "active" && duration < time.Minute; duration += stepInterval {
 				f.runStep()
-				admission, err := f.sites[0].holder.GetLease().Admit(f.now)
+				admission, err := f.sites[0].holder.GetLease().Admit(f.now, core.DefaultCohort)
 				require.NotErrorIs(t, err, lease.ErrNoLease)
 				if err != nil || admission.IsHeld {
 					pause += stepInterval
@@ -168,13 +169,13 @@ func TestRecoveryWaitsForOneTTLAndEveryRouter(t *testing.T) {
 	f.sites[2].isPartitioned = true
 	f.runFor(5 * time.Second)
 	require.Contains(t, f.getStatus().GetRecovery(), "routers s2-router:")
-	_, err := f.sites[0].holder.GetLease().Admit(f.now)
+	_, err := f.sites[0].holder.GetLease().Admit(f.now, core.DefaultCohort)
 	require.ErrorIs(t, err, lease.ErrNoLease)
 
 	f.execute(`drain_site {name: "s2" drained: true}`)
 	require.Equal(t, "waiting 5s for earlier leases to expire", f.getStatus().GetRecovery())
 	f.runFor(6 * time.Second)
-	admission, err := f.sites[0].holder.GetLease().Admit(f.now)
+	admission, err := f.sites[0].holder.GetLease().Admit(f.now, core.DefaultCohort)
 	require.NoError(t, err)
 	require.EqualValues(t, 3, admission.Epoch)
 }

@@ -37,47 +37,56 @@ const (
 // site. Messages have no delay. Package simulation covers delays and real Raft.
 type fleet struct {
 	*leader.Coordinator
-	t                  *testing.T
-	now                clock.Reading
-	position           consensus.Position
-	uncommitted        []consensus.Entry
+	t            *testing.T
+	now          clock.Reading
+	position     consensus.Position
+	uncommitted  []consensus.Entry
+	stepInterval time.Duration
+	// beforeStep, if set, runs after each advance of the clock.
+	beforeStep         func()
 	hasQuorum          bool
+	loggedBytes        int
 	omitsWorkerReports bool
 	sites              []*site
 }
 
 type site struct {
-	name             core.SiteName
-	holder           *lease.Holder
-	isPartitioned    bool
-	isSingleResident bool
-	streamCount      int64
+	name          core.SiteName
+	holder        *lease.Holder
+	isPartitioned bool
+	streamCount   int64
 	// getTargetState returns the state of the target version on a worker.
-	getTargetState func(workerIndex int, isPreloading bool) controlv1.VersionState
+	getTargetState func(workerIndex int) controlv1.VersionState
+	sampleReport   func() *controlv1.SiteReport
 }
 
-// newFleet returns a fleet that serves v1 at epoch 1, and has v2 registered.
+// newFleet returns a fleet that serves v1 at epoch 1, and has v2 and v3 registered.
 func newFleet(t *testing.T, hasEarlyRelease bool) *fleet {
-	f := &fleet{t: t, now: clock.Reading{Boot: 1e12, Wall: time.Unix(1e9, 0)}, position: consensus.Position{Index: 1}, hasQuorum: true}
+	return newFleetWithLayout(t, hasEarlyRelease, slices.Repeat([]int{workersPerSite}, siteCount), slotsPerWorker)
+}
+
+func newFleetWithLayout(t *testing.T, hasEarlyRelease bool, workerCounts []int, slotCount int) *fleet {
+	f := &fleet{t: t, now: clock.Reading{Boot: 1e12, Wall: time.Unix(1e9, 0)}, position: consensus.Position{Index: 1}, hasQuorum: true, stepInterval: stepInterval}
 	config := leader.DefaultConfig()
 	config.EarlyRelease = hasEarlyRelease
 	f.Coordinator = leader.New(leader.Options{Name: "control", Config: config, Clock: f, Logger: slog.New(slog.DiscardHandler), OnChange: func() {}})
 	members := []core.Member{{Name: "control", Role: core.RoleControl, Site: "s0", Address: "host:1"}}
-	for siteIndex := range siteCount {
+	for siteIndex, workerCount := range workerCounts {
 		s := &site{name: core.SiteName(fmt.Sprintf("s%d", siteIndex))}
 		router := core.Member{Name: core.NodeName(s.name + "-router"), Role: core.RoleRouter, Site: s.name, Address: "host:1"}
 		s.holder = lease.NewHolder(router.Name, s.name, 1, nil)
-		s.setReadyWorkerCount(workersPerSite)
+		s.setReadyWorkerCount(workerCount)
+		s.sampleReport = func() *controlv1.SiteReport { return s.newStaticReport(workerCount) }
 		f.sites, members = append(f.sites, s), append(members, router)
-		for index := range workersPerSite {
-			members = append(members, core.Member{Name: core.NodeName(s.getWorkerName(index)), Role: core.RoleWorker, Site: s.name, Address: "host:1", SlotCount: slotsPerWorker})
+		for index := range workerCount {
+			members = append(members, core.Member{Name: core.NodeName(s.getWorkerName(index)), Role: core.RoleWorker, Site: s.name, Address: "host:1", SlotCount: slotCount})
 		}
 	}
 	snapshot, err := state.EncodeInitialSnapshot(members)
 	require.NoError(t, err)
 	require.NoError(t, f.RestoreSnapshot(consensus.Entry{Position: f.position, Data: snapshot, AppendedAt: f.now.Boot}))
 	f.electLeader()
-	for _, version := range []string{"v1", "v2"} {
+	for _, version := range []string{"v1", "v2", "v3"} {
 		f.execute(fmt.Sprintf(`register_version {version {name: %q digest: "%.16x" size_bytes: 1000}}`, version, sha256.Sum256([]byte(version))))
 	}
 	f.execute(`start_rollout {version: "v1"}`)
@@ -90,6 +99,7 @@ func (f *fleet) Now() clock.Reading { return f.now }
 
 func (f *fleet) Propose(data []byte) (consensus.Position, error) {
 	f.position.Index++
+	f.loggedBytes += len(data)
 	f.uncommitted = append(f.uncommitted, consensus.Entry{Position: f.position, Data: data, AppendedAt: f.now.Boot})
 	return f.position, nil
 }
@@ -109,7 +119,10 @@ func (f *fleet) commitEntries() {
 }
 
 func (f *fleet) runStep() {
-	f.now = clock.Reading{Boot: f.now.Boot.Add(stepInterval), Wall: f.now.Wall.Add(stepInterval)}
+	f.now = clock.Reading{Boot: f.now.Boot.Add(f.stepInterval), Wall: f.now.Wall.Add(f.stepInterval)}
+	if f.beforeStep != nil {
+		f.beforeStep()
+	}
 	for _, s := range f.sites {
 		if s.isPartitioned {
 			continue
@@ -128,7 +141,7 @@ func (f *fleet) runStep() {
 }
 
 func (f *fleet) runFor(duration time.Duration) {
-	for range duration / stepInterval {
+	for range duration / f.stepInterval {
 		f.runStep()
 	}
 }
@@ -136,9 +149,14 @@ func (f *fleet) runFor(duration time.Duration) {
 // runUntilState returns the time until the latest rollout has state.
 func (f *fleet) runUntilState(state string) time.Duration {
 	f.t.Helper()
+	return f.runUntil(func(rollout *controlv1.Rollout) bool { return controlapi.FormatEnum(rollout.GetState()) == state })
+}
+
+func (f *fleet) runUntil(condition func(latest *controlv1.Rollout) bool) time.Duration {
+	f.t.Helper()
 	start := f.now.Boot
-	for f.getRolloutState() != state {
-		require.Less(f.t, f.now.Boot.Sub(start), 2*time.Minute, "the rollout is not %s: %v", state, f.getStatus().GetRollout())
+	for rollout := f.getStatus().GetRollout(); !condition(rollout); rollout = f.getStatus().GetRollout() {
+		require.Less(f.t, f.now.Boot.Sub(start), 20*time.Minute, "the rollout is %v", rollout)
 		f.runStep()
 	}
 	return f.now.Boot.Sub(start)
@@ -164,7 +182,7 @@ func (f *fleet) getRolloutState() string {
 func (s *site) getWorkerName(index int) string { return fmt.Sprintf("%s-w%d", s.name, index) }
 
 func (s *site) setReadyWorkerCount(count int) {
-	s.getTargetState = func(workerIndex int, _ bool) controlv1.VersionState {
+	s.getTargetState = func(workerIndex int) controlv1.VersionState {
 		if workerIndex < count {
 			return ready
 		}
@@ -172,18 +190,14 @@ func (s *site) setReadyWorkerCount(count int) {
 	}
 }
 
-func (s *site) sampleReport() *controlv1.SiteReport {
+func (s *site) newStaticReport(workerCount int) *controlv1.SiteReport {
 	desired := s.holder.GetDesiredState()
 	report := &controlv1.SiteReport{ActiveStreams: s.streamCount}
-	for index := range workersPerSite {
-		isPreloading := slices.Contains(desired.GetPreloadWorkers(), s.getWorkerName(index))
+	for index := range workerCount {
 		current := &controlv1.WorkerVersion{Digest: desired.GetCurrent().GetDigest(), State: ready}
-		if isPreloading {
-			current.State = verified
-		}
-		target := &controlv1.WorkerVersion{Digest: desired.GetTarget().GetDigest(), State: s.getTargetState(index, isPreloading)}
+		target := &controlv1.WorkerVersion{Digest: desired.GetTarget().GetDigest(), State: s.getTargetState(index)}
 		report.Workers = append(report.Workers, &controlv1.WorkerReport{
-			Name: s.getWorkerName(index), SingleResident: s.isSingleResident, Versions: []*controlv1.WorkerVersion{current, target},
+			Name: s.getWorkerName(index), Versions: []*controlv1.WorkerVersion{current, target},
 		})
 	}
 	return report

@@ -36,12 +36,20 @@ type leader struct {
 	// persistedLimitIndexes has, by node name, the log index of the TTL limit on its disk.
 	persistedLimitIndexes map[string]uint64
 	records               recordCollection
-	// fence is valid only for fence.epoch, and only if this leader proposed that commit.
+	// fence is valid only for its wave, and only if this leader proposed that commit.
 	fence fence
 	// releaseDeadline is when this leader's attempt at early release is canceled.
 	// It is zero for an attempt of an earlier leader, which is canceled at once.
 	releaseDeadline clock.Instant
 	progress        *rolloutProgress
+
+	// reportCount increases whenever a view in routers changes.
+	reportCount uint64
+	demand      fleetDemand
+	plan        *capacityPlan
+	// assignedAt has, by worker name, when this leader last changed its version.
+	assignedAt                               map[string]clock.Instant
+	reviewedAt, lastAssignmentAt, lastJoinAt clock.Instant
 }
 
 // proposal is an entry and what to do with its outcome.
@@ -78,6 +86,7 @@ func newLeader(coordinator *Coordinator) *leader {
 		Coordinator:           coordinator,
 		electedAt:             coordinator.readClock(),
 		routers:               map[string]*routerView{},
+		assignedAt:            map[string]clock.Instant{},
 		persistedLimitIndexes: map[string]uint64{},
 		records:               recordCollection{isComplete: map[string]bool{}},
 	}

@@ -3,29 +3,31 @@ package leader
 import (
 	"maps"
 
+	"github.com/gulmora/gulmora/internal/control/planner"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// rolloutProgress records when the staging rollout last advanced. It keeps
+// rolloutProgress records when the incoming rollout last advanced. It keeps
 // maxima, so that a worker that restarts repeatedly is not taken for progress.
 type rolloutProgress struct {
 	rolloutID uint64
 	sites     map[string]*siteProgress
 	workers   map[string]workerProgress
 	coveredAt clock.Instant // When live sites last held enough of the fleet.
-	// preloadAdvancedAt is when any site's ready slots last rose, or preloading was last not permitted.
-	preloadAdvancedAt clock.Instant
-	reviewedAt        clock.Instant
-	isStalled         bool
+	// grownAt is when any site's ready slots last rose.
+	grownAt clock.Instant
+	// capacityAdvancedAt is when any worker last advanced, or a commit was last not permitted.
+	capacityAdvancedAt clock.Instant
+	// feasibleAt is when the planner last found no obstacle, or a commit was last not permitted.
+	feasibleAt clock.Instant
+	isStalled  bool
 }
 
 type siteProgress struct {
 	// advancedAt is when a worker last advanced, or the site last did not block the gate.
 	advancedAt clock.Instant
 	readySlots int64
-	// grownAt is when readySlots last rose.
-	grownAt clock.Instant
 }
 
 type workerProgress struct {
@@ -34,13 +36,16 @@ type workerProgress struct {
 }
 
 func newRolloutProgress(rolloutID uint64, now clock.Instant) *rolloutProgress {
-	return &rolloutProgress{rolloutID: rolloutID, sites: map[string]*siteProgress{}, workers: map[string]workerProgress{}, coveredAt: now, preloadAdvancedAt: now}
+	return &rolloutProgress{
+		rolloutID: rolloutID, sites: map[string]*siteProgress{}, workers: map[string]workerProgress{},
+		coveredAt: now, grownAt: now, capacityAdvancedAt: now, feasibleAt: now,
+	}
 }
 
 func (a assessment) getSiteProgress(site string) *siteProgress {
 	progress := a.progress.sites[site]
 	if progress == nil {
-		progress = &siteProgress{advancedAt: a.now, grownAt: a.now}
+		progress = &siteProgress{advancedAt: a.now}
 		a.progress.sites[site] = progress
 	}
 	return progress
@@ -52,7 +57,7 @@ func (a assessment) recordCapacity() {
 		a.progress.coveredAt = a.now
 	}
 	if !a.isCommitPermitted() {
-		a.progress.preloadAdvancedAt = a.now
+		a.progress.capacityAdvancedAt, a.progress.feasibleAt = a.now, a.now
 	}
 	for _, site := range a.gate.Sites {
 		progress := a.getSiteProgress(site.Name)
@@ -60,20 +65,23 @@ func (a assessment) recordCapacity() {
 			progress.advancedAt = a.now
 		}
 		if readySlots := site.Capacity.GetReadySlots(); readySlots > progress.readySlots {
-			progress.readySlots, progress.grownAt, a.progress.preloadAdvancedAt = readySlots, a.now, a.now
+			progress.readySlots, a.progress.grownAt = readySlots, a.now
 		}
 	}
 }
 
 // recordStaging records the progress that the workers' reports show.
 func (a assessment) recordStaging() {
+	if a.isCommitPermitted() && a.getPlan().Obstacle == planner.ObstacleNone {
+		a.progress.feasibleAt = a.now
+	}
 	for _, site := range a.gate.Sites {
 		for _, worker := range a.listSiteWorkers(site.Site, a.now) {
 			before := a.progress.workers[worker.member.GetName()]
 			after := workerProgress{max(before.state, worker.newest.GetState()), max(before.stagedBytes, worker.newest.GetStagedBytes())}
 			if after != before {
 				a.progress.workers[worker.member.GetName()] = after
-				a.getSiteProgress(site.Name).advancedAt = a.now
+				a.getSiteProgress(site.Name).advancedAt, a.progress.capacityAdvancedAt = a.now, a.now
 			}
 		}
 	}

@@ -107,7 +107,7 @@ func (s step) proposeRecordedMembers() {
 // has not reported: it is lost, or it restarted, perhaps on an erased or restored disk.
 func (l *leader) needsWorkerRecords() bool {
 	return l.state.GetRecovery().GetHasRemovedRouter() || slices.ContainsFunc(l.state.ListSites(), func(site state.Site) bool {
-		hasUnknownRouters := len(site.Routers) == 0 && site.WorkerCount > 0
+		hasUnknownRouters := len(site.Routers) == 0 && len(site.Workers) > 0
 		return hasUnknownRouters || slices.ContainsFunc(site.Routers, func(router string) bool { return !l.records.isComplete[router] })
 	})
 }

@@ -20,6 +20,8 @@ const (
 	batchInterval = 200 * time.Millisecond
 	// expiryGracePeriod lets routers find a new leader before it expires anybody.
 	expiryGracePeriod = 2 * lease.RenewalInterval
+	// failoverAllowance lets a new leader cancel an early release before routers refuse the queued requests.
+	failoverAllowance = 2 * time.Second
 )
 
 type queuedRenewal struct {
@@ -68,7 +70,7 @@ func (s step) proposeRenewals() {
 // omitUnusedCapacity halves the size of a renewal whose report cannot pass the gate.
 func (l *leader) omitUnusedCapacity(renewal *controlv1.Renewal) *controlv1.Renewal {
 	capacity := renewal.GetCapacity()
-	if l.state.GetStagingRollout() != nil && controlapi.MeetsGate(capacity.GetVerifiedSlots(), capacity.GetRunningSlots()) {
+	if l.state.GetIncomingRollout() != nil && controlapi.MeetsGate(capacity.GetVerifiedSlots(), capacity.GetRunningSlots()) {
 		return renewal
 	}
 	logged := proto.CloneOf(renewal)
@@ -112,8 +114,9 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.D
 // its request, and not-before from now, which is before it receives the response.
 func (l *leader) newGrant(receivedAt clock.Reading, ttl time.Duration) *controlv1.Grant {
 	grant := &controlv1.Grant{Expiry: durationpb.New(l.config.toLowerBound(ttl))}
+	grant.PauseTimeout = durationpb.New(l.config.EarlyReleaseTimeout + failoverAllowance)
 	desired := l.state.GetDesiredState()
-	if !controlapi.IsCutoverPending(desired) {
+	if !controlapi.IsWavePending(desired) {
 		return grant
 	}
 	fenceTime, isExact := l.getFence()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/state"
-	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -15,7 +14,7 @@ import (
 // and are not on the path to a commit.
 const reviewInterval = 250 * time.Millisecond
 
-// assessment is the leader's view of the staging rollout at one instant.
+// assessment is the leader's view of the incoming rollout at one instant. rollout is nil if there is none.
 type assessment struct {
 	*leader
 	now     clock.Instant
@@ -23,32 +22,47 @@ type assessment struct {
 	gate    state.Gate
 }
 
-// assessRollout requires a staging rollout.
 func (l *leader) assessRollout(now clock.Instant) assessment {
-	rollout := l.state.GetStagingRollout()
+	rollout := l.state.GetIncomingRollout()
 	if l.progress == nil || l.progress.rolloutID != rollout.GetId() {
 		l.progress = newRolloutProgress(rollout.GetId(), now)
+		clear(l.assignedAt)
 	}
 	return assessment{leader: l, now: now, rollout: rollout, gate: l.state.EvaluateGate(l.getOldestFreshIndex(now), l.getLatestRenewal)}
 }
 
 func (s step) advanceRollout() {
-	if s.state.GetStagingRollout() == nil || isPending(s.leader, (*controlv1.Entry).GetCommit) {
+	isReviewDue := s.now.Sub(s.reviewedAt) >= reviewInterval
+	if isReviewDue {
+		s.reviewedAt = s.now
+		s.sampleDemand(s.now)
+		s.proposeJoins()
+	}
+	isIdle := s.state.GetIncomingRollout() == nil && len(s.state.GetDesiredState().GetAssignments()) == 0
+	// A plan is valid only for the assignments and cohorts from which it was computed.
+	if isIdle || isPending(s.leader, (*controlv1.Entry).GetCommit) || isPending(s.leader, (*controlv1.Entry).GetAssignWorkers) {
 		return
 	}
 	a := s.assessRollout(s.now)
 	a.recordCapacity()
-	if a.isCommitPermitted() && len(a.listCapacityBlockers()) == 0 {
-		s.proposeCommit(a.rollout)
-	} else if s.now.Sub(s.progress.reviewedAt) >= reviewInterval {
-		s.progress.reviewedAt = s.now
+	if a.isCommitPermitted() {
+		if deferred, isDue := a.selectWave(); isDue {
+			s.proposeAssignments(a.getPlan(), true)
+			s.proposeCommit(a.rollout, deferred)
+			return
+		}
+	}
+	if s.now.Sub(s.lastAssignmentAt) >= minAssignmentInterval && (isReviewDue || a.gate.Passes()) {
+		s.proposeAssignments(a.getPlan(), false)
+	}
+	if isReviewDue && a.rollout != nil {
 		s.reviewRollout(a)
 	}
 }
 
 // isCommitPermitted reports whether only the load can still delay the commit.
 func (a assessment) isCommitPermitted() bool {
-	return a.gate.Passes() && !a.rollout.GetOptions().GetStageOnly() && !controlapi.IsCutoverPending(a.state.GetDesiredState())
+	return a.gate.Passes() && a.state.CheckWave() == nil
 }
 
 func (a assessment) getDeadline() time.Duration {
@@ -56,7 +70,7 @@ func (a assessment) getDeadline() time.Duration {
 }
 
 func (a assessment) hasDeadlinePassed() bool {
-	return a.now.Sub(a.rolloutAppendedAt) >= a.getDeadline()
+	return a.rollout.GetEpoch() == 0 && a.now.Sub(a.rolloutAppendedAt) >= a.getDeadline()
 }
 
 func (s step) reviewRollout(a assessment) {
@@ -68,12 +82,9 @@ func (s step) reviewRollout(a assessment) {
 	}
 	s.progress.isStalled = isStalled
 
-	switch {
 	// A stage-only rollout may wait for its promotion indefinitely.
-	case a.hasDeadlinePassed() && (isStalled || !a.rollout.GetOptions().GetStageOnly()):
+	if a.hasDeadlinePassed() && (isStalled || !a.rollout.GetOptions().GetStageOnly()) {
 		s.proposeAbort(a.rollout, fmt.Sprintf("the deadline of %v passed: %s", a.getDeadline(), described.GetReason()))
-	case a.isLoadAware() && !controlapi.IsCutoverPending(s.state.GetDesiredState()):
-		s.proposePreload(a)
 	}
 }
 

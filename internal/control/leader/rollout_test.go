@@ -57,7 +57,7 @@ func TestAbortAtShortDeadlineNamesWorkers(t *testing.T) {
 
 func TestStallOnLoadingWorkersAdvisesWaiting(t *testing.T) {
 	f := newFleet(t, true)
-	f.sites[1].getTargetState = func(int, bool) controlv1.VersionState { return verified }
+	f.sites[1].getTargetState = func(int) controlv1.VersionState { return verified }
 	f.execute(startV2)
 	f.runUntilState("stalled")
 	require.Contains(t, f.getStatus().GetRollout().GetReason(), "wait for older streams")
@@ -101,95 +101,6 @@ func TestLoadAwareGate(t *testing.T) {
 			f.execute(test.command)
 			requireAbout(t, test.expectedWait, f.runUntilState("active"))
 		})
-	}
-}
-
-// newSingleResidentFleet returns a fleet whose preloading workers have *preloadState.
-func newSingleResidentFleet(t *testing.T, utilizationPercent int64, preloadState *controlv1.VersionState) *fleet {
-	f := newFleet(t, true)
-	f.setUtilization(utilizationPercent)
-	for _, s := range f.sites {
-		s.isSingleResident = true
-		hasFailed := map[int]bool{}
-		s.getTargetState = func(workerIndex int, isPreloading bool) controlv1.VersionState {
-			if !isPreloading && !hasFailed[workerIndex] {
-				return verified
-			}
-			hasFailed[workerIndex] = *preloadState == failed
-			return *preloadState
-		}
-	}
-	return f
-}
-
-func (f *fleet) setUtilization(percent int64) {
-	for _, s := range f.sites {
-		s.streamCount = workersPerSite * slotsPerWorker * percent / 100
-	}
-}
-
-func (f *fleet) listPreloadWorkers() []string {
-	return f.GetState().GetDesiredState().GetPreloadWorkers()
-}
-
-func TestSingleResidentFleetPreloadsHalfBeforeCommit(t *testing.T) {
-	preloadState := verified
-	f := newSingleResidentFleet(t, 40, &preloadState)
-	f.execute(startV2)
-	f.runFor(10 * time.Second)
-	require.Equal(t, "staging", f.getRolloutState())
-	require.Len(t, f.listPreloadWorkers(), 10)
-	for _, s := range f.sites {
-		require.InDelta(t, 2.5, len(s.holder.GetDesiredState().GetPreloadWorkers()), 0.5)
-	}
-	preloadState = ready
-	requireAbout(t, 0, f.runUntilState("active"))
-	require.Empty(t, f.listPreloadWorkers())
-}
-
-func TestSingleResidentFleetStallsAboveWhatFits(t *testing.T) {
-	preloadState := verified
-	f := newSingleResidentFleet(t, 60, &preloadState)
-	f.execute(startV2)
-	f.runUntilState("stalled")
-	require.Contains(t, f.getStatus().GetRollout().GetReason(), "--accept-shedding")
-	require.Empty(t, f.listPreloadWorkers())
-
-	f.execute("promote_rollout {accept_shedding: true}")
-	f.runFor(2 * time.Second)
-	require.Len(t, f.listPreloadWorkers(), 6)
-	preloadState = ready
-	f.runUntilState("active")
-}
-
-func TestNewLeaderDoesNotSkipPreload(t *testing.T) {
-	f := newSingleResidentFleet(t, 40, new(verified))
-	f.execute(`undo_rollout {version: "v2"}`)
-	f.electLeader()
-	f.omitsWorkerReports = true
-	f.runFor(3 * time.Second)
-	require.Equal(t, "staging", f.getRolloutState())
-}
-
-func TestPreloadEndsWhenLoadNeedsTheWorkers(t *testing.T) {
-	f := newSingleResidentFleet(t, 40, new(verified))
-	f.execute(startV2)
-	for _, step := range []struct {
-		utilizationPercent  int64
-		expectedWorkerCount int
-	}{{40, 10}, {48, 10}, {55, 0}, {48, 0}, {30, 10}} {
-		f.setUtilization(step.utilizationPercent)
-		f.runFor(3 * time.Second)
-		require.Len(t, f.listPreloadWorkers(), step.expectedWorkerCount, "at %d%%", step.utilizationPercent)
-	}
-}
-
-func TestVersionThatFailsToPreloadNeverCommits(t *testing.T) {
-	for _, utilizationPercent := range []int64{0, 40, 70} {
-		f := newSingleResidentFleet(t, utilizationPercent, new(failed))
-		f.execute(`start_rollout {version: "v2" options {accept_shedding: true}}`)
-		f.runUntilState("stalled")
-		require.Empty(t, f.listPreloadWorkers())
 	}
 }
 

@@ -18,8 +18,9 @@ type routerView struct {
 	report     *controlv1.SiteReport
 	roundTrip  time.Duration
 	// workers can be from an earlier request than report.
-	workers     []*controlv1.WorkerReport
-	workersHash uint64
+	workers           []*controlv1.WorkerReport
+	workersHash       uint64
+	workersReceivedAt clock.Instant
 }
 
 // siteWorker is a registered worker that a router has heard from.
@@ -41,10 +42,11 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 	if renewal.GetIncarnation() == view.renewal.GetIncarnation() && renewal.GetSequence() <= view.renewal.GetSequence() {
 		return
 	}
+	l.reportCount++
 	view.renewal, view.receivedAt, view.report = renewal, queued.receivedAt.Boot, queued.request.GetReport()
 	view.roundTrip = queued.request.GetRoundTrip().AsDuration()
 	if hash := queued.request.GetWorkersHash(); hash != 0 {
-		view.workers, view.workersHash = view.report.GetWorkers(), hash
+		view.workers, view.workersHash, view.workersReceivedAt = view.report.GetWorkers(), hash, view.receivedAt
 	}
 }
 
@@ -84,12 +86,12 @@ func (l *leader) getLongestRoundTrip(now clock.Instant) time.Duration {
 }
 
 // getSiteView returns the view of the site's running router that reaches the
-// most workers, or an empty view.
+// most workers and reported them last, or an empty view.
 func (l *leader) getSiteView(site state.Site, now clock.Instant) *routerView {
 	best := &routerView{}
 	for _, router := range site.Routers {
 		view := l.findRunningView(router, now)
-		if view != nil && cmp.Or(cmp.Compare(len(view.workers), len(best.workers)), cmp.Compare(view.receivedAt, best.receivedAt)) >= 0 {
+		if view != nil && cmp.Or(cmp.Compare(len(view.workers), len(best.workers)), cmp.Compare(view.workersReceivedAt, best.workersReceivedAt)) >= 0 {
 			best = view
 		}
 	}

@@ -27,7 +27,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 	if request.GetRolloutId() > c.state.GetLatestRollout().GetId() {
 		return nil, fmt.Errorf("rollout %d is newer than the history of %s", request.GetRolloutId(), c.options.Name)
 	}
-	rollout := c.state.FindRollout(cmp.Or(request.GetRolloutId(), c.state.GetLatestRollout().GetId()))
+	rollout := c.state.FindRollout(cmp.Or(request.GetRolloutId(), cmp.Or(c.state.GetStagingRollout(), c.state.GetUnfinishedRollout(), c.state.GetLatestRollout()).GetId()))
 	if rollout == nil && request.GetRolloutId() != 0 {
 		return nil, RejectionError{fmt.Errorf("rollout %d is not in the history", request.GetRolloutId())}
 	}
@@ -78,12 +78,18 @@ func (c *Coordinator) GetHistory() ([]*controlv1.Rollout, error) {
 }
 
 func (l *leader) copyRollout(rollout *controlv1.Rollout, now clock.Instant) *controlv1.Rollout {
-	if rollout != nil && rollout == l.state.GetStagingRollout() {
+	if rollout != nil && rollout == l.state.GetIncomingRollout() {
 		return l.assessRollout(now).describeRollout()
 	}
 	copied := proto.CloneOf(rollout)
 	if copied.GetState() == controlv1.RolloutState_ROLLOUT_STATE_COMMITTED {
 		l.explainCutover(copied, now)
+	} else if copied.GetState() == controlv1.RolloutState_ROLLOUT_STATE_STAGING {
+		copied.Reason = fmt.Sprintf("waiting for the rollout of %s to end", l.state.GetDesiredState().GetCurrent().GetName())
+		if earlier := l.copyRollout(l.state.GetIncomingRollout(), now); earlier.GetState() == controlv1.RolloutState_ROLLOUT_STATE_STALLED {
+			copied.State, copied.BlockingSites = earlier.GetState(), earlier.GetBlockingSites()
+			copied.Reason += "; commands apply to it after `gulmora rollout abort`: " + earlier.GetReason()
+		}
 	}
 	return copied
 }
@@ -121,8 +127,8 @@ func (l *leader) newSiteStatus(site state.Site, workers []siteWorker, now clock.
 		VerifiedSlots:      capacity.GetVerifiedSlots(),
 		ReadySlots:         capacity.GetReadySlots(),
 		ActiveStreams:      view.report.GetActiveStreams(),
-		TotalBytes:         site.WorkerCount * newest.GetSizeBytes(),
-		WorkerCount:        site.WorkerCount,
+		TotalBytes:         int64(len(site.Workers)) * newest.GetSizeBytes(),
+		WorkerCount:        int64(len(site.Workers)),
 		RunningWorkerCount: int64(len(workers)),
 		ReceivedBytes:      view.report.GetReceivedBytes(),
 	}

@@ -29,12 +29,18 @@ type checkedApplication struct {
 	// restored. Entries that apply meanwhile may be uncommitted.
 	isOverridden        bool
 	leadershipChangedAt clock.Instant
+	// renewals has each router's newest renewal since leadershipChangedAt.
+	renewals map[string]receivedRenewal
 }
 
 // Apply implements consensus.Application.
 func (a *checkedApplication) Apply(entry consensus.Entry) error {
 	before := a.GetState().GetDesiredState()
-	previousEpoch, previousPhase := before.GetEpoch(), before.GetPhase()
+	previousEpoch, previousWaveIndex, previousPhase := before.GetEpoch(), before.GetWaveIndex(), before.GetPhase()
+	var residents []string
+	if entry.Index > a.node.world.checker.highestIndex {
+		residents = a.node.world.listResidentVersions(before)
+	}
 	if err := a.Coordinator.Apply(entry); err != nil || a.isOverridden {
 		return err
 	}
@@ -47,7 +53,13 @@ func (a *checkedApplication) Apply(entry consensus.Entry) error {
 	w.checker.checkLiveSet(a.GetState())
 	after := a.GetState().GetDesiredState()
 	if after.GetEpoch() != previousEpoch {
-		w.checker.checkCommit(a.GetState(), a.cursor.Generation, entry.Position)
+		w.checker.checkCommit(a.GetState(), a.cursor.Generation)
+	}
+	if (after.GetEpoch() != previousEpoch || after.GetWaveIndex() != previousWaveIndex) && controlapi.IsWavePending(after) {
+		w.checker.checkWave(a.GetState(), entry.Position)
+	}
+	if after.GetLogIndex() == entry.Index {
+		w.checker.checkAssignedCapacity(a.GetState(), residents, w.checker.proposals[entry.Position])
 	}
 	if after.GetPhase() != previousPhase {
 		w.recordEvent("cutover: " + controlapi.FormatEnum(previousPhase) + " to " + controlapi.FormatEnum(after.GetPhase()))
@@ -87,6 +99,7 @@ func (a *checkedApplication) RestoreSnapshot(snapshot consensus.Entry) error {
 // SetLeadership implements consensus.Application.
 func (a *checkedApplication) SetLeadership(leadership consensus.Leadership) {
 	a.node.leadership, a.leadershipChangedAt = leadership, a.node.Now().Boot
+	a.renewals = map[string]receivedRenewal{}
 	if leadership.Leader == a.node.Name {
 		a.node.world.checker.checkLeader(a.node, a.cursor.Generation, leadership.Term)
 	}
@@ -100,7 +113,7 @@ func (a *checkedApplication) Advance(consensus.Log) { a.Coordinator.Advance(a) }
 func (a *checkedApplication) Propose(data []byte) (consensus.Position, error) {
 	position, err := a.node.replica.Propose(data)
 	if err == nil {
-		a.node.world.checker.checkProposal(position, data, a.node.Now().Boot.Sub(a.leadershipChangedAt))
+		a.node.world.checker.checkProposal(position, proposalRecord{data, a.node.world.now, a.countReportedStreams()}, a.node.Now().Boot.Sub(a.leadershipChangedAt))
 	}
 	return position, err
 }

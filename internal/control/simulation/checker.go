@@ -30,7 +30,9 @@ type checker struct {
 
 	committedEpoch core.Epoch
 	// visibleEpoch is the highest epoch whose first byte a router can have sent.
-	visibleEpoch    core.Epoch
+	visibleEpoch core.Epoch
+	// cohortEpochs is visibleEpoch for each cohort.
+	cohortEpochs    [clientCohortCount]core.Epoch
 	visibleVersions map[core.Epoch]core.VersionName
 
 	rolloutIDsByKey map[generationKey[string]]uint64
@@ -95,29 +97,31 @@ func (c *checker) checkLeader(node *controlNode, generation, term uint64) {
 
 // checkAdmission returns what admitter would admit now. A paused router counts,
 // because its pause could end at any instant.
-func (c *checker) checkAdmission(admitter *router) (admission lease.Admission, isAdmitted bool) {
+func (c *checker) checkAdmission(admitter *router, cohort core.Cohort) (admission lease.Admission, isAdmitted bool) {
 	if admitter.holder == nil {
 		return admission, false
 	}
-	admission, err := admitter.holder.GetLease().Admit(admitter.Now())
-	if err == nil && admission.Epoch < c.visibleEpoch {
-		reportViolation(InvariantEpochOrder, "%s admits epoch %d after a client saw epoch %d", admitter.Name, admission.Epoch, c.visibleEpoch)
+	admission, err := admitter.holder.GetLease().Admit(admitter.Now(), cohort)
+	if err == nil && admission.Epoch < c.cohortEpochs[cohort] {
+		reportViolation(InvariantEpochOrder, "%s admits epoch %d after a client of cohort %d saw epoch %d", admitter.Name, admission.Epoch, cohort, c.cohortEpochs[cohort])
 	}
 	return admission, err == nil
 }
 
-func (c *checker) checkFirstByte(sender *router, admission lease.Admission) {
+func (c *checker) checkFirstByte(sender *router, cohort core.Cohort, admission lease.Admission) {
 	first, isNew := recordOnce(c.visibleVersions, admission.Epoch, admission.Version)
 	if first != admission.Version {
 		reportViolation(InvariantUniqueEpoch, "%s serves %s as epoch %d, which was %s", sender.Name, admission.Version, admission.Epoch, first)
 	}
-	if !isNew {
+	if isNew {
+		c.world.recordEvent("epoch visible", "epoch", admission.Epoch, "node", sender.Name)
+	}
+	if admission.Epoch <= c.cohortEpochs[cohort] {
 		return
 	}
-	c.world.recordEvent("epoch visible", "epoch", admission.Epoch, "node", sender.Name)
-	c.visibleEpoch = max(c.visibleEpoch, admission.Epoch)
+	c.visibleEpoch, c.cohortEpochs[cohort] = max(c.visibleEpoch, admission.Epoch), admission.Epoch
 	for _, other := range c.world.routers {
-		c.checkAdmission(other)
+		c.checkAdmission(other, cohort)
 	}
 }
 
@@ -134,8 +138,8 @@ func (c *checker) checkLiveSet(state *state.State) {
 	}
 }
 
-// checkCommit requires that the entry at position has just changed the epoch of state.
-func (c *checker) checkCommit(state *state.State, generation uint64, position consensus.Position) {
+// checkCommit requires that an entry has just changed the epoch of state.
+func (c *checker) checkCommit(state *state.State, generation uint64) {
 	rollout, committed := state.GetLatestRollout(), core.Epoch(state.GetDesiredState().GetEpoch())
 	c.world.recordEvent("commit: "+controlapi.FormatEnum(rollout.GetKind()), "epoch", committed)
 	c.committedEpoch = max(c.committedEpoch, committed)
@@ -146,14 +150,29 @@ func (c *checker) checkCommit(state *state.State, generation uint64, position co
 		reportViolation(InvariantCommands, "rollout %d is committed without a promotion", rollout.GetId())
 	}
 	c.checkRolloutOutcome(generation, rollout, false)
-	if rollout.GetKind() != controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY {
-		c.checkGate(state.GetDesiredState(), c.proposals[position].proposedAt)
+}
+
+// checkWave requires that the entry at position has just committed a wave.
+func (c *checker) checkWave(state *state.State, position consensus.Position) {
+	desired := state.GetDesiredState()
+	c.checkGate(desired, c.proposals[position].proposedAt)
+	c.checkLoadedCapacity(state, c.proposals[position])
+	switch groupCount := len(desired.GetLaggingGroups()); {
+	case desired.GetWaveIndex() > 0:
+		c.world.recordEvent("wave: later", "epoch", desired.GetEpoch())
+	case groupCount > 1:
+		c.world.recordEvent("wave: interrupting", "epoch", desired.GetEpoch())
 	}
 }
 
-func (c *checker) checkGate(desired *controlv1.DesiredState, proposedAt time.Duration) {
+// getOldestSample returns the earliest time that a report which is fresh at proposedAt can describe.
+func (c *checker) getOldestSample(proposedAt time.Duration) time.Duration {
 	slowestClockRate := 1 - c.world.parameters.coordinator.MaxClockRateError
-	oldestSample := proposedAt - c.controlFreezeDuration - time.Duration(float64(reportLifetime)/slowestClockRate)
+	return proposedAt - c.controlFreezeDuration - time.Duration(float64(reportLifetime)/slowestClockRate)
+}
+
+func (c *checker) checkGate(desired *controlv1.DesiredState, proposedAt time.Duration) {
+	oldestSample := c.getOldestSample(proposedAt)
 	version := desired.GetCurrent().GetName()
 	undrainedCount, verifiedCount := 0, 0
 	for _, checked := range c.world.sites {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -13,7 +14,7 @@ const convergenceCheckInterval = 500 * time.Millisecond
 // convergeFleet checks InvariantLiveness. The only override is the one that a
 // quorumLoss is due, so the group must recover from every other fault by itself.
 func (w *world) convergeFleet() {
-	w.parameters.messageFaultRate = 0
+	w.parameters.messageFaultRate, w.parameters.siteStreamCount = 0, 0
 	for obstacle := w.findObstacle(); obstacle != ""; obstacle = w.findObstacle() {
 		if w.now > faultDuration+convergenceTimeout {
 			reportViolation(InvariantLiveness, "%s", obstacle)
@@ -37,8 +38,10 @@ func (w *world) findObstacle() string {
 		}
 	}
 	for _, checked := range w.routers {
-		if admission, _ := w.checker.checkAdmission(checked); string(admission.Version) != finalVersion.GetName() || admission.IsHeld {
-			return fmt.Sprintf("%s does not serve the final version: its admission is %+v", checked.Name, admission)
+		for cohort := range core.Cohort(clientCohortCount) {
+			if admission, _ := w.checker.checkAdmission(checked, cohort); string(admission.Version) != finalVersion.GetName() || admission.IsHeld {
+				return fmt.Sprintf("%s does not serve the final version to cohort %d: its admission is %+v", checked.Name, cohort, admission)
+			}
 		}
 	}
 	return ""

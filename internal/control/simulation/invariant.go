@@ -7,7 +7,7 @@ type Invariant string
 
 const (
 	// InvariantEpochOrder requires that no router can admit a request below an
-	// epoch whose first byte any router can have sent.
+	// epoch whose first byte any router can have sent to the same cohort.
 	InvariantEpochOrder Invariant = "epoch order"
 	// InvariantUniqueEpoch requires that an epoch which clients can see has one
 	// version and is not committed again, across overrides and restores too.
@@ -16,6 +16,10 @@ const (
 	// each site with a lease had 70% of its slots verified, and that such sites
 	// hold half of the undrained slots.
 	InvariantCommitGate Invariant = "commit gate"
+	// InvariantAvailability requires that no wave moves more load to a version than its
+	// loaded workers carry, that no entry takes a worker from a version that needs it,
+	// unless the operator accepted either, and that at most two versions admit requests.
+	InvariantAvailability Invariant = "availability"
 	// InvariantLiveSet requires that a router with a lease is in the replicated live set.
 	InvariantLiveSet Invariant = "live set"
 	// InvariantCommands requires that a retried command has one result, and that no

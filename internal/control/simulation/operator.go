@@ -71,12 +71,14 @@ func (o *operator) drawCommand() *controlv1.Command {
 	version := chooseOne(w.random, modelVersions[1:]...).GetName()
 	switch draw := w.random.Float64(); {
 	case draw < 0.45:
-		return newStartCommand(version, &controlv1.RolloutOptions{StageOnly: w.drawBoolean(0.25), Urgent: w.drawBoolean(0.5)})
+		return newStartCommand(version, &controlv1.RolloutOptions{
+			StageOnly: w.drawBoolean(0.25), Urgent: w.drawBoolean(0.25), AcceptShedding: w.drawBoolean(0.1), CanaryShare: new(chooseOne(w.random, 0, 0.01)),
+		})
 	case draw < 0.7:
 		undo := &controlv1.UndoRollout{Version: chooseOne(w.random, "", version)}
 		return &controlv1.Command{Operation: &controlv1.Command_UndoRollout{UndoRollout: undo}}
 	case draw < 0.92:
-		return &controlv1.Command{Operation: &controlv1.Command_PromoteRollout{PromoteRollout: &controlv1.PromoteRollout{}}}
+		return &controlv1.Command{Operation: &controlv1.Command_PromoteRollout{PromoteRollout: &controlv1.PromoteRollout{Urgent: w.drawBoolean(0.1)}}}
 	default:
 		return newAbortCommand()
 	}

@@ -15,6 +15,11 @@ type parameters struct {
 	coordinator             leader.Config
 	raft                    consensus.Config
 
+	// siteStreamCount is each site's constant load.
+	siteStreamCount int
+	// singleResidentRate is the probability that a worker holds only one version.
+	singleResidentRate float64
+
 	// Each pair of machines has a round trip in this range.
 	minRoundTrip, maxRoundTrip time.Duration
 	// maxJitter is the largest random addition to a message's delay. It reorders messages.
@@ -41,6 +46,7 @@ func drawParameters(random *rand.Rand) parameters {
 		meanFaultInterval: chooseOne(random, time.Second, 3*time.Second, 8*time.Second),
 		triggerRate:       chooseOne(random, 0, 0.2, 0.6),
 	}
+	drawn.siteStreamCount, drawn.singleResidentRate = chooseOne(random, 0, 20, 40, 50), chooseOne(random, 0, 0.1, 1, 1)
 	drawn.minRoundTrip = drawn.maxRoundTrip * 80 / 250
 	drawn.maxJitter = chooseOne(random, 0, drawn.maxRoundTrip/10, drawn.maxRoundTrip)
 	drawn.coordinator.LeaseTTL = chooseOne(random, 2*time.Second, 5*time.Second, 10*time.Second, 15*time.Second)

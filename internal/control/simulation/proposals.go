@@ -15,12 +15,14 @@ const expiryGracePeriod = 2 * time.Second
 type proposalRecord struct {
 	data       []byte
 	proposedAt time.Duration
+	// cohortStreamCount is the load of each cohort that routers had reported to the proposer.
+	cohortStreamCount int
 }
 
 // checkProposal records an entry that its proposer appended after leading for tenure.
-func (c *checker) checkProposal(position consensus.Position, data []byte, tenure time.Duration) {
-	c.proposals[position] = proposalRecord{data, c.world.now}
-	if tenure < expiryGracePeriod && decodeEntry(data).GetExpireLease() != nil {
+func (c *checker) checkProposal(position consensus.Position, record proposalRecord, tenure time.Duration) {
+	c.proposals[position] = record
+	if tenure < expiryGracePeriod && decodeEntry(record.data).GetExpireLease() != nil {
 		reportViolation(InvariantExpiryGrace, "the leader of term %d proposes an expiry after %v", position.Term, tenure)
 	}
 }

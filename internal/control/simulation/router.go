@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
 )
@@ -27,8 +29,8 @@ type router struct {
 	delaysRelease bool
 
 	holder *lease.Holder // Nil while the process is down.
-	// heldAdmissions has one request for each epoch whose first byte is held.
-	heldAdmissions []lease.Admission
+	// heldAdmissions has one request for each cohort and epoch whose first byte is held.
+	heldAdmissions [clientCohortCount][]lease.Admission
 	probeCount     int
 }
 
@@ -37,7 +39,10 @@ func (r *router) start() {
 	r.handlePoll()
 }
 
-func (r *router) discardState() { r.holder, r.heldAdmissions = nil, nil }
+func (r *router) discardState() {
+	r.holder = nil
+	clear(r.heldAdmissions[:])
+}
 
 func (r *router) handlePoll() {
 	r.setTimer(routerPollInterval, r.handlePoll)
@@ -46,7 +51,8 @@ func (r *router) handlePoll() {
 }
 
 func (r *router) sampleReport() *controlv1.SiteReport {
-	report := &controlv1.SiteReport{}
+	cohortStreamCount := uint32(r.world.parameters.siteStreamCount / len(r.site.routers) / clientCohortCount)
+	report := &controlv1.SiteReport{Load: &controlv1.LoadReport{CohortStreamCounts: slices.Repeat([]uint32{cohortStreamCount}, clientCohortCount)}}
 	for _, reported := range r.site.workers {
 		if r.isConnectedTo(reported) {
 			report.Workers = append(report.Workers, reported.report)
@@ -119,20 +125,23 @@ func (r *router) publishLease() {
 // learns the earliest moment at which any client can see an epoch.
 func (r *router) probeLease() {
 	current, now := r.holder.GetLease(), r.Now()
-	admissions := r.heldAdmissions
-	if admission, isAdmitted := r.world.checker.checkAdmission(r); isAdmitted && (len(admissions) == 0 || admissions[len(admissions)-1].Epoch != admission.Epoch) {
-		admissions = append(admissions, admission)
-	}
-	r.heldAdmissions = nil
 	r.probeCount++
-	for _, admission := range admissions {
-		if holdDuration := current.GetHoldDuration(now, admission.Epoch); holdDuration > 0 {
-			r.heldAdmissions = append(r.heldAdmissions, admission)
-			r.scheduleProbe(holdDuration)
-		} else {
-			r.world.checker.checkFirstByte(r, admission)
+	var holdDuration time.Duration
+	for cohort := range core.Cohort(clientCohortCount) {
+		admissions := r.heldAdmissions[cohort]
+		if admission, isAdmitted := r.world.checker.checkAdmission(r, cohort); isAdmitted && (len(admissions) == 0 || admissions[len(admissions)-1].Epoch != admission.Epoch) {
+			admissions = append(admissions, admission)
+		}
+		r.heldAdmissions[cohort] = admissions[:0]
+		for _, admission := range admissions {
+			if duration := current.GetHoldDuration(now, cohort, admission.Epoch); duration > 0 {
+				r.heldAdmissions[cohort], holdDuration = append(r.heldAdmissions[cohort], admission), duration
+			} else {
+				r.world.checker.checkFirstByte(r, cohort, admission)
+			}
 		}
 	}
+	r.scheduleProbe(holdDuration)
 	r.scheduleProbe(current.GetPauseDuration(now))
 }
 

@@ -74,7 +74,7 @@ func requireCoverage(t *testing.T, total Statistics) {
 	names := []string{
 		"commit: rollout", "commit: rollback", "commit: recovery", "override", "restore from backup", "control node recovered",
 		"cutover: scheduled to active", "cutover: releasing to active", "cutover: release_canceled to active",
-		"cutover: released in a later attempt",
+		"cutover: released in a later attempt", "wave: later", "wave: interrupting",
 	}
 	for _, kind := range listFaultKinds() {
 		names = append(names, "fault: "+kind.name)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -32,6 +33,8 @@ type worker struct {
 	// advanceRate is the probability that a version advances in one stagingInterval.
 	advanceRate float64
 	downUntil   time.Duration
+	// loadedAt is, by version name, when the worker last had that version ready.
+	loadedAt map[string]time.Duration
 	// report is replaced, never modified.
 	report *controlv1.WorkerReport
 }
@@ -46,13 +49,14 @@ func newSite(w *world, name core.SiteName) *site {
 		added.machine = w.addMachine(core.NodeName(fmt.Sprint(name, "-router", index+1)), core.RoleRouter, name, added)
 		created.routers = append(created.routers, added)
 	}
-	for index, slotCount := range chooseOne(w.random, []int{69, 1, 30}, []int{35, 35, 30}, []int{siteSlotCount}) {
+	for index, slotCount := range chooseOne(w.random, []int{69, 1, 30}, []int{35, 35, 30}, []int{20, 20, 20, 20, 20}, []int{siteSlotCount}) {
 		added := &worker{
 			Member:      newMember(core.NodeName(fmt.Sprint(name, "-worker", index+1)), core.RoleWorker, name),
 			advanceRate: chooseOne(w.random, 0.1, 0.6, 1, 1, 1),
+			loadedAt:    map[string]time.Duration{},
 		}
 		added.SlotCount = slotCount
-		added.report = &controlv1.WorkerReport{Name: string(added.Name), SingleResident: w.drawBoolean(0.1)}
+		added.report = &controlv1.WorkerReport{Name: string(added.Name), SingleResident: w.drawBoolean(w.parameters.singleResidentRate)}
 		created.workers = append(created.workers, added)
 	}
 	return created
@@ -90,12 +94,15 @@ func (s *site) advanceWorker(staging *worker) {
 		if s.world.drawBoolean(staging.advanceRate) {
 			state = min(state+1, controlv1.VersionState_VERSION_STATE_READY)
 		}
+		if staging.report.GetSingleResident() && version.GetName() != controlapi.GetResidentVersion(s.desired, staging.Name).GetName() {
+			state = min(state, controlv1.VersionState_VERSION_STATE_VERIFIED)
+		}
 		versions = append(versions, &controlv1.WorkerVersion{Digest: version.GetDigest(), State: state})
 	}
 	staging.setVersions(versions)
 }
 
-// recordVerifiedVersions updates verifiedAt. It must run before any worker loses
+// recordVerifiedVersions updates verifiedAt and loadedAt. It must run before any worker loses
 // a version. It shares no code with the commit gate.
 func (s *site) recordVerifiedVersions() {
 	for _, version := range modelVersions {
@@ -105,8 +112,12 @@ func (s *site) recordVerifiedVersions() {
 			if counted.report.GetSingleResident() {
 				requiredState = controlv1.VersionState_VERSION_STATE_VERIFIED
 			}
-			if counted.getVersionState(version) >= requiredState {
+			state := counted.getVersionState(version)
+			if state >= requiredState {
 				slotCount += counted.SlotCount
+			}
+			if state == controlv1.VersionState_VERSION_STATE_READY {
+				counted.loadedAt[version.GetName()] = s.world.now
 			}
 		}
 		if slotCount >= 70 {

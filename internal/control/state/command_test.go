@@ -122,7 +122,7 @@ func TestRemovedSiteReturnsUndrained(t *testing.T) {
 	require.NoError(t, m.execute(`remove_site {name: "b"}`))
 	require.Len(t, m.ListSites(), 2)
 	require.NoError(t, m.execute(`add_nodes {members {name: "new" role: "worker" site: "b" address: "host:2" slots: 5}}`))
-	require.Equal(t, state.Site{Name: "b", RegisteredSlots: 5, UndrainedSlots: 5, WorkerCount: 1}, m.ListSites()[1])
+	require.Equal(t, state.Site{Name: "b", RegisteredSlots: 5, UndrainedSlots: 5, Workers: []string{"new"}}, m.ListSites()[1])
 }
 
 // invalidCommands maps commands to their errors while v3 is staging after v1 and v2.

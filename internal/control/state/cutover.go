@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,10 +10,11 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// maxReleaseAttemptCount limits how often one cutover pauses admission.
+// maxReleaseAttemptCount limits how often one wave pauses admission.
 const maxReleaseAttemptCount = 3
 
 // GetNextEpoch returns the epoch that the next commit must name.
@@ -25,8 +27,8 @@ func (s *State) GetFenceDelay() time.Duration { return s.snapshot.GetFenceDelay(
 // IsPreviousEpochReleased reports whether the sender of renewal admits nothing
 // at the previous epoch during the current attempt at early release.
 func (s *State) IsPreviousEpochReleased(renewal *controlv1.Renewal) bool {
-	return renewal.GetRelease() ||
-		(renewal.GetReleasedBelowEpoch() == s.desired.GetEpoch() && renewal.GetReleaseAttempt() == s.desired.GetReleaseAttempt())
+	isForWave := renewal.GetReleasedBelowEpoch() == s.desired.GetEpoch() && renewal.GetReleasedWaveIndex() == s.desired.GetWaveIndex()
+	return renewal.GetRelease() || (isForWave && renewal.GetReleaseAttempt() == s.desired.GetReleaseAttempt())
 }
 
 // GetNextReleaseAttempt returns the attempt that a BeginRelease entry must name, if one can apply.
@@ -39,44 +41,62 @@ func (s *State) GetNextReleaseAttempt() (attempt uint32, isAllowed bool) {
 }
 
 func (t transition) commit(commit *controlv1.Commit) error {
-	rollout, err := t.requireStaging(commit.GetRolloutId())
-	if err != nil {
+	rollout := t.GetIncomingRollout()
+	if rollout == nil || rollout.GetId() != commit.GetRolloutId() {
+		return fmt.Errorf("rollout %d is not staging", commit.GetRolloutId())
+	}
+	if err := t.CheckWave(); err != nil {
 		return err
 	}
-	if rollout.GetOptions().GetStageOnly() {
-		return fmt.Errorf("rollout %d is not promoted", rollout.GetId())
+	if expected := t.NewCommit(); commit.GetEpoch() != expected.GetEpoch() || commit.GetWaveIndex() != expected.GetWaveIndex() {
+		return fmt.Errorf("the commit names epoch %d and wave %d, expected %d and %d", commit.GetEpoch(), commit.GetWaveIndex(), expected.GetEpoch(), expected.GetWaveIndex())
 	}
-	if commit.GetEpoch() != t.GetNextEpoch() {
-		return fmt.Errorf("the commit names epoch %d, expected %d", commit.GetEpoch(), t.GetNextEpoch())
-	}
-	if controlapi.IsCutoverPending(t.desired) {
-		return fmt.Errorf("epoch %d is not active yet", t.desired.GetEpoch())
+	if err := t.checkDeferredCohorts(commit); err != nil {
+		return err
 	}
 	gate := t.EvaluateGate(commit.GetOldestFreshIndex(), (*controlv1.Holder).GetRenewal)
 	if !gate.Passes() {
 		return errors.New("the commit gate does not pass")
 	}
-	rollout.Shares = gate.listShares()
 	t.snapshot.FenceDelay = durationpb.New(t.GetLongestTTL())
-	t.desired.PreviousEpoch, t.desired.Previous = t.desired.GetEpoch(), t.desired.GetCurrent()
-	t.commitVersion(rollout, t.desired.GetTarget())
+	deferred := core.DecodeCohortSet(commit.GetDeferredCohorts())
+	if commit.GetWaveIndex() == 0 {
+		if !deferred.IsEmpty() || controlapi.AreCohortsSplit(t.desired) {
+			t.splitCohorts()
+		}
+		rollout.Shares = gate.listShares()
+		t.desired.PreviousEpoch, t.desired.Previous = t.desired.GetEpoch(), t.desired.GetCurrent()
+		t.commitVersion(rollout, t.desired.GetTarget())
+	}
+	if controlapi.AreCohortsSplit(t.desired) {
+		t.desired.MovingCohorts = controlapi.GetLaggingCohorts(t.desired).Subtract(deferred).Encode()
+	}
+	if t.GetClusterVersion() >= core.ClusterVersion3 {
+		rollout.WaveCount++
+	}
+	t.desired.WaveIndex, t.desired.ReleaseAttempt = commit.GetWaveIndex(), 0
+	t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED)
 	return nil
 }
 
 // commitVersion makes version the next epoch. The rollout's bandwidth limit
 // remains, for the workers that are still fetching.
 func (t transition) commitVersion(rollout *controlv1.Rollout, version *controlv1.Version) {
+	if interrupted := t.GetUnfinishedRollout(); interrupted != nil {
+		interrupted.State, interrupted.Ended = controlv1.RolloutState_ROLLOUT_STATE_ABORTED, t.action
+		interrupted.Reason = cmp.Or(interrupted.GetReason(), fmt.Sprintf("superseded by a %s to %s", controlapi.FormatEnum(rollout.GetKind()), version.GetName()))
+	}
 	epoch := t.GetNextEpoch()
 	t.snapshot.HighestEpoch = epoch
-	t.desired.Epoch, t.desired.Current, t.desired.Target, t.desired.ReleaseAttempt = epoch, version, nil, 0
+	t.desired.Epoch, t.desired.Current, t.desired.Target = epoch, version, nil
+	t.desired.WaveIndex, t.desired.ReleaseAttempt = 0, 0
 	rollout.State, rollout.Epoch, rollout.Committed = controlv1.RolloutState_ROLLOUT_STATE_COMMITTED, epoch, t.action
-	t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED)
 }
 
 // beginRelease discards the releases of earlier attempts, because their senders have resumed admission.
 func (t transition) beginRelease(begin *controlv1.BeginRelease) error {
 	attempt, isAllowed := t.GetNextReleaseAttempt()
-	if !isAllowed || begin.GetEpoch() != t.desired.GetEpoch() || begin.GetAttempt() != attempt {
+	if !isAllowed || begin.GetEpoch() != t.desired.GetEpoch() || begin.GetWaveIndex() != t.desired.GetWaveIndex() || begin.GetAttempt() != attempt {
 		return fmt.Errorf("epoch %d does not allow attempt %d at early release", begin.GetEpoch(), begin.GetAttempt())
 	}
 	t.desired.ReleaseAttempt = attempt
@@ -96,8 +116,8 @@ func (t transition) cancelRelease(cancel *controlv1.CancelRelease) error {
 }
 
 func (t transition) activate(activate *controlv1.Activate) error {
-	if activate.GetEpoch() != t.desired.GetEpoch() || !controlapi.IsCutoverPending(t.desired) {
-		return fmt.Errorf("epoch %d has no pending cutover", activate.GetEpoch())
+	if activate.GetEpoch() != t.desired.GetEpoch() || activate.GetWaveIndex() != t.desired.GetWaveIndex() || !controlapi.IsWavePending(t.desired) {
+		return fmt.Errorf("epoch %d has no pending cutover in wave %d", activate.GetEpoch(), activate.GetWaveIndex())
 	}
 	if activate.GetEarly() {
 		if err := t.requirePhase(activate.GetEpoch(), controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING); err != nil {
@@ -107,16 +127,8 @@ func (t transition) activate(activate *controlv1.Activate) error {
 			return fmt.Errorf("a holder has not released epoch %d", t.desired.GetPreviousEpoch())
 		}
 	}
-	t.endCutover(activate.GetEarly())
+	t.endWave(activate.GetEarly())
 	return nil
-}
-
-func (t transition) endCutover(isEarly bool) {
-	if rollout := t.findCommittedRollout(); rollout != nil {
-		rollout.State, rollout.Ended, rollout.ReleasedEarly = controlv1.RolloutState_ROLLOUT_STATE_ACTIVE, t.action, isEarly
-	}
-	t.desired.PreloadWorkers = nil
-	t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE)
 }
 
 func (s *State) requirePhase(epoch uint64, phase controlv1.CutoverPhase) error {

@@ -8,7 +8,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// Gate is the input of the decision to commit the target version.
+// Gate is the input of the decision to commit a wave.
 type Gate struct {
 	// Sites are the live sites, sorted by name.
 	Sites []SiteGate
@@ -36,7 +36,7 @@ func (g Gate) IsSiteLive(name string) bool {
 // CoversFleet reports whether live sites hold at least half of the undrained slots.
 func (g Gate) CoversFleet() bool { return g.LiveSlots > 0 && 2*g.LiveSlots >= g.FleetSlots }
 
-// Passes reports whether the target may commit.
+// Passes reports whether a wave may commit.
 func (g Gate) Passes() bool {
 	return g.CoversFleet() && !slices.ContainsFunc(g.Sites, func(site SiteGate) bool { return !site.Passes() })
 }
@@ -58,7 +58,7 @@ func (s *State) EvaluateGate(oldestFreshIndex uint64, getRenewal func(*controlv1
 			isLive = true
 			renewal := getRenewal(holder)
 			capacity := renewal.GetCapacity()
-			isFresh := renewal.GetSeenIndex() >= oldestFreshIndex && bytes.Equal(capacity.GetDigest(), s.desired.GetTarget().GetDigest())
+			isFresh := renewal.GetSeenIndex() >= oldestFreshIndex && bytes.Equal(capacity.GetDigest(), controlapi.GetIncomingVersion(s.desired).GetDigest())
 			if isFresh && capacity.GetVerifiedSlots() >= siteGate.Capacity.GetVerifiedSlots() {
 				siteGate.Capacity = capacity
 			}

@@ -24,13 +24,13 @@ const (
 type Site struct {
 	Name      string
 	IsDrained bool
-	// RegisteredSlots includes dead and drained workers.
+	// RegisteredSlots includes dead and drained workers, but no joining ones.
 	RegisteredSlots int64
 	// UndrainedSlots is 0 for a drained site.
-	UndrainedSlots int64
-	WorkerCount    int64
-	// Routers is sorted.
-	Routers []string
+	UndrainedSlots   int64
+	HasJoiningWorker bool
+	// Routers and Workers are sorted.
+	Routers, Workers []string
 }
 
 // ListSites returns the sites, sorted by name.
@@ -44,12 +44,13 @@ func listSites(registry *controlv1.Registry) []Site {
 			sites = slices.Insert(sites, index, Site{Name: member.GetSite(), IsDrained: slices.Contains(registry.GetDrainedSites(), member.GetSite())})
 		}
 		site := &sites[index]
-		site.RegisteredSlots += member.GetSlots()
+		site.RegisteredSlots += controlapi.GetGateSlots(member)
 		if !controlapi.IsDrained(registry, member) {
-			site.UndrainedSlots += member.GetSlots()
+			site.UndrainedSlots += controlapi.GetGateSlots(member)
 		}
 		if hasRole(member, core.RoleWorker) {
-			site.WorkerCount++
+			site.Workers = append(site.Workers, member.GetName())
+			site.HasJoiningWorker = site.HasJoiningWorker || member.GetJoining()
 		}
 		if hasRole(member, core.RoleRouter) {
 			site.Routers = append(site.Routers, member.GetName())
@@ -74,6 +75,7 @@ func (t transition) editRegistry(edit func(*controlv1.Registry) error) error {
 		return errors.New("the fleet must keep at least one control node")
 	}
 	t.recordRouterRemoval(registry)
+	t.markJoiningWorkers(registry)
 	registry.LogIndex = t.index
 	t.recordRemovedNodes(t.desired.GetRegistry(), registry)
 	t.desired.Registry, t.sites = registry, listSites(registry)

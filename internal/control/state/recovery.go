@@ -28,8 +28,8 @@ func (s *State) BeginRecovery(index uint64, action *controlv1.Action) {
 	if t.GetStagingRollout() != nil {
 		t.abortStaging("the control group was overridden or restored")
 	}
-	if controlapi.IsCutoverPending(t.desired) {
-		t.endCutover(false)
+	if controlapi.IsWavePending(t.desired) {
+		t.endWave(false)
 	}
 	recovery := t.snapshot.GetRecovery()
 	if recovery == nil {
@@ -140,11 +140,14 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 	}
 	if record.GetEpoch() != t.desired.GetEpoch() {
 		// Workers have deleted the version that this state calls previous.
-		t.desired.PreviousEpoch, t.desired.Previous = 0, nil
+		t.desired.PreviousEpoch, t.desired.Previous, t.desired.LaggingGroups = 0, nil, nil
 	}
 	rollout := t.appendRollout(version.GetName())
 	rollout.Kind = controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY
+	if controlapi.AreCohortsSplit(t.desired) {
+		t.resumeWaves(rollout)
+	}
 	t.commitVersion(rollout, version)
-	t.endCutover(false)
+	t.endWave(false)
 	return nil
 }

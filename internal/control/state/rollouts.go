@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -39,7 +40,12 @@ func (s *State) FindRollout(id uint64) *controlv1.Rollout {
 
 // findCommittedRollout returns the rollout of the committed epoch, or nil if it has left the history.
 func (s *State) findCommittedRollout() *controlv1.Rollout {
-	return find(s.ListRollouts(), func(rollout *controlv1.Rollout) bool { return rollout.GetEpoch() == s.desired.GetEpoch() })
+	for _, rollout := range slices.Backward(s.ListRollouts()) {
+		if rollout.GetEpoch() != 0 {
+			return rollout
+		}
+	}
+	return nil
 }
 
 func (t transition) startRollout(start *controlv1.StartRollout) (*controlv1.Rollout, error) {
@@ -114,11 +120,22 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 	if err := validateOptions(options); err != nil {
 		return nil, err
 	}
+	current, previous := t.desired.GetCurrent().GetName(), t.desired.GetPrevious().GetName()
+	if kind == controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK && controlapi.AreCohortsSplit(t.desired) &&
+		name != current && name != previous && !IsRollback(t.GetUnfinishedRollout()) {
+		return nil, fmt.Errorf("%s and %s both admit requests, and a third version cannot: run `gulmora rollout undo --to %[1]s`, and then repeat this command", previous, current)
+	}
 	if staging := t.GetStagingRollout(); staging != nil && staging.GetVersion() != name {
 		t.abortStaging("superseded by a rollback to " + name)
 	}
-	if committed := t.findCommittedRollout(); committed != nil && name == t.desired.GetCurrent().GetName() {
+	if committed := t.findCommittedRollout(); committed != nil && name == current {
+		if t.hasWorkLeft() {
+			t.raiseUrgency(committed, options.GetUrgent(), options.GetAcceptShedding())
+		}
 		return committed, nil
+	}
+	if t.hasWorkLeft() && name == previous {
+		kind = controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK
 	}
 	rollout := t.GetStagingRollout()
 	if rollout == nil {
@@ -148,6 +165,12 @@ func mergeRepeatedCommand(rollout *controlv1.Rollout, kind controlv1.RolloutKind
 }
 
 func validateOptions(options *controlv1.RolloutOptions) error {
+	if share := options.GetCanaryShare(); !(share >= 0 && share <= 1) {
+		return fmt.Errorf("canary_share %v must be between 0 and 1", share)
+	}
+	if bake := options.GetBake().AsDuration(); bake < 0 {
+		return fmt.Errorf("bake %v must not be negative", bake)
+	}
 	if limit := options.GetSiteBandwidthLimit(); limit < 0 {
 		return fmt.Errorf("site_bandwidth_limit %d must not be negative", limit)
 	}
@@ -159,25 +182,46 @@ func validateOptions(options *controlv1.RolloutOptions) error {
 
 func (t transition) appendRollout(version string) *controlv1.Rollout {
 	rollout := &controlv1.Rollout{Id: t.index, State: controlv1.RolloutState_ROLLOUT_STATE_STAGING, Version: version, Started: t.action}
-	t.snapshot.Rollouts = appendBounded(t.snapshot.Rollouts, rollout, maxRolloutCount)
+	maxLength := maxRolloutCount
+	if rollouts := t.ListRollouts(); t.hasWorkLeft() {
+		// The remaining waves need their rollout.
+		maxLength = max(maxLength, len(rollouts)+1-slices.Index(rollouts, t.GetUnfinishedRollout()))
+	}
+	t.snapshot.Rollouts = appendBounded(t.snapshot.Rollouts, rollout, maxLength)
 	return rollout
 }
 
 func (t transition) promoteRollout(promote *controlv1.PromoteRollout) (*controlv1.Rollout, error) {
-	rollout := t.GetLatestRollout()
-	if rollout.GetPromoted() != nil && rollout.GetEpoch() != 0 {
-		return rollout, nil
-	}
-	if rollout != t.GetStagingRollout() || rollout == nil {
+	rollout := t.GetStagingRollout()
+	switch latest := t.GetLatestRollout(); {
+	case rollout != nil:
+	case t.hasWorkLeft():
+		rollout = t.GetUnfinishedRollout()
+	case latest.GetPromoted() != nil && latest.GetEpoch() != 0:
+		return latest, nil
+	default:
 		return nil, errors.New("no rollout is staging: `gulmora rollout start VERSION --stage-only` starts one")
 	}
-	options := cmp.Or(rollout.GetOptions(), &controlv1.RolloutOptions{})
-	options.StageOnly = false
-	options.Urgent = options.Urgent || promote.GetUrgent()
-	options.AcceptShedding = options.AcceptShedding || promote.GetAcceptShedding()
-	rollout.Options, rollout.Promoted = options, t.action
-	t.stampDesiredState()
+	t.raiseUrgency(rollout, promote.GetUrgent(), promote.GetAcceptShedding())
+	rollout.Options.StageOnly, rollout.Promoted = false, t.action
 	return rollout, nil
+}
+
+// hasWorkLeft reports whether the committed rollout needs more than the activation of a single wave.
+func (s *State) hasWorkLeft() bool {
+	rollout := s.GetUnfinishedRollout()
+	return rollout != nil && (controlapi.AreCohortsSplit(s.desired) || s.hasBake(rollout))
+}
+
+func (t transition) raiseUrgency(rollout *controlv1.Rollout, isUrgent, acceptsShedding bool) {
+	options := cmp.Or(rollout.GetOptions(), &controlv1.RolloutOptions{})
+	options.Urgent = options.Urgent || isUrgent
+	options.AcceptShedding = options.AcceptShedding || acceptsShedding
+	rollout.Options = options
+	if rollout.GetEpoch() != 0 {
+		t.finishRollout(rollout)
+	}
+	t.stampDesiredState()
 }
 
 func (t transition) abortRollout(abort *controlv1.AbortRollout) (*controlv1.Rollout, error) {
@@ -202,18 +246,10 @@ func (t transition) abortStaging(reason string) {
 }
 
 func (t transition) setPreload(preload *controlv1.Preload) error {
-	if _, err := t.requireStaging(preload.GetRolloutId()); err != nil {
-		return err
+	if rollout := t.GetStagingRollout(); rollout == nil || rollout.GetId() != preload.GetRolloutId() {
+		return fmt.Errorf("rollout %d is not staging", preload.GetRolloutId())
 	}
 	t.desired.PreloadWorkers = preload.GetWorkers()
 	t.stampDesiredState()
 	return nil
-}
-
-func (s *State) requireStaging(rolloutID uint64) (*controlv1.Rollout, error) {
-	rollout := s.GetStagingRollout()
-	if rollout == nil || rollout.GetId() != rolloutID {
-		return nil, fmt.Errorf("rollout %d is not staging", rolloutID)
-	}
-	return rollout, nil
 }

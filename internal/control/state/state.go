@@ -9,7 +9,6 @@ package state
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,7 +21,7 @@ import (
 // that its methods return are valid until the next Apply, and must not be modified.
 type State struct {
 	snapshot *controlv1.Snapshot
-	// desired is snapshot.DesiredState. Its Registry and Versions are replaced,
+	// desired is snapshot.DesiredState. Its Registry, Versions and cohorts are replaced,
 	// never modified, so responses can share them.
 	desired *controlv1.DesiredState
 	// sites is derived from the registry, and sorted by name.
@@ -118,6 +117,12 @@ func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout,
 		return nil, t.activate(operation.Activate)
 	case *controlv1.Entry_Preload:
 		return nil, t.setPreload(operation.Preload)
+	case *controlv1.Entry_AssignWorkers:
+		return nil, t.assignWorkers(operation.AssignWorkers)
+	case *controlv1.Entry_EndBake:
+		return t.endBake(operation.EndBake)
+	case *controlv1.Entry_CompleteJoin:
+		return nil, t.completeJoin(operation.CompleteJoin)
 	case *controlv1.Entry_FinishRecovery:
 		return nil, t.finishRecovery(operation.FinishRecovery)
 	case *controlv1.Entry_SetTtlLimit:
@@ -153,10 +158,12 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		Phase:              s.desired.GetPhase(),
 		ReleaseAttempt:     s.desired.GetReleaseAttempt(),
 		SiteBandwidthLimit: s.desired.GetSiteBandwidthLimit(),
-		PreloadWorkers: slices.DeleteFunc(slices.Clone(s.desired.GetPreloadWorkers()), func(worker string) bool {
-			return controlapi.FindMember(registry, worker).GetSite() != string(site)
-		}),
+		WaveIndex:          s.desired.GetWaveIndex(),
+		LaggingGroups:      s.desired.GetLaggingGroups(),
+		MovingCohorts:      s.desired.GetMovingCohorts(),
+		Baking:             s.desired.GetBaking(),
 	}
+	s.copyAssignments(desired, site)
 	if registry.GetLogIndex() != registryIndex {
 		desired.Registry = registry
 	}
@@ -164,7 +171,9 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 }
 
 // stampDesiredState records that this entry changed the desired state.
-func (t transition) stampDesiredState() { t.desired.LogIndex = t.index }
+func (t transition) stampDesiredState() {
+	t.desired.LogIndex, t.desired.Baking = t.index, t.GetBakingRollout() != nil
+}
 
 // appendBounded appends element, and drops the oldest elements above maxLength.
 func appendBounded[Element any](elements []Element, element Element, maxLength int) []Element {

@@ -26,15 +26,20 @@ func (p *publishedLease) waitForReplacement(ctx context.Context, timeout time.Du
 
 // Admit checks the lease for a request that has been read. It takes no lock.
 // The errors are those of lease.Lease.Admit.
-func (k *Keeper) Admit() (lease.Admission, error) {
-	return k.published.Load().Admit(k.node.Clock.Now())
+func (k *Keeper) Admit(cohort core.Cohort) (lease.Admission, error) {
+	return k.published.Load().Admit(k.node.Clock.Now(), cohort)
+}
+
+// ListAdmissions is lease.Lease.ListAdmissions for the current lease.
+func (k *Keeper) ListAdmissions() ([]lease.Admission, error) {
+	return k.published.Load().ListAdmissions(k.node.Clock.Now())
 }
 
 // WaitUntilVisible returns nil once a client may see a response that was admitted at epoch.
-func (k *Keeper) WaitUntilVisible(ctx context.Context, epoch core.Epoch) error {
+func (k *Keeper) WaitUntilVisible(ctx context.Context, cohort core.Cohort, epoch core.Epoch) error {
 	for {
 		published := k.published.Load()
-		holdDuration := published.GetHoldDuration(k.node.Clock.Now(), epoch)
+		holdDuration := published.GetHoldDuration(k.node.Clock.Now(), cohort, epoch)
 		if holdDuration == 0 {
 			return nil
 		}

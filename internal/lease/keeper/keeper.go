@@ -133,6 +133,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 
 func (k *Keeper) newRequest() *controlv1.RenewRequest {
 	request := k.holder.NewRequest(k.node.Clock.Now(), k.callbacks.SampleReport())
+	k.publishLease() // An acknowledgement starts the timeout of the pause.
 	request.RoundTrip = durationpb.New(k.release.getRoundTrip())
 	request.PersistedTtlLimitIndex = k.records.file.GetRecord().GetTtlLimit().GetLogIndex()
 	k.reports.omitKnownWorkers(request, time.Now())

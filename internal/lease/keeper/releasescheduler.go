@@ -50,7 +50,8 @@ func (s *releaseScheduler) deferState(desired *controlv1.DesiredState) bool {
 	if desired.GetPhase() != controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING {
 		return false
 	}
-	if cmp.Or(cmp.Compare(desired.GetEpoch(), s.state.GetEpoch()), cmp.Compare(desired.GetReleaseAttempt(), s.state.GetReleaseAttempt())) > 0 {
+	if cmp.Or(cmp.Compare(desired.GetEpoch(), s.state.GetEpoch()), cmp.Compare(desired.GetWaveIndex(), s.state.GetWaveIndex()),
+		cmp.Compare(desired.GetReleaseAttempt(), s.state.GetReleaseAttempt())) > 0 {
 		s.state, s.due = desired, time.After(s.getDelay())
 	}
 	return desired.GetLogIndex() == s.state.GetLogIndex()

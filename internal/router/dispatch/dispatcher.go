@@ -39,14 +39,16 @@ import (
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/router/balance"
+	"github.com/gulmora/gulmora/internal/router/loadmeter"
 )
 
 const drainPollInterval = 20 * time.Millisecond
 
 // Lease is the router's epoch lease. keeper.Keeper documents the methods.
 type Lease interface {
-	Admit() (lease.Admission, error)
-	WaitUntilVisible(ctx context.Context, epoch core.Epoch) error
+	Admit(cohort core.Cohort) (lease.Admission, error)
+	ListAdmissions() ([]lease.Admission, error)
+	WaitUntilVisible(ctx context.Context, cohort core.Cohort, epoch core.Epoch) error
 	NotifyReportChanged()
 }
 
@@ -58,6 +60,7 @@ type Dispatcher struct {
 	dialer  *transport.Dialer
 	logger  *slog.Logger
 	metrics *metrics
+	load    loadmeter.Meter
 
 	flusherCount int
 	flushQueue   chan *flushList
@@ -130,6 +133,7 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 func (d *Dispatcher) Start(request *workerv1.Request, isStreamed bool, sink Sink) *Stream {
 	request.AllowsTokenDelay = !isStreamed
 	stream := &Stream{dispatcher: d, request: request, sink: sink, isStreamed: isStreamed}
+	stream.loadEntry = d.load.OpenStream(core.SelectCohort(request.GetClientHash()), time.Now())
 	stream.start()
 	return stream
 }

@@ -45,7 +45,7 @@ func (s *Stream) route() {
 // admit labels the stream from the lease. If it returns false, it has queued or
 // failed the stream.
 func (s *Stream) admit() bool {
-	admission, err := s.dispatcher.lease.Admit()
+	admission, err := s.dispatcher.lease.Admit(core.SelectCohort(s.request.GetClientHash()))
 	switch minEpoch := core.Epoch(s.request.GetMinEpoch()); {
 	case errors.Is(err, lease.ErrPaused):
 		s.routeDeadline = time.Time{}
@@ -200,18 +200,18 @@ func (d *Dispatcher) choosePeerLocked(stream *Stream) *upstream {
 
 // CheckReadiness returns the reason for which a new request would be refused, or nil.
 func (d *Dispatcher) CheckReadiness() error {
-	admission, err := d.lease.Admit()
+	admissions, err := d.lease.ListAdmissions()
 	switch {
 	case d.isDraining.Load():
 		return failureShuttingDown
-	case errors.Is(err, lease.ErrPaused):
-		return nil
 	case err != nil:
 		return convertLeaseError(err)
+	case len(admissions) == 0:
+		return nil
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isOverloadedLocked() || !d.hasUpstreamLocked(admission.Digest) {
+	if d.isOverloadedLocked() || !slices.ContainsFunc(admissions, func(admission lease.Admission) bool { return d.hasUpstreamLocked(admission.Digest) }) {
 		return failureNoCapacity
 	}
 	return nil

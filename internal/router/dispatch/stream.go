@@ -6,8 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/router/loadmeter"
 )
 
 // maxFailureCount bounds consecutive attempts that fail without a token, so that
@@ -44,6 +46,7 @@ type Stream struct {
 	queuedAt  time.Time
 	request   *workerv1.Request
 	startedAt time.Time
+	loadEntry loadmeter.Entry
 	// label changes with each attempt until isPinned, and never afterward.
 	label    Label
 	isPinned bool
@@ -104,9 +107,9 @@ func (s *Stream) start() {
 	s.route()
 }
 
-func (s *Stream) releaseHold(ctx context.Context, label Label) {
+func (s *Stream) releaseHold(ctx context.Context, cohort core.Cohort, label Label) {
 	heldAt := time.Now()
-	if s.dispatcher.lease.WaitUntilVisible(ctx, label.Epoch) != nil {
+	if s.dispatcher.lease.WaitUntilVisible(ctx, cohort, label.Epoch) != nil {
 		return
 	}
 	s.dispatcher.metrics.holdDuration.Observe(time.Since(heldAt).Seconds())
@@ -134,12 +137,13 @@ func (s *Stream) releaseHold(ctx context.Context, label Label) {
 // beginResponse pins the label, and then begins either the sink or a hold.
 func (s *Stream) beginResponse() {
 	s.isPinned = true
+	s.loadEntry.SetVersion(s.label.Digest)
 	switch {
 	case s.hasBegun || s.hold != nil:
 	case s.needsHold:
 		ctx, cancel := context.WithCancel(context.Background())
 		s.hold = &hold{cancel: cancel}
-		go s.releaseHold(ctx, s.label)
+		go s.releaseHold(ctx, core.SelectCohort(s.request.GetClientHash()), s.label)
 	default:
 		s.hasBegun = true
 		s.sink.Begin(s.label)
@@ -237,6 +241,7 @@ func (s *Stream) fail(failure *Failure) {
 // releaseResources is the only way in which a stream ends.
 func (s *Stream) releaseResources() {
 	s.isDone = true
+	s.loadEntry.Close()
 	s.request, s.excluded = nil, nil
 	if s.upstream != nil {
 		s.cancelAttempt()

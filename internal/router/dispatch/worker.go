@@ -125,7 +125,7 @@ func (w *worker) sampleLoad() {
 
 // SampleReport returns the workers' part of the site's report.
 func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
-	report := &controlv1.SiteReport{ReceivedBytes: map[string]int64{}}
+	report := &controlv1.SiteReport{ReceivedBytes: map[string]int64{}, Load: d.load.SampleReport(time.Now())}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, connected := range d.workers {

@@ -128,7 +128,7 @@
   rule: A worker that can hold two versions counts only once it has loaded the target.
   edits:
     - file: controlapi/capacity.go
-      old: "worker.GetSingleResident() && "
+      old: "(worker.GetSingleResident() || worker.GetRetainsPrevious()) && "
       new: ""
 - name: stale-reports-counted
   rule: The commit entry names the oldest index that is fresh.
@@ -218,12 +218,9 @@
 - name: commit-before-activation
   rule: The next commit fails until the epoch is active.
   edits:
-    - file: control/state/cutover.go
-      old: "if controlapi.IsCutoverPending(t.desired) {"
-      new: "if false {"
-    - file: control/leader/rollout.go
-      old: "!controlapi.IsCutoverPending(a.state.GetDesiredState())"
-      new: "!controlapi.IsCutoverPending(nil)"
+    - file: control/state/waves.go
+      old: "case controlapi.IsWavePending(s.desired):"
+      new: "case false:"
 - name: abort-after-commit
   rule: An abort fails after the commit.
   edits:
@@ -233,22 +230,22 @@
 - name: commit-without-promotion
   rule: A stage-only rollout does not commit.
   edits:
-    - file: control/state/cutover.go
-      old: "if rollout.GetOptions().GetStageOnly() {"
-      new: "if false {"
+    - file: control/state/waves.go
+      old: "case rollout.GetOptions().GetStageOnly():"
+      new: "case false:"
 - name: commit-names-no-rollout
-  rule: A commit names its rollout and the expected epoch.
+  rule: A commit names its rollout.
   edits:
     - file: control/state/cutover.go
-      old: "t.requireStaging(commit.GetRolloutId())"
-      new: "t.GetLatestRollout(), error(nil)"
-    - file: control/state/cutover.go
-      old: "if commit.GetEpoch() != t.GetNextEpoch() {"
-      new: "if false {"
+      old: " || rollout.GetId() != commit.GetRolloutId()"
+      new: ""
     - file: control/state/gate.go
-      old: "bytes.Equal(capacity.GetDigest(), s.desired.GetTarget().GetDigest())"
+      old: " s.GetStagingRollout().GetId(),"
+      new: ""
+    - file: control/state/gate.go
+      old: "bytes.Equal(capacity.GetDigest(), controlapi.GetIncomingVersion(s.desired).GetDigest())"
       new: "bytes.Equal(nil, nil)"
-  # The last edit removes a second guard: reports must name the target version.
+  # The last two edits remove further guards: reports must follow the rollout's start, and name its version.
 - name: no-idempotency-keys
   rule: Commands carry idempotency keys.
   edits:
@@ -267,8 +264,8 @@
   rule: A router that has released the previous epoch queues new requests.
   edits:
     - file: lease/lease.go
-      old: "case l.isReleasing():"
-      new: "case false:"
+      old: "case !l.isReleasing():"
+      new: "case true:"
 - name: activation-after-cancel
   rule: The first of Cancel and Activate wins.
   edits:
@@ -300,19 +297,19 @@
       old: " && desired.GetPhase() != controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING"
       new: ""
     - file: lease/lease.go
-      old: "case l.isReleasing():"
-      new: "case false:"
+      old: "case !l.isReleasing():"
+      new: "case true:"
     - file: lease/lease.go
-      old: "l.phase = desired.GetPhase()"
-      new: "l.phase = desired.GetPhase(); if l.isReleasing() { l.previousExpiry = clock.Deadline{} }"
+      old: "l.phase, l.releaseAttempt = desired.GetPhase(), desired.GetReleaseAttempt()"
+      new: "l.phase, l.releaseAttempt = desired.GetPhase(), desired.GetReleaseAttempt(); if l.isReleasing() { l.previousExpiry = clock.Deadline{} }"
   # The last two edits remove a second guard: the router now drops the previous
   # epoch once, instead of checking the phase at every admission.
 - name: cancel-extends-deadline
   rule: Cancel restores only the deadline that a router already held.
   edits:
     - file: lease/lease.go
-      old: "l.phase = desired.GetPhase()"
-      new: "if l.isReleasing() { l.previousExpiry = l.expiry }; l.phase = desired.GetPhase()"
+      old: "l.phase, l.releaseAttempt = desired.GetPhase(), desired.GetReleaseAttempt()"
+      new: "if l.isReleasing() { l.previousExpiry = l.expiry }; l.phase, l.releaseAttempt = desired.GetPhase(), desired.GetReleaseAttempt()"
 - name: lower-index-state
   rule: A router ignores a state with a lower log index.
   edits:
@@ -325,6 +322,77 @@
     - file: lease/holder.go
       old: "response.GetDesiredState().GetLogIndex() < h.stateIndex"
       new: "false"
+
+# Waves and capacity.
+- name: wave-keeps-fence
+  rule: Each wave has its own not-before time.
+  edits:
+    - file: lease/lease.go
+      old: "isNewWave := getWaveID(desired) != l.wave"
+      new: "isNewWave := desired.GetEpoch() != l.wave.epoch"
+- name: fence-names-no-wave
+  rule: A leader's fence belongs to one wave.
+  edits:
+    - file: control/leader/cutover.go
+      old: " && l.fence.waveIndex == desired.GetWaveIndex()"
+      new: ""
+    - file: control/leader/cutover.go
+      old: "s.fence = fence{"
+      new: "if commit.GetWaveIndex() > 0 { return }; s.fence = fence{"
+- name: release-names-no-wave
+  rule: A release counts only for the wave that it names.
+  edits:
+    - file: control/state/cutover.go
+      old: " && renewal.GetReleasedWaveIndex() == s.desired.GetWaveIndex()"
+      new: ""
+- name: grant-names-no-wave
+  rule: A late grant extends only the wave in which it was issued.
+  edits:
+    - file: lease/holder.go
+      old: "case wave == getWaveID(h.desired):"
+      new: "case wave.epoch == h.desired.GetEpoch():"
+- name: fence-moves-every-cohort
+  rule: Only the cohorts of a wave change epoch at its fence.
+  edits:
+    - file: lease/lease.go
+      old: "controlapi.GetMovingCohorts(desired)"
+      new: "controlapi.GetLaggingCohorts(desired)"
+- name: rollback-forgets-lagging-cohorts
+  rule: Cohorts keep their own epochs until the first wave of a rollback is active.
+  edits:
+    - file: control/state/waves.go
+      old: "func (t transition) splitCohorts() {"
+      new: "func (t transition) splitCohorts() { t.desired.LaggingGroups = nil"
+- name: third-version-commits
+  rule: At most two versions admit requests.
+  edits:
+    - file: controlapi/cohorts.go
+      old: "desired.GetTarget().GetName() != desired.GetPrevious().GetName()"
+      new: "desired.GetTarget() == nil"
+- name: loading-workers-counted
+  rule: A wave needs workers that have loaded its version.
+  edits:
+    - file: control/planner/forecast.go
+      old: "p.sumSlots(matchReady(Incoming))"
+      new: "p.sumSlots(matchPlanned(Incoming))"
+- name: rollback-ignores-load
+  rule: A rollback sheds load only if the operator accepts that.
+  edits:
+    - file: control/leader/plan.go
+      old: "if a.rollout.GetOptions().GetUrgent() ||"
+      new: "if state.IsRollback(a.rollout) || a.rollout.GetOptions().GetUrgent() ||"
+- name: outgoing-version-keeps-no-workers
+  rule: A version keeps the workers that its cohorts need.
+  edits:
+    - file: control/planner/allocator.go
+      old: "if isShedding {"
+      new: "if true {"
+- name: command-clears-assignments
+  rule: No command changes the assignments.
+  edits:
+    - file: control/state/rollouts.go
+      old: "t.desired.PreloadWorkers = nil\n"
+      new: "t.desired.Assignments = nil\n"
 
 # Control storage and recovery.
 - name: empty-disk-bootstraps

@@ -1,0 +1,178 @@
+package leader
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/planner"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// assignmentDelay is the typical time from a change of load until a worker has the assignment that it causes.
+const assignmentDelay = 600 * time.Millisecond
+
+// measuredFleet is the planner's input, with the names that its indexes refer to.
+type measuredFleet struct {
+	planner.Fleet
+	// versions have distinct digests, or are nil.
+	versions    [planner.RoleCount]*controlv1.Version
+	workerNames []string
+	// reloadDurations has what the workers have measured, for each role.
+	reloadDurations [planner.RoleCount][]time.Duration
+	// lacksReport means that the workers of a live site are unknown.
+	lacksReport bool
+}
+
+func (a assessment) measureFleet() *measuredFleet {
+	desired := a.state.GetDesiredState()
+	a.sampleDemand(a.now)
+	fleet := &measuredFleet{Fleet: planner.Fleet{Demands: a.demand.cohorts, Ages: a.demand.ages}}
+	fleet.assignRoles(desired)
+	for _, site := range a.gate.Sites {
+		workers := a.listSiteWorkers(site.Site, a.now)
+		fleet.lacksReport = fleet.lacksReport || a.getSiteView(site.Site, a.now).workersHash == 0
+		for _, worker := range workers {
+			if !controlapi.IsDrained(desired.GetRegistry(), worker.member) && !worker.member.GetJoining() {
+				fleet.addWorker(worker, desired)
+			}
+		}
+		fleet.applyNewerCapacity(site)
+		measured := planner.Site{OccupiedSlots: float64(a.getSiteView(site.Site, a.now).report.GetActiveStreams())}
+		for role, version := range fleet.versions {
+			measured.StreamCounts[role] = countVersionStreams(a.listLoadReports(site.Site, a.now), version)
+		}
+		fleet.Sites = append(fleet.Sites, measured)
+	}
+	fleet.estimateReload(state.IsRollback(a.rollout))
+	a.estimateArrivals(fleet)
+	return fleet
+}
+
+// estimateArrivals distrusts the measured reloads while many others take longer,
+// as they do if workers must wait for their longest streams.
+func (a assessment) estimateArrivals(fleet *measuredFleet) {
+	overdueCount := 0
+	for index, name := range fleet.workerNames {
+		if assignedAt, isKnown := a.assignedAt[name]; isKnown {
+			worker := &fleet.Workers[index]
+			worker.TimeUntilReady = fleet.ReloadDuration - a.now.Sub(assignedAt)
+			if worker.IsLoading() && worker.TimeUntilReady < -planner.ArrivalTolerance {
+				overdueCount++
+			}
+		}
+	}
+	fleet.IsReloadMeasured = fleet.IsReloadMeasured && 10*overdueCount <= len(fleet.reloadDurations[planner.Incoming])
+}
+
+// assignRoles sets the versions and their cohorts.
+func (f *measuredFleet) assignRoles(desired *controlv1.DesiredState) {
+	incoming := controlapi.GetIncomingVersion(desired)
+	if controlapi.IsWavePending(desired) {
+		incoming = desired.GetCurrent()
+	}
+	nextRole := planner.Incoming
+	for _, version := range []*controlv1.Version{incoming, desired.GetCurrent(), desired.GetPrevious()} {
+		if _, hasRole := f.findRole(version); version != nil && !hasRole {
+			f.versions[nextRole] = version
+			nextRole++
+		}
+	}
+	waiting := controlapi.GetLaggingCohorts(desired).Subtract(controlapi.GetMovingCohorts(desired))
+	f.addCohorts(desired.GetCurrent(), core.GetAllCohorts().Subtract(waiting))
+	for _, group := range controlapi.ListLaggingGroups(desired) {
+		f.addCohorts(group.GetVersion(), core.DecodeCohortSet(group.GetCohorts()))
+	}
+}
+
+func (f *measuredFleet) addCohorts(version *controlv1.Version, cohorts core.CohortSet) {
+	if role, hasRole := f.findRole(version); hasRole {
+		f.Cohorts[role] = f.Cohorts[role].Union(cohorts)
+	}
+}
+
+// findRole returns planner.Retired and false for a version without a role.
+func (f *measuredFleet) findRole(version *controlv1.Version) (_ planner.Role, hasRole bool) {
+	for role, known := range f.versions {
+		if known != nil && bytes.Equal(known.GetDigest(), version.GetDigest()) {
+			return planner.Role(role), true
+		}
+	}
+	return planner.Retired, false
+}
+
+// addWorker adds a worker of the site that is appended to f.Sites next.
+func (f *measuredFleet) addWorker(reported siteWorker, desired *controlv1.DesiredState) {
+	name := reported.member.GetName()
+	worker := planner.Worker{SiteIndex: len(f.Sites), Slots: float64(reported.member.GetSlots()), IsSingleResident: reported.report.GetSingleResident()}
+	if worker.IsSingleResident {
+		worker.Assignment, _ = f.findRole(controlapi.GetResidentVersion(desired, name))
+	} else if role, hasRole := f.findRole(controlapi.FindAssignment(desired, name)); hasRole && role == planner.Retired {
+		worker.Assignment = role
+	}
+	for role, version := range f.versions {
+		staged := controlapi.FindWorkerVersion(reported.report, version.GetDigest())
+		worker.States[role] = convertVersionState(staged)
+		if duration := staged.GetReloadDuration(); duration != nil {
+			f.reloadDurations[role] = append(f.reloadDurations[role], duration.AsDuration())
+		}
+	}
+	f.Workers, f.workerNames = append(f.Workers, worker), append(f.workerNames, name)
+}
+
+func convertVersionState(version *controlv1.WorkerVersion) planner.VersionState {
+	switch {
+	case controlapi.IsReady(version):
+		return planner.StateReady
+	case version.GetState() == controlv1.VersionState_VERSION_STATE_FAILED:
+		return planner.StateFailed
+	case version.GetDraining():
+		return planner.StateDraining
+	case controlapi.HasCompleteCopy(version):
+		return planner.StateVerified
+	default:
+		return planner.StateIncomplete
+	}
+}
+
+// applyNewerCapacity advances the states of the last site's workers to match its
+// sums. Routers send those at once, and the workers' reports only twice a second.
+func (f *measuredFleet) applyNewerCapacity(site state.SiteGate) {
+	if !bytes.Equal(site.Capacity.GetDigest(), f.versions[planner.Incoming].GetDigest()) {
+		return
+	}
+	var workers []*planner.Worker
+	unexplainedSlots := float64(site.Capacity.GetReadySlots())
+	for index := len(f.Workers) - 1; index >= 0 && f.Workers[index].SiteIndex == len(f.Sites); index-- {
+		if worker := &f.Workers[index]; worker.States[planner.Incoming] >= planner.StateDraining {
+			unexplainedSlots -= worker.Slots
+		} else if worker.States[planner.Incoming] != planner.StateFailed {
+			workers = append(workers, worker)
+		}
+	}
+	for _, worker := range workers {
+		if worker.IsLoading() && worker.Slots <= unexplainedSlots {
+			worker.States[planner.Incoming] = planner.StateReady
+			unexplainedSlots -= worker.Slots
+		} else if site.Capacity.GetVerifiedSlots() == site.Capacity.GetRunningSlots() {
+			worker.States[planner.Incoming] = planner.StateVerified
+		}
+	}
+}
+
+// estimateReload uses the outgoing version's durations until the incoming one has
+// some. A rollback uses both, because its own may be from starts without a drain.
+func (f *measuredFleet) estimateReload(isRollback bool) {
+	incoming, outgoing := f.reloadDurations[planner.Incoming], f.reloadDurations[planner.Outgoing]
+	slices.Sort(incoming)
+	slices.Sort(outgoing)
+	if f.IsReloadMeasured = len(incoming) > 0; f.IsReloadMeasured {
+		f.ReloadDuration = incoming[len(incoming)*9/10] + assignmentDelay
+	}
+	if len(outgoing) > 0 && (isRollback || !f.IsReloadMeasured) {
+		f.ReloadDuration = max(f.ReloadDuration, outgoing[len(outgoing)/2]+assignmentDelay)
+	}
+}

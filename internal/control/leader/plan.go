@@ -1,0 +1,144 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/planner"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// minWaveInterval lets workers that become ready at about the same time share a wave.
+	minWaveInterval = 2 * time.Second
+	// minAssignmentInterval bounds the renewals that new assignments cause.
+	minAssignmentInterval = 250 * time.Millisecond
+	// minJoinInterval bounds how often joining workers change the registry, which makes all reports stale for the gate.
+	minJoinInterval = 2 * time.Second
+)
+
+// capacityPlan is the planner's result for one state and one set of reports.
+type capacityPlan struct {
+	planner.Plan
+	fleet      *measuredFleet
+	key        planKey
+	computedAt clock.Instant
+}
+
+type planKey struct {
+	stateIndex, reportCount uint64
+	policy                  planner.Policy
+}
+
+func (a assessment) getPlan() *capacityPlan {
+	key := planKey{a.state.GetDesiredState().GetLogIndex(), a.reportCount, a.newPolicy()}
+	if a.plan == nil || a.plan.key != key || a.now.Sub(a.plan.computedAt) >= reviewInterval {
+		fleet := a.measureFleet()
+		a.plan = &capacityPlan{Plan: planner.ComputePlan(&fleet.Fleet, key.policy), fleet: fleet, key: key, computedAt: a.now}
+	}
+	return a.plan
+}
+
+func (a assessment) newPolicy() planner.Policy {
+	options := a.rollout.GetOptions()
+	policy := planner.Policy{
+		Seed:              a.rollout.GetId(),
+		SlackShare:        a.config.CapacitySlack,
+		IsBlocked:         !a.gate.Passes() || options.GetStageOnly(),
+		ShouldWithdraw:    a.progress.isStalled || options.GetStageOnly(),
+		CanSplit:          a.state.CheckSplit() == nil,
+		IsBaking:          a.state.IsBakePending(),
+		IsRollback:        state.IsRollback(a.rollout),
+		AcceptsShedding:   options.GetAcceptShedding() || options.GetUrgent(),
+		IsCapacityGrowing: a.now.Sub(a.progress.grownAt) < a.config.CapacityGrowthTimeout,
+	}
+	if !policy.IsRollback {
+		policy.CanaryShare = options.GetCanaryShare()
+	}
+	return policy
+}
+
+// selectWave returns the cohorts that the next wave leaves behind. It requires that a commit is permitted.
+func (a assessment) selectWave() (deferred core.CohortSet, isDue bool) {
+	if a.rollout.GetOptions().GetUrgent() || a.state.GetDesiredState().GetEpoch() == 0 {
+		return deferred, true
+	}
+	plan := a.getPlan()
+	deferred = plan.fleet.Cohorts[planner.Outgoing].Subtract(plan.Wave)
+	switch {
+	case plan.fleet.lacksReport:
+		return deferred, false
+	case a.rollout.GetEpoch() == 0:
+		// Cohorts that already have the version take its new epoch at once.
+		return deferred, deferred != core.GetAllCohorts()
+	default:
+		return deferred, deferred.IsEmpty() || !plan.Wave.IsEmpty() && a.now.Sub(a.fenceAppendedAt) >= minWaveInterval
+	}
+}
+
+// proposeAssignments logs the plan's changes. It also lists every single-resident
+// worker that has no assignment, because a commit changes the default.
+func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
+	desired, fleet := s.state.GetDesiredState(), plan.fleet
+	isRollbackNext := controlapi.IsWavePending(desired) && state.IsRollback(s.state.GetStagingRollout())
+	if desired.GetEpoch() == 0 || isRollbackNext || fleet.lacksReport && s.awaitsFirstReports(s.now) || s.state.GetClusterVersion() < core.ClusterVersion3 {
+		return
+	}
+	changes, isSettled := map[string]string{}, s.state.GetIncomingRollout() == nil
+	var reassigned []string
+	for index, worker := range plan.Workers {
+		name, version := fleet.workerNames[index], fleet.versions[worker.Assignment]
+		isSettled = isSettled && worker.Assignment == planner.Incoming
+		if worker.Assignment != fleet.Workers[index].Assignment {
+			changes[name], reassigned = version.GetName(), append(reassigned, name)
+		} else if worker.IsSingleResident && controlapi.FindAssignment(desired, name) == nil {
+			changes[name] = version.GetName()
+		}
+	}
+	switch hasAssignments := len(desired.GetAssignments()) > 0; {
+	case isSettled && hasAssignments:
+		clear(changes)
+	case len(changes) == 0 || len(reassigned) == 0 && !hasAssignments && !isCommitNext:
+		return
+	}
+	s.lastAssignmentAt = s.now
+	s.options.Logger.Info("assignments proposed", "version", fleet.versions[planner.Incoming].GetName(), "worker_count", len(reassigned),
+		"reload_duration", fleet.ReloadDuration.String())
+	assign := &controlv1.AssignWorkers{RolloutId: s.state.GetLatestRollout().GetId(), Changes: changes}
+	s.propose(proposal{
+		entry: &controlv1.Entry{Operation: &controlv1.Entry_AssignWorkers{AssignWorkers: assign}},
+		onApplied: func(outcome outcome) {
+			for _, name := range reassigned {
+				if outcome.rejection == nil {
+					s.assignedAt[name] = s.now
+				}
+			}
+		},
+	})
+}
+
+// proposeJoins adds the joining workers that have loaded a version to the gate.
+func (s step) proposeJoins() {
+	if s.now.Sub(s.lastJoinAt) < minJoinInterval {
+		return
+	}
+	join := &controlv1.CompleteJoin{}
+	for _, site := range s.state.ListSites() {
+		if !site.HasJoiningWorker {
+			continue
+		}
+		for _, worker := range s.listSiteWorkers(site, s.now) {
+			if worker.member.GetJoining() && slices.ContainsFunc(worker.report.GetVersions(), controlapi.IsReady) {
+				join.Workers = append(join.Workers, worker.member.GetName())
+			}
+		}
+	}
+	if len(join.Workers) > 0 {
+		s.lastJoinAt = s.now
+		s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_CompleteJoin{CompleteJoin: join}}})
+	}
+}

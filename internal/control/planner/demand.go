@@ -1,0 +1,91 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+)
+
+const (
+	smoothingTimeConstant = 10 * time.Second
+	// deviationCount is the margin for random arrivals, in standard deviations of a Poisson count.
+	deviationCount = 4
+	// minSlackShare covers the free slots that routers cannot find in time, because they are in other sites.
+	minSlackShare = 0.05
+)
+
+// Demand is the number of concurrent streams that some clients need.
+type Demand struct {
+	Current, Smoothed float64
+}
+
+// AddSample returns d after streamCount is measured, elapsed after the previous sample.
+func (d Demand) AddSample(streamCount float64, elapsed time.Duration) Demand {
+	weight := -math.Expm1(-elapsed.Seconds() / smoothingTimeConstant.Seconds())
+	return Demand{Current: streamCount, Smoothed: d.Smoothed + weight*(streamCount-d.Smoothed)}
+}
+
+// GetStreamCount follows a rise at once, and a fall slowly.
+func (d Demand) GetStreamCount() float64 { return max(d.Current, d.Smoothed) }
+
+func (d Demand) add(other Demand) Demand {
+	return Demand{Current: d.Current + other.Current, Smoothed: d.Smoothed + other.Smoothed}
+}
+
+// AgeDistribution has the share of the open streams that are younger than each
+// controlapi.GetAgeLimit. It is empty if the ages are unknown.
+type AgeDistribution []float64
+
+// getTurnover returns the share of a steady load's streams that are replaced within duration.
+func (a AgeDistribution) getTurnover(duration time.Duration) float64 {
+	var lowerLimit time.Duration
+	var lowerShare float64
+	for index, share := range a {
+		limit := controlapi.GetAgeLimit(index)
+		if duration <= limit {
+			return lowerShare + (share-lowerShare)*float64(duration-lowerLimit)/float64(limit-lowerLimit)
+		}
+		lowerLimit, lowerShare = limit, share
+	}
+	return 1
+}
+
+// margin converts between streams and the slots that they need. The spare slots
+// are deviationCount standard deviations, kept between two shares of the streams.
+type margin struct {
+	minShare, maxShare float64
+}
+
+// newPreferredMargin has slack for the loss of the largest site. Reloading uses
+// the slots that are neither occupied nor slack, so slack gets at most half of the idle ones.
+func newPreferredMargin(fleet *Fleet, streamCount, configuredShare float64) margin {
+	totalSlots, largestSiteSlots := fleet.sumSlots(matchAll), slices.Max(append(fleet.sumSlotsBySite(matchAll), 0))
+	idleShare := (totalSlots - streamCount) / max(streamCount, 1)
+	share := max(minSlackShare, min(configuredShare, idleShare/3))
+	if largestSiteSlots < totalSlots {
+		share = max(share, min(largestSiteSlots/(totalSlots-largestSiteSlots), idleShare/2))
+	}
+	return margin{minShare: share, maxShare: deviationCount}
+}
+
+// newRequiredMargin applies if no cohort can move with the preferred one.
+func newRequiredMargin(configuredShare float64) margin {
+	return margin{minShare: min(minSlackShare, configuredShare), maxShare: configuredShare}
+}
+
+// getSlots is at least 1, because idle clients can send a request at any time.
+func (m margin) getSlots(streamCount float64) float64 {
+	spareSlots := max(m.minShare*streamCount, min(deviationCount*math.Sqrt(streamCount), m.maxShare*streamCount))
+	return max(streamCount+spareSlots, 1)
+}
+
+// getStreamLimit is the inverse of getSlots. It is negative without a slot.
+func (m margin) getStreamLimit(slots float64) float64 {
+	if slots < 1 {
+		return -1
+	}
+	root := math.Sqrt(slots+deviationCount*deviationCount/4.0) - deviationCount/2.0
+	return min(slots/(1+m.minShare), max(root*root, slots/(1+m.maxShare)))
+}

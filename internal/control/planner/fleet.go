@@ -1,0 +1,145 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+)
+
+// Role is the part that a version has in a cutover.
+type Role int
+
+const (
+	// Incoming is the version that all cohorts should reach.
+	Incoming Role = iota
+	// Outgoing is the version of all other cohorts, or the last that they left.
+	Outgoing
+	// Retired is an older version. It has no cohorts, but can have open streams.
+	Retired
+	// RoleCount is the number of roles.
+	RoleCount
+)
+
+// VersionState is the state of one version on one worker.
+type VersionState int
+
+// The states of a version. A draining version is loaded, and becomes ready at once if it is assigned again.
+const (
+	StateIncomplete VersionState = iota
+	StateFailed
+	StateVerified
+	StateDraining
+	StateReady
+)
+
+// Fleet is what the leader has measured.
+type Fleet struct {
+	// Workers are the running, undrained workers of the live sites.
+	Workers []Worker
+	Sites   []Site
+	// Cohorts has the cohorts that each version admits. Those of a pending wave are in two sets.
+	Cohorts [RoleCount]core.CohortSet
+	Demands [core.CohortCount]Demand
+	Ages    AgeDistribution
+	// ReloadDuration is the expected time from an assignment until the leader
+	// knows that the worker is ready, or 0 if it is unknown.
+	ReloadDuration time.Duration
+	// IsReloadMeasured is false while ReloadDuration is that of another version, or is often exceeded.
+	IsReloadMeasured bool
+}
+
+// Site is one live site.
+type Site struct {
+	// OccupiedSlots is the load on the site's workers.
+	OccupiedSlots float64
+	// StreamCounts has the open streams of the site's clients.
+	StreamCounts [RoleCount]float64
+}
+
+// Worker is one machine's capacity.
+type Worker struct {
+	// SiteIndex refers to Fleet.Sites.
+	SiteIndex        int
+	Slots            float64
+	IsSingleResident bool
+	// Assignment is the only version of a single-resident worker. Any other worker
+	// also holds Outgoing, and is assigned Incoming or Retired.
+	Assignment Role
+	States     [RoleCount]VersionState
+	// TimeUntilReady is the rest of Fleet.ReloadDuration since the assignment, or 0 if its time is unknown.
+	TimeUntilReady time.Duration
+}
+
+func (w *Worker) isReady(role Role) bool {
+	return w.States[role] == StateReady && (w.Assignment == role || !w.IsSingleResident && role != Retired)
+}
+
+// isPlanned reports whether the worker is ready for role, or becomes ready without another assignment.
+func (w *Worker) isPlanned(role Role) bool {
+	if role == Retired {
+		return w.Assignment == Retired && w.States[Retired] >= StateDraining
+	}
+	holdsVersion := w.Assignment == role || !w.IsSingleResident && role == Outgoing
+	return w.isReady(role) || holdsVersion && w.States[role] != StateFailed
+}
+
+// IsLoading reports whether the worker is expected to become ready for Incoming.
+func (w *Worker) IsLoading() bool { return w.isPlanned(Incoming) && !w.isReady(Incoming) }
+
+// hasStaleReport is true while a single-resident worker's report predates its assignment.
+// If the worker were assigned back, that report would show a version that may be unloaded.
+func (w *Worker) hasStaleReport() bool {
+	for role, state := range w.States {
+		if w.IsSingleResident && state == StateReady && Role(role) != w.Assignment {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Fleet) sumSlots(matches func(*Worker) bool) float64 {
+	var slots float64
+	for index := range f.Workers {
+		if worker := &f.Workers[index]; matches(worker) {
+			slots += worker.Slots
+		}
+	}
+	return slots
+}
+
+func (f *Fleet) sumSlotsBySite(matches func(*Worker) bool) []float64 {
+	slots := make([]float64, len(f.Sites))
+	for index := range f.Workers {
+		if worker := &f.Workers[index]; matches(worker) {
+			slots[worker.SiteIndex] += worker.Slots
+		}
+	}
+	return slots
+}
+
+func matchAll(*Worker) bool { return true }
+
+func matchReady(role Role) func(*Worker) bool {
+	return func(worker *Worker) bool { return worker.isReady(role) }
+}
+
+func matchPlanned(role Role) func(*Worker) bool {
+	return func(worker *Worker) bool { return worker.isPlanned(role) }
+}
+
+func (f *Fleet) countStreams(role Role) float64 {
+	var streamCount float64
+	for _, site := range f.Sites {
+		streamCount += site.StreamCounts[role]
+	}
+	return streamCount
+}
+
+// SumDemand adds up the demands of cohorts.
+func (f *Fleet) SumDemand(cohorts core.CohortSet) Demand {
+	var sum Demand
+	for cohort := range cohorts.All() {
+		sum = sum.add(f.Demands[cohort])
+	}
+	return sum
+}

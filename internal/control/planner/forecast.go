@@ -1,0 +1,116 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+)
+
+const (
+	// ArrivalTolerance is how much later than expected a loading worker may become ready.
+	ArrivalTolerance = 2 * time.Second
+	// dependableShare is the part of the loading slots without which a wave may not fit its required margin.
+	dependableShare = 0.5
+)
+
+// forecast is the result of planning all remaining waves at the present load.
+type forecast struct {
+	// roundCount counts the rounds in which workers load and cohorts then move.
+	roundCount int
+	isComplete bool
+	// firstStreamLimit is the demand that Incoming can carry after the first round.
+	firstStreamLimit float64
+}
+
+// forecastWaves assumes that each round waits until the moved cohorts' old streams have ended.
+func (p *planner) forecastWaves(margin margin) forecast {
+	var releasable []float64
+	var incomingSlots float64
+	for _, worker := range p.Workers {
+		switch {
+		case worker.States[Incoming] == StateFailed:
+		case worker.Assignment == Outgoing && worker.isPlanned(Outgoing):
+			releasable = append(releasable, worker.Slots)
+		default:
+			incomingSlots += worker.Slots
+		}
+	}
+	slices.Sort(releasable)
+	outgoingSlots := p.sumSlots(matchPlanned(Outgoing))
+
+	var result forecast
+	for remaining := p.remaining; !remaining.IsEmpty(); result.roundCount++ {
+		neededSlots := margin.getSlots(p.SumDemand(remaining).GetStreamCount())
+		for ; len(releasable) > 0 && outgoingSlots-releasable[0] >= neededSlots; releasable = releasable[1:] {
+			outgoingSlots, incomingSlots = outgoingSlots-releasable[0], incomingSlots+releasable[0]
+		}
+		streamLimit, moved := margin.getStreamLimit(incomingSlots), p.SumDemand(core.GetAllCohorts().Subtract(remaining))
+		if result.roundCount == 0 {
+			result.firstStreamLimit = streamLimit
+		}
+		wave := remaining
+		if p.totalStreams > streamLimit && !p.isMoveFree(matchEventuallyReady) && !p.canReloadKeepUp(margin, incomingSlots, moved.GetStreamCount()) {
+			if wave = p.selectCohorts(remaining, moved, streamLimit); p.isNegligible(wave) {
+				return result
+			}
+		}
+		remaining = remaining.Subtract(wave)
+	}
+	result.isComplete = true
+	return result
+}
+
+func matchEventuallyReady(worker *Worker) bool {
+	return !worker.IsSingleResident && worker.States[Incoming] != StateFailed
+}
+
+// isMoveFree reports whether moving all cohorts loses no capacity, given the workers that have Incoming.
+func (p *planner) isMoveFree(hasIncoming func(*Worker) bool) bool {
+	isLost := func(worker *Worker) bool {
+		return worker.isPlanned(Outgoing) && !hasIncoming(worker) && (worker.IsSingleResident || worker.isReady(Outgoing))
+	}
+	return p.sumSlots(isLost) == 0 && p.sumSlots(hasIncoming) > 0
+}
+
+// canReloadKeepUp reports whether all cohorts can move to readySlots that carry
+// streamCount streams now. Their demand arrives only as fast as their old streams
+// end, and packing those frees workers at the same rate, one reload earlier.
+func (p *planner) canReloadKeepUp(margin margin, readySlots, streamCount float64) bool {
+	if p.ReloadDuration == 0 {
+		return false
+	}
+	growth := max(p.totalStreams-streamCount, 0) * p.Ages.getTurnover(p.ReloadDuration)
+	usableSlots := p.sumSlots(func(worker *Worker) bool {
+		return worker.isReady(Incoming) || worker.IsSingleResident && worker.States[Incoming] >= StateVerified
+	})
+	// A worker is freed only when a whole worker's streams have ended.
+	growth += p.getLargestWorkerSlots()
+	return margin.getSlots(streamCount+growth) <= readySlots && margin.getSlots(p.totalStreams)+growth <= usableSlots
+}
+
+// getStreamLimit returns the demand that Incoming can admit now. It counts
+// loading workers that are expected to be ready before that demand has arrived.
+func (p *planner) getStreamLimit() float64 {
+	var arrivals []Worker
+	for _, worker := range p.Workers {
+		if p.IsReloadMeasured && worker.IsLoading() && worker.TimeUntilReady > 0 {
+			arrivals = append(arrivals, worker)
+		}
+	}
+	slices.SortFunc(arrivals, func(first, second Worker) int { return cmp.Compare(first.TimeUntilReady, second.TimeUntilReady) })
+
+	readySlots, streamCount := p.sumSlots(matchReady(Incoming)), p.countStreams(Incoming)
+	limit, slots, transientLimit := p.margin.getStreamLimit(readySlots), readySlots, p.totalStreams
+	for _, worker := range arrivals {
+		turnover := p.Ages.getTurnover(worker.TimeUntilReady + ArrivalTolerance)
+		if headroom := p.margin.getStreamLimit(slots) - streamCount; headroom < (transientLimit-streamCount)*turnover {
+			transientLimit = streamCount + headroom/turnover
+		}
+		slots += worker.Slots
+		dependableLimit := newRequiredMargin(p.SlackShare).getStreamLimit(readySlots + dependableShare*(slots-readySlots-worker.Slots))
+		limit = max(limit, min(transientLimit, p.margin.getStreamLimit(slots), dependableLimit))
+	}
+	return limit
+}

@@ -1,0 +1,109 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+)
+
+// pool is the workers of one version, while some are taken from it.
+type pool struct {
+	allocator
+	role Role
+	// The slots above the version's need.
+	spareReadySlots, sparePlannedSlots float64
+	sitePlannedSlots                   []float64
+	// siteCandidates has the workers that each site can give up, in order of preference.
+	siteCandidates [][]*Worker
+}
+
+func (a allocator) newPool(role Role, neededSlots float64, isEligible func(*Worker) bool) *pool {
+	p := &pool{
+		allocator:         a,
+		role:              role,
+		spareReadySlots:   a.sumSlots(matchReady(role)) - neededSlots,
+		sparePlannedSlots: a.sumSlots(matchPlanned(role)) - neededSlots,
+		sitePlannedSlots:  a.sumSlotsBySite(matchPlanned(role)),
+		siteCandidates:    make([][]*Worker, len(a.Sites)),
+	}
+	candidates := a.listWorkers(func(worker *Worker) bool {
+		return worker.Assignment == role && !a.isFrozen[worker] && isEligible(worker)
+	})
+	slices.SortStableFunc(candidates, func(first, second *Worker) int { return cmp.Compare(p.getReleaseCost(first), p.getReleaseCost(second)) })
+	for _, worker := range candidates {
+		p.siteCandidates[worker.SiteIndex] = append(p.siteCandidates[worker.SiteIndex], worker)
+	}
+	return p
+}
+
+// getReleaseCost is lowest for a worker whose drain can be revoked. It is highest
+// for one on which Incoming has failed, so that the error stays visible.
+func (p *pool) getReleaseCost(worker *Worker) int {
+	switch {
+	case worker.isReady(p.role):
+		return 2
+	case p.role == Incoming && worker.States[Incoming] == StateFailed:
+		return 3
+	case slices.Contains(worker.States[:], StateDraining):
+		return 0
+	default:
+		return 1
+	}
+}
+
+// releaseWorkers iterates over the workers that the version can do without. The caller reassigns each, or stops.
+func (p *pool) releaseWorkers(yield func(*Worker) bool) {
+	for worker := p.takeCandidate(); worker != nil; worker = p.takeCandidate() {
+		isReady, isPlanned := worker.isReady(p.role), worker.isPlanned(p.role)
+		// A version without cohorts has no use for a worker that must load it first.
+		isUseful := isPlanned && (!p.Cohorts[p.role].IsEmpty() || worker.States[p.role] >= StateDraining)
+		if isReady && worker.Slots > p.spareReadySlots || isUseful && worker.Slots > p.sparePlannedSlots {
+			continue
+		}
+		if !yield(worker) {
+			return
+		}
+		if isReady {
+			p.spareReadySlots -= worker.Slots
+		}
+		if isPlanned {
+			p.sparePlannedSlots -= worker.Slots
+			p.sitePlannedSlots[worker.SiteIndex] -= worker.Slots
+		}
+	}
+}
+
+// takeCandidate removes the best candidate of all sites, or returns nil.
+func (p *pool) takeCandidate() *Worker {
+	var best *Worker
+	for _, candidates := range p.siteCandidates {
+		if len(candidates) > 0 && (best == nil || p.compareCandidates(candidates[0], best) < 0) {
+			best = candidates[0]
+		}
+	}
+	if best != nil {
+		p.siteCandidates[best.SiteIndex] = p.siteCandidates[best.SiteIndex][1:]
+	}
+	return best
+}
+
+// compareCandidates gives a version with cohorts the same share of every site, which
+// bounds the loss when a site fails. Otherwise it prefers the site with the most free
+// slots, where the worker's streams can move without leaving the site.
+func (p *pool) compareCandidates(first, second *Worker) int {
+	return cmp.Or(
+		cmp.Compare(p.getReleaseCost(first), p.getReleaseCost(second)),
+		cmp.Compare(p.getSiteShare(second.SiteIndex), p.getSiteShare(first.SiteIndex)),
+		cmp.Compare(p.getFreeSlots(second.SiteIndex), p.getFreeSlots(first.SiteIndex)),
+	)
+}
+
+func (p *pool) getSiteShare(siteIndex int) float64 {
+	if p.Cohorts[p.role].IsEmpty() {
+		return 0
+	}
+	return p.sitePlannedSlots[siteIndex] / p.siteSlots[siteIndex]
+}
+
+func (p *pool) getFreeSlots(siteIndex int) float64 {
+	return p.sitePlannedSlots[siteIndex] - p.Sites[siteIndex].StreamCounts[p.role]
+}

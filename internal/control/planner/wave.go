@@ -1,0 +1,139 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/core"
+)
+
+const (
+	// A large cohort has at least this share of the demand, and too many streams for that to be chance.
+	largeCohortShare       = 0.02
+	largeCohortStreamCount = 5
+	// minWaveShare is the least share of the demand that a wave moves, unless it is a canary or the last.
+	minWaveShare = 0.02
+)
+
+// cohortOrder lists cohorts in the order in which they move.
+type cohortOrder struct {
+	// large is sorted by decreasing demand. These cohorts move whenever they fit.
+	large []core.Cohort
+	// small is shuffled. None is skipped, because a choice by measured demand would underestimate the chosen ones.
+	small []core.Cohort
+}
+
+func (p *planner) orderCohorts() cohortOrder {
+	var order cohortOrder
+	for _, index := range rand.New(rand.NewPCG(p.Seed, 0)).Perm(core.CohortCount) {
+		if cohort := core.Cohort(index); p.Demands[cohort].GetStreamCount() >= max(largeCohortShare*p.totalStreams, largeCohortStreamCount) {
+			order.large = append(order.large, cohort)
+		} else {
+			order.small = append(order.small, cohort)
+		}
+	}
+	slices.SortStableFunc(order.large, func(first, second core.Cohort) int {
+		return cmp.Compare(p.Demands[second].GetStreamCount(), p.Demands[first].GetStreamCount())
+	})
+	return order
+}
+
+// selectCohorts returns the next of candidates that can join moved within streamLimit.
+func (p *planner) selectCohorts(candidates core.CohortSet, moved Demand, streamLimit float64) core.CohortSet {
+	var wave core.CohortSet
+	if !p.CanSplit {
+		return wave
+	}
+	for index, cohort := range slices.Concat(p.order.large, p.order.small) {
+		switch sum := moved.add(p.Demands[cohort]); {
+		case !candidates.Contains(cohort):
+		case sum.GetStreamCount() <= streamLimit:
+			moved = sum
+			wave.Add(cohort)
+		case index >= len(p.order.large):
+			return wave
+		}
+	}
+	return wave
+}
+
+func (p *planner) isNegligible(wave core.CohortSet) bool {
+	return p.SumDemand(wave).GetStreamCount() <= minWaveShare*p.totalStreams
+}
+
+func (p *planner) selectWave(forecast forecast) core.CohortSet {
+	readySlots, streamLimit := p.sumSlots(matchReady(Incoming)), p.getStreamLimit()
+	// The first wave does not wait for slow workers to provide the preferred margin.
+	isWaitOver := p.isFirstWave() && forecast.roundCount == 1 && !p.IsCapacityGrowing
+	fitsRequiredMargin := p.totalStreams <= newRequiredMargin(p.SlackShare).getStreamLimit(readySlots)
+	canMoveAll := p.totalStreams <= streamLimit || p.isMoveFree(matchReady(Incoming)) ||
+		(isWaitOver || p.IsRollback) && fitsRequiredMargin ||
+		p.IsReloadMeasured && p.canReloadKeepUp(p.margin, readySlots, p.countStreams(Incoming))
+
+	var wave core.CohortSet
+	switch canary := p.selectCanary(forecast.firstStreamLimit); {
+	case !canary.IsEmpty():
+		if canMoveAll || p.SumDemand(canary).GetStreamCount() <= streamLimit {
+			wave = canary
+		}
+	case canMoveAll:
+		wave = p.remaining
+	case forecast.roundCount > 1 || !p.isFirstWave() || p.IsRollback:
+		if selected := p.selectCohorts(p.remaining, p.SumDemand(p.Cohorts[Incoming]), streamLimit); !p.isNegligible(selected) {
+			wave = selected
+		}
+	}
+	if p.isFirstWave() && !p.IsRollback && p.IsCapacityGrowing && p.hasAvoidableSpill(wave) {
+		return core.CohortSet{}
+	}
+	return wave
+}
+
+// hasAvoidableSpill reports whether a site lacks slots for its part of wave, and is loading more.
+func (p *planner) hasAvoidableSpill(wave core.CohortSet) bool {
+	waveShare := p.SumDemand(wave).GetStreamCount() / max(p.totalStreams, 1)
+	readySlots, plannedSlots := p.sumSlotsBySite(matchReady(Incoming)), p.sumSlotsBySite(matchPlanned(Incoming))
+	for index, site := range p.Sites {
+		if readySlots[index] < min(plannedSlots[index], waveShare*site.OccupiedSlots*(1+p.SlackShare)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *planner) selectSheddingWave() core.CohortSet {
+	readySlots, plannedSlots := p.sumSlots(matchReady(Incoming)), p.sumSlots(matchPlanned(Incoming))
+	if readySlots > 0 && (readySlots == plannedSlots || !p.IsCapacityGrowing && 2*readySlots >= plannedSlots) {
+		return p.remaining
+	}
+	return core.CohortSet{}
+}
+
+// selectCanary prefers cohorts of average demand, so that the canary has about
+// CanaryShare of both the clients and the traffic. It is empty if no request has a client ID.
+func (p *planner) selectCanary(streamLimit float64) core.CohortSet {
+	var canary, anonymous core.CohortSet
+	anonymous.Add(core.DefaultCohort)
+	clientStreams := p.SumDemand(p.remaining.Subtract(anonymous)).GetStreamCount()
+	if p.CanaryShare == 0 || !p.CanSplit || !p.isFirstWave() || clientStreams < minWaveShare*p.totalStreams {
+		return canary
+	}
+	getDistanceFromMean := func(cohort core.Cohort) float64 {
+		return math.Round(math.Abs(math.Log2(p.Demands[cohort].GetStreamCount() * core.ClientCohortCount / clientStreams)))
+	}
+	candidates := slices.DeleteFunc(slices.Concat(p.order.small, p.order.large), anonymous.Contains)
+	slices.SortStableFunc(candidates, func(first, second core.Cohort) int {
+		return cmp.Compare(getDistanceFromMean(first), getDistanceFromMean(second))
+	})
+	var demand Demand
+	for _, cohort := range candidates[:max(int(p.CanaryShare*core.ClientCohortCount), 1)] {
+		sum := demand.add(p.Demands[cohort])
+		if sum.GetStreamCount() <= streamLimit && (canary.IsEmpty() || sum.GetStreamCount() <= 2*p.CanaryShare*clientStreams) {
+			demand = sum
+			canary.Add(cohort)
+		}
+	}
+	return canary
+}

@@ -1,0 +1,134 @@
+package simulation
+
+import (
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// clientCohortCount is how many cohorts have clients. They are the first ones, and have equal loads.
+const clientCohortCount = 5
+
+type receivedRenewal struct {
+	request    *controlv1.RenewRequest
+	receivedAt clock.Instant
+}
+
+// Renew records which load the leader can know of.
+func (a *checkedApplication) Renew(request *controlv1.RenewRequest, reply func(*controlv1.RenewResponse, error)) {
+	renewal := request.GetRenewal()
+	known := a.renewals[renewal.GetRouter()].request.GetRenewal()
+	if a.node.leadership.IsLeader && (renewal.GetIncarnation() != known.GetIncarnation() || renewal.GetSequence() > known.GetSequence()) {
+		a.renewals[renewal.GetRouter()] = receivedRenewal{request, a.node.Now().Boot}
+	}
+	a.Coordinator.Renew(request, reply)
+}
+
+// countReportedStreams returns the load of one cohort.
+func (a *checkedApplication) countReportedStreams() int {
+	streamCount, now := 0, a.node.Now().Boot
+	for name, renewal := range a.renewals {
+		if now.Sub(renewal.receivedAt) < reportLifetime && controlapi.FindMember(a.GetState().GetDesiredState().GetRegistry(), name) != nil {
+			streamCount += int(renewal.request.GetReport().GetLoad().GetCohortStreamCounts()[0])
+		}
+	}
+	return streamCount
+}
+
+func (w *world) listWorkers() []*worker {
+	var workers []*worker
+	for _, listed := range w.sites {
+		workers = append(workers, listed.workers...)
+	}
+	return workers
+}
+
+// listResidentVersions returns the version that each of listWorkers should hold. It has
+// "" for one that holds two, or that the leader has not heard from during a cutover.
+func (w *world) listResidentVersions(desired *controlv1.DesiredState) []string {
+	var names []string
+	for _, listed := range w.listWorkers() {
+		name := ""
+		if listed.report.GetSingleResident() && (!controlapi.IsCutoverPending(desired) || controlapi.FindAssignment(desired, listed.Name) != nil) {
+			name = controlapi.GetResidentVersion(desired, listed.Name).GetName()
+		}
+		names = append(names, name)
+	}
+	return names
+}
+
+// countCohorts returns, by version name, the cohorts with clients that it admits after the pending wave.
+func countCohorts(desired *controlv1.DesiredState) map[string]int {
+	counts := map[string]int{desired.GetCurrent().GetName(): clientCohortCount}
+	for _, group := range desired.GetLaggingGroups() {
+		counts[group.GetVersion().GetName()] += 0
+		for cohort := range core.DecodeCohortSet(group.GetCohorts()).Subtract(core.DecodeCohortSet(desired.GetMovingCohorts())).All() {
+			if cohort < clientCohortCount {
+				counts[group.GetVersion().GetName()]++
+				counts[desired.GetCurrent().GetName()]--
+			}
+		}
+	}
+	return counts
+}
+
+// hasAcceptedShedding also covers an idle fleet, in which nothing is shed.
+func hasAcceptedShedding(rollout *controlv1.Rollout, proposal proposalRecord) bool {
+	return rollout.GetOptions().GetUrgent() || rollout.GetOptions().GetAcceptShedding() || proposal.cohortStreamCount == 0
+}
+
+// sumAssignedSlots adds up the workers that match and should hold version.
+func (w *world) sumAssignedSlots(desired *controlv1.DesiredState, version string, matches func(*worker) bool) int {
+	slotCount := 0
+	for _, counted := range w.listWorkers() {
+		if (!counted.report.GetSingleResident() || controlapi.GetResidentVersion(desired, counted.Name).GetName() == version) && matches(counted) {
+			slotCount += counted.SlotCount
+		}
+	}
+	return slotCount
+}
+
+// checkLoadedCapacity requires that proposal has just committed a wave.
+func (c *checker) checkLoadedCapacity(state *state.State, proposal proposalRecord) {
+	desired := state.GetDesiredState()
+	groups := controlapi.ListLaggingGroups(desired)
+	if len(groups) == 0 || hasAcceptedShedding(state.GetUnfinishedRollout(), proposal) {
+		return
+	}
+	if core.DecodeCohortSet(groups[len(groups)-1].GetCohorts()).Intersect(controlapi.GetMovingCohorts(desired)).IsEmpty() {
+		return // No cohort changes its version.
+	}
+	version := desired.GetCurrent().GetName()
+	slotCount := c.world.sumAssignedSlots(desired, version, func(counted *worker) bool {
+		loadedAt, wasLoaded := counted.loadedAt[version]
+		return wasLoaded && loadedAt >= c.getOldestSample(proposal.proposedAt)
+	})
+	if streamCount := countCohorts(desired)[version] * proposal.cohortStreamCount; slotCount < streamCount {
+		reportViolation(InvariantAvailability, "wave %d of epoch %d admits %d streams at %s, which has %d loaded slots",
+			desired.GetWaveIndex(), desired.GetEpoch(), streamCount, version, slotCount)
+	}
+}
+
+// checkAssignedCapacity requires the result of listResidentVersions from before proposal applied.
+func (c *checker) checkAssignedCapacity(state *state.State, previousResidents []string, proposal proposalRecord) {
+	desired := state.GetDesiredState()
+	cohortCounts := countCohorts(desired)
+	if len(cohortCounts) > 2 {
+		reportViolation(InvariantAvailability, "versions %v admit requests", cohortCounts)
+	}
+	if hasAcceptedShedding(state.GetIncomingRollout(), proposal) {
+		return
+	}
+	for index, moved := range c.world.listWorkers() {
+		version := previousResidents[index]
+		if version == "" || version == controlapi.GetResidentVersion(desired, moved.Name).GetName() {
+			continue
+		}
+		slotCount := c.world.sumAssignedSlots(desired, version, func(*worker) bool { return true })
+		if streamCount := cohortCounts[version] * proposal.cohortStreamCount; slotCount < streamCount {
+			reportViolation(InvariantAvailability, "%s leaves %s, which admits %d streams and keeps %d slots", moved.Name, version, streamCount, slotCount)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// assignWorkers is the only change of the assignments. No command changes them,
+// so none can take workers from a version that admits requests.
+func (t transition) assignWorkers(assign *controlv1.AssignWorkers) error {
+	if latestID := t.GetLatestRollout().GetId(); assign.GetRolloutId() != latestID {
+		return fmt.Errorf("the assignments are for rollout %d, and the latest is %d", assign.GetRolloutId(), latestID)
+	}
+	if len(assign.GetChanges()) == 0 || len(t.desired.GetAssignments()) == 0 {
+		t.desired.Assignments = assign.GetChanges()
+	} else {
+		maps.Copy(t.desired.Assignments, assign.GetChanges())
+	}
+	t.desired.PreloadWorkers = nil
+	t.stampDesiredState()
+	return nil
+}
+
+// copyAssignments gives desired the assignments of site's workers, in the forms of both cluster versions.
+func (s *State) copyAssignments(desired *controlv1.DesiredState, name core.SiteName) {
+	index, found := searchSites(s.sites, string(name))
+	if !found || len(s.desired.GetAssignments())+len(s.desired.GetPreloadWorkers()) == 0 {
+		return
+	}
+	preloaded := s.desired.GetTarget()
+	if controlapi.IsCutoverPending(s.desired) {
+		preloaded = s.desired.GetCurrent()
+	}
+	desired.Assignments = map[string]string{}
+	for _, worker := range s.sites[index].Workers {
+		version, isAssigned := s.desired.GetAssignments()[worker]
+		if isAssigned {
+			desired.Assignments[worker] = version
+		}
+		if isAssigned && version == preloaded.GetName() || slices.Contains(s.desired.GetPreloadWorkers(), worker) {
+			desired.PreloadWorkers = append(desired.PreloadWorkers, worker)
+		}
+	}
+}
+
+// markJoiningWorkers keeps the workers that edited adds to a serving fleet
+// outside the gate. It must run before edited replaces the registry.
+func (t transition) markJoiningWorkers(edited *controlv1.Registry) {
+	if t.desired.GetEpoch() == 0 || t.IsRecovering() || t.GetClusterVersion() < core.ClusterVersion3 {
+		return
+	}
+	for _, member := range edited.GetMembers() {
+		if hasRole(member, core.RoleWorker) && controlapi.FindMember(t.desired.GetRegistry(), member.GetName()) == nil {
+			member.Joining = true
+		}
+	}
+}
+
+func (t transition) completeJoin(join *controlv1.CompleteJoin) error {
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		for _, name := range join.GetWorkers() {
+			if member := controlapi.FindMember(registry, name); member != nil {
+				member.Joining = false
+			}
+		}
+		return nil
+	})
+}

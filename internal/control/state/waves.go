@@ -1,0 +1,121 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// GetUnfinishedRollout returns the rollout of the committed epoch until it has ended, and otherwise nil.
+func (s *State) GetUnfinishedRollout() *controlv1.Rollout {
+	if rollout := s.findCommittedRollout(); rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_COMMITTED {
+		return rollout
+	}
+	return nil
+}
+
+// GetIncomingRollout returns the rollout that the next wave belongs to, or nil.
+func (s *State) GetIncomingRollout() *controlv1.Rollout {
+	if staging := s.GetStagingRollout(); staging != nil && !controlapi.IsTargetQueued(s.desired) {
+		return staging
+	}
+	return s.GetUnfinishedRollout()
+}
+
+// NewCommit returns the identity of the next wave. It requires an incoming rollout.
+func (s *State) NewCommit() *controlv1.Commit {
+	rollout := s.GetIncomingRollout()
+	if rollout.GetEpoch() == 0 {
+		return &controlv1.Commit{RolloutId: rollout.GetId(), Epoch: s.GetNextEpoch()}
+	}
+	return &controlv1.Commit{RolloutId: rollout.GetId(), Epoch: rollout.GetEpoch(), WaveIndex: s.desired.GetWaveIndex() + 1}
+}
+
+// CheckWave returns why no wave can commit, whatever the gate's result, or nil.
+func (s *State) CheckWave() error {
+	switch rollout := s.GetIncomingRollout(); {
+	case rollout == nil:
+		return errors.New("no rollout is in progress")
+	case rollout.GetOptions().GetStageOnly():
+		return fmt.Errorf("rollout %d is not promoted", rollout.GetId())
+	case controlapi.IsWavePending(s.desired):
+		return fmt.Errorf("epoch %d is not active yet", s.desired.GetEpoch())
+	case s.IsBakePending():
+		return fmt.Errorf("rollout %d has not passed its bake", rollout.GetId())
+	default:
+		return nil
+	}
+}
+
+// CheckSplit returns why all cohorts must have one epoch, or nil.
+func (s *State) CheckSplit() error {
+	if routers := s.ListOutdatedHolders(core.ClusterVersion3); len(routers) > 0 {
+		return fmt.Errorf("router %s runs a release without cohorts", routers[0])
+	}
+	return s.RequireClusterVersion(core.ClusterVersion3, "a rollout in waves")
+}
+
+// checkDeferredCohorts requires that commit is for the next wave.
+func (s *State) checkDeferredCohorts(commit *controlv1.Commit) error {
+	deferred := core.DecodeCohortSet(commit.GetDeferredCohorts())
+	if deferred.IsEmpty() {
+		return nil
+	}
+	// A rollback's first wave takes the cohorts that never left its version, so that only one epoch lags afterward.
+	if commit.GetWaveIndex() == 0 && !deferred.Intersect(controlapi.GetLaggingCohorts(s.desired)).IsEmpty() {
+		return fmt.Errorf("the commit defers cohorts of epoch %d", s.desired.GetPreviousEpoch())
+	}
+	return s.CheckSplit()
+}
+
+// splitCohorts records the epoch of each cohort. It must run before the next epoch is committed.
+func (t transition) splitCohorts() {
+	cohorts := core.GetAllCohorts().Subtract(controlapi.GetLaggingCohorts(t.desired))
+	group := &controlv1.CohortGroup{Epoch: t.desired.GetEpoch(), Version: t.desired.GetCurrent(), Cohorts: cohorts.Encode()}
+	t.desired.LaggingGroups = append(slices.Clone(t.desired.GetLaggingGroups()), group)
+}
+
+// endWave makes the committed epoch active for the moving cohorts.
+func (t transition) endWave(isEarly bool) {
+	moved := controlapi.GetMovingCohorts(t.desired)
+	var groups []*controlv1.CohortGroup
+	for _, group := range t.desired.GetLaggingGroups() {
+		if cohorts := core.DecodeCohortSet(group.GetCohorts()).Subtract(moved); !cohorts.IsEmpty() {
+			groups = append(groups, &controlv1.CohortGroup{Epoch: group.GetEpoch(), Version: group.GetVersion(), Cohorts: cohorts.Encode()})
+		}
+	}
+	t.desired.LaggingGroups, t.desired.MovingCohorts, t.desired.PreloadWorkers = groups, nil, nil
+	t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE)
+	if len(groups) > 0 {
+		t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_BETWEEN_WAVES)
+	}
+	if rollout := t.GetUnfinishedRollout(); rollout != nil {
+		rollout.ReleasedEarly = isEarly
+		t.startBake(rollout)
+		t.finishRollout(rollout)
+	}
+}
+
+// finishRollout ends the unfinished rollout, if it has no wave or bake left.
+func (t transition) finishRollout(rollout *controlv1.Rollout) {
+	if !controlapi.IsCutoverPending(t.desired) && !t.awaitsVerdict(rollout) {
+		rollout.State, rollout.Reason, rollout.Ended = controlv1.RolloutState_ROLLOUT_STATE_ACTIVE, "", t.action
+		t.stampDesiredState()
+	}
+}
+
+// resumeWaves ends a recovery whose surviving state is in mid-rollout. Both
+// versions keep their cohorts and workers, under two new epochs.
+func (t transition) resumeWaves(rollout *controlv1.Rollout) {
+	interrupted, lagging := t.GetUnfinishedRollout(), controlapi.GetLaggingCohorts(t.desired)
+	if t.awaitsVerdict(interrupted) {
+		rollout.Options = &controlv1.RolloutOptions{Bake: interrupted.GetOptions().GetBake()}
+	}
+	t.snapshot.HighestEpoch++
+	t.desired.PreviousEpoch = t.snapshot.GetHighestEpoch()
+	t.desired.LaggingGroups = []*controlv1.CohortGroup{{Epoch: t.desired.GetPreviousEpoch(), Version: t.desired.GetPrevious(), Cohorts: lagging.Encode()}}
+}

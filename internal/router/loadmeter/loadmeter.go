@@ -1,0 +1,104 @@
+// Package loadmeter counts a router's open streams by cohort, age and version,
+// for the control group's capacity planner.
+package loadmeter
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// ageResolution makes the cost of a report independent of the number of streams.
+const ageResolution = 100 * time.Millisecond
+
+// Meter is safe for concurrent use. The zero value has no streams.
+type Meter struct {
+	mutex sync.Mutex
+	// origin is the time of the first stream, before which the maps are nil.
+	origin       time.Time
+	cohortCounts [core.CohortCount]uint32
+	// startCounts is keyed by the time after origin, rounded to ageResolution. No count in either map is 0.
+	startCounts   map[time.Duration]uint32
+	versionCounts map[core.Digest]uint32
+}
+
+// Entry is one open stream. The methods of the zero value do nothing.
+type Entry struct {
+	meter  *Meter
+	cohort core.Cohort
+	start  time.Duration
+	digest core.Digest
+}
+
+// OpenStream counts a stream until the result is closed.
+func (m *Meter) OpenStream(cohort core.Cohort, now time.Time) Entry {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.origin.IsZero() {
+		m.origin, m.startCounts, m.versionCounts = now, map[time.Duration]uint32{}, map[core.Digest]uint32{}
+	}
+	entry := Entry{meter: m, cohort: cohort, start: now.Sub(m.origin).Round(ageResolution)}
+	m.cohortCounts[cohort]++
+	m.startCounts[entry.start]++
+	return entry
+}
+
+// SetVersion records the version that serves the stream. Only the first call has an effect.
+func (e *Entry) SetVersion(digest core.Digest) {
+	if e.meter == nil || !e.digest.IsZero() || digest.IsZero() {
+		return
+	}
+	e.digest = digest
+	e.meter.mutex.Lock()
+	defer e.meter.mutex.Unlock()
+	e.meter.versionCounts[digest]++
+}
+
+// Close removes the stream, and resets e to the zero value.
+func (e *Entry) Close() {
+	meter := e.meter
+	if meter == nil {
+		return
+	}
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	meter.cohortCounts[e.cohort]--
+	decrementCount(meter.startCounts, e.start)
+	decrementCount(meter.versionCounts, e.digest)
+	*e = Entry{}
+}
+
+func decrementCount[Key comparable](counts map[Key]uint32, key Key) {
+	if counts[key] > 1 {
+		counts[key]--
+	} else {
+		delete(counts, key)
+	}
+}
+
+// SampleReport returns the open streams at now.
+func (m *Meter) SampleReport(now time.Time) *controlv1.LoadReport {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	cohortCounts := m.cohortCounts[:]
+	for len(cohortCounts) > 0 && cohortCounts[len(cohortCounts)-1] == 0 {
+		cohortCounts = cohortCounts[:len(cohortCounts)-1]
+	}
+	report := &controlv1.LoadReport{CohortStreamCounts: slices.Clone(cohortCounts), YoungerStreamCounts: make([]uint32, controlapi.AgeLimitCount)}
+	for index := range report.YoungerStreamCounts {
+		earliestStart := now.Sub(m.origin) - controlapi.GetAgeLimit(index)
+		for start, streamCount := range m.startCounts {
+			if start > earliestStart {
+				report.YoungerStreamCounts[index] += streamCount
+			}
+		}
+	}
+	for digest, streamCount := range m.versionCounts {
+		report.Versions = append(report.Versions, &controlv1.VersionLoad{Digest: digest[:], StreamCount: streamCount})
+	}
+	return report
+}
