@@ -33,7 +33,7 @@ const (
 	AttemptOutcome_ATTEMPT_OUTCOME_FAILED AttemptOutcome = 3
 	// The engine's process ended.
 	AttemptOutcome_ATTEMPT_OUTCOME_CRASHED AttemptOutcome = 4
-	// A stream had no output for 5 s, or the request timed out.
+	// A started stream had no output for 5 s, or the request timed out.
 	AttemptOutcome_ATTEMPT_OUTCOME_HUNG AttemptOutcome = 5
 )
 
@@ -153,10 +153,10 @@ type EpochSamples struct {
 	Identified *SampleTable `protobuf:"bytes,2,opt,name=identified,proto3" json:"identified,omitempty"`
 	// All other requests, which take the buckets in turn.
 	Anonymous *SampleTable `protobuf:"bytes,3,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
-	// Anonymous requests served per second, in the last 30 s in which the epoch had any request.
-	AnonymousServedRate float64 `protobuf:"fixed64,4,opt,name=anonymous_served_rate,json=anonymousServedRate,proto3" json:"anonymous_served_rate,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Anonymous requests per second that no engine rejected, over the 30 s up to the latest one.
+	AnonymousAcceptedRate float64 `protobuf:"fixed64,4,opt,name=anonymous_accepted_rate,json=anonymousAcceptedRate,proto3" json:"anonymous_accepted_rate,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *EpochSamples) Reset() {
@@ -210,9 +210,9 @@ func (x *EpochSamples) GetAnonymous() *SampleTable {
 	return nil
 }
 
-func (x *EpochSamples) GetAnonymousServedRate() float64 {
+func (x *EpochSamples) GetAnonymousAcceptedRate() float64 {
 	if x != nil {
-		return x.AnonymousServedRate
+		return x.AnonymousAcceptedRate
 	}
 	return 0
 }
@@ -466,14 +466,14 @@ var File_gulmora_control_v1_bake_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_bake_proto_rawDesc = "" +
 	"\n" +
-	"\x1dgulmora/control/v1/bake.proto\x12\x12gulmora.control.v1\"\xd8\x01\n" +
+	"\x1dgulmora/control/v1/bake.proto\x12\x12gulmora.control.v1\"\xdc\x01\n" +
 	"\fEpochSamples\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12?\n" +
 	"\n" +
 	"identified\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SampleTableR\n" +
 	"identified\x12=\n" +
-	"\tanonymous\x18\x03 \x01(\v2\x1f.gulmora.control.v1.SampleTableR\tanonymous\x122\n" +
-	"\x15anonymous_served_rate\x18\x04 \x01(\x01R\x13anonymousServedRate\"\xc7\x01\n" +
+	"\tanonymous\x18\x03 \x01(\v2\x1f.gulmora.control.v1.SampleTableR\tanonymous\x126\n" +
+	"\x17anonymous_accepted_rate\x18\x04 \x01(\x01R\x15anonymousAcceptedRate\"\xc7\x01\n" +
 	"\vSampleTable\x12>\n" +
 	"\boutcomes\x18\x01 \x03(\x0e2\".gulmora.control.v1.AttemptOutcomeR\boutcomes\x128\n" +
 	"\x18first_token_milliseconds\x18\x02 \x03(\rR\x16firstTokenMilliseconds\x12>\n" +

@@ -1,0 +1,137 @@
+package bake
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+var seedCount = flag.Uint64("seeds", 1, "number of simulated bakes for each case")
+
+func TestEachDefectIsFound(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		expected controlv1.BakeSignal
+		modify   func(*modelRequest)
+	}{
+		"rejection":       {controlv1.BakeSignal_BAKE_SIGNAL_REJECTIONS, func(r *modelRequest) { r.tokenCount, r.outcome = 0, rejected }},
+		"error":           {controlv1.BakeSignal_BAKE_SIGNAL_ERRORS, func(r *modelRequest) { r.tokenCount, r.outcome = 0, failed }},
+		"late crash":      {controlv1.BakeSignal_BAKE_SIGNAL_CRASHES, func(r *modelRequest) { r.outcome = crashed }},
+		"hang":            {controlv1.BakeSignal_BAKE_SIGNAL_FIRST_TOKEN, func(r *modelRequest) { r.firstTokenTicks = infiniteTickCount }},
+		"late hang":       {controlv1.BakeSignal_BAKE_SIGNAL_HANGS, func(r *modelRequest) { r.intervalTicks = infiniteTickCount }},
+		"five times slow": {controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL, func(r *modelRequest) { r.firstTokenTicks, r.intervalTicks = 5, 5 }},
+		"error for half": {controlv1.BakeSignal_BAKE_SIGNAL_ERRORS, func(r *modelRequest) {
+			if r.tokenCount%2 == 0 {
+				r.outcome = failed
+			}
+		}},
+	} {
+		for _, canaryPercent := range []uint64{0, 1} {
+			t.Run(fmt.Sprintf("%s/canary=%d", name, canaryPercent), func(t *testing.T) {
+				t.Parallel()
+				fleet := modelFleet{canaryPercent: canaryPercent, modify: func(r *modelRequest, _ *rand.Rand) {
+					if r.isCandidate {
+						testCase.modify(r)
+					}
+				}}
+				for seed := range *seedCount {
+					assert.Equal(t, testCase.expected, fleet.runBake(seed).GetSignal(), "seed %d", seed)
+				}
+			})
+		}
+	}
+}
+
+func TestAGoodVersionPassesDespiteOneClientsInvalidRequests(t *testing.T) {
+	for name, modify := range map[string]func(*modelRequest, *rand.Rand){
+		"nothing else": func(*modelRequest, *rand.Rand) {},
+		"engines of one site fail": func(r *modelRequest, _ *rand.Rand) {
+			if r.isCandidate && r.siteIndex == 0 {
+				r.outcome, r.intervalTicks = failed, 10
+			}
+		},
+		"a burst doubles every latency": func(r *modelRequest, _ *rand.Rand) {
+			if r.startTick >= cutoverTick {
+				r.firstTokenTicks, r.intervalTicks = 2, 2
+			}
+		},
+		"engines warm up for 3 s": func(r *modelRequest, _ *rand.Rand) {
+			if r.isCandidate && r.startTick < cutoverTick+3*ticksPerSecond {
+				r.firstTokenTicks = 2 * ticksPerSecond
+			}
+		},
+		"long unstreamed answers and quick errors": func(r *modelRequest, random *rand.Rand) {
+			if r.tokenCount = 0; random.Float64() < 0.1 {
+				r.outcome = failed
+			} else if r.outcome == served {
+				r.firstTokenTicks = (8 + random.IntN(8)) * ticksPerSecond
+			}
+		},
+	} {
+		for _, canaryPercent := range []uint64{0, 1, 50} {
+			t.Run(fmt.Sprintf("%s/canary=%d", name, canaryPercent), func(t *testing.T) {
+				t.Parallel()
+				fleet := modelFleet{canaryPercent: canaryPercent, invalidPerTick: 20, modify: modify}
+				for seed := range *seedCount {
+					if regression := fleet.runBake(seed); regression != nil {
+						t.Errorf("seed %d: %s", seed, DescribeComparison(regression))
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestTheTailBoundCoversTheBinomialDistribution(t *testing.T) {
+	const sampleCount, mean = 40, 0.1
+	tail, probability := 0.0, math.Pow(mean, sampleCount)
+	for count := float64(sampleCount); count > 0; count-- {
+		tail += probability
+		bound := boundTailProbability(sampleCount, count/sampleCount, mean)
+		require.GreaterOrEqual(t, bound*(1+1e-9), tail)
+		require.Less(t, bound, 10*tail)
+		probability *= count / (sampleCount - count + 1) * (1 - mean) / mean
+	}
+}
+
+func TestAnUnconfirmedRegressionDelaysThePass(t *testing.T) {
+	regressed := &controlv1.BakeEvidence{Comparisons: []*controlv1.SignalComparison{{Regression: true}}}
+	judge, second := NewJudge(0), clock.Instant(time.Second)
+	require.Equal(t, Verdict{}, judge.ReviewEvidence(nil, second), "not every router has reported yet")
+	require.Equal(t, Verdict{}, judge.ReviewEvidence(regressed, 5*second))
+	require.Equal(t, Verdict{MayPass: true}, judge.ReviewEvidence(nil, 6*second))
+	require.Equal(t, Verdict{}, judge.ReviewEvidence(regressed, 7*second))
+	require.NotNil(t, judge.ReviewEvidence(regressed, 9*second).Regression)
+}
+
+func TestARateCoversTheWindowBeforeItsLatestEvent(t *testing.T) {
+	var meter rateMeter
+	for second := range 100 {
+		meter.addEvents(clock.Instant(second)*clock.Instant(time.Second), 1+second/50*9)
+	}
+	meter.addEvents(0, -1000)
+	require.InDelta(t, 10, meter.computeRate(), 1e-9)
+}
+
+// BenchmarkCompare has the full tables of 60 routers.
+func BenchmarkCompare(b *testing.B) {
+	fleet := modelFleet{canaryPercent: 50, modify: func(r *modelRequest, random *rand.Rand) {
+		r.siteIndex, r.clientHash, r.firstTokenTicks = 0, random.Uint64(), 1+random.IntN(20)
+	}}
+	fleet.runBake(0)
+	routers := slices.Repeat(fleet.listSamples()[:1], 60)
+	for b.Loop() {
+		Compare(routers, 2)
+	}
+	b.ReportMetric(float64(proto.Size(&controlv1.SiteReport{EpochSamples: routers[0].Epochs})), "B/report")
+}

@@ -1,0 +1,125 @@
+package bake
+
+import (
+	"math"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// significanceLevel is low because the leader repeats each test throughout a bake.
+	significanceLevel = 1e-5
+	// The null hypothesis allows a signal toleratedOddsRatio times the baseline's
+	// odds, plus toleratedShareMargin, and toleratedSlowdown times its latency.
+	toleratedOddsRatio   = 2
+	toleratedShareMargin = 0.02
+	toleratedSlowdown    = 2
+	// latencyLimitRatio relates a latency signal's limit to the baseline's third quartile.
+	latencyLimitRatio = 2.5
+	// minSiteCountToOmit sites must have samples before a regression must hold without any one of them.
+	minSiteCountToOmit = 3
+)
+
+// RouterSamples is one router's latest report.
+type RouterSamples struct {
+	Site   core.SiteName
+	Epochs []*controlv1.EpochSamples
+}
+
+// signal is either an outcome or a latency.
+type signal struct {
+	name    controlv1.BakeSignal
+	outcome controlv1.AttemptOutcome
+	// getLatencies returns milliseconds.
+	getLatencies func(*controlv1.SampleTable) []uint32
+	// minIncrease is the fewest milliseconds between the baseline's third quartile and the limit.
+	minIncrease uint32
+}
+
+var signals = []signal{
+	{name: controlv1.BakeSignal_BAKE_SIGNAL_REJECTIONS, outcome: controlv1.AttemptOutcome_ATTEMPT_OUTCOME_REJECTED},
+	{name: controlv1.BakeSignal_BAKE_SIGNAL_ERRORS, outcome: controlv1.AttemptOutcome_ATTEMPT_OUTCOME_FAILED},
+	{name: controlv1.BakeSignal_BAKE_SIGNAL_CRASHES, outcome: controlv1.AttemptOutcome_ATTEMPT_OUTCOME_CRASHED},
+	{name: controlv1.BakeSignal_BAKE_SIGNAL_HANGS, outcome: controlv1.AttemptOutcome_ATTEMPT_OUTCOME_HUNG},
+	// A new engine's prefix cache is empty, which multiplies a short prefill.
+	{name: controlv1.BakeSignal_BAKE_SIGNAL_FIRST_TOKEN, getLatencies: (*controlv1.SampleTable).GetFirstTokenMilliseconds, minIncrease: 1000},
+	{name: controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL, getLatencies: (*controlv1.SampleTable).GetTokenIntervalMilliseconds, minIncrease: 10},
+}
+
+// Compare tests each signal of epoch against the highest lower epoch that has samples.
+// It compares requests with and without client IDs separately.
+func Compare(routers []RouterSamples, epoch core.Epoch) *controlv1.BakeEvidence {
+	evidence := &controlv1.BakeEvidence{}
+	for _, isAnonymous := range []bool{false, true} {
+		candidate := selectGroup(routers, epoch, isAnonymous)
+		baseline := selectGroup(routers, findBaselineEpoch(routers, epoch), isAnonymous)
+		for _, tested := range signals {
+			if comparison := tested.compareGroups(candidate, baseline); comparison.GetSampleCount() > 0 {
+				evidence.Comparisons = append(evidence.Comparisons, comparison)
+			}
+		}
+	}
+	return evidence
+}
+
+func findBaselineEpoch(routers []RouterSamples, epoch core.Epoch) (baseline core.Epoch) {
+	for _, router := range routers {
+		for _, samples := range router.Epochs {
+			if sampled := core.Epoch(samples.GetEpoch()); sampled < epoch {
+				baseline = max(baseline, sampled)
+			}
+		}
+	}
+	return baseline
+}
+
+// compareGroups returns nil for a latency that has no baseline.
+func (s signal) compareGroups(candidate, baseline group) *controlv1.SignalComparison {
+	result := &controlv1.SignalComparison{Signal: s.name, Anonymous: candidate.isAnonymous}
+	if s.getLatencies != nil {
+		var quartile uint32
+		if result.BaselineMedianMilliseconds, quartile = baseline.computeQuartiles(s.getLatencies); quartile == 0 {
+			return nil
+		}
+		result.MedianMilliseconds, _ = candidate.computeQuartiles(s.getLatencies)
+		result.LimitMilliseconds = max(uint32(latencyLimitRatio*float64(quartile)), quartile+s.minIncrease)
+	}
+	result.BaselineSampleCount, result.BaselineShare = baseline.measureShare(s, result.LimitMilliseconds)
+	_, slowedShare := baseline.measureShare(s, result.LimitMilliseconds/toleratedSlowdown)
+	result.ToleratedShare = min(toleratedOddsRatio*slowedShare/(1+(toleratedOddsRatio-1)*slowedShare)+toleratedShareMargin, 1)
+	result.SampleCount, result.Share = candidate.measureShare(s, result.LimitMilliseconds)
+	result.PValue = boundTailProbability(result.SampleCount, result.Share, result.ToleratedShare)
+
+	// Clients of one faulty machine or site fail together, so their samples are not independent.
+	if sites := candidate.listSites(); result.PValue < significanceLevel && len(sites) >= minSiteCountToOmit {
+		for _, site := range sites {
+			sampleCount, share := candidate.omitSite(site).measureShare(s, result.LimitMilliseconds)
+			result.PValue = max(result.PValue, boundTailProbability(sampleCount, share, result.ToleratedShare))
+		}
+	}
+	result.Regression = result.PValue < significanceLevel
+	switch {
+	case s.name == controlv1.BakeSignal_BAKE_SIGNAL_REJECTIONS && candidate.isAnonymous:
+		// One anonymous client can add any number of rejections, but only a version takes away accepted requests.
+		result.Regression = result.Regression && candidate.hasHalvedAcceptedRate(baseline)
+	case s.getLatencies != nil:
+		// The slow samples of a warm-up remain in idle buckets, so a slow minority proves nothing.
+		result.Regression = result.Regression && result.Share > 0.5
+	}
+	return result
+}
+
+// boundTailProbability returns Hoeffding's bound, exp(-n KL(share || mean)), on the
+// probability that n independent variables in [0, 1] whose expected average is at
+// most mean have an average of at least share. It assumes no distribution.
+func boundTailProbability(sampleCount int64, share, mean float64) float64 {
+	if share <= mean {
+		return 1
+	}
+	divergence := share * math.Log(share/mean)
+	if share < 1 {
+		divergence += (1 - share) * math.Log((1-share)/(1-mean))
+	}
+	return math.Exp(-float64(sampleCount) * divergence)
+}
