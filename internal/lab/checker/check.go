@@ -32,10 +32,12 @@ type Facts struct {
 	Outages []SiteInterval `yaml:"outages"`
 }
 
-// Commit is an epoch that the control group reported as committed.
+// Commit is a wave of an epoch that the control group reported as committed.
 type Commit struct {
 	Epoch   core.Epoch       `yaml:"epoch"`
 	Version core.VersionName `yaml:"version"`
+	// WaveIndex is 0 for the commit that created the epoch.
+	WaveIndex int `yaml:"wave_index"`
 	// Digest is the version's manifest digest.
 	Digest core.Digest `yaml:"digest"`
 	// Earliest and Latest bound the commit on the observer's clock.

@@ -19,7 +19,7 @@ const (
 func (c checkRun) checkCommit(commit Commit, workers []workerTimeline) {
 	earliest := history.TimeOf(commit.Earliest).Add(-c.facts.ClockUncertainty)
 	latest := history.TimeOf(commit.Latest)
-	if served := c.evidence.Epochs[commit.Epoch]; served != nil {
+	if served := c.evidence.Epochs[commit.Epoch]; served != nil && commit.WaveIndex == 0 {
 		c.checkServingSites(commit, served, workers)
 		firstByteAt := served.FindFirstByte()
 		if firstByteAt < earliest {

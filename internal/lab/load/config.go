@@ -113,6 +113,8 @@ type Clients struct {
 	// that precedes the first token.
 	RetryCount int           `yaml:"retries"`
 	RetryDelay time.Duration `yaml:"retry_delay"`
+	// RetriesOnlyUnreachable restricts retries to attempts that got no response, as at a lost site.
+	RetriesOnlyUnreachable bool `yaml:"retry_only_unreachable"`
 	// Failover maps a site to the one that its clients try next. The default is
 	// a random site.
 	Failover map[core.SiteName]core.SiteName `yaml:"failover"`

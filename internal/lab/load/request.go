@@ -44,9 +44,9 @@ func (g *Generator) sendRequest(ctx context.Context, next *request, save func(*h
 		record := &history.Record{Request: next.Request, AttemptIndex: attemptIndex, IngressSite: ingress.name, StartedAt: g.clock.now()}
 		g.sendAttempt(ctx, next, ingress, record)
 		record.EndedAt = g.clock.now()
-		// As in the OpenAI SDKs, a stream that has delivered a token is not retried.
-		record.IsRetried = record.Outcome.IsFailure() && record.FirstTokenAt == 0 && !next.IsProbe && !next.IsInvalid &&
-			attemptIndex < clients.RetryCount && backoff.Sleep(ctx, clients.RetryDelay) == nil
+		if clients.shouldRetry(record) {
+			record.IsRetried = backoff.Sleep(ctx, clients.RetryDelay) == nil
+		}
 		save(record)
 		if !record.IsRetried {
 			return record.Outcome
@@ -54,6 +54,14 @@ func (g *Generator) sendRequest(ctx context.Context, next *request, save func(*h
 		failedSites = append(failedSites, ingress)
 		ingress = g.sites.selectAlternative(failedSites, clients.Failover[ingress.name])
 	}
+}
+
+// shouldRetry follows the OpenAI SDKs: a stream that has delivered a token is not retried.
+func (c *Clients) shouldRetry(record *history.Record) bool {
+	if record.IsProbe || record.IsInvalid || c.RetriesOnlyUnreachable && record.StatusCode != 0 {
+		return false
+	}
+	return record.Outcome.IsFailure() && record.FirstTokenAt == 0 && record.AttemptIndex < c.RetryCount
 }
 
 // sendAttempt sends one HTTP request to ingress and fills in record.

@@ -39,8 +39,9 @@ func (r *run) followControlLogs() error {
 
 func (r *run) observeLogLine(line []byte) {
 	var record struct {
-		Time    time.Time `json:"time"`
-		Message string    `json:"msg"`
+		Time      time.Time `json:"time"`
+		Message   string    `json:"msg"`
+		WaveIndex int       `json:"wave_index"`
 	}
 	if json.Unmarshal(line, &record) != nil {
 		return
@@ -48,7 +49,7 @@ func (r *run) observeLogLine(line []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if event, isEvent := eventsByLogMessage[record.Message]; isEvent && len(r.trackers) > 0 && record.Time.After(r.start) {
-		r.trackers[len(r.trackers)-1].observeProposal(event, record.Time)
+		r.trackers[len(r.trackers)-1].observeProposal(event, record.WaveIndex+1, record.Time)
 	}
 }
 

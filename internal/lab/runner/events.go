@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,10 +55,11 @@ func (l *eventLog) notifyWaiters() {
 	l.changed = make(chan struct{})
 }
 
-// isPrecluded reports whether trigger waits for a stall or an abort of a committed rollout.
+// isPrecluded reports whether trigger waits for an event that an active rollout cannot have.
 func (l *eventLog) isPrecluded(trigger scenario.Trigger) bool {
-	_, isCommitted := l.times[scenario.Trigger{Step: trigger.Step, Event: scenario.EventCommitted}]
-	return isCommitted && (trigger.Event == scenario.EventStalled || trigger.Event == scenario.EventAborted)
+	_, isActive := l.times[scenario.Trigger{Step: trigger.Step, Event: scenario.EventActive}]
+	earlierEvents := []scenario.Event{scenario.EventStalled, scenario.EventAborted, scenario.EventWave, scenario.EventBaking}
+	return isActive && slices.Contains(earlierEvents, trigger.Event)
 }
 
 // getTime returns the instant of trigger, if its event has occurred.

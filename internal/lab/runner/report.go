@@ -74,6 +74,7 @@ func (r *run) measureLinks(baseline []report.LinkBytes) []report.LinkBytes {
 }
 
 func (r *run) buildReport(ctx context.Context) (*report.Report, error) {
+	r.linkRollbacks()
 	input := report.Input{
 		Name:         r.scenario.Name,
 		Start:        r.start,
@@ -141,9 +142,11 @@ func (r *run) collectFacts(ctx context.Context) (facts checker.Facts, err error)
 		facts.Isolations = listIsolations(r.faults, r.scenario.Topology.SiteNames(), controls)
 	}
 	for _, tracker := range r.trackers {
-		if version, isPublished := r.cluster.Operator.GetVersion(tracker.commit.Version); isPublished {
-			tracker.commit.Digest = version.Manifest.Digest()
-			facts.Commits = append(facts.Commits, tracker.commit)
+		for _, commit := range tracker.commits {
+			if version, isPublished := r.cluster.Operator.GetVersion(commit.Version); isPublished {
+				commit.Digest = version.Manifest.Digest()
+				facts.Commits = append(facts.Commits, commit)
+			}
 		}
 	}
 	for _, worker := range facts.Workers {

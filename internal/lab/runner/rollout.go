@@ -16,29 +16,16 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/scenario"
 )
 
-// runRollout starts a rollout or rollback. It returns when that is aborted, has
-// stalled as expected, or is active and served by every required site.
+// runRollout starts a rollout or rollback. It returns when that is aborted or rolled
+// back, has stalled as expected, or is active and served by every required site.
 func (r *run) runRollout(ctx context.Context, step scenario.Step) error {
 	tracker := r.addTracker(step)
 	rollout, err := r.submitRollout(ctx, step)
 	if err != nil {
 		return err
 	}
-	if !r.claimRolloutID(rollout.GetId()) {
-		return fmt.Errorf("version %s is already active or staging", rollout.GetVersion())
-	}
-	r.markEvent(step, "staging "+rollout.GetVersion())
-	tracker.result.Version = core.VersionName(rollout.GetVersion())
-	r.observers.Go(func() { tracker.pollStatus(r.observerContext, rollout.GetId()) })
-	select {
-	case rollout = <-tracker.outcome:
-	case <-ctx.Done():
-		return fmt.Errorf("the rollout has not ended (%s): %w", tracker.describeState(), context.Cause(ctx))
-	}
-	if rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_ACTIVE {
-		if err := r.waitForRequiredSites(ctx, step, core.Epoch(rollout.GetEpoch())); err != nil {
-			return err
-		}
+	if err := r.followRollout(ctx, tracker, rollout); err != nil {
+		return err
 	}
 	tracker.recordEvent(scenario.EventEnd, time.Now())
 	r.observers.Go(func() {
@@ -46,6 +33,29 @@ func (r *run) runRollout(ctx context.Context, step scenario.Step) error {
 		r.events.closeStep(step.Name)
 	})
 	return nil
+}
+
+func (r *run) followRollout(ctx context.Context, tracker *rolloutTracker, rollout *controlv1.Rollout) error {
+	if !r.claimRolloutID(rollout.GetId()) {
+		return fmt.Errorf("version %s is already active or staging", rollout.GetVersion())
+	}
+	r.markEvent(tracker.step, "staging "+rollout.GetVersion())
+	tracker.result.Version = core.VersionName(rollout.GetVersion())
+	r.observers.Go(func() { tracker.pollStatus(r.observerContext, rollout.GetId()) })
+	var ended *controlv1.Rollout
+	select {
+	case ended = <-tracker.outcome:
+	case <-ctx.Done():
+		return fmt.Errorf("the rollout has not ended (%s): %w", tracker.describeState(), context.Cause(ctx))
+	}
+	switch state := ended.GetState(); {
+	case state == controlv1.RolloutState_ROLLOUT_STATE_ACTIVE:
+		return r.waitForRequiredSites(ctx, tracker.step, core.Epoch(ended.GetEpoch()))
+	case state == controlv1.RolloutState_ROLLOUT_STATE_ABORTED && ended.GetEpoch() != 0:
+		return r.followAutomaticRollback(ctx, tracker)
+	default:
+		return nil
+	}
 }
 
 // waitForRequiredSites resolves the sites repeatedly, because a fault step that
@@ -85,9 +95,13 @@ func (r *run) submitRollout(ctx context.Context, step scenario.Step) (*controlv1
 		StageOnly:          arguments.StageOnly,
 		AcceptShedding:     arguments.AcceptShedding,
 		SiteBandwidthLimit: int64(arguments.Bandwidth),
+		CanaryShare:        (*float64)(arguments.Canary),
 	}
 	if arguments.AbortAfter > 0 {
 		options.Deadline = durationpb.New(arguments.AbortAfter)
+	}
+	if arguments.Bake != nil {
+		options.Bake = durationpb.New(*arguments.Bake)
 	}
 	if step.Rollback != nil {
 		return r.cluster.Operator.UndoRollout(ctx, arguments.Version, options)

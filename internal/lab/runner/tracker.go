@@ -2,7 +2,6 @@ package runner
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -39,8 +38,11 @@ type rolloutTracker struct {
 
 	// pollStatus owns the remaining fields until done is closed.
 	result report.Rollout
-	// commit.Epoch is 0 until the commit is observed.
-	commit       checker.Commit
+	// commits has the observed waves, without their digest.
+	commits []checker.Commit
+	// polledAt is when the latest status request was sent that found the rollout unfinished.
+	polledAt     time.Time
+	hasPolled    bool
 	samples      []report.StagingSample
 	nextSampleAt time.Time
 	hasVerified  map[core.NodeName]bool
@@ -54,7 +56,7 @@ func newRolloutTracker(r *run, step scenario.Step) *rolloutTracker {
 		outcome:     make(chan *controlv1.Rollout, 1),
 		done:        make(chan struct{}),
 		result:      report.Rollout{Version: step.GetRollout().Version, IsRollback: step.Rollback != nil, Start: now, Outcome: "not started"},
-		commit:      checker.Commit{Earliest: now},
+		polledAt:    now,
 		hasVerified: make(map[core.NodeName]bool),
 	}
 }
@@ -73,20 +75,28 @@ func (t *rolloutTracker) pollStatus(ctx context.Context, rolloutID uint64) {
 		}
 		request.AfterChangeIndex = status.GetChangeIndex()
 		isComplete := t.observeWorkers(status)
-		t.observeRollout(status.GetRollout(), sentAt)
-		if t.result.Outcome == report.OutcomeAborted || t.result.Outcome == report.OutcomeActive && isComplete {
+		t.observeRollout(status.GetRollout())
+		t.hasPolled = true
+		if status.GetRollout().GetEnded() == nil {
+			t.polledAt = sentAt
+		}
+		if status.GetRollout().GetState() == controlv1.RolloutState_ROLLOUT_STATE_ABORTED || t.result.Outcome == report.OutcomeActive && isComplete {
 			return
 		}
 	}
 }
 
-func (t *rolloutTracker) observeRollout(rollout *controlv1.Rollout, sentAt time.Time) {
+func (t *rolloutTracker) observeRollout(rollout *controlv1.Rollout) {
 	t.latestRollout.Store(rollout)
-	if t.commit.Epoch == 0 {
-		t.observeCommit(rollout, sentAt)
+	if rollout.GetEpoch() != 0 {
+		t.observeWaves(rollout)
 	}
 	t.result.Outcome, t.result.Reason = report.Outcome(controlapi.FormatEnum(rollout.GetState())), rollout.GetReason()
-	switch event := scenario.Event(t.result.Outcome); event {
+	event := scenario.Event(t.result.Outcome)
+	if event == scenario.EventAborted && rollout.GetEpoch() != 0 {
+		t.result.Outcome = report.OutcomeRolledBack
+	}
+	switch event {
 	case scenario.EventStalled, scenario.EventActive, scenario.EventAborted:
 		if !t.recordEvent(event, time.Now()) {
 			return
@@ -100,25 +110,6 @@ func (t *rolloutTracker) observeRollout(rollout *controlv1.Rollout, sentAt time.
 	}
 }
 
-func (t *rolloutTracker) observeCommit(rollout *controlv1.Rollout, sentAt time.Time) {
-	if rollout.GetEpoch() == 0 {
-		t.commit.Earliest = sentAt
-		return
-	}
-	// After a failover, an entry applies seconds after a majority has stored it.
-	if proposedAt := t.proposedAt.Load(); proposedAt != nil && proposedAt.Before(t.commit.Earliest) {
-		t.commit.Earliest = *proposedAt
-	}
-	t.commit.Latest = time.Now()
-	t.commit.Epoch, t.commit.Version = core.Epoch(rollout.GetEpoch()), t.result.Version
-	for _, share := range rollout.GetShares() {
-		t.commit.LiveSites = append(t.commit.LiveSites, core.SiteName(share.GetSite()))
-	}
-	t.result.Epoch = t.commit.Epoch
-	t.recordEvent(scenario.EventCommitted, t.commit.Latest)
-	t.run.markEvent(t.step, fmt.Sprintf("committed as epoch %d", t.commit.Epoch))
-}
-
 // observeWorkers reports whether every worker has verified the version.
 func (t *rolloutTracker) observeWorkers(status *controlv1.Status) bool {
 	copies, injections := cluster.ListWorkerCopies(status, t.result.Version), t.run.cluster.ListInjections()
@@ -127,6 +118,9 @@ func (t *rolloutTracker) observeWorkers(status *controlv1.Status) bool {
 	for _, worker := range workers {
 		if copies[worker.Name].GetState() >= controlv1.VersionState_VERSION_STATE_VERIFIED {
 			t.hasVerified[worker.Name] = true
+		}
+		if held := copies[worker.Name]; !t.hasPolled && held.GetState() == controlv1.VersionState_VERSION_STATE_READY {
+			t.result.LoadedSlotCount += worker.SlotCount
 		}
 		isImpaired := slices.ContainsFunc(injections, func(injection *cluster.Injection) bool {
 			return injection.Spec.ImpairsStaging() && injection.HasNode(worker.Name)
@@ -152,15 +146,11 @@ func (t *rolloutTracker) observeStagedBytes(status *controlv1.Status, copies map
 		workerCounts[worker.Site]++
 		fleetCopies += fraction
 	}
-	now := time.Now()
-	for _, trigger := range t.run.scenario.ListTriggers() {
-		isReached := isComplete || 100*fleetCopies >= trigger.Percent*float64(len(workers))
-		if trigger.Step == t.step.Name && trigger.Event == scenario.EventStaged && isReached {
-			trigger.Offset = 0
-			t.run.events.recordEvent(trigger, now)
-		}
+	if isComplete {
+		fleetCopies = float64(len(workers))
 	}
-	if now.After(t.nextSampleAt) {
+	t.recordShare(scenario.EventStaged, fleetCopies/float64(len(workers)))
+	if now := time.Now(); now.After(t.nextSampleAt) {
 		t.nextSampleAt = now.Add(stagingSampleInterval)
 		for site, workerCount := range workerCounts {
 			t.samples = append(t.samples, report.StagingSample{Time: now, Site: site, Fraction: siteCopies[site] / workerCount})
@@ -168,12 +158,14 @@ func (t *rolloutTracker) observeStagedBytes(status *controlv1.Status, copies map
 	}
 }
 
-// observeProposal records an event from a control node's log.
-func (t *rolloutTracker) observeProposal(event scenario.Event, at time.Time) {
-	if event == scenario.EventProposed {
-		t.proposedAt.Store(&at)
+// recordShare records the triggers on event whose percentage share has reached.
+func (t *rolloutTracker) recordShare(event scenario.Event, share float64) {
+	for _, trigger := range t.run.scenario.ListTriggers() {
+		if trigger.Step == t.step.Name && trigger.Event == event && 100*share >= trigger.Percent {
+			trigger.Offset = 0
+			t.run.events.recordEvent(trigger, time.Now())
+		}
 	}
-	t.recordEvent(event, at)
 }
 
 func (t *rolloutTracker) recordEvent(event scenario.Event, at time.Time) bool {

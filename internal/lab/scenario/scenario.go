@@ -114,6 +114,9 @@ type Rollout struct {
 	Bandwidth      units.Bandwidth `yaml:"bandwidth"`
 	// AbortAfter is the deadline at which the control group aborts the rollout.
 	AbortAfter time.Duration `yaml:"abort_after"`
+	// Canary and Bake replace the fleet's defaults when they are set.
+	Canary *units.Share   `yaml:"canary"`
+	Bake   *time.Duration `yaml:"bake"`
 }
 
 // Surge multiplies the request rate at the sites of the step's targets.

@@ -100,7 +100,7 @@ timeline:
 	cases, err := loadFiles(t, map[string]string{"test.yaml": "\ufeff" + strings.ReplaceAll(content, "\n", "\r\n")})
 	require.NoError(t, err)
 	require.Equal(t, 64*units.MiB, cases[0].Model.Size)
-	require.Equal(t, Trigger{"upgrade", EventStaged, 40, 2 * time.Second}, cases[0].Timeline[1].At)
+	require.Equal(t, Trigger{"upgrade", EventStaged, 40, 0, 2 * time.Second}, cases[0].Timeline[1].At)
 	require.Equal(t, fault.SilentCrash, cases[0].Timeline[1].Fault.Kind)
 }
 
@@ -121,6 +121,11 @@ var invalidScenarios = []struct{ content, expected string }{
 	{"timeline: [{name: a}, {name: b, at: a.committed}]", "not a rollout"},
 	{"timeline: [{name: a}, {name: b, at: a.end - 1s}]", "negative offset"},
 	{"timeline: [{name: a, at: a.staged(140%)}]", "at most 100"},
+	{"timeline: [{name: a, at: a.moved(40)}]", "requires a percentage"},
+	{"timeline: [{name: a, at: a.wave(0)}]", "a number from 1"},
+	{"timeline: [{name: a, at: a.end(2)}]", "takes no argument"},
+	{"timeline: [{name: a, rollout: {version: v2, canary: 1}}]", "expected a percentage"},
+	{"timeline: [{name: a, rollout: {version: v2}, expect: {max_exposure: 1s}}]", "require the outcome rolled_back"},
 	{"timeline: [{name: a, rollout: {version: v9}}]", `"v9" is not in model.versions`},
 	{"timeline: [{name: a, rollback: {}, abort: a}]", "only one of"},
 	{"timeline: [{name: a, rollback: {}, expect: {required_sites: [mars]}}]", `"mars" is neither`},
@@ -160,7 +165,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func FuzzTrigger(f *testing.F) {
-	for _, text := range []string{"5s", "a-b.end - 1.5s", "upgrade.staged(33.3%) + 2s"} {
+	for _, text := range []string{"5s", "a-b.end - 1.5s", "a.wave(2)", "upgrade.staged(33.3%) + 2s"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -21,14 +22,17 @@ const (
 	EventProposed   Event = "proposed"   // the leader proposes the commit entry
 	EventCommitted  Event = "committed"  // the commit entry has applied
 	EventReleasing  Event = "releasing"  // the leader proposes early release
-	EventActive     Event = "active"     // the cutover has ended
-	EventAborted    Event = "aborted"    // the rollout was aborted
+	EventWave       Event = "wave"       // the leader proposes a given wave, counted from 1
+	EventMoved      Event = "moved"      // a given share of the traffic has moved
+	EventBaking     Event = "baking"     // the first wave is active, and its bake has started
+	EventActive     Event = "active"     // every client has moved, and the bake has passed
+	EventAborted    Event = "aborted"    // the rollout was aborted or rolled back
 	EventReplicated Event = "replicated" // every healthy worker has the version
 )
 
 var events = []Event{
 	EventStart, EventEnd, EventStaged, EventStalled, EventProposed,
-	EventCommitted, EventReleasing, EventActive, EventAborted, EventReplicated,
+	EventCommitted, EventReleasing, EventWave, EventMoved, EventBaking, EventActive, EventAborted, EventReplicated,
 }
 
 // Trigger is an instant on the timeline, written as "5s", "upgrade.staged(40%)"
@@ -37,14 +41,16 @@ type Trigger struct {
 	// Step is empty for an offset from the start of the timeline.
 	Step  string
 	Event Event
-	// Percent is the share of bytes for EventStaged.
+	// Percent is the share for EventStaged and EventMoved.
 	Percent float64
-	Offset  time.Duration
+	// WaveNumber is set for EventWave.
+	WaveNumber int
+	Offset     time.Duration
 }
 
 const stepNameExpression = `[A-Za-z][A-Za-z0-9_-]*`
 
-var triggerPattern = regexp.MustCompile(`^(` + stepNameExpression + `)\.([A-Za-z]+)(?:\(([0-9.]+)%\))?([+-].+)?$`)
+var triggerPattern = regexp.MustCompile(`^(` + stepNameExpression + `)\.([A-Za-z]+)(?:\(([0-9.]+%?)\))?([+-].+)?$`)
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *Trigger) UnmarshalText(text []byte) (err error) {
@@ -58,21 +64,36 @@ func (t *Trigger) UnmarshalText(text []byte) (err error) {
 		return fmt.Errorf(`trigger %q must have the form "5s", "STEP.EVENT", "STEP.EVENT + 2s" or "STEP.staged(40%%)"`, text)
 	}
 	*t = Trigger{Step: groups[1], Event: Event(strings.ToLower(groups[2]))}
-	percent, offset := groups[3], groups[4]
+	argument, offset := groups[3], groups[4]
 	if !slices.Contains(events, t.Event) {
 		return fmt.Errorf("trigger %q: event %q is not one of %v", text, t.Event, events)
 	}
-	if (t.Event == EventStaged) != (percent != "") {
-		return fmt.Errorf("trigger %q: staged requires a percentage, as in staged(40%%), and no other event takes one", text)
-	}
-	if percent != "" {
-		if t.Percent, err = strconv.ParseFloat(percent, 64); err != nil || t.Percent <= 0 || t.Percent > 100 {
-			return fmt.Errorf("trigger %q: percentage %s must be above 0 and at most 100", text, percent)
-		}
+	if err := t.parseArgument(argument); err != nil {
+		return fmt.Errorf("trigger %q: %w", text, err)
 	}
 	if offset != "" {
 		if t.Offset, err = time.ParseDuration(offset); err != nil {
 			return fmt.Errorf("trigger %q: %w", text, err)
+		}
+	}
+	return nil
+}
+
+// parseArgument takes the text between the parentheses.
+func (t *Trigger) parseArgument(argument string) (err error) {
+	switch t.Event {
+	case EventStaged, EventMoved:
+		number, isPercentage := strings.CutSuffix(argument, "%")
+		if t.Percent, err = strconv.ParseFloat(number, 64); err != nil || !isPercentage || t.Percent <= 0 || t.Percent > 100 {
+			return fmt.Errorf("%s requires a percentage above 0 and at most 100, as in %[1]s(40%%)", t.Event)
+		}
+	case EventWave:
+		if t.WaveNumber, err = strconv.Atoi(argument); err != nil || t.WaveNumber < 1 {
+			return errors.New("wave requires a number from 1, as in wave(2)")
+		}
+	default:
+		if argument != "" {
+			return fmt.Errorf("event %s takes no argument", t.Event)
 		}
 	}
 	return nil
@@ -84,7 +105,10 @@ func (t Trigger) String() string {
 		return t.Offset.String()
 	}
 	text := t.Step + "." + string(t.Event)
-	if t.Event == EventStaged {
+	if t.WaveNumber != 0 {
+		text += fmt.Sprintf("(%d)", t.WaveNumber)
+	}
+	if t.Percent != 0 {
 		text += "(" + strconv.FormatFloat(t.Percent, 'f', -1, 64) + "%)"
 	}
 	switch {

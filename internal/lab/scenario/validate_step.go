@@ -95,6 +95,9 @@ func (s scope) validateAction(step Step) error {
 		if (step.Rollout != nil || rollout.Version != "") && !s.model.hasVersion(rollout.Version) {
 			return fmt.Errorf("version %q is not in model.versions", rollout.Version)
 		}
+		if rollout.Bake != nil && *rollout.Bake < 0 {
+			return fmt.Errorf("bake is %s, must not be negative", *rollout.Bake)
+		}
 		if rollout.AbortAfter < 0 {
 			return fmt.Errorf("abort_after is %s, must not be negative", rollout.AbortAfter)
 		}
@@ -119,6 +122,9 @@ func (s scope) validateExpectation(step Step) error {
 	}
 	if step.GetRollout() == nil {
 		return errors.New("expect applies only to a rollout or rollback")
+	}
+	if step.Rollback == nil && step.Expect.ReturnDeadline != nil {
+		return errors.New("expect: return_deadline applies only to a rollback")
 	}
 	if err := errors.Join(step.Expect.Validate(), s.validateSites(step.Expect.RequiredSites, step.Expect.ExcludedSites)); err != nil {
 		return fmt.Errorf("expect: %w", err)
