@@ -83,9 +83,9 @@ active [NODE_COUNT] proctype Node() {
 		node.expiry > 0 && IS_EPOCH_PERSISTED ->
 		/* Promise 2: every lease of the lost log is for a lower epoch. */
 		assert(group != RECOVERED);
-		/* A router with an intact disk can be the witness of what it served. */
-		assert(node.persisted_epoch >= node.epoch);
-		served_epoch = MAX(served_epoch, node.epoch)
+		served_epoch = MAX(served_epoch, node.epoch);
+		/* While the routers keep their disks, a witness exists. */
+		assert(nodes[0].has_lost_disk || nodes[1].has_lost_disk || MAX(nodes[0].persisted_epoch, nodes[1].persisted_epoch) >= served_epoch)
 	}
 	:: d_step { restart() }
 	:: d_step {

@@ -130,6 +130,7 @@ func (f *fleet) runStep() {
 		s.holder.HandleDesiredState(f.NewWatchResponse(s.name, 0).GetDesiredState())
 		if s.holder.ObserveReport(s.sampleReport()); s.holder.IsRenewalDue(f.now) {
 			request := s.holder.NewRequest(f.now, s.sampleReport())
+			request.PersistedTtlLimitIndex = s.holder.GetEpochRecord().GetTtlLimit().GetLogIndex()
 			if !f.omitsWorkerReports {
 				request.WorkersHash = 1
 			}
@@ -192,6 +193,9 @@ func (s *site) setReadyWorkerCount(count int) {
 
 func (s *site) newStaticReport(workerCount int) *controlv1.SiteReport {
 	desired := s.holder.GetDesiredState()
+	if desired == nil {
+		return &controlv1.SiteReport{} // A router connects to its workers once it has a registry.
+	}
 	report := &controlv1.SiteReport{ActiveStreams: s.streamCount}
 	for index := range workerCount {
 		current := &controlv1.WorkerVersion{Digest: desired.GetCurrent().GetDigest(), State: ready}

@@ -502,6 +502,7 @@
       new: ""
 - name: restarted-router-trusted
   rule: Only a router that has held a lease since it started knows every epoch that it served.
+  unit_test: {package: control/leader, name: TestRecoveryWaitsForWorkersAfterRoutersLoseTheirDisks}
   edits:
     - file: control/leader/recovery.go
       old: "request.GetHasHeldLease()"

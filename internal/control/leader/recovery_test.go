@@ -1,0 +1,194 @@
+package leader_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
+)
+
+func (f *fleet) takeBackup() []byte {
+	snapshot, err := f.EncodeSnapshot()
+	require.NoError(f.t, err)
+	return snapshot
+}
+
+// restartControl replaces the coordinator with one that has leaseTTL and the state of snapshot.
+func (f *fleet) restartControl(leaseTTL time.Duration, snapshot []byte) {
+	config := leader.DefaultConfig()
+	config.LeaseTTL = leaseTTL
+	f.Coordinator = leader.New(leader.Options{Name: "control", Config: config, Clock: f, Logger: slog.New(slog.DiscardHandler), OnChange: func() {}})
+	require.NoError(f.t, f.RestoreSnapshot(consensus.Entry{Position: f.position, Data: snapshot, AppendedAt: f.now.Boot}))
+	f.electLeader()
+}
+
+func (f *fleet) restoreBackup(backup []byte) {
+	f.restartControl(10*time.Second, backup)
+	f.position.Index += 1000
+	require.NoError(f.t, f.ApplyRecovery(consensus.Entry{Position: f.position, AppendedAt: f.now.Boot}))
+	f.electLeader()
+}
+
+// reportWorkerRecords lets each worker of s poll the leader, with record on its disk.
+func (f *fleet) reportWorkerRecords(s *site, record *controlv1.EpochRecord) {
+	for index := range workersPerSite {
+		f.RecordWatch(core.NodeName(s.getWorkerName(index)), &controlv1.WatchRequest{EpochRecord: record})
+	}
+}
+
+// raiseLeaseTTL returns once every router holds a lease of ttl.
+func (f *fleet) raiseLeaseTTL(ttl time.Duration) {
+	f.restartControl(ttl, f.takeBackup())
+	f.runFor(2 * time.Second)
+	for _, s := range f.sites {
+		f.reportWorkerRecords(s, s.holder.GetEpochRecord())
+	}
+	f.runFor(2 * time.Second)
+	require.Greater(f.t, f.getRemainingLease(0), ttl-2*time.Second)
+}
+
+func (f *fleet) getRemainingLease(siteIndex int) time.Duration {
+	return f.sites[siteIndex].holder.GetLease().GetRemaining(f.now)
+}
+
+func (f *fleet) runUntilRecovered() time.Duration {
+	start := f.now.Boot
+	for f.getStatus().GetRecovery() != "" {
+		require.Less(f.t, f.now.Boot.Sub(start), 2*time.Minute, f.getStatus().GetRecovery())
+		f.runStep()
+	}
+	return f.now.Boot.Sub(start)
+}
+
+func (s *site) restartRouter(record *controlv1.EpochRecord) {
+	s.holder = lease.NewHolder(core.NodeName(s.name+"-router"), s.name, 2, record)
+}
+
+func TestRecoveryWaitsForWorkersAfterRoutersLoseTheirDisks(t *testing.T) {
+	f := newFleet(t, true)
+	backup := f.takeBackup()
+	for _, version := range []string{"v2", "v1", "v2"} {
+		f.execute(`start_rollout {version: "` + version + `"}`)
+		f.runUntilState("active")
+	}
+	lastRecord := f.sites[3].holder.GetEpochRecord()
+	for _, s := range f.sites {
+		s.restartRouter(nil)
+	}
+	f.restoreBackup(backup)
+	f.reportWorkerRecords(f.sites[0], &controlv1.EpochRecord{})
+	f.reportWorkerRecords(f.sites[1], &controlv1.EpochRecord{})
+	f.execute(`drain_site {name: "s2" drained: true}`)
+	f.runFor(30 * time.Second)
+	require.Contains(t, f.getStatus().GetRecovery(), "workers s3-w0, ")
+
+	f.reportWorkerRecords(f.sites[3], lastRecord)
+	requireAbout(t, 0, f.runUntilRecovered())
+	require.Greater(t, f.getStatus().GetEpoch(), uint64(4))
+	require.Equal(t, "v2", f.getStatus().GetVersion())
+}
+
+func TestRecoveryWaitsForWorkersOfRemovedRouter(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(`add_nodes {members {name: "lost-router" role: "router" site: "s0" address: "host:2"} members {name: "stopped" role: "worker" site: "s0" address: "host:3" slots: 1}}`)
+	f.restoreBackup(f.takeBackup())
+	f.execute(`remove_node {name: "lost-router"}`)
+	f.runFor(30 * time.Second)
+	require.Contains(t, f.getStatus().GetRecovery(), "workers stopped:")
+}
+
+func TestRecoveryNeedsNoWorkerIfEveryRouterKeptRunning(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(`add_nodes {members {name: "stopped" role: "worker" site: "s0" address: "host:3" slots: 1}}`)
+	f.restoreBackup(f.takeBackup())
+	requireAbout(t, 10*time.Second, f.runUntilRecovered())
+}
+
+func TestRecoveryWaitsForRouterThatWasAddedAfterTheBackup(t *testing.T) {
+	f := newFleet(t, true)
+	backup := f.takeBackup()
+	f.execute(`add_nodes {members {name: "added" role: "router" site: "s0" address: "host:2"}}`)
+	f.runStep()
+	f.restoreBackup(backup)
+	f.runFor(30 * time.Second)
+	require.Contains(t, f.getStatus().GetRecovery(), "routers added:")
+
+	f.execute(`remove_node {name: "added"}`)
+	f.electLeader()
+	f.runUntilRecovered()
+}
+
+func TestRecoveryOutlastsLeasesThatTheBackupDoesNotKnow(t *testing.T) {
+	for _, backupVersion := range []uint32{core.ClusterVersion2, core.ClusterVersion3} {
+		f := newFleet(t, true)
+		f.setClusterVersion(backupVersion)
+		backup := f.takeBackup()
+		f.raiseLeaseTTL(40 * time.Second)
+		f.sites[2].isPartitioned = true
+		f.restoreBackup(backup)
+		f.execute(`drain_site {name: "s2" drained: true}`)
+		requireAbout(t, 40*time.Second, f.runUntilRecovered())
+		require.Zero(t, f.getRemainingLease(2))
+	}
+}
+
+func TestRaisedTTLIsGrantedOnceEveryNodeHasPersistedIt(t *testing.T) {
+	f := newFleet(t, true)
+	f.restartControl(40*time.Second, f.takeBackup())
+	f.runFor(2 * time.Second)
+	for _, s := range f.sites[1:] {
+		f.reportWorkerRecords(s, s.holder.GetEpochRecord())
+	}
+	f.runFor(5 * time.Second)
+	require.Less(t, f.getRemainingLease(1), 10*time.Second)
+	require.Contains(t, f.getStatus().GetLeaseTtlWarning(), "leases last 10s until nodes s0-w0, ")
+
+	f.reportWorkerRecords(f.sites[0], f.sites[0].holder.GetEpochRecord())
+	f.runFor(2 * time.Second)
+	require.Greater(t, f.getRemainingLease(1), 38*time.Second)
+	require.Empty(t, f.getStatus().GetLeaseTtlWarning())
+}
+
+func TestLoweredTTLShortensTheFenceAsEarlierGrantsExpire(t *testing.T) {
+	for _, test := range []struct {
+		wait, expectedFence time.Duration
+		hasFailover         bool
+	}{
+		{wait: 20 * time.Second, expectedFence: 41 * time.Second},
+		{wait: time.Minute, expectedFence: 5 * time.Second},
+		{wait: time.Minute, expectedFence: 5 * time.Second, hasFailover: true},
+	} {
+		f := newFleet(t, true)
+		f.raiseLeaseTTL(time.Minute)
+		f.restartControl(5*time.Second, f.takeBackup())
+		f.runFor(test.wait - time.Second)
+		f.execute(`start_rollout {version: "v2" options {stage_only: true}}`)
+		f.runFor(time.Second)
+		f.sites[2].isPartitioned = true
+		f.execute(`promote_rollout {}`)
+		f.runUntilState("committed")
+		if test.hasFailover {
+			f.electLeader()
+		}
+		require.InDelta(t, test.expectedFence.Seconds(), f.runUntilState("active").Seconds(), 1, "%+v", test)
+		require.Zero(t, f.getRemainingLease(2))
+	}
+}
+
+func TestLoweredTTLShortensRecovery(t *testing.T) {
+	f := newFleet(t, true)
+	f.raiseLeaseTTL(time.Minute)
+	f.execute(`start_rollout {version: "v2"}`)
+	f.runUntilState("active")
+	f.restartControl(10*time.Second, f.takeBackup())
+	f.runFor(time.Minute)
+	f.restoreBackup(f.takeBackup())
+	requireAbout(t, 10*time.Second, f.runUntilRecovered())
+}
