@@ -79,7 +79,7 @@ func TestImpossibleTriggerFailsAtOnce(t *testing.T) {
 	err := events.waitForTrigger(t.Context(), scenario.Trigger{Step: "upgrade", Event: scenario.EventCommitted})
 	require.ErrorContains(t, err, "step upgrade can no longer have that event")
 
-	go events.recordEvent(scenario.Trigger{Step: "fix", Event: scenario.EventCommitted}, time.Now())
+	go events.recordEvent(scenario.Trigger{Step: "fix", Event: scenario.EventActive}, time.Now())
 	err = events.waitForTrigger(t.Context(), scenario.Trigger{Step: "fix", Event: scenario.EventStalled})
 	require.ErrorContains(t, err, "step fix can no longer have that event")
 }
