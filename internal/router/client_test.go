@@ -151,7 +151,7 @@ func (r *testResponse) decodeObject(encoded string) (text, errorCode string) {
 	return object.Choices[0].Delta.Content + object.Choices[0].Message.Content, ""
 }
 
-// readEvent returns the next event's text, or the stream's ending: [DONE] or an error code.
+// readEvent returns the next text, or the stream's ending: [DONE] or an error code.
 func (r *testResponse) readEvent() (text, ending string) {
 	r.test.Helper()
 	line, err := r.reader.ReadString('\n')
@@ -162,7 +162,10 @@ func (r *testResponse) readEvent() (text, ending string) {
 	if data == "[DONE]" {
 		return "", data
 	}
-	return r.decodeObject(data)
+	if text, ending = r.decodeObject(data); text == "" && ending == "" {
+		return r.readEvent()
+	}
+	return text, ending
 }
 
 // readStream returns the rest of a stream's text, and its ending.

@@ -1,8 +1,10 @@
 package router_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"path/filepath"
 	"sync/atomic"
@@ -40,6 +42,8 @@ type testFleet struct {
 	streams   chan *routertest.Stream
 	nodeCount int
 	siteSlots map[core.SiteName]int
+	// logger, if set, replaces that of later routers.
+	logger *slog.Logger
 }
 
 func newFleet(t *testing.T) *testFleet {
@@ -136,6 +140,7 @@ func (f *testFleet) startRouter(site core.SiteName, options ...func(*router.Conf
 	require.NoError(f.test, started.config.Validate())
 	require.NoError(f.test, apikey.Save(started.config.APIKeysFile, key))
 	self.Config.Controls, self.Clock = []core.Member{f.control.Member}, &started.clock
+	self.Logger = cmp.Or(f.logger, self.Logger)
 	f.control.AddMember(member)
 	started.stop = nodetest.Start(f.test, func(ctx context.Context) error {
 		return router.Run(ctx, self, started.config, router.Dependencies{ClientListener: listener})

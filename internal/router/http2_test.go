@@ -63,7 +63,7 @@ func TestCurlOverEachProtocol(t *testing.T) {
 	if features, err := exec.Command("curl", "--version").Output(); err != nil || !strings.Contains(string(features), "HTTP2") {
 		t.Skip("no curl with HTTP/2 is on PATH")
 	}
-	runForEachProtocol(t, nil, func(t *testing.T, fleet *testFleet, east *testRouter) {
+	runForEachProtocol(t, func(config *router.Config) { config.Limits.RequestSize = 4 << 20 }, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		fleet.serveStreams(sendGreeting)
 		versionFlag, version := "--http1.1", "HTTP/1.1"
 		if east.transport.Protocols.HTTP2() {

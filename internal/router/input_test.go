@@ -11,7 +11,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/core/units"
-	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router"
 )
 
@@ -42,15 +41,6 @@ func TestInvalidRequestsReachNoWorker(t *testing.T) {
 		east.sendChat(oversized[:100_000], "Gulmora-Min-Epoch", "1").requireGreeting()
 		east.sendChat("\uFEFF"+streamedChat+"\r\n", "Authorization", "bearer "+east.secret).requireGreeting()
 	})
-}
-
-func TestEngineRejectionIsNotRetried(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	fleet.addWorker("east", 1)
-	pending := fleet.addRouter("east").startChat(streamedChat)
-	fleet.receiveStream().Fail(workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST)
-	receiveValue(t, pending).requireRefusal(http.StatusBadRequest, "invalid_request")
 }
 
 func TestSlowAndOversizedHeadersAndBodies(t *testing.T) {

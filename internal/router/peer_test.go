@@ -122,3 +122,5 @@ func TestRequestSpillsAfterAWorkerRefusesItLate(t *testing.T) {
 	sendGreeting(spilled)
 	receiveValue(t, pending).requireGreeting()
 }
+
+func (*unresponsivePeer) HandleSuspects(*workerv1.SuspectUpdates) {}

@@ -112,7 +112,7 @@ func TestRequestThatFailsEveryEngineHasBoundedAttempts(t *testing.T) {
 	east := fleet.addRouter("east")
 	fleet.serveStreams(func(stream *routertest.Stream) { stream.Fail(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED) })
 	east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "worker_failed")
-	require.Equal(t, 4, east.readMetric("attempts_total"))
+	require.Equal(t, 2, east.readMetric("attempts_total"))
 }
 
 func TestStalledStreamMovesToAnotherWorker(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/gulmora/gulmora/internal/router"
 )
 
-// A connection's first request goes through http.Server, and later ones may not.
+// A hijacked connection returns to http.Server for its next request.
 func TestReusedConnectionAnswersAsANewOne(t *testing.T) {
 	fleet := newFleet(t)
 	fleet.addWorker("east", 1)
@@ -70,6 +70,7 @@ func TestReadTimeoutAppliesOnAReusedConnection(t *testing.T) {
 	stalledBody.sendText(chat + chat[:len(chat)-1])
 
 	stalledHeader.readResponse().requireGreeting()
+	require.Contains(t, stalledHeader.readResponse().readBody(), "400 Bad Request")
 	stalledHeader.requireClosed()
 	stalledBody.readResponse().requireGreeting()
 	stalledBody.readResponse().requireRefusal(http.StatusRequestTimeout, "request_timeout")

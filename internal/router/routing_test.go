@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router"
 	"github.com/gulmora/gulmora/internal/router/routertest"
 )
@@ -210,6 +211,7 @@ func TestSlowWorkerIsEjectedButRemainsLastResort(t *testing.T) {
 	var slowStreams []*routertest.Stream
 	for range slow.Member.SlotCount {
 		stream, _ := fleet.openStream(east)
+		sendLiteral(stream, openaiwire.KeepAlive) // The stream can no longer migrate.
 		slowStreams = append(slowStreams, stream)
 	}
 	fast := fleet.addWorker("east", 8)

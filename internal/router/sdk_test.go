@@ -93,6 +93,7 @@ func TestSDKReportsTruncatedStreamAsError(t *testing.T) {
 		})
 		client := east.newSDKClient()
 		stream := client.Chat.Completions.NewStreaming(t.Context(), sdkChat)
+		require.True(t, stream.Next(), "the role")
 		require.True(t, stream.Next())
 		require.Empty(t, stream.Current().Choices[0].FinishReason)
 		require.False(t, stream.Next())

@@ -55,11 +55,12 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		HighestEpoch:    uint64(r.epochs.getHighest()),
 	}
 	status := &workerv1.Status{
-		Incarnation:   uint64(r.self.Incarnation),
-		Report:        report,
-		SlotCount:     uint32(r.streams.slotCount),
-		ShuttingDown:  r.streams.isShuttingDown(),
-		ReceivedBytes: map[string]int64{},
+		Incarnation:    uint64(r.self.Incarnation),
+		Report:         report,
+		SlotCount:      uint32(r.streams.slotCount),
+		ShuttingDown:   r.streams.isShuttingDown(),
+		HasPassThrough: true,
+		ReceivedBytes:  map[string]int64{},
 	}
 	for site, traffic := range r.transfers.GetTraffic() {
 		if site != r.self.Config.Site {

@@ -19,15 +19,19 @@ import (
 
 // routerSet keeps every connected router informed of the worker's status and load.
 type routerSet struct {
-	mutex       sync.Mutex
-	sessions    []*streamlink.Session
+	mutex    sync.Mutex
+	sessions []*streamlink.Session
+	// subscribers is the sessions that have sent suspect updates, and so can receive them.
+	subscribers map[*streamlink.Session]struct{}
 	status      *workerv1.Status
 	streamCount int
-	// lastHeard covers the process start and the sessions that have closed.
-	lastHeard time.Time
+	// lastReceivedAt covers the process start and the sessions that have closed.
+	lastReceivedAt time.Time
 }
 
-func newRouterSet() *routerSet { return &routerSet{lastHeard: time.Now()} }
+func newRouterSet() *routerSet {
+	return &routerSet{subscribers: map[*streamlink.Session]struct{}{}, lastReceivedAt: time.Now()}
+}
 
 func (r *routerSet) addSession(session *streamlink.Session) {
 	r.mutex.Lock()
@@ -43,14 +47,15 @@ func (r *routerSet) removeSession(session *streamlink.Session) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.sessions = slices.DeleteFunc(r.sessions, func(other *streamlink.Session) bool { return other == session })
-	r.lastHeard = time.Now().Add(-min(time.Since(r.lastHeard), session.SinceLastReceive()))
+	delete(r.subscribers, session)
+	r.lastReceivedAt = time.Now().Add(-min(time.Since(r.lastReceivedAt), session.SinceLastReceive()))
 }
 
-// getSilence returns the time since any router was heard.
+// getSilence returns the time since bytes arrived from any router.
 func (r *routerSet) getSilence() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	silence := time.Since(r.lastHeard)
+	silence := time.Since(r.lastReceivedAt)
 	for _, session := range r.sessions {
 		silence = min(silence, session.SinceLastReceive())
 	}
@@ -77,6 +82,18 @@ func (r *routerSet) publishStatus(status *workerv1.Status) {
 	r.status = status
 	for _, session := range r.sessions {
 		session.SendState(status)
+	}
+}
+
+// relaySuspects passes updates to the site's other routers, which have no links to each other.
+func (r *routerSet) relaySuspects(source *streamlink.Session, updates *workerv1.SuspectUpdates) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.subscribers[source] = struct{}{}
+	for session := range r.subscribers {
+		if session != source && len(updates.Updates) > 0 {
+			session.SendSuspects(updates)
+		}
 	}
 }
 
@@ -121,6 +138,10 @@ func (h linkHandler) HandleStart(streamID streamlink.StreamID, request *workerv1
 
 func (h linkHandler) HandleCancel(streamID streamlink.StreamID) {
 	h.server.streams.cancelStream(streamKey{h.session, streamID})
+}
+
+func (h linkHandler) HandleSuspects(updates *workerv1.SuspectUpdates) {
+	h.server.routers.relaySuspects(h.session, updates)
 }
 
 func (h linkHandler) HandleState(encoded []byte) error {

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
@@ -22,6 +25,7 @@ type streamKey struct {
 type loadedInstance struct {
 	engine.Instance
 	streamCount int
+	crashState
 }
 
 // streamTable owns the worker's slots, which all versions share.
@@ -69,10 +73,9 @@ func (t *streamTable) removeIdleInstance(digest core.Digest) bool {
 func (t *streamTable) abortInstance(digest core.Digest) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	failure := streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, "the engine stopped")
 	for _, open := range t.open {
 		if open.instance == t.instances[digest] {
-			t.releaseLocked(open, failure)
+			t.releaseLocked(open, &workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, ErrorMessage: "the engine stopped", HasCrashed: true})
 			open.Flush()
 		}
 	}
@@ -96,11 +99,13 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &stream{streamKey: key, table: t, instance: instance, requestID: request.RequestId, cancel: cancel}
-	started.tokens = key.session.NewTokenWriter(key.streamID, request)
+	if request.NeedsIsolation {
+		instance.isolated, instance.isolatedAt = started, time.Now()
+	}
 	t.open[key] = started
 	instance.streamCount++
 	t.publishLoadLocked()
-	instance.StartStream(ctx, request, started)
+	instance.StartStream(ctx, request, adaptToLegacyRouter(request, started))
 }
 
 // selectInstanceLocked returns the instance for request, or the refusal.
@@ -116,6 +121,8 @@ func (t *streamTable) selectInstanceLocked(request *workerv1.Request) (*loadedIn
 			fmt.Sprintf("digest %s of epoch %d is not loaded", digest.Short(), request.Epoch))
 	case len(t.open) >= t.slotCount:
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, fmt.Sprintf("all %d slots are in use", t.slotCount))
+	case request.NeedsIsolation && instance.isIsolating():
+		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, "another request is in isolation")
 	default:
 		return instance, nil
 	}
@@ -144,6 +151,12 @@ func (t *streamTable) cancelSession(session *streamlink.Session) {
 func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 	if t.open[released.streamKey] != released {
 		return false
+	}
+	if end.GetHasCrashed() {
+		t.attributeCrashLocked(released, end)
+	}
+	if released.instance.isolated == released {
+		released.instance.isolated = nil
 	}
 	delete(t.open, released.streamKey)
 	released.instance.streamCount--
@@ -183,20 +196,24 @@ func (t *streamTable) isShuttingDown() bool {
 // stream implements engine.Sink.
 type stream struct {
 	streamKey
-	tokens    streamlink.TokenWriter
 	table     *streamTable
 	instance  *loadedInstance
 	requestID string
 	cancel    context.CancelFunc
+	hasTokens atomic.Bool
+	// isSuspected is guarded by table.mutex.
+	isSuspected bool
 }
 
-func (s *stream) WriteTokens(text []byte, tokenCount int) {
-	s.tokens.WriteTokens(text, tokenCount)
-	s.table.metrics.tokens.Add(float64(tokenCount))
+func (s *stream) WriteOutput(output openaiwire.Output) {
+	s.session.SendOutput(s.streamID, output)
+	if tokenCount := output.CountNewTokens(); tokenCount > 0 {
+		s.hasTokens.Store(true)
+		s.table.metrics.tokens.Add(float64(tokenCount))
+	}
 }
 
 func (s *stream) End(end *workerv1.End) {
-	s.tokens.QueueDelayedTokens()
 	s.table.mutex.Lock()
 	wasOpen := s.table.releaseLocked(s, end)
 	s.table.mutex.Unlock()

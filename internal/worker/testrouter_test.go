@@ -10,6 +10,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
 
@@ -20,8 +21,6 @@ type testRouter struct {
 	status       atomic.Pointer[workerv1.Status]
 	streams      sync.Map
 	lastStreamID streamlink.StreamID
-	// allowsTokenDelay applies to later requests.
-	allowsTokenDelay bool
 }
 
 type testStream struct {
@@ -42,7 +41,7 @@ func (r *testRouter) startStream(test testing.TB, version *controlv1.Version, to
 	r.streams.Store(started.streamID, started)
 	require.NoError(test, r.client.Start(started.streamID, &workerv1.Request{
 		Epoch: 1, Digest: version.Digest, Endpoint: workerv1.Endpoint_ENDPOINT_COMPLETIONS, Body: []byte(`{"prompt":"Hi"}`), MaxTokens: tokenCount,
-		AllowsTokenDelay: r.allowsTokenDelay,
+		ResponseId: "test", IsStreamed: true,
 	}))
 	return started
 }
@@ -56,10 +55,15 @@ func (r *testRouter) HandleAccept(streamlink.StreamID, *workerv1.Accept) {}
 
 func (r *testRouter) HandleBatchEnd() {}
 
-func (r *testRouter) HandleTokens(streamID streamlink.StreamID, text []byte, tokenCount int) {
+func (r *testRouter) HandleSuspects(*workerv1.SuspectUpdates) {}
+
+func (r *testRouter) HandleOutput(streamID streamlink.StreamID, output openaiwire.Output) {
 	open := r.findStream(streamID)
-	open.text = append(open.text, text...)
-	open.tokenCount.Add(int64(tokenCount))
+	if output.Kind == openaiwire.OutputText {
+		text, _, _ := openaiwire.CutRecord(output.Data)
+		open.text = append(open.text, text...)
+	}
+	open.tokenCount.Add(int64(output.CountNewTokens()))
 }
 
 func (r *testRouter) HandleEnd(streamID streamlink.StreamID, end *workerv1.End) {

@@ -47,7 +47,7 @@ func TestPreloadOfAnInvalidModelFailsNoRequest(t *testing.T) {
 func TestInterruptedStreamEndsWithTheErrorEvent(t *testing.T) {
 	lab := startFleet(t, fleetOptions{server: enginetest.GetLlamaServer(t), residentVersionLimit: 2})
 	var response *http.Response
-	stream := lab.clients[0].Chat.Completions.NewStreaming(t.Context(), newChat(8000), option.WithResponseInto(&response))
+	stream := lab.clients[0].Chat.Completions.NewStreaming(t.Context(), newChat(8000), option.WithJSONSet("logprobs", true), option.WithResponseInto(&response))
 	defer stream.Close()
 	require.True(t, stream.Next(), stream.Err())
 	// The other site has the version loaded, but cannot continue the stream exactly.
@@ -57,5 +57,5 @@ func TestInterruptedStreamEndsWithTheErrorEvent(t *testing.T) {
 	for stream.Next() {
 		require.Empty(t, stream.Current().Choices[0].FinishReason)
 	}
-	require.ErrorContains(t, stream.Err(), "cannot resume")
+	require.ErrorContains(t, stream.Err(), "not_resumable")
 }

@@ -37,7 +37,7 @@ type System struct{}
 // Now implements Clock.
 func (System) Now() Reading {
 	var boot unix.Timespec
-	if err := readBootClock(&boot); err != nil {
+	if err := unix.ClockGettime(bootClockID, &boot); err != nil {
 		panic(fmt.Errorf("read boot clock: %w", err))
 	}
 	return Reading{Boot: Instant(boot.Nano()), Wall: time.Now().Round(0)}

@@ -3,6 +3,4 @@ package clock
 import "golang.org/x/sys/unix"
 
 // On macOS, CLOCK_MONOTONIC includes the time spent asleep.
-func readBootClock(result *unix.Timespec) error {
-	return unix.ClockGettime(unix.CLOCK_MONOTONIC, result)
-}
+const bootClockID = unix.CLOCK_MONOTONIC

@@ -229,9 +229,6 @@ type Request struct {
 	MinEpoch uint64 `protobuf:"varint,10,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
 	// Between routers only: the hash of the conversation prefix.
 	AffinityKey uint64 `protobuf:"varint,11,opt,name=affinity_key,json=affinityKey,proto3" json:"affinity_key,omitempty"`
-	// The client receives nothing before the end, so tokens after the first may
-	// be sent late and together.
-	AllowsTokenDelay bool `protobuf:"varint,12,opt,name=allows_token_delay,json=allowsTokenDelay,proto3" json:"allows_token_delay,omitempty"`
 	// The labels that replace the engine's own ID and model name. A request
 	// without response_id is from, or for, a node that carries only text.
 	ResponseId string `protobuf:"bytes,13,opt,name=response_id,json=responseId,proto3" json:"response_id,omitempty"`
@@ -245,7 +242,7 @@ type Request struct {
 	TokenLimit uint32 `protobuf:"varint,18,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
 	// The client has the start of the response, so the stream must continue it.
 	IsResumption bool `protobuf:"varint,19,opt,name=is_resumption,json=isResumption,proto3" json:"is_resumption,omitempty"`
-	// All text records that the client has, as package streamlink encodes them.
+	// All text records that the client has, as package openaiwire encodes them.
 	Checkpoint []byte `protobuf:"bytes,20,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The hash of the end user's ID, or 0 if the API key has no client IDs.
 	ClientHash uint64 `protobuf:"fixed64,21,opt,name=client_hash,json=clientHash,proto3" json:"client_hash,omitempty"`
@@ -362,13 +359,6 @@ func (x *Request) GetAffinityKey() uint64 {
 		return x.AffinityKey
 	}
 	return 0
-}
-
-func (x *Request) GetAllowsTokenDelay() bool {
-	if x != nil {
-		return x.AllowsTokenDelay
-	}
-	return false
 }
 
 func (x *Request) GetResponseId() string {
@@ -754,7 +744,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xa7\x06\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xff\x05\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -770,8 +760,7 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"traceState\x12\x1b\n" +
 	"\tmin_epoch\x18\n" +
 	" \x01(\x04R\bminEpoch\x12!\n" +
-	"\faffinity_key\x18\v \x01(\x04R\vaffinityKey\x12,\n" +
-	"\x12allows_token_delay\x18\f \x01(\bR\x10allowsTokenDelay\x12\x1f\n" +
+	"\faffinity_key\x18\v \x01(\x04R\vaffinityKey\x12\x1f\n" +
 	"\vresponse_id\x18\r \x01(\tR\n" +
 	"responseId\x12\x1d\n" +
 	"\n" +
@@ -790,7 +779,7 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\vclient_hash\x18\x15 \x01(\x06R\n" +
 	"clientHash\x12'\n" +
 	"\x0fneeds_isolation\x18\x16 \x01(\bR\x0eneedsIsolation\x12,\n" +
-	"\x12needs_pass_through\x18\x17 \x01(\bR\x10needsPassThrough\"d\n" +
+	"\x12needs_pass_through\x18\x17 \x01(\bR\x10needsPassThroughJ\x04\b\f\x10\r\"d\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +

@@ -2,35 +2,38 @@ package streamlink
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
 // DefaultSilenceTimeout suits a link inside a site. It detects a frozen worker
 // within 1.25 s, or 2 s if the worker had no streams.
 const DefaultSilenceTimeout = 4 * busyHeartbeatInterval
 
-var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var (
+	requestBuffers    = sync.Pool{New: func() any { return new([]byte) }}
+	requestBodyNumber = findBodyNumber(&workerv1.Request{})
+)
 
 // Receiver handles what a Session sends. Events of a cancelled stream may still
 // arrive.
 type Receiver interface {
 	// HandleAccept receives the labels of a spilled stream.
 	HandleAccept(streamID StreamID, accept *workerv1.Accept)
-	// HandleTokens receives the UTF-8 text of a stream's next tokenCount tokens.
-	// text stays valid until HandleBatchEnd returns.
-	HandleTokens(streamID StreamID, text []byte, tokenCount int)
+	// HandleOutput receives the next part of a streamed response. output.Data stays
+	// valid until HandleBatchEnd returns.
+	HandleOutput(streamID StreamID, output openaiwire.Output)
 	// HandleEnd receives a stream's last event.
 	HandleEnd(streamID StreamID, end *workerv1.End)
 	// HandleState receives an encoded message of the peer's SendState: from a
 	// worker, a workerv1.Status. An error closes the link.
 	HandleState(encoded []byte) error
+	// HandleSuspects receives the argument of the peer's SendSuspects.
+	HandleSuspects(updates *workerv1.SuspectUpdates)
 	// HandleBatchEnd follows each frame, heartbeats included.
 	HandleBatchEnd()
 }
@@ -44,20 +47,20 @@ func NewClient(conn net.Conn, silenceTimeout time.Duration) *Client {
 	return &Client{newLink(conn, liveness{checkInterval: busyHeartbeatInterval, silenceTimeout: silenceTimeout, sendsPings: true})}
 }
 
-// Start opens a stream. It does not retain request. After an error nothing was
-// sent, and other streams are unaffected.
+// Start opens a stream. It retains only request.Body, whose bytes must not change.
+// After an error nothing was sent, and other streams are unaffected.
 func (c *Client) Start(streamID StreamID, request *workerv1.Request) error {
 	buffer := requestBuffers.Get().(*[]byte)
 	defer requestBuffers.Put(buffer)
-	payload, err := proto.MarshalOptions{}.MarshalAppend((*buffer)[:0], request)
+	start, err := newBodyEvent(eventStart, streamID, (*buffer)[:0], request, requestBodyNumber, &request.Body)
 	if err != nil {
-		return fmt.Errorf("encode request: %w", err)
+		return err
 	}
-	if cap(payload) <= retainedBufferLimit {
-		*buffer = payload
+	if cap(start.payload) <= retainedBufferLimit {
+		*buffer = start.payload
 	}
 	// The other half of the queue is reserved for events that cannot be refused.
-	if err := c.tryEnqueue(event{kind: eventStart, streamID: streamID, payload: payload}, queueLimit/2); err != nil {
+	if err := c.tryEnqueue(start, batchLimit/2); err != nil {
 		return err
 	}
 	c.Flush()
@@ -80,10 +83,16 @@ func (c *Client) Run(ctx context.Context, receiver Receiver) error {
 }
 
 func deliverToReceiver(e event, receiver Receiver) error {
-	switch e.kind {
-	case eventTokens:
-		receiver.HandleTokens(e.streamID, e.payload, e.tokenCount)
+	if e.kind > eventOutput && e.kind <= lastEventKind {
+		receiver.HandleOutput(e.streamID, openaiwire.Output{Kind: openaiwire.OutputKind(e.kind - eventOutput), TokenCount: e.tokenCount, Data: e.payload})
 		return nil
+	}
+	switch e.kind {
+	case eventLegacyText:
+		receiver.HandleOutput(e.streamID, openaiwire.Output{Kind: openaiwire.OutputLegacyText, TokenCount: e.tokenCount, Data: e.payload})
+		return nil
+	case eventSuspects:
+		return deliverMessage(e, &workerv1.SuspectUpdates{}, func(_ StreamID, updates *workerv1.SuspectUpdates) { receiver.HandleSuspects(updates) })
 	case eventAccept:
 		return deliverMessage(e, &workerv1.Accept{}, receiver.HandleAccept)
 	case eventEnd:

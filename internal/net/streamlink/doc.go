@@ -1,4 +1,4 @@
-// Package streamlink multiplexes token streams over one connection. A router
+// Package streamlink multiplexes responses over one connection. A router
 // holds the Client end, and a worker, or a router that serves spilled requests,
 // holds the Session end.
 //

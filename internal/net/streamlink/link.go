@@ -7,13 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/frame"
 )
 
@@ -26,7 +29,7 @@ var (
 
 const (
 	readBufferSize = 16 << 10
-	// retainedBufferLimit is the largest send buffer that is reused, in bytes.
+	// retainedBufferLimit is the largest buffer that is reused, in bytes.
 	retainedBufferLimit = 256 << 10
 	batchHeaderSize     = frame.HeaderSize + loadSize
 )
@@ -46,17 +49,23 @@ type link struct {
 	hasWritten atomic.Bool
 	// heartbeatDue makes the next flush send a frame even without events.
 	heartbeatDue atomic.Bool
-	// needsFlush is set by each event that may not wait, and cleared by Flush.
+	// needsFlush is set by each event, and cleared by Flush.
 	needsFlush  atomic.Bool
 	flushSignal wakeup.Signal
 	closed      chan struct{}
 
 	mutex sync.Mutex
-	// pending is the next frame: batchHeaderSize reserved bytes, then events.
+	// sealed is the frames that precede pending, and sealedSize is their size in bytes.
+	sealed     []sealedFrame
+	sealedSize int64
+	// pending is the last frame: batchHeaderSize reserved bytes, then events.
 	pending []byte
 	// closeCause is set once, before closed is closed.
 	closeCause error
 }
+
+// sealedFrame is a frame whose last event ends with attachment.
+type sealedFrame struct{ batch, attachment []byte }
 
 func newLink(conn net.Conn, liveness liveness) *link {
 	return &link{
@@ -72,6 +81,13 @@ func newLink(conn net.Conn, liveness liveness) *link {
 // SendState sends message to the peer's HandleState. No message is skipped.
 func (l *link) SendState(message proto.Message) {
 	l.enqueueMessage(eventState, 0, message)
+	l.Flush()
+}
+
+// SendSuspects sends updates to the peer's HandleSuspects. A peer without
+// pass-through would close the link.
+func (l *link) SendSuspects(updates *workerv1.SuspectUpdates) {
+	l.enqueueMessage(eventSuspects, 0, updates)
 	l.Flush()
 }
 
@@ -91,9 +107,27 @@ func (l *link) enqueueMessage(kind eventKind, streamID StreamID, message proto.M
 	l.enqueue(event{kind: kind, streamID: streamID, payload: payload})
 }
 
+// newBodyEvent encodes message into buffer without copying its field number
+// bodyNumber, to which body points. No other goroutine may use message meanwhile.
+func newBodyEvent(kind eventKind, streamID StreamID, buffer []byte, message proto.Message, bodyNumber protowire.Number, body *[]byte) (event, error) {
+	detached := *body
+	*body = nil
+	payload, err := proto.MarshalOptions{}.MarshalAppend(buffer, message)
+	*body = detached
+	if err != nil {
+		return event{}, fmt.Errorf("encode %T: %w", message, err)
+	}
+	payload = protowire.AppendVarint(protowire.AppendTag(payload, bodyNumber, protowire.BytesType), uint64(len(detached)))
+	return event{kind: kind, streamID: streamID, payload: payload, body: detached}, nil
+}
+
+func findBodyNumber(message proto.Message) protowire.Number {
+	return message.ProtoReflect().Descriptor().Fields().ByName("body").Number()
+}
+
 // enqueue queues an event that must not be lost while the link is open.
 func (l *link) enqueue(e event) {
-	if err := l.tryEnqueue(e, queueLimit); err != nil {
+	if err := l.tryEnqueue(e, batchLimit); err != nil {
 		l.close(err)
 	}
 }
@@ -105,11 +139,21 @@ func (l *link) tryEnqueue(e event, byteLimit int) error {
 	if l.closeCause != nil {
 		return l.closeCause
 	}
-	if len(l.pending)+eventHeaderLimit+len(e.payload) > byteLimit {
-		return ErrQueueFull
+	if size := len(l.pending) + eventHeaderLimit + len(e.payload); size > byteLimit {
+		return fmt.Errorf("%w: %d bytes of events, limit %d", ErrQueueFull, size, byteLimit)
+	}
+	if size := l.sealedSize + int64(len(e.body)); size > attachmentLimit && len(e.body) >= minAttachmentSize {
+		return fmt.Errorf("%w: %d bytes of bodies, limit %d", ErrQueueFull, size, int64(attachmentLimit))
 	}
 	l.pending = appendEvent(l.pending, e)
-	if !e.mayWait && !l.needsFlush.Load() {
+	if len(e.body) < minAttachmentSize {
+		l.pending = append(l.pending, e.body...)
+	} else {
+		l.sealed = append(l.sealed, sealedFrame{l.pending, e.body})
+		l.sealedSize += int64(len(l.pending) + len(e.body))
+		l.pending = make([]byte, batchHeaderSize)
+	}
+	if !l.needsFlush.Load() {
 		l.needsFlush.Store(true)
 	}
 	return nil
@@ -161,19 +205,20 @@ func (l *link) writeFrames() {
 		}
 		l.mutex.Lock()
 		batch, l.pending = l.pending, batch[:batchHeaderSize]
+		sealed := l.sealed
+		l.sealed, l.sealedSize = nil, 0
 		l.mutex.Unlock()
 		load := l.localLoad.Load()
 		loadChanged := l.sentLoad.Swap(load) != load
-		if !l.heartbeatDue.Swap(false) && !loadChanged && len(batch) == batchHeaderSize {
+		isHeartbeatDue := l.heartbeatDue.Swap(false)
+		if !isHeartbeatDue && !loadChanged && len(batch) == batchHeaderSize && len(sealed) == 0 {
 			continue
 		}
-
-		header := frame.AppendHeader(batch[:0], frameBatch, len(batch)-frame.HeaderSize)
-		binary.BigEndian.PutUint32(batch[len(header):], load)
-		if _, err := l.conn.Write(batch); err != nil {
-			l.close(fmt.Errorf("write frame: %w", err))
-			return
+		for index, next := range sealed {
+			sealed[index] = sealedFrame{}
+			l.writeFrame(next.batch, next.attachment, load)
 		}
+		l.writeFrame(batch, nil, load)
 		l.hasWritten.Store(true)
 		if load > 0 {
 			heartbeatTimer.Reset(computeHeartbeatDelay(time.Now()))
@@ -184,12 +229,33 @@ func (l *link) writeFrames() {
 	}
 }
 
+// writeFrame closes the link if it fails.
+func (l *link) writeFrame(batch, attachment []byte, load uint32) {
+	header := frame.AppendHeader(batch[:0], frameBatch, len(batch)+len(attachment)-frame.HeaderSize)
+	binary.BigEndian.PutUint32(batch[len(header):], load)
+	_, err := l.conn.Write(batch)
+	if err == nil && len(attachment) > 0 {
+		_, err = l.conn.Write(attachment)
+	}
+	if err != nil {
+		l.close(fmt.Errorf("write a frame of %d bytes: %w", len(batch)+len(attachment), err))
+	}
+}
+
 func (l *link) readFrames(handleEvent func(event) error, handleBatchEnd func()) error {
-	reader := frame.NewReader(bufio.NewReaderSize(&l.source, readBufferSize), queueLimit)
+	reader := frame.NewReader(bufio.NewReaderSize(&l.source, readBufferSize), batchLimit+MaxBodySize)
+	var retained []byte
 	for {
-		frameType, payload, err := reader.Next()
+		frameType, payloadSize, err := reader.ReadHeader()
 		if err != nil {
 			return fmt.Errorf("read frame: %w", err)
+		}
+		payload := slices.Grow(retained[:0], payloadSize)[:payloadSize]
+		if cap(payload) <= retainedBufferLimit {
+			retained = payload
+		}
+		if err := reader.ReadPayload(payload); err != nil {
+			return fmt.Errorf("read a frame of %d bytes: %w", payloadSize, err)
 		}
 		if frameType != frameBatch || len(payload) < loadSize {
 			return fmt.Errorf("%w: type %d, %d bytes", errMalformedBatch, frameType, len(payload))

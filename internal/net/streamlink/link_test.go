@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/frame"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
 // recorder is a Receiver and a Handler that describes each call.
@@ -21,8 +24,11 @@ type recorder struct{ calls []string }
 func (r *recorder) recordCall(values ...any) { r.calls = append(r.calls, fmt.Sprintf("%v", values)) }
 
 func (r *recorder) HandleAccept(id StreamID, a *workerv1.Accept) { r.recordCall("accept", id, a.Epoch) }
-func (r *recorder) HandleTokens(id StreamID, text []byte, count int) {
-	r.recordCall("tokens", id, string(text), count)
+func (r *recorder) HandleOutput(id StreamID, output openaiwire.Output) {
+	r.recordCall("tokens", id, string(output.Data), output.TokenCount)
+}
+func (r *recorder) HandleSuspects(updates *workerv1.SuspectUpdates) {
+	r.recordCall("suspects", len(updates.Updates))
 }
 func (r *recorder) HandleEnd(id StreamID, end *workerv1.End) {
 	r.recordCall("end", id, end.ErrorMessage)
@@ -47,44 +53,7 @@ func startPair(t *testing.T, receiver Receiver, handler Handler) (*Client, *Sess
 }
 
 func queueTokens(session *Session, streamID StreamID, text []byte, tokenCount int) {
-	writer := session.NewTokenWriter(streamID, nil)
-	writer.WriteTokens(text, tokenCount)
-}
-
-// tokenForwarder passes each token event to a channel.
-type tokenForwarder struct {
-	recorder
-	events chan string
-}
-
-func (f *tokenForwarder) HandleTokens(id StreamID, text []byte, count int) {
-	f.events <- fmt.Sprint([]any{"tokens", id, string(text), count})
-}
-
-func TestDelayedTokensAreMergedAndWaitForTheNextFrame(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		receiver := tokenForwarder{events: make(chan string, 8)}
-		_, session := startPair(t, &receiver, &recorder{})
-		session.SetLoad(2)
-		delayed := session.NewTokenWriter(1, &workerv1.Request{AllowsTokenDelay: true})
-		runStep := func(text string, duration time.Duration) (events []string) {
-			delayed.WriteTokens([]byte(text), 1)
-			session.Flush()
-			time.Sleep(duration)
-			synctest.Wait()
-			for len(receiver.events) > 0 {
-				events = append(events, <-receiver.events)
-			}
-			return events
-		}
-		require.Equal(t, []string{"[tokens 1 a 1]"}, runStep("a", 0), "the first token")
-		require.Empty(t, runStep("b", progressInterval))
-		require.Empty(t, runStep("c", 0))
-		require.Equal(t, []string{"[tokens 1 bc 2]"}, runStep("d", busyHeartbeatInterval), "the heartbeat")
-		delayed.QueueDelayedTokens()
-		queueTokens(session, 2, []byte("x"), 1)
-		require.Equal(t, []string{"[tokens 1 d 1]", "[tokens 2 x 1]"}, runStep("e", 0), "another stream's frame")
-	})
+	session.SendOutput(streamID, openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: tokenCount, Data: text})
 }
 
 func TestEventsArriveInOrderWithOneFramePerFlush(t *testing.T) {
@@ -161,7 +130,7 @@ func TestSlowFrameIsNotSilence(t *testing.T) {
 		conn, peer := net.Pipe()
 		go func() {
 			defer peer.Close()
-			for _, value := range frame.Append(nil, frameBatch, appendEvent(make([]byte, loadSize), event{kind: eventTokens, streamID: 1, tokenCount: 1, payload: []byte("a")})) {
+			for _, value := range frame.Append(nil, frameBatch, appendEvent(make([]byte, loadSize), event{kind: eventLegacyText, streamID: 1, tokenCount: 1, payload: []byte("a")})) {
 				time.Sleep(DefaultSilenceTimeout / 2)
 				_, _ = peer.Write([]byte{value})
 			}
@@ -174,10 +143,12 @@ func TestSlowFrameIsNotSilence(t *testing.T) {
 
 func TestFullQueueRefusesStartsButClosesASession(t *testing.T) {
 	conn, peer := net.Pipe()
-	large := make([]byte, queueLimit/3)
+	large := make([]byte, batchLimit/3)
 
 	client := NewClient(conn, DefaultSilenceTimeout)
-	require.NoError(t, client.Start(1, &workerv1.Request{Body: large}))
+	for range attachmentLimit/len(large) - 1 {
+		require.NoError(t, client.Start(1, &workerv1.Request{Body: large}))
+	}
 	require.ErrorIs(t, client.Start(2, &workerv1.Request{Body: large}), ErrQueueFull)
 	require.NoError(t, client.Start(3, &workerv1.Request{}))
 
@@ -188,6 +159,21 @@ func TestFullQueueRefusesStartsButClosesASession(t *testing.T) {
 	require.ErrorIs(t, session.Run(t.Context(), &recorder{}), ErrQueueFull)
 }
 
+func TestLargeBodiesKeepTheOrderOfEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var handler recorder
+		client, _ := startPair(t, &recorder{}, &handler)
+		var expected []string
+		for index, size := range []int{1, minAttachmentSize, 3 << 20, minAttachmentSize - 1, minAttachmentSize} {
+			body := strings.Repeat(fmt.Sprint(index), size)
+			require.NoError(t, client.Start(StreamID(index), &workerv1.Request{Body: []byte(body)}))
+			expected = append(expected, fmt.Sprint([]any{"start", index, body}))
+		}
+		synctest.Wait()
+		require.True(t, slices.Equal(expected, handler.calls))
+	})
+}
+
 // tokenCounter reports the token count of each frame that has tokens.
 type tokenCounter struct {
 	recorder
@@ -195,7 +181,9 @@ type tokenCounter struct {
 	batches chan int
 }
 
-func (c *tokenCounter) HandleTokens(_ StreamID, _ []byte, count int) { c.count += count }
+func (c *tokenCounter) HandleOutput(_ StreamID, output openaiwire.Output) {
+	c.count += output.TokenCount
+}
 
 func (c *tokenCounter) HandleBatchEnd() {
 	if c.count > 0 {
@@ -220,7 +208,7 @@ func TestTokensAllocateNothing(t *testing.T) {
 }
 
 func FuzzDecodeFrames(f *testing.F) {
-	for kind := eventState; kind <= eventEnd; kind++ {
+	for kind := eventState; kind <= lastEventKind; kind++ {
 		f.Add(frame.Append(nil, frameBatch, appendEvent(make([]byte, loadSize), event{kind: kind, streamID: 300, tokenCount: 1, payload: []byte{8, 5}})))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
 const (
@@ -28,10 +29,14 @@ type Handler interface {
 	// HandleState receives an encoded message of the peer's SendState: at a
 	// worker, a controlv1.DesiredState. An error closes the link.
 	HandleState(encoded []byte) error
+	// HandleSuspects receives the argument of the peer's SendSuspects.
+	HandleSuspects(updates *workerv1.SuspectUpdates)
 }
 
-// Session is the end of a link that serves streams. SendAccept, SendEnd and a
-// TokenWriter only queue their events: call Flush after each batch of them.
+var endBodyNumber = findBodyNumber(&workerv1.End{})
+
+// Session is the end of a link that serves streams. SendAccept, SendOutput and
+// SendEnd only queue their events: call Flush after each batch of them.
 type Session struct {
 	*link
 	loadFlushScheduled atomic.Bool
@@ -63,9 +68,23 @@ func (s *Session) SendAccept(streamID StreamID, accept *workerv1.Accept) {
 	s.enqueueMessage(eventAccept, streamID, accept)
 }
 
-// SendEnd queues a stream's last event.
+// SendOutput queues a copy of the next part of a streamed response.
+func (s *Session) SendOutput(streamID StreamID, output openaiwire.Output) {
+	kind := eventOutput + eventKind(output.Kind)
+	if output.Kind == openaiwire.OutputLegacyText {
+		kind = eventLegacyText
+	}
+	s.enqueue(event{kind: kind, streamID: streamID, tokenCount: output.TokenCount, payload: output.Data})
+}
+
+// SendEnd queues a stream's last event. It retains only end.Body, whose bytes must not change.
 func (s *Session) SendEnd(streamID StreamID, end *workerv1.End) {
-	s.enqueueMessage(eventEnd, streamID, end)
+	last, err := newBodyEvent(eventEnd, streamID, nil, end, endBodyNumber, &end.Body)
+	if err != nil {
+		s.close(err)
+		return
+	}
+	s.enqueue(last)
 }
 
 // NewFailure returns the End of a failed stream. message may hold any bytes.
@@ -85,6 +104,8 @@ func deliverToHandler(e event, handler Handler) error {
 	case eventCancel:
 		handler.HandleCancel(e.streamID)
 		return nil
+	case eventSuspects:
+		return deliverMessage(e, &workerv1.SuspectUpdates{}, func(_ StreamID, updates *workerv1.SuspectUpdates) { handler.HandleSuspects(updates) })
 	case eventState:
 		return handler.HandleState(e.payload)
 	default:

@@ -3,16 +3,27 @@ package streamlink
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/gulmora/gulmora/internal/net/frame"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
 // Protocol is the ALPN name under which a worker serves the link.
 const Protocol = "gulmora-worker/1"
 
-// queueLimit bounds, in bytes, one end's unsent data, and so also one frame.
-const queueLimit = 64 << 20
+// Sizes in bytes.
+const (
+	// MaxBodySize bounds the body of a request or of an End.
+	MaxBodySize = 256 << 20
+	// batchLimit bounds the unsent events that the link has copied.
+	batchLimit = 64 << 20
+	// A body of minAttachmentSize or more is not copied, but attached to its frame.
+	minAttachmentSize = 32 << 10
+	// attachmentLimit bounds the unsent frames that have attachments.
+	attachmentLimit = 2 << 30
+)
 
 // StreamID identifies a stream. The Client's caller chooses it and does not
 // reuse it on the same link.
@@ -27,12 +38,16 @@ const loadSize = 4
 type eventKind byte
 
 const (
-	eventState  eventKind = iota + 1 // either end; payload is the caller's message
-	eventStart                       // Client; payload is a workerv1.Request
-	eventCancel                      // Client; no payload
-	eventAccept                      // Session; payload is a workerv1.Accept
-	eventTokens                      // Session; payload is the text of tokenCount tokens
-	eventEnd                         // Session; payload is a workerv1.End
+	eventState      eventKind = iota + 1 // either end; payload is the caller's message
+	eventStart                           // Client; payload is a workerv1.Request
+	eventCancel                          // Client; no payload
+	eventAccept                          // Session; payload is a workerv1.Accept
+	eventLegacyText                      // Session; an openaiwire.OutputLegacyText
+	eventEnd                             // Session; payload is a workerv1.End
+	eventSuspects                        // either end; payload is a workerv1.SuspectUpdates
+	// eventOutput plus any other openaiwire.OutputKind is a Session's Output of that kind.
+	eventOutput
+	lastEventKind = eventOutput + eventKind(openaiwire.OutputLiteral)
 )
 
 var errMalformedBatch = errors.New("malformed batch frame")
@@ -44,15 +59,16 @@ type event struct {
 	streamID   StreamID
 	tokenCount int
 	payload    []byte
-	// mayWait is not encoded. It means that the event needs no frame of its own.
-	mayWait bool
+	// body is the rest of the payload of an event that is being sent.
+	body []byte
 }
 
+// appendEvent appends all of e but its body.
 func appendEvent(buffer []byte, e event) []byte {
 	buffer = append(buffer, byte(e.kind))
 	buffer = binary.AppendUvarint(buffer, uint64(e.streamID))
 	buffer = binary.AppendUvarint(buffer, uint64(e.tokenCount))
-	buffer = binary.AppendUvarint(buffer, uint64(len(e.payload)))
+	buffer = binary.AppendUvarint(buffer, uint64(len(e.payload)+len(e.body)))
 	return append(buffer, e.payload...)
 }
 
@@ -64,13 +80,13 @@ func parseEvent(encoded []byte) (event, []byte, error) {
 	for index := range fields {
 		value, size := binary.Uvarint(rest)
 		if size <= 0 {
-			return event{}, nil, errMalformedBatch
+			return event{}, nil, fmt.Errorf("%w: an event of kind %d has an invalid header field %d", errMalformedBatch, kind, index)
 		}
 		fields[index], rest = value, rest[size:]
 	}
 	streamID, tokenCount, payloadSize := fields[0], fields[1], fields[2]
 	if tokenCount > math.MaxInt32 || payloadSize > uint64(len(rest)) {
-		return event{}, nil, errMalformedBatch
+		return event{}, nil, fmt.Errorf("%w: an event of kind %d has %d tokens in %d bytes, and %d bytes remain", errMalformedBatch, kind, tokenCount, payloadSize, len(rest))
 	}
 	return event{kind: kind, streamID: StreamID(streamID), tokenCount: int(tokenCount), payload: rest[:payloadSize]}, rest[payloadSize:], nil
 }

@@ -77,11 +77,14 @@ func (w *bareWriter) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	_, _ = io.Copy(io.Discard, request.Body)
 	writer.(http.Flusher).Flush()
 	socket, finished := request.Context().Value(socketKey{}).(*rawsocket.Conn), make(chan struct{})
-	workerIndex, encoder := rand.IntN(len(w.unsent)), w.source.newEncoder()
+	workerIndex := rand.IntN(len(w.unsent))
 	unsent := &w.unsent[workerIndex]
 	var text, event []byte
+	response := &vllmResponse{isStreamed: true, tokenIDs: "null", writeEvent: func(data []byte) { event = appendEvent(event, data) }}
 	queueWrite := func(finished chan struct{}) {
-		event, text = encoder.AppendText(event[:0], text), text[:0]
+		event = event[:0]
+		response.sendToken(text)
+		text = text[:0]
 		*unsent = append(*unsent, socketWrite{socket, fmt.Appendf(nil, "%x\r\n%s\r\n", len(event), event), finished})
 	}
 	submitWrites := func() {

@@ -8,15 +8,14 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/router/openaiwire"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/routertest"
+	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
 const (
@@ -124,42 +123,85 @@ func (s *source) addStream(workerIndex int, requestID string, stream *sourceStre
 	}
 }
 
-// serveRouter serves a request that arrived over a worker link.
+// vllmResponse encodes a chat as vLLM 0.10.2 does.
+type vllmResponse struct {
+	isStreamed bool
+	// tokenIDs is the value of each chunk's token_ids, which a worker asks for and nginx does not.
+	tokenIDs   string
+	writeEvent func(data []byte)
+	buffer     []byte
+}
+
+const (
+	vllmHead      = `{"id":"chatcmpl-cd9685a481bf4b2190aab0c3a56d8dd0","object":"chat.completion`
+	vllmChoices   = `","created":1799400394,"model":"gulmora","choices":[{"index":0,`
+	vllmChunkHead = vllmHead + ".chunk" + vllmChoices + `"delta":{`
+)
+
+func (r *vllmResponse) sendToken(token []byte) {
+	if !r.isStreamed {
+		r.buffer = append(r.buffer, token...)
+		return
+	}
+	if r.buffer == nil {
+		r.writeEvent([]byte(vllmChunkHead + `"role":"assistant","content":""},"logprobs":null,"finish_reason":null}],"prompt_token_ids":null}`))
+	}
+	r.buffer = append(append(r.buffer[:0], vllmChunkHead+`"content":"`...), token...)
+	r.buffer = append(append(append(r.buffer, `"},"logprobs":null,"finish_reason":null,"token_ids":`...), r.tokenIDs...), "}]}"...)
+	r.writeEvent(r.buffer)
+}
+
+// finish returns the body of an unstreamed response.
+func (r *vllmResponse) finish() string {
+	const choiceEnd = `},"logprobs":null,"finish_reason":"length","stop_reason":null,"token_ids":null}]`
+	if r.isStreamed {
+		r.writeEvent([]byte(vllmChunkHead + `"content":""` + choiceEnd + "}"))
+		r.writeEvent([]byte(openaiwire.DoneData))
+		return ""
+	}
+	return vllmHead + vllmChoices + `"message":{"role":"assistant","content":"` + string(r.buffer) +
+		`","refusal":null,"annotations":null,"audio":null,"function_call":null,"tool_calls":[],"reasoning_content":null` + choiceEnd +
+		`,"service_tier":null,"system_fingerprint":null,"usage":{"prompt_tokens":1155,"total_tokens":1366,"completion_tokens":211,` +
+		`"prompt_tokens_details":null},"prompt_logprobs":null,"prompt_token_ids":null,"kv_transfer_params":null}`
+}
+
+func appendEvent(buffer, data []byte) []byte {
+	return append(append(append(buffer, "data: "...), data...), "\n\n"...)
+}
+
+// serveRouter serves a request that arrived over a worker link, through a worker's engine.Relay.
 func (s *source) serveRouter(workerIndex int, stream *routertest.Stream) {
 	stream.Request.Body = nil // The scripted worker retains the request.
-	s.addStream(workerIndex, stream.Request.GetRequestId(), &sourceStream{sendToken: stream.QueueToken, endStep: func(isFinished bool) {
-		if isFinished {
-			stream.Finish()
-		} else {
-			stream.SendTokens()
+	relay := engine.NewRelay(stream.Request, stream, engine.VLLMTokenIDs)
+	response := &vllmResponse{isStreamed: !s.shape.isUnstreamed, tokenIDs: "[10395]", writeEvent: func(data []byte) {
+		if end := relay.WriteEvent("", data); end != nil {
+			stream.End(end)
+		}
+	}}
+	s.addStream(workerIndex, stream.Request.GetRequestId(), &sourceStream{sendToken: response.sendToken, endStep: func(isFinished bool) {
+		if !isFinished {
+			stream.Flush()
+		} else if body := response.finish(); body != "" {
+			stream.End(relay.WriteBody(body))
 		}
 	}})
 }
 
-func (s *source) newEncoder() openaiwire.Encoder {
-	return openaiwire.NewEncoder(openaiwire.Response{
-		Endpoint:   workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS,
-		ID:         strings.Repeat("X", 26),
-		Model:      "gulmora",
-		CreatedAt:  time.Now(),
-		IsStreamed: !s.shape.isUnstreamed,
-	})
-}
-
-// ServeHTTP is the upstream of nginx. It sends the bytes that a router sends.
+// ServeHTTP is the upstream of nginx.
 func (s *source) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if _, err := io.Copy(io.Discard, request.Body); err != nil || request.Method != http.MethodPost {
 		return
 	}
-	encoder := s.newEncoder()
-	var unsent []byte
+	var event []byte
+	response := &vllmResponse{isStreamed: !s.shape.isUnstreamed, tokenIDs: "null", writeEvent: func(data []byte) {
+		event = appendEvent(event[:0], data)
+		_, _ = writer.Write(event)
+	}}
 	finished := make(chan struct{})
 	s.addStream(rand.IntN(len(s.decoders)), request.Header.Get("X-Request-Id"), &sourceStream{
 		sendToken: func(token []byte) {
-			if unsent = encoder.AppendText(unsent, token); !s.shape.isUnstreamed {
-				_, _ = writer.Write(unsent)
+			if response.sendToken(token); response.isStreamed {
 				writer.(http.Flusher).Flush()
-				unsent = unsent[:0]
 			}
 		},
 		endStep: func(isFinished bool) {
@@ -169,5 +211,5 @@ func (s *source) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		},
 	})
 	<-finished
-	_, _ = writer.Write(encoder.AppendEnd(unsent, &workerv1.End{FinishReason: "length"}))
+	_, _ = io.WriteString(writer, response.finish())
 }

@@ -9,11 +9,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 )
 
 const (
 	headerRequestID = "X-Request-Id"
+	headerClientID  = "Gulmora-Client-Id"
 
 	maxRequestIDSize  = 128
 	maxTraceStateSize = 512
@@ -28,9 +31,11 @@ type call struct {
 	responseID, requestID string
 	traceParent           string
 	keyName               string
-	receivedAt            time.Time
-	label                 dispatch.Label
-	tokenCount            int
+	// clientHash is 0 unless the key has client IDs.
+	clientHash uint64
+	receivedAt time.Time
+	label      dispatch.Label
+	usage      dispatch.Usage
 }
 
 func newCall(request *http.Request) *call {
@@ -42,6 +47,19 @@ func newCall(request *http.Request) *call {
 		created.traceParent = traceParent
 	}
 	return created
+}
+
+// readClientID sets clientHash. A request with two IDs has no single cohort.
+func (c *call) readClientID(request *http.Request, key apikey.Key) *apiError {
+	if !key.ClientIDs {
+		return nil
+	}
+	values := request.Header.Values(headerClientID)
+	if len(values) != 1 || strings.TrimSpace(values[0]) == "" {
+		return newAPIError(http.StatusBadRequest, "missing_client_id", "this API key requires exactly one %s header, which names the end user", headerClientID)
+	}
+	c.clientHash = core.HashClientID(strings.TrimSpace(values[0]))
+	return nil
 }
 
 // readTraceState drops a tracestate that is invalid or has no valid traceparent,
@@ -81,7 +99,7 @@ func (s *Server) recordOutcome(call *call, failure *apiError) {
 		attributes = append(attributes, "traceparent", call.traceParent)
 	}
 	if call.label.Epoch != 0 {
-		attributes = append(attributes, "epoch", call.label.Epoch, "site", call.label.Site, "token_count", call.tokenCount)
+		attributes = append(attributes, "epoch", call.label.Epoch, "site", call.label.Site, "token_count", call.usage.OutputTokenCount)
 	}
 	if failure != nil {
 		attributes = append(attributes, "error", failure.Message)

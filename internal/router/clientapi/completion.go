@@ -12,9 +12,9 @@ import (
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/http2server"
-	"github.com/gulmora/gulmora/internal/router/openaiwire"
 )
 
 const (
@@ -27,6 +27,9 @@ const (
 
 func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandler {
 	return func(writer http.ResponseWriter, request *http.Request, call *call, key apikey.Key) *apiError {
+		if refusal := call.readClientID(request, key); refusal != nil {
+			return refusal
+		}
 		if refusal := s.rateLimits.takeToken(key); refusal != nil {
 			return refusal
 		}
@@ -42,7 +45,7 @@ func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandle
 	}
 }
 
-// readCompletionRequest reads and checks a request, and sets sink's options from it.
+// readCompletionRequest reads and checks a request.
 func (s *Server) readCompletionRequest(writer http.ResponseWriter, request *http.Request, sink *response) (*workerv1.Request, *apiError) {
 	var minEpoch uint64
 	if text := request.Header.Get(headerMinEpoch); text != "" {
@@ -61,16 +64,24 @@ func (s *Server) readCompletionRequest(writer http.ResponseWriter, request *http
 		refusal.Parameter = requestErr.Parameter
 		return nil, refusal
 	}
-	sink.isStreamed, sink.includeUsage = parsed.IsStreamed, parsed.IncludeUsage
+	sink.isStreamed = parsed.IsStreamed
 	return &workerv1.Request{
-		Endpoint:    sink.endpoint,
-		Body:        body,
-		MaxTokens:   uint32(parsed.MaxTokens),
-		RequestId:   sink.call.requestID,
-		TraceParent: sink.call.traceParent,
-		TraceState:  sink.call.readTraceState(request),
-		MinEpoch:    minEpoch,
-		AffinityKey: parsed.AffinityKey,
+		Endpoint:         sink.endpoint,
+		Body:             body,
+		MaxTokens:        uint32(parsed.MaxTokens),
+		RequestId:        sink.call.requestID,
+		TraceParent:      sink.call.traceParent,
+		TraceState:       sink.call.readTraceState(request),
+		MinEpoch:         minEpoch,
+		AffinityKey:      parsed.AffinityKey,
+		ResponseId:       sink.call.responseID,
+		ModelName:        s.options.ModelName,
+		CreatedAt:        sink.call.receivedAt.Unix(),
+		IsStreamed:       parsed.IsStreamed,
+		IncludesUsage:    parsed.IncludeUsage,
+		TokenLimit:       uint32(s.options.Limits.MaxTokens),
+		ClientHash:       sink.call.clientHash,
+		NeedsPassThrough: parsed.NeedsPassThrough,
 	}, s.checkModel(parsed.Model)
 }
 
@@ -114,7 +125,7 @@ func newTooLargeError(limit units.Bytes) *apiError {
 func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, upstreamRequest *workerv1.Request, sink *response) *apiError {
 	dispatchTo := func(writer responseWriter) (cancelStream func()) {
 		sink.writer = writer
-		return s.options.Dispatcher.Start(upstreamRequest, sink.isStreamed, sink).Cancel
+		return s.options.Dispatcher.Start(upstreamRequest, sink).Cancel
 	}
 	if writer, isHTTP2 := writer.(*http2server.ResponseWriter); isHTTP2 {
 		context.AfterFunc(request.Context(), dispatchTo(http2Writer{writer.Detach()}))

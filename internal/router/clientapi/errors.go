@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
-	"github.com/gulmora/gulmora/internal/router/openaiwire"
 )
 
-// unavailableRetryDelay is the mean delay that a 503 asks of a client.
+// unavailableRetryDelay is the mean delay that a 429 or a 503 asks of a client.
 const unavailableRetryDelay = 500 * time.Millisecond
 
 const codeTooManyConnections = "too_many_connections"
@@ -23,6 +23,8 @@ type apiError struct {
 	status int
 	// retryDelay is 0 if a retry cannot succeed.
 	retryDelay time.Duration
+	// engineBody, if set, replaces Error in the response. It can quote the prompt.
+	engineBody []byte
 }
 
 func newAPIError(status int, code, format string, arguments ...any) *apiError {
@@ -31,7 +33,7 @@ func newAPIError(status int, code, format string, arguments ...any) *apiError {
 	case http.StatusUnauthorized:
 		created.Type = "authentication_error"
 	case http.StatusTooManyRequests:
-		created.Type = "rate_limit_error"
+		created.Type, created.retryDelay = "rate_limit_error", backoff.Jitter(unavailableRetryDelay)
 	case http.StatusServiceUnavailable:
 		created.Type, created.retryDelay = "server_error", backoff.Jitter(unavailableRetryDelay)
 	default:
@@ -44,10 +46,16 @@ func newInvalidRequestError(format string, arguments ...any) *apiError {
 	return newAPIError(http.StatusBadRequest, string(dispatch.CodeInvalidRequest), format, arguments...)
 }
 
-func convertFailure(failure *dispatch.Failure) *apiError {
+func convertFailure(result dispatch.Result) *apiError {
+	failure := result.Failure
+	if status := int(result.End.GetStatus()); status != 0 {
+		converted := newAPIError(status, string(failure.Code), "%s", failure.Message)
+		converted.engineBody = result.End.GetBody()
+		return converted
+	}
 	status := http.StatusServiceUnavailable
 	switch failure.Code {
-	case dispatch.CodeInvalidRequest, dispatch.CodeCanceled, dispatch.CodeClientTooSlow, dispatch.CodeStreamTimeout:
+	case dispatch.CodeInvalidRequest, dispatch.CodeQuarantined, dispatch.CodeCanceled, dispatch.CodeClientTooSlow, dispatch.CodeStreamTimeout:
 		status = http.StatusBadRequest
 	}
 	return newAPIError(status, string(failure.Code), "%s", failure.Message)
@@ -66,9 +74,16 @@ func (e *apiError) encodeResponse(header http.Header) []byte {
 		// A retry on a new connection can reach another router.
 		header.Set("Connection", "close")
 	}
-	body := e.AppendBody(nil)
+	body := e.encodeBody()
 	setJSONHeaders(header, body)
 	return body
+}
+
+func (e *apiError) encodeBody() []byte {
+	if len(e.engineBody) > 0 {
+		return e.engineBody
+	}
+	return e.EncodeBody()
 }
 
 func setJSONHeaders(header http.Header, body []byte) {

@@ -5,13 +5,7 @@ import (
 	"strings"
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
-	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/router/openaiwire"
-)
-
-const (
-	chatCompletionsPath = "/v1/chat/completions"
-	completionsPath     = "/v1/completions"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
 // endpointHandler either responds and returns nil, or returns a refusal.
@@ -22,8 +16,9 @@ func (s *Server) newHandler() http.Handler {
 	// Load balancers need these two. Metrics are not public.
 	mux.Handle("/healthz", s.options.Admin)
 	mux.Handle("/readyz", s.options.Admin)
-	mux.Handle(chatCompletionsPath, s.wrapEndpoint(http.MethodPost, s.newCompletionHandler(workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS)))
-	mux.Handle(completionsPath, s.wrapEndpoint(http.MethodPost, s.newCompletionHandler(workerv1.Endpoint_ENDPOINT_COMPLETIONS)))
+	for _, endpoint := range openaiwire.ListEndpoints() {
+		mux.Handle(openaiwire.GetPath(endpoint), s.wrapEndpoint(http.MethodPost, s.newCompletionHandler(endpoint)))
+	}
 	mux.Handle("/v1/models", s.wrapEndpoint(http.MethodGet, s.handleModels))
 	mux.Handle("/v1/models/{model...}", s.wrapEndpoint(http.MethodGet, s.handleModels))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {

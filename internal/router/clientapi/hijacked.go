@@ -106,7 +106,7 @@ func (w *hijackedWriter) run(cancelStream func()) {
 		_ = w.conn.Close()
 		return
 	}
-	w.server.direct.startRequest(w.conn)
+	w.server.httpListener.Deliver(w.conn)
 }
 
 func (w *hijackedWriter) writeHeader(status int, header http.Header) {

@@ -7,8 +7,8 @@ import (
 	"github.com/gulmora/gulmora/internal/core/units"
 )
 
-// highestRequestSize keeps one request well inside a link's send queue.
-const highestRequestSize = 16 * units.MiB
+// highestRequestSize keeps a request inside the largest frame that a node of any release reads.
+const highestRequestSize = 48 * units.MiB
 
 // Limits is the limits subsection of a router's configuration.
 type Limits struct {
@@ -35,11 +35,11 @@ type Limits struct {
 // DefaultLimits returns the defaults.
 func DefaultLimits() Limits {
 	return Limits{
-		RequestSize:   4 * units.MiB,
+		RequestSize:   32 * units.MiB,
 		RequestMemory: 2 * units.GiB,
 		MaxTokens:     1 << 17,
 		BacklogSize:   256 * units.KiB,
-		ReadTimeout:   30 * time.Second,
+		ReadTimeout:   2 * time.Minute,
 		WriteTimeout:  30 * time.Second,
 		IdleTimeout:   2 * time.Minute,
 	}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
-	"github.com/gulmora/gulmora/internal/router/openaiwire"
 )
 
 // responseWriter sends an HTTP response. No method blocks.
@@ -25,18 +25,16 @@ type responseWriter interface {
 // response is the dispatch.Sink of a client's completion.
 type response struct {
 	// The fields that each write touches come first, to share cache lines.
-	writer     responseWriter
-	encoder    openaiwire.Encoder
-	unsent     *pooledBuffer // Nil while nothing is buffered.
-	tokenCount int
-	server     *Server
-
-	call          *call
-	endpoint      workerv1.Endpoint
-	isStreamed    bool
-	includeUsage  bool
+	writer        responseWriter
+	expander      openaiwire.Expander
+	unsent        *pooledBuffer // Nil while nothing is buffered.
+	server        *Server
 	hasSentHeader bool
-	reservedSize  units.Bytes
+
+	isStreamed   bool
+	endpoint     workerv1.Endpoint
+	call         *call
+	reservedSize units.Bytes
 }
 
 // reserveMemory changes the response's share of Limits.RequestMemory to size. A
@@ -51,30 +49,22 @@ func (r *response) reserveMemory(size units.Bytes) bool {
 	return true
 }
 
-func (r *response) Begin(label dispatch.Label) {
-	r.call.label = label
+func (r *response) Begin(label dispatch.Label) { r.call.label = label }
+
+// beginEvents sends the header of a stream. Until then an error can have its own status.
+func (r *response) beginEvents() {
 	r.server.metrics.firstTokenLatency.Observe(time.Since(r.call.receivedAt).Seconds())
-	r.encoder = openaiwire.NewEncoder(openaiwire.Response{
-		Endpoint:     r.endpoint,
-		ID:           r.call.responseID,
-		Model:        r.server.options.ModelName,
-		CreatedAt:    r.call.receivedAt,
-		Epoch:        label.Epoch,
-		Digest:       label.Digest,
-		IsStreamed:   r.isStreamed,
-		IncludeUsage: r.includeUsage,
-	})
-	if r.isStreamed {
-		header := r.newLabeledHeader()
-		header.Set("Content-Type", "text/event-stream")
-		header.Set("Cache-Control", "no-cache")
-		header.Set("X-Accel-Buffering", "no")
-		r.writer.writeHeader(http.StatusOK, header)
-		r.hasSentHeader = true
-	}
+	header := r.newHeader()
+	header["Content-Type"], header["Cache-Control"], header["X-Accel-Buffering"] = []string{"text/event-stream"}, []string{"no-cache"}, []string{"no"}
+	r.writer.writeHeader(http.StatusOK, header)
+	r.hasSentHeader = true
 }
 
-func (r *response) newLabeledHeader() http.Header {
+// newHeader has the labels if an engine has answered.
+func (r *response) newHeader() http.Header {
+	if r.call.label.Epoch == 0 {
+		return http.Header{headerRequestID: {r.call.requestID}}
+	}
 	return http.Header{
 		headerRequestID:   {r.call.requestID},
 		"Gulmora-Epoch":   {strconv.FormatUint(uint64(r.call.label.Epoch), 10)},
@@ -96,18 +86,18 @@ func (r *response) writeUnsent(isEnd bool) {
 	r.unsent = nil
 }
 
-func (r *response) AppendTokens(text []byte, tokenCount int) {
-	r.tokenCount += tokenCount
+func (r *response) AppendOutput(output openaiwire.Output, mayMerge bool) {
+	if !r.hasSentHeader {
+		r.beginEvents()
+	}
 	unsent := r.getUnsent()
-	unsent.data = r.encoder.AppendText(unsent.data, text)
+	unsent.data = r.expander.AppendEvents(unsent.data, output, mayMerge)
 }
 
 func (r *response) AppendKeepAlive() {
 	unsent := r.getUnsent()
 	unsent.data = append(unsent.data, openaiwire.KeepAlive...)
 }
-
-func (r *response) Prefetch() byte { return r.encoder.Prefetch() + byte(r.writer.getBacklogSize()) }
 
 // Flush judges the backlog of earlier writes, so that one large write after a
 // pause of the router does not count against the client.
@@ -121,32 +111,31 @@ func (r *response) Flush() bool {
 	return true
 }
 
-func (r *response) Finish(end *workerv1.End) {
-	unsent := r.getUnsent()
-	unsent.data = r.encoder.AppendEnd(unsent.data, end)
-	if !r.hasSentHeader {
-		header := r.newLabeledHeader()
-		setJSONHeaders(header, unsent.data)
-		r.writer.writeHeader(http.StatusOK, header)
+func (r *response) End(result dispatch.Result) {
+	var failure *apiError
+	if result.Failure != nil {
+		failure = convertFailure(result)
 	}
-	r.endResponse(nil)
-}
-
-func (r *response) Fail(failure *dispatch.Failure) {
-	converted, unsent := convertFailure(failure), r.getUnsent()
-	if r.hasSentHeader {
-		unsent.data = converted.AppendEvent(unsent.data)
-	} else {
-		header := http.Header{headerRequestID: {r.call.requestID}}
-		unsent.data = append(unsent.data[:0], converted.encodeResponse(header)...)
-		r.writer.writeHeader(converted.status, header)
-	}
-	r.endResponse(converted)
-}
-
-func (r *response) endResponse(failure *apiError) {
 	r.reserveMemory(0)
-	r.call.tokenCount = r.tokenCount
+	r.call.usage = result.Usage
 	r.server.recordOutcome(r.call, failure)
-	r.writeUnsent(true)
+	switch {
+	case failure == nil && r.isStreamed:
+		r.AppendOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral, Data: result.End.GetBody()}, false)
+		r.writeUnsent(true)
+	case failure == nil:
+		header := r.newHeader()
+		setJSONHeaders(header, result.End.GetBody())
+		r.writer.writeHeader(http.StatusOK, header)
+		r.writer.writeBody(result.End.GetBody(), true)
+	case r.hasSentHeader:
+		unsent := r.getUnsent()
+		unsent.data = openaiwire.AppendErrorEvent(unsent.data, r.endpoint, failure.encodeBody())
+		r.writeUnsent(true)
+	default:
+		header := r.newHeader()
+		body := failure.encodeResponse(header)
+		r.writer.writeHeader(failure.status, header)
+		r.writer.writeBody(body, true)
+	}
 }

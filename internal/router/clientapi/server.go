@@ -3,8 +3,8 @@
 // One handler serves both versions. For a completion it takes over the response
 // and returns, so that tokens go straight to the socket and an open stream holds
 // no HTTP buffers. Over HTTP/2 it detaches the stream from package http2server.
-// Over HTTP/1.1 it hijacks the connection from net/http, and gives it back if the
-// client's next request is not one for a directServer.
+// Over HTTP/1.1 it hijacks the connection from net/http, and gives it back when the
+// client's next request begins.
 package clientapi
 
 import (
@@ -24,10 +24,10 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/http2server"
-	"github.com/gulmora/gulmora/internal/router/openaiwire"
 )
 
 const (
@@ -69,7 +69,6 @@ type Server struct {
 	sockets *socketSet
 	// httpListener passes new connections, and returns hijacked ones, to net/http.
 	httpListener *transport.HandoffListener
-	direct       *directServer
 
 	http2Server          *http2server.Server
 	http2ConnectionCount atomic.Int64
@@ -97,7 +96,6 @@ func NewServer(options Options) (*Server, error) {
 func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) {
 	s.httpListener = transport.NewHandoffListener(ctx, listener.Addr())
 	handler := s.newHandler()
-	s.direct = &directServer{server: s, handler: handler, stopped: ctx.Done(), connections: make(chan *reusedConn)}
 	s.http2Server = s.newHTTP2Server(handler)
 	httpServer := s.newHTTP1Server(s.interceptHTTP2Preface(ctx, handler))
 	var serving sync.WaitGroup

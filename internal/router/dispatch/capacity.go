@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -16,22 +17,35 @@ const localReserve = 0.03
 // spareSlots is what this site offers to other sites, by version.
 type spareSlots map[core.Digest]int64
 
-func (d *Dispatcher) sampleSpareSlots() spareSlots {
-	spare := spareSlots{}
-	if d.CheckReadiness() != nil {
-		return spare
+// siteCapacity is this site's offer for new requests, and for resumptions, which
+// need no lease and may use a version that is draining.
+type siteCapacity struct{ ready, resumable spareSlots }
+
+func (d *Dispatcher) sampleCapacity() siteCapacity {
+	var capacity siteCapacity
+	if d.isDraining.Load() {
+		return capacity
 	}
-	now := time.Now()
+	capacity.resumable = d.sampleSpareSlots(0, func(connected *worker) []core.Digest {
+		return slices.Concat(connected.readyDigests, connected.drainingDigests)
+	})
+	if _, err := d.lease.ListAdmissions(); err == nil {
+		capacity.ready = d.sampleSpareSlots(localReserve, func(connected *worker) []core.Digest { return connected.readyDigests })
+	}
+	return capacity
+}
+
+// sampleSpareSlots counts each worker's free slots for the versions of listDigests, less reservedShare of all slots.
+func (d *Dispatcher) sampleSpareSlots(reservedShare float64, listDigests func(*worker) []core.Digest) spareSlots {
+	now, spare, slotCounts := time.Now(), spareSlots{}, map[core.Digest]int{}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	hasQueue := d.queues[capacityQueue] != nil
-	slotCounts := map[core.Digest]int{}
 	for _, connected := range d.workers {
 		freeSlotCount := max(connected.getSlotCount()-connected.getLoad(), 0)
-		if hasQueue || !connected.isHealthy(now) {
+		if !connected.isHealthy(now) {
 			freeSlotCount = 0
 		}
-		for _, digest := range connected.readyDigests {
+		for _, digest := range listDigests(connected) {
 			if connected.isAccepting() {
 				spare[digest] += int64(freeSlotCount)
 				slotCounts[digest] += connected.getSlotCount()
@@ -39,9 +53,15 @@ func (d *Dispatcher) sampleSpareSlots() spareSlots {
 		}
 	}
 	for digest, slotCount := range slotCounts {
-		spare[digest] = max(spare[digest]-int64(localReserve*float64(slotCount)), 0)
+		if spare[digest] = max(spare[digest]-int64(reservedShare*float64(slotCount)), 0); d.isSlotAwaitedLocked(digest) {
+			spare[digest] = 0
+		}
 	}
 	return spare
+}
+
+func (c siteCapacity) encodeMessage(answersProbe bool) *routerv1.Capacity {
+	return &routerv1.Capacity{AnswersProbe: answersProbe, Versions: c.ready.encodeVersions(), ResumableVersions: c.resumable.encodeVersions(), HasPassThrough: true}
 }
 
 // isSimilar reports whether both have the same versions, with counts within a factor of 2.
@@ -59,14 +79,14 @@ func (s spareSlots) encodeVersions() []*routerv1.VersionCapacity {
 
 // announceCapacity tells every peer of a large change since announced, without
 // waiting for its next probe. It returns the latest announcement.
-func (d *Dispatcher) announceCapacity(announced spareSlots) spareSlots {
-	spare := d.sampleSpareSlots()
-	if spare.isSimilar(announced) {
+func (d *Dispatcher) announceCapacity(announced siteCapacity) siteCapacity {
+	capacity := d.sampleCapacity()
+	if capacity.ready.isSimilar(announced.ready) && capacity.resumable.isSimilar(announced.resumable) {
 		return announced
 	}
-	capacity := &routerv1.Capacity{Versions: spare.encodeVersions()}
+	message := capacity.encodeMessage(false)
 	for _, session := range d.listSessions() {
-		session.link.SendState(capacity)
+		session.link.SendState(message)
 	}
-	return spare
+	return capacity
 }

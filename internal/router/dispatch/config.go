@@ -13,8 +13,8 @@ type Config struct {
 	QueueTimeout time.Duration `yaml:"queue_timeout"`
 	// ResumeTimeout bounds an interrupted stream's wait for another worker.
 	ResumeTimeout time.Duration `yaml:"resume_timeout"`
-	// TokenTimeout is how long a worker may send no token, prefill included,
-	// before the stream moves to another worker.
+	// TokenTimeout is how long a resumable stream may wait for a token after its
+	// first, before it moves to another worker.
 	TokenTimeout time.Duration `yaml:"token_timeout"`
 	// StreamTimeout bounds the duration of a response.
 	StreamTimeout time.Duration `yaml:"stream_timeout"`
@@ -33,7 +33,7 @@ func DefaultConfig() Config {
 		QueueTimeout:       750 * time.Millisecond,
 		ResumeTimeout:      5 * time.Second,
 		TokenTimeout:       time.Minute,
-		StreamTimeout:      10 * time.Minute,
+		StreamTimeout:      time.Hour,
 		AffinityLoadFactor: 1.25,
 		EjectionFactor:     2.5,
 	}

@@ -1,6 +1,7 @@
 // Package dispatch admits requests under the router's lease and runs each as a
 // Stream on an upstream: a worker of this site, or a peer, which is a router of
-// another site. A stream whose upstream fails resumes on another one.
+// another site. A stream whose upstream fails resumes on another one, and
+// one on a draining worker migrates.
 //
 // A stream has no goroutine. Each upstream's reader buffers tokens in their
 // streams and passes those streams to the flushers, which write once for
@@ -28,6 +29,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -40,6 +43,7 @@ import (
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/router/loadmeter"
+	"github.com/gulmora/gulmora/internal/router/suspect"
 )
 
 const drainPollInterval = 20 * time.Millisecond
@@ -54,13 +58,14 @@ type Lease interface {
 
 // Dispatcher is safe for concurrent use.
 type Dispatcher struct {
-	config  Config
-	site    core.SiteName
-	lease   Lease
-	dialer  *transport.Dialer
-	logger  *slog.Logger
-	metrics *metrics
-	load    loadmeter.Meter
+	config   Config
+	site     core.SiteName
+	lease    Lease
+	dialer   *transport.Dialer
+	logger   *slog.Logger
+	metrics  *metrics
+	suspects *suspect.Table
+	load     loadmeter.Meter
 
 	flusherCount int
 	flushQueue   chan *flushList
@@ -77,7 +82,7 @@ type Dispatcher struct {
 	peers        []*peer
 	sessions     map[*spillSession]struct{}
 	streams      map[*Stream]struct{}
-	queues       map[queueKey]*list.List // Of *Stream. No list is empty.
+	queues       map[queueKey]*list.List // Of *queueEntry. No list is empty.
 	lastStreamID streamlink.StreamID
 	// The buffers of chooseWorker and choosePeer.
 	candidates       []*upstream
@@ -87,12 +92,19 @@ type Dispatcher struct {
 
 // New returns a Dispatcher, and registers its metrics and the spill protocol on router.
 func New(router *node.Node, config Config, lease Lease) *Dispatcher {
+	dispatcher := newDispatcher(config, router.Identity.Site, lease, router.Logger, router.Metrics)
+	dispatcher.dialer = router.Dialer
+	router.Server.HandleProtocol(SpillProtocol, []core.Role{core.RoleRouter}, dispatcher.serveSpill)
+	return dispatcher
+}
+
+func newDispatcher(config Config, site core.SiteName, lease Lease, logger *slog.Logger, registry prometheus.Registerer) *Dispatcher {
 	dispatcher := &Dispatcher{
 		config:          config,
-		site:            router.Identity.Site,
+		site:            site,
 		lease:           lease,
-		dialer:          router.Dialer,
-		logger:          router.Logger,
+		logger:          logger,
+		suspects:        suspect.NewTable(),
 		flusherCount:    runtime.GOMAXPROCS(0),
 		flushQueue:      make(chan *flushList, flushQueueCapacity),
 		streamQueued:    wakeup.NewSignal(),
@@ -101,8 +113,7 @@ func New(router *node.Node, config Config, lease Lease) *Dispatcher {
 		streams:         map[*Stream]struct{}{},
 		queues:          map[queueKey]*list.List{},
 	}
-	dispatcher.metrics = newMetrics(router.Metrics, dispatcher)
-	router.Server.HandleProtocol(SpillProtocol, []core.Role{core.RoleRouter}, dispatcher.serveSpill)
+	dispatcher.metrics = newMetrics(registry, dispatcher)
 	return dispatcher
 }
 
@@ -128,12 +139,11 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 	return nil
 }
 
-// Start runs a client's request, and takes ownership of it. If isStreamed is
-// false, sink.Flush is never called. A refusal can reach sink before Start returns.
-func (d *Dispatcher) Start(request *workerv1.Request, isStreamed bool, sink Sink) *Stream {
-	request.AllowsTokenDelay = !isStreamed
-	stream := &Stream{dispatcher: d, request: request, sink: sink, isStreamed: isStreamed}
-	stream.loadEntry = d.load.OpenStream(core.SelectCohort(request.GetClientHash()), time.Now())
+// Start runs a client's request, and takes ownership of it. A refusal can reach
+// sink before Start returns.
+func (d *Dispatcher) Start(request *workerv1.Request, sink Sink) *Stream {
+	stream := &Stream{dispatcher: d, request: request, sink: sink, trial: trial{requestHash: hashRequest(request)}}
+	stream.loadEntry = d.load.OpenStream(stream.getCohort(), time.Now())
 	stream.start()
 	return stream
 }

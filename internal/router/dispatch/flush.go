@@ -54,6 +54,8 @@ func (d *Dispatcher) countQueuedPerFlusher() int {
 	return int(d.unflushedStreamCount.Load()) / d.flusherCount
 }
 
+func (d *Dispatcher) isSaturated() bool { return d.countQueuedPerFlusher() >= saturationStreamCount }
+
 // runFlusher has the lowest priority in the process. A saturated router then
 // reads its links and its new requests promptly, and tokens wait in the flush
 // queue alone, where they share writes.
@@ -73,14 +75,11 @@ func (d *Dispatcher) runFlusher(yielder *rawsocket.Yielder) {
 }
 
 func (d *Dispatcher) flushStreams(list *flushList) {
-	// The streams' cache misses overlap in this loop, which they cannot across system calls.
-	for _, stream := range list.streams[:list.length] {
-		stream.sink.Prefetch()
-	}
+	isSaturated := d.isSaturated()
 	for _, stream := range list.streams[:list.length] {
 		stream.mutex.Lock()
-		if stream.isFlushPending = false; !stream.isDone {
-			stream.flush()
+		if stream.isFlushPending = false; stream.state != stateDone {
+			stream.flush(isSaturated)
 		}
 		stream.mutex.Unlock()
 	}

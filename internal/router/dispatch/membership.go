@@ -86,9 +86,9 @@ func (d *Dispatcher) maintainConnections(ctx context.Context) {
 }
 
 func (d *Dispatcher) maintainConnection(ctx context.Context, member core.Member) {
-	protocol, runLink := streamlink.Protocol, d.runWorkerLink
+	protocol, silenceTimeout, runLink := streamlink.Protocol, streamlink.DefaultSilenceTimeout, d.runWorkerLink
 	if member.Role == core.RoleRouter {
-		protocol, runLink = SpillProtocol, d.runPeerLink
+		protocol, silenceTimeout, runLink = SpillProtocol, peerSilenceTimeout, d.runPeerLink
 	}
 	logger := d.logger.With("upstream", member.Name)
 	retry := backoff.Backoff{Min: minReconnectDelay, Max: maxReconnectDelay}
@@ -99,7 +99,7 @@ func (d *Dispatcher) maintainConnection(ctx context.Context, member core.Member)
 		if err == nil {
 			connectedAt := time.Now()
 			logger.Info("upstream connected")
-			err = runLink(ctx, member, conn)
+			err = runLink(ctx, member, streamlink.NewClient(conn, silenceTimeout))
 			if time.Since(connectedAt) > maxReconnectDelay {
 				retry.Reset()
 			}

@@ -15,13 +15,14 @@ type retryReason string
 const (
 	retryRefused        retryReason = "refused"
 	retryEngineFailed   retryReason = "engine_failed"
+	retryEngineCrashed  retryReason = "engine_crashed"
 	retryConnectionLost retryReason = "connection_lost"
 	retryPeerSilent     retryReason = "peer_silent"
 	retryTokenTimeout   retryReason = "token_timeout"
 )
 
 type metrics struct {
-	tokens, flushes, attempts, spills, resumptions, affinityMatches, ejections prometheus.Counter
+	tokens, flushes, attempts, spills, resumptions, migrations, affinityMatches, ejections prometheus.Counter
 
 	retries      *prometheus.CounterVec
 	holdDuration prometheus.Histogram
@@ -38,7 +39,8 @@ func newMetrics(registry prometheus.Registerer, dispatcher *Dispatcher) *metrics
 		flushes:         newCounter("gulmora_router_flushes_total", "Writes of tokens after a stream's first. Fewer than tokens when writes coalesce."),
 		attempts:        newCounter("gulmora_router_attempts_total", "Requests sent to a worker or to another site."),
 		spills:          newCounter("gulmora_router_spills_total", "Attempts sent to another site."),
-		resumptions:     newCounter("gulmora_router_resumptions_total", "Attempts that continue an interrupted response."),
+		resumptions:     newCounter("gulmora_router_resumptions_total", "Attempts that continue an interrupted or migrating response."),
+		migrations:      newCounter("gulmora_router_migrations_total", "Streams moved off a draining or slow worker."),
 		affinityMatches: newCounter("gulmora_router_affinity_matches_total", "Attempts sent to the conversation's own worker."),
 		ejections:       newCounter("gulmora_router_ejections_total", "Ejections of slow workers."),
 		retries: factory.NewCounterVec(prometheus.CounterOpts{
@@ -66,7 +68,7 @@ func (d *Dispatcher) registerGauges(factory promauto.Factory) {
 	addGauge("gulmora_router_connected_peers", "Routers of other sites with an open link.", func() int { return len(d.peers) })
 	addGauge("gulmora_router_spill_targets", "Routers of other sites with spare slots for the current version, and no congestion.", func() (peerCount int) {
 		for _, connected := range d.peers {
-			if slotCount, _ := connected.getSpareSlots(controlapi.GetDigest(d.desired.GetCurrent())); slotCount > 0 && !connected.isCongested() {
+			if slotCount, _ := connected.getSpareSlots(controlapi.GetDigest(d.desired.GetCurrent()), false); slotCount > 0 && !connected.isCongested() {
 				peerCount++
 			}
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	peerCheckInterval = 100 * time.Millisecond
+	upstreamCheckInterval = 100 * time.Millisecond
 	// sweepInterval is the resolution of the streams' timeouts, and the window of
 	// the workers' latency observations.
 	sweepInterval     = 500 * time.Millisecond
@@ -17,16 +17,17 @@ const (
 
 // runMonitor does the periodic work, so that no stream needs a timer.
 func (d *Dispatcher) runMonitor(ctx context.Context) {
-	peerChecks, sweeps := time.Tick(peerCheckInterval), time.Tick(sweepInterval)
-	var announced spareSlots
+	upstreamChecks, sweeps := time.Tick(upstreamCheckInterval), time.Tick(sweepInterval)
+	var announced siteCapacity
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-peerChecks:
+		case <-upstreamChecks:
 			for _, silent := range d.probePeers() {
 				silent.visitStreams((*Stream).withdrawFromSilentPeer)
 			}
+			d.migrateStreams()
 		case <-sweeps:
 			announced = d.announceCapacity(announced)
 			now := time.Now()
@@ -55,7 +56,7 @@ func (d *Dispatcher) probePeers() (silent []*peer) {
 // withdrawFromSilentPeer retries a request that has no token yet. Others wait for
 // the link's timeout, because not every engine can resume.
 func (s *Stream) withdrawFromSilentPeer() {
-	if !s.isPinned {
+	if !s.isPinned() {
 		s.abandonAttempt(retryPeerSilent)
 	}
 }
@@ -79,15 +80,16 @@ func (d *Dispatcher) ejectSlowWorkers(now time.Time) {
 func (s *Stream) checkTimeouts(now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.checkTrialProgress()
 	switch config, idleDuration := &s.dispatcher.config, now.Sub(s.lastProgressAt); {
-	case s.isDone:
+	case s.state == stateDone:
 	case now.Sub(s.startedAt) > config.StreamTimeout:
 		s.fail(newFailure(CodeStreamTimeout, "the response took longer than the limit of %v", config.StreamTimeout))
-	case s.upstream != nil && idleDuration > config.TokenTimeout:
+	case s.state == stateStreaming && s.phase == phaseResumable && idleDuration > config.TokenTimeout:
 		s.abandonAttempt(retryTokenTimeout)
-	case s.hasBegun && s.isStreamed && min(idleDuration, now.Sub(s.lastKeepAliveAt)) > keepAliveInterval:
+	case s.isPinned() && min(idleDuration, now.Sub(s.lastKeepAliveAt)) > keepAliveInterval:
 		s.lastKeepAliveAt = now
 		s.sink.AppendKeepAlive()
-		s.flush()
+		s.flush(false)
 	}
 }

@@ -12,8 +12,6 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
-	"github.com/gulmora/gulmora/internal/net/streamlink"
-	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 const (
@@ -44,8 +42,8 @@ type peer struct {
 	roundTrip, lastRoundTrip, minRoundTrip time.Duration
 }
 
-func (d *Dispatcher) runPeerLink(ctx context.Context, member core.Member, conn *transport.Conn) error {
-	connected := &peer{upstream: d.newUpstream(member, streamlink.NewClient(conn, peerSilenceTimeout))}
+func (d *Dispatcher) runPeerLink(ctx context.Context, member core.Member, client link) error {
+	connected := &peer{upstream: d.newUpstream(member, client)}
 	d.mutex.Lock()
 	d.peers = append(d.peers, connected)
 	connected.applyRegistry(d.desired.GetRegistry())
@@ -105,11 +103,15 @@ func (p *peer) recordProbeReply() {
 
 // getSpareSlots returns the peer's last report for digest, less the streams that
 // this router has added since. isReady is false if the peer cannot serve digest.
-func (p *peer) getSpareSlots(digest core.Digest) (slotCount int, isReady bool) {
+func (p *peer) getSpareSlots(digest core.Digest, mayUseDraining bool) (slotCount int, isReady bool) {
 	if p.isDrained || p.isSilent() {
 		return 0, false
 	}
-	for _, version := range p.capacity.GetVersions() {
+	versions := p.capacity.GetVersions()
+	if mayUseDraining && p.capacity.GetHasPassThrough() {
+		versions = p.capacity.GetResumableVersions()
+	}
+	for _, version := range versions {
 		if slices.Equal(version.GetDigest(), digest[:]) {
 			return int(version.GetSpareSlots() - max(p.streamCount.Load()-p.reportedStreamCount, 0)), true
 		}
@@ -123,6 +125,7 @@ func (p *peer) HandleState(encoded []byte) error {
 	if err := proto.Unmarshal(encoded, capacity); err != nil {
 		return fmt.Errorf("decode peer capacity: %w", err)
 	}
+	p.setPassThrough(capacity.GetHasPassThrough())
 	p.dispatcher.mutex.Lock()
 	defer p.dispatcher.mutex.Unlock()
 	p.capacity, p.reportedStreamCount = capacity, p.streamCount.Load()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
 // Label says which weights produce a response.
@@ -17,26 +18,36 @@ type Label struct {
 }
 
 // Sink receives one response. Its methods are called one at a time and must not
-// block. Begin precedes every call but Fail, and the last call is Finish or Fail.
+// block. Begin precedes every call but End, which is the last. An unstreamed
+// response gets only those two.
 type Sink interface {
 	// Begin is called once the client may see label.Epoch.
 	Begin(label Label)
-	// AppendTokens buffers a copy of the text of the next tokenCount tokens.
-	AppendTokens(text []byte, tokenCount int)
+	// AppendOutput buffers a copy of the next part of a stream. If mayMerge is set,
+	// the router is saturated, and several events may become one.
+	AppendOutput(output openaiwire.Output, mayMerge bool)
 	// AppendKeepAlive buffers whatever keeps an idle response open.
 	AppendKeepAlive()
-	// Prefetch loads the memory that AppendTokens and Flush read. Unlike the other
-	// methods it is called at any time after Begin, concurrently with them. Its
-	// result only keeps the compiler from removing the loads.
-	Prefetch() byte
 	// Flush sends what is buffered. It returns false if the client's backlog is
 	// over its limit.
 	Flush() bool
-	// Finish sends the rest of a successful response.
-	Finish(end *workerv1.End)
-	// Fail sends the rest of a refused or failed response.
-	Fail(failure *Failure)
+	// End sends the rest of the response.
+	End(result Result)
 }
+
+// Result is how a request ended.
+type Result struct {
+	// Failure is nil after success.
+	Failure *Failure
+	// End is the worker's last event, if that ended the request. Its Body is for
+	// the client alone, and must not be logged.
+	End   *workerv1.End
+	Usage Usage
+}
+
+// Usage is a request's token counts. After success they are the engine's. Otherwise
+// they are the tokens that were streamed, and the prompt's if the engine reported them.
+type Usage struct{ PromptTokenCount, CachedTokenCount, OutputTokenCount uint32 }
 
 // FailureCode is the stable name under which clients and metrics see a Failure.
 type FailureCode string
@@ -49,6 +60,8 @@ const (
 	CodeEpochNotReached FailureCode = "epoch_not_reached"
 	CodeShuttingDown    FailureCode = "shutting_down"
 	CodeInvalidRequest  FailureCode = "invalid_request"
+	CodeEngineError     FailureCode = "engine_error"
+	CodeQuarantined     FailureCode = "request_quarantined"
 	CodeWorkerFailed    FailureCode = "worker_failed"
 	CodeNotResumable    FailureCode = "not_resumable"
 	CodeStreamTimeout   FailureCode = "stream_timeout"
@@ -66,12 +79,21 @@ func newFailure(code FailureCode, format string, arguments ...any) *Failure {
 	return &Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
+// newEngineFailure describes the engine's error in end without quoting it.
+func newEngineFailure(end *workerv1.End) *Failure {
+	if end.GetErrorCode() == workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST {
+		return &Failure{CodeInvalidRequest, end.GetErrorMessage()}
+	}
+	return &Failure{CodeEngineError, end.GetErrorMessage()}
+}
+
 // Error implements error.
 func (f *Failure) Error() string { return string(f.Code) + ": " + f.Message }
 
 var (
 	failureNoCapacity    = newFailure(CodeNoCapacity, "no reachable worker has a free slot for the current version")
 	failureNoResumption  = newFailure(CodeWorkerFailed, "the worker failed, and no other worker has a free slot for the response's version")
+	failureQuarantined   = newFailure(CodeQuarantined, "two engines crashed while they served this request, so it is refused: change the request")
 	failureShuttingDown  = newFailure(CodeShuttingDown, "the router is shutting down")
 	failureClientTooSlow = newFailure(CodeClientTooSlow, "the client does not read the response as fast as it is produced")
 	failureCanceled      = newFailure(CodeCanceled, "the client closed the connection")

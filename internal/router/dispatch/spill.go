@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
@@ -74,12 +75,14 @@ func (s *spillSession) HandleStart(streamID streamlink.StreamID, request *worker
 	stream := &Stream{
 		dispatcher: s.dispatcher,
 		request:    request,
-		sink:       &spillSink{session: s, streamID: streamID, tokens: s.link.NewTokenWriter(streamID, request)},
-		isStreamed: true,
+		sink:       &spillSink{session: s, streamID: streamID},
 		isFromPeer: true,
-		isPinned:   request.GetEpoch() != 0,
 		label:      Label{Epoch: core.Epoch(request.GetEpoch())},
-		tokenCount: int(request.GetResumeTokenCount()),
+		tokenCount: request.GetResumeTokenCount(),
+		checkpoint: request.GetCheckpoint(),
+	}
+	if request.GetEpoch() != 0 {
+		stream.phase = phaseResumable
 	}
 	copy(stream.label.Digest[:], request.GetDigest())
 	s.mutex.Lock()
@@ -104,8 +107,13 @@ func (s *spillSession) HandleState(encoded []byte) error {
 	if err := proto.Unmarshal(encoded, &routerv1.Probe{}); err != nil {
 		return fmt.Errorf("decode probe: %w", err)
 	}
-	s.link.SendState(&routerv1.Capacity{AnswersProbe: true, Versions: s.dispatcher.sampleSpareSlots().encodeVersions()})
+	s.link.SendState(s.dispatcher.sampleCapacity().encodeMessage(true))
 	return nil
+}
+
+// HandleSuspects implements streamlink.Handler.
+func (s *spillSession) HandleSuspects(updates *workerv1.SuspectUpdates) {
+	s.dispatcher.applySuspects(updates)
 }
 
 // spillSink sends a response to the ingress router. Its Flush always succeeds,
@@ -113,7 +121,6 @@ func (s *spillSession) HandleState(encoded []byte) error {
 type spillSink struct {
 	session  *spillSession
 	streamID streamlink.StreamID
-	tokens   streamlink.TokenWriter
 }
 
 func (s *spillSink) Begin(label Label) {
@@ -125,40 +132,39 @@ func (s *spillSink) Begin(label Label) {
 	})
 }
 
-func (s *spillSink) AppendTokens(text []byte, tokenCount int) {
-	s.tokens.WriteTokens(text, tokenCount)
+func (s *spillSink) AppendOutput(output openaiwire.Output, _ bool) {
+	s.session.link.SendOutput(s.streamID, output)
 }
 
 // AppendKeepAlive does nothing: the link has heartbeats.
 func (*spillSink) AppendKeepAlive() {}
-
-func (*spillSink) Prefetch() byte { return 0 }
 
 func (s *spillSink) Flush() bool {
 	s.session.link.Flush()
 	return true
 }
 
-func (s *spillSink) Finish(end *workerv1.End) {
+func (s *spillSink) End(result Result) {
+	end := result.End
+	if end == nil {
+		end = encodeFailure(result.Failure)
+	}
 	s.session.mutex.Lock()
 	defer s.session.mutex.Unlock()
 	delete(s.session.streams, s.streamID)
 	s.session.lastEndAt = time.Now()
 	s.session.link.SetLoad(len(s.session.streams))
-	s.tokens.QueueDelayedTokens()
 	s.session.link.SendEnd(s.streamID, end)
 	s.session.link.Flush()
 }
 
-func (s *spillSink) Fail(failure *Failure) {
+func encodeFailure(failure *Failure) *workerv1.End {
 	code := workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE
 	switch failure.Code {
-	case CodeInvalidRequest:
-		code = workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST
 	case CodeNotResumable:
 		code = workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE
 	case CodeWorkerFailed:
 		code = workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED
 	}
-	s.Finish(streamlink.NewFailure(code, failure.Message))
+	return streamlink.NewFailure(code, failure.Message)
 }

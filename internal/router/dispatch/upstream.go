@@ -1,11 +1,14 @@
 package dispatch
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -17,13 +20,28 @@ import (
 // upstream is avoided although its link is still open.
 const suspicionTimeout = 600 * time.Millisecond
 
+// link is what an upstream needs of a streamlink.Client.
+type link interface {
+	Start(streamID streamlink.StreamID, request *workerv1.Request) error
+	Cancel(streamID streamlink.StreamID)
+	SendState(message proto.Message)
+	SendSuspects(updates *workerv1.SuspectUpdates)
+	PeerLoad() int
+	SinceLastReceive() time.Duration
+	IsSilent(now time.Time, timeout time.Duration) bool
+	Run(ctx context.Context, receiver streamlink.Receiver) error
+}
+
 // upstream is one connection to a worker or a peer, and the streams on it.
 type upstream struct {
 	dispatcher *Dispatcher
 	member     core.Member
-	client     *streamlink.Client
-	// isDrained is guarded by Dispatcher.mutex.
+	client     link
+	// Dispatcher.mutex guards isDrained and nextIsolationAt.
 	isDrained bool
+	// nextIsolationAt is the earliest time for the next request that needs isolation.
+	nextIsolationAt time.Time
+	hasPassThrough  atomic.Bool
 	// streamCount is len(streams).
 	streamCount atomic.Int64
 
@@ -35,16 +53,21 @@ type upstream struct {
 	frame frameState
 }
 
-func (d *Dispatcher) newUpstream(member core.Member, client *streamlink.Client) *upstream {
+func (d *Dispatcher) newUpstream(member core.Member, client link) *upstream {
 	return &upstream{dispatcher: d, member: member, client: client, streams: map[streamlink.StreamID]*Stream{}}
 }
 
 func (u *upstream) isPeer() bool { return u.member.Role == core.RoleRouter }
 
-func (u *upstream) addStream(stream *Stream) {
+// canServe requires Dispatcher.mutex.
+func (u *upstream) canServe(request *workerv1.Request, now time.Time) bool {
+	return (!request.GetNeedsPassThrough() || u.hasPassThrough.Load()) && !(request.GetNeedsIsolation() && now.Before(u.nextIsolationAt))
+}
+
+func (u *upstream) addStream(streamID streamlink.StreamID, stream *Stream) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.streams[stream.id] = stream
+	u.streams[streamID] = stream
 	u.streamCount.Store(int64(len(u.streams)))
 }
 
@@ -55,7 +78,7 @@ func (u *upstream) removeStream(streamID streamlink.StreamID) {
 	u.streamCount.Store(int64(len(u.streams)))
 }
 
-// lockStream returns the stream whose current attempt is streamID, with its
+// lockStream returns the stream whose attempt or migration is streamID, with its
 // mutex held, or nil.
 func (u *upstream) lockStream(streamID streamlink.StreamID) *Stream {
 	u.mutex.Lock()
@@ -65,14 +88,15 @@ func (u *upstream) lockStream(streamID streamlink.StreamID) *Stream {
 		return nil
 	}
 	stream.mutex.Lock()
-	if stream.id != streamID {
+	if stream.attempt.id != streamID && stream.migration.target.id != streamID {
 		stream.mutex.Unlock()
 		return nil
 	}
 	return stream
 }
 
-// visitStreams calls visit for each stream, oldest first, with the stream's mutex held.
+// visitStreams calls visit for each stream that runs on u or is migrating to it,
+// oldest first, with the stream's mutex held.
 func (u *upstream) visitStreams(visit func(*Stream)) {
 	u.mutex.Lock()
 	streamIDs := slices.Sorted(maps.Keys(u.streams))
@@ -87,18 +111,25 @@ func (u *upstream) visitStreams(visit func(*Stream)) {
 
 // resumeStreams moves the streams of a closed link, which the dispatcher no longer lists.
 func (u *upstream) resumeStreams() {
-	u.visitStreams(func(stream *Stream) { stream.abandonAttempt(retryConnectionLost) })
+	u.visitStreams(func(stream *Stream) {
+		if stream.attempt.upstream == u {
+			stream.abandonAttempt(retryConnectionLost)
+		} else {
+			stream.postponeMigration(refusedMigrationDelay)
+		}
+	})
 }
 
 // HandleAccept implements streamlink.Receiver.
 func (u *upstream) HandleAccept(streamID streamlink.StreamID, accept *workerv1.Accept) {
-	u.deliverTokenEvents()
+	u.deliverOutputs()
 	stream := u.lockStream(streamID)
 	if stream == nil {
 		return
 	}
 	defer stream.mutex.Unlock()
-	if !stream.isPinned {
+	if !stream.isPinned() {
+		stream.needsHold = false
 		stream.label = Label{Epoch: core.Epoch(accept.GetEpoch()), Version: core.VersionName(accept.GetVersion()), Site: core.SiteName(accept.GetSite())}
 		copy(stream.label.Digest[:], accept.GetDigest())
 	}
@@ -106,9 +137,25 @@ func (u *upstream) HandleAccept(streamID streamlink.StreamID, accept *workerv1.A
 
 // HandleEnd implements streamlink.Receiver.
 func (u *upstream) HandleEnd(streamID streamlink.StreamID, end *workerv1.End) {
-	u.deliverTokenEvents()
+	u.deliverOutputs()
 	if stream := u.lockStream(streamID); stream != nil {
 		defer stream.mutex.Unlock()
-		stream.handleEnd(end)
+		if stream.attempt.id == streamID {
+			u.observeUnstreamedResponse(stream, end)
+			stream.handleEnd(end)
+		} else {
+			stream.handleMigrationEnd(end)
+		}
+	}
+}
+
+// observeUnstreamedResponse records the mean token interval of a response that is
+// long enough for its prefill to matter little.
+func (u *upstream) observeUnstreamedResponse(stream *Stream, end *workerv1.End) {
+	const minTokenCount = 16
+	if tokenCount := int(end.GetCompletionTokenCount()); !stream.request.GetIsStreamed() && stream.state == stateStarting && tokenCount >= minTokenCount {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.observations.RecordTokenIntervals(time.Since(stream.lastProgressAt), tokenCount)
 	}
 }

@@ -14,8 +14,6 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/net/streamlink"
-	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/router/balance"
 )
 
@@ -31,14 +29,14 @@ type worker struct {
 	foreignLoad atomic.Int64
 
 	// Dispatcher.mutex guards the remaining fields, and the methods that read them.
-	status       *workerv1.Status // Nil before the first one arrives.
-	readyDigests []core.Digest
-	health       balance.Health
+	status                        *workerv1.Status // Nil before the first one arrives.
+	readyDigests, drainingDigests []core.Digest
+	health                        balance.Health
 }
 
-func (d *Dispatcher) runWorkerLink(ctx context.Context, member core.Member, conn *transport.Conn) error {
+func (d *Dispatcher) runWorkerLink(ctx context.Context, member core.Member, client link) error {
 	connected := &worker{
-		upstream: d.newUpstream(member, streamlink.NewClient(conn, streamlink.DefaultSilenceTimeout)),
+		upstream: d.newUpstream(member, client),
 		nameHash: xxhash.Sum64String(string(member.Name)),
 	}
 	d.mutex.Lock()
@@ -73,13 +71,11 @@ func (w *worker) isReady(digest core.Digest) bool {
 }
 
 func (w *worker) isDrainingVersion(digest core.Digest) bool {
-	return w.isAccepting() && slices.ContainsFunc(w.status.GetDrainingDigests(), func(draining []byte) bool {
-		return slices.Equal(draining, digest[:])
-	})
+	return w.isAccepting() && slices.Contains(w.drainingDigests, digest)
 }
 
 func (w *worker) isHealthy(now time.Time) bool {
-	return !w.health.IsEjected(now) && !w.client.IsSilent(now, suspicionTimeout)
+	return !w.health.IsEjected(now) && !w.status.GetEngineStalled() && !w.client.IsSilent(now, suspicionTimeout)
 }
 
 // HandleState implements streamlink.Receiver.
@@ -92,7 +88,14 @@ func (w *worker) HandleState(encoded []byte) error {
 	if name := status.GetReport().GetName(); name != string(w.member.Name) {
 		return fmt.Errorf("worker status has name %q, expected %q", name, w.member.Name)
 	}
-	var readyDigests []core.Digest
+	var readyDigests, drainingDigests []core.Digest
+	for _, encoded := range status.GetDrainingDigests() {
+		digest, err := core.DigestFromBytes(encoded)
+		if err != nil {
+			return fmt.Errorf("worker status: %w", err)
+		}
+		drainingDigests = append(drainingDigests, digest)
+	}
 	for _, version := range status.GetReport().GetVersions() {
 		digest, err := core.DigestFromBytes(version.GetDigest())
 		if err != nil {
@@ -102,12 +105,13 @@ func (w *worker) HandleState(encoded []byte) error {
 			readyDigests = append(readyDigests, digest)
 		}
 	}
+	w.setPassThrough(status.GetHasPassThrough())
 	w.sampleLoad() // Before the status makes the worker eligible.
 	w.dispatcher.mutex.Lock()
 	if len(w.readyDigests) == 0 {
 		w.health = balance.NewHealth(time.Now())
 	}
-	w.status, w.readyDigests = status, readyDigests
+	w.status, w.readyDigests, w.drainingDigests = status, readyDigests, drainingDigests
 	w.dispatcher.mutex.Unlock()
 	w.dispatcher.lease.NotifyReportChanged()
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -42,7 +43,7 @@ func StartWorker(test testing.TB, nodes *nodetest.Fleet, member core.Member, han
 	worker := &Worker{handleStream: handleStream, sessions: map[*streamlink.Session]struct{}{}}
 	self, bound := nodes.NewNode(member.Name, core.RoleWorker, member.Site)
 	worker.Member, worker.Member.SlotCount = bound, member.SlotCount
-	worker.status = &workerv1.Status{SlotCount: uint32(member.SlotCount), Report: &controlv1.WorkerReport{Name: string(member.Name)}}
+	worker.status = &workerv1.Status{HasPassThrough: true, SlotCount: uint32(member.SlotCount), Report: &controlv1.WorkerReport{Name: string(member.Name)}}
 	worker.SetVersions(controlv1.VersionState_VERSION_STATE_READY, "v1")
 	self.Server.HandleProtocol(streamlink.Protocol, []core.Role{core.RoleRouter}, worker.serveRouter)
 	worker.Stop = nodetest.Start(test, self.Serve)
@@ -113,12 +114,22 @@ type sessionHandler struct {
 }
 
 func (h *sessionHandler) HandleStart(streamID streamlink.StreamID, request *workerv1.Request) {
-	h.streams[streamID] = &Stream{Worker: h.worker, Request: request, session: h.session, id: streamID, tokens: h.session.NewTokenWriter(streamID, request)}
+	h.streams[streamID] = &Stream{Worker: h.worker, Request: request, session: h.session, id: streamID, encoder: openaiwire.NewTextEncoder(request)}
 	h.worker.handleStream(h.streams[streamID])
 }
 
 func (h *sessionHandler) HandleCancel(streamID streamlink.StreamID) {
 	h.streams[streamID].IsCanceled.Store(true)
+}
+
+func (h *sessionHandler) HandleSuspects(updates *workerv1.SuspectUpdates) {
+	h.worker.mutex.Lock()
+	defer h.worker.mutex.Unlock()
+	for session := range h.worker.sessions {
+		if session != h.session {
+			session.SendSuspects(updates)
+		}
+	}
 }
 
 func (h *sessionHandler) HandleState(encoded []byte) error {
@@ -128,37 +139,68 @@ func (h *sessionHandler) HandleState(encoded []byte) error {
 	return err
 }
 
-// Stream is a request that a Worker has received.
+// Stream is a request that a Worker has received. Like a real worker, it sends
+// only text if the request has no response_id.
 type Stream struct {
 	Worker     *Worker
 	Request    *workerv1.Request
 	IsCanceled atomic.Bool
 
-	session *streamlink.Session
-	id      streamlink.StreamID
-	tokens  streamlink.TokenWriter
+	session     *streamlink.Session
+	id          streamlink.StreamID
+	encoder     openaiwire.TextEncoder
+	hasTemplate bool
+	unsentText  string
 }
 
-// QueueToken adds a token to the next frame of the stream's link.
-func (s *Stream) QueueToken(text []byte) { s.tokens.WriteTokens(text, 1) }
+// WriteOutput adds output to the next frame of the stream's link.
+func (s *Stream) WriteOutput(output openaiwire.Output) { s.session.SendOutput(s.id, output) }
 
-// SendTokens sends texts as one token each, and whatever the link has queued.
+// Flush sends whatever the link has queued.
+func (s *Stream) Flush() { s.session.Flush() }
+
+// End sends the stream's last event.
+func (s *Stream) End(end *workerv1.End) {
+	s.session.SendEnd(s.id, end)
+	s.Flush()
+}
+
+// SendTokens adds texts, as one token each, to a resumable response.
 func (s *Stream) SendTokens(texts ...string) {
 	for _, text := range texts {
-		s.QueueToken([]byte(text))
+		switch {
+		case s.Request.GetResponseId() == "":
+			s.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLegacyText, TokenCount: 1, Data: []byte(text)})
+		case s.Request.GetIsStreamed():
+			s.writeTemplate()
+			s.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: 1, Data: openaiwire.AppendRecord(nil, []byte(openaiwire.EscapeString(text)), nil)})
+		default:
+			s.unsentText += text
+		}
 	}
-	s.session.Flush()
+	s.Flush()
+}
+
+func (s *Stream) writeTemplate() {
+	if s.hasTemplate {
+		return
+	}
+	if s.hasTemplate = true; !s.Request.GetIsResumption() {
+		s.WriteOutput(s.encoder.EncodePrelude())
+	}
+	s.WriteOutput(s.encoder.EncodeTemplate())
 }
 
 // Finish ends the stream with success, 3 prompt tokens and the request's max_tokens.
 func (s *Stream) Finish() {
-	s.tokens.QueueDelayedTokens()
-	s.session.SendEnd(s.id, &workerv1.End{FinishReason: "length", PromptTokenCount: 3, CompletionTokenCount: s.Request.GetMaxTokens()})
-	s.session.Flush()
+	end := &workerv1.End{FinishReason: "length", PromptTokenCount: 3, CompletionTokenCount: s.Request.GetMaxTokens()}
+	if s.Request.GetResponseId() != "" {
+		end.Body = s.encoder.EncodeEnd(s.unsentText, end)
+	}
+	s.End(end)
 }
 
 // Fail ends the stream with code.
 func (s *Stream) Fail(code workerv1.ErrorCode) {
-	s.session.SendEnd(s.id, streamlink.NewFailure(code, "scripted failure"))
-	s.session.Flush()
+	s.End(streamlink.NewFailure(code, "scripted failure"))
 }

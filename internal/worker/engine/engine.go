@@ -7,6 +7,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
 // Engine loads versions.
@@ -20,7 +21,7 @@ type Engine interface {
 // other instances. It is safe for concurrent use.
 type Instance interface {
 	// StartStream returns at once, and generates into sink until it calls
-	// sink.End or ctx ends.
+	// sink.End or ctx ends. A Relay converts the engine's response.
 	StartStream(ctx context.Context, request *workerv1.Request, sink Sink)
 	// Failed delivers the cause if the instance becomes unusable.
 	Failed() <-chan error
@@ -30,8 +31,8 @@ type Instance interface {
 
 // Sink receives one stream's output, from one goroutine at a time. No method blocks.
 type Sink interface {
-	// WriteTokens queues a copy of the text of the next tokenCount tokens.
-	WriteTokens(text []byte, tokenCount int)
+	// WriteOutput queues a copy of the next part of a streamed response.
+	WriteOutput(output openaiwire.Output)
 	// End queues the stream's last event.
 	End(end *workerv1.End)
 	// Flush sends what is queued. An engine that decodes streams in a batch

@@ -9,6 +9,10 @@ import (
 type Config struct {
 	// LoadDelay follows the last staged block of a version.
 	LoadDelay time.Duration `yaml:"load_delay"`
+	// LoadsAfterStaging delays reading a version until it is complete, as for a real engine.
+	LoadsAfterStaging bool `yaml:"load_after_staging"`
+	// IsResumable is false to model an engine that cannot continue another's response.
+	IsResumable bool `yaml:"resumable"`
 	// FirstTokenDelay is the part of prefill that does not depend on the prompt.
 	FirstTokenDelay time.Duration `yaml:"first_token_delay"`
 	// PrefillRate is in uncached prompt tokens per second. 0 is unlimited.
@@ -26,7 +30,7 @@ type Config struct {
 
 // DefaultConfig returns 50 ms to the first token and 40 tokens per second.
 func DefaultConfig() Config {
-	return Config{FirstTokenDelay: 50 * time.Millisecond, TokenInterval: 25 * time.Millisecond, DefaultMaxTokens: 32}
+	return Config{IsResumable: true, FirstTokenDelay: 50 * time.Millisecond, TokenInterval: 25 * time.Millisecond, DefaultMaxTokens: 32}
 }
 
 // Validate reports the first invalid key.

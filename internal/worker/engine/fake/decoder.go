@@ -2,9 +2,6 @@ package fake
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
 	"slices"
 	"sync"
 	"time"
@@ -13,37 +10,34 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
-const tokenHashSize = 3
-
 // sequence is the decode state of one stream.
 type sequence struct {
-	ctx  context.Context
-	sink engine.Sink
-	// end is sent once tokenIndex reaches its CompletionTokenCount.
-	end        *workerv1.End
+	ctx        context.Context
+	sink       engine.Sink
+	writer     responseWriter
+	isStreamed bool
+	// The response ends once tokenIndex reaches usage.CompletionTokenCount.
+	usage      *workerv1.End
 	tokenIndex uint32
 	// notBefore is the earliest time of the sequence's first decode step.
 	notBefore time.Time
-	// hashInput is the seed, followed by room for tokenIndex.
-	hashInput [sha256.Size + 4]byte
-	text      [2*tokenHashSize + 1]byte
 }
 
-func (s *sequence) isComplete() bool { return s.tokenIndex >= s.end.CompletionTokenCount }
+func (s *sequence) isComplete() bool { return s.tokenIndex >= s.usage.CompletionTokenCount }
 
 // emitToken queues the next token, and reports whether the sequence ended. A
 // sequence that resumes after its last token only ends.
 func (s *sequence) emitToken() bool {
 	if !s.isComplete() {
-		binary.BigEndian.PutUint32(s.hashInput[sha256.Size:], s.tokenIndex)
-		digest := sha256.Sum256(s.hashInput[:])
-		s.sink.WriteTokens(append(hex.AppendEncode(s.text[:0], digest[:tokenHashSize]), ' '), 1)
+		if s.isStreamed {
+			s.writer.writeToken(s.tokenIndex)
+		}
 		s.tokenIndex++
 	}
 	if !s.isComplete() {
 		return false
 	}
-	s.sink.End(s.end)
+	s.sink.End(s.writer.writeEnd(s.usage))
 	return true
 }
 

@@ -10,16 +10,21 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
-const pieceSize = 1 << 20
+const (
+	pieceSize          = 1 << 20
+	finishReasonLength = "length"
+)
 
 // Engine implements engine.Engine. Its instances share one decode loop.
 type Engine struct {
@@ -37,8 +42,13 @@ func New(config Config, getSlowdown func() float64) *Engine {
 }
 
 // Load hashes each piece as soon as it is staged, so only the load delay
-// follows the last block.
+// follows the last block, unless Config.LoadsAfterStaging is set.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
+	if e.config.LoadsAfterStaging {
+		if err := weights.WaitComplete(ctx); err != nil {
+			return nil, err
+		}
+	}
 	weightsDigest, err := hashWeights(ctx, weights)
 	if err != nil {
 		return nil, fmt.Errorf("read weights: %w", err)
@@ -104,34 +114,66 @@ func (i *instance) StartStream(ctx context.Context, request *workerv1.Request, s
 // passes the sequence to the decoder.
 func (i *instance) runPrefill(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
 	startTime := time.Now()
-	prompt, err := parsePrompt(request.Endpoint, request.Body)
-	if err != nil {
-		sink.End(streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST, err.Error()))
+	next, refusal := i.newSequence(ctx, request, sink)
+	if refusal != nil {
+		sink.End(refusal)
 		sink.Flush()
 		return
 	}
-	end := &workerv1.End{
-		FinishReason:         "length",
-		PromptTokenCount:     countTokens(len(prompt)),
-		CachedTokenCount:     countTokens(i.cache.insertPrompt(prompt)),
-		CompletionTokenCount: request.MaxTokens,
-	}
-	if request.MaxTokens == 0 {
-		end.FinishReason, end.CompletionTokenCount = "stop", i.engine.config.DefaultMaxTokens
-	}
-	next := &sequence{ctx: ctx, sink: sink, end: end, tokenIndex: request.ResumeTokenCount}
-	hash := sha256.New()
-	hash.Write(i.weightsDigest[:])
-	hash.Write(prompt)
-	hash.Sum(next.hashInput[:0])
-
-	prefillTime := i.engine.computePrefillTime(end.PromptTokenCount - end.CachedTokenCount + request.ResumeTokenCount)
+	prefillTime := i.engine.computePrefillTime(next.usage.PromptTokenCount - next.usage.CachedTokenCount + next.tokenIndex)
 	if backoff.Sleep(ctx, prefillTime-time.Since(startTime)) != nil {
 		return
+	}
+	if request.IsStreamed && !request.IsResumption {
+		next.writer.writeStart()
 	}
 	finished := next.emitToken()
 	sink.Flush()
 	if !finished {
 		i.engine.decoder.addSequence(next)
+	}
+}
+
+// newSequence returns the sequence of request, or the refusal.
+func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, sink engine.Sink) (*sequence, *workerv1.End) {
+	if request.IsResumption && !i.engine.config.IsResumable {
+		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, "the fake engine has resumable: false")
+	}
+	body, prompts, err := parseRequest(request.Endpoint, request.Body)
+	if err != nil {
+		return nil, engine.NewEngineError(http.StatusBadRequest, openaiwire.Error{Message: err.Error(), Type: "invalid_request_error", Code: "invalid_request"}.EncodeBody())
+	}
+	usage := &workerv1.End{}
+	seeds := make([]seed, len(prompts))
+	for index, prompt := range prompts {
+		usage.PromptTokenCount += countTokens(len(prompt))
+		usage.CachedTokenCount += countTokens(i.cache.insertPrompt(prompt))
+		hash := sha256.New()
+		hash.Write(i.weightsDigest[:])
+		hash.Write(prompt)
+		hash.Sum(seeds[index][:0])
+	}
+	usage.FinishReason, usage.CompletionTokenCount = i.engine.getResponseLength(request)
+	next := &sequence{ctx: ctx, sink: sink, isStreamed: request.IsStreamed, usage: usage, tokenIndex: request.ResumeTokenCount}
+	switch choiceCount := max(int(body.ChoiceCount), 1); request.Endpoint {
+	case workerv1.Endpoint_ENDPOINT_EMBEDDINGS:
+		usage.CompletionTokenCount = 0
+		next.writer = &embeddingWriter{relay: engine.NewRelay(request, sink, nil), seeds: seeds, isBase64: body.EncodingFormat == "base64"}
+	case workerv1.Endpoint_ENDPOINT_RESPONSES:
+		next.writer = &messageWriter{relay: engine.NewRelay(request, sink, nil), request: request, seed: seeds[0]}
+	default:
+		next.writer = newCompletionWriter(request, sink, seeds[0], choiceCount, i.engine.config.IsResumable && choiceCount == 1)
+	}
+	return next, nil
+}
+
+func (e *Engine) getResponseLength(request *workerv1.Request) (finishReason string, tokenCount uint32) {
+	switch {
+	case request.MaxTokens > 0:
+		return finishReasonLength, request.MaxTokens
+	case request.TokenLimit > 0 && request.TokenLimit < e.config.DefaultMaxTokens:
+		return finishReasonLength, request.TokenLimit
+	default:
+		return "stop", e.config.DefaultMaxTokens
 	}
 }

@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
@@ -51,6 +53,7 @@ func TestChatResumesAtEveryIndex(t *testing.T) {
 	for sentCount := range 5 {
 		text, end, _ := runRequest(t, loaded, &workerv1.Request{
 			Endpoint: workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS, Body: []byte(chatBody), MaxTokens: 4, ResumeTokenCount: uint32(sentCount),
+			IsStreamed: true, IsResumption: sentCount > 0,
 		})
 		require.Equal(t, chatText[sentCount*tokenLength:], text)
 		require.Equal(t, "length", end.FinishReason)
@@ -66,6 +69,27 @@ func TestRequestWithoutMaxTokensStopsAtTheDefault(t *testing.T) {
 	text, end, _ := runRequest(t, loadInstance(t, New(config, nil)), request)
 	require.Equal(t, completionText[:2*tokenLength], text)
 	require.Equal(t, "stop", end.FinishReason)
+}
+
+func TestEveryEndpointHasTheSameTokensStreamedOrNot(t *testing.T) {
+	loaded := loadInstance(t, New(DefaultConfig(), nil))
+	readBody := func(endpoint workerv1.Endpoint, body string, isStreamed bool) string {
+		response, end, err := engine.ReadResponse(t.Context(), loaded, &workerv1.Request{Endpoint: endpoint, Body: []byte(body), TokenLimit: 4, IsStreamed: isStreamed})
+		require.NoError(t, err)
+		require.Empty(t, end.ErrorMessage)
+		return string(response)
+	}
+	choices := readBody(workerv1.Endpoint_ENDPOINT_COMPLETIONS, `{"prompt":"Hi","n":2}`, false)
+	require.Equal(t, []any{completionText, completionText}, gjson.Get(choices, "choices.#.text").Value())
+
+	const input = `{"instructions":"Be brief","input":"Hi"}`
+	require.Equal(t, chatText, gjson.Get(readBody(workerv1.Endpoint_ENDPOINT_RESPONSES, input, false), "output.0.content.0.text").Str)
+	_, lastEvent, _ := strings.Cut(readBody(workerv1.Endpoint_ENDPOINT_RESPONSES, input, true), "event: response.incomplete\ndata: ")
+	require.Equal(t, chatText, gjson.Get(lastEvent, "response.output.0.content.0.text").Str)
+
+	vectors := gjson.Get(readBody(workerv1.Endpoint_ENDPOINT_EMBEDDINGS, `{"input":["a",[1,2],"a"]}`, false), "data.#.embedding").Array()
+	require.Equal(t, vectors[0].Raw, vectors[2].Raw)
+	require.NotEqual(t, vectors[0].Raw, vectors[1].Raw)
 }
 
 func TestContentThatIsNotTextIsInvalid(t *testing.T) {
@@ -132,8 +156,10 @@ func TestPrefixCacheIsBoundedAndNotSharedBetweenVersions(t *testing.T) {
 // countingSink counts tokens, and the flushes that follow a token.
 type countingSink struct{ tokenCount, flushedCount, frameCount atomic.Int64 }
 
-func (s *countingSink) WriteTokens([]byte, int) { s.tokenCount.Add(1) }
-func (s *countingSink) End(*workerv1.End)       {}
+func (s *countingSink) WriteOutput(output openaiwire.Output) {
+	s.tokenCount.Add(int64(output.CountNewTokens()))
+}
+func (s *countingSink) End(*workerv1.End) {}
 func (s *countingSink) Flush() {
 	if count := s.tokenCount.Load(); s.flushedCount.Swap(count) != count {
 		s.frameCount.Add(1)
@@ -148,7 +174,7 @@ func TestDecodeStepOfTwoVersionsIsOneFrameUntilCanceled(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var sink countingSink
 		request := newCompletion("Hi")
-		request.MaxTokens = 1000
+		request.MaxTokens, request.IsStreamed = 1000, true
 		for index := range streamCount {
 			instances[index%2].StartStream(ctx, request, &sink)
 		}
@@ -166,8 +192,8 @@ func FuzzParsePrompt(f *testing.F) {
 	f.Add([]byte(chatBody))
 	f.Add([]byte(`{"prompt":["a"]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		for _, endpoint := range []workerv1.Endpoint{workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS, workerv1.Endpoint_ENDPOINT_COMPLETIONS} {
-			if _, err := parsePrompt(endpoint, body); err == nil {
+		for _, endpoint := range openaiwire.ListEndpoints() {
+			if _, _, err := parseRequest(endpoint, body); err == nil {
 				require.True(t, json.Valid(body))
 			}
 		}

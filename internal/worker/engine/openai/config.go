@@ -47,7 +47,7 @@ type Config struct {
 
 // DefaultConfig returns the defaults of every key but Command.
 func DefaultConfig() Config {
-	return Config{HealthPath: "/health", StartTimeout: 15 * time.Minute, IdleTimeout: time.Minute, StopTimeout: 10 * time.Second}
+	return Config{HealthPath: "/health", StartTimeout: 15 * time.Minute, IdleTimeout: 30 * time.Minute, StopTimeout: 10 * time.Second}
 }
 
 // Validate reports the first invalid key.

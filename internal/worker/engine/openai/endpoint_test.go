@@ -55,6 +55,6 @@ func TestServerThatBindsThePortFirstIsRejected(t *testing.T) {
 	require.ErrorContains(t, server.waitUntilReady(t.Context()), "another server listens")
 
 	// A container's server is outside the process tree too, but knows the name.
-	server.modelName = "mock"
+	server.model.Name = "mock"
 	require.NoError(t, server.waitUntilReady(t.Context()))
 }

@@ -31,7 +31,7 @@ const (
 	// healthFailureLimit is the number of consecutive failed health checks that
 	// fails an instance.
 	healthFailureLimit = 3
-	// responseSizeLimit bounds, in bytes, an unstreamed body or one line of a stream.
+	// responseSizeLimit bounds, in bytes, the response to such a request.
 	responseSizeLimit   = 1 << 20
 	idleConnectionLimit = 1024
 	// idleConnectionTimeout is below the 5 s keep-alive of llama-server and uvicorn.
@@ -106,8 +106,8 @@ func (e *Engine) startServer(weights *store.Version, files *store.Snapshot) (*in
 	if err != nil {
 		return nil, err
 	}
-	server := &instance{config: config, process: child, files: files, endpoint: endpoint{port: port}, modelName: modelName, failed: make(chan error, 1)}
-	server.baseURL = "http://" + server.endpoint.getAddress()
+	server := &instance{config: config, process: child, files: files, endpoint: endpoint{port: port}, failed: make(chan error, 1)}
+	server.client = client{baseURL: "http://" + server.endpoint.getAddress(), model: modelEntry{Name: modelName}, healthPath: config.HealthPath, idleTimeout: config.IdleTimeout}
 	server.transport = &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: idleConnectionLimit, IdleConnTimeout: idleConnectionTimeout}
 	return server, nil
 }
@@ -118,11 +118,9 @@ type instance struct {
 	process *process
 	files   *store.Snapshot
 	// endpoint has no listener, and so refuses to dial, until the server is ready.
-	endpoint  endpoint
-	baseURL   string
-	modelName string
-	transport *http.Transport
-	failed    chan error
+	endpoint endpoint
+	client
+	failed chan error
 }
 
 func (i *instance) Failed() <-chan error { return i.failed }

@@ -68,7 +68,8 @@ func TestLlamaServerRunsTwoVersionsAndReportsACrash(t *testing.T) {
 	for pattern, server := range map[string]*instance{`^( ?m1w\d+){8}$`: first, `^( ?m2w\d+){8}$`: second} {
 		require.NoError(t, engine.Probe(t.Context(), server, "Hi"))
 		text, end, err := engine.Complete(t.Context(), server, &workerv1.Request{
-			Body: []byte(`{"messages":[{"role":"user","content":"Hi"}],"temperature":0}`), MaxTokens: 8,
+			Endpoint: chatEndpoint,
+			Body:     []byte(`{"messages":[{"role":"user","content":"Hi"}],"temperature":0}`), MaxTokens: 8,
 		})
 		require.NoError(t, err)
 		require.Equal(t, "length", end.FinishReason, end.ErrorMessage)

@@ -38,43 +38,39 @@ func (i *instance) waitUntilReady(ctx context.Context) error {
 // server in a container is outside the tree, and must list the model name that
 // only this start was given.
 func (i *instance) bindEndpoint(ctx context.Context, candidate endpoint) error {
-	names, err := listModelNames(ctx, candidate)
+	models, err := listModels(ctx, candidate)
 	if err != nil {
 		return err
 	}
-	hasName := slices.Contains(names, i.modelName)
+	var names []string
+	for _, model := range models {
+		names = append(names, model.Name)
+	}
+	hasName := slices.Contains(names, i.model.Name)
 	if isIdentified := hasName && len(candidate.listeners) == 1; !isIdentified && !candidate.isSubsetOf(i.process.ListSockets()) {
 		return fmt.Errorf("another server listens on the engine's port %d: it does not descend from the command, and its /v1/models lists %q, not %s",
 			candidate.port, names, modelPlaceholder)
 	}
-	if !hasName {
-		if len(names) == 0 || i.config.hasPlaceholder(modelPlaceholder) {
-			return fmt.Errorf("/v1/models lists %q, expected %q", names, i.modelName)
-		}
-		i.modelName = names[0]
+	if !hasName && (len(names) == 0 || i.config.hasPlaceholder(modelPlaceholder)) {
+		return fmt.Errorf("/v1/models lists %q, expected %q", names, i.model.Name)
 	}
+	i.model = models[max(slices.Index(names, i.model.Name), 0)]
 	i.endpoint, i.transport.DialContext = candidate, candidate.dialHTTP
 	return nil
 }
 
-func listModelNames(ctx context.Context, server endpoint) ([]string, error) {
+func listModels(ctx context.Context, server endpoint) ([]modelEntry, error) {
 	body, err := queryPath(ctx, server, "/v1/models")
 	if err != nil {
 		return nil, err
 	}
 	var models struct {
-		Data []struct {
-			ID string `json:"id"`
-		} `json:"data"`
+		Data []modelEntry `json:"data"`
 	}
 	if err := json.Unmarshal(body, &models); err != nil {
 		return nil, fmt.Errorf("decode /v1/models: %w", err)
 	}
-	var names []string
-	for _, model := range models.Data {
-		names = append(names, model.ID)
-	}
-	return names, nil
+	return models.Data, nil
 }
 
 // queryPath sends a GET request on a connection of its own.

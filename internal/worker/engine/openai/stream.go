@@ -3,209 +3,128 @@ package openai
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
-var (
-	errInvalidRequest = errors.New("invalid request")
-	errNotResumable   = errors.New("the engine cannot resume a stream exactly")
-)
+// eventSizeLimit bounds one line of a stream, in bytes. The last event of
+// /v1/responses holds the whole response.
+const eventSizeLimit = 16 << 20
 
-// streamEvent is the part of a chunk or error body that the adapter reads.
-type streamEvent struct {
-	Choices []struct {
-		Index int    `json:"index"`
-		Text  string `json:"text"`
-		Delta struct {
-			Content   string            `json:"content"`
-			ToolCalls []json.RawMessage `json:"tool_calls"`
-		} `json:"delta"`
-		FinishReason string `json:"finish_reason"`
-	} `json:"choices"`
-	Usage *struct {
-		PromptTokens        uint32 `json:"prompt_tokens"`
-		CompletionTokens    uint32 `json:"completion_tokens"`
-		PromptTokensDetails struct {
-			CachedTokens uint32 `json:"cached_tokens"`
-		} `json:"prompt_tokens_details"`
-	} `json:"usage"`
-	Error *struct {
-		Message string `json:"message"`
-	} `json:"error"`
-}
+// drainTimeout bounds the wait for the end of the body after the last event.
+// Reading to that end keeps the connection reusable.
+const drainTimeout = 50 * time.Millisecond
 
-func (i *instance) StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
-	go func() {
-		end, err := i.runStream(ctx, request, sink)
-		if err != nil {
-			end = streamlink.NewFailure(classifyError(err), err.Error())
-		}
-		sink.End(end)
-		sink.Flush()
-	}()
-}
+var errTruncatedStream = errors.New("the stream ended before its last event")
 
-func classifyError(err error) workerv1.ErrorCode {
-	switch {
-	case errors.Is(err, errInvalidRequest):
-		return workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST
-	case errors.Is(err, errNotResumable):
-		return workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE
-	default:
-		return workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED
+// forwardRequest sends the client's request to the engine, and the engine's response to the sink.
+func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
+	body := parseClientBody(c.request.Body)
+	resumption := c.selectDialect(body)
+	if c.request.IsResumption {
+		return c.continueResponse(ctx, body, resumption)
 	}
+	var tokenIDField *engine.TokenIDField
+	changes := c.listChanges(body)
+	if resumption != nil {
+		tokenIDField, changes = resumption.tokenIDFields[c.request.Endpoint], append(changes, resumption.tokenIDMembers...)
+	}
+	send := func(changes []openaiwire.Member) *workerv1.End {
+		return c.relayResponse(ctx, openaiwire.AppendEditedObject(nil, body.encoded, changes...), engine.NewRelay(c.request, c.sink, tokenIDField))
+	}
+	limit, needsLimit := c.getImplicitLimit(body)
+	if !needsLimit {
+		return send(changes)
+	}
+	// vLLM and SGLang reject a limit that exceeds what the prompt
+	// leaves of the context, which is then the lower limit.
+	if end := send(append(changes, limit)); !isContextLengthError(end) {
+		return end
+	}
+	return send(changes)
 }
 
-func (i *instance) runStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) (*workerv1.End, error) {
-	// The API exposes neither token IDs nor sampler state, and text may tokenize
-	// differently when it is sent back as a prompt.
-	if request.ResumeTokenCount > 0 {
-		return nil, errNotResumable
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	idleTimer := time.AfterFunc(i.config.IdleTimeout, func() {
-		cancel(fmt.Errorf("no output within idle_timeout %v", i.config.IdleTimeout))
-	})
-	defer idleTimer.Stop()
+func isContextLengthError(end *workerv1.End) bool {
+	return end.Status == http.StatusBadRequest && strings.Contains(openaiwire.FindErrorMessage(end.Body), "context length")
+}
 
-	httpRequest, err := i.buildRequest(ctx, request)
+func (c *call) relayResponse(ctx context.Context, body []byte, relay *engine.Relay) *workerv1.End {
+	path := openaiwire.GetPath(c.request.Endpoint)
+	if c.request.IsStreamed {
+		return c.streamEvents(ctx, path, body, relay.WriteEvent)
+	}
+	response, failure := c.fetchBody(ctx, path, body)
+	if failure != nil {
+		return failure
+	}
+	return relay.WriteBody(response)
+}
+
+// eventHandler returns nil unless the event with name and data ends the response.
+type eventHandler func(name string, data []byte) *workerv1.End
+
+// streamEvents passes the events of the response to body to handle, and returns its result or the failure.
+func (c *call) streamEvents(ctx context.Context, path string, body []byte, handle eventHandler) *workerv1.End {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	response, failure := c.post(ctx, path, body)
+	if failure != nil {
+		return failure
+	}
+	defer response.Close()
+	end, err := readEvents(&progressReader{source: response, call: c}, handle)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
+		return newIOFailure(path, err)
 	}
-	response, err := i.transport.RoundTrip(httpRequest)
-	if err != nil {
-		return nil, fmt.Errorf("send request to the engine: %w", err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, readStatusError(response)
-	}
-	return forwardEvents(response.Body, sink, func() { idleTimer.Reset(i.config.IdleTimeout) })
+	defer time.AfterFunc(drainTimeout, cancel).Stop()
+	_, _ = io.Copy(io.Discard, response)
+	return end
 }
 
-// buildRequest passes the client's parameters through, and always asks for a stream.
-func (i *instance) buildRequest(ctx context.Context, request *workerv1.Request) (*http.Request, error) {
-	var clientFields map[string]json.RawMessage
-	if err := json.Unmarshal(request.Body, &clientFields); err != nil {
-		return nil, fmt.Errorf("decode body: %w", err)
-	}
-	fields := map[string]any{}
-	for name, value := range clientFields {
-		fields[name] = value
-	}
-	fields["model"], fields["stream"], fields["stream_options"] = i.modelName, true, map[string]bool{"include_usage": true}
-	if request.MaxTokens > 0 {
-		delete(fields, "max_completion_tokens")
-		fields["max_tokens"] = request.MaxTokens
-	}
-	body, err := json.Marshal(fields)
-	if err != nil {
-		return nil, err
-	}
-	path := "/v1/chat/completions"
-	if request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS {
-		path = "/v1/completions"
-	}
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, i.baseURL+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	for name, value := range map[string]string{
-		"Content-Type": "application/json", "X-Request-Id": request.RequestId,
-		"Traceparent": request.TraceParent, "Tracestate": request.TraceState,
-	} {
-		if value != "" {
-			httpRequest.Header.Set(name, value)
-		}
-	}
-	// This entry is not sent. It lets http.Transport retry when the server has
-	// closed a reused connection.
-	httpRequest.Header["Idempotency-Key"] = nil
-	return httpRequest, nil
+// progressReader flushes the events of each read together, before it waits for more.
+type progressReader struct {
+	source  io.Reader
+	call    *call
+	hasRead bool
 }
 
-func readStatusError(response *http.Response) error {
-	err := fmt.Errorf("the engine returned status %d", response.StatusCode)
-	var body streamEvent
-	if json.NewDecoder(io.LimitReader(response.Body, responseSizeLimit)).Decode(&body) == nil && body.Error != nil {
-		err = fmt.Errorf("%w: %s", err, body.Error.Message)
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	if r.hasRead {
+		r.call.sink.Flush()
+		r.call.idleTimer.Reset(r.call.idleTimeout)
 	}
-	switch response.StatusCode {
-	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
-		return fmt.Errorf("%w: %w", errInvalidRequest, err)
-	default:
-		return err
-	}
+	r.hasRead = true
+	return r.source.Read(buffer)
 }
 
-// forwardEvents copies server-sent events to sink. It succeeds only after both
-// a finish_reason and [DONE], so a truncated stream is never a normal stop.
-func forwardEvents(body io.Reader, sink engine.Sink, onLine func()) (*workerv1.End, error) {
-	end := &workerv1.End{}
-	scanner := bufio.NewScanner(body)
-	scanner.Buffer(nil, responseSizeLimit)
-	for scanner.Scan() {
-		onLine()
-		data, isData := bytes.CutPrefix(scanner.Bytes(), []byte("data:"))
-		if !isData {
-			continue
-		}
-		if string(bytes.TrimSpace(data)) == "[DONE]" {
-			if end.FinishReason == "" {
-				return nil, errors.New("the engine's stream has no finish_reason")
-			}
-			_, _ = io.Copy(io.Discard, body) // Reading to EOF keeps the connection reusable.
-			return end, nil
-		}
-		if err := applyEvent(data, end, sink); err != nil {
-			return nil, err
+// readEvents parses server-sent events, each with one line of data, until handle returns an End.
+func readEvents(source io.Reader, handle eventHandler) (*workerv1.End, error) {
+	scanner := bufio.NewScanner(source)
+	scanner.Buffer(nil, eventSizeLimit)
+	var name string
+	var end *workerv1.End
+	for end == nil && scanner.Scan() {
+		field, value, _ := bytes.Cut(scanner.Bytes(), []byte(":"))
+		switch value = bytes.TrimSpace(value); string(field) {
+		case "event":
+			name = string(value)
+		case "data":
+			end, name = handle(name, value), ""
+		case "error": // Older versions of llama-server.
+			end = engine.NewEngineError(0, bytes.Clone(value))
 		}
 	}
-	if err := scanner.Err(); err != nil {
-		return nil, fmt.Errorf("read the engine's stream: %w", err)
+	if end == nil {
+		return nil, cmp.Or(scanner.Err(), errTruncatedStream)
 	}
-	return nil, errors.New("the engine's stream ended before [DONE]")
-}
-
-func applyEvent(data []byte, end *workerv1.End, sink engine.Sink) error {
-	var event streamEvent
-	if err := json.Unmarshal(data, &event); err != nil {
-		return fmt.Errorf("decode the engine's event: %w", err)
-	}
-	if event.Error != nil {
-		return fmt.Errorf("the engine reported: %s", event.Error.Message)
-	}
-	for _, choice := range event.Choices {
-		if choice.Index != 0 || len(choice.Delta.ToolCalls) > 0 {
-			return fmt.Errorf("%w: only one choice of text is supported, without tool calls", errInvalidRequest)
-		}
-		// vLLM and SGLang report an interrupted generation as a finish_reason.
-		if choice.FinishReason == "abort" || choice.FinishReason == "error" {
-			return fmt.Errorf("the engine ended the stream with finish_reason %q", choice.FinishReason)
-		}
-		if text := choice.Text + choice.Delta.Content; text != "" {
-			sink.WriteTokens([]byte(text), 1)
-			sink.Flush()
-			end.CompletionTokenCount++
-		}
-		if choice.FinishReason != "" {
-			end.FinishReason = choice.FinishReason
-		}
-	}
-	if usage := event.Usage; usage != nil {
-		end.PromptTokenCount, end.CompletionTokenCount = usage.PromptTokens, usage.CompletionTokens
-		end.CachedTokenCount = usage.PromptTokensDetails.CachedTokens
-	}
-	return nil
+	return end, nil
 }

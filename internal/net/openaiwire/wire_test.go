@@ -2,11 +2,13 @@ package openaiwire
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
@@ -32,9 +34,7 @@ var invalidChats = map[string]string{
 	`{"max_tokens":0,` + validMessages + `}`:           "max_tokens is 0, expected 1 to 100",
 	`{"max_tokens":101,` + validMessages + `}`:         "max_tokens is 101",
 	`{"max_tokens":1.5,` + validMessages + `}`:         "max_tokens has an invalid type",
-	`{"n":2,` + validMessages + `}`:                    "only 1 is supported",
-	`{"tools":[{"type":"x"}],` + validMessages + `}`:   "tools is not supported",
-	`{"logprobs":true,` + validMessages + `}`:          "logprobs is not supported",
+	`{"n":129,` + validMessages + `}`:                  "n is 129",
 	`{"metadata":` + strings.Repeat("[", 20_000) + `}`: "depth",
 }
 
@@ -45,7 +45,7 @@ func TestInvalidBodies(t *testing.T) {
 		require.Contains(t, err.Message, expected)
 		require.Less(t, len(err.Message), 512)
 	}
-	for _, body := range []string{`{}`, `{"prompt":null}`, `{"prompt":7}`, `{"prompt":[]}`, `{"prompt":[7]}`, `{"prompt":["a","b"]}`} {
+	for _, body := range []string{`{}`, `{"prompt":null}`, `{"prompt":7}`, `{"prompt":[]}`} {
 		_, err := ParseRequest(textEndpoint, []byte(body), testTokenLimit)
 		require.NotNil(t, err, body)
 		require.Equal(t, "prompt", err.Parameter, body)
@@ -64,6 +64,33 @@ func TestValidBody(t *testing.T) {
 		"messages":[{"role":"user","content":[{"type":"text","text":"hi"}]},{"role":"assistant","content":null}]}`)
 	request.AffinityKey = 0
 	require.Equal(t, Request{Model: "m", IsStreamed: true, IncludeUsage: true, MaxTokens: 7}, request)
+}
+
+func TestResponsesAreStateless(t *testing.T) {
+	const endpoint = workerv1.Endpoint_ENDPOINT_RESPONSES
+	request := parseValidRequest(t, endpoint, `{"input":[{"role":"user","content":"hi"}],"store":false,"previous_response_id":null,"max_output_tokens":9}`)
+	require.Equal(t, 9, request.MaxTokens)
+	for parameter, body := range map[string]string{
+		"previous_response_id": `{"input":"hi","previous_response_id":"resp_1"}`,
+		"conversation":         `{"input":"hi","conversation":{"id":"conv_1"}}`,
+		"store":                `{"input":"hi","store":true}`,
+		"background":           `{"input":"hi","background":true}`,
+		"prompt":               `{"prompt":{"id":"pmpt_1"}}`,
+		"input":                `{"input":[{"role":"user","content":"hi"},{"type":"item_reference","id":"msg_1"}]}`,
+	} {
+		_, err := ParseRequest(endpoint, []byte(body), testTokenLimit)
+		require.NotNil(t, err, body)
+		require.Equal(t, parameter, err.Parameter)
+		require.Contains(t, err.Message, "stores no responses")
+	}
+}
+
+func TestTokenArraysAreNotDecoded(t *testing.T) {
+	body := []byte(`{"prompt":[` + strings.Repeat("1234,", 100_000) + `1]}`)
+	require.Less(t, testing.AllocsPerRun(3, func() {
+		_, err := ParseRequest(textEndpoint, body, testTokenLimit)
+		require.Nil(t, err)
+	}), 100.0)
 }
 
 func TestAffinityKeyIdentifiesConversation(t *testing.T) {
@@ -89,10 +116,10 @@ func FuzzParseRequest(f *testing.F) {
 	}
 	f.Add([]byte(`{"prompt":["a"],"max_tokens":3,` + validMessages + `}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		for _, endpoint := range []workerv1.Endpoint{chatEndpoint, textEndpoint} {
+		for _, endpoint := range ListEndpoints() {
 			request, err := ParseRequest(endpoint, body, testTokenLimit)
 			if err != nil {
-				require.True(t, json.Valid(Error{Message: err.Message, Parameter: err.Parameter}.AppendBody(nil)))
+				require.True(t, json.Valid(Error{Message: err.Message, Parameter: err.Parameter}.EncodeBody()))
 				continue
 			}
 			require.True(t, json.Valid(body) && utf8.Valid(body))
@@ -101,61 +128,44 @@ func FuzzParseRequest(f *testing.F) {
 	})
 }
 
-// decodeText returns the text of an encoded response, and checks each object's label.
-func decodeText(t *testing.T, response Response, body string) string {
-	objects := []string{body}
-	if response.IsStreamed {
-		events, isDone := strings.CutSuffix("\n\n"+body, "\n\ndata: [DONE]\n\n")
-		require.True(t, isDone)
-		objects = strings.Split(events, "\n\ndata: ")[1:]
-	}
-	var text strings.Builder
-	for _, encoded := range objects {
-		var object struct {
-			Epoch   int
-			Model   string
-			Choices []struct {
-				Text           string
-				Delta, Message struct{ Content string }
-			}
-		}
-		require.False(t, response.IsStreamed && strings.ContainsAny(encoded, "\r\n"), "an event must be one line")
-		require.NoError(t, json.Unmarshal([]byte(encoded), &object), encoded)
-		require.EqualValues(t, response.Epoch, object.Epoch)
-		require.Equal(t, response.Model, object.Model)
-		for _, choice := range object.Choices {
-			text.WriteString(choice.Text + choice.Delta.Content + choice.Message.Content)
-		}
-	}
-	return text.String()
+func TestEditingKeepsOtherMembersExactly(t *testing.T) {
+	edited := AppendEditedObject(nil, `{ "a\"b": 1e400, "\u0069d":"old", "gone":[{"id":1}], "seed":9007199254740993 }`,
+		Member{"id", `"new"`}, Member{"gone", ""}, Member{"absent", ""}, Member{"epoch", "7"})
+	require.Equal(t, `{"a\"b":1e400,"\u0069d":"new","seed":9007199254740993,"epoch":7}`, string(edited))
 }
 
-func FuzzEncoderKeepsText(f *testing.F) {
-	for _, token := range []string{"", "abc ", "\"\\", "\n\ndata: [DONE]\n\n", "\r\x00\x7f", "世界", "\xff"} {
-		for tokenCount := range uint8(3) {
-			f.Add(token, tokenCount, true)
-			f.Add(token, tokenCount, false)
-		}
+func TestErrorEventIsOneLineWithAnErrorMember(t *testing.T) {
+	for _, body := range []string{"{\n \"error\": {\"message\": \"a b\"}\n}", `{"message":"a b"}`, `{"response":{"error":{"message":"a b"}}}`} {
+		require.Equal(t, `data: {"error":{"message":"a b"}}`+"\n\n", string(AppendErrorEvent(nil, chatEndpoint, []byte(body))))
 	}
-	f.Fuzz(func(t *testing.T, token string, tokenCount uint8, isStreamed bool) {
+}
+
+func FuzzTextEncoderKeepsText(f *testing.F) {
+	for _, token := range []string{"", "abc ", "\"\\", "\n\ndata: [DONE]\n\n", "\r\x00\x7f", "世界", "\xff"} {
+		f.Add(token, true)
+		f.Add(token, false)
+	}
+	f.Fuzz(func(t *testing.T, token string, mergesText bool) {
 		validToken := string([]rune(token))
 		for _, endpoint := range []workerv1.Endpoint{chatEndpoint, textEndpoint} {
-			response := Response{Endpoint: endpoint, Model: validToken, Epoch: 7, IsStreamed: isStreamed, IncludeUsage: true}
-			encoder := NewEncoder(response)
+			encoder := NewTextEncoder(&workerv1.Request{Endpoint: endpoint, ModelName: token, Epoch: 7, IsStreamed: true, IncludesUsage: true})
+			record := AppendRecord(nil, []byte(EscapeString(token)), []byte("1,"))
+			var expander Expander
 			var body []byte
-			for range tokenCount {
-				body = encoder.AppendText(body, []byte(token))
+			for _, output := range []Output{encoder.EncodePrelude(), encoder.EncodeTemplate(), {Kind: OutputText, Data: slices.Concat(record, record)}} {
+				body = expander.AppendEvents(body, output, mergesText)
 			}
-			body = encoder.AppendEnd(body, &workerv1.End{FinishReason: token})
-			require.Equal(t, strings.Repeat(validToken, int(tokenCount)), decodeText(t, response, string(body)))
+			events, isDone := strings.CutSuffix("\n\n"+string(body)+string(encoder.EncodeEnd(token, &workerv1.End{FinishReason: token})), "\n\n"+DoneEvent)
+			require.True(t, isDone)
+			var text strings.Builder
+			for _, data := range strings.Split(events, "\n\ndata: ")[1:] {
+				require.True(t, json.Valid([]byte(data)) && !strings.ContainsAny(data, "\r\n"), data)
+				require.Equal(t, []any{7.0, validToken}, gjson.Get(data, "[epoch,model]").Value())
+				text.WriteString(gjson.Get(data, "choices.0.text").Str + gjson.Get(data, "choices.0.delta.content").Str)
+			}
+			require.Equal(t, strings.Repeat(validToken, 3), text.String())
 		}
 	})
-}
-
-func TestPlainTokenAllocatesNothing(t *testing.T) {
-	encoder := NewEncoder(Response{Endpoint: chatEndpoint, IsStreamed: true})
-	buffer, token := make([]byte, 0, 1024), []byte("a1b2c3 ")
-	require.Zero(t, testing.AllocsPerRun(100, func() { buffer = encoder.AppendText(buffer[:0], token) }))
 }
 
 // BenchmarkParseLongPrompt parses a prompt of 12,000 tokens.

@@ -1,0 +1,253 @@
+package openaiwire
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/go-json-experiment/json"
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+)
+
+const (
+	// promptAffinitySize is the number of a prompt's first bytes that identify its conversation.
+	promptAffinitySize = 512
+	// maxChoiceCount is OpenAI's limit on n. All choices of a request share one slot.
+	maxChoiceCount = 128
+)
+
+// Request is what a router needs from a request body. The engine reads the rest.
+type Request struct {
+	// Model is empty if the body names none.
+	Model        string
+	IsStreamed   bool
+	IncludeUsage bool
+	// MaxTokens is 0 if the body sets no positive limit.
+	MaxTokens int
+	// AffinityKey is equal for all turns of a conversation.
+	AffinityKey uint64
+	// NeedsPassThrough means that the request asks for more than one choice of text.
+	NeedsPassThrough bool
+}
+
+// RequestError reports an invalid body.
+type RequestError struct {
+	// Parameter is the invalid field, or empty.
+	Parameter string
+	Message   string
+}
+
+func (e *RequestError) Error() string { return e.Message }
+
+func newParameterError(parameter, format string, arguments ...any) *RequestError {
+	return &RequestError{Parameter: parameter, Message: parameter + " " + fmt.Sprintf(format, arguments...)}
+}
+
+type requestBody struct {
+	Model         string `json:"model"`
+	Stream        bool   `json:"stream"`
+	StreamOptions struct {
+		IncludeUsage bool `json:"include_usage"`
+	} `json:"stream_options"`
+	MaxTokens           *int      `json:"max_tokens"`
+	MaxCompletionTokens *int      `json:"max_completion_tokens"`
+	MaxOutputTokens     *int      `json:"max_output_tokens"`
+	ChoiceCount         *int      `json:"n"`
+	Echo                isSet     `json:"echo"`
+	Tools               isSet     `json:"tools"`
+	Functions           isSet     `json:"functions"`
+	LogProbabilities    isSet     `json:"logprobs"`
+	Messages            []message `json:"messages"`
+	Prompt              prompt    `json:"prompt"`
+	Input               input     `json:"input"`
+	PreviousResponseID  isSet     `json:"previous_response_id"`
+	Conversation        isSet     `json:"conversation"`
+	Background          isSet     `json:"background"`
+	Store               isSet     `json:"store"`
+}
+
+// isSet is true for any JSON value but null, false and an empty string or array.
+type isSet bool
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *isSet) UnmarshalJSON(encoded []byte) error {
+	switch string(encoded) {
+	case "null", "false", `""`, "[]":
+		*s = false
+	default:
+		*s = true
+	}
+	return nil
+}
+
+type message struct {
+	Role    string  `json:"role"`
+	Content content `json:"content"`
+}
+
+// content is a summary of a message's content, which is most of a body's bytes.
+type content struct {
+	isInvalid bool
+	hash      uint64
+}
+
+// UnmarshalJSON implements json.Unmarshaler without copying or unescaping encoded.
+func (c *content) UnmarshalJSON(encoded []byte) error {
+	isStringArrayOrNull := bytes.ContainsAny(encoded[:1], `"[n`)
+	*c = content{isInvalid: !isStringArrayOrNull, hash: xxhash.Sum64(encoded)}
+	return nil
+}
+
+// prompt is a summary of text, token IDs, or an array of either.
+type prompt struct {
+	isValid, isObject bool
+	hash              uint64
+}
+
+// UnmarshalJSON implements json.Unmarshaler without decoding an array's elements.
+func (p *prompt) UnmarshalJSON(encoded []byte) error {
+	first := bytes.TrimLeft(encoded, "[ \t\r\n")
+	*p = prompt{
+		isValid:  bytes.ContainsAny(encoded[:1], `"[`) && first[0] != ']',
+		isObject: encoded[0] == '{',
+		hash:     xxhash.Sum64(first[:min(len(first), promptAffinitySize)]),
+	}
+	return nil
+}
+
+// input is a summary of the input of /v1/responses or /v1/embeddings.
+type input struct {
+	isPresent, hasItemReference bool
+	// hash covers the user's first message, or all of an input without messages.
+	hash uint64
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (i *input) UnmarshalJSON(encoded []byte) error {
+	i.isPresent = encoded[0] != 'n'
+	if bytes.TrimLeft(encoded, "[ \t\r\n")[0] == '{' {
+		i.hasItemReference = gjson.GetBytes(encoded, `#(type=="item_reference").type`).Exists()
+		encoded = []byte(gjson.GetBytes(encoded, `#(role=="user").content`).Raw)
+	}
+	i.hash = xxhash.Sum64(encoded)
+	return nil
+}
+
+// ParseRequest checks the body of a request to endpoint. tokenLimit is the
+// highest accepted max_tokens.
+func ParseRequest(endpoint workerv1.Endpoint, encoded []byte, tokenLimit int) (Request, *RequestError) {
+	var body requestBody
+	err := body.decodeJSON(encoded)
+	if err != nil {
+		return Request{}, err
+	}
+	request := Request{
+		Model: body.Model, IsStreamed: body.Stream, IncludeUsage: body.StreamOptions.IncludeUsage,
+		NeedsPassThrough: bool(body.Tools || body.Functions || body.LogProbabilities),
+	}
+	if count := body.ChoiceCount; count != nil && *count != 1 {
+		if *count < 1 || *count > maxChoiceCount {
+			return Request{}, newParameterError("n", "is %d, expected 1 to %d", *count, maxChoiceCount)
+		}
+		request.NeedsPassThrough = true
+	}
+	if request.MaxTokens, err = body.getMaxTokens(endpoint, tokenLimit); err != nil {
+		return Request{}, err
+	}
+	switch endpoint {
+	case workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS:
+		request.AffinityKey, err = hashConversation(body.Messages)
+	case workerv1.Endpoint_ENDPOINT_COMPLETIONS:
+		request.AffinityKey = body.Prompt.hash
+		if !body.Prompt.isValid {
+			err = newParameterError("prompt", "must be a string, an array of token IDs, or an array of either")
+		}
+	default:
+		request.AffinityKey, request.NeedsPassThrough = body.Input.hash, true
+		request.IsStreamed = body.Stream && endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES
+		err = body.checkStatelessInput()
+	}
+	return request, err
+}
+
+func (b *requestBody) decodeJSON(encoded []byte) *RequestError {
+	err := json.Unmarshal(encoded, b)
+	if typeError, ok := errors.AsType[*json.SemanticError](err); ok {
+		if typeError.JSONPointer == "" {
+			return &RequestError{Message: "the body must be a JSON object"}
+		}
+		return newParameterError(strings.ReplaceAll(string(typeError.JSONPointer[1:]), "/", "."), "has an invalid type or is out of range")
+	}
+	if err != nil {
+		return &RequestError{Message: fmt.Sprintf("the body is not valid JSON: %.256s", err)}
+	}
+	return nil
+}
+
+func (b *requestBody) getMaxTokens(endpoint workerv1.Endpoint, tokenLimit int) (int, *RequestError) {
+	name, value, lowest := "max_tokens", b.MaxTokens, 1
+	switch {
+	case endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES:
+		name, value = "max_output_tokens", b.MaxOutputTokens
+	case b.MaxCompletionTokens != nil:
+		name, value = "max_completion_tokens", b.MaxCompletionTokens
+	case bool(b.Echo):
+		lowest = 0 // Evaluation tools score a prompt without generating.
+	}
+	if value == nil {
+		return 0, nil
+	}
+	if *value < lowest || *value > tokenLimit {
+		return 0, newParameterError(name, "is %d, expected %d to %d", *value, lowest, tokenLimit)
+	}
+	return *value, nil
+}
+
+// checkStatelessInput refuses what depends on state in one engine, which the next
+// request would not reach.
+func (b *requestBody) checkStatelessInput() *RequestError {
+	const advice = "is not supported, because this server stores no responses: "
+	switch {
+	case bool(b.PreviousResponseID):
+		return newParameterError("previous_response_id", advice+"send the whole conversation as input")
+	case bool(b.Conversation):
+		return newParameterError("conversation", advice+"send the whole conversation as input")
+	case bool(b.Store):
+		return newParameterError("store", advice+"omit it or set it to false")
+	case bool(b.Background):
+		return newParameterError("background", advice+"omit it or set it to false")
+	case b.Prompt.isObject:
+		return newParameterError("prompt", advice+"send the template's text as instructions")
+	case b.Input.hasItemReference:
+		return newParameterError("input", "of type item_reference "+advice+"set store to false, and send the items themselves")
+	case !b.Input.isPresent:
+		return newParameterError("input", "is required")
+	}
+	return nil
+}
+
+// hashConversation checks messages, and hashes those up to the first of the user.
+func hashConversation(messages []message) (uint64, *RequestError) {
+	if len(messages) == 0 {
+		return 0, newParameterError("messages", "must have at least one message")
+	}
+	const hashMultiplier = 31
+	var key uint64
+	isInPrefix := true
+	for index, message := range messages {
+		switch {
+		case message.Role == "":
+			return 0, newParameterError(fmt.Sprintf("messages[%d].role", index), "is required")
+		case message.Content.isInvalid:
+			return 0, newParameterError(fmt.Sprintf("messages[%d].content", index), "must be a string or an array of parts")
+		case isInPrefix:
+			key = key*hashMultiplier + message.Content.hash
+			isInPrefix = message.Role != "user"
+		}
+	}
+	return key, nil
+}

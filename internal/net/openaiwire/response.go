@@ -1,0 +1,94 @@
+package openaiwire
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+)
+
+const (
+	// KeepAlive is a comment line. It has no blank line after it, which some SDKs
+	// would decode as an empty event.
+	KeepAlive = ": ping\n"
+	// DoneData is the data of DoneEvent.
+	DoneData = "[DONE]"
+	// DoneEvent ends the successful stream of a completion.
+	DoneEvent = eventPrefix + DoneData + eventSuffix
+
+	eventPrefix = "data: "
+	eventSuffix = "\n\n"
+)
+
+// QuoteString returns text as a JSON string. Invalid UTF-8 becomes U+FFFD.
+func QuoteString(text string) string {
+	quoted, _ := jsontext.AppendQuote(nil, text) // The error only reports such a replacement.
+	return string(quoted)
+}
+
+// EscapeString returns text as the inside of a JSON string.
+func EscapeString(text string) string {
+	quoted := QuoteString(text)
+	return quoted[1 : len(quoted)-1]
+}
+
+// Error is an error that the fleet itself reports.
+type Error struct {
+	Message, Type, Code string
+	// Parameter is the invalid field, or empty.
+	Parameter string
+}
+
+// EncodeBody returns the body of a refusal.
+func (e Error) EncodeBody() []byte {
+	parameter := "null"
+	if e.Parameter != "" {
+		parameter = QuoteString(e.Parameter)
+	}
+	return fmt.Appendf(nil, `{"error":{"message":%s,"type":%s,"param":%s,"code":%s}}`, QuoteString(e.Message), QuoteString(e.Type), parameter, QuoteString(e.Code))
+}
+
+// FindErrorObject returns the object that describes the error in body: that of
+// OpenAI, that of a failed response of /v1/responses, or, as for SGLang, body itself.
+func FindErrorObject(body []byte) gjson.Result {
+	root := gjson.ParseBytes(body)
+	for _, path := range []string{"error", "response.error"} {
+		if object := root.Get(path); object.Type != gjson.Null {
+			return object
+		}
+	}
+	return root
+}
+
+// FindErrorMessage returns the message of an engine's error body. It can quote the prompt.
+func FindErrorMessage(body []byte) string {
+	object := FindErrorObject(body)
+	return cmp.Or(object.Get("message").Str, object.String())
+}
+
+// AppendErrorEvent appends the last event of a failed stream. body is a JSON object.
+func AppendErrorEvent(buffer []byte, endpoint workerv1.Endpoint, body []byte) []byte {
+	// SDKs raise an error for an event with this member. An event must be one line.
+	object := FindErrorObject(body).Get("@ugly")
+	members := []Member{{"error", object.Raw}}
+	if endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES {
+		buffer = append(buffer, "event: error\n"...)
+		members = append(members, Member{"type", `"error"`}, Member{"code", QuoteString(object.Get("code").String())},
+			Member{"message", QuoteString(FindErrorMessage(body))}, Member{"param", "null"}, Member{"sequence_number", "0"})
+	}
+	return append(AppendEditedObject(append(buffer, eventPrefix...), "{}", members...), eventSuffix...)
+}
+
+// EncodeModel returns the object that describes the model called name.
+func EncodeModel(name string, createdAt time.Time) []byte {
+	return fmt.Appendf(nil, `{"id":%s,"object":"model","created":%d,"owned_by":"gulmora"}`, QuoteString(name), createdAt.Unix())
+}
+
+// EncodeModelList returns a list of one result of EncodeModel.
+func EncodeModelList(model []byte) []byte {
+	return fmt.Appendf(nil, "{\"object\":\"list\",\"data\":[%s]}\n", model)
+}

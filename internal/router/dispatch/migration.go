@@ -1,0 +1,196 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+)
+
+const (
+	// A migration withholds a stream's output until maxMigrationGap after its last
+	// token. It waits minMigrationWait even if the tokens are further apart.
+	maxMigrationGap  = 420 * time.Millisecond
+	minMigrationWait = 300 * time.Millisecond
+	// migrationsPerPass bounds the prefills that a router starts every upstreamCheckInterval for one worker's streams.
+	migrationsPerPass = 32
+	// The delays before the next migration of a stream, after a target that had no
+	// slot, and after one that was too slow or failed.
+	refusedMigrationDelay = 200 * time.Millisecond
+	failedMigrationDelay  = 3 * time.Second
+)
+
+// migration moves a stream to a second attempt before it ends the first, so that
+// it cannot cut the stream.
+//
+// In stateMigrating, target continues from the checkpoint while the first attempt's
+// output is withheld. The first output of target replaces that attempt. If it does not
+// arrive in time, the client gets the withheld output, which makes target obsolete.
+// target then only fills its engine's prefix cache, for one repetition there.
+type migration struct {
+	target   attempt
+	withheld []openaiwire.Output
+	// isRepetition means that target follows an obsolete one.
+	isRepetition bool
+	notBefore    time.Time
+}
+
+// evacuation is a worker whose streams should leave.
+type evacuation struct {
+	source *upstream
+	// digests is the versions whose streams should leave, or nil for all.
+	digests     []core.Digest
+	streamCount int
+}
+
+// listEvacuations puts the workers with the fewest streams first. If free slots
+// are scarce, they then empty whole workers.
+func (d *Dispatcher) listEvacuations(now time.Time) (evacuations []evacuation) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, connected := range d.workers {
+		digests := connected.drainingDigests
+		if !connected.isAccepting() || connected.health.IsEjected(now) {
+			digests = nil
+		} else if len(digests) == 0 {
+			continue
+		}
+		evacuations = append(evacuations, evacuation{connected.upstream, digests, connected.getLoad()})
+	}
+	slices.SortFunc(evacuations, func(a, b evacuation) int {
+		return cmp.Or(cmp.Compare(a.streamCount, b.streamCount), cmp.Compare(a.source.member.Name, b.source.member.Name))
+	})
+	return evacuations
+}
+
+// migrateStreams starts to move the streams of workers that are draining, stopping or slow.
+func (d *Dispatcher) migrateStreams() {
+	type streamClass struct {
+		digest     core.Digest
+		isFromPeer bool
+	}
+	now, lacksSlots := time.Now(), map[streamClass]bool{}
+	for _, next := range d.listEvacuations(now) {
+		startedCount := 0
+		next.source.visitStreams(func(stream *Stream) {
+			class := streamClass{stream.label.Digest, stream.isFromPeer}
+			isAffected := next.digests == nil || slices.Contains(next.digests, class.digest)
+			if !isAffected || startedCount == migrationsPerPass || lacksSlots[class] || !stream.canMigrate(now) {
+				return
+			}
+			if target := d.assignMigrationTarget(stream, now); target.upstream != nil {
+				startedCount++
+				stream.startMigration(target, false)
+			} else {
+				lacksSlots[class] = true
+			}
+		})
+	}
+}
+
+func (s *Stream) canMigrate(now time.Time) bool {
+	return s.state == stateStreaming && s.phase == phaseResumable && s.migration.target.upstream == nil &&
+		!now.Before(s.migration.notBefore) && !s.trial.isRunning
+}
+
+// assignMigrationTarget returns the zero attempt unless a slot is free that no queued stream needs.
+func (d *Dispatcher) assignMigrationTarget(stream *Stream, now time.Time) attempt {
+	stream.request.NeedsIsolation = false
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isSlotAwaitedLocked(stream.label.Digest) {
+		return attempt{}
+	}
+	chosen := d.chooseHealthyWorkerLocked(stream, now)
+	if chosen == nil {
+		chosen = d.choosePeerLocked(stream, now, false)
+	}
+	return d.reserveSlotLocked(stream, chosen)
+}
+
+func (s *Stream) startMigration(target attempt, isRepetition bool) {
+	if err := s.sendRequest(target); err != nil {
+		return
+	}
+	s.state, s.migration = stateMigrating, migration{target: target, isRepetition: isRepetition}
+	time.AfterFunc(max(maxMigrationGap-time.Since(s.lastProgressAt), minMigrationWait), func() { s.handleMigrationTimeout(target) })
+}
+
+// handleMigrationTimeout locks the stream.
+func (s *Stream) handleMigrationTimeout(target attempt) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.migration.target.id != target.id:
+	case s.migration.isRepetition:
+		s.postponeMigration(failedMigrationDelay)
+	default:
+		s.releaseWithheldOutput()
+		s.flush(false)
+	}
+}
+
+// handleMigrationOutput precedes the first output of the target.
+func (s *Stream) handleMigrationOutput() {
+	if s.state == stateMigrating {
+		s.completeMigration()
+		return
+	}
+	warmed := s.migration.target.upstream
+	if s.cancelMigration(); s.phase != phaseResumable {
+		return
+	}
+	s.dispatcher.mutex.Lock()
+	target := s.dispatcher.reserveSlotLocked(s, warmed)
+	s.dispatcher.mutex.Unlock()
+	s.startMigration(target, true)
+}
+
+func (s *Stream) completeMigration() {
+	s.cancelAttempt()
+	s.state, s.attempt, s.migration = stateStarting, s.migration.target, migration{}
+	s.dispatcher.metrics.migrations.Inc()
+}
+
+// handleMigrationEnd applies the last event of a target that had no output.
+func (s *Stream) handleMigrationEnd(end *workerv1.End) {
+	switch code := end.GetErrorCode(); {
+	case code == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED && s.state == stateMigrating:
+		s.completeMigration()
+		s.handleEnd(end)
+	case code == workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE || code == workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST || end.GetSuspectedCrashId() != 0:
+		s.postponeMigration(s.dispatcher.config.StreamTimeout)
+	case code == workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED:
+		s.postponeMigration(failedMigrationDelay)
+	default:
+		s.postponeMigration(refusedMigrationDelay)
+	}
+}
+
+// postponeMigration leaves the stream on its first attempt for at least delay. It can end the stream.
+func (s *Stream) postponeMigration(delay time.Duration) {
+	s.cancelMigration()
+	s.migration.notBefore = time.Now().Add(delay)
+	s.flush(false)
+}
+
+// cancelMigration does nothing if the stream has no target.
+func (s *Stream) cancelMigration() {
+	s.migration.target.cancel()
+	s.releaseWithheldOutput()
+}
+
+func (s *Stream) releaseWithheldOutput() {
+	if s.state != stateMigrating {
+		return
+	}
+	s.state = stateStreaming
+	for _, output := range s.migration.withheld {
+		s.lastProgressAt = time.Now()
+		s.forwardOutput(output)
+	}
+	s.migration.withheld = nil
+}

@@ -1,0 +1,46 @@
+package engine
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+)
+
+// newEngineFailure returns the End of a response that the engine left incomplete.
+func newEngineFailure(format string, arguments ...any) *workerv1.End {
+	return &workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, ErrorMessage: fmt.Sprintf(format, arguments...)}
+}
+
+// NewEngineError returns the End for an error that the engine reported in body.
+// status is 0 for an error that followed status 200, which has its own as its code.
+func NewEngineError(status int, body []byte) *workerv1.End {
+	if !gjson.ValidBytes(body) || !gjson.ParseBytes(body).IsObject() {
+		body = openaiwire.Error{Message: fmt.Sprintf("the engine reported: %.1024s", body), Type: "server_error", Code: "engine_error"}.EncodeBody()
+	}
+	if status == 0 {
+		status = int(openaiwire.FindErrorObject(body).Get("code").Int())
+	}
+	if status/100 != 4 && status/100 != 5 {
+		status = http.StatusInternalServerError
+	}
+	end := newEngineFailure("the engine returned status %d", status)
+	end.Status, end.Body = uint32(status), body
+	if status/100 == 4 && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout {
+		end.ErrorCode = workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST
+	}
+	return end
+}
+
+// DescribeFailure returns end's message with the engine's own, which can quote
+// the prompt. The result of a client's request must not be logged.
+func DescribeFailure(end *workerv1.End) string {
+	if len(end.GetBody()) == 0 {
+		return end.GetErrorMessage()
+	}
+	return strings.ToValidUTF8(fmt.Sprintf("%s: %.1024s", end.GetErrorMessage(), openaiwire.FindErrorMessage(end.GetBody())), "\uFFFD")
+}

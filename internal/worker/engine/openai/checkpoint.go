@@ -1,0 +1,101 @@
+package openai
+
+import (
+	"cmp"
+	"context"
+	"sort"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+)
+
+// truncationMark, followed by a count, takes the place of a token ID in a record.
+// It discards the earlier IDs after that many.
+const truncationMark = "="
+
+// checkpoint is what the client has of a response.
+type checkpoint struct {
+	text string
+	// tokenIDs are in decimal. They can be ahead of text, because vLLM withholds
+	// the text that a stop sequence could begin with. They can also have gaps,
+	// because llama-server sends no event for a token that completes no text.
+	tokenIDs []string
+}
+
+func decodeCheckpoint(records []byte) checkpoint {
+	var decoded checkpoint
+	var escaped []byte
+	for len(records) > 0 {
+		var text, tokenIDs []byte
+		text, tokenIDs, records = openaiwire.CutRecord(records)
+		escaped = append(escaped, text...)
+		for tokenID := range strings.SplitSeq(string(tokenIDs), ",") {
+			if countText, isMark := strings.CutPrefix(tokenID, truncationMark); isMark {
+				count, _ := strconv.ParseUint(countText, 10, 31) // findPosition verifies whatever remains.
+				decoded.tokenIDs = decoded.tokenIDs[:min(int(count), len(decoded.tokenIDs))]
+			} else if tokenID != "" {
+				decoded.tokenIDs = append(decoded.tokenIDs, tokenID)
+			}
+		}
+	}
+	decoded.text = gjson.Parse(`"` + string(escaped) + `"`).Str
+	return decoded
+}
+
+// position is where the engine continues a response, relative to what the client has.
+type position struct {
+	// tokenIDs are the response's tokens so far. The first retainedCount are the checkpoint's.
+	tokenIDs      []string
+	retainedCount int
+	// unsentText is the end of the text of tokenIDs, which the client lacks.
+	unsentText string
+	// repeatedText is the client's text after tokenIDs, which the engine must generate again.
+	repeatedText string
+}
+
+// findPosition compares the checkpoint's tokens with its text, and keeps those
+// before the first gap. Only a greedy engine repeats the text after them, so for
+// any other that text is tokenized.
+func (c *call) findPosition(ctx context.Context, engineDialect *dialect, saved checkpoint, isGreedy bool) (found position, failure *workerv1.End) {
+	// The space before the first word depends on the prompt, which is not decoded.
+	clientText := strings.TrimLeftFunc(saved.text, unicode.IsSpace)
+	found.repeatedText = saved.text
+	tryCount := func(count int) bool {
+		tokens := openaiwire.Member{Name: "tokens", Value: formatTokenIDs(saved.tokenIDs[:count])}
+		response, fetchFailure := c.fetchObject(ctx, "/detokenize", "{}", tokens)
+		text := strings.TrimLeftFunc(response.Get(engineDialect.textName).Str, unicode.IsSpace)
+		commonSize := min(len(text), len(clientText))
+		failure = cmp.Or(failure, fetchFailure)
+		isValidExcess := len(text) == commonSize || !engineDialect.dropsWithheldText && !strings.HasSuffix(text, "\uFFFD")
+		if failure != nil || text[:commonSize] != clientText[:commonSize] || !isValidExcess {
+			return false
+		}
+		found = position{tokenIDs: saved.tokenIDs[:count], retainedCount: count, unsentText: text[commonSize:], repeatedText: clientText[commonSize:]}
+		return true
+	}
+	if clientText != "" && !tryCount(len(saved.tokenIDs)) {
+		// The last count that the search accepts is its highest.
+		sort.Search(len(saved.tokenIDs)-1, func(index int) bool { return !tryCount(index + 1) })
+	}
+	if failure != nil || found.repeatedText == "" || isGreedy {
+		return found, failure
+	}
+	text := openaiwire.Member{Name: engineDialect.textName, Value: openaiwire.QuoteString(found.repeatedText)}
+	response, failure := c.fetchObject(ctx, "/tokenize", engineDialect.tokenizeOptions, text)
+	found.tokenIDs, found.repeatedText = append(found.tokenIDs, listTokenIDs(response.Get("tokens"))...), ""
+	return found, failure
+}
+
+func listTokenIDs(array gjson.Result) (tokenIDs []string) {
+	for _, tokenID := range array.Array() {
+		tokenIDs = append(tokenIDs, tokenID.Raw)
+	}
+	return tokenIDs
+}
+
+func formatTokenIDs(tokenIDs []string) string { return "[" + strings.Join(tokenIDs, ",") + "]" }

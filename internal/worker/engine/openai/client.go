@@ -1,0 +1,167 @@
+package openai
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+)
+
+const (
+	// bodySizeLimit bounds an unstreamed response, in bytes.
+	bodySizeLimit = streamlink.MaxBodySize - 1<<20
+	// errorSizeLimit bounds the body of an error, in bytes.
+	errorSizeLimit = 1 << 20
+	// crashCheckTimeout bounds the health check after a failed request. A dead
+	// server answers at once, so one that takes longer is busy.
+	crashCheckTimeout = time.Second
+	// crashCheckDelay lets a server that fails a request while it exits finish exiting.
+	crashCheckDelay = 100 * time.Millisecond
+)
+
+// client sends requests to one server. It is safe for concurrent use.
+type client struct {
+	transport *http.Transport
+	baseURL   string
+	// model is the server's entry in /v1/models.
+	model       modelEntry
+	healthPath  string
+	idleTimeout time.Duration
+}
+
+// modelEntry describes a model, and through Owner the program that serves it.
+type modelEntry struct {
+	Name  string `json:"id"`
+	Owner string `json:"owned_by"`
+	// ContextLength is in tokens. vLLM and SGLang report it, and for others it is 0.
+	ContextLength uint32 `json:"max_model_len"`
+}
+
+// call is one attempt at a client's request. It may take several HTTP requests.
+type call struct {
+	*client
+	request *workerv1.Request
+	sink    engine.Sink
+	// idleTimer is nil for an unstreamed request, whose engine is silent until the end.
+	idleTimer *time.Timer
+	// hasConnected means that the server may have received the request.
+	hasConnected atomic.Bool
+}
+
+// StartStream implements engine.Instance.
+func (c *client) StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
+	go func() {
+		sink.End((&call{client: c, request: request, sink: sink}).run(ctx))
+		sink.Flush()
+	}()
+}
+
+func (c *call) run(ctx context.Context) *workerv1.End {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if c.request.IsStreamed {
+		c.idleTimer = time.AfterFunc(c.idleTimeout, func() { cancel(fmt.Errorf("no output within idle_timeout %v", c.idleTimeout)) })
+		defer c.idleTimer.Stop()
+	}
+	end := c.forwardRequest(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { c.hasConnected.Store(true) }}))
+	switch {
+	case end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED || end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE || ctx.Err() != nil:
+	case !c.hasConnected.Load():
+		end.ErrorCode = workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE
+	case c.hasCrashed(ctx, end):
+		// vLLM reports its own death to open streams as an error with code 400.
+		end = streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, end.ErrorMessage+", and then failed a health check")
+		end.HasCrashed = true
+	}
+	return end
+}
+
+// hasCrashed reports whether failure is the server's, and not only the request's.
+func (c *client) hasCrashed(ctx context.Context, failure *workerv1.End) bool {
+	if isDown := c.isDown(ctx); isDown || failure.ErrorCode != workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED {
+		return isDown
+	}
+	_ = backoff.Sleep(ctx, crashCheckDelay) // isDown is false once ctx has ended.
+	return c.isDown(ctx)
+}
+
+func (c *client) isDown(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, crashCheckTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.baseURL+c.healthPath, nil)
+	if err != nil {
+		return false
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return ctx.Err() == nil
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, errorSizeLimit) // Reading to EOF keeps the connection reusable.
+	return response.StatusCode != http.StatusOK
+}
+
+// post returns the body of a response with status 200, or the failure.
+func (c *call) post(ctx context.Context, path string, body []byte) (io.ReadCloser, *workerv1.End) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.baseURL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, newIOFailure(path, err)
+	}
+	// vLLM uses X-Request-Id as the key of a request's output, so an ID that is used
+	// twice, even after a cancellation, mixes the tokens of two requests.
+	request.Header = http.Header{"Content-Type": {"application/json"}, "X-Request-Id": {c.request.ResponseId + "_" + rand.Text()}}
+	for name, value := range map[string]string{"Traceparent": c.request.TraceParent, "Tracestate": c.request.TraceState} {
+		if value != "" {
+			request.Header.Set(name, value)
+		}
+	}
+	// This entry is not sent. It lets http.Transport retry when the server has
+	// closed a reused connection.
+	request.Header["Idempotency-Key"] = nil
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return nil, newIOFailure(path, err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	errorBody, _ := io.ReadAll(io.LimitReader(response.Body, errorSizeLimit)) // The status stands even without it.
+	return nil, engine.NewEngineError(response.StatusCode, errorBody)
+}
+
+// fetchBody returns the whole body of a response with status 200, or the failure.
+func (c *call) fetchBody(ctx context.Context, path string, body []byte) (string, *workerv1.End) {
+	response, failure := c.post(ctx, path, body)
+	if failure != nil {
+		return "", failure
+	}
+	defer response.Close()
+	content, err := io.ReadAll(io.LimitReader(response, bodySizeLimit+1))
+	if err != nil {
+		return "", newIOFailure(path, err)
+	}
+	if len(content) > bodySizeLimit {
+		message := fmt.Sprintf("the response exceeds the limit of %d bytes: stream it, or split the request", bodySizeLimit)
+		return "", engine.NewEngineError(http.StatusBadRequest, openaiwire.Error{Message: message, Type: "invalid_request_error", Code: "response_too_large"}.EncodeBody())
+	}
+	return string(content), nil
+}
+
+// newIOFailure omits any quoted part of err, in which net/http repeats malformed bytes of the response.
+func newIOFailure(path string, err error) *workerv1.End {
+	cause, _, _ := strings.Cut(err.Error(), `"`)
+	return streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, fmt.Sprintf("the engine did not complete POST %s: %s", path, cause))
+}

@@ -1,0 +1,158 @@
+package openai
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+)
+
+// continueResponse generates the rest of another engine's response, as the
+// completion of the token IDs of its prompt and of its checkpoint.
+func (c *call) continueResponse(ctx context.Context, body clientBody, engineDialect *dialect) *workerv1.End {
+	if engineDialect == nil || len(c.request.Checkpoint) == 0 && c.request.ResumeTokenCount > 0 {
+		return newResumptionFailure("the engine reports no token IDs for such a request")
+	}
+	prompt, failure := engineDialect.fetchPromptIDs(c, ctx, body)
+	promptIDs := listTokenIDs(prompt)
+	if failure != nil || len(promptIDs) == 0 {
+		return convertPreparationFailure(failure)
+	}
+	temperature := body.members["temperature"]
+	start, failure := c.findPosition(ctx, engineDialect, decodeCheckpoint(c.request.Checkpoint), temperature.Type == gjson.Number && temperature.Num == 0)
+	if failure != nil {
+		return convertPreparationFailure(failure)
+	}
+	rest := &continuation{
+		sink:         c.sink,
+		encoder:      openaiwire.NewTextEncoder(c.request),
+		tokenIDField: engineDialect.tokenIDFields[workerv1.Endpoint_ENDPOINT_COMPLETIONS],
+		stops:        newStopMatcher(body.members["stop"], start.unsentText, engineDialect.dropsWithheldText),
+		repeatedText: start.repeatedText,
+		tokenIDs:     fmt.Appendf(nil, "%s%d,%s,", truncationMark, start.retainedCount, strings.Join(start.tokenIDs[start.retainedCount:], ",")),
+		end:          &workerv1.End{PromptTokenCount: uint32(len(promptIDs)), CompletionTokenCount: uint32(len(start.tokenIDs))},
+		sentCount:    c.request.ResumeTokenCount,
+		startCount:   uint32(len(start.tokenIDs)),
+	}
+	remainingCount := c.getMaxTokens(body, len(promptIDs)) - len(start.tokenIDs)
+	if remainingCount <= 0 {
+		return rest.finish("length", rest.stops.getFinalText("length"))
+	}
+	changes := append(c.listIdentityChanges(), engineDialect.tokenIDMembers...)
+	changes = append(changes, newCountMember("max_tokens", uint32(remainingCount)),
+		openaiwire.Member{Name: "prompt", Value: formatTokenIDs(append(promptIDs, start.tokenIDs...))})
+	for _, name := range samplingMembers {
+		changes = append(changes, openaiwire.Member{Name: name, Value: body.members[name].Raw})
+	}
+	request := openaiwire.AppendEditedObject(nil, `{"stream":true,"stream_options":{"include_usage":true}}`, changes...)
+	return c.streamEvents(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), request, rest.handleEvent)
+}
+
+// getMaxTokens returns the limit that applied to the uninterrupted response.
+func (c *call) getMaxTokens(body clientBody, promptTokenCount int) int {
+	limit := int(cmp.Or(c.request.MaxTokens, min(cmp.Or(c.request.TokenLimit, math.MaxInt32), cmp.Or(c.getEngineLimit(body), math.MaxInt32))))
+	if c.model.ContextLength > 0 {
+		limit = min(limit, int(c.model.ContextLength)-promptTokenCount)
+	}
+	return limit
+}
+
+func newResumptionFailure(message string) *workerv1.End {
+	return streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, message)
+}
+
+// convertPreparationFailure keeps the client from getting the rejection of a request that it did not make.
+func convertPreparationFailure(failure *workerv1.End) *workerv1.End {
+	if failure.GetErrorCode() == workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED {
+		return failure
+	}
+	return newResumptionFailure("the engine does not convert between text and token IDs")
+}
+
+// continuation converts the events of that completion to the rest of the client's stream.
+type continuation struct {
+	sink         engine.Sink
+	encoder      openaiwire.TextEncoder
+	tokenIDField *engine.TokenIDField
+	// stops replaces the engine's own search, which would miss a stop sequence
+	// that began before the interruption.
+	stops *stopMatcher
+	// repeatedText is the client's text that the engine has yet to generate.
+	repeatedText string
+	// tokenIDs go with the next record.
+	tokenIDs []byte
+	// end counts all tokens of the response. startCount precede the completion, and the sink knows of sentCount.
+	end                   *workerv1.End
+	startCount, sentCount uint32
+	hasTemplate           bool
+}
+
+func (c *continuation) handleEvent(_ string, data []byte) *workerv1.End {
+	if string(data) == openaiwire.DoneData {
+		return c.finish(c.end.FinishReason, c.stops.getFinalText(c.end.FinishReason))
+	}
+	chunk := gjson.ParseBytes(data)
+	if !gjson.Valid(chunk.Raw) {
+		return streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, fmt.Sprintf("the engine sent an event of %d bytes that is not JSON", len(data)))
+	}
+	if chunk.Get("error").Type != gjson.Null {
+		return engine.NewEngineError(0, []byte(chunk.Raw))
+	}
+	if cached := chunk.Get("usage.prompt_tokens_details.cached_tokens"); cached.Exists() {
+		c.end.CachedTokenCount = min(uint32(cached.Uint()), c.end.PromptTokenCount)
+	}
+	c.end.FinishReason = cmp.Or(chunk.Get("choices.0.finish_reason").Str, c.end.FinishReason)
+	previousSize := len(c.tokenIDs)
+	c.tokenIDs = c.tokenIDField.AppendFromChunk(c.tokenIDs, chunk)
+	c.end.CompletionTokenCount += uint32(bytes.Count(c.tokenIDs[previousSize:], []byte(",")))
+	if count := chunk.Get("usage.completion_tokens"); count.Exists() {
+		c.end.CompletionTokenCount = c.startCount + uint32(count.Uint())
+	}
+	return c.handleText(chunk.Get("choices.0.text").Str)
+}
+
+func (c *continuation) handleText(text string) *workerv1.End {
+	repeatedSize := min(len(text), len(c.repeatedText))
+	if text[:repeatedSize] != c.repeatedText[:repeatedSize] {
+		return newResumptionFailure("the engine did not repeat the text that the client has")
+	}
+	c.repeatedText = c.repeatedText[repeatedSize:]
+	text, isStopped := c.stops.addText(text[repeatedSize:])
+	if isStopped {
+		return c.finish("stop", text)
+	}
+	if text == "" {
+		return nil
+	}
+	if !c.hasTemplate {
+		c.hasTemplate = true
+		c.sink.WriteOutput(c.encoder.EncodeTemplate())
+	}
+	tokenCount := max(c.end.CompletionTokenCount, c.sentCount) - c.sentCount
+	record := openaiwire.AppendRecord(nil, []byte(openaiwire.EscapeString(text)), c.tokenIDs)
+	c.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: int(tokenCount), Data: record})
+	c.tokenIDs, c.sentCount = c.tokenIDs[:0], c.sentCount+tokenCount
+	return nil
+}
+
+// finish ends the response with text.
+func (c *continuation) finish(reason, text string) *workerv1.End {
+	switch {
+	case reason != "stop" && reason != "length":
+		return streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, fmt.Sprintf("the engine ended a continuation with finish_reason %.32q", reason))
+	case c.repeatedText != "":
+		return newResumptionFailure("the engine stopped before the end of the text that the client has")
+	}
+	c.end.FinishReason = reason
+	c.end.Body = c.encoder.EncodeEnd(text, c.end)
+	return c.end
+}

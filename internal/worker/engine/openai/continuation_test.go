@@ -1,0 +1,111 @@
+package openai
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+)
+
+func TestOnlyExactContinuationsAreAttempted(t *testing.T) {
+	const text = `"messages":[{"role":"user","content":[{"type":"text","text":"hi"}]}]`
+	for body, isResumable := range map[string]bool{
+		`{` + text + `,"stop":["a"],"temperature":1,"n":1,"tools":[],"presence_penalty":0,"unknown":null}`: true,
+		`{"prompt":[1,2]}`:                                        true,
+		`{"prompt":["a","b"]}`:                                    false,
+		`{` + text + `,"n":2}`:                                    false,
+		`{` + text + `,"tools":[{}]}`:                             false,
+		`{` + text + `,"frequency_penalty":1}`:                    false,
+		`{` + text + `,"grammar":"root ::= \"a\""}`:               false,
+		`{` + text + `,"response_format":{"type":"json_object"}}`: false,
+		`{"messages":[{"content":[{"type":"image_url"}]}]}`:       false,
+	} {
+		attempt := &call{client: &client{model: modelEntry{Owner: "vllm"}}, request: newStreamedChat(body)}
+		require.Equal(t, isResumable, attempt.selectDialect(parseClientBody([]byte(body))) != nil, body)
+	}
+	request := newStreamedChat("{}")
+	request.IsResumption = true
+	outputs, end := runStream(t, newMockClient(t, newFixedResponse(200, wholeStream)), request)
+	require.Empty(t, outputs)
+	require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, end.ErrorCode, "an unknown engine")
+}
+
+// cutOutputs returns the outputs that precede the text record at index.
+func cutOutputs(outputs []openaiwire.Output, index int) []openaiwire.Output {
+	for position, output := range outputs {
+		if output.Kind != openaiwire.OutputText {
+			continue
+		}
+		if index--; index < 0 {
+			return slices.Clip(outputs[:position])
+		}
+	}
+	return slices.Clip(outputs)
+}
+
+// resumeStream returns received followed by the rest of the response, as a router would get it.
+func resumeStream(t *testing.T, server streamStarter, request *workerv1.Request, received []openaiwire.Output) ([]openaiwire.Output, *workerv1.End) {
+	request = proto.CloneOf(request)
+	request.IsResumption = true
+	require.Equal(t, openaiwire.OutputPrelude, received[0].Kind)
+	for _, output := range received {
+		require.NotEqual(t, openaiwire.OutputLiteral, output.Kind, "%s", output.Data)
+		if output.Kind == openaiwire.OutputText {
+			request.Checkpoint = append(request.Checkpoint, output.Data...)
+			request.ResumeTokenCount += uint32(output.TokenCount)
+		}
+	}
+	rest, end := runStream(t, server, request)
+	require.Empty(t, end.ErrorMessage, "%s", end.Body)
+	return append(received, rest...), end
+}
+
+func describeResponse(outputs []openaiwire.Output, end *workerv1.End) string {
+	return fmt.Sprintf("%q %s %d+%d", expandText(outputs, end), end.FinishReason, end.PromptTokenCount, end.CompletionTokenCount)
+}
+
+func TestContinuationEqualsTheUninterruptedResponseOnRealServers(t *testing.T) {
+	const tokenCount = 8
+	enginetest.RunOnRealServers(t, func(t *testing.T, server enginetest.Server) {
+		loaded := loadRealServer(t, server)
+		for endpoint, prompt := range map[workerv1.Endpoint]string{chatEndpoint: `"messages":[{"role":"user","content":"m1w3"}]`, textEndpoint: `"prompt":"m1w3"`} {
+			newRequest := func(members string) *workerv1.Request {
+				return &workerv1.Request{Endpoint: endpoint, Body: []byte(`{"stream":true,` + prompt + `,` + members + `}`), IsStreamed: true, MaxTokens: tokenCount}
+			}
+			words := strings.Fields(expandText(runStream(t, loaded, newRequest(`"temperature":0`))))
+			require.Len(t, words, tokenCount)
+			// The second stop sequence spans three tokens. The third begins to match, and then does not.
+			for _, stop := range []string{"null", fmt.Sprintf(`["%s %s m"]`, words[4][1:], words[5]), fmt.Sprintf(`[" %s %s never"]`, words[2], words[3])} {
+				request := newRequest(`"temperature":0,"stop":` + stop)
+				outputs, end := runStream(t, loaded, request)
+				expected := describeResponse(outputs, end)
+				for index := range tokenCount + 1 {
+					resumed, end := resumeStream(t, loaded, request, cutOutputs(outputs, index))
+					require.Equal(t, expected, describeResponse(resumed, end), "stop %s, interrupted at %d", stop, index)
+					require.Equal(t, expected, describeResponse(resumeStream(t, loaded, request, cutOutputs(resumed, index+1))), "stop %s, interrupted again at %d", stop, index+1)
+				}
+			}
+			sampled := newRequest(`"temperature":0.01`)
+			outputs, _ := runStream(t, loaded, sampled)
+			_, end := resumeStream(t, loaded, sampled, cutOutputs(outputs, 3))
+			require.EqualValues(t, tokenCount, end.CompletionTokenCount)
+		}
+	})
+}
+
+func loadRealServer(t *testing.T, server enginetest.Server) streamStarter {
+	config := DefaultConfig()
+	config.Command, config.Environment = server.Command, server.Environment
+	loaded, err := New(config, t.TempDir(), slog.New(slog.DiscardHandler)).Load(t.Context(), server.GenerateModel(1).StageComplete(t, enginetest.OpenStore(t)))
+	require.NoError(t, err)
+	t.Cleanup(loaded.Close)
+	return loaded
+}

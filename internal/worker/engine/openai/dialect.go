@@ -1,0 +1,154 @@
+package openai
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+)
+
+// dialect is how one engine exposes token IDs, which the OpenAI API does not.
+// Text cannot replace them: it may tokenize differently when it returns as a prompt.
+type dialect struct {
+	// tokenIDMembers make the engine fill the endpoint's entry of tokenIDFields.
+	tokenIDMembers []openaiwire.Member
+	tokenIDFields  map[workerv1.Endpoint]*engine.TokenIDField
+	// fetchPromptIDs returns the JSON array of the tokens of the prompt of body.
+	fetchPromptIDs func(c *call, ctx context.Context, body clientBody) (gjson.Result, *workerv1.End)
+	// textName is the member that holds text for /tokenize and /detokenize.
+	textName string
+	// tokenizeOptions are the members that make /tokenize add no special tokens.
+	tokenizeOptions string
+	// dropsWithheldText means that the engine withholds all unsent text while its end
+	// could begin a stop sequence, and never sends it if the response reaches max_tokens.
+	dropsWithheldText bool
+	// needsStopArray means that /v1/completions ignores a stop that is a string, in some versions.
+	needsStopArray bool
+}
+
+var returnTokenIDs = openaiwire.Member{Name: "return_token_ids", Value: "true"}
+
+// dialects is keyed by modelEntry.Owner.
+var dialects = map[string]*dialect{
+	"vllm": {
+		tokenIDMembers: []openaiwire.Member{returnTokenIDs},
+		tokenIDFields: map[workerv1.Endpoint]*engine.TokenIDField{
+			workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: engine.VLLMTokenIDs,
+			workerv1.Endpoint_ENDPOINT_COMPLETIONS:      engine.VLLMTokenIDs,
+		},
+		fetchPromptIDs:  (*call).fetchVLLMPromptIDs,
+		textName:        "prompt",
+		tokenizeOptions: `{"add_special_tokens":false}`,
+	},
+	"llamacpp": {
+		// Probabilities after sampling cost no softmax over the whole vocabulary.
+		tokenIDMembers: []openaiwire.Member{{Name: "n_probs", Value: "1"}, {Name: "post_sampling_probs", Value: "true"}},
+		tokenIDFields: map[workerv1.Endpoint]*engine.TokenIDField{
+			workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: {Name: "logprobs", ArrayPath: "content.#.id", IsOmitted: true},
+			workerv1.Endpoint_ENDPOINT_COMPLETIONS:      {Name: "logprobs", ArrayPath: "content.#.id"},
+		},
+		fetchPromptIDs:    (*call).fetchLlamaPromptIDs,
+		textName:          "content",
+		tokenizeOptions:   `{"add_special":false,"parse_special":false}`,
+		dropsWithheldText: true,
+		needsStopArray:    true,
+	},
+}
+
+// samplingMembers have the same effect in a continuation. The others that a
+// resumable request may have are promptMembers.
+var (
+	samplingMembers = []string{"temperature", "top_p", "top_k", "min_p", "seed", "logit_bias", "ignore_eos", "repetition_penalty", "cache_salt", "priority", "user"}
+	promptMembers   = []string{
+		"model", "messages", "prompt", "chat_template_kwargs", "reasoning_effort", "stop", "stream", "stream_options", "max_tokens",
+		"max_completion_tokens", "metadata", "store", "service_tier", "prompt_cache_key", "safety_identifier", "parallel_tool_calls", "request_id",
+	}
+)
+
+// selectDialect returns nil unless a continuation of the response to body is
+// certain to equal the rest of an uninterrupted one.
+func (c *call) selectDialect(body clientBody) *dialect {
+	selected := dialects[c.model.Owner]
+	if selected == nil || !c.request.IsStreamed || selected.tokenIDFields[c.request.Endpoint] == nil || !hasOneTextPrompt(body) {
+		return nil
+	}
+	if selected.needsStopArray && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS && body.members["stop"].Type == gjson.String {
+		return nil
+	}
+	for name, value := range body.members {
+		if !slices.Contains(samplingMembers, name) && !slices.Contains(promptMembers, name) && !isDefaultValue(name, value) {
+			return nil
+		}
+	}
+	return selected
+}
+
+func isDefaultValue(name string, value gjson.Result) bool {
+	if value.Type == gjson.Null {
+		return true
+	}
+	switch name {
+	case "n", "best_of":
+		return value.Num == 1
+	case "frequency_penalty", "presence_penalty", "min_tokens", "top_logprobs":
+		return value.Type == gjson.Number && value.Num == 0
+	case "logprobs", "echo":
+		return value.Type == gjson.False
+	case "tools", "functions":
+		return value.IsArray() && len(value.Array()) == 0
+	case "response_format":
+		return value.Get("type").Str == "text"
+	default:
+		return false
+	}
+}
+
+// hasOneTextPrompt is false for a batch of prompts, and for images and other
+// content that token IDs do not describe.
+func hasOneTextPrompt(body clientBody) bool {
+	if second := body.members["prompt"].Get("1"); body.members["prompt"].IsArray() && second.Exists() && second.Type != gjson.Number {
+		return false
+	}
+	for _, content := range body.members["messages"].Get("#.content").Array() {
+		if content.IsArray() && content.Get(`#(type!="text")`).Exists() {
+			return false
+		}
+	}
+	return true
+}
+
+// fetchVLLMPromptIDs runs the request for one token. Unlike /tokenize, that applies
+// every option of the chat template, and the continuation reuses its prefill.
+func (c *call) fetchVLLMPromptIDs(ctx context.Context, body clientBody) (gjson.Result, *workerv1.End) {
+	response, failure := c.fetchObject(ctx, openaiwire.GetPath(c.request.Endpoint), body.encoded, returnTokenIDs, newCountMember("max_tokens", 1),
+		openaiwire.Member{Name: "max_completion_tokens"}, openaiwire.Member{Name: "stream"}, openaiwire.Member{Name: "stream_options"})
+	if c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS {
+		response = response.Get("choices.0")
+	}
+	return response.Get("prompt_token_ids"), failure
+}
+
+func (c *call) fetchLlamaPromptIDs(ctx context.Context, body clientBody) (gjson.Result, *workerv1.End) {
+	prompt := body.members["prompt"]
+	if c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS {
+		response, failure := c.fetchObject(ctx, "/apply-template", body.encoded)
+		if failure != nil {
+			return gjson.Result{}, failure
+		}
+		prompt = response.Get("prompt")
+	} else if prompt.IsArray() {
+		prompt = prompt.Get("@flatten")
+	}
+	response, failure := c.fetchObject(ctx, "/tokenize", `{"add_special":true,"parse_special":true}`, openaiwire.Member{Name: "content", Value: prompt.Raw})
+	return response.Get("tokens"), failure
+}
+
+// fetchObject posts object, with changes and the engine's model name, and returns the unstreamed response.
+func (c *call) fetchObject(ctx context.Context, path, object string, changes ...openaiwire.Member) (gjson.Result, *workerv1.End) {
+	response, failure := c.fetchBody(ctx, path, openaiwire.AppendEditedObject(nil, object, append(c.listIdentityChanges(), changes...)...))
+	return gjson.Parse(response), failure
+}

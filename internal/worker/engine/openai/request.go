@@ -1,0 +1,90 @@
+package openai
+
+import (
+	"strconv"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+)
+
+const (
+	// defaultCompletionTokens is the max_tokens that OpenAI, vLLM and SGLang assume for /v1/completions.
+	defaultCompletionTokens = 16
+	// assumedContextLength stands for that of an unknown engine, which may reject a
+	// max_tokens past its context, or lose its own default to it.
+	assumedContextLength = 1 << 17
+)
+
+// clientBody is a request's JSON object, which a router has validated.
+type clientBody struct {
+	encoded string
+	members map[string]gjson.Result
+}
+
+func parseClientBody(encoded []byte) clientBody {
+	object := gjson.ParseBytes(encoded)
+	return clientBody{encoded: object.Raw, members: object.Map()}
+}
+
+func newCountMember(name string, count uint32) openaiwire.Member {
+	return openaiwire.Member{Name: name, Value: strconv.FormatUint(uint64(count), 10)}
+}
+
+// listIdentityChanges sets the engine's name for the model. It removes the members
+// that vLLM and SGLang would use as the key of the request's output.
+func (c *call) listIdentityChanges() []openaiwire.Member {
+	return []openaiwire.Member{{Name: "model", Value: openaiwire.QuoteString(c.model.Name)}, {Name: "request_id"}, {Name: "rid"}}
+}
+
+// listChanges returns how the engine's request differs from the client's.
+func (c *call) listChanges(body clientBody) []openaiwire.Member {
+	changes := c.listIdentityChanges()
+	if c.request.Endpoint == workerv1.Endpoint_ENDPOINT_EMBEDDINGS {
+		return changes
+	}
+	if c.request.IsStreamed != body.members["stream"].Bool() {
+		changes = append(changes, openaiwire.Member{Name: "stream", Value: strconv.FormatBool(c.request.IsStreamed)})
+	}
+	// For llama-server, n_predict overrides max_tokens, and a negative one is unlimited.
+	if count, limit := body.members["n_predict"], c.request.TokenLimit; limit > 0 && count.Exists() &&
+		(count.Type != gjson.Number || count.Num < 0 || count.Num > float64(limit)) {
+		changes = append(changes, newCountMember("n_predict", limit))
+	}
+	if c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES {
+		return append(changes, openaiwire.Member{Name: "store", Value: "false"})
+	}
+	if c.request.MaxTokens > 0 {
+		changes = append(changes, newCountMember("max_tokens", c.request.MaxTokens), openaiwire.Member{Name: "max_completion_tokens"})
+	}
+	if c.request.IsStreamed && !body.members["stream_options"].Get("include_usage").Bool() {
+		changes = append(changes, openaiwire.Member{Name: "stream_options", Value: `{"include_usage":true}`})
+	}
+	return changes
+}
+
+// getImplicitLimit returns the change that applies the fleet's token limit to a
+// request that has none of its own, unless the engine stops earlier by itself.
+func (c *call) getImplicitLimit(body clientBody) (change openaiwire.Member, isNeeded bool) {
+	limit, engineLimit := c.request.TokenLimit, c.getEngineLimit(body)
+	switch {
+	case c.request.MaxTokens > 0 || limit == 0 || engineLimit > 0 && engineLimit <= limit || c.request.Endpoint == workerv1.Endpoint_ENDPOINT_EMBEDDINGS:
+		return openaiwire.Member{}, false
+	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES:
+		return newCountMember("max_output_tokens", limit), true
+	default:
+		return newCountMember("max_tokens", limit), body.members["max_tokens"].Raw != "0"
+	}
+}
+
+// getEngineLimit returns the most tokens that the engine generates without max_tokens, or 0 if it may never stop.
+func (c *call) getEngineLimit(body clientBody) uint32 {
+	if c.model.ContextLength == 0 && dialects[c.model.Owner] == nil {
+		return assumedContextLength
+	}
+	if c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS && !body.members["max_tokens"].Exists() {
+		return min(defaultCompletionTokens, c.model.ContextLength)
+	}
+	return c.model.ContextLength
+}

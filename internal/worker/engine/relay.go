@@ -1,0 +1,238 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+)
+
+// Relay passes one response of an engine to a Sink. It sets the labels, reads the
+// usage and the end of the response, and changes nothing else. It is not safe for
+// concurrent use.
+//
+// An event that differs from the one before only in its text is recognized by
+// comparing bytes, and travels as that text alone.
+type Relay struct {
+	pattern eventPattern
+	sink    Sink
+	// record and tokenIDs are buffers for one event.
+	record, tokenIDs []byte
+
+	request      *workerv1.Request
+	labels       openaiwire.Labels
+	tokenIDField *TokenIDField
+	state        relayState
+	// tail is the events from a finish_reason onward. They go with the End, so that
+	// a client never gets the finish_reason of a response that then fails.
+	tail []string
+	end  *workerv1.End
+}
+
+type relayState int
+
+const (
+	// relayNew: the sink has no output yet.
+	relayNew relayState = iota
+	// relayResumable: the sink has a prelude, and all later events as records.
+	relayResumable
+	// relayUnresumable: no checkpoint describes what the sink has.
+	relayUnresumable
+)
+
+// NewRelay returns the Relay for the response to request. If tokenIDField is nil,
+// no other worker can continue the response.
+func NewRelay(request *workerv1.Request, sink Sink, tokenIDField *TokenIDField) *Relay {
+	relay := &Relay{request: request, sink: sink, labels: openaiwire.NewLabels(request), tokenIDField: tokenIDField, end: &workerv1.End{}}
+	if tokenIDField == nil {
+		relay.state = relayUnresumable
+	}
+	return relay
+}
+
+// WriteEvent passes on the server-sent event with name, which may be empty, and
+// data. It returns nil unless the event ends the response. The caller flushes the
+// sink, and passes the result to its End method.
+func (r *Relay) WriteEvent(name string, data []byte) *workerv1.End {
+	if text, value, isMatch := r.pattern.match(data); isMatch && r.parseTokenIDs(value) {
+		r.writeRecord(text)
+		return nil
+	}
+	encoded := string(data)
+	event := gjson.Parse(encoded)
+	switch {
+	case encoded == openaiwire.DoneData:
+		return r.endCompletion()
+	case !event.IsObject() || !gjson.Valid(encoded):
+		return newEngineFailure("the engine sent an event of %d bytes that is not a JSON object", len(data))
+	case r.request.GetEndpoint() == workerv1.Endpoint_ENDPOINT_RESPONSES:
+		return r.writeResponseEvent(name, event)
+	default:
+		return r.writeChunk(name, event)
+	}
+}
+
+// WriteBody returns the End of an unstreamed response that had status 200.
+func (r *Relay) WriteBody(body string) *workerv1.End {
+	object := gjson.Parse(body)
+	if !object.IsObject() || !gjson.Valid(body) {
+		return newEngineFailure("the engine's response of %d bytes is not a JSON object", len(body))
+	}
+	if _, failure := r.readObject(object); failure != nil {
+		return failure
+	}
+	r.end.Body = r.labels.AppendObject(nil, body)
+	return r.end
+}
+
+// objectSummary is what readObject found in a completion, a chunk or a response.
+type objectSummary struct {
+	choices                   []gjson.Result
+	hasUsage, hasFinishReason bool
+}
+
+// readObject copies object's usage and finish_reason to r.end. failure is nil
+// unless object reports an error.
+func (r *Relay) readObject(object gjson.Result) (summary objectSummary, failure *workerv1.End) {
+	for name, value := range object.ForEach {
+		switch {
+		case name.Str == "error" && value.Type != gjson.Null, name.Str == "object" && value.Str == "error":
+			return summary, NewEngineError(0, []byte(object.Raw))
+		case name.Str == "choices":
+			summary.choices = value.Array()
+		case name.Str == "usage" && value.IsObject():
+			summary.hasUsage = true
+			r.readUsage(value)
+		}
+	}
+	for _, choice := range summary.choices {
+		switch reason := choice.Get("finish_reason").Str; reason {
+		case "":
+		case "abort", "error": // vLLM and SGLang report an interrupted generation so.
+			return summary, newEngineFailure("the engine ended the response with finish_reason %q", reason)
+		default:
+			summary.hasFinishReason, r.end.FinishReason = true, strings.ToValidUTF8(reason, "")
+		}
+	}
+	return summary, nil
+}
+
+func (r *Relay) readUsage(usage gjson.Result) {
+	getCount := func(completionPath, responsePath string) uint32 {
+		return uint32(cmp.Or(usage.Get(completionPath).Uint(), usage.Get(responsePath).Uint()))
+	}
+	r.end.PromptTokenCount = getCount("prompt_tokens", "input_tokens")
+	r.end.CachedTokenCount = getCount("prompt_tokens_details.cached_tokens", "input_tokens_details.cached_tokens")
+	r.end.CompletionTokenCount = getCount("completion_tokens", "output_tokens")
+}
+
+func (r *Relay) writeChunk(name string, chunk gjson.Result) *workerv1.End {
+	summary, failure := r.readObject(chunk)
+	if failure != nil {
+		return failure
+	}
+	restored := r.tokenIDField.removeFrom(chunk.Raw)
+	switch isUsageOnly := summary.hasUsage && len(summary.choices) == 0; {
+	case isUsageOnly && !r.request.GetIncludesUsage():
+		// Only the adapter asked for this chunk. llama-server adds its timings to the last one.
+		if timings, last := chunk.Get("timings"), len(r.tail)-1; timings.Exists() && last >= 0 {
+			r.tail[last] = string(openaiwire.AppendEditedObject(nil, r.tail[last], openaiwire.Member{Name: "timings", Value: timings.Raw}))
+		}
+	case isUsageOnly || summary.hasFinishReason:
+		// Without a pattern, no event of another choice can overtake the tail.
+		r.tail, r.pattern = append(r.tail, restored), eventPattern{}
+	case len(r.tail) > 0 || len(summary.choices) != 1 || summary.hasUsage:
+		r.writeLiteral(r.labels.AppendEvent(r.takeTail(), name, restored), len(summary.choices))
+	default:
+		r.writeDelta(chunk, summary.choices[0], r.labels.AppendEvent(nil, name, restored))
+	}
+	return nil
+}
+
+// writeDelta passes on a chunk with one unfinished choice. labeled is its event for the client.
+func (r *Relay) writeDelta(chunk, choice gjson.Result, labeled []byte) {
+	field := r.tokenIDField
+	textPath, isOnlyText := findTextPath(choice, field)
+	isRoleOnly := isOnlyText && choice.Get("delta.role").Str != "" && (textPath == "" || chunk.Get(textPath).Str == "")
+	if r.state == relayNew {
+		prelude := openaiwire.Output{Kind: openaiwire.OutputPrelude, TokenCount: countPromptTokens(chunk)}
+		if isRoleOnly {
+			prelude.Data = labeled
+		}
+		r.state = relayResumable
+		r.sink.WriteOutput(prelude)
+		if isRoleOnly {
+			return
+		}
+	}
+	if isRoleOnly {
+		r.writeLiteral(labeled, 0)
+		return
+	}
+	pattern := newEventPattern(chunk, textPath, field)
+	text, value, isMatch := pattern.match([]byte(chunk.Raw))
+	// An engine omits the tokens that delimit reasoning, so a checkpoint cannot hold it.
+	if !isOnlyText || !isMatch || !r.parseTokenIDs(value) || r.state == relayResumable && !isAnswerPath(textPath) {
+		r.writeLiteral(labeled, 1)
+		return
+	}
+	r.pattern = pattern
+	dataOffset := bytes.IndexByte(labeled, '{')
+	textOffset := dataOffset + gjson.GetBytes(labeled[dataOffset:], textPath).Index + len(`"`)
+	r.sink.WriteOutput(openaiwire.NewTemplate(labeled[:textOffset], labeled[textOffset+len(text):]))
+	r.writeRecord(text)
+}
+
+// parseTokenIDs sets r.tokenIDs from the value that a pattern matched, and reports whether it is valid.
+func (r *Relay) parseTokenIDs(value []byte) (isValid bool) {
+	r.tokenIDs, isValid = r.tokenIDField.appendTokenIDs(r.tokenIDs[:0], value)
+	return isValid
+}
+
+func (r *Relay) writeRecord(text []byte) {
+	r.record = openaiwire.AppendRecord(r.record[:0], text, r.tokenIDs)
+	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: max(bytes.Count(r.tokenIDs, []byte(",")), 1), Data: r.record})
+}
+
+func (r *Relay) writeLiteral(events []byte, tokenCount int) {
+	r.state = relayUnresumable
+	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral, TokenCount: tokenCount, Data: events})
+}
+
+func (r *Relay) takeTail() (events []byte) {
+	for _, data := range r.tail {
+		events = r.labels.AppendEvent(events, "", data)
+	}
+	r.tail = nil
+	return events
+}
+
+// endCompletion requires a finish_reason, so that a truncated stream is never a normal stop.
+func (r *Relay) endCompletion() *workerv1.End {
+	if r.end.FinishReason == "" {
+		return newEngineFailure("the engine's stream has no finish_reason")
+	}
+	r.end.Body = append(r.takeTail(), openaiwire.DoneEvent...)
+	return r.end
+}
+
+// writeResponseEvent handles /v1/responses, whose last event holds the whole response.
+func (r *Relay) writeResponseEvent(name string, event gjson.Result) *workerv1.End {
+	switch eventType := event.Get("type").Str; {
+	case eventType == "error" || eventType == "response.failed" || event.Get("error").Type != gjson.Null:
+		return NewEngineError(0, []byte(event.Raw))
+	case eventType == "response.completed" || eventType == "response.incomplete":
+		r.readUsage(event.Get("response.usage"))
+		r.end.Body = r.labels.AppendEvent(nil, name, event.Raw)
+		return r.end
+	case strings.HasSuffix(eventType, ".delta"):
+		r.writeLiteral(r.labels.AppendEvent(nil, name, event.Raw), 1)
+	default:
+		r.writeLiteral(r.labels.AppendEvent(nil, name, event.Raw), 0)
+	}
+	return nil
+}

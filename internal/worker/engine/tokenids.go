@@ -1,0 +1,76 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
+)
+
+// promptTokenIDsName is the member, of the first chunk or of its choice, that
+// vLLM fills together with token_ids.
+const promptTokenIDsName = "prompt_token_ids"
+
+// TokenIDField is a member of each chunk's choice that holds the IDs of its
+// tokens. The adapter asked the engine for it, so the client does not get it. A nil
+// *TokenIDField stands for no such member.
+type TokenIDField struct {
+	Name string
+	// ArrayPath is the gjson path of the array of IDs in the member's value, or
+	// empty if the value is that array.
+	ArrayPath string
+	// IsOmitted means that the engine otherwise omits the member, instead of sending null.
+	IsOmitted bool
+}
+
+// VLLMTokenIDs is the field that vLLM fills for return_token_ids.
+var VLLMTokenIDs = &TokenIDField{Name: "token_ids"}
+
+func (f *TokenIDField) isAddedMember(name string) bool {
+	return f != nil && (name == f.Name || name == promptTokenIDsName)
+}
+
+// removeFrom returns chunk as the engine would have sent it to the client.
+func (f *TokenIDField) removeFrom(chunk string) string {
+	switch {
+	case f == nil:
+	case f.IsOmitted:
+		chunk, _ = sjson.Delete(chunk, choicePath+f.Name) // Only an invalid path is an error.
+	default:
+		for _, path := range []string{promptTokenIDsName, choicePath + promptTokenIDsName, choicePath + f.Name} {
+			if value := gjson.Get(chunk, path); value.Type != gjson.Null {
+				chunk = chunk[:value.Index] + "null" + chunk[value.Index+len(value.Raw):]
+			}
+		}
+	}
+	return chunk
+}
+
+// countPromptTokens returns 0 unless chunk lists the prompt's tokens.
+func countPromptTokens(chunk gjson.Result) int {
+	return int(chunk.Get(promptTokenIDsName+".#").Int() + chunk.Get(choicePath+promptTokenIDsName+".#").Int())
+}
+
+// AppendFromChunk appends the IDs in chunk, each as a decimal number and a comma.
+func (f *TokenIDField) AppendFromChunk(buffer []byte, chunk gjson.Result) []byte {
+	buffer, _ = f.appendTokenIDs(buffer, []byte(chunk.Get(choicePath+f.Name).Raw))
+	return buffer
+}
+
+// appendTokenIDs appends nothing unless value is exactly one value of the field.
+func (f *TokenIDField) appendTokenIDs(buffer, value []byte) (_ []byte, isValid bool) {
+	if f == nil {
+		return buffer, len(value) == 0
+	}
+	if f.ArrayPath != "" && gjson.ValidBytes(value) {
+		value = []byte(gjson.GetBytes(value, f.ArrayPath).Raw)
+	}
+	value, hasStart := bytes.CutPrefix(value, []byte("["))
+	value, hasEnd := bytes.CutSuffix(value, []byte("]"))
+	isValid = hasStart && hasEnd && !slices.ContainsFunc(value, func(char byte) bool { return char != ',' && (char < '0' || char > '9') })
+	if !isValid || len(value) == 0 {
+		return buffer, isValid
+	}
+	return append(append(buffer, value...), ','), true
+}
