@@ -24,6 +24,8 @@ type FS interface {
 	ReadDir(path string) ([]fs.DirEntry, error)
 	MkdirAll(path string) error
 	Rename(oldPath, newPath string) error
+	// Link creates a hard link.
+	Link(existingPath, newPath string) error
 	RemoveAll(path string) error
 	// GetFreeBytes returns the space available on the file system of path.
 	GetFreeBytes(path string) (int64, error)
@@ -41,7 +43,15 @@ type File interface {
 	Allocate(size int64) error
 	// IsHole reports whether the range is known never to have been written.
 	IsHole(offset, length int64) bool
+	// CloneRange makes the bytes at offset share their storage with a range of
+	// another file, until either is written.
+	CloneRange(sourcePath string, sourceRange Range, offset int64) error
+	// ListSharedRanges returns the ranges of the device that the file shares with clones.
+	ListSharedRanges() []Range
 }
+
+// Range is a run of bytes in a file or on a device.
+type Range struct{ Offset, Length int64 }
 
 // UseFile opens path, calls use, and closes the file.
 func UseFile(fileSystem FS, path string, flag int, use func(File) error) error {

@@ -39,6 +39,9 @@ func (System) MkdirAll(path string) error { return os.MkdirAll(path, directoryMo
 // Rename implements FS.
 func (System) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
+// Link implements FS.
+func (System) Link(existingPath, newPath string) error { return os.Link(existingPath, newPath) }
+
 // RemoveAll implements FS.
 func (System) RemoveAll(path string) error { return os.RemoveAll(path) }
 
@@ -75,3 +78,13 @@ func (f *systemFile) IsHole(offset, length int64) bool {
 	dataOffset, err := f.Seek(offset, unix.SEEK_DATA)
 	return errors.Is(err, unix.ENXIO) || err == nil && dataOffset >= offset+length
 }
+
+func (f *systemFile) CloneRange(sourcePath string, sourceRange Range, offset int64) error {
+	source, err := os.OpenFile(sourcePath, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(cloneRange(f.File, source, sourceRange, offset), source.Close())
+}
+
+func (f *systemFile) ListSharedRanges() []Range { return listSharedRanges(f.File) }

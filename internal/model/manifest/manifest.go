@@ -63,6 +63,13 @@ func (m *Manifest) BlockDigest(index int) core.Digest {
 	return core.Digest(m.blockDigests[index*core.DigestSize:])
 }
 
+// HashFile returns the digest of a file's block digests. It identifies the content
+// among manifests of one block size and algorithm.
+func (m *Manifest) HashFile(fileIndex int) core.Digest {
+	blocks := m.BlocksOfFile(fileIndex)
+	return m.algorithm.Sum(m.blockDigests[blocks.Start*core.DigestSize : blocks.End*core.DigestSize])
+}
+
 // MatchesBlock reports whether data is the content of a block.
 func (m *Manifest) MatchesBlock(index int, data []byte) bool {
 	return m.MatchesHashedBlock(index, m.algorithm.HashBlock(data))

@@ -109,6 +109,10 @@ func (v *Version) markVerified(index int) {
 		if v.verified.Test(uint(index)) {
 			return
 		}
+		if v.suspect.Test(uint(index)) {
+			v.suspect.Clear(uint(index))
+			v.repairs.addBlock(v.manifest.BlockDigest(index))
+		}
 		v.pending.Clear(uint(index))
 		v.verified.Set(uint(index))
 		v.verifiedBytes += length
@@ -138,6 +142,7 @@ func (v *Version) markCorrupt(index int, cause error) error {
 			corruptBlockCount = v.corruptBlockCount
 		}
 	})
+	v.markSuspect(index)
 	err := v.describeBlockError(index, cause)
 	// Logging at powers of two bounds the output when a whole file is corrupt.
 	if corruptBlockCount > 0 && corruptBlockCount&(corruptBlockCount-1) == 0 {

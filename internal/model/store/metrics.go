@@ -16,7 +16,7 @@ func newCounters() counters {
 	return counters{
 		corruptBlocks: newCounter("gulmora_store_corrupt_blocks_total", "Verified blocks that were later found corrupt."),
 		writeErrors:   newCounter("gulmora_store_write_errors_total", "Failed writes and fsyncs of stored versions."),
-		reusedBytes:   newCounter("gulmora_store_reused_bytes_total", "Bytes copied from other local versions instead of transferred."),
+		reusedBytes:   newCounter("gulmora_store_reused_bytes_total", "Bytes shared with or copied from other local versions instead of transferred."),
 	}
 }
 
@@ -25,6 +25,6 @@ func (s *Store) RegisterMetrics(registry prometheus.Registerer) {
 	registry.MustRegister(s.counters.corruptBlocks, s.counters.writeErrors, s.counters.reusedBytes,
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "gulmora_store_used_bytes",
-			Help: "Total size of the stored versions, complete or not.",
+			Help: "Space of the stored versions, complete or not. Shared data counts once.",
 		}, func() float64 { return float64(s.GetUsedBytes()) }))
 }

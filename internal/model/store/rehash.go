@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/bufferpool"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
@@ -22,29 +20,6 @@ const scanBatchBytes = 2 * manifest.MaxBlockSize
 type scanBudget struct {
 	bufferBytes *semaphore.Weighted
 	buffers     bufferpool.Pool
-}
-
-// RunScrubLoop calls Scrub after each interval, which finds corruption in
-// versions that nothing reads before a rollback needs them. It returns nil when
-// ctx ends.
-func (s *Store) RunScrubLoop(ctx context.Context, interval time.Duration) error {
-	for backoff.Sleep(ctx, backoff.Jitter(interval)) == nil {
-		if err := s.Scrub(ctx); err != nil && ctx.Err() == nil {
-			s.options.Logger.Error("scrub failed", "error", err)
-		}
-	}
-	return nil
-}
-
-// Scrub calls Reverify on every version, one at a time.
-func (s *Store) Scrub(ctx context.Context) error {
-	var failures error
-	for _, version := range s.List() {
-		if err := version.Reverify(ctx); !errors.Is(err, ErrClosed) {
-			failures = errors.Join(failures, err)
-		}
-	}
-	return failures
 }
 
 // Reverify rehashes every verified block, and recreates deleted files. Corrupt
@@ -121,13 +96,15 @@ func (v *Version) resolvePendingBlocks(ctx context.Context, hasFiles bool, plan 
 			v.logger.Error("cannot restore the files of a stored version", "error", err)
 		}
 	}
+	defer v.plannedSharedBytes.Store(0)
 	zeroBlockDigest := v.manifest.Algorithm().Sum(make([]byte, v.manifest.BlockSize()))
 	// The scan fails only when the version is closed.
 	_ = v.scanBlocks(ctx, func(blocks manifest.BlockRange, buffer []byte) error {
+		plan.cloneBlocks(v.files, blocks)
 		for index := blocks.Start; index < blocks.End; index++ {
 			if hasFiles && v.isBlockOnDisk(index, buffer, zeroBlockDigest) {
 				v.markVerified(index)
-			} else if !plan.copyBlock(v, index, buffer) {
+			} else if !plan.reuseBlock(v, index, buffer) {
 				v.updateState(func() { v.pending.Clear(uint(index)) })
 			}
 		}

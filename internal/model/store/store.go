@@ -34,10 +34,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
@@ -65,7 +65,7 @@ var (
 // Options configure a Store. The zero value is the real disk with no quota.
 type Options struct {
 	FS disk.FS
-	// QuotaBytes limits the total size of all versions' files; 0 is no limit.
+	// QuotaBytes limits GetUsedBytes; 0 is no limit.
 	QuotaBytes int64
 	Logger     *slog.Logger
 }
@@ -77,6 +77,8 @@ type Store struct {
 	directory string
 	scans     *scanBudget
 	handles   *handleCache
+	repairs   *repairQueue
+	sharing   sharingMeter
 	counters  counters
 
 	// changeMutex serializes Stage, Remove and Close, which do I/O. It is
@@ -100,6 +102,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		directory: filepath.Join(dataDirectory, versionsDirectoryName),
 		scans:     &scanBudget{bufferBytes: semaphore.NewWeighted(maxReadBufferBytes)},
 		handles:   newHandleCache(),
+		repairs:   &repairQueue{ready: wakeup.NewSignal()},
 		counters:  newCounters(),
 		versions:  map[core.Digest]*Version{},
 	}
@@ -197,10 +200,11 @@ func (s *Store) Stage(ctx context.Context, digest core.Digest, encodedManifest [
 	version := newVersion(s, m)
 	_, err = s.options.FS.Stat(version.Directory())
 	hasFiles := !errors.Is(err, fs.ErrNotExist)
-	if err := s.allocateVersion(ctx, version, hasFiles); err != nil {
+	plan := planReuse(m, s.List(), func() bool { return disk.CanClone(s.options.FS, s.directory) })
+	if err := s.allocateVersion(ctx, version, hasFiles, plan); err != nil {
 		return nil, fmt.Errorf("stage version %s: %w", digest.Short(), classifyError(err))
 	}
-	version.start(hasFiles, planReuse(m, s.List()))
+	version.start(hasFiles, plan)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.versions[digest] = version
@@ -209,11 +213,11 @@ func (s *Store) Stage(ctx context.Context, digest core.Digest, encodedManifest [
 
 // allocateVersion checks the space and creates the files. A failure leaves no
 // new directory behind, and never deletes files that existed.
-func (s *Store) allocateVersion(ctx context.Context, version *Version, hasFiles bool) error {
-	neededBytes := version.manifest.TotalBytes()
-	if usedBytes, quota := s.GetUsedBytes(), s.options.QuotaBytes; quota > 0 && usedBytes+neededBytes > quota {
-		return fmt.Errorf("%w: the version needs %s, and other versions use %s of the disk quota of %s",
-			ErrNoSpace, humanize.Bytes(uint64(neededBytes)), humanize.Bytes(uint64(usedBytes)), humanize.Bytes(uint64(quota)))
+func (s *Store) allocateVersion(ctx context.Context, version *Version, hasFiles bool, plan reusePlan) error {
+	version.plannedSharedBytes.Store(plan.countSharedBytes(version.manifest))
+	neededBytes := version.manifest.TotalBytes() - version.plannedSharedBytes.Load()
+	if err := s.checkQuota(neededBytes); err != nil {
+		return err
 	}
 	if hasFiles {
 		return version.files.createAll(ctx)
@@ -224,19 +228,11 @@ func (s *Store) allocateVersion(ctx context.Context, version *Version, hasFiles 
 	if err := disk.CheckFreeSpace(s.options.FS, s.directory, neededBytes); err != nil {
 		return err
 	}
+	plan.createLinks(version.files)
 	if err := version.files.createAll(ctx); err != nil {
 		return errors.Join(err, s.options.FS.RemoveAll(version.files.directory))
 	}
 	return nil
-}
-
-// GetUsedBytes returns the total size of all versions' files.
-func (s *Store) GetUsedBytes() int64 {
-	var usedBytes int64
-	for _, version := range s.List() {
-		usedBytes += version.manifest.TotalBytes()
-	}
-	return usedBytes
 }
 
 // Remove deletes a version, if it exists. The methods of its Version then

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -20,7 +21,12 @@ type Version struct {
 	files    *fileSet
 	logger   *slog.Logger
 	scans    *scanBudget
+	repairs  *repairQueue
 	counters counters
+
+	// plannedSharedBytes is the size of the blocks to link or clone, until that is done.
+	plannedSharedBytes atomic.Int64
+	needsScrub         atomic.Bool
 
 	cancel       context.CancelFunc
 	background   sync.WaitGroup
@@ -37,6 +43,8 @@ type Version struct {
 	// pending has the blocks that a local rehash or copy may still supply. It is
 	// disjoint from verified.
 	pending *bitset.BitSet
+	// suspect has the blocks that were found corrupt, until they are verified again.
+	suspect bitset.BitSet
 	// dirty has the blocks that were verified after the last fsync started.
 	dirty      *bitset.BitSet
 	dirtyBytes int64
@@ -87,6 +95,7 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 		},
 		logger:       s.options.Logger.With("digest", m.Digest()),
 		scans:        s.scans,
+		repairs:      s.repairs,
 		counters:     s.counters,
 		syncRequests: wakeup.NewSignal(),
 		verified:     bitset.New(blockCount),
