@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/cli/progress"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -46,7 +47,7 @@ func describeSiteProgress(site *controlv1.SiteStatus) string {
 	if !site.Live {
 		return describeSiteState(site)
 	}
-	return formatShare(site.VerifiedSlots, site.RegisteredSlots) + " verified"
+	return fmt.Sprintf("%s on the wire, %s verified", units.Bytes(site.WireBytes), formatShare(site.VerifiedSlots, site.RegisteredSlots))
 }
 
 func describeRollout(rollout *controlv1.Rollout) string {

@@ -134,6 +134,7 @@ func (l *leader) newSiteStatus(site state.Site, workers []siteWorker, now clock.
 	}
 	for _, worker := range workers {
 		status.StagedBytes += worker.newest.GetStagedBytes()
+		status.WireBytes += worker.newest.GetWireBytes()
 		if controlapi.HasCompleteCopy(worker.newest) {
 			status.VerifiedWorkerCount++
 		}

@@ -50,6 +50,7 @@ type Version struct {
 	// Directory holds the original files.
 	Directory string
 	Manifest  *manifest.Manifest
+	PushTime  time.Duration
 }
 
 func newOperator(file *clusterfile.File, weightsDirectory string) (*Operator, error) {
@@ -92,6 +93,7 @@ func (o *Operator) PublishVersion(ctx context.Context, name core.VersionName, op
 	if err := synthetic.Generate(ctx, directory, options); err != nil {
 		return fmt.Errorf("generate version %s: %w", name, err)
 	}
+	startTime := time.Now()
 	published, err := push.Publish(ctx, o.dialer, o.file.MembersWithRole(core.RoleControl), push.Request{
 		Directory: directory,
 		Name:      name,
@@ -102,7 +104,7 @@ func (o *Operator) PublishVersion(ctx context.Context, name core.VersionName, op
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.versions[name] = Version{Directory: directory, Manifest: published}
+	o.versions[name] = Version{Directory: directory, Manifest: published, PushTime: time.Since(startTime)}
 	return nil
 }
 

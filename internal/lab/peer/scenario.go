@@ -15,7 +15,7 @@ func CountNewBytes(s scenario.Scenario) (units.Bytes, error) {
 	stepIndex := slices.IndexFunc(s.Timeline, func(step scenario.Step) bool { return step.Rollout != nil })
 	for _, version := range s.Model.Versions {
 		size := cmp.Or(version.Size, s.Model.Size)
-		if version.From != "" {
+		if version.ChangedFraction > 0 {
 			size = units.Bytes(float64(size) * version.ChangedFraction)
 		}
 		if stepIndex >= 0 && version.Name == s.Timeline[stepIndex].Rollout.Version && size > 0 {

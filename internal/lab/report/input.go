@@ -60,6 +60,9 @@ type Rollout struct {
 	ReplicatedAt time.Time     `yaml:"replicated_at"`
 	NewBytes     units.Bytes   `yaml:"new_bytes"`
 	LoadTime     time.Duration `yaml:"load_time"`
+	// WireBytes is the coded size of what the median site took in.
+	WireBytes units.Bytes   `yaml:"wire_bytes"`
+	PushTime  time.Duration `yaml:"push_time"`
 	// MinimumCut replaces NetworkPhases, which is empty for a cluster outside the lab.
 	MinimumCut    units.Bandwidth    `yaml:"minimum_cut"`
 	NetworkPhases []mincut.Phase     `yaml:"-"`

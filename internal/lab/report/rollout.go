@@ -45,6 +45,8 @@ type RolloutExpectation struct {
 	// 0 is no limit.
 	Deadline      time.Duration `yaml:"deadline"`
 	MaxFloorRatio float64       `yaml:"max_floor_ratio"`
+	// MaxWireRatio limits the wire bytes as a share of the new bytes; 0 is no limit.
+	MaxWireRatio float64 `yaml:"max_wire_ratio"`
 	// MinWaveCount proves that a scenario exercises waves.
 	MinWaveCount int `yaml:"min_waves"`
 	// ReturnDeadline limits a rollback's Return.Time.
@@ -65,8 +67,8 @@ func (e RolloutExpectation) Validate() error {
 	if share := e.MaxClientShare; share != nil && !(*share >= 0 && *share <= 1) {
 		return fmt.Errorf("max_client_share is %v, expected 0 to 1", *share)
 	}
-	if e.Deadline < 0 || !(e.MaxFloorRatio >= 0) {
-		return fmt.Errorf("deadline (%v) and max_floor_ratio (%v) must not be negative", e.Deadline, e.MaxFloorRatio)
+	if e.Deadline < 0 || !(e.MaxFloorRatio >= 0) || !(e.MaxWireRatio >= 0) {
+		return fmt.Errorf("deadline (%v), max_floor_ratio (%v) and max_wire_ratio (%v) must not be negative", e.Deadline, e.MaxFloorRatio, e.MaxWireRatio)
 	}
 	return nil
 }
@@ -96,6 +98,10 @@ type RolloutResult struct {
 	MinimumCut units.Bandwidth `json:"minimum_cut_bytes_per_second,omitempty"`
 	Floor      Seconds         `json:"floor_seconds,omitempty"`
 	FloorRatio float64         `json:"floor_ratio,omitempty"`
+	// WireFloor is Floor for WireBytes instead of NewBytes.
+	WireBytes units.Bytes `json:"wire_bytes,omitempty"`
+	WireFloor Seconds     `json:"wire_floor_seconds,omitempty"`
+	PushTime  Seconds     `json:"push_seconds,omitempty"`
 	// ReplicationTime ends when every healthy worker has the version.
 	ReplicationTime Seconds `json:"all_workers_seconds,omitempty"`
 	// SiteTimes holds each site's first token from its own workers.
@@ -112,6 +118,10 @@ func measureRollout(rollout Rollout, allSites []core.SiteName, evidence *checker
 		Version: rollout.Version, IsRollback: rollout.IsRollback, Start: rollout.Start,
 		Epoch: rollout.Epoch, Outcome: rollout.Outcome, Reason: rollout.Reason, WaveCount: rollout.WaveCount, NewBytes: rollout.NewBytes,
 		MinimumCut: rollout.MinimumCut, Floor: rollout.computeFloor(rollout.NewBytes, requiredSites),
+	}
+	result.PushTime = toSeconds(rollout.PushTime)
+	if rollout.WireBytes > 0 {
+		result.WireBytes, result.WireFloor = rollout.WireBytes, rollout.computeFloor(rollout.WireBytes, requiredSites)
 	}
 	if len(rollout.NetworkPhases) > 0 {
 		result.MinimumCut = rollout.NetworkPhases[0].Network.ComputeMinimumCut(requiredSites)
@@ -201,6 +211,10 @@ func (e RolloutExpectation) evaluate(result RolloutResult) []Expectation {
 	}
 	if e.Deadline > 0 {
 		checks.addMaxDuration("deadline", &e.Deadline, result.Time)
+	}
+	if e.MaxWireRatio > 0 {
+		wireRatio := float64(result.WireBytes) / float64(max(result.NewBytes, 1))
+		checks.add("max_wire_ratio", e.MaxWireRatio, wireRatio, wireRatio > 0 && wireRatio <= e.MaxWireRatio)
 	}
 	if e.MaxFloorRatio > 0 {
 		checks.add("max_floor_ratio", e.MaxFloorRatio, result.FloorRatio, result.Floor > 0 && result.FloorRatio <= e.MaxFloorRatio)

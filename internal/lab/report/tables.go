@@ -79,15 +79,26 @@ func (r *Report) describeVerdict() string {
 func (r *Report) buildTables() []table {
 	return slices.DeleteFunc([]table{
 		r.buildLinkTable(), r.buildEpochTable(), r.buildThroughputTable(), r.buildTrafficTable(), r.buildLatencyTable(),
-		r.buildErrorTable(), r.buildRolloutTable(), r.buildClientTable(), r.buildExpectationTable(), r.buildViolationTable(),
+		r.buildErrorTable(), r.buildRolloutTable(), r.buildTransferTable(), r.buildClientTable(), r.buildExpectationTable(), r.buildViolationTable(),
 	}, func(section table) bool { return len(section.Rows) == 1 })
 }
 
 func (r *Report) buildRolloutTable() table {
-	section := newTable("Rollouts", "", "OUTCOME", "EPOCH", "WAVES", "TIME", "FLOOR", "RATIO", "ALL WORKERS", "NEW BYTES", "MINIMUM CUT")
+	section := newTable("Rollouts", "", "OUTCOME", "EPOCH", "WAVES", "TIME", "FLOOR", "RATIO", "ALL WORKERS")
 	for _, result := range r.Rollouts {
 		section.addRow(result.describe(), result.Outcome, replaceZero(result.Epoch), replaceZero(result.WaveCount), replaceZero(result.Time), replaceZero(result.Floor),
-			replaceZero(result.FloorRatio), replaceZero(result.ReplicationTime), result.NewBytes, replaceZero(result.MinimumCut))
+			replaceZero(result.FloorRatio), replaceZero(result.ReplicationTime))
+	}
+	return section
+}
+
+func (r *Report) buildTransferTable() table {
+	section := newTable("Transfers", "", "PUSH", "NEW BYTES", "WIRE BYTES", "WIRE SHARE", "MINIMUM CUT", "WIRE FLOOR")
+	for _, result := range r.Rollouts {
+		if result.NewBytes > 0 {
+			section.addRow(result.describe(), replaceZero(result.PushTime), result.NewBytes, replaceZero(result.WireBytes),
+				fmt.Sprintf("%.2f%%", 100*float64(result.WireBytes)/float64(result.NewBytes)), replaceZero(result.MinimumCut), replaceZero(result.WireFloor))
+		}
 	}
 	return section
 }

@@ -28,6 +28,7 @@ func (r *run) listRollouts() []report.Rollout {
 		rollout.Expect = r.resolveExpectation(tracker.step)
 		if version, isPublished := r.cluster.Operator.GetVersion(rollout.Version); isPublished && !slices.Contains(earlier, version.Manifest) {
 			rollout.NewBytes = units.Bytes(version.Manifest.CountNewBytes(earlier...))
+			rollout.WireBytes, rollout.PushTime = tracker.wireBytes.computeMedian(), version.PushTime
 			rollout.LoadTime = r.scenario.Model.LoadDelay
 			earlier = append(earlier, version.Manifest)
 		}

@@ -62,6 +62,9 @@ func (r *run) prepareFleet(ctx context.Context) (err error) {
 func (r *run) publishVersion(ctx context.Context, version scenario.Version) (err error) {
 	model := r.scenario.Model
 	options := synthetic.Options{Seed: rand.Uint64(), ChunkSize: int64(model.ChunkSize), ChangedFraction: version.ChangedFraction}
+	if model.IsBF16 {
+		options.Recipe = &synthetic.Recipe{Drift: version.Drift, IsCheckpoint: version.IsCheckpoint, IsResharded: version.IsResharded}
+	}
 	if parent, isDerived := r.cluster.Operator.GetVersion(version.From); isDerived {
 		options.From = parent.Directory
 	} else {

@@ -45,6 +45,7 @@ type rolloutTracker struct {
 	hasPolled    bool
 	samples      []report.StagingSample
 	nextSampleAt time.Time
+	wireBytes    wireMeter
 	hasVerified  map[core.NodeName]bool
 }
 
@@ -128,6 +129,7 @@ func (t *rolloutTracker) observeWorkers(status *controlv1.Status) bool {
 		isReplicated = isReplicated && (t.hasVerified[worker.Name] || isImpaired)
 	}
 	isComplete := len(t.hasVerified) == len(workers)
+	t.wireBytes.recordCopies(workers, copies)
 	t.observeStagedBytes(status, copies, isComplete)
 	if now := time.Now(); isReplicated && len(t.hasVerified) > 0 && t.recordEvent(scenario.EventReplicated, now) {
 		t.result.ReplicatedAt = now

@@ -31,7 +31,9 @@ type Scenario struct {
 
 // Model describes the synthetic versions and how workers hold them.
 type Model struct {
-	Size      units.Bytes `yaml:"size"`
+	Size units.Bytes `yaml:"size"`
+	// IsBF16 selects safetensors with realistic weights instead of random bytes.
+	IsBF16    bool        `yaml:"bf16"`
 	ChunkSize units.Bytes `yaml:"chunk_size"`
 	// BlockSize 0 derives the block size from the size, as `model push` does.
 	BlockSize units.Bytes `yaml:"block_size"`
@@ -54,6 +56,10 @@ type Version struct {
 	// From names an earlier version of which ChangedFraction of the chunks differ.
 	From            core.VersionName `yaml:"from"`
 	ChangedFraction float64          `yaml:"changed"`
+	// With Model.IsBF16, these replace ChangedFraction. See synthetic.Recipe.
+	Drift        float64 `yaml:"drift"`
+	IsCheckpoint bool    `yaml:"checkpoint"`
+	IsResharded  bool    `yaml:"reshard"`
 }
 
 // Step is one entry of the timeline. It has at most one action; without any, it

@@ -56,7 +56,7 @@ func (m Model) validate() error {
 		return errors.New("load_delay, retained_versions and resident_version_limit must not be negative")
 	}
 	for index, version := range m.Versions {
-		if err := version.validate(Model{Versions: m.Versions[:index]}); err != nil {
+		if err := version.validate(Model{IsBF16: m.IsBF16, Versions: m.Versions[:index]}); err != nil {
 			return fmt.Errorf("versions[%d]: %w", index, err)
 		}
 	}
@@ -64,11 +64,16 @@ func (m Model) validate() error {
 }
 
 func (v Version) validate(earlier Model) error {
+	hasRecipe, isDriftValid := v.Drift != 0 || v.IsCheckpoint || v.IsResharded, v.Drift >= 0 && v.Drift <= 1
 	isFractionValid := v.ChangedFraction >= 0 && v.ChangedFraction <= 1
 	switch {
 	case earlier.hasVersion(v.Name):
 		return fmt.Errorf("name %q is repeated", v.Name)
-	case (v.From == "") != (v.ChangedFraction == 0):
+	case hasRecipe != (earlier.IsBF16 && v.From != "") || earlier.IsBF16 && v.ChangedFraction != 0:
+		return errors.New("with bf16, from requires drift or reshard instead of changed; those and checkpoint require bf16 and from")
+	case !isDriftValid:
+		return fmt.Errorf("drift is %v, must be between 0 and 1", v.Drift)
+	case !earlier.IsBF16 && (v.From == "") != (v.ChangedFraction == 0):
 		return errors.New("from and changed require each other")
 	case v.From != "" && !earlier.hasVersion(v.From):
 		return fmt.Errorf("from is %q, must name an earlier version", v.From)

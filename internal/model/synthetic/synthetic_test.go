@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
@@ -30,11 +31,11 @@ func TestOutputIsDeterministicAndIncompressible(t *testing.T) {
 	require.Equal(t, first.Digest(), repeated.Digest())
 	require.EqualValues(t, size, reseeded.CountNewBytes(first))
 
-	blockIndex := manifest.NewBlockIndex(first)
+	digests := map[core.Digest]bool{}
 	for index := range first.BlockCount() {
-		foundIndex, _ := blockIndex.FindBlock(first.BlockDigest(index))
-		require.Equal(t, index, foundIndex, "two blocks are equal")
+		digests[first.BlockDigest(index)] = true
 	}
+	require.Len(t, digests, first.BlockCount(), "two blocks are equal")
 	content, err := os.ReadFile(filepath.Join(directory, first.Files()[0].Path))
 	require.NoError(t, err)
 	var compressed bytes.Buffer
