@@ -5,7 +5,8 @@
  * its term is that of the last leader to write it. A candidate collects votes,
  * and a leader acknowledgements, any time before it acts on them, which covers
  * their delay. Member 0 is the one that is restored, to any earlier state of its
- * disk, any number of times. Membership change is not modelled.
+ * disk, any number of times. Its machine's memory may keep a marker of its last
+ * write. Membership change is not modelled.
  *
  * Each BROKEN_ macro removes one rule, and must make an assertion fail.
  */
@@ -46,6 +47,13 @@ byte answered;
 bool has_leader_answered;
 byte floor_term;
 byte floor_entry_term;
+/* When member 0 started, its disk had the write that the marker names. */
+bool is_disk_verified;
+
+#ifdef BROKEN_ROUTERS_AS_WITNESSES
+/* The newest committed entry that any router has seen. */
+byte witnessed_entry_term;
+#endif
 
 byte terms_with_leader;
 byte committed_version;
@@ -126,6 +134,9 @@ active [MEMBER_COUNT] proctype Member() {
 		assert(committed_version == 0 || committed_version == disks[_pid].version);
 		committed_version = disks[_pid].version
 	}
+#ifdef BROKEN_ROUTERS_AS_WITNESSES
+	:: d_step { roles[_pid] == LEADER && IS_MAJORITY(supporters[_pid]) -> witnessed_entry_term = disks[_pid].entry_term }
+#endif
 	:: receive_from(0)
 	:: receive_from(1)
 	:: receive_from(2)
@@ -146,14 +157,34 @@ active [MEMBER_COUNT] proctype Member() {
 #define IS_POLL_COMPLETE IS_MAJORITY(answered)
 #elif defined(BROKEN_POLL_WITHOUT_MAJORITY)
 #define IS_POLL_COMPLETE has_leader_answered
+#elif defined(BROKEN_ROUTERS_AS_WITNESSES)
+/* Every router answers at once, and no earlier leader is still running. That is not enough. */
+#define IS_POLL_COMPLETE (IS_MAJORITY(answered | 1) && disks[0].entry_term >= witnessed_entry_term && roles[1] != LEADER && roles[2] != LEADER)
 #else
-#define IS_POLL_COMPLETE (IS_MAJORITY(answered) && has_leader_answered || COUNT(answered) == MEMBER_COUNT - 1)
+#define IS_POLL_COMPLETE (IS_MAJORITY(answered) && has_leader_answered || COUNT(answered) == MEMBER_COUNT - 1 || is_disk_verified && IS_MAJORITY(answered | 1))
+#endif
+
+#if defined(BROKEN_MARKER_DURING_POLL)
+#define HAS_MARKER (roles[0] == POLLING || disks[0].entry_term >= floor_entry_term)
+#elif defined(BROKEN_MARKER_BELOW_FLOOR)
+#define HAS_MARKER (roles[0] != POLLING || is_disk_verified)
+#else
+#define HAS_MARKER (is_disk_verified || roles[0] != POLLING && disks[0].entry_term >= floor_entry_term)
+#endif
+
+#ifdef BROKEN_MARKER_NOT_COMPARED
+#define IS_BACKUP_CURRENT true
+#else
+#define IS_BACKUP_CURRENT (backup.term == disks[0].term && backup.has_voted == disks[0].has_voted && backup.entry_term == disks[0].entry_term)
 #endif
 
 active proctype Restore() {
 	do
 	:: d_step { copy_disk(backup, disks[0]) }
+	/* The machine restarts. */
+	:: d_step { roles[0] == POLLING && answered == 0 -> is_disk_verified = false }
 	:: d_step {
+		is_disk_verified = HAS_MARKER && IS_BACKUP_CURRENT;
 		copy_disk(disks[0], backup);
 		roles[0] = POLLING;
 		supporters[0] = 0;

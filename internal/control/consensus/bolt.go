@@ -118,6 +118,7 @@ func readState(bucket *bbolt.Bucket, state *DurableState) error {
 		return err
 	}
 	state.Identity = Identity{Generation: header.GetGeneration(), RaftID: header.GetRaftId()}
+	state.WriteID = header.GetWriteId()
 	if state.Identity.RaftID == 0 && bucket.Get(snapshotKey) == nil {
 		return nil
 	}
@@ -183,7 +184,7 @@ func writeState(transaction *bbolt.Tx, update Update) error {
 		}
 	}
 	return putRecord(bucket, headerKey, &consensusv1.DatabaseHeader{
-		FormatVersion: formatVersion, Generation: update.Identity.Generation, RaftId: update.Identity.RaftID,
+		FormatVersion: formatVersion, Generation: update.Identity.Generation, RaftId: update.Identity.RaftID, WriteId: update.WriteID,
 	})
 }
 

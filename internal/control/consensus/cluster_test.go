@@ -22,6 +22,7 @@ type testCluster struct {
 	random   *rand.Rand
 	seeds    []core.Member
 	disks    map[core.NodeName]*MemoryStorage
+	markers  map[core.NodeName]*MemoryMarkerStore
 	replicas map[core.NodeName]*Replica
 	inFlight []addressedMessage
 	// isDropped selects the messages to lose.
@@ -41,6 +42,7 @@ func startTestCluster(t *testing.T, names ...core.NodeName) *testCluster {
 		config:   DefaultConfig(),
 		random:   rand.New(rand.NewPCG(1, 1)),
 		disks:    map[core.NodeName]*MemoryStorage{},
+		markers:  map[core.NodeName]*MemoryMarkerStore{},
 		replicas: map[core.NodeName]*Replica{},
 	}
 	cluster.config.SnapshotEntryCount = 8
@@ -63,10 +65,18 @@ func (c *testCluster) Now() clock.Reading {
 	return clock.Reading{Boot: c.now, Wall: time.Unix(1_800_000_000, int64(c.now))}
 }
 
+// startNodes boots each node's machine, which erases its marker.
 func (c *testCluster) startNodes(names ...core.NodeName) {
 	for _, name := range names {
+		c.markers[name] = &MemoryMarkerStore{}
+	}
+	c.startProcesses(names...)
+}
+
+func (c *testCluster) startProcesses(names ...core.NodeName) {
+	for _, name := range names {
 		replica, err := NewReplica(ReplicaOptions{
-			Name: name, Seeds: c.seeds, Config: c.config, Application: &listApplication{}, Storage: c.disks[name],
+			Name: name, Seeds: c.seeds, Config: c.config, Application: &listApplication{}, Storage: c.disks[name], Markers: c.markers[name],
 			Clock: c, Logger: slog.New(slog.DiscardHandler), GenerateRandom: c.random.Uint64,
 			Send: func(recipient core.Member, message Message) {
 				c.inFlight = append(c.inFlight, addressedMessage{recipient.Name, message})

@@ -27,6 +27,7 @@ type Group struct {
 	config  Config
 	replica *Replica // Only Run's goroutine uses it.
 	storage *boltStorage
+	markers markerFile // Has no file if the machine has no tmpfs.
 	network *network
 	// closeLinks ends the network's outgoing connections.
 	closeLinks context.CancelFunc
@@ -62,12 +63,19 @@ func Open(host *node.Node, config Config, application Application, wrapStorage f
 	if wrapStorage != nil {
 		timed.Storage = wrapStorage(storage)
 	}
+	var markers MarkerStore = &MemoryMarkerStore{}
+	if group.markers, err = openMarkerFile(sharedMemoryDirectory, host.Config.DataDir); err == nil {
+		markers = group.markers
+	} else {
+		host.Logger.Warn("no write marker: after a restart, this node needs a leader or every peer before it votes", "error", err)
+	}
 	group.replica, err = NewReplica(ReplicaOptions{
 		Name:           host.Config.Name,
 		Seeds:          host.Config.Controls,
 		Config:         config,
 		Application:    application,
 		Storage:        timed,
+		Markers:        markers,
 		Clock:          host.Clock,
 		Logger:         host.Logger,
 		Send:           func(recipient core.Member, message Message) { group.network.send(linkContext, recipient, message) },
@@ -109,6 +117,7 @@ func (g *Group) close() error {
 	close(g.stopped)
 	g.closeLinks()
 	g.network.links.Wait()
+	_ = g.markers.Close() // It fails only if there is no file.
 	return g.storage.Close()
 }
 

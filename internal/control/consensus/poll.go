@@ -145,7 +145,7 @@ func (r *Replica) isPollComplete() bool {
 			hasLeaderAnswered = hasLeaderAnswered || (report.GetIsLeader() && report.GetTerm() == highestTerm)
 		}
 	}
-	return (votingCount > voterCount/2 && hasLeaderAnswered) || len(r.listMissingPeers()) == 0
+	return (votingCount > voterCount/2 && hasLeaderAnswered) || len(r.listMissingPeers()) == 0 || r.canRelyOnMarker()
 }
 
 func (r *Replica) hasAnsweredPoll(name core.NodeName) bool {

@@ -28,6 +28,7 @@ type ReplicaOptions struct {
 	Config      Config
 	Application Application
 	Storage     Storage
+	Markers     MarkerStore
 	Clock       clock.Clock
 	Logger      *slog.Logger
 	// Send transmits message without blocking and without calling the Replica.
@@ -40,10 +41,15 @@ type ReplicaOptions struct {
 type Replica struct {
 	options     ReplicaOptions
 	incarnation uint64
+	startedAt   clock.Instant
 	tickCount   int
 
 	// identity is always durable. Its RaftID is 0 exactly while joining.
 	identity Identity
+	// writeID is that of the latest write to disk.
+	writeID uint64
+	// isDiskVerified is true if the marker matched the disk at start-up.
+	isDiskVerified bool
 	// raftID is identity.RaftID, or while joining a new ID that is not yet durable.
 	raftID uint64
 	// raft is nil exactly while polling.
@@ -98,8 +104,12 @@ func NewReplica(options ReplicaOptions) (*Replica, error) {
 		earliestPollTime: now.Add(options.Config.getPollDelay()),
 		peerIncarnations: map[core.NodeName]uint64{},
 		leaderSeenAt:     now,
+		startedAt:        now,
 		identity:         state.Identity,
 		reports:          map[core.NodeName]*consensusv1.Report{},
+	}
+	if err := r.verifyDisk(state.WriteID); err != nil {
+		return nil, err
 	}
 	if state.Snapshot != nil {
 		if err := r.loadState(state); err != nil {

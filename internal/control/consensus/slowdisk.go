@@ -20,7 +20,7 @@ type slowSaves struct {
 // saveUpdate makes update durable, and records whether that was slow.
 func (r *Replica) saveUpdate(update Update) error {
 	startedAt := r.readClock()
-	if err := r.options.Storage.Save(update); err != nil {
+	if err := r.saveWithMarker(update); err != nil {
 		return err
 	}
 	now := r.readClock()

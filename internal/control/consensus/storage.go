@@ -17,7 +17,9 @@ type Identity struct {
 
 // DurableState is everything that a member keeps on disk.
 type DurableState struct {
-	Identity  Identity
+	Identity Identity
+	// WriteID is that of the latest Update.
+	WriteID   uint64
 	HardState *raftpb.HardState
 	// Snapshot is nil only if the member has never held a log.
 	Snapshot *raftpb.Snapshot
@@ -28,6 +30,8 @@ type DurableState struct {
 // Update is one atomic change of a DurableState.
 type Update struct {
 	Identity Identity
+	// WriteID distinguishes the resulting state from every other, unless it is 0.
+	WriteID uint64
 	// HardState replaces the stored one unless it is nil.
 	HardState *raftpb.HardState
 	// Snapshot, unless nil, replaces the stored one and the entries that it covers.
@@ -56,7 +60,7 @@ func (s *MemoryStorage) Load() (DurableState, error) { return s.state, nil }
 
 // Save implements Storage.
 func (s *MemoryStorage) Save(update Update) error {
-	s.state.Identity = update.Identity
+	s.state.Identity, s.state.WriteID = update.Identity, update.WriteID
 	if update.HardState != nil {
 		s.state.HardState = update.HardState
 	}

@@ -15,12 +15,15 @@ const (
 	batchRate = 0.1
 	// watchRate is the probability that a router watches a given control node at a change.
 	watchRate = 0.4
+	// rebootRate is the probability that a machine restarts with its process.
+	rebootRate = 0.3
 )
 
 // controlNode stands in for package control and consensus.Group.
 type controlNode struct {
 	*machine
-	disk *disk
+	disk    *disk
+	markers consensus.MemoryMarkerStore
 	// catchUpIndex is nonzero from a loss of the node's data or membership until
 	// the node is ready and has applied this index.
 	catchUpIndex uint64
@@ -43,10 +46,13 @@ func (c *controlNode) start() {
 	c.application = &checkedApplication{node: c, Coordinator: leader.New(leader.Options{
 		Name: c.Name, Config: w.parameters.coordinator, Clock: c, Logger: logger, OnChange: func() { c.isChanged = true },
 	})}
+	if w.drawBoolean(rebootRate) {
+		c.markers = consensus.MemoryMarkerStore{}
+	}
 	var err error
 	c.replica, err = consensus.NewReplica(consensus.ReplicaOptions{
 		Name: c.Name, Seeds: w.listControlMembers(), Config: w.parameters.raft, Application: c.application,
-		Storage: c.disk, Clock: c, Logger: logger, Send: c.sendToPeer, GenerateRandom: w.random.Uint64,
+		Storage: c.disk, Markers: &c.markers, Clock: c, Logger: logger, Send: c.sendToPeer, GenerateRandom: w.random.Uint64,
 	})
 	c.setTimer(w.drawUniform(0, consensus.TickInterval), c.handleTick)
 	c.finishInput(err)

@@ -118,6 +118,7 @@ func (f fault) loseQuorumExcept(survivors []*controlNode, witnessSite *site) boo
 		} else {
 			control.crashFor(0)
 		}
+		control.markers = consensus.MemoryMarkerStore{}
 		if f.drawBoolean(erasureRate) {
 			control.disk.eraseContent()
 		}

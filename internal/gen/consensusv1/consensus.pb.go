@@ -718,6 +718,8 @@ type DatabaseHeader struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	RaftId        uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	// A random number that each write replaces, or 0.
+	WriteId       uint64 `protobuf:"fixed64,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +771,13 @@ func (x *DatabaseHeader) GetGeneration() uint64 {
 func (x *DatabaseHeader) GetRaftId() uint64 {
 	if x != nil {
 		return x.RaftId
+	}
+	return 0
+}
+
+func (x *DatabaseHeader) GetWriteId() uint64 {
+	if x != nil {
+		return x.WriteId
 	}
 	return 0
 }
@@ -840,13 +849,14 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x04raft\x18\x03 \x01(\fH\x00R\x04raft\x120\n" +
 	"\x04poll\x18\x04 \x01(\v2\x1a.gulmora.consensus.v1.PollH\x00R\x04poll\x126\n" +
 	"\x06report\x18\x05 \x01(\v2\x1c.gulmora.consensus.v1.ReportH\x00R\x06reportB\t\n" +
-	"\apayload\"p\n" +
+	"\apayload\"\x8b\x01\n" +
 	"\x0eDatabaseHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x17\n" +
-	"\araft_id\x18\x03 \x01(\x04R\x06raftIdB5Z3github.com/gulmora/gulmora/internal/gen/consensusv1b\x06proto3"
+	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12\x19\n" +
+	"\bwrite_id\x18\x04 \x01(\x06R\awriteIdB5Z3github.com/gulmora/gulmora/internal/gen/consensusv1b\x06proto3"
 
 var (
 	file_gulmora_consensus_v1_consensus_proto_rawDescOnce sync.Once

@@ -3,6 +3,7 @@ package processtest
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -115,5 +116,26 @@ func TestRestoreNeverRepeatsLostEpoch(t *testing.T) {
 		fleet.requireHigherEpoch()
 		fleet.waitForVoters(5)
 		fleet.rollOutNewVersion()
+	})
+}
+
+func TestRunningMajorityRecoversWithoutOperator(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("the write marker needs a tmpfs")
+	}
+	runFleetOfSize(t, 2, 3, func(fleet *testFleet) {
+		fleet.waitForVoters(3)
+		fleet.restartNodes(crash, fleet.controls[0])
+		fleet.injectFault(crash, fleet.controls[1])
+		fleet.rollOutNewVersion()
+		fleet.injectFault(fault.Spec{Kind: fault.SnapshotDisk}, fleet.controls[2])
+		fleet.restartNodes(fault.Spec{Kind: fault.Shutdown}, fleet.controls[2])
+		fleet.rollOutNewVersion()
+
+		fleet.restartNodes(restoredDisk, fleet.controls[2])
+		fleet.waitForStatuses(func(statuses []consensus.NodeStatus) bool {
+			return statuses[2].Phase == consensus.PhasePolling && strings.Contains(statuses[2].Reason, "[control2] did not answer")
+		})
 	})
 }

@@ -473,6 +473,26 @@
     - file: control/consensus/replica.go
       old: "r.hasLostEntries(message)"
       new: "false"
+- name: marker-not-compared
+  rule: A disk is verified only if it has the write that the marker names.
+  edits:
+    - file: control/consensus/marker.go
+      old: "slices.Contains(marker[:], writeID)"
+      new: "!slices.Contains(marker[:], 0)"
+- name: marker-during-poll
+  rule: A member whose disk is not verified has no marker while it polls.
+  unit_test: {package: control/consensus, name: TestMarkerNeverVerifiesRestoredDisk}
+  edits:
+    - file: control/consensus/marker.go
+      old: "r.raft != nil && "
+      new: ""
+- name: marker-below-floor
+  rule: A member whose disk is not verified has no marker until it has caught up.
+  unit_test: {package: control/consensus, name: TestRestoredDiskIsNotVerifiedUntilItHasCaughtUp}
+  edits:
+    - file: control/consensus/marker.go
+      old: " && r.hasReachedFloor()"
+      new: ""
 - name: no-wait-after-override
   rule: After an override, nothing is granted for one TTL.
   edits:
