@@ -71,15 +71,35 @@ func newRolloutStartCommand() *cobra.Command {
 		Short: "Stage a version on every site, then commit it as a new epoch",
 		Long: `Stage a version on every site, then commit it as a new epoch.
 
-The exit status is 0 once the epoch is active, and 1 if the rollout aborts.
+Clients move in waves if one step does not fit. With --bake, the control group
+compares the version with the current one, and rolls it back if it is worse.
+
+The exit status is 0 once the epoch is active for every client and the bake has
+passed, and 1 if the rollout aborts or rolls back.
 Interrupting the command leaves the rollout running. Running it again follows
 the same rollout and replaces its options.`,
-		Example:           "  gulmora rollout start v2\n  gulmora rollout start v2 --stage-only --bandwidth-limit 2Gbit",
+		Example:           "  gulmora rollout start v2\n  gulmora rollout start v2 --canary 1% --bake 2m\n  gulmora rollout start v2 --stage-only --bandwidth-limit 2Gbit",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeNames((*controlv1.Status).GetVersions),
 	}
+	var canary units.Share
+	command.Flags().Var(&canary, "canary", "move only this share of the clients, such as 1%, until the bake has passed (default the control nodes' canary)")
+	bakeTime := command.Flags().Duration("bake", 0, "compare the versions for this long; 0 skips it (default the control nodes' bake, or 2m with a canary)")
 	flags.bind(command, func(ctx context.Context, client *client.Client, arguments []string) (*controlv1.Rollout, error) {
-		return client.StartRollout(ctx, core.VersionName(arguments[0]), flags.buildOptions())
+		if *bakeTime < 0 {
+			return nil, cliutil.NewUsageError("--bake is %v, expected 0 or a positive duration", *bakeTime)
+		}
+		if flags.urgent && (canary > 0 || *bakeTime > 0) {
+			return nil, cliutil.NewUsageError("--urgent moves every client at once, so it excludes --canary and --bake")
+		}
+		options := flags.buildOptions()
+		if command.Flags().Changed("canary") {
+			options.CanaryShare = new(float64(canary))
+		}
+		if command.Flags().Changed("bake") {
+			options.Bake = durationpb.New(*bakeTime)
+		}
+		return client.StartRollout(ctx, core.VersionName(arguments[0]), options)
 	})
 	flags.bindStagingLimits(command)
 	command.Flags().BoolVar(&flags.stageOnly, "stage-only", false, "stage the version, and commit only after gulmora rollout promote")
@@ -161,6 +181,6 @@ func newRolloutStatusCommand() *cobra.Command {
 			return printRolloutOutcome(command, rollout)
 		}),
 	}
-	command.Flags().BoolVarP(&watch, "watch", "w", false, "follow the rollout until it ends, and exit with status 1 if it aborts")
+	command.Flags().BoolVarP(&watch, "watch", "w", false, "follow the rollout until it ends, and exit with status 1 if it aborts or rolls back")
 	return command
 }

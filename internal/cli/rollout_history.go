@@ -8,16 +8,20 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/gulmora/gulmora/internal/bake"
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
+// minPrintedPValue replaces a bound that has underflowed to 0.
+const minPrintedPValue = 1e-99
+
 func newRolloutHistoryCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "history",
-		Short:   "Show who did what and when, and each site's verified share at each commit",
+		Short:   "Show who did what and when, each bake's evidence, and each site's verified share",
 		Example: "  gulmora rollout history",
 		Args:    cobra.NoArgs,
 		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
@@ -29,25 +33,57 @@ func newRolloutHistoryCommand() *cobra.Command {
 				if len(rollouts) == 0 {
 					fmt.Fprintln(output, describeRollout(nil))
 				}
-				for _, rollout := range rollouts {
-					printHistoryEntry(output, rollout)
-				}
+				printHistory(output, rollouts)
 				return nil
 			})
 		}),
 	}
 }
 
-func printHistoryEntry(output io.Writer, rollout *controlv1.Rollout) {
+func printHistory(output io.Writer, rollouts []*controlv1.Rollout) {
+	var currentEpoch uint64
+	for _, rollout := range rollouts {
+		currentEpoch = max(currentEpoch, rollout.Epoch)
+	}
+	for _, rollout := range rollouts {
+		switch {
+		case rollout.Epoch != 0 && rollout.Epoch == currentEpoch:
+			fmt.Fprintln(output, describeRollout(rollout), "(current)")
+		case rollout.State == controlv1.RolloutState_ROLLOUT_STATE_ACTIVE:
+			fmt.Fprintf(output, "The %s to %s was epoch %d, and is superseded.\n", controlapi.FormatEnum(rollout.Kind), rollout.Version, rollout.Epoch)
+		default:
+			fmt.Fprintln(output, describeRollout(rollout))
+		}
+		printHistoryDetails(output, rollout)
+		printBakeEvidence(output, rollout.BakeEvidence)
+	}
+}
+
+// printBakeEvidence omits the outcomes that neither version had.
+func printBakeEvidence(output io.Writer, evidence *controlv1.BakeEvidence) {
+	if evidence != nil && bake.IsInconclusive(evidence) {
+		fmt.Fprintf(output, "  %-10s too few clients were sampled for a conclusive comparison\n", "evidence")
+	}
+	for _, comparison := range evidence.GetComparisons() {
+		if comparison.Regression {
+			fmt.Fprintf(output, "  %-10s %s; p <= %.1g\n", "regression", bake.DescribeComparison(comparison), max(comparison.PValue, minPrintedPValue))
+		} else if comparison.Share > 0 || comparison.BaselineShare > 0 || comparison.LimitMilliseconds > 0 {
+			fmt.Fprintf(output, "  %-10s %s\n", "evidence", bake.DescribeComparison(comparison))
+		}
+	}
+}
+
+func printHistoryDetails(output io.Writer, rollout *controlv1.Rollout) {
 	printAction := func(label string, action *controlv1.Action) {
 		if action != nil {
 			fmt.Fprintf(output, "  %-10s %s by %s\n", label, action.Time.AsTime().Format(time.RFC3339), action.Actor)
 		}
 	}
-	fmt.Fprintln(output, describeRollout(rollout))
 	printAction("started", rollout.Started)
 	printAction("promoted", rollout.Promoted)
 	printAction("committed", rollout.Committed)
+	printAction("baking", rollout.BakeStarted)
+	printAction("baked", rollout.BakePassed)
 	if rollout.State == controlv1.RolloutState_ROLLOUT_STATE_ABORTED {
 		printAction("aborted", rollout.Ended)
 	} else {

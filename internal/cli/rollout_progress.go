@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,31 +18,51 @@ import (
 
 // followRollout shows each site's progress until the rollout is active, aborted or staged.
 func followRollout(command *cobra.Command, client *client.Client, rollout *controlv1.Rollout) (*controlv1.Rollout, error) {
-	display := progress.New(command.ErrOrStderr())
-	defer display.Close()
-	var lastNotice string
-	ended, err := client.WaitForRollout(command.Context(), rollout.Id, func(status *controlv1.Status) {
-		state := status.Rollout.GetState()
-		if state == controlv1.RolloutState_ROLLOUT_STATE_ABORTED {
-			// The sites' figures now refer to the current version.
-			return
-		}
-		for _, site := range status.Sites {
-			if site.WorkerCount > 0 {
-				// A bar is the mean over the site's workers, so its total is one copy.
-				display.UpdateWithNote(site.Name, site.StagedBytes/site.WorkerCount, site.TotalBytes/site.WorkerCount, describeSiteProgress(site))
-			}
-		}
-		isNotable := state == controlv1.RolloutState_ROLLOUT_STATE_STALLED || state == controlv1.RolloutState_ROLLOUT_STATE_COMMITTED
-		if notice := describeRollout(status.Rollout); isNotable && notice != lastNotice {
-			display.Printf("%s", notice)
-			lastNotice = notice
-		}
-	})
+	follower := rolloutFollower{display: progress.New(command.ErrOrStderr()), printedAt: time.Now()}
+	defer follower.display.Close()
+	ended, err := client.WaitForRollout(command.Context(), rollout.Id, follower.showStatus)
 	if err != nil {
 		return nil, fmt.Errorf("stopped following the rollout of %s, which continues (see `gulmora rollout status --watch`): %w", rollout.Version, err)
 	}
 	return ended, nil
+}
+
+// progressLineInterval is the period of the summary line while the rollout's step stays the same.
+const progressLineInterval = 10 * time.Second
+
+// rolloutFollower prints successive statuses of one rollout.
+type rolloutFollower struct {
+	display   *progress.Display
+	printedAt time.Time
+	printed   *controlv1.Rollout
+}
+
+func (f *rolloutFollower) showStatus(status *controlv1.Status) {
+	rollout := status.GetRollout()
+	// After the commit or an abort, the sites' figures can refer to another version.
+	if f.printed.GetEpoch() == 0 && rollout.GetState() != controlv1.RolloutState_ROLLOUT_STATE_ABORTED {
+		for _, site := range status.Sites {
+			if site.WorkerCount > 0 {
+				// A bar is the mean over the site's workers, so its total is one copy.
+				f.display.UpdateWithNote(site.Name, site.StagedBytes/site.WorkerCount, site.TotalBytes/site.WorkerCount, describeSiteProgress(site))
+			}
+		}
+	}
+	hasNewState := rollout.GetState() != f.printed.GetState() || !slices.Equal(rollout.GetBlockingSites(), f.printed.GetBlockingSites())
+	hasNewStep := rollout.GetWaveCount() != f.printed.GetWaveCount() || isBaking(rollout) != isBaking(f.printed)
+	isStaging := rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_STAGING
+	isDue := hasNewState && !isStaging || hasNewStep || time.Since(f.printedAt) >= progressLineInterval
+	if !isDue || rollout.GetEnded() != nil {
+		return
+	}
+	isBlockedAnew := rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_STALLED && rollout.GetReason() != f.printed.GetReason()
+	if hasNewState && !isStaging || isBlockedAnew {
+		f.display.Printf("%s", describeRollout(rollout))
+	}
+	if summary := describeProgress(rollout); summary != "" {
+		f.display.Printf("%s", summary)
+	}
+	f.printedAt, f.printed = time.Now(), rollout
 }
 
 func describeSiteProgress(site *controlv1.SiteStatus) string {
@@ -50,29 +72,11 @@ func describeSiteProgress(site *controlv1.SiteStatus) string {
 	return fmt.Sprintf("%s on the wire, %s verified", units.Bytes(site.WireBytes), formatShare(site.VerifiedSlots, site.RegisteredSlots))
 }
 
-func describeRollout(rollout *controlv1.Rollout) string {
-	if rollout == nil {
-		return "No rollout has started. Run `gulmora model push`, then `gulmora rollout start`."
-	}
-	description := fmt.Sprintf("The %s to %s is ", controlapi.FormatEnum(rollout.Kind), rollout.Version)
-	if rollout.Staged {
-		return description + "staged. Run `gulmora rollout promote` to commit it."
-	}
-	description += controlapi.FormatEnum(rollout.State)
-	if rollout.Epoch > 0 {
-		description += fmt.Sprintf(" as epoch %d", rollout.Epoch)
-	}
-	if rollout.Reason != "" {
-		return description + ": " + rollout.Reason
-	}
-	return description + "."
-}
-
 func printRollout(command *cobra.Command, rollout *controlv1.Rollout) error {
 	return printMessage(command, controlapi.ToJSONValue(rollout), "%s", describeRollout(rollout))
 }
 
-// printRolloutOutcome is printRollout for commands that fail if the rollout aborted.
+// printRolloutOutcome is printRollout for commands that fail if the rollout aborted or rolled back.
 func printRolloutOutcome(command *cobra.Command, rollout *controlv1.Rollout) error {
 	if rollout.State != controlv1.RolloutState_ROLLOUT_STATE_ABORTED {
 		return printRollout(command, rollout)

@@ -40,7 +40,11 @@ func newStatusCommand() *cobra.Command {
 }
 
 func printRolloutAndSites(output io.Writer, status *controlv1.Status) error {
-	fmt.Fprintf(output, "%s\n\n", describeRollout(status.Rollout))
+	fmt.Fprintln(output, describeRollout(status.Rollout))
+	if summary := describeProgress(status.Rollout); summary != "" {
+		fmt.Fprintln(output, summary)
+	}
+	fmt.Fprintln(output)
 	var rows [][]string
 	for _, site := range status.Sites {
 		rows = append(rows, []string{

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+func describeRollout(rollout *controlv1.Rollout) string {
+	if rollout == nil {
+		return "No rollout has started. Run `gulmora model push`, then `gulmora rollout start`."
+	}
+	description := fmt.Sprintf("The %s to %s ", controlapi.FormatEnum(rollout.Kind), rollout.Version)
+	switch {
+	case rollout.Staged:
+		return description + "is staged. Run `gulmora rollout promote` to commit it."
+	case isRolledBack(rollout):
+		description += fmt.Sprintf("(epoch %d) was rolled back", rollout.Epoch)
+	case rollout.Epoch > 0:
+		description += fmt.Sprintf("is %s as epoch %d", controlapi.FormatEnum(rollout.State), rollout.Epoch)
+	default:
+		description += "is " + controlapi.FormatEnum(rollout.State)
+	}
+	if rollout.Reason != "" {
+		return description + ": " + rollout.Reason
+	}
+	return description + "."
+}
+
+func isRolledBack(rollout *controlv1.Rollout) bool {
+	return rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_ABORTED && rollout.GetEpoch() != 0
+}
+
+func isBaking(rollout *controlv1.Rollout) bool {
+	return rollout.GetBakeStarted() != nil && rollout.GetBakePassed() == nil
+}
+
+// describeProgress returns one line on an unfinished rollout, or "".
+func describeProgress(rollout *controlv1.Rollout) string {
+	if staging := rollout.GetStaging(); staging != nil {
+		text := fmt.Sprintf("%s staged; the slowest site is %s, at %s", formatFraction(staging.StagedShare), staging.SlowestSite, formatFraction(staging.SlowestSiteShare))
+		if staging.TimeLeft != nil {
+			text += fmt.Sprintf("; about %v of transfer left", staging.TimeLeft.AsDuration())
+		}
+		return text + "."
+	}
+	waves := rollout.GetProgress()
+	if waves == nil || rollout.Staged {
+		return ""
+	}
+	text := "Before wave 1"
+	if rollout.WaveCount > 0 {
+		text = fmt.Sprintf("Wave %d", rollout.WaveCount)
+	}
+	if waves.EstimatedWaveCount > max(rollout.WaveCount, 1) {
+		text += fmt.Sprintf(" of about %d", waves.EstimatedWaveCount)
+	}
+	text += fmt.Sprintf(": %s of the traffic has moved", formatFraction(waves.MovedShare))
+	if isBaking(rollout) {
+		text += "; baking"
+	}
+	if waves.GetTimeLeft().AsDuration() > 0 {
+		text += fmt.Sprintf("; about %v left", waves.TimeLeft.AsDuration())
+	}
+	return text + "."
+}
+
+// formatFraction rounds down, so that only a whole is 100%.
+func formatFraction(fraction float64) string {
+	return units.Share(math.Floor(fraction*1000+1e-6) / 1000).String()
+}

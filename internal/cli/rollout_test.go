@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+func parseRollout(t *testing.T, text string) *controlv1.Rollout {
+	rollout := &controlv1.Rollout{}
+	require.NoError(t, prototext.Unmarshal([]byte(text), rollout))
+	return rollout
+}
+
+func TestProgressNamesTheStepAndTheTimeLeft(t *testing.T) {
+	for _, testCase := range [][2]string{
+		{
+			`staging {staged_share: 0.92 slowest_site: "tokyo" slowest_site_share: 0.5219 time_left {seconds: 75}}`,
+			"92% staged; the slowest site is tokyo, at 52.1%; about 1m15s of transfer left.",
+		},
+		{
+			`wave_count: 1 bake_started {} progress {moved_share: 0.008 estimated_wave_count: 4 time_left {seconds: 200}}`,
+			"Wave 1 of about 4: 0.8% of the traffic has moved; baking; about 3m20s left.",
+		},
+		{`wave_count: 3 progress {moved_share: 0.9999}`, "Wave 3: 99.9% of the traffic has moved."},
+		{`wave_count: 3 state: ROLLOUT_STATE_ACTIVE`, ""},
+	} {
+		require.Equal(t, testCase[1], describeProgress(parseRollout(t, testCase[0])))
+	}
+}
+
+func TestHistoryMarksTheCurrentEpochAndShowsTheEvidence(t *testing.T) {
+	var output strings.Builder
+	printHistory(&output, []*controlv1.Rollout{
+		parseRollout(t, `kind: ROLLOUT_KIND_ROLLOUT state: ROLLOUT_STATE_ACTIVE version: "v1" epoch: 1 ended {actor: "control1" time {}}`),
+		parseRollout(t, `kind: ROLLOUT_KIND_ROLLOUT state: ROLLOUT_STATE_ABORTED version: "v2" epoch: 2 reason: "it failed" bake_evidence {
+			comparisons {signal: BAKE_SIGNAL_ERRORS sample_count: 9 baseline_sample_count: 500}
+			comparisons {signal: BAKE_SIGNAL_CRASHES sample_count: 9 share: 1 baseline_sample_count: 500 p_value: 3e-14 regression: true}}`),
+		parseRollout(t, `kind: ROLLOUT_KIND_ROLLBACK state: ROLLOUT_STATE_ACTIVE version: "v1" epoch: 3`),
+		parseRollout(t, `kind: ROLLOUT_KIND_ROLLOUT state: ROLLOUT_STATE_ABORTED version: "v3" reason: "wrong checkpoint"`),
+	})
+	require.Equal(t, `The rollout to v1 was epoch 1, and is superseded.
+  activated  1970-01-01T00:00:00Z by control1
+The rollout to v2 (epoch 2) was rolled back: it failed
+  regression engine crashes for 100.0% of 9 sampled clients, against 0.0% of 500 at the previous version; p <= 3e-14
+The rollback to v1 is active as epoch 3. (current)
+The rollout to v3 is aborted: wrong checkpoint
+`, output.String())
+}
