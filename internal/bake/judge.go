@@ -3,6 +3,7 @@ package bake
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/clock"
@@ -16,6 +17,8 @@ const (
 	latencyConfirmationTime = 10 * time.Second
 	// minReviewTime lets every router report to a new leader before a bake passes.
 	minReviewTime = 3 * time.Second
+	// Three failing clients are significant, and the omitted site may have two more.
+	minConclusiveSampleCount = 5
 )
 
 // Judge turns successive evidence of one epoch into a verdict.
@@ -65,6 +68,13 @@ func (j *Judge) ReviewEvidence(evidence *controlv1.BakeEvidence, now clock.Insta
 	}
 	verdict.MayPass = len(j.regressedSince) == 0 && now.Sub(j.startedAt) >= minReviewTime
 	return verdict
+}
+
+// IsInconclusive reports whether evidence has too few samples to expose even a version that always fails.
+func IsInconclusive(evidence *controlv1.BakeEvidence) bool {
+	return !slices.ContainsFunc(evidence.GetComparisons(), func(comparison *controlv1.SignalComparison) bool {
+		return comparison.GetSampleCount() >= minConclusiveSampleCount
+	})
 }
 
 var signalDescriptions = map[controlv1.BakeSignal]string{

@@ -130,12 +130,7 @@ func (a assessment) estimateProgress() *controlv1.WaveProgress {
 	if plan.Obstacle != planner.ObstacleNone || a.rollout.GetEpoch() == 0 && !a.gate.Passes() {
 		return progress
 	}
-	timeLeft := plan.TimeLeft
-	if bake := a.rollout.GetOptions().GetBake().AsDuration(); a.rollout.GetBakeStarted() == nil {
-		timeLeft += bake
-	} else if a.state.IsBakePending() {
-		timeLeft += max(bake-a.options.Clock.Now().Wall.Sub(a.rollout.GetBakeStarted().GetTime().AsTime()), 0)
-	}
+	timeLeft := plan.TimeLeft + a.estimateBakeTime()
 	progress.EstimatedWaveCount, progress.TimeLeft = a.rollout.GetWaveCount()+uint32(plan.RoundCount), durationpb.New(timeLeft.Round(time.Second))
 	return progress
 }

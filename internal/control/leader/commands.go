@@ -49,7 +49,11 @@ func (c *Coordinator) applyRolloutDefaults(command *controlv1.Command) (*control
 	command = proto.CloneOf(command)
 	options := cmp.Or(command.GetStartRollout().GetOptions(), &controlv1.RolloutOptions{})
 	options.CanaryShare = cmp.Or(options.CanaryShare, new(float64(c.config.Canary)))
-	options.Bake = cmp.Or(options.Bake, durationpb.New(c.config.Bake))
+	bakeTime := c.config.Bake
+	if options.GetCanaryShare() > 0 {
+		bakeTime = cmp.Or(bakeTime, defaultCanaryBakeTime)
+	}
+	options.Bake = cmp.Or(options.Bake, durationpb.New(bakeTime))
 	command.GetStartRollout().Options = options
 	if options.GetCanaryShare() == 0 && options.GetBake().AsDuration() == 0 {
 		return command, nil

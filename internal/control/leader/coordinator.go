@@ -57,6 +57,8 @@ type Coordinator struct {
 	fenceAppendedAt clock.Instant
 	// rolloutAppendedAt is for the latest command that started or promoted the staging rollout.
 	rolloutAppendedAt clock.Instant
+	// activationAppendedAt is for the latest end of a wave or of a recovery, from which a bake counts.
+	activationAppendedAt clock.Instant
 }
 
 type holderKey struct {
@@ -138,6 +140,8 @@ func (c *Coordinator) recordAppendTime(committed consensus.Entry, entry *control
 		delete(c.grantAppendedAt, holderKey{operation.ExpireLease.GetRouter(), operation.ExpireLease.GetIncarnation()})
 	case *controlv1.Entry_Commit:
 		c.fenceAppendedAt = committed.AppendedAt
+	case *controlv1.Entry_Activate, *controlv1.Entry_FinishRecovery:
+		c.activationAppendedAt = committed.AppendedAt
 	}
 }
 
@@ -174,7 +178,7 @@ func (c *Coordinator) RestoreSnapshot(snapshot consensus.Entry) error {
 		c.grantAppendedAt[getHolderKey(holder)] = snapshot.AppendedAt
 	}
 	c.recordGrantTTL(snapshot.AppendedAt, state.GetLongestTTL())
-	c.fenceAppendedAt, c.rolloutAppendedAt = snapshot.AppendedAt, snapshot.AppendedAt
+	c.fenceAppendedAt, c.rolloutAppendedAt, c.activationAppendedAt = snapshot.AppendedAt, snapshot.AppendedAt, snapshot.AppendedAt
 	c.options.OnChange()
 	return nil
 }

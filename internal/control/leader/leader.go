@@ -42,6 +42,8 @@ type leader struct {
 	// It is zero for an attempt of an earlier leader, which is canceled at once.
 	releaseDeadline clock.Instant
 	progress        *rolloutProgress
+	// bakeReview is nil unless a rollout is baking.
+	bakeReview *bakeReview
 
 	// reportCount increases whenever a view in routers changes.
 	reportCount uint64
@@ -106,6 +108,7 @@ func (l *leader) advance(log consensus.Log) {
 	}
 	s.proposeExpiries()
 	s.advanceCutover()
+	s.advanceBake()
 	s.advanceRollout()
 }
 

@@ -28,6 +28,8 @@ type siteProgress struct {
 	// advancedAt is when a worker last advanced, or the site last did not block the gate.
 	advancedAt clock.Instant
 	readySlots int64
+	// stagedShares holds the samples of the last stagingRateWindow, oldest first.
+	stagedShares []stagedShare
 }
 
 type workerProgress struct {
@@ -76,7 +78,9 @@ func (a assessment) recordStaging() {
 		a.progress.feasibleAt = a.now
 	}
 	for _, site := range a.gate.Sites {
-		for _, worker := range a.listSiteWorkers(site.Site, a.now) {
+		workers := a.listSiteWorkers(site.Site, a.now)
+		a.getSiteProgress(site.Name).recordStagedShare(stagedShare{a.now, a.computeStagedShare(workers)})
+		for _, worker := range workers {
 			before := a.progress.workers[worker.member.GetName()]
 			after := workerProgress{max(before.state, worker.newest.GetState()), max(before.stagedBytes, worker.newest.GetStagedBytes())}
 			if after != before {

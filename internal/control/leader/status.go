@@ -79,7 +79,10 @@ func (c *Coordinator) GetHistory() ([]*controlv1.Rollout, error) {
 
 func (l *leader) copyRollout(rollout *controlv1.Rollout, now clock.Instant) *controlv1.Rollout {
 	if rollout != nil && rollout == l.state.GetIncomingRollout() {
-		return l.assessRollout(now).describeRollout()
+		a := l.assessRollout(now)
+		described := a.describeRollout()
+		described.Staging, described.BakeEvidence = a.estimateStaging(), a.getBakeEvidence()
+		return described
 	}
 	copied := proto.CloneOf(rollout)
 	if copied.GetState() == controlv1.RolloutState_ROLLOUT_STATE_COMMITTED {

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -31,6 +32,9 @@ func (s *State) awaitsVerdict(rollout *controlv1.Rollout) bool {
 }
 
 func (t transition) startBake(rollout *controlv1.Rollout) {
+	if rollout.GetRepeatsBake() && !controlapi.AreCohortsSplit(t.desired) {
+		rollout.BakeStarted, rollout.BakePassed, rollout.RepeatsBake = nil, nil, false
+	}
 	if t.hasBake(rollout) && rollout.GetBakeStarted() == nil {
 		rollout.BakeStarted = t.action
 	}
@@ -45,6 +49,7 @@ func (t transition) endBake(verdict *controlv1.EndBake) (rollback *controlv1.Rol
 	rollout.BakeEvidence = verdict.GetEvidence()
 	if verdict.GetPassed() {
 		rollout.BakePassed, rollout.Reason = t.action, ""
+		rollout.RepeatsBake = verdict.GetInconclusive() && controlapi.AreCohortsSplit(t.desired)
 		t.finishRollout(rollout)
 		t.stampDesiredState()
 		return nil, nil

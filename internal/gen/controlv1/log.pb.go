@@ -795,11 +795,13 @@ func (x *AssignWorkers) GetChanges() map[string]string {
 
 // EndBake records the verdict on a committed rollout. A failure stages a rollback.
 type EndBake struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RolloutId     uint64                 `protobuf:"varint,1,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
-	Passed        bool                   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Evidence      *BakeEvidence          `protobuf:"bytes,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RolloutId uint64                 `protobuf:"varint,1,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
+	Passed    bool                   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	Reason    string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Evidence  *BakeEvidence          `protobuf:"bytes,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// Sets Rollout.repeats_bake.
+	Inconclusive  bool `protobuf:"varint,5,opt,name=inconclusive,proto3" json:"inconclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +862,13 @@ func (x *EndBake) GetEvidence() *BakeEvidence {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *EndBake) GetInconclusive() bool {
+	if x != nil {
+		return x.Inconclusive
+	}
+	return false
 }
 
 // CompleteJoin clears Member.joining.
@@ -1478,13 +1487,14 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\achanges\x18\x02 \x03(\v2..gulmora.control.v1.AssignWorkers.ChangesEntryR\achanges\x1a:\n" +
 	"\fChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xba\x01\n" +
 	"\aEndBake\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12<\n" +
-	"\bevidence\x18\x04 \x01(\v2 .gulmora.control.v1.BakeEvidenceR\bevidence\"(\n" +
+	"\bevidence\x18\x04 \x01(\v2 .gulmora.control.v1.BakeEvidenceR\bevidence\x12\"\n" +
+	"\finconclusive\x18\x05 \x01(\bR\finconclusive\"(\n" +
 	"\fCompleteJoin\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\tR\aworkers\"B\n" +
 	"\aPreload\x12\x1d\n" +

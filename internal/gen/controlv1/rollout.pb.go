@@ -167,9 +167,14 @@ type Rollout struct {
 	// The leader's estimates for an unfinished rollout. They are not logged.
 	Progress *WaveProgress `protobuf:"bytes,17,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The activation of the first wave, if the rollout has a bake.
-	BakeStarted   *Action       `protobuf:"bytes,18,opt,name=bake_started,json=bakeStarted,proto3" json:"bake_started,omitempty"`
-	BakePassed    *Action       `protobuf:"bytes,19,opt,name=bake_passed,json=bakePassed,proto3" json:"bake_passed,omitempty"`
-	BakeEvidence  *BakeEvidence `protobuf:"bytes,30,opt,name=bake_evidence,json=bakeEvidence,proto3" json:"bake_evidence,omitempty"`
+	BakeStarted *Action `protobuf:"bytes,18,opt,name=bake_started,json=bakeStarted,proto3" json:"bake_started,omitempty"`
+	BakePassed  *Action `protobuf:"bytes,19,opt,name=bake_passed,json=bakePassed,proto3" json:"bake_passed,omitempty"`
+	// The evidence of the verdict, or the leader's latest while there is none.
+	BakeEvidence *BakeEvidence `protobuf:"bytes,30,opt,name=bake_evidence,json=bakeEvidence,proto3" json:"bake_evidence,omitempty"`
+	// The canary had too few clients for a verdict, so the bake runs again after the last wave.
+	RepeatsBake bool `protobuf:"varint,31,opt,name=repeats_bake,json=repeatsBake,proto3" json:"repeats_bake,omitempty"`
+	// Present while a live site has not passed the gate. It is not logged.
+	Staging       *StagingProgress `protobuf:"bytes,32,opt,name=staging,proto3" json:"staging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +349,91 @@ func (x *Rollout) GetBakeEvidence() *BakeEvidence {
 	return nil
 }
 
+func (x *Rollout) GetRepeatsBake() bool {
+	if x != nil {
+		return x.RepeatsBake
+	}
+	return false
+}
+
+func (x *Rollout) GetStaging() *StagingProgress {
+	if x != nil {
+		return x.Staging
+	}
+	return nil
+}
+
+// StagingProgress describes the transfer to the running workers of live sites. Shares are from 0 to 1.
+type StagingProgress struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StagedShare float64                `protobuf:"fixed64,1,opt,name=staged_share,json=stagedShare,proto3" json:"staged_share,omitempty"`
+	// Of the sites that block the gate, the one with the lowest share.
+	SlowestSite      string  `protobuf:"bytes,2,opt,name=slowest_site,json=slowestSite,proto3" json:"slowest_site,omitempty"`
+	SlowestSiteShare float64 `protobuf:"fixed64,3,opt,name=slowest_site_share,json=slowestSiteShare,proto3" json:"slowest_site_share,omitempty"`
+	// Until those sites have the version at their recent rates. Absent if one of them makes no progress.
+	TimeLeft      *durationpb.Duration `protobuf:"bytes,4,opt,name=time_left,json=timeLeft,proto3" json:"time_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagingProgress) Reset() {
+	*x = StagingProgress{}
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagingProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagingProgress) ProtoMessage() {}
+
+func (x *StagingProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagingProgress.ProtoReflect.Descriptor instead.
+func (*StagingProgress) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StagingProgress) GetStagedShare() float64 {
+	if x != nil {
+		return x.StagedShare
+	}
+	return 0
+}
+
+func (x *StagingProgress) GetSlowestSite() string {
+	if x != nil {
+		return x.SlowestSite
+	}
+	return ""
+}
+
+func (x *StagingProgress) GetSlowestSiteShare() float64 {
+	if x != nil {
+		return x.SlowestSiteShare
+	}
+	return 0
+}
+
+func (x *StagingProgress) GetTimeLeft() *durationpb.Duration {
+	if x != nil {
+		return x.TimeLeft
+	}
+	return nil
+}
+
 // WaveProgress is computed from measured load and reload times.
 type WaveProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -359,7 +449,7 @@ type WaveProgress struct {
 
 func (x *WaveProgress) Reset() {
 	*x = WaveProgress{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +461,7 @@ func (x *WaveProgress) String() string {
 func (*WaveProgress) ProtoMessage() {}
 
 func (x *WaveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +474,7 @@ func (x *WaveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaveProgress.ProtoReflect.Descriptor instead.
 func (*WaveProgress) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{1}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WaveProgress) GetMovedShare() float64 {
@@ -430,7 +520,7 @@ type RolloutOptions struct {
 
 func (x *RolloutOptions) Reset() {
 	*x = RolloutOptions{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +532,7 @@ func (x *RolloutOptions) String() string {
 func (*RolloutOptions) ProtoMessage() {}
 
 func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +545,7 @@ func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutOptions.ProtoReflect.Descriptor instead.
 func (*RolloutOptions) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{2}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RolloutOptions) GetStageOnly() bool {
@@ -518,7 +608,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +620,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +633,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Action) GetActor() string {
@@ -572,7 +662,7 @@ type SiteShare struct {
 
 func (x *SiteShare) Reset() {
 	*x = SiteShare{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +674,7 @@ func (x *SiteShare) String() string {
 func (*SiteShare) ProtoMessage() {}
 
 func (x *SiteShare) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +687,7 @@ func (x *SiteShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteShare.ProtoReflect.Descriptor instead.
 func (*SiteShare) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SiteShare) GetSite() string {
@@ -625,7 +715,7 @@ var File_gulmora_control_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\xa3\a\n" +
+	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\x85\b\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.gulmora.control.v1.RolloutKindR\x04kind\x126\n" +
@@ -649,7 +739,14 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\fbake_started\x18\x12 \x01(\v2\x1a.gulmora.control.v1.ActionR\vbakeStarted\x12;\n" +
 	"\vbake_passed\x18\x13 \x01(\v2\x1a.gulmora.control.v1.ActionR\n" +
 	"bakePassed\x12E\n" +
-	"\rbake_evidence\x18\x1e \x01(\v2 .gulmora.control.v1.BakeEvidenceR\fbakeEvidence\"\x99\x01\n" +
+	"\rbake_evidence\x18\x1e \x01(\v2 .gulmora.control.v1.BakeEvidenceR\fbakeEvidence\x12!\n" +
+	"\frepeats_bake\x18\x1f \x01(\bR\vrepeatsBake\x12=\n" +
+	"\astaging\x18  \x01(\v2#.gulmora.control.v1.StagingProgressR\astaging\"\xbd\x01\n" +
+	"\x0fStagingProgress\x12!\n" +
+	"\fstaged_share\x18\x01 \x01(\x01R\vstagedShare\x12!\n" +
+	"\fslowest_site\x18\x02 \x01(\tR\vslowestSite\x12,\n" +
+	"\x12slowest_site_share\x18\x03 \x01(\x01R\x10slowestSiteShare\x126\n" +
+	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\x99\x01\n" +
 	"\fWaveProgress\x12\x1f\n" +
 	"\vmoved_share\x18\x01 \x01(\x01R\n" +
 	"movedShare\x120\n" +
@@ -698,41 +795,44 @@ func file_gulmora_control_v1_rollout_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_rollout_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_gulmora_control_v1_rollout_proto_goTypes = []any{
 	(RolloutKind)(0),              // 0: gulmora.control.v1.RolloutKind
 	(RolloutState)(0),             // 1: gulmora.control.v1.RolloutState
 	(*Rollout)(nil),               // 2: gulmora.control.v1.Rollout
-	(*WaveProgress)(nil),          // 3: gulmora.control.v1.WaveProgress
-	(*RolloutOptions)(nil),        // 4: gulmora.control.v1.RolloutOptions
-	(*Action)(nil),                // 5: gulmora.control.v1.Action
-	(*SiteShare)(nil),             // 6: gulmora.control.v1.SiteShare
-	(*BakeEvidence)(nil),          // 7: gulmora.control.v1.BakeEvidence
-	(*durationpb.Duration)(nil),   // 8: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(*StagingProgress)(nil),       // 3: gulmora.control.v1.StagingProgress
+	(*WaveProgress)(nil),          // 4: gulmora.control.v1.WaveProgress
+	(*RolloutOptions)(nil),        // 5: gulmora.control.v1.RolloutOptions
+	(*Action)(nil),                // 6: gulmora.control.v1.Action
+	(*SiteShare)(nil),             // 7: gulmora.control.v1.SiteShare
+	(*BakeEvidence)(nil),          // 8: gulmora.control.v1.BakeEvidence
+	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 }
 var file_gulmora_control_v1_rollout_proto_depIdxs = []int32{
 	0,  // 0: gulmora.control.v1.Rollout.kind:type_name -> gulmora.control.v1.RolloutKind
 	1,  // 1: gulmora.control.v1.Rollout.state:type_name -> gulmora.control.v1.RolloutState
-	4,  // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	5,  // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
-	5,  // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
-	5,  // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
-	5,  // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
-	6,  // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
-	3,  // 8: gulmora.control.v1.Rollout.progress:type_name -> gulmora.control.v1.WaveProgress
-	5,  // 9: gulmora.control.v1.Rollout.bake_started:type_name -> gulmora.control.v1.Action
-	5,  // 10: gulmora.control.v1.Rollout.bake_passed:type_name -> gulmora.control.v1.Action
-	7,  // 11: gulmora.control.v1.Rollout.bake_evidence:type_name -> gulmora.control.v1.BakeEvidence
-	8,  // 12: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
-	8,  // 13: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
-	8,  // 14: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
-	9,  // 15: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
+	6,  // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
+	6,  // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
+	6,  // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
+	6,  // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
+	7,  // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
+	4,  // 8: gulmora.control.v1.Rollout.progress:type_name -> gulmora.control.v1.WaveProgress
+	6,  // 9: gulmora.control.v1.Rollout.bake_started:type_name -> gulmora.control.v1.Action
+	6,  // 10: gulmora.control.v1.Rollout.bake_passed:type_name -> gulmora.control.v1.Action
+	8,  // 11: gulmora.control.v1.Rollout.bake_evidence:type_name -> gulmora.control.v1.BakeEvidence
+	3,  // 12: gulmora.control.v1.Rollout.staging:type_name -> gulmora.control.v1.StagingProgress
+	9,  // 13: gulmora.control.v1.StagingProgress.time_left:type_name -> google.protobuf.Duration
+	9,  // 14: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
+	9,  // 15: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
+	9,  // 16: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
+	10, // 17: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_rollout_proto_init() }
@@ -741,14 +841,14 @@ func file_gulmora_control_v1_rollout_proto_init() {
 		return
 	}
 	file_gulmora_control_v1_bake_proto_init()
-	file_gulmora_control_v1_rollout_proto_msgTypes[2].OneofWrappers = []any{}
+	file_gulmora_control_v1_rollout_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_rollout_proto_rawDesc), len(file_gulmora_control_v1_rollout_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

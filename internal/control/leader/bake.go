@@ -1,0 +1,95 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/gulmora/gulmora/internal/bake"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	bakeReviewInterval = 500 * time.Millisecond
+	// defaultCanaryBakeTime applies to a canary for which neither the command nor the fleet sets a bake.
+	defaultCanaryBakeTime = 2 * time.Minute
+)
+
+// bakeReview is one leader's comparison of a baking rollout with its predecessor.
+type bakeReview struct {
+	rolloutID  uint64
+	judge      *bake.Judge
+	reviewedAt clock.Instant
+	// evidence is replaced, never modified.
+	evidence *controlv1.BakeEvidence
+}
+
+// advanceBake proposes the verdict. A regression also fails a bake that has passed,
+// for as long as waves remain.
+func (s step) advanceBake() {
+	rollout := s.state.GetBakingRollout()
+	if rollout == nil {
+		s.bakeReview = nil
+		return
+	}
+	if s.bakeReview == nil || s.bakeReview.rolloutID != rollout.GetId() {
+		s.bakeReview = &bakeReview{rolloutID: rollout.GetId(), judge: bake.NewJudge(s.now)}
+	}
+	review := s.bakeReview
+	if s.now.Sub(review.reviewedAt) < bakeReviewInterval || isPending(s.leader, (*controlv1.Entry).GetEndBake) {
+		return
+	}
+	review.reviewedAt, review.evidence = s.now, bake.Compare(s.listRouterSamples(), core.Epoch(rollout.GetEpoch()))
+	ending := &controlv1.EndBake{RolloutId: rollout.GetId(), Evidence: review.evidence}
+	switch verdict := review.judge.ReviewEvidence(review.evidence, s.now); {
+	case verdict.Regression != nil:
+		ending.Reason = "the bake found " + bake.DescribeComparison(verdict.Regression)
+		s.options.Logger.Warn("bake failed", "version", rollout.GetVersion(), "reason", ending.GetReason())
+	case verdict.MayPass && s.state.IsBakePending() && s.getBakeTimeLeft(rollout, s.now) == 0:
+		ending.Passed, ending.Inconclusive = true, bake.IsInconclusive(review.evidence)
+		s.options.Logger.Info("bake passed", "version", rollout.GetVersion(), "inconclusive", ending.GetInconclusive())
+	default:
+		return
+	}
+	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_EndBake{EndBake: ending}}})
+}
+
+func (s step) listRouterSamples() []bake.RouterSamples {
+	var samples []bake.RouterSamples
+	for _, site := range s.state.ListSites() {
+		for _, router := range site.Routers {
+			if view := s.findRunningView(router, s.now); view != nil {
+				samples = append(samples, bake.RouterSamples{Site: core.SiteName(site.Name), Epochs: view.report.GetEpochSamples()})
+			}
+		}
+	}
+	return samples
+}
+
+// getBakeTimeLeft requires a rollout without a verdict. No step of a wall clock shortens the result.
+func (l *leader) getBakeTimeLeft(rollout *controlv1.Rollout, now clock.Instant) time.Duration {
+	bakeTime := rollout.GetOptions().GetBake().AsDuration()
+	if rollout.GetBakeStarted() == nil {
+		return bakeTime
+	}
+	return max(bakeTime-now.Sub(l.activationAppendedAt), 0)
+}
+
+// estimateBakeTime returns the part of the rollout's remaining time that bakes take.
+func (a assessment) estimateBakeTime() time.Duration {
+	switch {
+	case a.rollout.GetRepeatsBake():
+		return a.rollout.GetOptions().GetBake().AsDuration()
+	case a.rollout.GetBakePassed() != nil || a.rollout.GetOptions().GetUrgent():
+		return 0
+	default:
+		return a.getBakeTimeLeft(a.rollout, a.now)
+	}
+}
+
+func (a assessment) getBakeEvidence() *controlv1.BakeEvidence {
+	if review := a.bakeReview; review != nil && review.rolloutID == a.rollout.GetId() {
+		return review.evidence
+	}
+	return a.rollout.GetBakeEvidence()
+}
