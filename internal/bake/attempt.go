@@ -74,11 +74,12 @@ func (a *Attempt) End(outcome controlv1.AttemptOutcome) {
 	}
 	now := a.recorder.readClock()
 	switch {
-	case outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED && a.firstBatchSize == 0:
-		a.bucket.firstToken = now.Sub(a.startedAt)
-	case outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED:
+	case a.firstBatchSize > 0:
 		a.recordTokenInterval(now)
-	case a.firstBatchSize == 0:
+	case outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED:
+		// An unstreamed response arrives as a whole.
+		a.bucket.firstToken = now.Sub(a.startedAt)
+	default:
 		a.recordWait(now)
 	}
 	a.releaseBucket(cmp.Or(outcome, controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED))

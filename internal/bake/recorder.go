@@ -18,7 +18,8 @@ const (
 	retainedEpochCount = 2
 	// intervalTokenCount tokens measure a stream's token interval, long before a slow stream ends.
 	intervalTokenCount = 8
-	sweepInterval      = time.Second
+	// sweepInterval is a little under a second, so that a ticker's jitter skips no sweep.
+	sweepInterval = 900 * time.Millisecond
 	// hangSweepCount sweeps without output mark a stream as hung. Counting sweeps
 	// instead of time keeps a pause of the router from counting.
 	hangSweepCount = 5

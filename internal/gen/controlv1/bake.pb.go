@@ -29,11 +29,11 @@ const (
 	AttemptOutcome_ATTEMPT_OUTCOME_SERVED      AttemptOutcome = 1
 	// The engine returned a 4xx status.
 	AttemptOutcome_ATTEMPT_OUTCOME_REJECTED AttemptOutcome = 2
-	// The engine returned a 5xx status or an error event.
+	// The engine returned a 5xx status or an error event, or the request timed out.
 	AttemptOutcome_ATTEMPT_OUTCOME_FAILED AttemptOutcome = 3
 	// The engine's process ended.
 	AttemptOutcome_ATTEMPT_OUTCOME_CRASHED AttemptOutcome = 4
-	// A started stream had no output for 5 s, or the request timed out.
+	// A started stream had no output for 5 s.
 	AttemptOutcome_ATTEMPT_OUTCOME_HUNG AttemptOutcome = 5
 )
 

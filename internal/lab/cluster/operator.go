@@ -81,8 +81,14 @@ func (o *Operator) waitForLeader(ctx context.Context) error {
 	})
 }
 
+// ExtraFile is a file that a version has besides its weights.
+type ExtraFile struct {
+	Name    string
+	Content []byte
+}
+
 // PublishVersion generates weights in the lab's directory and pushes them.
-func (o *Operator) PublishVersion(ctx context.Context, name core.VersionName, options synthetic.Options, blockSize units.Bytes) error {
+func (o *Operator) PublishVersion(ctx context.Context, name core.VersionName, options synthetic.Options, blockSize units.Bytes, extraFiles ...ExtraFile) error {
 	if err := core.ValidateName(name); err != nil {
 		return err
 	}
@@ -92,6 +98,11 @@ func (o *Operator) PublishVersion(ctx context.Context, name core.VersionName, op
 	}
 	if err := synthetic.Generate(ctx, directory, options); err != nil {
 		return fmt.Errorf("generate version %s: %w", name, err)
+	}
+	for _, file := range extraFiles {
+		if err := os.WriteFile(filepath.Join(directory, file.Name), file.Content, 0o600); err != nil {
+			return err
+		}
 	}
 	startTime := time.Now()
 	published, err := push.Publish(ctx, o.dialer, o.file.MembersWithRole(core.RoleControl), push.Request{

@@ -11,10 +11,12 @@ import (
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/checker"
+	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/load"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
+	"github.com/gulmora/gulmora/internal/worker/engine/fake"
 )
 
 func checkEmpty(directory string) error {
@@ -70,7 +72,11 @@ func (r *run) publishVersion(ctx context.Context, version scenario.Version) (err
 	} else {
 		options.Size = int64(cmp.Or(version.Size, model.Size))
 	}
-	if err := r.cluster.Operator.PublishVersion(ctx, version.Name, options, model.BlockSize); err != nil {
+	var extraFiles []cluster.ExtraFile
+	if version.Defect != "" {
+		extraFiles = append(extraFiles, cluster.ExtraFile{Name: fake.DefectFileName, Content: []byte(version.Defect)})
+	}
+	if err := r.cluster.Operator.PublishVersion(ctx, version.Name, options, model.BlockSize, extraFiles...); err != nil {
 		return err
 	}
 	published, _ := r.cluster.Operator.GetVersion(version.Name)

@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/load"
 	"github.com/gulmora/gulmora/internal/lab/report"
 	"github.com/gulmora/gulmora/internal/lab/topology"
+	"github.com/gulmora/gulmora/internal/worker/engine/fake"
 )
 
 // Scenario is one run: a fleet, its traffic, a timeline and expectations.
@@ -60,6 +61,8 @@ type Version struct {
 	Drift        float64 `yaml:"drift"`
 	IsCheckpoint bool    `yaml:"checkpoint"`
 	IsResharded  bool    `yaml:"reshard"`
+	// Defect makes the version a bad release.
+	Defect fake.Defect `yaml:"defect"`
 }
 
 // Step is one entry of the timeline. It has at most one action; without any, it

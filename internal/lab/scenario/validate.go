@@ -77,6 +77,8 @@ func (v Version) validate(earlier Model) error {
 		return errors.New("from and changed require each other")
 	case v.From != "" && !earlier.hasVersion(v.From):
 		return fmt.Errorf("from is %q, must name an earlier version", v.From)
+	case slices.ContainsFunc(earlier.Versions, func(parent Version) bool { return parent.Name == v.From && parent.Defect != "" }):
+		return fmt.Errorf("from is %q, must name a version without a defect", v.From)
 	case v.From != "" && v.Size != 0:
 		return errors.New("from excludes size")
 	case !isFractionValid:

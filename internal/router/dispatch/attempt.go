@@ -3,6 +3,8 @@ package dispatch
 import (
 	"time"
 
+	"github.com/gulmora/gulmora/internal/bake"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
@@ -14,6 +16,8 @@ const maxFailureCount = 4
 type attempt struct {
 	id       streamlink.StreamID
 	upstream *upstream
+	// sample is nil unless the attempt is sampled for a bake.
+	sample *bake.Attempt
 }
 
 // sendRequest starts assigned, an attempt that has a slot. If it fails, the slot is free again.
@@ -36,6 +40,7 @@ func (s *Stream) sendRequest(assigned attempt) error {
 
 // release frees the slot of an attempt that has ended.
 func (a *attempt) release() {
+	a.sample.End(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED)
 	a.upstream.removeStream(a.id)
 	*a = attempt{}
 }
@@ -58,6 +63,7 @@ func (s *Stream) handleEnd(end *workerv1.End) {
 	s.cancelMigration()
 	s.convertLegacyEnd(end)
 	source, hadTokens := s.attempt.upstream, s.state == stateStreaming
+	s.attempt.sample.End(classifyEnd(end))
 	s.attempt.release()
 	s.state = stateRouting
 	switch end.GetErrorCode() {

@@ -31,6 +31,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gulmora/gulmora/internal/bake"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -66,6 +67,7 @@ type Dispatcher struct {
 	metrics  *metrics
 	suspects *suspect.Table
 	load     loadmeter.Meter
+	recorder *bake.Recorder
 
 	flusherCount int
 	flushQueue   chan *flushList
@@ -104,6 +106,7 @@ func newDispatcher(config Config, site core.SiteName, lease Lease, logger *slog.
 		site:            site,
 		lease:           lease,
 		logger:          logger,
+		recorder:        newRecorder(),
 		suspects:        suspect.NewTable(),
 		flusherCount:    runtime.GOMAXPROCS(0),
 		flushQueue:      make(chan *flushList, flushQueueCapacity),

@@ -32,6 +32,7 @@ func (d *Dispatcher) runMonitor(ctx context.Context) {
 			announced = d.announceCapacity(announced)
 			now := time.Now()
 			d.ejectSlowWorkers(now)
+			d.recorder.Sweep()
 			for _, stream := range d.listStreams() {
 				stream.checkTimeouts(now)
 			}

@@ -14,7 +14,7 @@ const (
 	// lookupBatchSize is the number of outputs whose streams are looked up together.
 	lookupBatchSize = 64
 	// pendingTextCapacity is in bytes. It holds the records of about 100 ms.
-	pendingTextCapacity = 70
+	pendingTextCapacity = 62
 )
 
 // frameState is what an upstream accumulates while it reads one frame.
@@ -112,6 +112,7 @@ func (s *Stream) receiveOutput(event *outputEvent, frame *frameState) (needsFlus
 	}
 	tokenCount := event.output.CountNewTokens()
 	frame.tokenCount += tokenCount
+	s.attempt.sample.ObserveTokens(tokenCount)
 	if s.state == stateMigrating {
 		s.migration.withheld = append(s.migration.withheld, cloneOutput(event.output))
 		return false

@@ -66,6 +66,7 @@ func (s *Stream) startAttempt(key queueKey) {
 		if err := s.sendRequest(assigned); err == nil {
 			s.state, s.attempt, s.lastProgressAt = stateStarting, assigned, time.Now()
 			s.loadEntry.SetVersion(s.label.Digest)
+			s.sampleAttempt()
 			return
 		}
 		s.search.excluded = append(s.search.excluded, assigned.upstream)

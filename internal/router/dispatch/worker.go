@@ -132,6 +132,9 @@ func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
 	report := &controlv1.SiteReport{ReceivedBytes: map[string]int64{}, Load: d.load.SampleReport(time.Now())}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.desired.GetBaking() {
+		report.EpochSamples = d.recorder.ListSamples()
+	}
 	for _, connected := range d.workers {
 		if connected.status == nil || connected.client.SinceLastReceive() > reportMaxSilence {
 			continue

@@ -7,6 +7,7 @@
 package fake
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -60,7 +61,15 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 	if err != nil {
 		return nil, err
 	}
-	return &instance{engine: e, weightsDigest: weightsDigest, cache: cache}, nil
+	defect, err := readDefect(weights)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", DefectFileName, err)
+	}
+	loaded := &instance{engine: e, weightsDigest: weightsDigest, cache: cache, defect: defect, decoder: &e.decoder, failed: make(chan error, 1)}
+	if defect == DefectSlow {
+		loaded.decoder = &decoder{getInterval: func() time.Duration { return defect.scaleDuration(e.decoder.getInterval()) }}
+	}
+	return loaded, nil
 }
 
 func hashWeights(ctx context.Context, weights *store.Version) ([sha256.Size]byte, error) {
@@ -100,9 +109,12 @@ type instance struct {
 	engine        *Engine
 	weightsDigest [sha256.Size]byte
 	cache         *prefixCache
+	defect        Defect
+	decoder       *decoder
+	failed        chan error
 }
 
-func (*instance) Failed() <-chan error { return nil }
+func (i *instance) Failed() <-chan error { return i.failed }
 
 func (*instance) Close() {}
 
@@ -120,7 +132,10 @@ func (i *instance) runPrefill(ctx context.Context, request *workerv1.Request, si
 		sink.Flush()
 		return
 	}
-	prefillTime := i.engine.computePrefillTime(next.usage.PromptTokenCount - next.usage.CachedTokenCount + next.tokenIndex)
+	if isReplaced := i.applyDefect(request, sink); isReplaced {
+		return
+	}
+	prefillTime := i.defect.scaleDuration(i.engine.computePrefillTime(next.usage.PromptTokenCount - next.usage.CachedTokenCount + next.tokenIndex))
 	if backoff.Sleep(ctx, prefillTime-time.Since(startTime)) != nil {
 		return
 	}
@@ -130,7 +145,7 @@ func (i *instance) runPrefill(ctx context.Context, request *workerv1.Request, si
 	finished := next.emitToken()
 	sink.Flush()
 	if !finished {
-		i.engine.decoder.addSequence(next)
+		i.decoder.addSequence(next)
 	}
 }
 
@@ -140,7 +155,7 @@ func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, s
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, "the fake engine has resumable: false")
 	}
 	body, prompts, err := parseRequest(request.Endpoint, request.Body)
-	if err != nil {
+	if err := cmp.Or(err, i.defect.checkMessages(body.Messages)); err != nil {
 		return nil, engine.NewEngineError(http.StatusBadRequest, openaiwire.Error{Message: err.Error(), Type: "invalid_request_error", Code: "invalid_request"}.EncodeBody())
 	}
 	usage := &workerv1.End{}
