@@ -24,7 +24,17 @@
 
 #define TTL 4
 #define LAST_WAVE 3
+
+#if defined(BROKEN_WAVE_KEEPS_FENCE) || defined(BROKEN_RELEASE_NAMES_NO_WAVE) || defined(BROKEN_GRANT_NAMES_NO_WAVE) \
+	|| defined(BROKEN_SPLIT_WITH_OLD_HOLDER) || defined(BROKEN_GRANT_TO_OLD_ROUTER)
+#define COHORTS
+#endif
+/* Without COHORTS, every wave moves all clients. With it, one attempt keeps the search small. */
+#ifdef COHORTS
+#define ATTEMPT_COUNT 1
+#else
 #define ATTEMPT_COUNT 2
+#endif
 
 /* Each attempt at early release has two phases: releasing (odd), then canceled (even). */
 #define SCHEDULED 0
@@ -161,16 +171,15 @@ active proctype Time() {
 #endif
 
 #ifdef BROKEN_COMMIT_BEFORE_ACTIVATE
-#define CAN_COMMIT (WAVE(state) < LAST_WAVE)
+#define CAN_COMMIT(wave) (WAVE(state) == wave - 1)
 #else
-#define CAN_COMMIT (WAVE(state) < LAST_WAVE && PHASE(state) == ACTIVE)
+#define CAN_COMMIT(wave) (state == STATE(wave - 1, ACTIVE))
 #endif
 #ifdef BROKEN_SPLIT_WITH_OLD_HOLDER
-#define CAN_DEFER CAN_COMMIT
+#define CAN_DEFER true
 #else
-#define CAN_DEFER (CAN_COMMIT && !(is_old_router && holder.is_live))
+#define CAN_DEFER !(is_old_router && holder.is_live)
 #endif
-#define IS_UNFINISHED waves[WAVE(state)].defers
 
 inline commit(is_new_epoch, defers_some, moves_cohort) {
 	waves[WAVE(state) + 1].epoch = EPOCH(state) + is_new_epoch;
@@ -187,12 +196,12 @@ inline commit(is_new_epoch, defers_some, moves_cohort) {
 
 active proctype Leader() {
 	do
-	:: d_step { CAN_COMMIT -> commit(true, false, true) }
-	:: d_step { CAN_DEFER -> commit(true, true, true) }
-	:: d_step { CAN_DEFER -> commit(true, true, false) }
-	:: d_step { CAN_COMMIT && IS_UNFINISHED -> commit(false, false, true) }
-	:: d_step { CAN_DEFER && IS_UNFINISHED -> commit(false, true, true) }
-	:: d_step { CAN_DEFER && IS_UNFINISHED -> commit(false, true, false) }
+	:: d_step { CAN_COMMIT(2) || CAN_COMMIT(LAST_WAVE) -> commit(true, false, true) }
+#ifdef COHORTS
+	:: d_step { CAN_COMMIT(2) && CAN_DEFER -> commit(true, true, true) }
+	:: d_step { CAN_COMMIT(2) && CAN_DEFER -> commit(true, true, false) }
+	:: d_step { CAN_COMMIT(LAST_WAVE) && waves[2].defers -> commit(false, false, true) }
+#endif
 	:: d_step { PHASE(state) != ACTIVE && fence == 0 -> activate() }
 	:: d_step {
 		(PHASE(state) == SCHEDULED || IS_CANCELED(state)) && IS_RELEASING(state + 1) ->
@@ -292,10 +301,12 @@ hidden byte cursor;
 
 /* One router, and the control group's handling of that router. */
 active proctype Router() {
+#ifdef COHORTS
 	if
 	:: is_old_router = true
 	:: skip
 	fi;
+#endif
 	do
 	:: d_step {
 		renewal.stage == IDLE ->

@@ -21,14 +21,14 @@ type plan struct {
 	// singleResident means that the versions before and after the next cutover
 	// cannot be loaded together.
 	singleResident bool
-	// retainsPrevious means that the previous version stays loaded in place of the target.
+	// retainsPrevious means that the previous version stays loaded in place of the target, or did so.
 	retainsPrevious bool
 }
 
 func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Config, isLoaded func(core.Digest) bool) plan {
 	result := plan{rejected: map[core.Digest]error{}}
-	previous := desired.GetPrevious()
-	isRetained := config.ResidentVersionLimit > 1 && previous != nil && controlapi.FindAssignment(desired, name) == previous && isLoaded(controlapi.GetDigest(previous))
+	previous, assigned := desired.GetPrevious(), controlapi.FindAssignment(desired, name)
+	isRetained := config.ResidentVersionLimit > 1 && previous != nil && assigned == previous && isLoaded(controlapi.GetDigest(previous))
 	var candidates []*controlv1.Version
 	for _, version := range listByUrgency(desired, isRetained) {
 		digest := controlapi.GetDigest(version)
@@ -59,7 +59,8 @@ func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Con
 		result.resident = append(result.resident, controlapi.GetDigest(version))
 	}
 	target := desired.GetTarget()
-	result.retainsPrevious = isRetained && target != nil && !slices.Contains(result.resident, controlapi.GetDigest(target))
+	result.retainsPrevious = !result.singleResident && target != nil &&
+		(assigned == target || isRetained && !slices.Contains(result.resident, controlapi.GetDigest(target)))
 	return result
 }
 

@@ -104,10 +104,26 @@ func (a assessment) newSiteBlocker(site state.SiteGate) blocker {
 		return result
 	}
 	result.reason = fmt.Sprintf("site %s has verified %d of %d slots, below %d%%", site.Name, site.Capacity.GetVerifiedSlots(), site.RegisteredSlots, controlapi.GatePercent)
+	if loadingSlots := a.sumLoadingSlots(site.Site); controlapi.MeetsGate(site.Capacity.GetVerifiedSlots()+loadingSlots, site.RegisteredSlots) {
+		result.since = result.since.Add(reloadStallTimeout)
+		result.reason += fmt.Sprintf(", and %d more are draining or loading", loadingSlots)
+	}
 	descriptions, remedies := a.diagnoseWorkers(site.Site)
 	result.remedy = fmt.Sprintf("%s: %s; `gulmora site drain %s` takes the site out of service and lets the others commit",
 		joinFirst(descriptions, ", "), strings.Join(remedies, "; "), site.Name)
 	return result
+}
+
+// sumLoadingSlots returns the slots that count toward the gate once their engines have loaded.
+func (a assessment) sumLoadingSlots(site state.Site) int64 {
+	digest := controlapi.GetIncomingVersion(a.state.GetDesiredState()).GetDigest()
+	var slotCount int64
+	for _, worker := range a.listSiteWorkers(site, a.now) {
+		if controlapi.HasCompleteCopy(controlapi.FindWorkerVersion(worker.report, digest)) && !controlapi.CountsTowardGate(worker.report, digest) && !worker.member.GetDrained() {
+			slotCount += controlapi.GetGateSlots(worker.member)
+		}
+	}
+	return slotCount
 }
 
 // diagnoseWorkers describes each of site's workers that does not count toward

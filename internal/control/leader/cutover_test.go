@@ -179,3 +179,23 @@ func TestRecoveryWaitsForOneTTLAndEveryRouter(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 3, admission.Epoch)
 }
+
+func TestRouterRefusesOnceAnEarlyReleaseHasNoOutcome(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(startV2)
+	admit := func() error {
+		_, err := f.sites[0].holder.GetLease().Admit(f.now, core.DefaultCohort)
+		return err
+	}
+	f.runUntilState("committed")
+	f.hasQuorum = false
+	f.runFor(2900 * time.Millisecond)
+	require.ErrorIs(t, admit(), lease.ErrPaused)
+	f.runFor(200 * time.Millisecond)
+	require.ErrorIs(t, admit(), lease.ErrPauseTimeout)
+	_, readinessError := f.sites[0].holder.GetLease().ListAdmissions(f.now)
+	require.ErrorIs(t, readinessError, lease.ErrPauseTimeout)
+	f.hasQuorum = true
+	f.runFor(100 * time.Millisecond)
+	require.NoError(t, admit())
+}

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/gulmora/gulmora/internal/control/planner"
 	"github.com/gulmora/gulmora/internal/control/state"
@@ -14,7 +15,7 @@ import (
 // fleetDemand is the load of all running routers.
 type fleetDemand struct {
 	sampledAt clock.Instant
-	cohorts   [core.CohortCount]planner.Demand
+	cohorts   planner.Demands
 	ages      planner.AgeDistribution
 }
 
@@ -50,12 +51,11 @@ func (l *leader) sampleDemand(now clock.Instant) {
 	for index := range ages {
 		ages[index] /= streamCount
 	}
-	for cohort, count := range cohortCounts {
-		l.demand.cohorts[cohort] = l.demand.cohorts[cohort].AddSample(count, now.Sub(l.demand.sampledAt))
-		if l.awaitsFirstReports(now) {
-			l.demand.cohorts[cohort].Smoothed = count
-		}
+	elapsed := now.Sub(l.demand.sampledAt)
+	if l.awaitsFirstReports(now) {
+		elapsed = math.MaxInt64 // The earlier samples were incomplete.
 	}
+	l.demand.cohorts.AddSample(&cohortCounts, elapsed)
 	l.demand.sampledAt, l.demand.ages = now, ages
 }
 

@@ -34,7 +34,7 @@ func (a assessment) measureFleet() *measuredFleet {
 	fleet.assignRoles(desired)
 	for _, site := range a.gate.Sites {
 		workers := a.listSiteWorkers(site.Site, a.now)
-		fleet.lacksReport = fleet.lacksReport || a.getSiteView(site.Site, a.now).workersHash == 0
+		fleet.lacksReport = fleet.lacksReport || !a.hasFreshWorkers(a.getSiteView(site.Site, a.now), a.now)
 		for _, worker := range workers {
 			if !controlapi.IsDrained(desired.GetRegistry(), worker.member) && !worker.member.GetJoining() {
 				fleet.addWorker(worker, desired)

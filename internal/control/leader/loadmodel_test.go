@@ -263,7 +263,7 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 			continue
 		}
 		reported := &controlv1.WorkerReport{Name: worker.name, SingleResident: !f.holdsTwoVersions}
-		reported.RetainsPrevious = desired.GetTarget() != nil && !slices.Contains(f.listPlannedVersions(worker), desired.GetTarget().GetName())
+		reported.RetainsPrevious = f.holdsTwoVersions && controlapi.FindAssignment(desired, worker.name) != nil
 		for _, version := range []*controlv1.Version{desired.GetCurrent(), desired.GetPrevious(), desired.GetTarget()} {
 			if version != nil {
 				reported.Versions = append(reported.Versions, f.describeVersion(worker, version))

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -58,8 +59,9 @@ func TestAbortAtShortDeadlineNamesWorkers(t *testing.T) {
 func TestStallOnLoadingWorkersAdvisesWaiting(t *testing.T) {
 	f := newFleet(t, true)
 	f.sites[1].getTargetState = func(int) controlv1.VersionState { return verified }
+	f.stepInterval = 200 * time.Millisecond
 	f.execute(startV2)
-	f.runUntilState("stalled")
+	require.Greater(t, f.runUntilState("stalled"), 15*time.Minute)
 	require.Contains(t, f.getStatus().GetRollout().GetReason(), "wait for older streams")
 	require.NotContains(t, f.getStatus().GetRollout().GetReason(), "node remove")
 }
@@ -102,6 +104,25 @@ func TestLoadAwareGate(t *testing.T) {
 			requireAbout(t, test.expectedWait, f.runUntilState("active"))
 		})
 	}
+}
+
+func TestWorkerCountsTowardTheGateOnlyOnceItHasServed(t *testing.T) {
+	const workerCount = 50
+	f := newFleet(t, true)
+	grown := f.sites[0]
+	for index := workersPerSite; index < workerCount; index++ {
+		f.execute(fmt.Sprintf(`add_nodes {members {name: %q role: "worker" site: "s0" address: "host:1" slots: 100}}`, grown.getWorkerName(index)))
+	}
+	f.execute(`undo_rollout {version: "v2" options {urgent: true}}`)
+	requireAbout(t, 0, f.runUntilState("active"))
+
+	original := grown.sampleReport
+	grown.sampleReport = func() *controlv1.SiteReport { return grown.newStaticReport(workerCount) }
+	f.runFor(3 * time.Second)
+	grown.sampleReport = original
+	f.execute(`start_rollout {version: "v3"}`)
+	f.runUntilState("stalled")
+	require.Contains(t, f.getStatus().GetRollout().GetReason(), "500 of 5000 slots")
 }
 
 func TestConfigValidationNamesTheKey(t *testing.T) {

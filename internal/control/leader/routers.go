@@ -85,17 +85,29 @@ func (l *leader) getLongestRoundTrip(now clock.Instant) time.Duration {
 	return longest
 }
 
-// getSiteView returns the view of the site's running router that reaches the
-// most workers and reported them last, or an empty view.
+// getSiteView returns the view of one of the site's running routers, or an empty view. It
+// prefers a fresh one, then the one that reaches the most workers, then the last to report them.
 func (l *leader) getSiteView(site state.Site, now clock.Instant) *routerView {
 	best := &routerView{}
 	for _, router := range site.Routers {
 		view := l.findRunningView(router, now)
-		if view != nil && cmp.Or(cmp.Compare(len(view.workers), len(best.workers)), cmp.Compare(view.workersReceivedAt, best.workersReceivedAt)) >= 0 {
+		if view == nil {
+			continue
+		}
+		isBetter := cmp.Or(cmp.Compare(len(view.workers), len(best.workers)), cmp.Compare(view.workersReceivedAt, best.workersReceivedAt)) >= 0
+		if isFresh := l.hasFreshWorkers(view, now); isFresh != l.hasFreshWorkers(best, now) {
+			isBetter = isFresh
+		}
+		if isBetter {
 			best = view
 		}
 	}
 	return best
+}
+
+// hasFreshWorkers reports whether view has worker reports, and its request was not delayed beyond reportLifetime.
+func (l *leader) hasFreshWorkers(view *routerView, now clock.Instant) bool {
+	return view.workersHash != 0 && view.renewal.GetSeenIndex() >= l.getOldestFreshIndex(now)
 }
 
 // listSiteWorkers returns the site's running workers, in the order of the report.

@@ -94,13 +94,13 @@ func (a allocator) assignTrialWorker() {
 
 // restoreOutgoing returns spare workers if the load has outgrown Outgoing. It starts at
 // half of the required margin, so that noise in the load does not make workers reload.
-func (a allocator) restoreOutgoing() {
+func (a allocator) restoreOutgoing(isEligible func(*Worker) bool) {
 	if a.Cohorts[Outgoing].IsEmpty() {
 		return
 	}
 	streamCount := a.SumDemand(a.Cohorts[Outgoing]).GetStreamCount()
 	deficit := (streamCount+newRequiredMargin(a.SlackShare).getSlots(streamCount))/2 - a.sumSlots(matchPlanned(Outgoing))
-	for worker := range a.newPool(Incoming, a.getNeededSlots(Incoming), matchSingleResident).releaseWorkers {
+	for worker := range a.newPool(Incoming, a.getNeededSlots(Incoming), isEligible).releaseWorkers {
 		if deficit <= 0 {
 			return
 		}

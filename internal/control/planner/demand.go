@@ -6,12 +6,16 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 )
 
 const (
-	smoothingTimeConstant = 10 * time.Second
-	// deviationCount is the margin for random arrivals, in standard deviations of a Poisson count.
-	deviationCount = 4
+	smoothingTimeConstant = 15 * time.Second
+	// minTurnover applies when a pause in the arrivals has left no young streams.
+	minTurnover = 0.05
+	// The margins for random arrivals, in standard deviations of a Poisson count. The
+// preferred one also covers the error of a demand that is measured for a few cohorts.
+	preferredDeviationCount, requiredDeviationCount = 5, 3
 	// minSlackShare covers the free slots that routers cannot find in time, because they are in other sites.
 	minSlackShare = 0.05
 )
@@ -21,10 +25,23 @@ type Demand struct {
 	Current, Smoothed float64
 }
 
-// AddSample returns d after streamCount is measured, elapsed after the previous sample.
-func (d Demand) AddSample(streamCount float64, elapsed time.Duration) Demand {
+// Demands is indexed by cohort.
+type Demands [core.CohortCount]Demand
+
+// AddSample records the open streams, elapsed after the previous sample. The sum of the smoothed
+// demands never lags behind a rise. Workers would otherwise leave a version at each dip of a rising load.
+func (d *Demands) AddSample(streamCounts *[core.CohortCount]float64, elapsed time.Duration) {
 	weight := -math.Expm1(-elapsed.Seconds() / smoothingTimeConstant.Seconds())
-	return Demand{Current: streamCount, Smoothed: d.Smoothed + weight*(streamCount-d.Smoothed)}
+	var sum Demand
+	for cohort, streamCount := range streamCounts {
+		d[cohort] = Demand{Current: streamCount, Smoothed: d[cohort].Smoothed + weight*(streamCount-d[cohort].Smoothed)}
+		sum = sum.add(d[cohort])
+	}
+	if sum.Current > sum.Smoothed && sum.Smoothed > 0 {
+		for cohort := range d {
+			d[cohort].Smoothed = d[cohort].Smoothed / sum.Smoothed * sum.Current
+		}
+	}
 }
 
 // GetStreamCount follows a rise at once, and a fall slowly.
@@ -45,7 +62,7 @@ func (a AgeDistribution) getTurnover(duration time.Duration) float64 {
 	for index, share := range a {
 		limit := controlapi.GetAgeLimit(index)
 		if duration <= limit {
-			return lowerShare + (share-lowerShare)*float64(duration-lowerLimit)/float64(limit-lowerLimit)
+			return max(lowerShare+(share-lowerShare)*float64(duration-lowerLimit)/float64(limit-lowerLimit), minTurnover)
 		}
 		lowerLimit, lowerShare = limit, share
 	}
@@ -55,7 +72,7 @@ func (a AgeDistribution) getTurnover(duration time.Duration) float64 {
 // margin converts between streams and the slots that they need. The spare slots
 // are deviationCount standard deviations, kept between two shares of the streams.
 type margin struct {
-	minShare, maxShare float64
+	deviationCount, minShare, maxShare float64
 }
 
 // newPreferredMargin has slack for the loss of the largest site. Reloading uses
@@ -67,17 +84,17 @@ func newPreferredMargin(fleet *Fleet, streamCount, configuredShare float64) marg
 	if largestSiteSlots < totalSlots {
 		share = max(share, min(largestSiteSlots/(totalSlots-largestSiteSlots), idleShare/2))
 	}
-	return margin{minShare: share, maxShare: deviationCount}
+	return margin{deviationCount: preferredDeviationCount, minShare: share, maxShare: preferredDeviationCount}
 }
 
 // newRequiredMargin applies if no cohort can move with the preferred one.
 func newRequiredMargin(configuredShare float64) margin {
-	return margin{minShare: min(minSlackShare, configuredShare), maxShare: configuredShare}
+	return margin{deviationCount: requiredDeviationCount, minShare: min(minSlackShare, configuredShare), maxShare: configuredShare}
 }
 
 // getSlots is at least 1, because idle clients can send a request at any time.
 func (m margin) getSlots(streamCount float64) float64 {
-	spareSlots := max(m.minShare*streamCount, min(deviationCount*math.Sqrt(streamCount), m.maxShare*streamCount))
+	spareSlots := max(m.minShare*streamCount, min(m.deviationCount*math.Sqrt(streamCount), m.maxShare*streamCount))
 	return max(streamCount+spareSlots, 1)
 }
 
@@ -86,6 +103,6 @@ func (m margin) getStreamLimit(slots float64) float64 {
 	if slots < 1 {
 		return -1
 	}
-	root := math.Sqrt(slots+deviationCount*deviationCount/4.0) - deviationCount/2.0
+	root := math.Sqrt(slots+m.deviationCount*m.deviationCount/4) - m.deviationCount/2
 	return min(slots/(1+m.minShare), max(root*root, slots/(1+m.maxShare)))
 }

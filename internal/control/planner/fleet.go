@@ -39,7 +39,7 @@ type Fleet struct {
 	Sites   []Site
 	// Cohorts has the cohorts that each version admits. Those of a pending wave are in two sets.
 	Cohorts [RoleCount]core.CohortSet
-	Demands [core.CohortCount]Demand
+	Demands Demands
 	Ages    AgeDistribution
 	// ReloadDuration is the expected time from an assignment until the leader
 	// knows that the worker is ready, or 0 if it is unknown.

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 const (
 	// ArrivalTolerance is how much later than expected a loading worker may become ready.
 	ArrivalTolerance = 2 * time.Second
-	// dependableShare is the part of the loading slots without which a wave may not fit its required margin.
+	// dependableShare is the part of the loading slots on which a wave may depend for its required margin.
 	dependableShare = 0.5
 )
 
@@ -102,15 +103,17 @@ func (p *planner) getStreamLimit() float64 {
 	slices.SortFunc(arrivals, func(first, second Worker) int { return cmp.Compare(first.TimeUntilReady, second.TimeUntilReady) })
 
 	readySlots, streamCount := p.sumSlots(matchReady(Incoming)), p.countStreams(Incoming)
-	limit, slots, transientLimit := p.margin.getStreamLimit(readySlots), readySlots, p.totalStreams
+	// getDemandLimit returns the demand at which the open streams reach streamLimit after duration.
+	getDemandLimit := func(streamLimit float64, duration time.Duration) float64 {
+		return streamCount + (streamLimit-streamCount)/p.Ages.getTurnover(duration)
+	}
+	limit, slots, transientLimit := p.margin.getStreamLimit(readySlots), readySlots, math.Inf(1)
 	for _, worker := range arrivals {
-		turnover := p.Ages.getTurnover(worker.TimeUntilReady + ArrivalTolerance)
-		if headroom := p.margin.getStreamLimit(slots) - streamCount; headroom < (transientLimit-streamCount)*turnover {
-			transientLimit = streamCount + headroom/turnover
-		}
+		transientLimit = min(transientLimit, getDemandLimit(p.margin.getStreamLimit(slots), worker.TimeUntilReady+ArrivalTolerance))
+		dependableSlots := readySlots + dependableShare*(slots-readySlots)
+		dependableLimit := getDemandLimit(newRequiredMargin(p.SlackShare).getStreamLimit(dependableSlots), p.ReloadDuration)
 		slots += worker.Slots
-		dependableLimit := newRequiredMargin(p.SlackShare).getStreamLimit(readySlots + dependableShare*(slots-readySlots-worker.Slots))
-		limit = max(limit, min(transientLimit, p.margin.getStreamLimit(slots), dependableLimit))
+		limit = max(limit, min(transientLimit, dependableLimit, p.margin.getStreamLimit(slots)))
 	}
 	return limit
 }

@@ -91,19 +91,20 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	switch {
 	case p.IsBaking:
 		allocator.growIncoming(p.getBakeSlotLimit(), false)
-		allocator.restoreOutgoing()
+		allocator.restoreOutgoing(matchSingleResident)
 	case p.remaining.IsEmpty():
 		allocator.growIncoming(math.Inf(1), false)
 	case p.IsBlocked || obstacle != ObstacleNone:
 		if p.ShouldWithdraw || !p.IsBlocked {
 			allocator.assignTrialWorker()
 		}
-		allocator.restoreOutgoing()
+		allocator.restoreOutgoing(matchSingleResident)
 	case isShedding:
 		allocator.growIncoming(p.sumSlots(matchAll)/2, true)
 		plan.Wave = p.selectSheddingWave()
 	default:
 		allocator.growIncoming(p.getPreloadSlotLimit(), false)
+		allocator.restoreOutgoing(func(worker *Worker) bool { return worker.IsSingleResident && worker.States[Outgoing] == StateDraining })
 		plan.Wave = p.selectWave(forecast)
 	}
 	plan.TimeLeft = p.estimateTimeLeft(forecast.roundCount)
@@ -121,6 +122,10 @@ func (p *planner) chooseMargin() (forecast, Obstacle) {
 	}
 	preferred := p.forecastWaves(p.margin)
 	if preferred.isComplete {
+		if p.isFirstWave() && preferred.roundCount == 1 && preferred.firstStreamLimit < p.totalStreams {
+			// The wave depends on later reloads, so Incoming needs the spare slots more than Outgoing does.
+			p.margin = newRequiredMargin(p.SlackShare)
+		}
 		return preferred, ObstacleNone
 	}
 	required := p.forecastWaves(newRequiredMargin(p.SlackShare))

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 )
@@ -91,10 +92,11 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 	return wave
 }
 
-// hasAvoidableSpill reports whether a site lacks slots for its part of wave, and is loading more.
+// hasAvoidableSpill reports whether a site lacks slots for its part of wave, and is about to have more.
 func (p *planner) hasAvoidableSpill(wave core.CohortSet) bool {
 	waveShare := p.SumDemand(wave).GetStreamCount() / max(p.totalStreams, 1)
-	readySlots, plannedSlots := p.sumSlotsBySite(matchReady(Incoming)), p.sumSlotsBySite(matchPlanned(Incoming))
+	readySlots := p.sumSlotsBySite(matchReady(Incoming))
+	plannedSlots := p.sumSlotsBySite(func(worker *Worker) bool { return worker.isPlanned(Incoming) && worker.TimeUntilReady < time.Second })
 	for index, site := range p.Sites {
 		if readySlots[index] < min(plannedSlots[index], waveShare*site.OccupiedSlots*(1+p.SlackShare)) {
 			return true

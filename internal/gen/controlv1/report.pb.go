@@ -93,7 +93,7 @@ type WorkerReport struct {
 	SingleResident bool `protobuf:"varint,3,opt,name=single_resident,json=singleResident,proto3" json:"single_resident,omitempty"`
 	// The highest epoch that the worker has persisted.
 	HighestEpoch uint64 `protobuf:"varint,4,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
-	// The worker keeps the previous version in place of the target for the fleet's
+	// The worker keeps or has kept the previous version in place of the target for the fleet's
 	// remaining streams, so the gate counts it like a single-resident one.
 	RetainsPrevious bool    `protobuf:"varint,12,opt,name=retains_previous,json=retainsPrevious,proto3" json:"retains_previous,omitempty"`
 	Binary          *Binary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`

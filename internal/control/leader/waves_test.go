@@ -1,0 +1,218 @@
+package leader_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	undo          = "undo_rollout {}"
+	modelLoadTime = 20 * time.Second
+)
+
+func newLoadOptions(utilization, anonymousShare float64) loadOptions {
+	return loadOptions{workerCounts: []int{5, 5, 5, 5}, slotCount: 64, loadTime: modelLoadTime, utilization: utilization, anonymousShare: anonymousShare}
+}
+
+func (f *loadedFleet) runUntilMoved(share float64) {
+	f.t.Helper()
+	f.runUntil(func(rollout *controlv1.Rollout) bool { return rollout.GetProgress().GetMovedShare() > share })
+}
+
+func TestWavesRefuseNothing(t *testing.T) {
+	for name, edit := range map[string]func(*loadOptions){
+		"equal sites":            func(*loadOptions) {},
+		"two workers a site":     func(o *loadOptions) { o.workerCounts, o.utilization = []int{2, 2, 2}, 0.55 },
+		"uneven sites":           func(o *loadOptions) { o.workerCounts = []int{1, 3, 16} },
+		"one site":               func(o *loadOptions) { o.workerCounts = []int{20} },
+		"one very busy client":   func(o *loadOptions) { o.busyClientShare = 0.25 },
+		"keys with and without":  func(o *loadOptions) { o.anonymousShare = 0.25 },
+		"streams cannot migrate": func(o *loadOptions) { o.cannotResume = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := newLoadOptions(0.62, 0)
+			edit(&options)
+			f := newLoadedFleet(t, options)
+			f.runRollout(startV2)
+			require.Greater(t, f.getStatus().GetRollout().GetWaveCount(), uint32(1))
+			f.requireSettled("v2")
+		})
+	}
+}
+
+func TestOneWaveIsUsedWhenOneFits(t *testing.T) {
+	f := newLoadedFleet(t, newLoadOptions(0.3, 0))
+	f.execute(startV2)
+	f.runFor(10 * time.Second)
+	require.Equal(t, 10, f.countWorkers("v2"))
+	for _, s := range f.sites {
+		require.InDelta(t, 2.5, len(s.holder.GetDesiredState().GetPreloadWorkers()), 0.5)
+	}
+	require.Less(t, f.runUntilState("active"), modelLoadTime-7*time.Second)
+	require.EqualValues(t, 1, f.getStatus().GetRollout().GetWaveCount())
+	f.requireSettled("v2")
+}
+
+func TestShortLoadCutsOverInOneStepAboveHalfUtilization(t *testing.T) {
+	options := newLoadOptions(0.6, 1)
+	options.workerCounts, options.loadTime = slices.Repeat([]int{10}, 4), 2*time.Second
+	f := newLoadedFleet(t, options)
+	require.Less(t, f.runRollout(startV2), 5*time.Second)
+	f.requireSettled("v2")
+
+	options.cannotResume = true
+	f = newLoadedFleet(t, options)
+	f.execute(startV2)
+	f.runUntilState("stalled")
+	require.Zero(t, f.refusalCount)
+}
+
+func TestCommandsAtAnyInstantRefuseNothing(t *testing.T) {
+	const stageV3 = `start_rollout {version: "v3" options {stage_only: true}}`
+	for name, test := range map[string]struct {
+		options loadOptions
+		// The commands follow once movedShare has moved, and delay after that.
+		movedShare      float64
+		delay           time.Duration
+		commands        []string
+		expectedVersion string
+	}{
+		"undo after one step":      {newLoadOptions(0.28, 1), 1, 5 * time.Second, []string{undo}, "v1"},
+		"undo in mid-wave":         {newLoadOptions(0.62, 0), 0.5, 0, []string{undo}, "v1"},
+		"undo after the last wave": {newLoadOptions(0.62, 0), 1, time.Second, []string{undo}, "v1"},
+		"undo of an undo":          {newLoadOptions(0.62, 0), 0.5, 0, []string{undo, undo, startV2}, "v2"},
+		"third version":            {newLoadOptions(0.62, 0), 0.5, 0, []string{stageV3, "promote_rollout {}"}, "v3"},
+		"third version at the end": {newLoadOptions(0.62, 0), 1, 0, []string{stageV3, "promote_rollout {}"}, "v3"},
+		"aborted third version":    {newLoadOptions(0.62, 0), 0.5, 0, []string{stageV3, "abort_rollout {}"}, "v2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newLoadedFleet(t, test.options)
+			if f.execute(startV2); test.movedShare < 1 {
+				f.runUntilMoved(test.movedShare)
+			} else {
+				f.runUntilState("active")
+			}
+			f.runFor(test.delay)
+			for _, command := range test.commands {
+				f.execute(command)
+				f.runFor(3 * time.Second)
+			}
+			f.requireSettled(test.expectedVersion)
+		})
+	}
+}
+
+func TestStagingDuringPendingCutoverKeepsThePreloadedWorkers(t *testing.T) {
+	f := newLoadedFleet(t, newLoadOptions(0.28, 1))
+	f.execute(startV2)
+	f.runUntilState("committed")
+	f.execute(`start_rollout {version: "v3" options {stage_only: true}}`)
+	f.runFor(2 * time.Minute)
+	require.Zero(t, f.refusalCount)
+	require.Equal(t, 1, f.countWorkers("v3"), "workers for a preview")
+}
+
+func TestUndoDuringCanaryIsImmediate(t *testing.T) {
+	f := newLoadedFleet(t, newLoadOptions(0.62, 0.1))
+	f.execute(`start_rollout {version: "v2" options {canary_share: 0.01 bake {seconds: 600}}}`)
+	f.runFor(2 * time.Minute)
+	lagging := controlapi.GetLaggingCohorts(f.GetState().GetDesiredState())
+	require.Equal(t, core.CohortCount-2, lagging.Len())
+	require.True(t, lagging.Contains(core.DefaultCohort))
+	require.InDelta(t, 0.01, f.getStatus().GetRollout().GetProgress().GetMovedShare(), 0.009)
+	require.Less(t, f.runRollout(undo), time.Second)
+	f.requireSettled("v1")
+}
+
+func TestWavesSurviveTheLossOfASiteAndTheLeader(t *testing.T) {
+	options := newLoadOptions(0.6, 0)
+	options.workerCounts = slices.Repeat([]int{4}, 10)
+	f := newLoadedFleet(t, options)
+	f.execute(startV2)
+	f.runUntilMoved(0.4)
+	f.sites[3].isPartitioned = true
+	f.electLeader()
+	f.runUntilState("active")
+	require.Zero(t, f.refusalCount)
+}
+
+func TestLoadThatFitsNoPlanStallsWithAdvice(t *testing.T) {
+	f := newLoadedFleet(t, newLoadOptions(0.62, 1))
+	f.execute(startV2)
+	f.runUntilState("stalled")
+	for _, expected := range []string{"without a client ID", "--client-ids", "under 43% of the slots", "--accept-shedding"} {
+		require.Contains(t, f.getStatus().GetRollout().GetReason(), expected)
+	}
+	require.LessOrEqual(t, f.countWorkers("v2"), 1)
+	require.Zero(t, f.refusalCount)
+
+	f.execute("promote_rollout {accept_shedding: true}")
+	f.runFor(2 * time.Second)
+	require.Equal(t, 10, f.countWorkers("v2"))
+	f.runUntilState("active")
+}
+
+func TestPreloadEndsWhenLoadNeedsTheWorkers(t *testing.T) {
+	options := newLoadOptions(0.3, 1)
+	options.loadTime = 10 * time.Minute
+	f := newLoadedFleet(t, options)
+	f.execute(startV2)
+	for _, step := range []struct {
+		utilization         float64
+		expectedWorkerCount int
+		expectedState       string
+	}{{0.3, 10, "staging"}, {0.6, 1, "stalled"}} {
+		f.utilization = step.utilization
+		f.runFor(time.Minute)
+		require.Equal(t, step.expectedWorkerCount, f.countWorkers("v2"))
+		require.Equal(t, step.expectedState, f.getRolloutState())
+	}
+}
+
+func TestNewLeaderWaitsForTheWorkersReports(t *testing.T) {
+	f := newLoadedFleet(t, newLoadOptions(0.3, 1))
+	f.execute(`undo_rollout {version: "v2"}`)
+	f.electLeader()
+	f.omitsWorkerReports = true
+	f.runFor(5 * time.Second)
+	require.Equal(t, "staging", f.getRolloutState())
+}
+
+func TestVersionThatFailsToLoadNeverCommits(t *testing.T) {
+	for _, utilization := range []float64{0, 0.3, 0.7} {
+		f := newLoadedFleet(t, newLoadOptions(utilization, 1))
+		for _, worker := range f.workers {
+			worker.failingVersion = "v2"
+		}
+		f.execute(`start_rollout {version: "v2" options {accept_shedding: true}}`)
+		f.runFor(3 * time.Minute)
+		require.Equal(t, "stalled", f.getRolloutState())
+		require.Contains(t, f.getStatus().GetRollout().GetReason(), "the probe failed")
+		require.Equal(t, 1, f.countWorkers("v2"))
+	}
+}
+
+func TestCommitWaitsForASlowEngineThatTheLoadNeeds(t *testing.T) {
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{4}, slotCount: 256, utilization: 0.87, loadTime: modelLoadTime, holdsTwoVersions: true})
+	f.workers[3].extraLoadTime = 25 * time.Second
+	require.Greater(t, f.runRollout(startV2), modelLoadTime+25*time.Second)
+	f.requireSettled("v2")
+}
+
+func TestThirdVersionDoesNotWaitForTheFirstOnesStreams(t *testing.T) {
+	options := newLoadOptions(0.4, 1)
+	options.holdsTwoVersions = true
+	f := newLoadedFleet(t, options)
+	f.runRollout(startV2)
+	require.Less(t, f.runRollout(`start_rollout {version: "v3"}`), modelLoadTime+5*time.Second)
+	f.requireSettled("v3")
+}
