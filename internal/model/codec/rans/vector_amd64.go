@@ -1,0 +1,46 @@
+package rans
+
+import "golang.org/x/sys/cpu"
+
+const (
+	vectorLaneCount = 8
+	// zeroByte is the VPSHUFB index that selects 0.
+	zeroByte = 0x80
+)
+
+var hasVectorKernels = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
+
+var flushShuffles, refillShuffles = buildShuffles()
+
+// buildShuffles returns VPSHUFB indexes for each set of lanes. flush moves the
+// words of the lanes outside the set to the end of a vector. refill moves
+// consecutive words into the lanes of the set, and zeroes the rest.
+func buildShuffles() (flush [1 << vectorLaneCount][vectorLaneCount][WordSize]byte, refill [1 << vectorLaneCount][vectorLaneCount][stateSize]byte) {
+	for laneSet := range refill {
+		var flushed [][WordSize]byte
+		var inputOffset byte
+		for lane := range byte(vectorLaneCount) {
+			refill[laneSet][lane] = [stateSize]byte{zeroByte, zeroByte, zeroByte, zeroByte}
+			if laneSet>>lane&1 == 0 {
+				flushed = append(flushed, [WordSize]byte{WordSize * lane, WordSize*lane + 1})
+				continue
+			}
+			refill[laneSet][lane][0], refill[laneSet][lane][1] = inputOffset, inputOffset+1
+			inputOffset += WordSize
+		}
+		copy(flush[laneSet][vectorLaneCount-len(flushed):], flushed)
+	}
+	return flush, refill
+}
+
+// Each kernel does the work of its portable counterpart for the first wordCount
+// words. wordCount is a multiple of laneCount. If it is 0, no vector instruction runs.
+
+//go:noescape
+func classifyVectors(e *Encoder, plane *Plane, alphabet *alphabet, wordCount int)
+
+//go:noescape
+func encodeVectors(e *Encoder, plane *Plane, wordCount int)
+
+//go:noescape
+func decodeVectors(d *Decoder, plane *Plane, wordCount int)
