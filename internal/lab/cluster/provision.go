@@ -120,10 +120,11 @@ func buildSettings(fleetTopology topology.Topology) topology.Settings {
 func (c *Cluster) describeFleet(plan addressPlan) provision.Description {
 	settings := buildSettings(c.topology)
 	description := provision.Description{
-		Control: settings[core.RoleControl],
-		Router:  settings[core.RoleRouter],
-		Worker:  settings[core.RoleWorker],
-		Origin:  settings[core.RoleOrigin],
+		HasClientIDKey: true,
+		Control:        settings[core.RoleControl],
+		Router:         settings[core.RoleRouter],
+		Worker:         settings[core.RoleWorker],
+		Origin:         settings[core.RoleOrigin],
 	}
 	for index, node := range plan.nodes {
 		address := plan.getAddress(index, peerPort)
