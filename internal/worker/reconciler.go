@@ -71,6 +71,10 @@ func (r *reconciler) reconcile(ctx context.Context) (isStaging bool) {
 		if r.residents[digest] == nil && !r.startResident(ctx, digest, findVersionSize(desired, digest)) {
 			break
 		}
+		// After a restart, the most urgent version gets the disk and the first engine start.
+		if r.stager.isRehashing(digest) {
+			break
+		}
 	}
 	r.stager.setOrder(stagingOrder{desired, current, slices.Collect(maps.Keys(r.residents))})
 

@@ -134,6 +134,11 @@ func (s *stager) removeOldVersions(order *stagingOrder) error {
 	return nil
 }
 
+func (s *stager) isRehashing(digest core.Digest) bool {
+	version, found := s.versions.Lookup(digest)
+	return found && version.GetStatus().PendingBlockCount > 0
+}
+
 // waitForManifest returns the version of digest as soon as its staging has begun.
 func (s *stager) waitForManifest(ctx context.Context, digest core.Digest) (*store.Version, error) {
 	for {

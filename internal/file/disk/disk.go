@@ -38,9 +38,10 @@ type File interface {
 	io.Closer
 	Stat() (fs.FileInfo, error)
 	Sync() error
-	// Allocate sets the file's size, and reserves the space where the file
-	// system supports it. It preserves the content below size.
-	Allocate(size int64) error
+	Truncate(size int64) error
+	// Reserve allocates the space of a range inside the file, where the file system
+	// supports that. It preserves the content.
+	Reserve(Range) error
 	// IsHole reports whether the range is known never to have been written.
 	IsHole(offset, length int64) bool
 	// CloneRange makes the bytes at offset share their storage with a range of
@@ -72,9 +73,9 @@ func CheckFreeSpace(fileSystem FS, directory string, neededBytes int64) error {
 		ErrNoSpace, humanize.Bytes(uint64(neededBytes)), directory, humanize.Bytes(uint64(freeBytes)))
 }
 
-// AllocateFile creates a file and its directories if they are absent, and sets
+// CreateSparseFile creates a file and its directories if they are absent, and sets
 // the file's size if it differs.
-func AllocateFile(fileSystem FS, path string, size int64) error {
+func CreateSparseFile(fileSystem FS, path string, size int64) error {
 	if err := fileSystem.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
@@ -82,7 +83,7 @@ func AllocateFile(fileSystem FS, path string, size int64) error {
 		if info, err := file.Stat(); err != nil || info.Size() == size {
 			return err
 		}
-		return file.Allocate(size)
+		return file.Truncate(size)
 	})
 }
 

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func reserveSpace(file *os.File, size int64) error {
+func reserveSpace(file *os.File, reserved Range) error {
 	for {
-		err := unix.Fallocate(int(file.Fd()), 0, 0, size)
+		err := unix.Fallocate(int(file.Fd()), 0, reserved.Offset, reserved.Length)
 		if err == nil || errors.Is(err, errors.ErrUnsupported) {
 			return nil
 		}

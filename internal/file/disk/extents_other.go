@@ -8,7 +8,7 @@ import (
 )
 
 // reserveSpace leaves the file sparse, so a full disk fails a later write.
-func reserveSpace(*os.File, int64) error { return nil }
+func reserveSpace(*os.File, Range) error { return nil }
 
 func cloneRange(_, _ *os.File, _ Range, _ int64) error { return errors.ErrUnsupported }
 

@@ -67,11 +67,10 @@ func (f *systemFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
-func (f *systemFile) Allocate(size int64) error {
-	if err := f.Truncate(size); err != nil || size == 0 {
-		return err
-	}
-	return reserveSpace(f.File, size)
+func (f *systemFile) Reserve(reserved Range) error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	return reserveSpace(f.File, reserved)
 }
 
 func (f *systemFile) IsHole(offset, length int64) bool {

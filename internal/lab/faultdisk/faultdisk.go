@@ -115,11 +115,11 @@ func (f *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
-func (f *faultyFile) Allocate(size int64) error {
+func (f *faultyFile) Reserve(reserved disk.Range) error {
 	if f.disk.getFaults().Full {
 		return &fs.PathError{Op: "fallocate", Path: f.path, Err: syscall.ENOSPC}
 	}
-	return f.File.Allocate(size)
+	return f.File.Reserve(reserved)
 }
 
 func (f *faultyFile) Sync() error {

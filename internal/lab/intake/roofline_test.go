@@ -134,7 +134,7 @@ func (r roofline) prepareWrite(b *testing.B) operation {
 	path := filepath.Join(b.TempDir(), "file")
 	file, err := disk.System{}.OpenFile(path, os.O_RDWR|os.O_CREATE)
 	require.NoError(b, err)
-	require.NoError(b, file.Allocate(int64(r.blockCount*r.manifest.BlockSize())))
+	require.NoError(b, file.Reserve(disk.Range{Length: int64(r.blockCount * r.manifest.BlockSize())}))
 	return operation{
 		processBlock: func(index int, block []byte) error {
 			_, err := file.WriteAt(block, int64(index*len(block)))

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -71,7 +70,7 @@ func (d virtualDisk) OpenFile(path string, flag int) (disk.File, error) {
 	return virtualFile{File: file, path: path, readDelays: d.readDelays}, nil
 }
 
-func (f virtualFile) Allocate(size int64) error { return os.Truncate(f.path, size) }
+func (virtualFile) Reserve(disk.Range) error { return nil }
 
 func (virtualFile) IsHole(_, _ int64) bool { return false }
 

@@ -109,6 +109,16 @@ func (l *layout) LocateBlock(index int) Extent {
 	return Extent{FileIndex: fileIndex, Offset: offset, Length: int(length)}
 }
 
+// FindBlocks returns the blocks that overlap extent, if that is inside a file.
+func (l *layout) FindBlocks(extent Extent) (blocks BlockRange, isValid bool) {
+	if extent.FileIndex < 0 || extent.FileIndex >= len(l.files) || extent.Offset < 0 || extent.Length < 0 ||
+		extent.Offset > l.files[extent.FileIndex].Size-int64(extent.Length) {
+		return BlockRange{}, false
+	}
+	first, blockSize := l.firstBlocks[extent.FileIndex], int64(l.blockSize)
+	return BlockRange{Start: first + int(extent.Offset/blockSize), End: first + int((extent.Offset+int64(extent.Length)+blockSize-1)/blockSize)}, true
+}
+
 // ChunkOfBlock returns the index of the chunk that contains a block.
 func (l *layout) ChunkOfBlock(index int) int {
 	fileIndex := findFile(l.firstBlocks, index)

@@ -65,7 +65,7 @@ func (v *Version) ReadBlockAt(index, offset int, buffer []byte) error {
 		return v.describeBlockError(index, fmt.Errorf("%d bytes at offset %d are outside the block", len(buffer), offset))
 	}
 	extent.Offset, extent.Length = extent.Offset+int64(offset), len(buffer)
-	if !v.HasBlock(index) {
+	if !v.HasExtent(extent) {
 		return v.describeBlockError(index, ErrMissing)
 	}
 	err := v.files.readExtent(extent, buffer)
@@ -89,7 +89,16 @@ func (v *Version) readVerifiedBlock(index int, buffer []byte) error {
 	if !v.manifest.MatchesBlock(index, buffer[:v.manifest.BlockLength(index)]) {
 		return v.markCorrupt(index, ErrCorrupt)
 	}
+	if v.isPending(index) {
+		v.resolveBlock(index, true)
+	}
 	return nil
+}
+
+func (v *Version) isPending(index int) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.pending.Test(uint(index))
 }
 
 // needsFetch reports whether err means that a block must be written again.
@@ -103,31 +112,48 @@ func (v *Version) checkIndex(index int) error {
 	return nil
 }
 
-func (v *Version) markVerified(index int) {
-	length := int64(v.manifest.BlockLength(index))
+// resolveBlock makes a block verified or missing, if it is still pending.
+func (v *Version) resolveBlock(index int, isCorrect bool) {
 	v.updateState(func() {
-		if v.verified.Test(uint(index)) {
-			return
+		switch {
+		case !v.pending.Test(uint(index)):
+		case isCorrect:
+			v.markVerifiedLocked(index)
+		default:
+			v.markMissingLocked(index)
 		}
-		if v.suspect.Test(uint(index)) {
-			v.suspect.Clear(uint(index))
-			v.repairs.addBlock(v.manifest.BlockDigest(index))
-		}
-		v.pending.Clear(uint(index))
-		v.verified.Set(uint(index))
-		v.verifiedBytes += length
-		v.dirty.Set(uint(index))
-		v.dirtyBytes += length
-		v.requestSyncIfDueLocked()
 	})
 }
 
-func (v *Version) markMissingLocked(index int) (wasVerified bool) {
-	if !v.verified.Test(uint(index)) {
+func (v *Version) markVerified(index int) { v.updateState(func() { v.markVerifiedLocked(index) }) }
+
+func (v *Version) markVerifiedLocked(index int) {
+	length := int64(v.manifest.BlockLength(index))
+	if v.verified.Test(uint(index)) {
+		return
+	}
+	if v.suspect.Test(uint(index)) {
+		v.suspect.Clear(uint(index))
+		v.repairs.addBlock(v.manifest.BlockDigest(index))
+	}
+	v.pending.Clear(uint(index))
+	v.verified.Set(uint(index))
+	v.verifiedBytes += length
+	v.dirty.Set(uint(index))
+	v.dirtyBytes += length
+	v.requestSyncIfDueLocked()
+}
+
+func (v *Version) markMissingLocked(index int) (hasChanged bool) {
+	if v.verified.Test(uint(index)) {
+		v.verifiedBytes -= int64(v.manifest.BlockLength(index))
+	} else if !v.pending.Test(uint(index)) {
 		return false
 	}
 	v.verified.Clear(uint(index))
-	v.verifiedBytes -= int64(v.manifest.BlockLength(index))
+	v.pending.Clear(uint(index))
+	v.presumedIntact = false
+	v.lossCount++
 	return true
 }
 

@@ -55,7 +55,7 @@ func (f *fileSet) createAll(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := disk.AllocateFile(f.fs, f.getPath(fileIndex), file.Size); err != nil {
+		if err := disk.CreateSparseFile(f.fs, f.getPath(fileIndex), file.Size); err != nil {
 			return err
 		}
 	}

@@ -54,13 +54,18 @@ func (v *Version) ReadPieces(ctx context.Context, pieceSize int, visit func(Piec
 	remaining := listSpans(v.manifest, spanSize)
 	for {
 		generation := v.GetGeneration()
-		err := visitStoredSpans(ctx, getReadConcurrency(spanSize), remaining, v.GetBlockState().Verified, func(blocks manifest.BlockRange) (visited bool, err error) {
+		readable, endLoad := v.GetBlockState().Verified, v.scans.beginLoad()
+		if v.IsReadable() {
+			readable.SetAll()
+		}
+		err := visitStoredSpans(ctx, getReadConcurrency(spanSize), remaining, readable, func(blocks manifest.BlockRange) (visited bool, err error) {
 			err = buffers.UseBuffer(spanSize, func(buffer []byte) error {
 				visited, err = v.readSpan(blocks, buffer, pieceSize, visit)
 				return err
 			})
 			return visited, err
 		})
+		endLoad()
 		remaining = slices.DeleteFunc(remaining, func(s span) bool { return s.visited })
 		if err != nil || len(remaining) == 0 {
 			return err
@@ -129,7 +134,7 @@ func (v *Version) readSpan(blocks manifest.BlockRange, buffer []byte, pieceSize 
 func (v *Version) waitForChange(ctx context.Context, generation uint64) error {
 	for {
 		pollCtx, cancel := context.WithTimeout(ctx, piecePollInterval)
-		err := v.waitUntil(pollCtx, func() bool { return v.generation != generation && v.hasAllBlocksLocked() })
+		err := v.waitUntil(pollCtx, func() bool { return v.generation != generation && (v.presumedIntact || v.hasAllBlocksLocked()) })
 		cancel()
 		if errors.Is(err, ErrClosed) {
 			return err

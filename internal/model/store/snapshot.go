@@ -16,32 +16,40 @@ import (
 // load. It calls CheckLoaded when both have ended, and CheckUnchanged periodically
 // while the process runs.
 type Snapshot struct {
-	version           *Version
-	corruptBlockCount int
-	files             map[string]fs.FileInfo
-	directories       map[string]fs.FileInfo
+	version     *Version
+	lossCount   int
+	files       map[string]fs.FileInfo
+	directories map[string]fs.FileInfo
 }
 
 // PrepareLoad waits until Directory has exactly the manifest's files, with no
-// block missing.
+// block missing. It does not wait for the rehash that follows Open, which Verify
+// replaces.
 func (v *Version) PrepareLoad(ctx context.Context) (*Snapshot, error) {
 	for {
-		if err := v.WaitComplete(ctx); err != nil {
+		lossCount := v.getLossCount()
+		if err := v.waitUntil(ctx, func() bool { return v.presumedIntact || v.isCompleteLocked() }); err != nil {
 			return nil, err
 		}
 		if err := v.repairLayout(ctx); err != nil {
 			return nil, err
 		}
-		if status := v.GetStatus(); status.Complete {
-			return v.takeSnapshot(status.CorruptBlockCount)
+		if v.getLossCount() == lossCount {
+			return v.takeSnapshot(lossCount)
 		}
 	}
 }
 
-func (v *Version) takeSnapshot(corruptBlockCount int) (*Snapshot, error) {
+func (v *Version) getLossCount() int {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.lossCount
+}
+
+func (v *Version) takeSnapshot(lossCount int) (*Snapshot, error) {
 	// Verify must read the files of the snapshot, not ones that they replaced.
 	defer v.files.evictHandles()
-	s := &Snapshot{version: v, corruptBlockCount: corruptBlockCount, files: map[string]fs.FileInfo{}, directories: map[string]fs.FileInfo{}}
+	s := &Snapshot{version: v, lossCount: lossCount, files: map[string]fs.FileInfo{}, directories: map[string]fs.FileInfo{}}
 	for relativePath, entryType := range listExpectedEntries(v.manifest) {
 		path := filepath.Join(v.files.directory, relativePath)
 		info, err := v.files.fs.Stat(path)
@@ -60,10 +68,11 @@ func (v *Version) takeSnapshot(corruptBlockCount int) (*Snapshot, error) {
 // Verify hashes every block. A corrupt one becomes missing, and the error then
 // matches ErrCorrupt.
 func (s *Snapshot) Verify(ctx context.Context) error {
-	if err := s.version.verifyAllBlocks(ctx); err != nil {
+	defer s.version.scans.beginLoad()()
+	if err := s.version.verifyAllBlocks(ctx, s.version.scans.loadBytes); err != nil {
 		return err
 	}
-	if s.version.GetStatus().CorruptBlockCount != s.corruptBlockCount {
+	if s.version.getLossCount() != s.lossCount {
 		return fmt.Errorf("the staged files need repair: %w", ErrCorrupt)
 	}
 	return nil

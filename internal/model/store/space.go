@@ -1,13 +1,26 @@
 package store
 
 import (
+	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/gulmora/gulmora/internal/file/disk"
+)
+
+const (
+	// deletedPrefix begins the names, beside the versions' directories, that are to be deleted.
+	deletedPrefix = "deleted-"
+	// reservationBytes bounds the time for which an allocation blocks a file's writes.
+	reservationBytes = 8 << 20
 )
 
 // sharingMeter caches the bytes that sharing saves among a set of versions. The
@@ -58,4 +71,130 @@ func (s *Store) checkQuota(neededBytes int64) error {
 			ErrNoSpace, humanize.Bytes(uint64(neededBytes)), humanize.Bytes(uint64(usedBytes)), humanize.Bytes(uint64(quota)))
 	}
 	return nil
+}
+
+// checkSpace returns ErrNoSpace unless a new version fits. If necessary it waits for
+// deletions, and closes the scratch file.
+func (s *Store) checkSpace(neededBytes int64, hasFiles bool) error {
+	check := func(neededBytes int64) error {
+		if err := s.checkQuota(neededBytes); err != nil || hasFiles {
+			return err
+		}
+		return disk.CheckFreeSpace(s.options.FS, s.directory, neededBytes+s.countUnreservedBytes())
+	}
+	if check(neededBytes+s.scratchBytes) == nil {
+		return nil
+	}
+	s.closeScratchFileLocked()
+	s.deletions.Wait()
+	return check(neededBytes)
+}
+
+func (s *Store) countUnreservedBytes() (byteCount int64) {
+	for _, version := range s.List() {
+		byteCount += version.unreservedBytes.Load()
+	}
+	return byteCount
+}
+
+// OpenScratchFile replaces the store's file for data that can be recomputed. Its
+// capacity is at most half of the spare space. The file has no name, and Stage
+// closes it when a version needs the space.
+func (s *Store) OpenScratchFile(maxBytes int64) (file disk.File, capacity int64, err error) {
+	if !s.changeMutex.TryLock() {
+		return nil, 0, errors.New("a version is being staged or removed")
+	}
+	defer s.changeMutex.Unlock()
+	if s.closed {
+		return nil, 0, ErrClosed
+	}
+	s.closeScratchFileLocked()
+	freeBytes, err := s.options.FS.GetFreeBytes(s.directory)
+	if err != nil {
+		return nil, 0, err
+	}
+	spareBytes := freeBytes - s.countUnreservedBytes()
+	if quota := s.options.QuotaBytes; quota > 0 {
+		spareBytes = min(spareBytes, quota-s.GetUsedBytes())
+	}
+	path := filepath.Join(s.directory, deletedPrefix+rand.Text())
+	if file, err = s.options.FS.OpenFile(path, os.O_RDWR|os.O_CREATE); err != nil {
+		return nil, 0, err
+	}
+	s.scratch, s.scratchBytes = file, max(min(maxBytes, spareBytes/2), 0)
+	return file, s.scratchBytes, s.options.FS.RemoveAll(path)
+}
+
+// CloseScratchFile frees the space of the scratch file, if there is one.
+func (s *Store) CloseScratchFile() {
+	s.changeMutex.Lock()
+	defer s.changeMutex.Unlock()
+	s.closeScratchFileLocked()
+}
+
+func (s *Store) closeScratchFileLocked() {
+	if file := s.scratch; file != nil {
+		s.deletions.Go(func() { _ = file.Close() })
+	}
+	s.scratch, s.scratchBytes = nil, 0
+}
+
+// removeDirectory renames a version's directory and deletes it in the background,
+// because deleting a large version takes seconds.
+func (s *Store) removeDirectory(directory string) error {
+	path := filepath.Join(s.directory, deletedPrefix+rand.Text())
+	if s.options.FS.Rename(directory, path) != nil {
+		return s.options.FS.RemoveAll(directory)
+	}
+	s.startDeletion(path)
+	return nil
+}
+
+func (s *Store) startDeletion(path string) {
+	s.deletions.Go(func() {
+		if err := s.handles.useTransientSlot(func() error { return s.options.FS.RemoveAll(path) }); err != nil {
+			s.options.Logger.Error("cannot delete a removed version", "error", err)
+		}
+	})
+}
+
+// resumeDeletions deletes what an earlier process left.
+func (s *Store) resumeDeletions() {
+	entries, _ := s.options.FS.ReadDir(s.directory) // ListDigests reports the error.
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), deletedPrefix) {
+			s.startDeletion(filepath.Join(s.directory, entry.Name()))
+		}
+	}
+}
+
+// reserveSpace allocates the blocks that are neither stored nor shared. It runs
+// beside the transfer, because it takes seconds on some file systems.
+func (v *Version) reserveSpace(ctx context.Context, plan reusePlan) {
+	defer v.unreservedBytes.Store(0)
+	for index := 0; index < v.manifest.BlockCount() && ctx.Err() == nil; {
+		var err error
+		if index, err = v.reserveRun(index, plan); err != nil {
+			// A write reports the error, if the disk is still full then.
+			v.logger.Warn("cannot reserve disk space", "error", err)
+			return
+		}
+	}
+}
+
+// reserveRun allocates consecutive blocks from start, and returns the index to continue at.
+func (v *Version) reserveRun(start int, plan reusePlan) (next int, err error) {
+	// An allocation sets the file's modification time, so none may follow PrepareLoad.
+	v.layoutMutex.Lock()
+	defer v.layoutMutex.Unlock()
+	first := v.manifest.LocateBlock(start)
+	run, end := disk.Range{Offset: first.Offset}, v.manifest.BlocksOfFile(first.FileIndex).End
+	for next = start; next < end && run.Length < reservationBytes && !plan.isShared(next) && !v.HasBlock(next); next++ {
+		run.Length += int64(v.manifest.BlockLength(next))
+	}
+	if run.Length == 0 {
+		return start + 1, nil
+	}
+	defer v.unreservedBytes.Store(max(v.unreservedBytes.Load()-run.Length, 0))
+	return next, v.files.useFile(first.FileIndex, func(file disk.File) error { return file.Reserve(run) })
 }

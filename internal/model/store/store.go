@@ -12,8 +12,8 @@
 // A caller stages a version in this order:
 //
 //  1. Store.RemoveExcept frees the space of versions that are not needed.
-//  2. Store.Stage reserves the space, and starts to copy blocks that other local
-//     versions have.
+//  2. Store.Stage checks the space. It starts to reserve it, and to share or copy
+//     the blocks that other local versions have.
 //  3. Version.WriteBlock stores each block that is neither verified nor pending.
 //     Version.ReadPieces and fsync run concurrently with these writes.
 //  4. Version.WaitComplete returns when every block is verified and durable.
@@ -33,8 +33,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -85,6 +83,10 @@ type Store struct {
 	// acquired before mutex.
 	changeMutex sync.Mutex
 	closed      bool
+	deletions   sync.WaitGroup
+	// scratch is nil, or the open file that may grow to scratchBytes.
+	scratch      disk.File
+	scratchBytes int64
 
 	mutex    sync.RWMutex
 	versions map[core.Digest]*Version
@@ -100,7 +102,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	s := &Store{
 		options:   options,
 		directory: filepath.Join(dataDirectory, versionsDirectoryName),
-		scans:     &scanBudget{bufferBytes: semaphore.NewWeighted(maxReadBufferBytes)},
+		scans:     newScanBudget(),
 		handles:   newHandleCache(),
 		repairs:   &repairQueue{ready: wakeup.NewSignal()},
 		counters:  newCounters(),
@@ -110,6 +112,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.resumeDeletions()
 	for _, digest := range digests {
 		m, err := readManifest(options.FS, s.getVersionDirectory(digest), digest)
 		if err != nil {
@@ -216,18 +219,16 @@ func (s *Store) Stage(ctx context.Context, digest core.Digest, encodedManifest [
 func (s *Store) allocateVersion(ctx context.Context, version *Version, hasFiles bool, plan reusePlan) error {
 	version.plannedSharedBytes.Store(plan.countSharedBytes(version.manifest))
 	neededBytes := version.manifest.TotalBytes() - version.plannedSharedBytes.Load()
-	if err := s.checkQuota(neededBytes); err != nil {
-		return err
-	}
-	if hasFiles {
-		return version.files.createAll(ctx)
-	}
 	if err := s.options.FS.MkdirAll(s.directory); err != nil {
 		return err
 	}
-	if err := disk.CheckFreeSpace(s.options.FS, s.directory, neededBytes); err != nil {
+	if err := s.checkSpace(neededBytes, hasFiles); err != nil {
 		return err
 	}
+	if hasFiles {
+		return version.repairLayout(ctx)
+	}
+	version.unreservedBytes.Store(neededBytes)
 	plan.createLinks(version.files)
 	if err := version.files.createAll(ctx); err != nil {
 		return errors.Join(err, s.options.FS.RemoveAll(version.files.directory))
@@ -250,7 +251,7 @@ func (s *Store) Remove(digest core.Digest) error {
 		version.close()
 		s.options.Logger.Info("removing stored version", "digest", digest)
 	}
-	if err := s.options.FS.RemoveAll(s.getVersionDirectory(digest)); err != nil {
+	if err := s.removeDirectory(s.getVersionDirectory(digest)); err != nil {
 		return fmt.Errorf("remove version %s: %w", digest.Short(), err)
 	}
 	return nil
@@ -275,4 +276,6 @@ func (s *Store) Close() {
 	for _, version := range s.List() {
 		version.close()
 	}
+	s.closeScratchFileLocked()
+	s.deletions.Wait()
 }

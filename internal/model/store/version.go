@@ -26,7 +26,9 @@ type Version struct {
 
 	// plannedSharedBytes is the size of the blocks to link or clone, until that is done.
 	plannedSharedBytes atomic.Int64
-	needsScrub         atomic.Bool
+	// unreservedBytes is the space that reserveSpace has yet to allocate.
+	unreservedBytes atomic.Int64
+	needsScrub      atomic.Bool
 
 	cancel       context.CancelFunc
 	background   sync.WaitGroup
@@ -43,6 +45,11 @@ type Version struct {
 	// pending has the blocks that a local rehash or copy may still supply. It is
 	// disjoint from verified.
 	pending *bitset.BitSet
+	// presumedIntact means that the files were found without holes, and no block has
+	// been lost since. Any reader may then read a pending block.
+	presumedIntact bool
+	// lossCount increases whenever a verified or pending block becomes missing.
+	lossCount int
 	// suspect has the blocks that were found corrupt, until they are verified again.
 	suspect bitset.BitSet
 	// dirty has the blocks that were verified after the last fsync started.
@@ -113,7 +120,15 @@ func (v *Version) start(hasFiles bool, plan reusePlan) {
 	ctx, cancel := context.WithCancel(context.Background())
 	v.cancel = cancel
 	v.background.Go(func() { v.runSyncLoop(ctx) })
-	v.background.Go(func() { v.resolvePendingBlocks(ctx, hasFiles, plan) })
+	if hasFiles {
+		v.background.Go(func() {
+			v.rehashFiles(ctx, plan)
+			v.reserveSpace(ctx, plan)
+		})
+		return
+	}
+	v.background.Go(func() { v.reuseBlocks(ctx, plan) })
+	v.background.Go(func() { v.reserveSpace(ctx, plan) })
 }
 
 func (v *Version) close() {
@@ -173,6 +188,14 @@ func (v *Version) isCompleteLocked() bool {
 	return v.hasAllBlocksLocked() && v.dirtyBytes == 0 && !v.layoutDirty && !v.syncing && !v.closed
 }
 
+// IsReadable reports whether every block is verified, or awaits only the rehash
+// that follows Open.
+func (v *Version) IsReadable() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return (v.presumedIntact || v.hasAllBlocksLocked()) && !v.closed
+}
+
 // WaitComplete blocks until every block is verified and fsynced.
 func (v *Version) WaitComplete(ctx context.Context) error {
 	return v.waitUntil(ctx, v.isCompleteLocked)
@@ -209,7 +232,7 @@ func (v *Version) updateState(change func()) {
 	defer v.mutex.Unlock()
 	change()
 	v.generation++
-	if v.changed != nil && (v.closed || v.hasAllBlocksLocked()) {
+	if v.changed != nil && (v.closed || v.presumedIntact || v.hasAllBlocksLocked()) {
 		close(v.changed)
 		v.changed = nil
 	}

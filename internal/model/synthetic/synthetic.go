@@ -142,7 +142,7 @@ func createFiles(directory string, files []manifest.File) error {
 		return err
 	}
 	for _, file := range files {
-		if err := disk.AllocateFile(fileSystem, filepath.Join(directory, file.Path), file.Size); err != nil {
+		if err := disk.CreateSparseFile(fileSystem, filepath.Join(directory, file.Path), file.Size); err != nil {
 			return err
 		}
 	}

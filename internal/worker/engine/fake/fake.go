@@ -46,15 +46,20 @@ func New(config Config, getSlowdown func() float64) *Engine {
 // follows the last block, unless Config.LoadsAfterStaging is set.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
 	if e.config.LoadsAfterStaging {
-		if err := weights.WaitComplete(ctx); err != nil {
+		if _, err := weights.PrepareLoad(ctx); err != nil {
 			return nil, err
 		}
 	}
+	isStored, startTime := weights.IsReadable(), time.Now()
 	weightsDigest, err := hashWeights(ctx, weights)
 	if err != nil {
 		return nil, fmt.Errorf("read weights: %w", err)
 	}
-	if err := backoff.Sleep(ctx, e.config.LoadDelay); err != nil {
+	// As with a real engine, the verification of a stored version overlaps its load.
+	if !isStored {
+		startTime = time.Now()
+	}
+	if err := backoff.Sleep(ctx, e.config.LoadDelay-time.Since(startTime)); err != nil {
 		return nil, err
 	}
 	cache, err := newPrefixCache(int(e.config.PrefixCacheTokens))
