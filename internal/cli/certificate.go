@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/provision"
 )
@@ -47,7 +48,16 @@ Run the three steps in order. After each one, copy the new files to every node.`
 		ValidArgs: []string{string(pki.RotationPrepare), string(pki.RotationSwitch), string(pki.RotationFinish)},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: withFleetDirectory(func(command *cobra.Command, directory string, arguments []string) error {
-			if err := provision.RotateAuthority(directory, pki.RotationStep(arguments[0])); err != nil {
+			step := pki.RotationStep(arguments[0])
+			if step != pki.RotationPrepare {
+				err := withControlClient(func(command *cobra.Command, control *client.Client, _ []string) error {
+					return waitForJoinedWorkers(command, control, directory, step)
+				})(command, nil)
+				if err != nil {
+					return err
+				}
+			}
+			if err := provision.RotateAuthority(directory, step); err != nil {
 				return err
 			}
 			return printRenewal(command, directory)

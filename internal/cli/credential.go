@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
@@ -21,8 +23,10 @@ import (
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
-// credentialRecordTimeout is short, because the authority's holder must be able to issue a credential without a control group.
-const credentialRecordTimeout = 5 * time.Second
+// optionalControlTimeout is short, because the authority's holder must be able to issue certificates without a control group.
+const optionalControlTimeout = 5 * time.Second
+
+var errRoleConflict = errors.New("the name has a valid credential with another role")
 
 // recordCredential logs that credential is about to be issued, and sets its generation.
 func recordCredential(ctx context.Context, control *client.Client, credential *controlv1.Credential) error {
@@ -30,7 +34,11 @@ func recordCredential(ctx context.Context, control *client.Client, credential *c
 	if err != nil {
 		return err
 	}
-	credential.Generation = controlapi.FindCredential(access, credential.GetName()).GetGeneration()
+	existing := controlapi.FindCredential(access, credential.GetName())
+	if role := existing.GetRole(); role != "" && role != credential.GetRole() {
+		return fmt.Errorf("%w, %s: run `gulmora certificate revoke %s` first", errRoleConflict, role, credential.GetName())
+	}
+	credential.Generation = existing.GetGeneration()
 	_, err = control.Execute(ctx, &controlv1.Command{Operation: &controlv1.Command_IssueCredential{IssueCredential: credential}})
 	return err
 }
@@ -51,8 +59,7 @@ func newCertificateOperatorCommand() *cobra.Command {
 		Short: "Write a personal operator credential, whose name `gulmora audit` shows",
 		Long: `Write a personal operator credential.
 
-Earlier credentials with the same name stay valid, with their own roles, until
-"certificate revoke".`,
+Earlier credentials with the same name stay valid until "certificate revoke".`,
 		Example: "  gulmora certificate operator alice ./alice --role viewer\n  gulmora status --cluster alice/cluster.json",
 		Args:    cobra.ExactArgs(2),
 		RunE: withFleetDirectory(func(command *cobra.Command, _ string, arguments []string) error {
@@ -78,10 +85,13 @@ func issueOperator(command *cobra.Command, identity pki.Identity, outputDirector
 	}
 	record := &controlv1.Credential{Name: string(identity.Name), Role: identity.Role.GetDisplayName()}
 	err = withControlClient(func(command *cobra.Command, control *client.Client, _ []string) error {
-		ctx, cancel := context.WithTimeout(command.Context(), credentialRecordTimeout)
+		ctx, cancel := context.WithTimeout(command.Context(), optionalControlTimeout)
 		defer cancel()
 		return recordCredential(ctx, control, record)
 	})(command, nil)
+	if errors.Is(err, errRoleConflict) {
+		return err
+	}
 	if err != nil {
 		command.PrintErrf("The control group has no record of this credential, so it will be refused if the name %s was ever revoked: %v\n", identity.Name, err)
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -8,37 +9,71 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/provision"
 )
 
-const installKeysHint = "Copy nodes/NAME/api-keys.yaml to each router. No restart is needed."
-
 func newKeyCommand() *cobra.Command {
-	return cliutil.NewGroup("key", "Manage clients' API keys in the fleet directory", newKeyCreateCommand(), newKeyListCommand(), newKeyRevokeCommand())
+	return cliutil.NewGroup("key", "Manage clients' API keys", newKeyCreateCommand(), newKeyListCommand(), newKeyRevokeCommand(), newKeyImportCommand())
+}
+
+// changeKeys applies change. If the control group has no keys yet, it imports the fleet directory's key file first.
+func changeKeys(command *cobra.Command, control *client.Client, change *controlv1.Command) error {
+	access, err := control.GetAccess(command.Context())
+	if err == nil && access.GetApiKeys() == nil {
+		err = withFleetDirectory(func(command *cobra.Command, directory string, _ []string) error {
+			return provision.ImportKeyFile(directory, func(keys []apikey.Key) error { return importKeys(command, control, keys) })
+		})(command, nil)
+	}
+	if err != nil && !errors.Is(err, errNoFleetDirectory) {
+		return err
+	}
+	return executeChange(command, control, change)
+}
+
+func importKeys(command *cobra.Command, control *client.Client, keys []apikey.Key) error {
+	operation := &controlv1.ImportKeys{Keys: apikey.EncodeKeys(keys...)}
+	return executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_ImportKeys{ImportKeys: operation}})
 }
 
 func newKeyCreateCommand() *cobra.Command {
-	var limits apikey.Key
+	var options apikey.Key
 	command := &cobra.Command{
 		Use:     "create NAME",
 		Short:   "Create an API key and print its secret, which is not stored",
-		Example: "  gulmora key create mobile-app --rate 500",
+		Example: "  gulmora key create mobile-app --rate 500 --client-ids",
 		Args:    cobra.ExactArgs(1),
-		RunE: withFleetDirectory(func(command *cobra.Command, directory string, arguments []string) error {
+		RunE: withControlClient(func(command *cobra.Command, control *client.Client, arguments []string) error {
 			secret, key := apikey.Generate(arguments[0])
-			key.RequestsPerSecond, key.Burst, key.ClientIDs = limits.RequestsPerSecond, limits.Burst, limits.ClientIDs
-			if err := provision.AddAPIKey(directory, key); err != nil {
+			key.RequestsPerSecond, key.Burst, key.ClientIDs = options.RequestsPerSecond, options.Burst, options.ClientIDs
+			if err := changeKeys(command, control, &controlv1.Command{Operation: &controlv1.Command_CreateKey{CreateKey: apikey.EncodeKeys(key)[0]}}); err != nil {
 				return err
 			}
-			command.PrintErrln(installKeysHint)
 			return printMessage(command, map[string]string{"name": key.Name, "api_key": secret}, "%s", secret)
 		}),
 	}
-	command.Flags().Float64Var(&limits.RequestsPerSecond, "rate", 0, "limit in requests per second at each router (default unlimited)")
-	command.Flags().IntVar(&limits.Burst, "burst", 0, "requests that may arrive at once (default one second at --rate)")
-	command.Flags().BoolVar(&limits.ClientIDs, "client-ids", false, "require a Gulmora-Client-Id header, so that rollouts can move end users in waves")
+	command.Flags().Float64Var(&options.RequestsPerSecond, "rate", 0, "limit in requests per second at each router (default unlimited)")
+	command.Flags().IntVar(&options.Burst, "burst", 0, "requests that may arrive at once (default one second at --rate)")
+	command.Flags().BoolVar(&options.ClientIDs, "client-ids", false, "require a Gulmora-Client-Id header, so that rollouts can move end users in waves")
 	return command
+}
+
+// listKeys returns the control group's keys, or those of the fleet directory's key file until they are imported.
+func listKeys(command *cobra.Command, control *client.Client) (keys []apikey.Key, err error) {
+	access, err := control.GetAccess(command.Context())
+	if err != nil || access.GetApiKeys() != nil {
+		return apikey.DecodeKeys(access.GetApiKeys().GetKeys()), err
+	}
+	err = withFleetDirectory(func(_ *cobra.Command, directory string, _ []string) (err error) {
+		keys, err = apikey.Load(provision.GetKeyFilePath(directory))
+		return err
+	})(command, nil)
+	if err != nil {
+		return nil, fmt.Errorf("the keys are in the routers' key files until `gulmora key import`: %w", err)
+	}
+	return keys, nil
 }
 
 func newKeyListCommand() *cobra.Command {
@@ -47,8 +82,8 @@ func newKeyListCommand() *cobra.Command {
 		Short:   "List API keys",
 		Example: "  gulmora key list",
 		Args:    cobra.NoArgs,
-		RunE: withFleetDirectory(func(command *cobra.Command, directory string, _ []string) error {
-			keys, err := provision.ListAPIKeys(directory)
+		RunE: withControlClient(func(command *cobra.Command, control *client.Client, _ []string) error {
+			keys, err := listKeys(command, control)
 			if err != nil {
 				return err
 			}
@@ -59,9 +94,9 @@ func newKeyListCommand() *cobra.Command {
 					if key.RequestsPerSecond > 0 {
 						rate = strconv.FormatFloat(key.RequestsPerSecond, 'f', -1, 64)
 					}
-					rows = append(rows, []string{key.Name, key.SHA256.Short(), rate})
+					rows = append(rows, []string{key.Name, key.SHA256.Short(), rate, strconv.FormatBool(key.ClientIDs)})
 				}
-				return cliutil.PrintTable(output, []string{"NAME", "SHA256", "REQUESTS/S"}, rows)
+				return cliutil.PrintTable(output, []string{"NAME", "SHA256", "REQUESTS/S", "CLIENT IDS"}, rows)
 			})
 		}),
 	}
@@ -73,11 +108,39 @@ func newKeyRevokeCommand() *cobra.Command {
 		Short:   "Revoke an API key",
 		Example: "  gulmora key revoke mobile-app",
 		Args:    cobra.ExactArgs(1),
-		RunE: withFleetDirectory(func(command *cobra.Command, directory string, arguments []string) error {
-			if err := provision.RevokeAPIKey(directory, arguments[0]); err != nil {
+		RunE: withControlClient(func(command *cobra.Command, control *client.Client, arguments []string) error {
+			revoke := &controlv1.RevokeKey{Name: arguments[0]}
+			if err := changeKeys(command, control, &controlv1.Command{Operation: &controlv1.Command_RevokeKey{RevokeKey: revoke}}); err != nil {
 				return fmt.Errorf("revoke API key: %w", err)
 			}
-			return printMessage(command, map[string]string{"revoked": arguments[0]}, "Revoked %s. %s", arguments[0], installKeysHint)
+			return printMessage(command, map[string]string{"revoked": arguments[0]}, "Revoked %s.", arguments[0])
+		}),
+	}
+}
+
+func newKeyImportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "import FILE...",
+		Short:   "Add the keys of key files, except revoked ones. Routers then ignore their own key files",
+		Example: "  gulmora key import fleet/api-keys.yaml",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: withControlClient(func(command *cobra.Command, control *client.Client, paths []string) error {
+			var imported []apikey.Key
+			for _, path := range paths {
+				keys, err := apikey.Load(path)
+				if err != nil {
+					return err
+				}
+				imported = append(imported, keys...)
+			}
+			if err := importKeys(command, control, imported); err != nil {
+				return err
+			}
+			keys, err := listKeys(command, control)
+			if err != nil {
+				return err
+			}
+			return printMessage(command, map[string]any{"keys": keys}, "The control group has %d API keys.", len(keys))
 		}),
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -18,7 +19,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	return cliutil.NewGroup("node", "List, add, drain and remove nodes",
-		newNodeListCommand(), newNodeAddCommand(), newNodeDrainCommand(), newNodeUndrainCommand(), newNodeWaitCommand(), newNodeRemoveCommand())
+		newNodeListCommand(), newNodeAddCommand(), newNodeTokenCommand(), newNodeDrainCommand(), newNodeUndrainCommand(), newNodeWaitCommand(), newNodeRemoveCommand())
 }
 
 func newNodeAddCommand() *cobra.Command {
@@ -49,15 +50,20 @@ directory, and votes after it has caught up.`,
 	flags.StringVar((*string)(&entry.Site), "site", "", "the node's site")
 	flags.StringVar(&entry.Address, "address", "", "`host:port` at which other nodes reach it")
 	flags.IntVar(&entry.SlotCount, "slots", 0, "a worker's stream slots")
-	flags.StringVar(&entry.Listen, "listen", "", "`host:port` to bind (default the port of --address)")
-	flags.StringVar(&entry.AdminListen, "admin-listen", "", "`host:port` for /healthz, /readyz and /metrics")
 	flags.StringVar(&entry.ClientListen, "client-listen", "", "`host:port` at which a router accepts clients")
 	flags.StringVar(&entry.URL, "url", "", "URL at which clients reach a router")
-	flags.StringVar(&entry.DataDir, "data-dir", "", "the node's data `directory` (default the fleet's)")
+	addMachineFlags(flags, &entry)
 	for _, name := range []string{"role", "site", "address"} {
 		_ = command.MarkFlagRequired(name)
 	}
 	return command
+}
+
+// addMachineFlags adds the flags that `node add` and `join` share.
+func addMachineFlags(flags *pflag.FlagSet, entry *provision.Node) {
+	flags.StringVar(&entry.Listen, "listen", "", "`host:port` to bind (default the port of --address)")
+	flags.StringVar(&entry.AdminListen, "admin-listen", "", "`host:port` for /healthz, /readyz and /metrics")
+	flags.StringVar(&entry.DataDir, "data-dir", "", "the node's data `directory` (default the fleet's)")
 }
 
 func newNodeListCommand() *cobra.Command {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -14,17 +12,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/controlapi/client"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
-const (
-	// drainPropagationDelay is the time within which every connected router applies a drain.
-	drainPropagationDelay = 2 * time.Second
-	drainPollInterval     = 500 * time.Millisecond
-)
+// drainPropagationDelay is the time within which every connected router applies a drain.
+const drainPropagationDelay = 2 * time.Second
 
 func newNodeDrainCommand() *cobra.Command {
 	var shouldWait bool
@@ -62,47 +56,30 @@ func setNodesDrained(command *cobra.Command, control *client.Client, names []str
 	return executeChange(command, control, change)
 }
 
-// waitUntilIdle returns once none of the named nodes has an open stream.
+// waitUntilIdle returns once none of the named nodes has an open stream. It does
+// not wait for a node that neither this command nor the fleet can reach.
 func waitUntilIdle(ctx context.Context, control *client.Client, names []string, timeout time.Duration) error {
-	deadline := time.Now().Add(timeout)
-	for delay := drainPropagationDelay; backoff.Sleep(ctx, delay) == nil; delay = drainPollInterval {
-		status, err := control.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true})
-		if err != nil {
-			return err
-		}
-		nodes := slices.DeleteFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return !slices.Contains(names, node.GetName()) })
-		problems := make([]error, len(nodes))
-		var checks sync.WaitGroup
-		for index, node := range nodes {
-			checks.Go(func() { problems[index] = checkIdle(ctx, control.Dialer(), node) })
-		}
-		checks.Wait()
-		if err := errors.Join(problems...); err == nil || time.Now().After(deadline) {
-			return err
-		}
+	if err := backoff.Sleep(ctx, drainPropagationDelay); err != nil {
+		return err
 	}
-	return ctx.Err()
+	return waitForNodes(ctx, control, names, timeout-drainPropagationDelay, func(ctx context.Context, node *controlv1.NodeStatus) error {
+		switch streamCount, err := fetchStreamCount(ctx, control.Dialer(), node); {
+		case err != nil && node.GetRunning():
+			return fmt.Errorf("count the streams of %s: %w", node.GetName(), err)
+		case streamCount > 0:
+			return fmt.Errorf("%s has %d open streams", node.GetName(), streamCount)
+		default:
+			return nil
+		}
+	})
 }
 
-// checkIdle accepts a node that neither this command nor the fleet can reach.
-func checkIdle(ctx context.Context, dialer *transport.Dialer, node *controlv1.NodeStatus) error {
-	member := core.Member{Name: core.NodeName(node.GetName()), Role: core.Role(node.GetRole()), Address: node.GetAddress()}
-	switch streamCount, err := fetchStreamCount(ctx, dialer, member); {
-	case err != nil && node.GetRunning():
-		return fmt.Errorf("count the streams of %s: %w", member.Name, err)
-	case streamCount > 0:
-		return fmt.Errorf("%s has %d open streams", member.Name, streamCount)
-	default:
-		return nil
-	}
-}
-
-func fetchStreamCount(ctx context.Context, dialer *transport.Dialer, member core.Member) (int, error) {
-	metrics, err := queryNode(ctx, dialer, member, "/metrics")
+func fetchStreamCount(ctx context.Context, dialer *transport.Dialer, node *controlv1.NodeStatus) (int, error) {
+	metrics, err := queryNode(ctx, dialer, getStatusMember(node), "/metrics")
 	if err != nil {
 		return 0, err
 	}
-	parser, name := expfmt.NewTextParser(model.UTF8Validation), fmt.Sprintf("gulmora_%s_open_streams", member.Role)
+	parser, name := expfmt.NewTextParser(model.UTF8Validation), fmt.Sprintf("gulmora_%s_open_streams", node.GetRole())
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(metrics))
 	if err != nil || families[name] == nil {
 		return 0, errors.Join(fmt.Errorf("/metrics has no %s", name), err)

@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 
 	operatorCommands := []*cobra.Command{
 		newStatusCommand(), newRolloutCommand(), newSiteCommand(), newNodeCommand(), newDashboardCommand(), newKeyCommand(), newCertificateCommand(),
+		newAuditCommand(),
 	}
 	for _, command := range operatorCommands {
 		cliutil.AddClusterFlag(command)
@@ -63,6 +64,7 @@ func newRootCommand() *cobra.Command {
 		newRoleCommand(core.RoleControl, "Run a member of the replicated control group"),
 		newRoleCommand(core.RoleRouter, "Run a router, which serves the client API"),
 		newRoleCommand(core.RoleWorker, "Run a worker, which stages versions and runs the engine"),
+		newJoinCommand(),
 		newRoleCommand(core.RoleOrigin, "Run an origin, which stores and seeds pushed versions"),
 	)
 	addHelpGroup(root, "Local clusters:", labcli.NewDemoCommand(), labcli.NewLabCommand())

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/node"
 )
 
@@ -50,9 +51,9 @@ type Dependencies struct {
 }
 
 // Bootstrap writes the first state of a new fleet into the data directory of the
-// control node name. Every control node must get the same members.
-func Bootstrap(dataDirectory string, name core.NodeName, members []core.Member) error {
-	snapshot, err := state.EncodeInitialSnapshot(members)
+// control node name. Every control node must get the same members and keys.
+func Bootstrap(dataDirectory string, name core.NodeName, members []core.Member, keys ...*controlv1.ApiKey) error {
+	snapshot, err := state.EncodeInitialSnapshot(members, keys...)
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,9 @@ func AdvanceRecordedRegistry(record *controlv1.EpochRecord, registry *controlv1.
 	if registry.GetLogIndex() > record.GetRegistry().GetLogIndex() {
 		record = CopyEpochRecord(record)
 		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(ListRecordHolders(registry))}
+		for _, member := range record.Registry.Members {
+			member.KeySha256 = FindMember(registry, member.GetName()).GetKeySha256()
+		}
 	}
 	return record
 }

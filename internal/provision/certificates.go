@@ -3,9 +3,11 @@ package provision
 import (
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
@@ -69,6 +71,23 @@ func RotateAuthority(directory string, step pki.RotationStep) error {
 		}
 		return renewCertificates(directory)
 	})
+}
+
+// NewRotatedDialer returns a dialer that reaches only the nodes which are ready for step.
+func NewRotatedDialer(directory string, step pki.RotationStep) (*transport.Dialer, error) {
+	authority, err := pki.PreviewRotation(filepath.Join(directory, authorityDirectory), step)
+	if err != nil {
+		return nil, err
+	}
+	generated, err := authority.Generate(pki.Identity{Name: "rotation-check", Role: core.RoleViewer}, time.Hour)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := pki.Parse(generated)
+	if err != nil {
+		return nil, err
+	}
+	return transport.NewDialer(credentials, transport.NetworkConfig{})
 }
 
 // IssueOperator writes a credential for identity to outputDirectory, with a

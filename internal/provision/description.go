@@ -102,9 +102,6 @@ func (d Description) renderConfig(entry Node, controls []core.Member) ([]byte, l
 	section := map[core.Role]yamlfile.Settings{
 		core.RoleControl: d.Control, core.RoleRouter: d.Router, core.RoleWorker: d.Worker, core.RoleOrigin: d.Origin,
 	}[entry.Role]
-	if entry.Role == core.RoleRouter {
-		section = yamlfile.Settings{}.With("api_keys_file", apiKeysFile).Merge(section)
-	}
 	if entry.Role == core.RoleWorker {
 		section = yamlfile.Settings{}.With("slots", entry.SlotCount).Merge(section)
 	}

@@ -3,11 +3,10 @@
 //
 //	cluster.json          how commands reach the fleet
 //	provisioned.yaml      the Description from which the rest was written
-//	api-keys.yaml         digests of the clients' API keys
+//	api-keys.yaml         only until they are imported: digests of the clients' API keys
 //	authority/            the certificate authority
 //	operator/             the operator credential
-//	nodes/NAME/           config.yaml, tls/, a router's api-keys.yaml, and
-//	                      data/, which holds a founding control node's first state
+//	nodes/NAME/           config.yaml, tls/, and data/, which holds a founding control node's first state
 //	removed/NAME/         what nodes/NAME/ held when the node was removed
 //
 // Every function that writes the directory holds its lock, so commands can run concurrently.
@@ -23,9 +22,11 @@ import (
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 )
 
+// ConfigFile is the name of the configuration file in a node's directory.
+const ConfigFile = "config.yaml"
+
 const (
 	descriptionFile    = "provisioned.yaml"
-	apiKeysFile        = "api-keys.yaml"
 	authorityDirectory = "authority"
 	operatorDirectory  = "operator"
 	tlsDirectory       = "tls"
@@ -51,14 +52,14 @@ func GetNodeDirectory(directory string, name core.NodeName) string {
 
 // GetConfigPath returns the path of a node's configuration file.
 func GetConfigPath(directory string, name core.NodeName) string {
-	return filepath.Join(GetNodeDirectory(directory, name), "config.yaml")
+	return filepath.Join(GetNodeDirectory(directory, name), ConfigFile)
 }
 
-// WithLock calls run while no other process or goroutine writes the fleet directory.
+// WithLock calls run while no other process or goroutine writes directory.
 func WithLock(directory string, run func() error) error {
 	lock := flock.New(filepath.Join(directory, lockFile))
 	if err := lock.Lock(); err != nil {
-		return fmt.Errorf("lock the fleet directory: %w", err)
+		return fmt.Errorf("lock %s: %w", directory, err)
 	}
 	defer lock.Close()
 	return run()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/net/pki"
@@ -56,8 +57,9 @@ func Provision(directory string, description Description) (cluster *clusterfile.
 func writeFleet(directory string, description Description) (*clusterfile.File, error) {
 	err := yamlfile.Load(filepath.Join(directory, descriptionFile), &replacedDescription{})
 	isNewFleet := errors.Is(err, fs.ErrNotExist)
+	var keys []apikey.Key
 	if isNewFleet {
-		err = createCredentials(directory, description)
+		keys, err = createCredentials(directory, description)
 	}
 	if err != nil {
 		return nil, err
@@ -82,7 +84,7 @@ func writeFleet(directory string, description Description) (*clusterfile.File, e
 				err = writeNodeFiles(directory, entry.Member, content, authority)
 			}
 			if err == nil && isNewFleet && entry.Role == core.RoleControl {
-				err = control.Bootstrap(filepath.Join(GetNodeDirectory(directory, entry.Name), seedDirectory), entry.Name, description.listMembers())
+				err = control.Bootstrap(filepath.Join(GetNodeDirectory(directory, entry.Name), seedDirectory), entry.Name, description.listMembers(), apikey.EncodeKeys(keys...)...)
 			}
 			if err != nil {
 				return fmt.Errorf("provision node %s: %w", entry.Name, err)
@@ -98,7 +100,7 @@ func writeFleet(directory string, description Description) (*clusterfile.File, e
 	if err := yamlfile.Save(filepath.Join(directory, descriptionFile), description); err != nil {
 		return nil, err
 	}
-	if err := copyAPIKeysToRouters(directory); err != nil {
+	if err := copyKeyFileToRouters(directory, description); err != nil {
 		return nil, err
 	}
 	secret, err := defaultKey.readSecret(directory)
@@ -112,13 +114,13 @@ func writeFleet(directory string, description Description) (*clusterfile.File, e
 	}, errors.Join(err, clientIDErr)
 }
 
-func createCredentials(directory string, description Description) error {
+func createCredentials(directory string, description Description) ([]apikey.Key, error) {
 	authority, err := pki.CreateAuthority(filepath.Join(directory, authorityDirectory))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if _, err := authority.Issue(filepath.Join(directory, operatorDirectory), defaultOperator); err != nil {
-		return err
+		return nil, err
 	}
 	return createInitialAPIKeys(directory, description)
 }

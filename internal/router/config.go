@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/router/clientapi"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 )
@@ -15,7 +16,7 @@ import (
 type Config struct {
 	// ClientListen is the host:port of the client API.
 	ClientListen string `yaml:"client_listen"`
-	// APIKeysFile is the path of the key file. Changes apply without a restart.
+	// APIKeysFile is the path of a key file, which applies only until the control group has the keys.
 	APIKeysFile string `yaml:"api_keys_file"`
 	// ClientTLS turns on TLS for the client API.
 	ClientTLS ClientTLS `yaml:"client_tls,omitempty"`
@@ -44,9 +45,10 @@ type Dependencies struct {
 	ClientListener net.Listener
 }
 
-// DefaultConfig returns the defaults. ClientListen and APIKeysFile have none.
+// DefaultConfig returns the defaults. ClientListen has none.
 func DefaultConfig() Config {
 	return Config{
+		APIKeysFile:     apikey.FileName,
 		ModelName:       "gulmora",
 		ShutdownTimeout: 100 * time.Second,
 		Limits:          clientapi.DefaultLimits(),
@@ -65,8 +67,6 @@ func (c Config) Validate() error {
 		return fmt.Errorf("client_listen: %w", err)
 	}
 	switch {
-	case c.APIKeysFile == "":
-		return errors.New("api_keys_file is required")
 	case (c.ClientTLS.Certificate == "") != (c.ClientTLS.Key == ""):
 		return errors.New("client_tls needs both certificate and key")
 	case c.ClientTLS.Certificate == "" && !c.AllowPlaintext && !isLoopbackAddress(c.ClientListen):

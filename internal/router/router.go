@@ -3,24 +3,29 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease/keeper"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/router/clientapi"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
+	"github.com/gulmora/gulmora/internal/router/keyring"
 )
 
 type router struct {
+	node       *node.Node
+	keys       *keyring.Keyring
 	keeper     *keeper.Keeper
 	dispatcher *dispatch.Dispatcher
 	api        *clientapi.Server
+	// workerRegistry is the latest registry without its API keys.
+	workerRegistry *controlv1.Registry
 }
 
 // Run serves clients until ctx ends. It then refuses new requests, lets the open
@@ -44,6 +49,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	group, serveContext := errgroup.WithContext(serveContext)
 	group.Go(func() error { return self.Serve(serveContext) })
 	group.Go(func() error { return role.keeper.Run(serveContext) })
+	group.Go(func() error { return role.keys.Run(serveContext) })
 	group.Go(func() error { return role.dispatcher.Run(serveContext) })
 	group.Go(func() error {
 		role.api.Serve(serveContext, listener.(*net.TCPListener))
@@ -70,7 +76,7 @@ func newRouter(self *node.Node, config Config) (*router, error) {
 		Metrics:   self.Metrics,
 	}
 	var err error
-	if options.Keys, err = apikey.Open(config.APIKeysFile); err != nil {
+	if options.Keys, err = keyring.Open(self.Config.DataDir, config.APIKeysFile, self.Logger); err != nil {
 		return nil, err
 	}
 	if config.ClientTLS.Certificate != "" {
@@ -78,10 +84,11 @@ func newRouter(self *node.Node, config Config) (*router, error) {
 			return nil, fmt.Errorf("client_tls: %w", err)
 		}
 	}
-	role := &router{}
+	role := &router{node: self, keys: options.Keys}
 	role.keeper, err = keeper.New(self, keeper.Callbacks{
 		SampleReport:   role.sampleReport,
-		OnDesiredState: func(desired *controlv1.DesiredState) { role.dispatcher.ApplyDesiredState(desired) },
+		OnDesiredState: role.applyDesiredState,
+		GetAccess:      role.keys.GetReport,
 	})
 	if err != nil {
 		return nil, err
@@ -102,5 +109,5 @@ func (r *router) checkReadiness() error {
 	if err := r.dispatcher.CheckReadiness(); err != nil {
 		return err
 	}
-	return r.api.CheckConnectionLimit()
+	return cmp.Or(r.keys.CheckLoaded(), r.api.CheckConnectionLimit())
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -16,9 +17,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/loopback"
+	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // fleet has two sites, with one router and one worker each.
@@ -27,11 +31,13 @@ type fleet struct {
 	t *testing.T
 }
 
-func startFleet(t *testing.T, controlCount int) fleet {
-	t.Parallel()
-	topology := labtest.NewTopology()
-	topology.WorkerCount, topology.ControlCount = 1, controlCount
-	return fleet{labtest.Start(t, labtest.Options{Topology: topology}), t}
+func startFleet(t *testing.T, controlCount int, options ...func(*topology.Topology)) fleet {
+	layout := labtest.NewTopology()
+	layout.WorkerCount, layout.ControlCount = 1, controlCount
+	for _, option := range options {
+		option(&layout)
+	}
+	return fleet{labtest.Start(t, labtest.Options{Topology: layout}), t}
 }
 
 // run runs a command line that must succeed, and returns its standard output.
@@ -105,4 +111,31 @@ func requestCompletion(url, secret string) (site string, err error) {
 		err = fmt.Errorf("status %d: %s", response.StatusCode, body)
 	}
 	return response.Header.Get("Gulmora-Site"), err
+}
+
+// waitForKey returns once every router serves secret, or refuses it with status 401.
+func (f fleet) waitForKey(secret string, isValid bool) {
+	f.t.Helper()
+	for _, router := range f.File.NodesWithRole(core.RoleRouter) {
+		f.waitUntil(func(collect *assert.CollectT) {
+			if _, err := requestCompletion(router.URL, secret); isValid {
+				assert.NoError(collect, err)
+			} else {
+				assert.ErrorContains(collect, err, "status 401")
+			}
+		})
+	}
+}
+
+// issueCredential returns the path of the new credential's cluster file.
+func (f fleet) issueCredential(name, role string) string {
+	directory := f.t.TempDir()
+	f.run("certificate operator %s %s --role %s", name, directory, role)
+	return filepath.Join(directory, clusterfile.Name)
+}
+
+func (f fleet) generateWeights() string {
+	weights := filepath.Join(f.t.TempDir(), "weights")
+	f.run("model generate %s --size 2MB --seed 2", weights)
+	return weights
 }

@@ -14,6 +14,7 @@ import (
 )
 
 func TestRegistryFollowsAnEditedDescription(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, 1)
 	addresses, directory := f.reserveAddresses(3), f.File.FleetDirectory
 	description, err := provision.LoadDescription(directory)
@@ -45,4 +46,32 @@ func TestRegistryFollowsAnEditedDescription(t *testing.T) {
 		assert.NoError(collect, err)
 		assert.Equal(collect, "site1", site)
 	})
+}
+
+func TestDrainNeedsConfirmationForTheLastCapacityAndCanWait(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	for _, command := range []string{"node drain site1-worker1 site2-worker1", "node drain site1-router1 site2-worker1", "node remove site1-router1 site2-router1"} {
+		f.requireFailure("--accept-outage", "%s", command)
+	}
+	f.requireFailure(`"unknown" is not registered`, "node remove site1-worker1 unknown")
+	require.Regexp(t, `site1-worker1 .* running `, f.run("node list"))
+
+	stream, err := openStream(f.File.NodesWithRole(core.RoleRouter)[0].URL, f.File.APIKey, 4000)
+	require.NoError(t, err)
+	defer stream.Body.Close()
+	require.Equal(t, "site1", stream.Header.Get("Gulmora-Site"))
+	f.requireFailure("site1-worker1 has 1 open streams", "node drain site1-worker1 --timeout 1s")
+	f.requireFailure("site1-router1 has 1 open streams", "node drain site1-router1 --timeout 1s")
+	require.NoError(t, stream.Body.Close())
+	f.run("node drain site1-worker1 site1-router1 --wait")
+	f.run("node undrain site1-worker1 site1-router1")
+
+	f.run("lab fault kill site1-worker1")
+	f.waitForNode(`site1-worker1 .* unreachable`)
+	f.requireFailure("--accept-outage", "site drain site2")
+	f.run("node drain site1-worker1 --wait")
+	f.run("site drain site2 --accept-outage")
+	require.Regexp(t, `operator +drain_site +accept_outage=true name=site2`, f.run("audit"))
+	f.run("site drain site1")
 }

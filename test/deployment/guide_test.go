@@ -1,4 +1,4 @@
-// Package deployment_test follows docs/deployment.md on loopback.
+// Package deployment_test follows docs/deployment.md and docs/access.md on loopback.
 package deployment_test
 
 import (
@@ -182,7 +182,10 @@ func TestDeploymentGuide(t *testing.T) {
 		"export GULMORA_CLUSTER=$PWD/fleet/cluster.json": func() {
 			w.environment = append(w.environment, "GULMORA_CLUSTER="+w.getPath("fleet/cluster.json"))
 		},
-		"rollout start v1": func() { stopTraffic = w.startTraffic(w.loadCluster().APIKey) },
+		"rollout start v1": func() {
+			apiKey = w.loadCluster().APIKey
+			stopTraffic = w.startTraffic(apiKey)
+		},
 		"key create": func() {
 			apiKey = readFile(t, w.getPath("web-2.secret"))
 			w.startTraffic(apiKey)
@@ -196,7 +199,7 @@ func TestDeploymentGuide(t *testing.T) {
 		},
 		"node add south-router-1": func() { w.waitUntilServing("south-router-1", apiKey) },
 	}
-	for _, block := range shellBlockPattern.FindAllStringSubmatch(readFile(t, "../../docs/deployment.md"), -1) {
+	for _, block := range shellBlockPattern.FindAllStringSubmatch(readFile(t, "../../docs/deployment.md")+readFile(t, "../../docs/access.md"), -1) {
 		w.runScript(block[1])
 		for command, check := range checks {
 			if strings.Contains(block[1], command) {
@@ -210,7 +213,7 @@ func TestDeploymentGuide(t *testing.T) {
 	nodes := w.runScript("gulmora node list")
 	require.Regexp(t, `east-worker-3 .* v3 ready`, nodes)
 	require.Contains(t, nodes, "north-control-2")
-	require.NotRegexp(t, `east-worker-2|south|north-control `, nodes)
+	require.NotRegexp(t, `east-worker-[24]|south|north-control `, nodes)
 	require.NotRegexp(t, `(?m)^v1 `, w.runScript("gulmora model list"))
 	require.Contains(t, w.runScript("gulmora rollout undo --cluster alice/cluster.json && gulmora rollout history"), "by alice")
 }

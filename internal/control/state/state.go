@@ -42,10 +42,15 @@ func NewState() *State {
 }
 
 // EncodeInitialSnapshot returns the snapshot of a new fleet, at log index 1.
-func EncodeInitialSnapshot(members []core.Member) ([]byte, error) {
+func EncodeInitialSnapshot(members []core.Member, keys ...*controlv1.ApiKey) ([]byte, error) {
 	initial := transition{State: NewState(), index: 1}
 	if err := initial.addNodes(controlapi.EncodeMembers(members)); err != nil {
 		return nil, err
+	}
+	if len(keys) > 0 {
+		if err := initial.importKeys(keys); err != nil {
+			return nil, err
+		}
 	}
 	return initial.EncodeSnapshot()
 }

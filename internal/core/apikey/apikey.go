@@ -1,5 +1,5 @@
-// Package apikey stores and checks clients' API keys. The key file holds only
-// SHA-256 digests of the keys.
+// Package apikey describes and checks clients' API keys, of which the fleet
+// holds only SHA-256 digests.
 package apikey
 
 import (
@@ -12,10 +12,14 @@ import (
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 )
 
-// FormatVersion is the version of the key file's format.
-const FormatVersion = 1
+const (
+	// FormatVersion is the version of the key file's format.
+	FormatVersion = 1
+	// FileName is the key file's name in a fleet directory, and beside a router's configuration.
+	FileName = "api-keys.yaml"
+)
 
-// Key is one client's entry in the key file.
+// Key is one client's API key.
 type Key struct {
 	Name   string      `json:"name"   yaml:"name"`
 	SHA256 core.Digest `json:"sha256" yaml:"sha256"`
@@ -70,34 +74,40 @@ func (f File) Validate() error {
 	return nil
 }
 
-// Set is the keys of a key file. Changes to the file apply without a restart.
-type Set struct {
-	keys *reload.Value[map[core.Digest]Key]
-}
-
-// Open reads the key file at path.
-func Open(path string) (*Set, error) {
-	keys, err := reload.Open(parseKeys, path)
-	if err != nil {
-		return nil, fmt.Errorf("load API keys: %w", err)
-	}
-	return &Set{keys: keys}, nil
-}
-
-func parseKeys(contents [][]byte) (map[core.Digest]Key, error) {
+// Load returns the keys of the key file at path.
+func Load(path string) ([]Key, error) {
 	var file File
-	if err := yamlfile.Decode(contents[0], &file); err != nil {
+	err := yamlfile.Load(path, &file)
+	return file.Keys, err
+}
+
+// Set indexes keys by their digests.
+type Set map[core.Digest]Key
+
+// NewSet returns the Set of keys.
+func NewSet(keys []Key) Set {
+	set := make(Set, len(keys))
+	for _, key := range keys {
+		set[key.SHA256] = key
+	}
+	return set
+}
+
+// Open reads the key file at path. The returned function follows changes to the file.
+func Open(path string) (getKeys func() Set, err error) {
+	keys, err := reload.Open(func(contents [][]byte) (Set, error) {
+		var file File
+		err := yamlfile.Decode(contents[0], &file)
+		return NewSet(file.Keys), err
+	}, path)
+	if err != nil {
 		return nil, err
 	}
-	keys := make(map[core.Digest]Key, len(file.Keys))
-	for _, key := range file.Keys {
-		keys[key.SHA256] = key
-	}
-	return keys, nil
+	return keys.Get, nil
 }
 
 // Authenticate returns the entry for secret, and whether there is one.
-func (s *Set) Authenticate(secret string) (Key, bool) {
-	key, ok := s.keys.Get()[sha256.Sum256([]byte(secret))]
+func (s Set) Authenticate(secret string) (Key, bool) {
+	key, ok := s[sha256.Sum256([]byte(secret))]
 	return key, ok
 }

@@ -18,12 +18,12 @@ func TestSetFollowsTheFileAndIgnoresAnInvalidEdit(t *testing.T) {
 		oldSecret, oldKey := Generate("old")
 		newSecret, newKey := Generate("new")
 		require.NoError(t, Save(path, oldKey))
-		set, err := Open(path)
+		getKeys, err := Open(path)
 		require.NoError(t, err)
 		listAccepted := func() (names []string) {
 			time.Sleep(reload.CheckInterval)
 			for _, secret := range []string{oldSecret, newSecret, "", oldKey.SHA256.String()} {
-				if key, ok := set.Authenticate(secret); ok {
+				if key, ok := getKeys().Authenticate(secret); ok {
 					names = append(names, key.Name)
 				}
 			}

@@ -35,6 +35,8 @@ type Callbacks struct {
 	// OnDesiredState receives each newer state, registry included, before any
 	// admission at its epoch. It must not modify the state.
 	OnDesiredState func(*controlv1.DesiredState)
+	// GetAccess, if set, returns RenewRequest.Access.
+	GetAccess func(isRecovering bool) *controlv1.Access
 }
 
 // Keeper does the I/O for a router's lease.Holder.
@@ -136,6 +138,9 @@ func (k *Keeper) newRequest() *controlv1.RenewRequest {
 	k.publishLease() // An acknowledgement starts the timeout of the pause.
 	request.RoundTrip = durationpb.New(k.release.getRoundTrip())
 	request.PersistedTtlLimitIndex = k.records.file.GetRecord().GetTtlLimit().GetLogIndex()
+	if k.callbacks.GetAccess != nil {
+		request.Access = k.callbacks.GetAccess(request.GetRenewal().GetEpochRecord() != nil)
+	}
 	k.reports.omitKnownWorkers(request, time.Now())
 	return request
 }

@@ -78,11 +78,16 @@ func newAuthorityTemplate(subject pkix.Name) *x509.Certificate {
 
 // LoadAuthority reads the authority in directory.
 func LoadAuthority(directory string) (*Authority, error) {
+	return loadAuthorityFiles(directory, currentAuthorityFile, nextAuthorityFile, previousAuthorityFile)
+}
+
+// loadAuthorityFiles signs with the first of names. The others are trusted if they exist.
+func loadAuthorityFiles(directory string, names ...string) (*Authority, error) {
 	authority := &Authority{}
-	for _, name := range []string{currentAuthorityFile, nextAuthorityFile, previousAuthorityFile} {
+	for index, name := range names {
 		path := filepath.Join(directory, name)
 		keyPair, err := tls.LoadX509KeyPair(path, path)
-		if name == currentAuthorityFile {
+		if index == 0 {
 			authority.signer = keyPair
 		} else if errors.Is(err, fs.ErrNotExist) {
 			continue

@@ -53,6 +53,14 @@ func RotateAuthority(directory string, step RotationStep) error {
 	}
 }
 
+// PreviewRotation returns the authority as it will be after RotationSwitch or RotationFinish.
+func PreviewRotation(directory string, step RotationStep) (*Authority, error) {
+	if step == RotationSwitch {
+		return loadAuthorityFiles(directory, nextAuthorityFile, currentAuthorityFile)
+	}
+	return loadAuthorityFiles(directory, currentAuthorityFile)
+}
+
 func fileExists(path string) bool {
 	_, err := os.Stat(path)
 	return !errors.Is(err, os.ErrNotExist)

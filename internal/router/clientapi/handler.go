@@ -6,6 +6,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/router/dispatch"
 )
 
 // endpointHandler either responds and returns nil, or returns a refusal.
@@ -31,12 +32,15 @@ func (s *Server) newHandler() http.Handler {
 func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		call := newCall(request)
+		keysErr := s.options.Keys.CheckLoaded()
 		key, isAuthenticated := s.authenticateClient(request)
 		call.keyName = key.Name
 		var refusal *apiError
 		switch connectionErr := s.CheckConnectionLimit(); {
 		case connectionErr != nil:
 			refusal = newAPIError(http.StatusServiceUnavailable, codeTooManyConnections, "%v", connectionErr)
+		case keysErr != nil:
+			refusal = newAPIError(http.StatusServiceUnavailable, string(dispatch.CodeNoLease), "%v", keysErr)
 		case !isAuthenticated:
 			refusal = newAPIError(http.StatusUnauthorized, "invalid_api_key", "the Authorization header must be \"Bearer \" and a valid API key")
 		case request.Method != method:

@@ -22,12 +22,12 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/http2server"
+	"github.com/gulmora/gulmora/internal/router/keyring"
 )
 
 const (
@@ -45,7 +45,7 @@ const (
 type Options struct {
 	ModelName string
 	Limits    Limits
-	Keys      *apikey.Set
+	Keys      *keyring.Keyring
 	// TLS is nil for plaintext.
 	TLS        *tls.Config
 	Dispatcher *dispatch.Dispatcher

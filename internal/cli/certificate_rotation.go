@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/provision"
+)
+
+// rotationWaitTimeout covers two renewals of a joined worker's certificate.
+const rotationWaitTimeout = 10 * time.Minute
+
+// waitForJoinedWorkers returns once step would cut off no worker that
+// joined with a token. The operator installs no files on those workers.
+func waitForJoinedWorkers(command *cobra.Command, control *client.Client, directory string, step pki.RotationStep) error {
+	dialer, err := provision.NewRotatedDialer(directory, step)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // The step is repeated or out of order.
+	} else if err != nil {
+		return err
+	}
+	defer dialer.Close()
+	ctx, cancel := context.WithTimeout(command.Context(), optionalControlTimeout)
+	defer cancel()
+	desired, err := control.GetDesiredState(ctx)
+	if err != nil {
+		command.PrintErrf("Workers that joined with a token are not checked: %v\n", err)
+		return nil
+	}
+	var names []string
+	for _, member := range desired.GetRegistry().GetMembers() {
+		if len(member.GetKeySha256()) > 0 {
+			names = append(names, member.GetName())
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	command.PrintErrf("Waiting until %d joined workers have the previous step. Each fetches it within 5 minutes, or when it restarts.\n", len(names))
+	return waitForNodes(command.Context(), control, names, rotationWaitTimeout, func(ctx context.Context, node *controlv1.NodeStatus) error {
+		if _, err := queryNode(ctx, dialer, getStatusMember(node), "/healthz"); err != nil {
+			return fmt.Errorf("step %s would cut off %s; install every control node, and start or remove the worker: %w", step, node.GetName(), err)
+		}
+		return nil
+	})
+}

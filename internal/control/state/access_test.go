@@ -1,0 +1,85 @@
+package state_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+func formatKey(name string) string {
+	return fmt.Sprintf("{name: %q sha256: %s}", name, formatDigest(name))
+}
+
+func (m *machine) listKeyNames() (names []string) {
+	for _, key := range m.GetAccess().GetApiKeys().GetKeys() {
+		names = append(names, key.GetName())
+	}
+	return names
+}
+
+func TestKeysChangeOnlyWhenEveryRouterWouldFollow(t *testing.T) {
+	m := newMachine(t)
+	require.ErrorContains(t, m.execute("create_key %s", formatKey("new")), "gulmora key import")
+	require.NoError(t, m.apply(`renew_leases {renewals {router: "a1" incarnation: 1 sequence: 1}}`))
+	require.ErrorContains(t, m.execute("import_keys {keys %s}", formatKey("old")), "[a1]")
+	require.NoError(t, m.apply(`renew_leases {renewals {router: "a1" incarnation: 2 sequence: 1 cluster_version: 3}}`))
+	require.NoError(t, m.execute("import_keys {keys %s}", formatKey("old")))
+	require.NoError(t, m.execute(`revoke_key {name: "old"}`))
+	require.NoError(t, m.execute("import_keys {keys %s keys %s}", formatKey("old"), formatKey("other")))
+	require.Equal(t, []string{"other"}, m.listKeyNames())
+	require.ErrorContains(t, m.CheckGrant(&controlv1.Renewal{Router: "a1"}), "revoked API keys")
+	require.NoError(t, m.CheckGrant(&controlv1.Renewal{Router: "a1", ClusterVersion: core.ClusterVersion3}))
+	for _, fields := range []string{"requests_per_second: nan", "requests_per_second: inf", "burst: -1"} {
+		require.ErrorContains(t, m.execute(`create_key {name: "a" sha256: %s %s}`, formatDigest("a"), fields), "0 or more")
+	}
+}
+
+func TestRoutersRestoreAccessOnlyDuringRecovery(t *testing.T) {
+	m := newMachine(t)
+	require.NoError(t, m.execute("import_keys {keys %s}", formatKey("old")))
+	current := fmt.Sprintf(`restore_access {api_keys {keys %s revoked_sha256: %s} credentials {name: "bob" generation: 99}}`, formatKey("new"), formatDigest("old"))
+	require.Error(t, m.execute("%s", current))
+	m.index += 100
+	m.BeginRecovery(m.index, nil)
+	require.NoError(t, m.execute("%s", current))
+	require.Error(t, m.execute(`restore_access {api_keys {keys %s} credentials {name: "bob" role: "admin"}}`, formatKey("old")), "a stale router")
+	require.Equal(t, []string{"new"}, m.listKeyNames())
+	require.EqualValues(t, 99, controlapi.FindCredential(m.GetAccess(), "bob").GetGeneration())
+}
+
+func TestRemovedNodeReturnsOnlyThroughAnOperator(t *testing.T) {
+	const member = `{name: "b1" role: "router" site: "b" address: "%s"}`
+	for _, removal := range []string{`remove_node {name: "b1"}`, `remove_nodes {names: ["b1", "b2"]}`, `remove_site {name: "b"}`} {
+		m := newMachine(t)
+		require.NoError(t, m.execute(`drain_site {name: "b" drained: true}`))
+		require.NoError(t, m.execute("%s", removal))
+		require.ErrorContains(t, m.execute("register_node {member "+member+"}", "host:1"), "was removed")
+		require.NoError(t, m.execute("add_nodes {members "+member+"}", "host:1"))
+		require.NoError(t, m.execute(`drain_node {name: "b1" drained: true}`))
+		require.NoError(t, m.execute("register_node {member "+member+"}", "host:2"))
+		registered := controlapi.FindMember(m.GetDesiredState().GetRegistry(), "b1")
+		require.Equal(t, "host:2", registered.GetAddress())
+		require.True(t, registered.GetDrained())
+	}
+}
+
+func TestAuditLogHasEachAppliedCommandOnceAndQuotesText(t *testing.T) {
+	m := newMachine(t)
+	initialCount := len(m.ListChanges())
+	for range 2 {
+		require.NoError(t, m.apply(`command {idempotency_key: "repeated" start_rollout {version: "v1"}}`))
+	}
+	require.Error(t, m.execute(`remove_node {name: "unknown"}`))
+	require.NoError(t, m.execute(`abort_rollout {reason: "a\n\x1b[2J"}`))
+	require.NoError(t, m.execute(`drain_site {name: "a"}`))
+	var lines []string
+	for _, change := range m.ListChanges()[initialCount:] {
+		lines = append(lines, change.GetAction().GetActor()+" "+change.GetOperation()+" "+change.GetArguments())
+	}
+	require.Equal(t, []string{"alice start_rollout version=v1", `alice abort_rollout reason="a\n\x1b[2J"`, "alice undrain_site name=a"}, lines)
+}

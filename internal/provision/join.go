@@ -1,0 +1,56 @@
+package provision
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/disk"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+// Join registers entry as a worker of the token's site, and writes its certificate
+// and configuration file to nodeDirectory. The private key never leaves that
+// directory. A call that failed can be repeated.
+func Join(ctx context.Context, token Token, entry Node, nodeDirectory string) error {
+	credentials, err := pki.Parse(token.Credential)
+	if err != nil {
+		return fmt.Errorf("the join token is not valid: %w", err)
+	}
+	entry.Role, entry.Site = core.RoleWorker, credentials.Identity().Site
+	if err := entry.Validate(); err != nil {
+		return err
+	}
+	controls := token.Fleet.listControls()
+	configContent, _, err := token.Fleet.renderConfig(entry, controls)
+	if err != nil {
+		return err
+	}
+	dialer, err := transport.NewDialer(credentials, entry.Network)
+	if err != nil {
+		return err
+	}
+	defer dialer.Close()
+	if err := os.MkdirAll(nodeDirectory, 0o700); err != nil {
+		return err
+	}
+	return WithLock(nodeDirectory, func() error {
+		files := pki.FilesIn(filepath.Join(nodeDirectory, tlsDirectory))
+		publicKey, err := pki.EnsureKey(files.Key)
+		if err != nil {
+			return err
+		}
+		response, err := client.New(dialer, controls).Register(ctx, entry.Member, publicKey)
+		if err != nil {
+			return err
+		}
+		if err := files.SaveCertificate(response.GetCertificate(), response.GetAuthorities()); err != nil {
+			return err
+		}
+		return disk.UpdateFile(filepath.Join(nodeDirectory, ConfigFile), configContent, 0o644)
+	})
+}

@@ -1,0 +1,47 @@
+package keyring
+
+import (
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
+)
+
+func TestRevocationOutlastsTheKeyFileARestartAndAnOlderRegistry(t *testing.T) {
+	directory, keyFile := t.TempDir(), filepath.Join(t.TempDir(), apikey.FileName)
+	oldSecret, oldKey := apikey.Generate("old")
+	newSecret, newKey := apikey.Generate("new")
+	require.NoError(t, apikey.Save(keyFile, oldKey))
+	keyring, err := Open(directory, keyFile, slog.Default())
+	require.NoError(t, err)
+	listAccepted := func() (names []string) {
+		for _, secret := range []string{oldSecret, newSecret} {
+			if key, ok := keyring.Authenticate(secret); ok {
+				names = append(names, key.Name)
+			}
+		}
+		return names
+	}
+	applyKeys := func(keys *controlv1.ApiKeySet) []string {
+		keyring.ApplyRegistry(&controlv1.Registry{Access: &controlv1.Access{ApiKeys: keys}})
+		return listAccepted()
+	}
+	require.Error(t, keyring.CheckLoaded())
+	require.Empty(t, listAccepted())
+	require.Equal(t, []string{"old"}, applyKeys(nil))
+	require.Equal(t, []string{"new"}, applyKeys(&controlv1.ApiKeySet{Keys: apikey.EncodeKeys(newKey), RevokedSha256: [][]byte{oldKey.SHA256[:]}}))
+	require.Nil(t, keyring.GetReport(false))
+	nodetest.Start(t, keyring.Run)()
+
+	keyring, err = Open(directory, keyFile, slog.Default())
+	require.NoError(t, err)
+	require.Empty(t, listAccepted())
+	require.Equal(t, []string{"new"}, applyKeys(nil), "a backup from before the import")
+	require.Len(t, keyring.GetReport(false).GetApiKeys().GetRevokedSha256(), 1)
+	require.Empty(t, applyKeys(&controlv1.ApiKeySet{Keys: apikey.EncodeKeys(oldKey)}), "a backup from before the revocation")
+}
