@@ -36,3 +36,12 @@ matrix:
     - {name: seed-4, traffic: {seed: 4}}
     - {name: seed-5, traffic: {seed: 5}}
     - {name: seed-6, traffic: {seed: 6}}
+    - &waves
+      name: waves-1
+      topology: {slots: 16}
+      model: {size: 2MB, load_delay: 3s, resident_version_limit: 1}
+      traffic: {rate: 110, client_ids: {fraction: 0.95}}
+      timeline: [{name: upgrade, expect: {deadline: 180s}}]
+      timeout: 15m
+    - {<<: *waves, name: waves-2}
+    - {<<: *waves, name: waves-3}

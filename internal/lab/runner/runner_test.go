@@ -3,6 +3,7 @@ package runner
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/report"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
+	"github.com/gulmora/gulmora/internal/worker/engine/fake"
 )
 
 const smallScenario = `
@@ -31,6 +33,11 @@ func runSmallScenario(t *testing.T, furtherSteps string, shareIP bool) *report.R
 	t.Helper()
 	plan, err := scenario.Parse([]byte(smallScenario + furtherSteps))
 	require.NoError(t, err)
+	return runScenario(t, plan, shareIP)
+}
+
+func runScenario(t *testing.T, plan scenario.Scenario, shareIP bool) *report.Report {
+	t.Helper()
 	options := Options{Executable: labtest.BuildExecutable(t), OutputDirectory: t.TempDir(), ShareIP: shareIP, Progress: t.Output()}
 	result, err := Run(t.Context(), plan, options)
 	require.NoError(t, err)
@@ -52,6 +59,23 @@ func TestRolloutOnOneLoopbackAddress(t *testing.T) {
 	require.InDelta(t, 2, float64(rollout.Floor), 0.001)
 	require.Greater(t, rollout.FloorRatio, 1.0)
 	require.Greater(t, result.Links[0].Bytes, 2*units.MB)
+}
+
+func TestABadReleaseIsRolledBackAndAGoodOneIsNot(t *testing.T) {
+	t.Parallel()
+	plan, err := scenario.Parse([]byte(smallScenario + `
+  - {name: bad, at: upgrade.end, rollout: {version: v2, canary: 25%, bake: 2m}, expect: {outcome: rolled_back}}`))
+	require.NoError(t, err)
+	plan.Model.Size, plan.Timeline[1].Rollout.Version = 100*units.KB, "v3"
+	plan.Model.Versions = append(plan.Model.Versions, scenario.Version{Name: "v3", Defect: fake.DefectRejectsSystemPrompt})
+	plan.Timeline[0].Rollout.Bake = new(3 * time.Second)
+	plan.Traffic.ClientIDs.Fraction, plan.Traffic.HasSystemPrompt, plan.Traffic.InvalidRate = 1, true, 20
+	plan.Traffic.Clients.UsesHTTP2 = true
+	result := runScenario(t, plan, false)
+	require.NoError(t, result.Err())
+	require.Contains(t, result.Rollouts[1].Reason, "engine rejections")
+	require.Equal(t, []any{core.VersionName("v2"), core.Epoch(4)}, []any{result.Rollouts[2].Version, result.Rollouts[2].Epoch})
+	require.Positive(t, result.InvalidOutcomes["error_status:invalid_request"])
 }
 
 func TestUnfiredTriggerFailsTheReport(t *testing.T) {

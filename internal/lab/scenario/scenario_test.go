@@ -54,7 +54,7 @@ func TestFaultSuiteCoversEveryKindInEveryPhase(t *testing.T) {
 	}
 	for _, kind := range fault.ListKinds() {
 		if kind != fault.SnapshotDisk {
-			require.Subset(t, phases[kind], []Event{EventStaged, EventProposed, EventCommitted}, kind)
+			require.Subset(t, phases[kind], []Event{EventStaged, EventProposed, EventCommitted, EventWave}, kind)
 		}
 	}
 }

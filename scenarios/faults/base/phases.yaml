@@ -1,4 +1,4 @@
-# Runs the step `fault` during staging, at the commit and during the cutover.
+# Runs the step `fault` during staging, at the commit, during the cutover and in a wave.
 # The fault outlasts both the lease TTL and the rollout. Then every node must catch
 # up, and a rollback must reach every site without a failed request.
 format_version: 1
@@ -15,3 +15,12 @@ matrix:
   - - {name: staging, timeline: [{name: fault, at: upgrade.staged(50%)}]}
     - {name: commit, timeline: [{name: fault, at: upgrade.proposed}]}
     - {name: cutover, timeline: [{name: fault, at: upgrade.committed + 50ms}]}
+    # One resident version at 55% utilization, with a load of two mean streams, needs waves.
+    - name: wave
+      topology: {slots: 16}
+      model: {size: 2MB, load_delay: 3s, resident_version_limit: 1}
+      traffic: {rate: 110, client_ids: {fraction: 0.95}}
+      timeline:
+        - {name: upgrade, at: 5s, expect: {min_waves: 2, deadline: 120s}}
+        - {name: fault, at: upgrade.wave(2)}
+        - {name: rollback, expect: {deadline: 60s}}

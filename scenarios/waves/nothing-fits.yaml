@@ -1,9 +1,9 @@
-# Workers hold one version, and 80% utilization leaves too little to preload. The
-# rollout stalls, says why, and fails no request. With accept_shedding it commits:
-# new requests may be refused, but no stream is cut.
+# Workers hold one version, and no request has a client ID, so no wave fits at 80%
+# utilization. The rollout stalls, says why, and fails no request. With accept_shedding
+# it commits: new requests may be refused, but no stream is cut.
 format_version: 1
-extends: base/fleet.yaml
-topology: {site_count: 4, workers: 6}
+topology: {site_count: 4, workers: 6, slots: 64}
+model: {size: 8MB, chunk_size: 1MB, load_delay: 3500ms, resident_version_limit: 1}
 traffic:
   rate: 232
 timeline:
