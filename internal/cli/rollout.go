@@ -18,7 +18,7 @@ import (
 
 func newRolloutCommand() *cobra.Command {
 	return cliutil.NewGroup("rollout", "Start, follow, abort and undo rollouts",
-		newRolloutStartCommand(), newRolloutPromoteCommand(), newRolloutUndoCommand(),
+		newRolloutStartCommand(), newRolloutPreviewCommand(), newRolloutPromoteCommand(), newRolloutUndoCommand(),
 		newRolloutStatusCommand(), newRolloutAbortCommand(), newRolloutHistoryCommand())
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/worker/engine/fake"
+	"github.com/gulmora/gulmora/internal/worker/engine/health"
 	"github.com/gulmora/gulmora/internal/worker/engine/openai"
 )
 
@@ -54,8 +55,10 @@ type EngineConfig struct {
 	// ProbePrompt must yield a token within ProbeTimeout before a version serves.
 	ProbePrompt  string        `yaml:"probe_prompt"`
 	ProbeTimeout time.Duration `yaml:"probe_timeout"`
-	Fake         fake.Config   `yaml:"fake"`
-	OpenAI       openai.Config `yaml:"openai"`
+	// Health applies to engines that run as processes.
+	Health health.Config `yaml:"health"`
+	Fake   fake.Config   `yaml:"fake"`
+	OpenAI openai.Config `yaml:"openai"`
 }
 
 // Dependencies are the seams for fault injection. The zero value is production.
@@ -79,6 +82,7 @@ func DefaultConfig() Config {
 		Engine: EngineConfig{
 			ProbePrompt:  "One, two, three,",
 			ProbeTimeout: time.Minute,
+			Health:       health.DefaultConfig(),
 			Fake:         fake.DefaultConfig(),
 			OpenAI:       openai.DefaultConfig(),
 		},
@@ -110,6 +114,9 @@ func (c Config) Validate() error {
 func (c EngineConfig) Validate() error {
 	if c.ProbeTimeout <= 0 {
 		return fmt.Errorf("probe_timeout %v must be positive", c.ProbeTimeout)
+	}
+	if err := c.Health.Validate(); err != nil {
+		return fmt.Errorf("health: %w", err)
 	}
 	var err error
 	switch c.Type {

@@ -18,6 +18,7 @@ type metrics struct {
 	versions         *prometheus.GaugeVec
 	residentVersions prometheus.Gauge
 	engineFailures   prometheus.Counter
+	engineStalled    prometheus.Gauge
 	highestEpoch     prometheus.Gauge
 }
 
@@ -33,6 +34,7 @@ func newMetrics(registry prometheus.Registerer, slotCount int) *metrics {
 		versions:         factory.NewGaugeVec(prometheus.GaugeOpts{Name: "versions", Help: "Current, previous and target versions in each state."}, []string{"state"}),
 		residentVersions: factory.NewGauge(prometheus.GaugeOpts{Name: "resident_versions", Help: "Versions that are loading, loaded or draining."}),
 		engineFailures:   factory.NewCounter(prometheus.CounterOpts{Name: "engine_failures_total", Help: "Failed loads, failed probes and engine crashes."}),
+		engineStalled:    factory.NewGauge(prometheus.GaugeOpts{Name: "engine_stalled", Help: "1 while an engine produces no output or fails its probes, otherwise 0."}),
 		highestEpoch:     factory.NewGauge(prometheus.GaugeOpts{Name: "highest_epoch", Help: "The highest persisted epoch."}),
 	}
 }
@@ -58,5 +60,13 @@ func (m *metrics) setVersions(report *controlv1.WorkerReport) {
 	}
 	for state := controlv1.VersionState_VERSION_STATE_FAILED; state <= controlv1.VersionState_VERSION_STATE_READY; state++ {
 		m.versions.WithLabelValues(controlapi.FormatEnum(state)).Set(float64(counts[state]))
+	}
+}
+
+func (m *metrics) setEngineStalled(isStalled bool) {
+	if isStalled {
+		m.engineStalled.Set(1)
+	} else {
+		m.engineStalled.Set(0)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 )
 
@@ -18,6 +19,10 @@ const (
 	stagingPollInterval = 200 * time.Millisecond
 	idlePollInterval    = time.Second
 )
+
+// serverStartSpacing separates the loads of model servers, which run one at a
+// time, so that the more urgent version is first in the queue.
+const serverStartSpacing = time.Second
 
 // reconciler drives the loaded versions toward the plan, and publishes the status.
 type reconciler struct {
@@ -32,6 +37,8 @@ type reconciler struct {
 	// residents is owned by run's goroutine, and always satisfies config.canHold.
 	residents     map[core.Digest]*resident
 	residentGroup sync.WaitGroup
+	// nextStartTime is the earliest start of the next load.
+	nextStartTime time.Time
 	// targetFailure is the last load error of target. It outlasts the resident, so
 	// that a single-resident worker that returned to the current version does not
 	// count toward the gate again.
@@ -110,8 +117,13 @@ func (r *reconciler) startResident(ctx context.Context, digest core.Digest, size
 	ctx, cancel := context.WithCancel(ctx)
 	version := &resident{digest: digest, sizeBytes: sizeBytes, cancel: cancel, drainChanged: wakeup.NewSignal()}
 	r.residents[digest] = version
+	delay := max(time.Until(r.nextStartTime), 0)
+	if r.config.Engine.Type == EngineOpenAI {
+		r.nextStartTime = time.Now().Add(delay + serverStartSpacing)
+	}
 	r.residentGroup.Go(func() {
 		defer cancel()
+		_ = backoff.Sleep(ctx, delay) // run handles the end of ctx.
 		r.runner.run(ctx, version)
 	})
 	return true

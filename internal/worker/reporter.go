@@ -42,6 +42,7 @@ func (r *reporter) publishStatus(current plan, residents map[core.Digest]residen
 	r.gate.recordChanges(status.Report)
 	r.routers.publishStatus(status)
 	r.metrics.setVersions(status.Report)
+	r.metrics.setEngineStalled(status.EngineStalled)
 	return status
 }
 
@@ -83,6 +84,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		report.Versions = append(report.Versions, version)
 	}
 	for digest, state := range residents {
+		status.EngineStalled = status.EngineStalled || state.loaded && state.stalled
 		if state.loaded && !controlapi.IsReady(controlapi.FindWorkerVersion(report, digest[:])) {
 			status.DrainingDigests = append(status.DrainingDigests, digest[:])
 		}

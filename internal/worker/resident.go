@@ -2,7 +2,7 @@ package worker
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -11,6 +11,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/health"
 )
 
 const (
@@ -40,6 +41,8 @@ type residentState struct {
 	loaded bool
 	// draining means that the version should be unloaded.
 	draining bool
+	// stalled means that the instance produces no output, or fails its probes.
+	stalled bool
 	// released means that the memory is free. It is final.
 	released bool
 	// failure is the last load, probe or engine error, until a load succeeds.
@@ -74,12 +77,11 @@ func (r *resident) setDraining(draining bool) {
 
 // residentRunner takes residents through load, probe, service, drain and unload.
 type residentRunner struct {
-	config  EngineConfig
-	engine  engine.Engine
-	stager  *stager
-	streams *streamTable
-	metrics *metrics
-	logger  *slog.Logger
+	loader   *loader
+	previews *previewServer
+	streams  *streamTable
+	metrics  *metrics
+	logger   *slog.Logger
 	// changed is notified after each change of a residentState.
 	changed wakeup.Signal
 }
@@ -88,11 +90,13 @@ type residentRunner struct {
 func (r *residentRunner) run(ctx context.Context, version *resident) {
 	retry := backoff.Backoff{Min: loadRetryMinDelay, Max: loadRetryMaxDelay}
 	for {
-		instance, err := r.loadInstance(ctx, version.digest)
+		instance, err := r.loader.loadInstance(ctx, version.digest)
 		if err == nil {
 			loadTime := time.Now()
+			instance = r.superviseInstance(version, instance)
 			err = r.serveInstance(ctx, version, instance)
 			instance.Close()
+			version.updateState(func(state *residentState) { state.stalled = false })
 			if time.Since(loadTime) > loadRetryMaxDelay {
 				retry.Reset()
 			}
@@ -104,7 +108,7 @@ func (r *residentRunner) run(ctx context.Context, version *resident) {
 		r.metrics.engineFailures.Inc()
 		version.updateState(func(state *residentState) { state.failure = err })
 		r.changed.Notify()
-		if retry.Wait(ctx) != nil {
+		if r.waitBeforeRetry(ctx, version.digest, err, &retry) != nil {
 			break
 		}
 	}
@@ -113,27 +117,30 @@ func (r *residentRunner) run(ctx context.Context, version *resident) {
 	r.changed.Notify()
 }
 
-// loadInstance returns a probed instance of a verified and fsynced version.
-func (r *residentRunner) loadInstance(ctx context.Context, digest core.Digest) (engine.Instance, error) {
-	weights, err := r.stager.waitForManifest(ctx, digest)
-	if err != nil {
-		return nil, err
+// superviseInstance adds a health monitor to an instance that can hang.
+func (r *residentRunner) superviseInstance(version *resident, instance engine.Instance) engine.Instance {
+	server, isServer := instance.(health.Server)
+	if !isServer {
+		return instance
 	}
-	instance, err := r.engine.Load(ctx, weights)
-	if err != nil {
-		return nil, fmt.Errorf("load: %w", err)
+	config := r.loader.config.Engine
+	return health.StartMonitor(server, health.Options{Config: config.Health, ProbePrompt: config.ProbePrompt, OnStallChange: func(isStalled bool) {
+		r.logger.Info("engine progress changed", "digest", version.digest, "stalled", isStalled)
+		version.updateState(func(state *residentState) { state.stalled = isStalled })
+		r.changed.Notify()
+	}})
+}
+
+// waitBeforeRetry does not let a rollout's target retry a wrong answer, which
+// would reload it without end, and would let it pass by chance.
+func (r *residentRunner) waitBeforeRetry(ctx context.Context, digest core.Digest, failure error, retry *backoff.Backoff) error {
+	_, isWrongAnswer := errors.AsType[engine.WrongAnswerError](failure)
+	for isWrongAnswer && r.loader.desired.isCandidate(digest) {
+		if err := backoff.Sleep(ctx, loadRetryMinDelay); err != nil {
+			return err
+		}
 	}
-	probeCtx, cancel := context.WithTimeout(ctx, r.config.ProbeTimeout)
-	defer cancel()
-	// The probe comes first, so that it overlaps the last fsync.
-	if err = engine.Probe(probeCtx, instance, r.config.ProbePrompt); err == nil {
-		err = weights.WaitComplete(ctx)
-	}
-	if err != nil {
-		instance.Close()
-		return nil, err
-	}
-	return instance, nil
+	return retry.Wait(ctx)
 }
 
 // serveInstance offers instance to streams. It returns nil once it has drained.
@@ -148,6 +155,7 @@ func (r *residentRunner) serveInstance(ctx context.Context, version *resident, i
 	if err != nil {
 		return err
 	}
+	defer r.previews.addInstance(version.digest, instance)()
 	r.logger.Info("version loaded", "digest", version.digest)
 	r.changed.Notify()
 	defer r.changed.Notify()

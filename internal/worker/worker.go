@@ -98,8 +98,9 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 	c.reconciler = &reconciler{
 		name: self.Config.Name, config: config, desired: c.desired, stager: c.stager, changed: changed,
 		runner: &residentRunner{
-			config: config.Engine, engine: adapter, stager: c.stager, streams: c.streams,
-			metrics: counters, logger: self.Logger, changed: changed,
+			loader:   &loader{config: config, engine: adapter, stager: c.stager, desired: c.desired},
+			previews: newPreviewServer(self.Server, c.desired, config.SlotCount),
+			streams:  c.streams, metrics: counters, logger: self.Logger, changed: changed,
 		},
 		reporter: &reporter{
 			self: self, versions: versions, transfers: c.transfers, epochs: epochs, streams: c.streams, routers: c.routers,

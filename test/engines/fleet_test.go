@@ -2,9 +2,16 @@
 package engines
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
@@ -12,6 +19,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
@@ -30,6 +38,8 @@ type fleetOptions struct {
 	residentVersionLimit int
 	// sites defaults to two sites of two workers.
 	sites []topology.Site
+	// removedWorker, if set, never loads an engine.
+	removedWorker string
 	// workerSettings override the others.
 	workerSettings yamlfile.Settings
 }
@@ -37,7 +47,7 @@ type fleetOptions struct {
 // fleet is a cluster that serves the version v1, and has v2 on its origins.
 type fleet struct {
 	*labtest.Lab
-	routers []clusterfile.Node
+	nodes, routers []clusterfile.Node
 	// clients has an SDK client without retries for each router.
 	clients []openai.Client
 }
@@ -55,13 +65,18 @@ func startFleet(t *testing.T, options fleetOptions) *fleet {
 			Merge(options.workerSettings),
 	}
 	f := &fleet{Lab: labtest.Start(t, labtest.Options{Topology: layout, KeepEmpty: true})}
+	if name := options.removedWorker; name != "" {
+		f.Run(t, "lab", "fault", "kill", name)
+		f.Run(t, "node", "remove", name)
+	}
+	f.nodes = slices.DeleteFunc(slices.Clone(f.File.Nodes), func(node clusterfile.Node) bool { return string(node.Name) == options.removedWorker })
 	f.pushVersion(t, "v1", options.server.GenerateModel(1))
 	f.pushVersion(t, "v2", options.server.GenerateModel(2))
 	f.Run(t, "rollout", "start", "v1")
 	f.waitUntilCurrent(t)
 	f.routers = f.File.NodesWithRole(core.RoleRouter)
 	for _, router := range f.routers {
-		f.clients = append(f.clients, openai.NewClient(option.WithBaseURL(router.URL+"/v1"), option.WithAPIKey(f.File.APIKey), option.WithMaxRetries(0)))
+		f.clients = append(f.clients, newClient(router.URL+"/v1", f.File.APIKey))
 	}
 	return f
 }
@@ -74,6 +89,91 @@ func (f *fleet) pushVersion(t *testing.T, name string, files enginetest.Files) {
 func (f *fleet) waitUntilCurrent(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
 	defer cancel()
-	_, err := f.Operator.WaitUntilCurrent(ctx, f.File.Nodes)
+	_, err := f.Operator.WaitUntilCurrent(ctx, f.nodes)
 	require.NoError(t, err)
+}
+
+// requireBlockedRollout starts a rollout that must report expected without a commit, and aborts it.
+func (f *fleet) requireBlockedRollout(t *testing.T, version, expected string) {
+	f.Run(t, "rollout", "start", version, "--detach")
+	waitUntil(t, func() error {
+		if status := f.Run(t, "rollout", "status"); !strings.Contains(status, expected) {
+			return fmt.Errorf("rollout status lacks %q: %s", expected, status)
+		}
+		return nil
+	})
+	f.Run(t, "rollout", "abort")
+	f.waitUntilCurrent(t)
+}
+
+// engineStart is a line of a worker's log.
+type engineStart struct {
+	Time      time.Time `json:"time"`
+	Digest    string    `json:"digest"`
+	ProcessID int       `json:"pid"`
+	Port      int       `json:"port"`
+	Model     string    `json:"model"`
+}
+
+func (s engineStart) getBaseURL() string { return fmt.Sprintf("http://127.0.0.1:%d/v1", s.Port) }
+
+func (f *fleet) listEngineStarts(t *testing.T, worker core.NodeName) (starts []engineStart) {
+	content, err := os.ReadFile(f.LogPath(worker))
+	require.NoError(t, err)
+	for line := range bytes.Lines(content) {
+		var start engineStart
+		if bytes.Contains(line, []byte(`"engine process started"`)) && json.Unmarshal(line, &start) == nil {
+			starts = append(starts, start)
+		}
+	}
+	return starts
+}
+
+func (f *fleet) countEngineStarts(t *testing.T) (startCount int) {
+	for _, node := range f.nodes {
+		startCount += len(f.listEngineStarts(t, node.Name))
+	}
+	return startCount
+}
+
+// waitForEngineStarts returns when the fleet has started expected engines in all, and every worker is ready.
+func (f *fleet) waitForEngineStarts(t *testing.T, expected int) {
+	waitUntil(t, func() error {
+		if actual := f.countEngineStarts(t); actual < expected {
+			return fmt.Errorf("%d engines have started, expected %d", actual, expected)
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
+	defer cancel()
+	require.NoError(t, cluster.WaitUntilReady(ctx, f.nodes))
+}
+
+func waitUntil(t *testing.T, check func() error) {
+	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
+	defer cancel()
+	require.NoError(t, cluster.WaitUntil(ctx, check))
+}
+
+// newSites returns the sites site1, site2 and so on.
+func newSites(workerCounts ...int) (sites []topology.Site) {
+	for index, workerCount := range workerCounts {
+		sites = append(sites, topology.Site{Name: core.SiteName(fmt.Sprint("site", index+1)), WorkerCount: workerCount})
+	}
+	return sites
+}
+
+func newClient(baseURL, apiKey string) openai.Client {
+	return openai.NewClient(option.WithBaseURL(baseURL), option.WithAPIKey(apiKey), option.WithMaxRetries(0))
+}
+
+// sendChat returns the first token of the answer to prompt.
+func sendChat(t *testing.T, client openai.Client, prompt string, options ...option.RequestOption) (string, error) {
+	chat := newChat(1)
+	chat.Messages[0] = openai.UserMessage(prompt)
+	completion, err := client.Chat.Completions.New(t.Context(), chat, options...)
+	if err != nil {
+		return "", err
+	}
+	return completion.Choices[0].Message.Content, nil
 }

@@ -40,17 +40,22 @@ func newChat(tokenCount int64) openai.ChatCompletionNewParams {
 
 // observations is what all clients have received.
 type observations struct {
-	mutex          sync.Mutex
-	highestEpoch   int
+	mutex sync.Mutex
+	// highestEpochs is by client ID, which is empty for a key without client IDs.
+	highestEpochs  map[string]int
 	responseCounts map[int]int
 }
 
-// raiseEpoch records epoch and returns the highest one so far.
-func (o *observations) raiseEpoch(epoch int) int {
+func newObservations() *observations {
+	return &observations{highestEpochs: map[string]int{}, responseCounts: map[int]int{}}
+}
+
+// raiseEpoch records epoch and returns the client's highest one so far.
+func (o *observations) raiseEpoch(clientID string, epoch int) int {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.highestEpoch = max(o.highestEpoch, epoch)
-	return o.highestEpoch
+	o.highestEpochs[clientID] = max(o.highestEpochs[clientID], epoch)
+	return o.highestEpochs[clientID]
 }
 
 // addResponses returns the number of correct responses at epoch, after adding count.
@@ -62,10 +67,10 @@ func (o *observations) addResponses(epoch, count int) int {
 }
 
 // checkResponse streams one response, and checks its epoch order and every token's model.
-func (o *observations) checkResponse(ctx context.Context, client openai.Client) error {
-	minimumEpoch := o.raiseEpoch(1)
+func (o *observations) checkResponse(ctx context.Context, client openai.Client, clientID string) error {
+	minimumEpoch := o.raiseEpoch(clientID, 1)
 	var response *http.Response
-	stream := client.Chat.Completions.NewStreaming(ctx, newChat(responseTokenCount), option.WithResponseInto(&response))
+	stream := client.Chat.Completions.NewStreaming(ctx, newChat(responseTokenCount), option.WithResponseInto(&response), option.WithHeader("Gulmora-Client-Id", clientID))
 	defer stream.Close()
 	if err := stream.Err(); err != nil {
 		return err
@@ -74,7 +79,7 @@ func (o *observations) checkResponse(ctx context.Context, client openai.Client) 
 	if err != nil {
 		return err
 	}
-	o.raiseEpoch(epoch)
+	o.raiseEpoch(clientID, epoch)
 	var completion openai.ChatCompletionAccumulator
 	for stream.Next() {
 		completion.AddChunk(stream.Current())
@@ -92,11 +97,16 @@ func (o *observations) checkResponse(ctx context.Context, client openai.Client) 
 // startLoad runs two request loops for each client until the test ends, and
 // fails the test at any error. The returned function waits for more responses at an epoch.
 func startLoad(t *testing.T, clients []openai.Client) (waitForResponses func(epoch int)) {
-	observed := &observations{responseCounts: map[int]int{}}
-	for _, client := range slices.Repeat(clients, 2) {
+	return startLoops(t, slices.Repeat(clients, 2), func() string { return "" })
+}
+
+// startLoops is startLoad with one loop for each client.
+func startLoops(t *testing.T, clients []openai.Client, drawClientID func() string) (waitForResponses func(epoch int)) {
+	observed := newObservations()
+	for _, client := range clients {
 		nodetest.Start(t, func(ctx context.Context) error {
 			for ctx.Err() == nil {
-				if err := observed.checkResponse(ctx, client); err != nil && ctx.Err() == nil {
+				if err := observed.checkResponse(ctx, client, drawClientID()); err != nil && ctx.Err() == nil {
 					return err
 				}
 			}

@@ -2,12 +2,16 @@ package openai
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/node/subprocess"
 )
+
+// errListenerQuery is a fault of the worker, such as a lack of descriptors, not of the server.
+var errListenerQuery = errors.New("cannot list the listeners")
 
 // endpoint is a loopback port together with the sockets that listened on it at
 // one instant. A port alone does not identify a server: any process can bind it
@@ -29,7 +33,7 @@ func findFreePort() (int, error) {
 func findEndpoint(port int) (endpoint, error) {
 	listeners, err := subprocess.ListListeners(port)
 	if err != nil {
-		return endpoint{}, fmt.Errorf("list the listeners of port %d: %w", port, err)
+		return endpoint{}, fmt.Errorf("%w of port %d: %w", errListenerQuery, port, err)
 	}
 	if len(listeners) == 0 {
 		return endpoint{}, fmt.Errorf("the engine is not listening on 127.0.0.1:%d", port)

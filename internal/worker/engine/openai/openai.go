@@ -4,6 +4,7 @@
 package openai
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/node/subprocess"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/health"
 )
 
 const (
@@ -28,10 +31,7 @@ const (
 	// repairTimeout bounds the time for which a version that was damaged while it
 	// waited for the startGate delays other versions.
 	repairTimeout = 30 * time.Second
-	// healthFailureLimit is the number of consecutive failed health checks that
-	// fails an instance.
-	healthFailureLimit = 3
-	// responseSizeLimit bounds, in bytes, the response to such a request.
+	// responseSizeLimit bounds, in bytes, the response to a health or model list request.
 	responseSizeLimit   = 1 << 20
 	idleConnectionLimit = 1024
 	// idleConnectionTimeout is below the 5 s keep-alive of llama-server and uvicorn.
@@ -81,7 +81,7 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 		return nil, err
 	}
 	server.process.output.beginRedaction()
-	go func() { server.failed <- server.monitorHealth() }()
+	go func() { server.failed <- server.waitForFailure() }()
 	return server, nil
 }
 
@@ -102,7 +102,7 @@ func (e *Engine) startServer(weights *store.Version, files *store.Snapshot) (*in
 	replacer := strings.NewReplacer(
 		directoryPlaceholder, weights.Directory(), portPlaceholder, strconv.Itoa(port), modelPlaceholder, modelName)
 	child, err := startProcess(e.gate, expandTemplates(config.Command, replacer), expandTemplates(config.Environment, replacer),
-		e.logger.With("digest", weights.Manifest().Digest()))
+		e.logger.With("digest", weights.Manifest().Digest(), "port", port, "model", modelName))
 	if err != nil {
 		return nil, err
 	}
@@ -130,21 +130,30 @@ func (i *instance) Close() {
 	i.process.stop(i.config.StopTimeout)
 }
 
-// monitorHealth blocks until the instance is unusable or closed, and returns the cause.
-func (i *instance) monitorHealth() error {
-	for failureCount := 0; ; {
+var _ health.Server = (*instance)(nil)
+
+func (i *instance) CheckHealth(ctx context.Context) error {
+	_, err := queryPath(ctx, i.endpoint, i.config.HealthPath)
+	return err
+}
+
+func (i *instance) SampleActivity() subprocess.Activity { return i.process.SampleActivity() }
+
+// waitForFailure blocks until the server exits, or its files or listeners change, and returns the cause.
+func (i *instance) waitForFailure() error {
+	var listenerError error
+	for {
 		select {
 		case <-i.process.Exited():
 			return i.process.describeExit()
 		case <-time.After(monitorInterval):
 		}
-		if err := i.files.CheckUnchanged(); err != nil {
-			return err
+		// A listener also closes shortly before an exit, which describes the failure better.
+		if err := cmp.Or(i.files.CheckUnchanged(), listenerError); err != nil {
+			return i.process.output.annotateError(err)
 		}
-		if _, err := queryPath(context.Background(), i.endpoint, i.config.HealthPath); err == nil {
-			failureCount = 0
-		} else if failureCount++; failureCount == healthFailureLimit {
-			return fmt.Errorf("%d health checks failed: %w", failureCount, err)
+		if err := i.endpoint.checkUnchanged(); !errors.Is(err, errListenerQuery) {
+			listenerError = err
 		}
 	}
 }

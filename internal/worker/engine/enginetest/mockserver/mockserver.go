@@ -5,6 +5,7 @@
 //
 //	prefill=DURATION  blocks the scheduler, and so all output, before the first token
 //	status=CODE       fails this request
+//	replay=NAME       sends the version's NAME.json or NAME.sse, with the request in place of "{request}"
 //	fault=hang        stops the scheduler; /health still passes, as vLLM's does
 //	fault=error       fails every later request with status 500
 //	fault=unlisten    closes the listener and all connections, and keeps the process
@@ -12,6 +13,7 @@
 package mockserver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -74,8 +76,8 @@ func Listen(port int) (net.Listener, error) {
 
 type server struct {
 	http.Server
-	directory, modelName, token string
-	healthWaitsForScheduler     bool
+	directory, modelName, token                string
+	healthWaitsForScheduler, lacksChatTemplate bool
 	// scheduler is a semaphore that each step holds.
 	scheduler chan struct{}
 	isFailing atomic.Bool
@@ -87,6 +89,7 @@ func run(arguments []string) error {
 	flags.StringVar(&s.directory, "directory", "", "the version's files")
 	flags.StringVar(&s.modelName, "model", "mock", "the name in /v1/models")
 	flags.BoolVar(&s.healthWaitsForScheduler, "sglang-health", false, "make /health wait for a scheduler step, as SGLang's does")
+	flags.BoolVar(&s.lacksChatTemplate, "no-chat-template", false, "refuse chat requests")
 	port := flags.Int("port", 0, "the loopback port")
 	loadDelay := flags.Duration("load-delay", 0, "the time before the server listens")
 	tokenSuffix := flags.String("token-suffix", "", "text after each token")
@@ -143,11 +146,11 @@ func (s *server) applyDirectives(ctx context.Context, directives map[string]stri
 	case "exit":
 		syscall.Exit(1)
 	}
-	if s.isFailing.Load() {
-		return http.StatusInternalServerError
-	}
 	if status, err := strconv.Atoi(directives["status"]); err == nil {
 		return status
+	}
+	if s.isFailing.Load() {
+		return http.StatusInternalServerError
 	}
 	prefillDuration, _ := time.ParseDuration(directives["prefill"])
 	s.runStep(ctx, prefillDuration)
@@ -162,8 +165,7 @@ func (s *server) serveCompletion(writer http.ResponseWriter, request *http.Reque
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	if status := s.applyDirectives(request.Context(), directives); status != http.StatusOK {
-		writer.WriteHeader(status)
-		fmt.Fprintf(writer, `{"error":{"message":"mock failure","type":%q,"param":null,"code":%d}}`, http.StatusText(status), status)
+		writeError(writer, status, "mock failure")
 		return
 	}
 	var parameters struct {
@@ -172,20 +174,50 @@ func (s *server) serveCompletion(writer http.ResponseWriter, request *http.Reque
 	}
 	_ = json.Unmarshal(body, &parameters)
 	format := completionFormat{s.modelName, strings.Contains(request.URL.Path, "chat"), parameters.Stream}
-	tokenCount := cmp.Or(parameters.MaxTokens, defaultTokenCount)
-	usage := fmt.Sprintf(`{"prompt_tokens":1,"completion_tokens":%d,"total_tokens":%d}`, tokenCount, tokenCount+1)
+	if format.isChat && s.lacksChatTemplate {
+		writeError(writer, http.StatusBadRequest, "you must provide a chat template if the tokenizer does not define one.")
+		return
+	}
+	extension := ".json"
 	if parameters.Stream {
+		extension = ".sse"
 		writer.Header().Set("Content-Type", "text/event-stream; charset=utf-8")
 	}
+	if name := directives["replay"]; name != "" {
+		replayFile(writer, filepath.Join(s.directory, name+extension), body)
+	} else {
+		s.generateTokens(request.Context(), writer, format, cmp.Or(parameters.MaxTokens, defaultTokenCount))
+	}
+}
+
+func writeError(writer http.ResponseWriter, status int, message string) {
+	writer.WriteHeader(status)
+	fmt.Fprintf(writer, `{"error":{"message":%q,"type":%q,"param":null,"code":%d}}`, message, http.StatusText(status), status)
+}
+
+func replayFile(writer http.ResponseWriter, path string, requestBody []byte) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		writeError(writer, http.StatusNotFound, err.Error())
+		return
+	}
+	var fields map[string]any
+	_ = json.Unmarshal(requestBody, &fields)
+	received, _ := json.Marshal(fields)
+	_, _ = writer.Write(bytes.ReplaceAll(content, []byte(`"{request}"`), received))
+}
+
+func (s *server) generateTokens(ctx context.Context, writer http.ResponseWriter, format completionFormat, tokenCount int) {
+	usage := fmt.Sprintf(`{"prompt_tokens":1,"completion_tokens":%d,"total_tokens":%d}`, tokenCount, tokenCount+1)
 	for range tokenCount {
-		s.runStep(request.Context(), 0)
+		s.runStep(ctx, 0)
 		time.Sleep(tokenInterval)
-		if parameters.Stream {
+		if format.isStreamed {
 			fmt.Fprintf(writer, "data: %s\n\n", format.formatBody(format.formatChoice(s.token, "null"), "null"))
 			_ = http.NewResponseController(writer).Flush()
 		}
 	}
-	if parameters.Stream {
+	if format.isStreamed {
 		fmt.Fprintf(writer, "data: %s\n\ndata: %s\n\ndata: [DONE]\n\n", format.formatBody(format.formatChoice("", `"length"`), "null"), format.formatBody("", usage))
 	} else {
 		fmt.Fprint(writer, format.formatBody(format.formatChoice(strings.Repeat(s.token, tokenCount), `"length"`), usage))

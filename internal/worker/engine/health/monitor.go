@@ -1,0 +1,159 @@
+// Package health judges an engine by the progress of its requests. Engines' own
+// health checks do not: vLLM's passes while it hangs, and SGLang's blocks during
+// a long prefill.
+package health
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/node/subprocess"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+)
+
+// Server is an instance that runs in processes of its own, and so can hang.
+type Server interface {
+	engine.Instance
+	// CheckHealth calls the server's own health check.
+	CheckHealth(ctx context.Context) error
+	SampleActivity() subprocess.Activity
+}
+
+// Options configure a Monitor.
+type Options struct {
+	Config
+	ProbePrompt string
+	// OnStallChange is called from one goroutine, and never after Close has returned.
+	OnStallChange func(isStalled bool)
+}
+
+// Monitor is an engine.Instance that fails when its Server hangs or fails every request.
+type Monitor struct {
+	server  Server
+	options Options
+	failed  chan error
+	cancel  context.CancelFunc
+	stopped chan struct{}
+
+	// Each observation resets these.
+	hasOutput, hasError, hasDemand atomic.Bool
+	// These count the requests of clients.
+	openRequestCount, openStreamCount atomic.Int64
+	// probe is nil unless a probe is unanswered.
+	probe atomic.Pointer[probe]
+}
+
+// probe is one request of the Monitor itself. It has no timeout, so that it keeps
+// its position in the engine's queue.
+type probe struct {
+	end    chan *workerv1.End
+	cancel context.CancelFunc
+	// untilStall ends if the engine stalls while the probe is unanswered.
+	untilStall  context.Context
+	reportStall context.CancelFunc
+}
+
+// StartMonitor takes ownership of server.
+func StartMonitor(server Server, options Options) *Monitor {
+	ctx, cancel := context.WithCancel(context.Background())
+	m := &Monitor{server: server, options: options, failed: make(chan error, 1), cancel: cancel, stopped: make(chan struct{})}
+	go func() {
+		defer close(m.stopped)
+		m.failed <- m.waitForFailure(ctx)
+	}()
+	go m.pollHealth(ctx)
+	return m
+}
+
+// Failed implements engine.Instance.
+func (m *Monitor) Failed() <-chan error { return m.failed }
+
+// Close implements engine.Instance.
+func (m *Monitor) Close() {
+	m.cancel()
+	<-m.stopped
+	m.server.Close()
+}
+
+// pollHealth finds the faults of an engine without traffic.
+func (m *Monitor) pollHealth(ctx context.Context) {
+	for backoff.Sleep(ctx, m.options.getProbeInterval()) == nil {
+		if m.openRequestCount.Load() == 0 && m.server.CheckHealth(ctx) != nil {
+			m.hasDemand.Store(true)
+		}
+	}
+}
+
+func (m *Monitor) waitForFailure(ctx context.Context) error {
+	judge := policy{config: m.options.Config, sampleActivity: m.server.SampleActivity}
+	for isStalled := false; ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case err := <-m.server.Failed():
+			return err
+		case <-time.After(m.options.getSampleInterval()):
+		}
+		result := judge.evaluateObservation(m.takeObservation(m.takeProbeEnd()))
+		if result.failure != nil {
+			return result.failure
+		}
+		switch open := m.probe.Load(); {
+		case open == nil && result.needsProbe:
+			m.startProbe(ctx)
+		case open != nil && result.isHealthy:
+			m.probe.Swap(nil).cancel()
+		case open != nil && isStalled: // Routers have had one interval to learn of the stall.
+			open.reportStall()
+		}
+		if result.isStalled != isStalled {
+			isStalled = result.isStalled
+			m.options.OnStallChange(isStalled)
+		}
+	}
+}
+
+func (m *Monitor) startProbe(ctx context.Context) {
+	started := &probe{end: make(chan *workerv1.End, 1)}
+	ctx, started.cancel = context.WithCancel(ctx)
+	started.untilStall, started.reportStall = context.WithCancel(context.Background())
+	m.probe.Store(started)
+	go func() {
+		_, end, _ := engine.Complete(ctx, m.server, engine.NewProbeRequest(m.options.ProbePrompt))
+		started.end <- end
+	}()
+}
+
+// takeProbeEnd returns nil unless the open probe has ended.
+func (m *Monitor) takeProbeEnd() *workerv1.End {
+	open := m.probe.Load()
+	if open == nil || len(open.end) == 0 {
+		return nil
+	}
+	m.probe.Swap(nil).cancel()
+	return <-open.end
+}
+
+// takeObservation includes probeEnd, which is nil unless a probe has just ended.
+func (m *Monitor) takeObservation(probeEnd *workerv1.End) observation {
+	observed := observation{
+		time: time.Now(), hasOutput: m.hasOutput.Swap(false), hasError: m.hasError.Swap(false),
+		hasOpenRequest: m.openRequestCount.Load() > 0, hasOpenStream: m.openStreamCount.Load() > 0,
+	}
+	observed.hasDemand = m.hasDemand.Swap(false) || observed.hasOpenRequest
+	isRefusal := probeEnd.GetStatus() == http.StatusTooManyRequests || probeEnd.GetStatus() == http.StatusServiceUnavailable
+	switch {
+	case probeEnd == nil, isRefusal && observed.hasOpenRequest:
+	case probeEnd.GetErrorCode() == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED:
+		observed.hasProbeResult, observed.hasOutput = true, true
+	default:
+		// The engine's own message may quote the request that broke it.
+		observed.hasProbeResult, observed.probeError = true, errors.New(probeEnd.GetErrorMessage())
+	}
+	return observed
+}

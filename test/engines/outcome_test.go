@@ -1,0 +1,91 @@
+package engines
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+)
+
+type jsonObject = map[string]any
+
+var (
+	// labelFields are those that the fleet sets.
+	labelFields = []string{"id", "model", "system_fingerprint", "epoch"}
+	// variableFields differ between two equal calls to a real engine. The prefix
+	// cache changes the last digits of a logprob.
+	variableFields = []string{"id", "item_id", "created", "created_at", "completed_at", "timings", "cached_tokens", "sequence_number", "logprob"}
+	// deltaFields hold the parts of a text.
+	deltaFields = []string{"content", "text", "delta"}
+)
+
+// outcome is what an SDK returned for one call.
+type outcome struct {
+	// Objects has the response, or each event of a stream.
+	Objects []jsonObject `json:"objects,omitempty"`
+	Error   any          `json:"error"`
+}
+
+// formatComparable consumes o, and returns it without the labels. Unless isExact,
+// it also masks variableFields, and merges the events of each type and choice,
+// because vLLM joins events whenever its reader lags.
+func (o outcome) formatComparable(isExact bool) string {
+	merged := jsonObject{}
+	for _, object := range o.Objects {
+		nested, _ := object["response"].(jsonObject)
+		for _, name := range labelFields {
+			delete(object, name)
+			delete(nested, name)
+		}
+		if isExact {
+			continue
+		}
+		maskVariableFields(object)
+		choices, _ := object["choices"].([]any)
+		delete(object, "choices")
+		for _, choice := range choices {
+			object[fmt.Sprint("choice ", choice.(jsonObject)["index"])] = choice
+		}
+		mergeObject(merged, jsonObject{fmt.Sprint(object["type"]): object})
+	}
+	if !isExact {
+		o.Objects = []jsonObject{merged}
+	}
+	encoded, _ := json.MarshalIndent(o, "", " ")
+	return string(encoded)
+}
+
+func maskVariableFields(value any) {
+	switch typed := value.(type) {
+	case []any:
+		for _, element := range typed {
+			maskVariableFields(element)
+		}
+	case jsonObject:
+		for name, member := range typed {
+			if maskVariableFields(member); slices.Contains(variableFields, name) {
+				typed[name] = fmt.Sprintf("%T", member)
+			}
+		}
+	}
+}
+
+func mergeObject(total, next jsonObject) {
+	for name, value := range next {
+		previous := total[name]
+		if previous == nil {
+			total[name] = value
+			continue
+		}
+		switch typed := value.(type) {
+		case nil:
+		case jsonObject:
+			mergeObject(previous.(jsonObject), typed)
+		case []any:
+			total[name] = append(previous.([]any), typed...)
+		default:
+			if total[name] = value; slices.Contains(deltaFields, name) {
+				total[name] = fmt.Sprint(previous, value)
+			}
+		}
+	}
+}
