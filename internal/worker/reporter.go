@@ -99,12 +99,12 @@ func (r *reporter) describeStaging(digest core.Digest, rejection error) (version
 	if weights, found := r.versions.Lookup(digest); found {
 		stored = weights.GetStatus()
 	}
-	version = &controlv1.WorkerVersion{Digest: digest[:], StagedBytes: stored.VerifiedBytes}
+	progress := r.transfers.GetProgress(digest)
+	version = &controlv1.WorkerVersion{Digest: digest[:], StagedBytes: stored.VerifiedBytes, WireBytes: progress.WireBytes}
 	if stored.Complete && rejection == nil {
 		version.State = controlv1.VersionState_VERSION_STATE_VERIFIED
 		return version, nil
 	}
-	progress := r.transfers.GetProgress(digest)
 	for _, chunkIndex := range progress.UnavailableChunks {
 		version.UnavailableChunks = append(version.UnavailableChunks, int64(chunkIndex))
 	}

@@ -19,16 +19,26 @@ type Pool struct {
 // UseBuffer calls use with a temporary buffer of size bytes, which must be
 // positive. The buffer's content is arbitrary.
 func (p *Pool) UseBuffer(size int, use func(buffer []byte) error) error {
+	buffer := p.GetBuffer(size)
+	defer p.PutBuffer(buffer)
+	return use(buffer)
+}
+
+// GetBuffer is UseBuffer for a buffer that the caller returns with PutBuffer.
+func (p *Pool) GetBuffer(size int) []byte {
 	sizeClass := bits.Len(uint(size - 1))
-	buffer := p.popBuffer(sizeClass)
-	if buffer == nil {
-		buffer = make([]byte, 1<<sizeClass)
+	if buffer := p.popBuffer(sizeClass); buffer != nil {
+		return buffer[:size]
 	}
-	err := use(buffer[:size])
+	return make([]byte, size, 1<<sizeClass)
+}
+
+// PutBuffer recycles a result of GetBuffer.
+func (p *Pool) PutBuffer(buffer []byte) {
+	sizeClass := bits.TrailingZeros(uint(cap(buffer)))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.free[sizeClass] = append(p.free[sizeClass], buffer)
-	return err
 }
 
 func (p *Pool) popBuffer(sizeClass int) (buffer []byte) {

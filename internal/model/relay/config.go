@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/units"
@@ -24,11 +25,19 @@ type Config struct {
 	// MaxBufferBytes lowers that number for large blocks: each connection
 	// buffers the block that it is receiving.
 	MaxBufferBytes units.Bytes `yaml:"max_buffer_size"`
+	Coding         CodingScope `yaml:"coding"`
+	// CodedCacheBytes limits the disk space for coded blocks that await forwarding.
+	CodedCacheBytes units.Bytes `yaml:"coded_cache_size"`
+	// CodedCacheTimeout is how long that space is kept after its last use.
+	CodedCacheTimeout time.Duration `yaml:"coded_cache_timeout"`
 }
 
 // DefaultConfig returns the default configuration.
 func DefaultConfig() Config {
-	return Config{PipelineDuration: scheduler.DefaultPipelineDuration, MaxConnectionCount: 96, MaxBufferBytes: 96 * units.MiB}
+	return Config{
+		PipelineDuration: scheduler.DefaultPipelineDuration, MaxConnectionCount: 96, MaxBufferBytes: 96 * units.MiB,
+		Coding: CodingEverywhere, CodedCacheBytes: 8 * units.GiB, CodedCacheTimeout: time.Minute,
+	}
 }
 
 // Validate reports the first invalid key.
@@ -38,6 +47,12 @@ func (c Config) Validate() error {
 	}
 	if c.MaxConnectionCount < 1 {
 		return fmt.Errorf("relay.max_connections is %d, expected at least 1", c.MaxConnectionCount)
+	}
+	if scopes := []CodingScope{CodingEverywhere, CodingBetweenSites, CodingOff}; !slices.Contains(scopes, c.Coding) {
+		return fmt.Errorf("relay.coding is %q, expected one of %v", c.Coding, scopes)
+	}
+	if c.CodedCacheTimeout <= 0 {
+		return fmt.Errorf("relay.coded_cache_timeout is %s, expected a positive duration", c.CodedCacheTimeout)
 	}
 	if c.MaxBufferBytes < 1 {
 		return fmt.Errorf("relay.max_buffer_size is %s, expected a positive size", c.MaxBufferBytes)

@@ -15,11 +15,12 @@ func (s *Service) runConnection(ctx context.Context, conn *transport.Conn, queue
 	s.metrics.connections.Inc()
 	defer s.metrics.connections.Dec()
 	counted := countingStream{stream: conn, counters: s.metrics.getSiteCounters(conn.Peer.Site)}
+	coding := s.newCodingSession(conn)
 	group, ctx := errgroup.WithContext(ctx)
 	// Closing the socket, not the TLS session, never waits for a frozen peer.
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
-	group.Go(func() error { return s.writeMessages(ctx, counted, queue) })
-	group.Go(func() error { return readMessages(newMessageReader(counted)) })
+	group.Go(func() error { return s.writeMessages(ctx, counted, queue, coding) })
+	group.Go(func() error { return readMessages(newMessageReader(counted, coding)) })
 	return group.Wait()
 }
 

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -51,6 +52,7 @@ type testFleet struct {
 	t              *testing.T
 	factory        *nodetest.Fleet
 	model          testModel
+	bases          []testModel
 	nodes          []*testNode
 	bandwidthLimit units.Bandwidth
 }
@@ -62,6 +64,7 @@ type testNode struct {
 	disk    *faultdisk.Disk
 	store   *store.Store
 	service *relay.Service
+	coding  relay.CodingScope
 	stop    func()
 }
 
@@ -94,6 +97,9 @@ func (f *testFleet) addWorkers(site core.SiteName, count int) []*testNode {
 
 func (f *testFleet) startRollout() {
 	state := relay.DesiredState{Digests: []core.Digest{f.model.manifest.Digest()}, SiteBandwidthLimit: f.bandwidthLimit}
+	for _, base := range f.bases {
+		state.Digests = append(state.Digests, base.manifest.Digest())
+	}
 	for _, n := range f.nodes {
 		state.Members = append(state.Members, n.member)
 	}
@@ -125,7 +131,9 @@ func (n *testNode) startService() {
 	var err error
 	n.store, err = store.Open(n.node.Config.DataDir, store.Options{FS: n.disk})
 	require.NoError(n.t, err)
-	n.service = relay.NewService(n.node, n.store, relay.DefaultConfig())
+	config := relay.DefaultConfig()
+	config.Coding = cmp.Or(n.coding, config.Coding)
+	n.service = relay.NewService(n.node, n.store, config)
 	running := *n
 	n.stop = nodetest.Start(n.t, func(ctx context.Context) error {
 		defer running.node.Close()

@@ -65,7 +65,7 @@ func (o *outbox) takeBatch() (encoded []byte, payload scheduler.Message, err err
 }
 
 // writeMessages writes what is queued in queue until ctx ends or a write fails.
-func (s *Service) writeMessages(ctx context.Context, writer countingStream, queue *outbox) error {
+func (s *Service) writeMessages(ctx context.Context, writer countingStream, queue *outbox, coding *codingSession) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -74,10 +74,10 @@ func (s *Service) writeMessages(ctx context.Context, writer countingStream, queu
 		}
 		encoded, payload, err := queue.takeBatch()
 		if err == nil && len(encoded) > 0 {
-			err = writer.writeFrames(encoded, nil)
+			err = writer.writeFrames(coding.prependBases(encoded, s.bases.Load()), nil)
 		}
 		if err == nil && payload != nil {
-			err = s.writePayload(writer, payload)
+			err = s.writePayload(writer, payload, coding)
 		}
 		if err != nil {
 			return err

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/model/blockcoder"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -26,9 +29,11 @@ type receiver struct {
 	connection *sourceConnection
 	conn       *transport.Conn
 	reader     *messageReader
+	decoders   sync.WaitGroup
 }
 
 func (r *receiver) receiveMessages() error {
+	defer r.decoders.Wait()
 	for {
 		message, payloadSize, err := r.reader.readMessage()
 		if err != nil {
@@ -37,6 +42,8 @@ func (r *receiver) receiveMessages() error {
 		switch message := message.(type) {
 		case scheduler.BlockData:
 			err = buffers.UseBuffer(payloadSize, func(data []byte) error { return r.receiveBlock(message, data) })
+		case codedBlockData:
+			err = r.receiveCodedBlock(message, payloadSize)
 		case scheduler.ManifestData:
 			err = r.receiveManifest(message, payloadSize)
 		case scheduler.Announcement, scheduler.Pong, scheduler.Unavailable:
@@ -100,40 +107,90 @@ func (r *receiver) receiveManifest(message scheduler.ManifestData, size int) err
 	return nil
 }
 
+// findTarget returns the version of a block, or nil if it is not staged.
+func (r *receiver) findTarget(message scheduler.BlockData) (*store.Version, error) {
+	stored := r.source.service.getVersion(message.Version).stored
+	if stored != nil && int(message.Block) >= stored.Manifest().BlockCount() {
+		return nil, fmt.Errorf("%w: block index %d, expected less than %d", scheduler.ErrProtocol, message.Block, stored.Manifest().BlockCount())
+	}
+	return stored, nil
+}
+
 func (r *receiver) receiveBlock(message scheduler.BlockData, data []byte) error {
-	s := r.source.service
-	receipt := scheduler.BlockReceipt{BlockData: message, ByteCount: len(data), Outcome: scheduler.BlockWriteFailed}
-	if v := s.getVersion(message.Version); v.stored != nil {
-		if blockCount := v.manifest.BlockCount(); int(message.Block) >= blockCount {
-			return fmt.Errorf("%w: block index %d, expected less than %d", scheduler.ErrProtocol, message.Block, blockCount)
-		}
-		block, err := v.manifest.Algorithm().ReadBlock(data, r.newSegmentReader(message, len(data)))
-		if err != nil {
-			return err
-		}
-		receipt.Outcome = r.storeBlock(v.stored, int(message.Block), block)
-	} else if err := r.readPayload(message, data); err != nil {
+	target, err := r.findTarget(message)
+	if err != nil {
 		return err
 	}
-	r.source.updateIfOpen(r.connection, func(now time.Duration) {
-		r.connection.requestCount--
-		s.scheduler.HandleBlock(now, r.source.member.Name, receipt)
+	var algorithm manifest.Algorithm
+	if target != nil {
+		algorithm = target.Manifest().Algorithm()
+	}
+	block, err := algorithm.ReadBlock(data, r.newSegmentReader(message, len(data)))
+	if err == nil {
+		r.storeBlock(target, message, len(data), func() error { return target.WriteHashedBlock(int(message.Block), block) })
+	}
+	return err
+}
+
+// receiveCodedBlock decodes in another goroutine, because one connection can carry
+// the work of many cores.
+func (r *receiver) receiveCodedBlock(message codedBlockData, size int) error {
+	s := r.source.service
+	target, err := r.findTarget(message.BlockData)
+	if err != nil {
+		return err
+	}
+	coded := buffers.GetBuffer(size)
+	if err := r.readPayload(message.BlockData, coded); err != nil {
+		return err
+	}
+	s.decoderSlots <- struct{}{}
+	r.decoders.Go(func() {
+		r.storeBlock(target, message.BlockData, size, func() error {
+			base := s.getVersion(message.base).stored
+			if base == nil && message.base != 0 {
+				return blockcoder.ErrBase
+			}
+			return s.coder.StoreBlock(target, int(message.Block), base, coded)
+		})
+		buffers.PutBuffer(coded)
+		<-s.decoderSlots
 	})
 	return nil
 }
 
-func (r *receiver) storeBlock(stored *store.Version, index int, block manifest.HashedBlock) scheduler.BlockOutcome {
-	s := r.source.service
-	if stored.HasBlock(index) {
-		s.metrics.duplicateBytes.Add(float64(len(block.Bytes())))
-		return scheduler.BlockStored
+// storeBlock calls write if target needs the block, and reports the outcome.
+func (r *receiver) storeBlock(target *store.Version, message scheduler.BlockData, wireBytes int, write func() error) {
+	s, sender := r.source.service, r.source.member
+	receipt := scheduler.BlockReceipt{BlockData: message, ByteCount: wireBytes, Outcome: scheduler.BlockStored}
+	switch {
+	case target == nil:
+		receipt.Outcome = scheduler.BlockWriteFailed
+	case target.HasBlock(int(message.Block)):
+		s.metrics.duplicateBytes.Add(float64(wireBytes))
+	default:
+		receipt.Outcome = r.classifyWriteError(write())
 	}
-	switch err := stored.WriteHashedBlock(index, block); {
+	r.source.updateIfOpen(r.connection, func(now time.Duration) {
+		if v := s.versions[message.Version]; v != nil && (sender.Site != s.site || sender.Role == core.RoleOrigin) {
+			v.wireBytes += int64(wireBytes)
+		}
+		if receipt.Outcome != scheduler.BlockStored {
+			s.refreshBases()
+		}
+		r.connection.requestCount--
+		s.scheduler.HandleBlock(now, sender.Name, receipt)
+	})
+}
+
+func (r *receiver) classifyWriteError(err error) scheduler.BlockOutcome {
+	s := r.source.service
+	switch {
 	case err == nil:
 		return scheduler.BlockStored
 	case errors.Is(err, store.ErrCorrupt):
 		s.metrics.corruptBlocks.Inc()
-		s.logger.Warn("peer sent a corrupt block", "peer", r.source.member.Name, "digest", stored.Manifest().Digest(), "block", index)
+		s.logger.Warn("peer sent a corrupt block", "peer", r.source.member.Name, "error", err)
 		return scheduler.BlockCorrupt
 	default:
 		// The store keeps the error, and GetProgress reports it.

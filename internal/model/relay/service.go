@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/model/blockcoder"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -20,7 +22,9 @@ import (
 
 const (
 	// protocolName is the ALPN name. Its suffix is the version of the wire format.
-	protocolName = "gulmora-relay/4"
+	protocolName = "gulmora-relay/5"
+	// legacyProtocolName is that of the previous release, which has only plain blocks.
+	legacyProtocolName = "gulmora-relay/4"
 	// idleTickInterval is the period of the scheduler's Tick between downloads.
 	idleTickInterval = 500 * time.Millisecond
 )
@@ -40,7 +44,9 @@ type DesiredState struct {
 type Service struct {
 	config    Config
 	site      core.SiteName
+	role      core.Role
 	store     *store.Store
+	coder     *blockcoder.Coder
 	dialer    *transport.Dialer
 	logger    *slog.Logger
 	metrics   *metrics
@@ -48,12 +54,16 @@ type Service struct {
 	// tickRequested makes Run tick at once.
 	tickRequested wakeup.Signal
 	tasks         sync.WaitGroup
+	// decoderSlots has an element for each block that is being decoded.
+	decoderSlots chan struct{}
+	bases        atomic.Pointer[[]core.Digest]
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex     sync.Mutex
 	scheduler *scheduler.Scheduler
 	// nextState is the desired state that Run has not applied yet, or nil.
 	nextState        *DesiredState
+	digests          []core.Digest
 	versions         map[scheduler.VersionKey]*version
 	sources          map[core.NodeName]*source
 	subscribers      map[scheduler.SubscriberID]*outbox
@@ -69,7 +79,9 @@ func NewService(n *node.Node, versionStore *store.Store, config Config) *Service
 	s := &Service{
 		config:        config,
 		site:          self.Site,
+		role:          self.Role,
 		store:         versionStore,
+		decoderSlots:  make(chan struct{}, blockcoder.GetConcurrency()),
 		dialer:        n.Dialer,
 		logger:        n.Logger.With("component", "relay"),
 		metrics:       newMetrics(n.Metrics),
@@ -80,7 +92,11 @@ func NewService(n *node.Node, versionStore *store.Store, config Config) *Service
 		sources:       map[core.NodeName]*source{},
 		subscribers:   map[scheduler.SubscriberID]*outbox{},
 	}
-	n.Server.HandleProtocol(protocolName, []core.Role{core.RoleWorker, core.RoleOrigin}, s.serveSubscriber)
+	s.coder = blockcoder.New(versionStore, blockcoder.Options{CacheBytes: int64(config.CodedCacheBytes), CacheIdleTimeout: config.CodedCacheTimeout, Metrics: n.Metrics})
+	s.bases.Store(new([]core.Digest))
+	for _, protocol := range []string{protocolName, legacyProtocolName} {
+		n.Server.HandleProtocol(protocol, []core.Role{core.RoleWorker, core.RoleOrigin}, s.serveSubscriber)
+	}
 	return s
 }
 
@@ -107,6 +123,7 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 	})
 	s.tasks.Go(func() { s.releaseIdleMemory(ctx) })
+	s.tasks.Go(func() { s.coder.Run(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -123,7 +140,7 @@ func (s *Service) Run(ctx context.Context) error {
 // tick does the periodic work, and returns the time until the next tick.
 func (s *Service) tick(now time.Duration) time.Duration {
 	if state := s.nextState; state != nil {
-		s.nextState = nil
+		s.nextState, s.digests = nil, state.Digests
 		s.scheduler.SetDesiredState(now, scheduler.DesiredState{
 			Members:            state.Members,
 			Versions:           s.replaceVersions(state.Digests),
@@ -133,6 +150,7 @@ func (s *Service) tick(now time.Duration) time.Duration {
 	for _, v := range s.versions {
 		s.pollStore(now, v)
 	}
+	s.refreshBases()
 	s.scheduler.Tick(now)
 	for _, src := range s.sources {
 		src.closeIdleConnections(now)

@@ -117,7 +117,7 @@ func (src *source) dialAndReceive(ctx context.Context, handleDial func(now time.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
-	conn, err := s.dialer.Dial(dialContext, src.member, protocolName)
+	conn, err := s.dialer.Dial(dialContext, src.member, protocolName, legacyProtocolName)
 	cancelDial()
 	connection := &sourceConnection{queue: newOutbox(), cancel: cancel}
 	s.update(func(now time.Duration) {

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/model/blockcoder"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
-	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
@@ -75,6 +76,7 @@ func (s *Service) verifyRejectedBlock(reject scheduler.Reject) bool {
 	if v.stored == nil || int(reject.Block) >= v.manifest.BlockCount() {
 		return false
 	}
+	s.coder.HandleRejection(v.stored, int(reject.Block))
 	err := v.stored.VerifyBlock(int(reject.Block))
 	if err != nil {
 		s.tickRequested.Notify()
@@ -82,10 +84,10 @@ func (s *Service) verifyRejectedBlock(reject scheduler.Reject) bool {
 	return err == nil
 }
 
-func (s *Service) writePayload(writer countingStream, message scheduler.Message) error {
+func (s *Service) writePayload(writer countingStream, message scheduler.Message, coding *codingSession) error {
 	switch message := message.(type) {
 	case scheduler.BlockData:
-		return s.writeBlock(writer, message)
+		return s.writeBlock(writer, message, coding)
 	case scheduler.ManifestData:
 		return s.writeManifest(writer, message)
 	default:
@@ -101,31 +103,47 @@ func (s *Service) writeManifest(writer countingStream, message scheduler.Manifes
 	return writer.writeFrames(appendMessage(nil, message, len(v.manifest.Bytes())), v.manifest.Bytes())
 }
 
-func (s *Service) writeBlock(writer countingStream, message scheduler.BlockData) error {
-	stored := s.getVersion(message.Version).stored
+func (s *Service) writeBlock(writer countingStream, message scheduler.BlockData, coding *codingSession) error {
+	stored, index := s.getVersion(message.Version).stored, int(message.Block)
 	if stored == nil {
 		return writeUnavailable(writer, message)
 	}
-	length := stored.Manifest().BlockLength(int(message.Block))
-	return buffers.UseBuffer(min(length, segmentBytes), func(buffer []byte) error {
-		return streamBlock(writer, stored, message, buffer)
-	})
+	if receiver, acceptsCoding := coding.getReceiver(); acceptsCoding {
+		err := s.coder.SendBlock(stored, index, receiver, func(base core.Digest, coded *io.SectionReader) error {
+			return streamPayload(writer, codedBlockData{BlockData: message, base: scheduler.NewVersionKey(base)}, int(coded.Size()),
+				func(offset int, segment []byte) error {
+					_, err := coded.ReadAt(segment, int64(offset))
+					return err
+				})
+		})
+		if !errors.Is(err, blockcoder.ErrNotCoded) && !errors.Is(err, errUnreadable) {
+			return err
+		}
+	}
+	err := streamPayload(writer, message, stored.Manifest().BlockLength(index),
+		func(offset int, segment []byte) error { return stored.ReadBlockAt(index, offset, segment) })
+	if errors.Is(err, errUnreadable) {
+		return writeUnavailable(writer, message)
+	}
+	return err
 }
 
-// streamBlock copies a block from the disk to writer through buffer. It does not
-// hash the block: the receiver does. The frame header stays out of buffer, because
-// the kernel's copy is slow if it is not aligned with the file's pages.
-func streamBlock(writer countingStream, stored *store.Version, message scheduler.BlockData, buffer []byte) error {
-	index := int(message.Block)
-	length := stored.Manifest().BlockLength(index)
-	header := appendMessage(nil, message, length)
+// errUnreadable means that nothing was written, so the connection is still usable.
+var errUnreadable = errors.New("the start of the payload is unreadable")
+
+// streamPayload copies a payload from the disk to writer in segments. It does not
+// hash the payload: the receiver does. The frame header stays out of the buffer,
+// because the kernel's copy is slow if it is not aligned with the file's pages.
+func streamPayload(writer countingStream, message scheduler.Message, length int, readSegment func(offset int, segment []byte) error) error {
+	header, buffer := appendMessage(nil, message, length), buffers.GetBuffer(min(length, segmentBytes))
+	defer buffers.PutBuffer(buffer)
 	for offset := 0; offset < length; header = nil {
 		segment := buffer[:min(len(buffer), length-offset)]
-		if err := stored.ReadBlockAt(index, offset, segment); err != nil {
+		if err := readSegment(offset, segment); err != nil {
 			if offset == 0 {
-				return writeUnavailable(writer, message)
+				return errUnreadable
 			}
-			return fmt.Errorf("read block %d at offset %d: %w", index, offset, err)
+			return fmt.Errorf("read the payload of %+v at offset %d: %w", message, offset, err)
 		}
 		if err := writer.writeFrames(header, segment); err != nil {
 			return err

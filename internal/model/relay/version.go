@@ -25,6 +25,8 @@ type Progress struct {
 	HasManifest   bool
 	TotalBytes    int64
 	VerifiedBytes int64
+	// WireBytes is the coded size of the blocks received from origins and other sites.
+	WireBytes int64
 	// UnavailableChunks lists the first chunks with a block that no reachable peer
 	// has. It is empty while the download progresses.
 	UnavailableChunks []int
@@ -44,6 +46,7 @@ type version struct {
 	// cancelStaging is nil if this service never had to stage the version.
 	cancelStaging context.CancelFunc
 	stageErr      error
+	wireBytes     int64
 }
 
 // GetProgress returns the progress of a desired version, and the zero value for any other.
@@ -55,7 +58,7 @@ func (s *Service) GetProgress(digest core.Digest) Progress {
 	if v == nil || v.manifest == nil {
 		return Progress{}
 	}
-	progress := Progress{HasManifest: true, TotalBytes: v.manifest.TotalBytes(), Err: v.stageErr}
+	progress := Progress{HasManifest: true, TotalBytes: v.manifest.TotalBytes(), WireBytes: v.wireBytes, Err: v.stageErr}
 	if v.stored != nil {
 		status := v.stored.GetStatus()
 		progress.VerifiedBytes, progress.Err = status.VerifiedBytes, status.Err

@@ -32,9 +32,16 @@ const (
 	typeManifestData
 )
 
+// These frames exist only in protocolName, and the scheduler never sees them.
 const (
-	versionKeyBytes     = 8
-	blockDataFieldBytes = versionKeyBytes + 4 + 4
+	typeBases frame.Type = iota + 64
+	typeCodedBlockData
+)
+
+const (
+	versionKeyBytes      = 8
+	blockDataFieldBytes  = versionKeyBytes + 4 + 4
+	codedBlockFieldBytes = blockDataFieldBytes + versionKeyBytes
 	// maxFieldBytes limits a message without a payload. The longest is an Announcement.
 	maxFieldBytes = versionKeyBytes + (5+scheduler.MaxListedBlockCount)*binary.MaxVarintLen32
 )
@@ -68,15 +75,21 @@ func appendMessage(buffer []byte, message scheduler.Message, payloadSize int) []
 	case scheduler.Unavailable:
 		return appendFields(buffer, typeUnavailable, m.Version, nil, uint32(m.ID))
 	case scheduler.BlockData:
-		buffer = frame.AppendHeader(buffer, typeBlockData, blockDataFieldBytes+payloadSize)
-		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.Version))
-		return binary.BigEndian.AppendUint64(buffer, uint64(m.ID)<<32|uint64(m.Block))
+		return appendBlockFields(frame.AppendHeader(buffer, typeBlockData, blockDataFieldBytes+payloadSize), m)
+	case codedBlockData:
+		buffer = appendBlockFields(frame.AppendHeader(buffer, typeCodedBlockData, codedBlockFieldBytes+payloadSize), m.BlockData)
+		return binary.BigEndian.AppendUint64(buffer, uint64(m.base))
 	case scheduler.ManifestData:
 		buffer = frame.AppendHeader(buffer, typeManifestData, versionKeyBytes+payloadSize)
 		return binary.BigEndian.AppendUint64(buffer, uint64(m.Version))
 	default:
 		panic(fmt.Sprintf("relay: message %T has no encoding", message))
 	}
+}
+
+func appendBlockFields(buffer []byte, message scheduler.BlockData) []byte {
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(message.Version))
+	return binary.BigEndian.AppendUint64(buffer, uint64(message.ID)<<32|uint64(message.Block))
 }
 
 func appendFields(buffer []byte, frameType frame.Type, key scheduler.VersionKey, blocks []scheduler.BlockIndex, fields ...uint32) []byte {
@@ -103,17 +116,23 @@ func encodeBool(value bool) uint32 {
 // messageReader decodes the messages of a stream.
 type messageReader struct {
 	*frame.Reader
+	coding *codingSession
 	fields []byte
 }
 
-func newMessageReader(stream io.Reader) *messageReader {
-	return &messageReader{Reader: frame.NewReader(stream, versionKeyBytes+manifest.MaxEncodedSize)}
+func newMessageReader(stream io.Reader, coding *codingSession) *messageReader {
+	return &messageReader{Reader: frame.NewReader(stream, versionKeyBytes+manifest.MaxEncodedSize), coding: coding}
 }
 
 // readMessage returns the next message. The caller must then read payloadSize
 // bytes with ReadPayload; payloadSize is positive for BlockData and ManifestData.
 func (r *messageReader) readMessage() (message scheduler.Message, payloadSize int, err error) {
 	frameType, size, err := r.ReadHeader()
+	for err == nil && frameType == typeBases {
+		if err = r.coding.readBases(r.Reader, size); err == nil {
+			frameType, size, err = r.ReadHeader()
+		}
+	}
 	if err != nil {
 		return nil, 0, err
 	}
@@ -121,6 +140,8 @@ func (r *messageReader) readMessage() (message scheduler.Message, payloadSize in
 	switch frameType {
 	case typeBlockData:
 		fieldSize, minSize, maxSize = blockDataFieldBytes, blockDataFieldBytes+1, blockDataFieldBytes+manifest.MaxBlockSize
+	case typeCodedBlockData:
+		fieldSize, minSize, maxSize = codedBlockFieldBytes, codedBlockFieldBytes+1, codedBlockFieldBytes+manifest.MaxBlockSize
 	case typeManifestData:
 		fieldSize, minSize, maxSize = versionKeyBytes, versionKeyBytes+1, versionKeyBytes+manifest.MaxEncodedSize
 	}
@@ -175,8 +196,9 @@ func (d *fieldDecoder) decodeMessage(frameType frame.Type) scheduler.Message {
 	case typeUnavailable:
 		return scheduler.Unavailable{Version: key, ID: d.readRequestID()}
 	case typeBlockData:
-		fields := d.readFixed64()
-		return scheduler.BlockData{Version: key, ID: scheduler.RequestID(fields >> 32), Block: scheduler.BlockIndex(fields)}
+		return d.readBlockData(key)
+	case typeCodedBlockData:
+		return codedBlockData{BlockData: d.readBlockData(key), base: scheduler.VersionKey(d.readFixed64())}
 	case typeManifestData:
 		return scheduler.ManifestData{Version: key}
 	default:
@@ -204,6 +226,11 @@ func (d *fieldDecoder) readVarint(limit uint32) uint32 {
 	}
 	d.remaining = d.remaining[length:]
 	return uint32(value)
+}
+
+func (d *fieldDecoder) readBlockData(key scheduler.VersionKey) scheduler.BlockData {
+	fields := d.readFixed64()
+	return scheduler.BlockData{Version: key, ID: scheduler.RequestID(fields >> 32), Block: scheduler.BlockIndex(fields)}
 }
 
 func (d *fieldDecoder) readRequestID() scheduler.RequestID {

@@ -34,12 +34,13 @@ var exampleMessages = []struct {
 	}},
 	{message: scheduler.Unavailable{Version: 10, ID: 11}},
 	{message: scheduler.BlockData{Version: 12, ID: 13, Block: 14}, payloadSize: manifest.MaxBlockSize},
+	{message: codedBlockData{BlockData: scheduler.BlockData{Version: 1, ID: 2, Block: 3}, base: 4}, payloadSize: 1},
 	{message: scheduler.ManifestData{Version: 15}, payloadSize: manifest.MaxEncodedSize},
 }
 
 func requireRoundTrip(t *testing.T, message scheduler.Message, payloadSize int) {
 	t.Helper()
-	decoded, decodedSize, err := newMessageReader(bytes.NewReader(appendMessage(nil, message, payloadSize))).readMessage()
+	decoded, decodedSize, err := newMessageReader(bytes.NewReader(appendMessage(nil, message, payloadSize)), &codingSession{}).readMessage()
 	require.NoError(t, err)
 	require.Equal(t, message, decoded)
 	require.Equal(t, payloadSize, decodedSize)
@@ -59,10 +60,12 @@ func TestMalformedFramesAreRejected(t *testing.T) {
 		"unknown stripe":        appendFields(nil, typeSubscribe, 1, nil, uint32(scheduler.AllStripes)+1),
 		"block index too large": appendFields(nil, typeHoldings, 1, nil, manifest.MaxBlockCount, 1),
 		"oversized list":        frame.AppendHeader(nil, typeHoldings, maxFieldBytes+1),
+		"partial base":          frame.Append(nil, typeBases, []byte{0}),
+		"too many bases":        frame.AppendHeader(nil, typeBases, 1<<20),
 		"empty block":           appendMessage(nil, scheduler.BlockData{}, 0),
 		"oversized block":       appendMessage(nil, scheduler.BlockData{}, manifest.MaxBlockSize+1),
 	} {
-		_, _, err := newMessageReader(bytes.NewReader(encoded)).readMessage()
+		_, _, err := newMessageReader(bytes.NewReader(encoded), &codingSession{}).readMessage()
 		require.ErrorIs(t, err, scheduler.ErrProtocol, name)
 	}
 }
@@ -72,7 +75,7 @@ func FuzzReadMessage(f *testing.F) {
 		f.Add(appendMessage(nil, example.message, example.payloadSize))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if message, payloadSize, err := newMessageReader(bytes.NewReader(encoded)).readMessage(); err == nil {
+		if message, payloadSize, err := newMessageReader(bytes.NewReader(encoded), &codingSession{}).readMessage(); err == nil {
 			requireRoundTrip(t, message, payloadSize)
 		}
 	})

@@ -168,6 +168,13 @@ func (v *Version) GetGeneration() uint64 {
 	return v.generation
 }
 
+// GetVerifiedBytes is a faster form of GetStatus().VerifiedBytes.
+func (v *Version) GetVerifiedBytes() int64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.verifiedBytes
+}
+
 // GetStatus returns the version's progress.
 func (v *Version) GetStatus() Status {
 	v.mutex.Lock()

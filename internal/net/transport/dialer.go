@@ -35,6 +35,8 @@ const (
 type Conn struct {
 	*tls.Conn
 	Peer pki.Identity
+	// Protocol is the negotiated ALPN name.
+	Protocol string
 }
 
 // NetworkConfig adapts dialing to NAT and to machines with several addresses.
@@ -86,22 +88,22 @@ func parseAddressMap(contents [][]byte) (map[string]string, error) {
 	return addresses, err
 }
 
-// Dial connects to member with the given ALPN protocol, and checks that the
+// Dial connects to member with one of the ALPN protocols, and checks that the
 // peer's certificate has member's name and role. ctx bounds only the handshake.
-func (d *Dialer) Dial(ctx context.Context, member core.Member, protocol string) (*Conn, error) {
-	return d.dialMember(ctx, member, protocol, wrapSocket)
+func (d *Dialer) Dial(ctx context.Context, member core.Member, protocols ...string) (*Conn, error) {
+	return d.dialMember(ctx, member, protocols, wrapSocket)
 }
 
 // DialStreaming is Dial for a protocol whose messages are small and frequent.
 func (d *Dialer) DialStreaming(ctx context.Context, member core.Member, protocol string) (*Conn, error) {
-	return d.dialMember(ctx, member, protocol, func(socket net.Conn) net.Conn { return rawsocket.Wrap(socket.(*net.TCPConn)) })
+	return d.dialMember(ctx, member, []string{protocol}, func(socket net.Conn) net.Conn { return rawsocket.Wrap(socket.(*net.TCPConn)) })
 }
 
-func (d *Dialer) dialMember(ctx context.Context, member core.Member, protocol string, wrap func(net.Conn) net.Conn) (*Conn, error) {
+func (d *Dialer) dialMember(ctx context.Context, member core.Member, protocols []string, wrap func(net.Conn) net.Conn) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	var peer pki.Identity
-	config := d.credentials.NewTLSConfig(protocol)
+	config := d.credentials.NewTLSConfig(protocols...)
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if peer, err = pki.ParseIdentity(state.PeerCertificates[0]); err != nil {
 			return err
@@ -115,7 +117,7 @@ func (d *Dialer) dialMember(ctx context.Context, member core.Member, protocol st
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s %s: %w", member.Role, member.Name, err)
 	}
-	return &Conn{Conn: connection, Peer: peer}, nil
+	return &Conn{Conn: connection, Peer: peer, Protocol: connection.ConnectionState().NegotiatedProtocol}, nil
 }
 
 func (d *Dialer) dialTLS(ctx context.Context, address string, config *tls.Config, wrap func(net.Conn) net.Conn) (*tls.Conn, error) {

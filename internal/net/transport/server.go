@@ -114,7 +114,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	httpListener := NewHandoffListener(ctx, listener.Addr())
 	handlers.Go(func() { _ = ServeHTTP(ctx, httpListener, s.mux, s.logger) })
 
-	protocols := append(slices.Sorted(maps.Keys(s.protocols)), protocolHTTP2, protocolHTTP1)
+	protocols := slices.Sorted(maps.Keys(s.protocols))
+	slices.Reverse(protocols) // The server's order decides, so the highest version of a protocol is first.
+	protocols = append(protocols, protocolHTTP2, protocolHTTP1)
 	retry := backoff.Backoff{Min: 5 * time.Millisecond, Max: time.Second}
 	for {
 		socket, err := listener.Accept()
@@ -163,5 +165,5 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, http
 		s.logger.Warn("connection refused", "protocol", state.NegotiatedProtocol, "error", err)
 		return
 	}
-	handler.handle(ctx, &Conn{Conn: connection, Peer: peer})
+	handler.handle(ctx, &Conn{Conn: connection, Peer: peer, Protocol: state.NegotiatedProtocol})
 }
