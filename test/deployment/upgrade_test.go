@@ -78,7 +78,7 @@ func (f *upgradedFleet) newRolloutScript() string {
 	if f.versionCount > 1 {
 		source = fmt.Sprintf("--from v%d --changed 0.5", f.versionCount-1)
 	}
-	return fmt.Sprintf("gulmora model generate v%d %s --seed %[1]d\ngulmora model push v%[1]d --name v%[1]d\ngulmora rollout start v%[1]d", f.versionCount, source)
+	return fmt.Sprintf("gulmora model generate v%d %s --seed %[1]d\ngulmora model push v%[1]d --name v%[1]d\ngulmora rollout start v%[1]d --deadline 1m", f.versionCount, source)
 }
 
 func (f *upgradedFleet) getStatus() (status fleetStatus) {
