@@ -37,8 +37,8 @@ type Holder struct {
 	seenIndex    uint64
 	isRecovering bool
 	hasHeldLease bool
-	// isReleased never becomes false again.
-	isReleased bool
+	// isRelinquished never becomes false again.
+	isRelinquished bool
 
 	sequence         uint64
 	pendingRequests  map[uint64]pendingRequest // By sequence.
@@ -97,9 +97,9 @@ func (h *Holder) permitsCommit(capacity *controlv1.SiteCapacity) bool {
 		controlapi.MeetsGate(capacity.GetVerifiedSlots(), controlapi.SumRegisteredSlots(h.desired.GetRegistry(), h.site))
 }
 
-// Release ends the lease permanently. The next request tells the control group.
-func (h *Holder) Release() {
-	h.isReleased = true
+// Relinquish ends the lease permanently. The next request tells the control group.
+func (h *Holder) Relinquish() {
+	h.isRelinquished = true
 	h.lease.revoke()
 }
 
@@ -122,7 +122,7 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 		Sequence:       h.sequence,
 		SeenIndex:      h.seenIndex,
 		Capacity:       h.reportedCapacity,
-		Release:        h.isReleased,
+		Relinquished:   h.isRelinquished,
 		ClusterVersion: core.LatestClusterVersion,
 	}
 	if h.lease.isReleasing() {
@@ -156,7 +156,7 @@ func (h *Holder) HandleResponse(now clock.Reading, response *controlv1.RenewResp
 		return
 	}
 	h.HandleDesiredState(response.GetDesiredState())
-	if grant := response.GetGrant(); grant != nil && !h.isReleased {
+	if grant := response.GetGrant(); grant != nil && !h.isRelinquished {
 		h.lease.applyGrant(request.sentAt, now, grant)
 		h.hasHeldLease = true
 		h.interval = min(RenewalInterval, grant.GetExpiry().AsDuration()/minRenewalsPerTTL)
@@ -168,7 +168,7 @@ func (h *Holder) HandleResponse(now clock.Reading, response *controlv1.RenewResp
 // any other entry. Only the leader that proposed a commit extends the previous
 // epoch, so after its failure each discarded grant would lengthen the hold at the fence.
 func (h *Holder) handleReorderedResponse(request pendingRequest, now clock.Reading, response *controlv1.RenewResponse) {
-	if response.GetGrant() == nil || h.isReleased || h.isRecovering {
+	if response.GetGrant() == nil || h.isRelinquished || h.isRecovering {
 		return
 	}
 	switch wave := cmp.Or(getWaveID(response.GetDesiredState()), request.wave); {

@@ -166,7 +166,7 @@ func TestGrantReorderedWithinEpochExtendsLease(t *testing.T) {
 
 func TestReorderedGrantDoesNotRestoreRevokedLease(t *testing.T) {
 	for name, revokeLease := range map[string]func(*lease.Holder){
-		"release": (*lease.Holder).Release,
+		"release": (*lease.Holder).Relinquish,
 		"recovery": func(holder *lease.Holder) {
 			sequence := holder.NewRequest(readClock(1100), nil).GetRenewal().GetSequence()
 			holder.HandleResponse(readClock(1300), &controlv1.RenewResponse{Incarnation: incarnation, Sequence: sequence, LogIndex: 1000})
@@ -186,10 +186,10 @@ func TestReorderedGrantDoesNotRestoreRevokedLease(t *testing.T) {
 func TestReleaseIsFinal(t *testing.T) {
 	holder := newHolder()
 	inFlight := holder.NewRequest(readClock(1000), nil)
-	holder.Release()
+	holder.Relinquish()
 	holder.HandleResponse(readClock(1200), newResponse(inFlight, newState(1, active), 0, 0))
 	require.Equal(t, lease.ErrNoLease.Error(), describeAdmission(holder, 1200))
-	require.True(t, holder.NewRequest(readClock(1200), nil).GetRenewal().GetRelease())
+	require.True(t, holder.NewRequest(readClock(1200), nil).GetRenewal().GetRelinquished())
 }
 
 func TestRecoveryDropsLeaseAndReportsHighestEpoch(t *testing.T) {

@@ -120,16 +120,18 @@ func TestClientCertificateRotatesWithoutRestart(t *testing.T) {
 func TestShutdownFinishesOpenStreamsThenReleasesLease(t *testing.T) {
 	allowDrain := func(config *router.Config) { config.ShutdownTimeout = testTimeout }
 	runForEachProtocol(t, allowDrain, func(t *testing.T, fleet *testFleet, east *testRouter) {
-		isReleased := func() bool { return fleet.control.GetLastRenewal(east.node.Identity.Name).GetRenewal().GetRelease() }
+		isRelinquished := func() bool {
+			return fleet.control.GetLastRenewal(east.node.Identity.Name).GetRenewal().GetRelinquished()
+		}
 		stream, response := fleet.openStream(east)
 		require.Equal(t, http.StatusOK, east.getStatus("/readyz"))
 		go east.stop()
 		waitUntil(t, "/readyz fails", func() bool { return east.getStatus("/readyz") == http.StatusServiceUnavailable })
 		require.Equal(t, http.StatusOK, east.getStatus("/healthz"))
 		east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "shutting_down")
-		require.False(t, isReleased())
+		require.False(t, isRelinquished())
 		finishStream(stream, response)
-		waitUntil(t, "the lease is released", isReleased)
+		waitUntil(t, "the lease is relinquished", isRelinquished)
 	})
 }
 

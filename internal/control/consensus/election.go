@@ -24,7 +24,7 @@ const (
 // Replica deterministic. It counts ticks rather than time, so that a stall of
 // this process is not mistaken for the leader's failure.
 type electionTimer struct {
-	// silentTickCount is the number of ticks since this member last heard a
+	// silentTickCount is the number of ticks since this member last received from a
 	// leader, granted a vote or campaigned.
 	silentTickCount int
 	lastLeaderID    uint64

@@ -23,7 +23,7 @@ type routerView struct {
 	workersReceivedAt clock.Instant
 }
 
-// siteWorker is a registered worker that a router has heard from.
+// siteWorker is a registered worker that a router reports.
 type siteWorker struct {
 	member *controlv1.Member
 	report *controlv1.WorkerReport
@@ -69,7 +69,7 @@ func (l *leader) getLatestRenewal(holder *controlv1.Holder) *controlv1.Renewal {
 
 // findRunningView returns the view of a router that is renewing, or nil.
 func (l *leader) findRunningView(router string, now clock.Instant) *routerView {
-	if view := l.routers[router]; view != nil && now.Sub(view.receivedAt) <= reportLifetime && !view.renewal.GetRelease() {
+	if view := l.routers[router]; view != nil && now.Sub(view.receivedAt) <= reportLifetime && !view.renewal.GetRelinquished() {
 		return view
 	}
 	return nil

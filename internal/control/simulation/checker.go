@@ -130,7 +130,7 @@ func (c *checker) checkLiveSet(state *state.State) {
 	for _, checked := range c.world.routers {
 		isListed := func(holder *controlv1.Holder) bool {
 			renewal := holder.GetRenewal()
-			return renewal.GetRouter() == string(checked.Name) && renewal.GetIncarnation() == uint64(checked.incarnation) && !renewal.GetRelease()
+			return renewal.GetRouter() == string(checked.Name) && renewal.GetIncarnation() == uint64(checked.incarnation) && !renewal.GetRelinquished()
 		}
 		if !state.IsRecovering() && !slices.ContainsFunc(state.ListHolders(), isListed) && checked.hasLease() {
 			reportViolation(InvariantLiveSet, "%s has a lease but is not a live holder", checked.Name)

@@ -15,9 +15,9 @@ const convergenceCheckInterval = 500 * time.Millisecond
 // quorumLoss is due, so the group must recover from every other fault by itself.
 func (w *world) convergeFleet() {
 	w.parameters.messageFaultRate, w.parameters.siteStreamCount = 0, 0
-	for obstacle := w.findObstacle(); obstacle != ""; obstacle = w.findObstacle() {
+	for condition := w.findUnmetCondition(); condition != ""; condition = w.findUnmetCondition() {
 		if w.now > faultDuration+convergenceTimeout {
-			reportViolation(InvariantLiveness, "%s", obstacle)
+			reportViolation(InvariantLiveness, "%s", condition)
 		}
 		if leader := w.findLeader(); leader != nil && w.operator.pendingCount == 0 {
 			w.operator.requestFinalState(leader.application.GetState().GetDesiredState())
@@ -26,9 +26,9 @@ func (w *world) convergeFleet() {
 	}
 }
 
-// findObstacle returns "" once every control node is ready and every router
+// findUnmetCondition returns "" once every control node is ready and every router
 // serves finalVersion.
-func (w *world) findObstacle() string {
+func (w *world) findUnmetCondition() string {
 	for _, control := range w.controls {
 		if control.replica == nil {
 			return fmt.Sprintf("%s is down", control.Name)

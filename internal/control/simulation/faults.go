@@ -206,7 +206,7 @@ func (f fault) shutDownRouter() bool {
 	if stopped.holder == nil || stopped.isPaused() {
 		return false
 	}
-	stopped.holder.Release()
+	stopped.holder.Relinquish()
 	stopped.sendRenewal()
 	stopped.setTimer(f.drawUniform(0, 2*time.Second), func() { stopped.crashFor(f.length) })
 	return true

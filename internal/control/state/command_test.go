@@ -222,7 +222,7 @@ func TestOutdatedHoldersAreListedUntilTheirLeasesEnd(t *testing.T) {
 	m.renew("b1", "")
 	m.renew("c1", "")
 	require.Equal(t, []string{"b1", "c1"}, m.ListOutdatedHolders(core.ClusterVersion3))
-	m.renew("b1", "release: true")
+	m.renew("b1", "relinquished: true")
 	m.expire("c1")
 	require.Empty(t, m.ListOutdatedHolders(core.ClusterVersion3))
 }

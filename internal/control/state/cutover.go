@@ -28,7 +28,7 @@ func (s *State) GetFenceDelay() time.Duration { return s.snapshot.GetFenceDelay(
 // at the previous epoch during the current attempt at early release.
 func (s *State) IsPreviousEpochReleased(renewal *controlv1.Renewal) bool {
 	isForWave := renewal.GetReleasedBelowEpoch() == s.desired.GetEpoch() && renewal.GetReleasedWaveIndex() == s.desired.GetWaveIndex()
-	return renewal.GetRelease() || (isForWave && renewal.GetReleaseAttempt() == s.desired.GetReleaseAttempt())
+	return renewal.GetRelinquished() || (isForWave && renewal.GetReleaseAttempt() == s.desired.GetReleaseAttempt())
 }
 
 // GetNextReleaseAttempt returns the attempt that a BeginRelease entry must name, if one can apply.

@@ -45,7 +45,7 @@ func TestEarlyActivationNeedsEveryHolderReleasedOrExpired(t *testing.T) {
 	require.NoError(t, m.apply("begin_release {epoch: 2}"))
 	m.renew("a1", "released_below_epoch: 2")
 	m.renew("a2", "")
-	m.renew("b1", "release: true")
+	m.renew("b1", "relinquished: true")
 	m.renew("c1", "released_below_epoch: 1")
 	require.ErrorContains(t, m.apply("activate {epoch: 2 early: true}"), "has not released")
 	m.expire("c1")

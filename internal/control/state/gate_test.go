@@ -22,7 +22,7 @@ func TestGate(t *testing.T) {
 		"one router's report suffices":       {func(m *machine) { m.report("a2", 0) }, true},
 		"report of another version":          {func(m *machine) { m.renew("a1", `capacity {digest: "x" verified_slots: 100}`) }, false},
 		"expired site":                       {func(m *machine) { m.report("a1", 0); m.expire("a1") }, true},
-		"released site":                      {func(m *machine) { m.renew("a1", "release: true") }, true},
+		"relinquished site":                  {func(m *machine) { m.renew("a1", "relinquished: true") }, true},
 		"a third of the fleet is live":       {func(m *machine) { m.expire("a1"); m.expire("b1") }, false},
 		"half of the undrained fleet is live": {func(m *machine) {
 			drainSite(m, "a")
@@ -75,7 +75,7 @@ func TestExpiryOfSupersededGrantIsRejected(t *testing.T) {
 
 func TestRenewalsThatGetNoGrant(t *testing.T) {
 	m := newMachine(t)
-	m.renew("a1", "release: true")
+	m.renew("a1", "relinquished: true")
 	require.NoError(t, m.apply(`renew_leases {renewals {router: "a1" incarnation: 1 sequence: 1}}`))
 	require.NoError(t, m.execute(`drain_node {name: "a2" drained: true}`))
 	require.NoError(t, m.execute(`drain_site {name: "b" drained: true}`))

@@ -14,11 +14,11 @@ import (
 )
 
 // ListHolders returns the router incarnations whose expiry is not logged. A
-// released one remains until then, so that its delayed renewals are refused.
+// relinquished one remains until then, so that its delayed renewals are refused.
 func (s *State) ListHolders() []*controlv1.Holder { return s.snapshot.GetHolders() }
 
 // IsLive reports whether holder may still admit requests.
-func IsLive(holder *controlv1.Holder) bool { return !holder.GetRenewal().GetRelease() }
+func IsLive(holder *controlv1.Holder) bool { return !holder.GetRenewal().GetRelinquished() }
 
 // CheckGrant returns why renewal gets no grant, or nil. The answer does not
 // change while the entry that contains renewal applies, except by a release.
@@ -37,7 +37,7 @@ func (s *State) CheckGrant(renewal *controlv1.Renewal) error {
 	case renewal.GetClusterVersion() < core.ClusterVersion3 && len(s.GetAccess().GetApiKeys().GetRevokedSha256()) > 0:
 		return fmt.Errorf("router %s runs a binary that would accept revoked API keys from its key file: upgrade it", router.GetName())
 	case !IsLive(s.findHolder(renewal.GetRouter(), renewal.GetIncarnation())):
-		return errors.New("this incarnation has released its lease")
+		return errors.New("this incarnation has relinquished its lease")
 	default:
 		return nil
 	}

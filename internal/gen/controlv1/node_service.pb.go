@@ -37,8 +37,8 @@ type Renewal struct {
 	ReleasedBelowEpoch uint64 `protobuf:"varint,6,opt,name=released_below_epoch,json=releasedBelowEpoch,proto3" json:"released_below_epoch,omitempty"`
 	ReleasedWaveIndex  uint32 `protobuf:"varint,10,opt,name=released_wave_index,json=releasedWaveIndex,proto3" json:"released_wave_index,omitempty"`
 	ReleaseAttempt     uint32 `protobuf:"varint,9,opt,name=release_attempt,json=releaseAttempt,proto3" json:"release_attempt,omitempty"`
-	// The incarnation admits nothing any more, and gives up its lease.
-	Release bool `protobuf:"varint,7,opt,name=release,proto3" json:"release,omitempty"`
+	// The incarnation admits nothing any more, so its lease has ended.
+	Relinquished bool `protobuf:"varint,7,opt,name=relinquished,proto3" json:"relinquished,omitempty"`
 	// Set only while the control group is recovering.
 	EpochRecord *EpochRecord `protobuf:"bytes,8,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
 	// The highest cluster version that the router supports, or 0 for version 2.
@@ -133,9 +133,9 @@ func (x *Renewal) GetReleaseAttempt() uint32 {
 	return 0
 }
 
-func (x *Renewal) GetRelease() bool {
+func (x *Renewal) GetRelinquished() bool {
 	if x != nil {
-		return x.Release
+		return x.Relinquished
 	}
 	return false
 }
@@ -713,7 +713,7 @@ var File_gulmora_control_v1_node_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\n" +
-	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/report.proto\"\xce\x03\n" +
+	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/report.proto\"\xd8\x03\n" +
 	"\aRenewal\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -724,8 +724,8 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x14released_below_epoch\x18\x06 \x01(\x04R\x12releasedBelowEpoch\x12.\n" +
 	"\x13released_wave_index\x18\n" +
 	" \x01(\rR\x11releasedWaveIndex\x12'\n" +
-	"\x0frelease_attempt\x18\t \x01(\rR\x0ereleaseAttempt\x12\x18\n" +
-	"\arelease\x18\a \x01(\bR\arelease\x12B\n" +
+	"\x0frelease_attempt\x18\t \x01(\rR\x0ereleaseAttempt\x12\"\n" +
+	"\frelinquished\x18\a \x01(\bR\frelinquished\x12B\n" +
 	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x82\x04\n" +
 	"\fRenewRequest\x125\n" +

@@ -24,13 +24,13 @@ import (
 const (
 	// clockPollInterval bounds the delay of a renewal after a suspend or a clock step.
 	clockPollInterval = 50 * time.Millisecond
-	releaseTimeout    = 2 * time.Second
+	relinquishTimeout = 2 * time.Second
 )
 
 // Callbacks connect a Keeper to its router. Run calls them, one at a
 // time. They must not block.
 type Callbacks struct {
-	// SampleReport returns a new report of the workers that were heard from within 2 s.
+	// SampleReport returns a new report of the workers that sent a message within 2 s.
 	SampleReport func() *controlv1.SiteReport
 	// OnDesiredState receives each newer state, registry included, before any
 	// admission at its epoch. It must not modify the state.
@@ -98,7 +98,7 @@ func (k *Keeper) NotifyReportChanged() {
 	k.reportChanged.Notify()
 }
 
-// Run renews the lease until ctx ends. It then stops admission, releases the lease and returns nil.
+// Run renews the lease until ctx ends. It then stops admission, relinquishes the lease and returns nil.
 func (k *Keeper) Run(ctx context.Context) error {
 	defer k.records.close()
 	var calls sync.WaitGroup
@@ -116,7 +116,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		}
 		select {
 		case <-ctx.Done():
-			k.releaseLease(context.WithoutCancel(ctx))
+			k.relinquishLease(context.WithoutCancel(ctx))
 			return nil
 		case <-ticks:
 		case <-k.reportChanged:
@@ -203,12 +203,12 @@ func (k *Keeper) logLeaseChange() {
 	k.hasLease = hasLease
 }
 
-func (k *Keeper) releaseLease(ctx context.Context) {
-	k.holder.Release()
+func (k *Keeper) relinquishLease(ctx context.Context) {
+	k.holder.Relinquish()
 	k.publishLease()
-	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	ctx, cancel := context.WithTimeout(ctx, relinquishTimeout)
 	defer cancel()
 	if result := k.sendRenewal(ctx, k.newRequest()); result.err != nil {
-		k.node.Logger.Warn("lease not released; it will expire", "error", result.err)
+		k.node.Logger.Warn("lease not relinquished; it will expire", "error", result.err)
 	}
 }

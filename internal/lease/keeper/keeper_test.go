@@ -188,7 +188,7 @@ func TestKeeperEndsAdmissionBeforeItRelinquishesTheLease(t *testing.T) {
 	f := newFixture(t)
 	f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE), 0)
 	go f.stop()
-	call := f.receiveRenewal((*controlv1.Renewal).GetRelease)
+	call := f.receiveRenewal((*controlv1.Renewal).GetRelinquished)
 	require.ErrorIs(t, f.checkAdmission(), lease.ErrNoLease)
 	call.responses <- &controlv1.RenewResponse{}
 }

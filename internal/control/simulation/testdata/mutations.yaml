@@ -98,12 +98,12 @@
     - file: control/state/gate.go
       old: "if isLive {"
       new: "if isLive && !site.IsDrained {"
-- name: admission-after-release
-  rule: A router stops admitting before it releases its lease.
+- name: admission-after-relinquishing
+  rule: A router stops admitting before it relinquishes its lease.
   edits:
     - file: lease/holder.go
-      old: "h.isReleased = true\n\th.lease.revoke()"
-      new: "h.isReleased = true"
+      old: "h.isRelinquished = true\n\th.lease.revoke()"
+      new: "h.isRelinquished = true"
 
 # Commit gate.
 - name: gate-outside-state-machine
@@ -548,7 +548,7 @@
 
 # Code that the simulation does not run. The named unit test must fail instead.
 - name: silent-workers-reported
-  rule: A report counts only workers that were heard from within 2 s.
+  rule: A report counts only workers that sent a message within 2 s.
   unit_test: {package: router/dispatch, name: TestReportOmitsWorkerAfterTwoSecondsOfSilence}
   edits:
     - file: router/dispatch/worker.go
