@@ -45,6 +45,36 @@ A third case was found only by the simulation, after 33,000 clean seeds:
    lacks it. The answers were not a consistent snapshot. Fix: an answer names its process, and the
    poll starts over whenever a new one appears. That costs at most one more round of the poll.
 
+## A restart while another node is down
+
+The poll made one dead node and one restart, of three, an outage until an operator acted. The restarted node X and the
+remaining node Z are a majority, but Z cannot know whether X and the dead node Y committed something that X has forgotten.
+
+| Option | Result |
+| --- | --- |
+| Routers as witnesses of the log position | Unsafe, as below. |
+| The leader demotes a dead voter, so that Z holds every commit | It does not help when Y dies just after X restarts, and Y and Z are then no longer a majority. |
+| An automatic override | It loses confirmed changes silently, drops every lease, and takes more than one TTL. |
+| Count a poll that every peer answers, without the 1.7 s delay | It covers only a death that follows the restart by more than two handshakes. |
+| Inode and change time of `raft.db` | A volume rollback restores them too. |
+| A marker of the last write, in shared memory | Chosen. With default timers a majority has a leader again in under 6 s of virtual time, for every choice of the two nodes. It costs two 16-byte writes to a tmpfs for each Raft write. |
+
+**The counterexample for witnesses** (`BROKEN_ROUTERS_AS_WITNESSES` in `spec/member_recovery.pml`). Leader Y commits an
+entry with X, and confirms it to the operator. Before any router or Z receives it, Y dies and X is restored to a copy from
+just before. X's log covers everything that any router has seen, so X and Z elect a leader without the entry. The model
+already grants that every router answers and that Y has stopped. Making it safe needs a witness's acknowledgement before
+every commit, which puts routers into the quorum. The dead node's site usually takes its routers with it, too.
+
+After a power loss no rule can be safe: the same run with an intact disk, in which the entry was never sent, leaves X, Z
+and every router in the same state. After a clean reboot one exists, since X could leave its marker with Z as it stops.
+That is not built. Z's copy has to become invalid whenever X runs again, also while Z is cut off, and a stopped machine
+is exactly when snapshots are taken.
+
+Each write stores a random ID. The marker holds the old and the new ID during the write, so a crash at any point still
+matches. A counter would not do: a copy from an abandoned history can have a higher one. The model rejects two
+simpler rules: a marker that is written during the poll, and one that is written before the log reaches the vote floor.
+Either lets a second restart verify a restored disk.
+
 ## Detecting lost entries
 
 Raft never lowers a follower's acknowledged index, so a member that lost entries cannot catch up

@@ -166,7 +166,7 @@ func TestGrantReorderedWithinEpochExtendsLease(t *testing.T) {
 
 func TestReorderedGrantDoesNotRestoreRevokedLease(t *testing.T) {
 	for name, revokeLease := range map[string]func(*lease.Holder){
-		"release": (*lease.Holder).Relinquish,
+		"relinquished": (*lease.Holder).Relinquish,
 		"recovery": func(holder *lease.Holder) {
 			sequence := holder.NewRequest(readClock(1100), nil).GetRenewal().GetSequence()
 			holder.HandleResponse(readClock(1300), &controlv1.RenewResponse{Incarnation: incarnation, Sequence: sequence, LogIndex: 1000})
