@@ -27,8 +27,8 @@ type testStream struct {
 	streamID   streamlink.StreamID
 	tokenCount atomic.Int64
 	end        atomic.Pointer[workerv1.End]
-	// text may be read once end is set.
-	text []byte
+	// The texts may be read once end is set.
+	text, legacyText []byte
 }
 
 func (s *testStream) hasEnded() bool { return s.end.Load() != nil }
@@ -36,13 +36,17 @@ func (s *testStream) hasEnded() bool { return s.end.Load() != nil }
 func (s *testStream) getErrorCode() workerv1.ErrorCode { return s.end.Load().ErrorCode }
 
 func (r *testRouter) startStream(test testing.TB, version *controlv1.Version, tokenCount uint32) *testStream {
+	return r.sendRequest(test, &workerv1.Request{
+		Epoch: 1, Digest: version.Digest, Endpoint: workerv1.Endpoint_ENDPOINT_COMPLETIONS, Body: []byte(`{"prompt":"Hi"}`), MaxTokens: tokenCount,
+		ResponseId: "test", IsStreamed: true,
+	})
+}
+
+func (r *testRouter) sendRequest(test testing.TB, request *workerv1.Request) *testStream {
 	r.lastStreamID++
 	started := &testStream{streamID: r.lastStreamID}
 	r.streams.Store(started.streamID, started)
-	require.NoError(test, r.client.Start(started.streamID, &workerv1.Request{
-		Epoch: 1, Digest: version.Digest, Endpoint: workerv1.Endpoint_ENDPOINT_COMPLETIONS, Body: []byte(`{"prompt":"Hi"}`), MaxTokens: tokenCount,
-		ResponseId: "test", IsStreamed: true,
-	}))
+	require.NoError(test, r.client.Start(started.streamID, request))
 	return started
 }
 
@@ -62,6 +66,9 @@ func (r *testRouter) HandleOutput(streamID streamlink.StreamID, output openaiwir
 	if output.Kind == openaiwire.OutputText {
 		text, _, _ := openaiwire.CutRecord(output.Data)
 		open.text = append(open.text, text...)
+	}
+	if output.Kind == openaiwire.OutputLegacyText {
+		open.legacyText = append(open.legacyText, output.Data...)
 	}
 	open.tokenCount.Add(int64(output.CountNewTokens()))
 }

@@ -683,8 +683,10 @@ type SuspectUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  SuspectUpdate_Kind     `protobuf:"varint,1,opt,name=kind,proto3,enum=gulmora.worker.v1.SuspectUpdate_Kind" json:"kind,omitempty"`
 	// The hash of the request's endpoint, body and version.
-	Fingerprint   uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	CrashId       uint64 `protobuf:"fixed64,3,opt,name=crash_id,json=crashId,proto3" json:"crash_id,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	CrashId     uint64 `protobuf:"fixed64,3,opt,name=crash_id,json=crashId,proto3" json:"crash_id,omitempty"`
+	// The time since the crash, so that passing a record on does not prolong it.
+	AgeSeconds    uint32 `protobuf:"varint,4,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +738,13 @@ func (x *SuspectUpdate) GetFingerprint() uint64 {
 func (x *SuspectUpdate) GetCrashId() uint64 {
 	if x != nil {
 		return x.CrashId
+	}
+	return 0
+}
+
+func (x *SuspectUpdate) GetAgeSeconds() uint32 {
+	if x != nil {
+		return x.AgeSeconds
 	}
 	return 0
 }
@@ -800,11 +809,13 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x12suspected_crash_id\x18\n" +
 	" \x01(\x06R\x10suspectedCrashId\"L\n" +
 	"\x0eSuspectUpdates\x12:\n" +
-	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\xf7\x01\n" +
+	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\x98\x02\n" +
 	"\rSuspectUpdate\x129\n" +
 	"\x04kind\x18\x01 \x01(\x0e2%.gulmora.worker.v1.SuspectUpdate.KindR\x04kind\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x19\n" +
-	"\bcrash_id\x18\x03 \x01(\x06R\acrashId\"n\n" +
+	"\bcrash_id\x18\x03 \x01(\x06R\acrashId\x12\x1f\n" +
+	"\vage_seconds\x18\x04 \x01(\rR\n" +
+	"ageSeconds\"n\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_CRASHED\x10\x01\x12\x16\n" +

@@ -119,12 +119,13 @@ func (t *Table) Apply(update *workerv1.SuspectUpdate, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	request, kind := Fingerprint(update.GetFingerprint()), update.GetKind()
+	expiresAt := now.Add(RecordLifetime - time.Duration(update.GetAgeSeconds())*time.Second)
 	switch found := t.findRecordLocked(request, now); {
 	case found == nil && kind == workerv1.SuspectUpdate_KIND_CRASHED:
-		t.records.Add(request, &record{crashIDs: [2]uint64{update.GetCrashId()}, expiresAt: now.Add(RecordLifetime)})
+		t.records.Add(request, &record{crashIDs: [2]uint64{update.GetCrashId()}, expiresAt: expiresAt})
 	case found == nil:
 	case kind == workerv1.SuspectUpdate_KIND_CRASHED && update.GetCrashId() != found.crashIDs[0] && found.crashIDs[1] == 0:
-		found.crashIDs[1], found.expiresAt = update.GetCrashId(), now.Add(RecordLifetime)
+		found.crashIDs[1], found.expiresAt = update.GetCrashId(), expiresAt
 	case kind == workerv1.SuspectUpdate_KIND_TRIAL_STARTED:
 		found.trialEndsAt = now.Add(trialLifetime)
 	case kind == workerv1.SuspectUpdate_KIND_TRIAL_ENDED:
@@ -141,7 +142,10 @@ func (t *Table) ListQuarantined(now time.Time) (updates []*workerv1.SuspectUpdat
 	for _, request := range t.records.Keys() {
 		if found := t.findRecordLocked(request, now); found != nil && found.crashIDs[1] != 0 {
 			for _, crashID := range found.crashIDs {
-				updates = append(updates, &workerv1.SuspectUpdate{Kind: workerv1.SuspectUpdate_KIND_CRASHED, Fingerprint: uint64(request), CrashId: crashID})
+				updates = append(updates, &workerv1.SuspectUpdate{
+					Kind: workerv1.SuspectUpdate_KIND_CRASHED, Fingerprint: uint64(request), CrashId: crashID,
+					AgeSeconds: uint32((RecordLifetime - found.expiresAt.Sub(now)).Seconds()),
+				})
 			}
 		}
 	}

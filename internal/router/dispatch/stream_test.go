@@ -1,0 +1,205 @@
+package dispatch
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/lease"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+)
+
+func TestWaitingTokensMergeOnlyAtSaturation(t *testing.T) {
+	oversized := strings.Repeat("o", pendingTextCapacity)
+	for queuedCount, expected := range map[int]string{0: "b c " + oversized + " d e", saturationStreamCount: "bc " + oversized + " de"} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.addWorker(1, digest1)
+			client, first := f.openStream()
+			f.unflushedStreamCount.Store(int64(queuedCount * f.flusherCount))
+			first.sendTokens("b", "c", oversized, "d", "e")
+			client.requireReceived("epoch1 a " + expected)
+			require.EqualValues(t, queuedCount*f.flusherCount, f.unflushedStreamCount.Load())
+		})
+	}
+}
+
+func TestTokensPrecedeTheEndAndUsageIsTheEngines(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addWorker(2, digest1)
+		client, first := f.openStream()
+		first.sendTokens("b")
+		first.sendEnd(&workerv1.End{Body: []byte("end"), PromptTokenCount: 9, CachedTokenCount: 4, CompletionTokenCount: 3})
+		first.sendTokens("late")
+		client.requireReceived("epoch1 a b ok")
+		require.Equal(t, Usage{9, 4, 3}, client.usage)
+
+		client, second := f.openStream()
+		second.sendTokens("b")
+		client.stream.Cancel()
+		require.Equal(t, Usage{PromptTokenCount: 1, OutputTokenCount: 2}, client.usage)
+		require.True(t, second.isCanceled())
+	})
+}
+
+func TestResumptionCarriesAllTextThatTheClientWillHave(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addWorker(1, digest1)
+		client, first := f.openStream()
+		f.addWorker(1, digest1)
+		first.sendTokens("b")
+		first.worker.disconnect()
+		second := f.receiveAttempt(0)
+		require.Equal(t, "ab", second.getCheckpointText())
+		second.sendTokens("c")
+		second.sendOutput(openaiwire.OutputLiteral, []byte("call "))
+		f.addWorker(1, digest1)
+		second.worker.disconnect()
+		client.requireReceived("epoch1 a b c call not_resumable")
+	})
+}
+
+func TestHeldResponseRestartsEvenIfItCannotResume(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.admissions.Store(core.DefaultCohort, lease.Admission{Epoch: 2, Digest: digest1, IsHeld: true})
+		f.addWorker(1, digest1)
+		f.addWorker(1, digest1)
+		client := f.startRequest(&workerv1.Request{})
+		first := f.receiveAttempt(0)
+		first.sendOutput(openaiwire.OutputLiteral, []byte("lost "))
+		first.worker.disconnect()
+		second := f.receiveAttempt(0)
+		require.False(t, second.request.IsResumption)
+		second.sendOutput(openaiwire.OutputLiteral, []byte("call "))
+		second.finish()
+		client.requireReceived("")
+		close(f.visible)
+		client.requireReceived("epoch2 call ok")
+	})
+}
+
+func TestLongPrefillAndLongReasoningTakeOneAttempt(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.addWorker(1, digest1)
+		f.addWorker(1, digest1)
+		client := f.startRequest(&workerv1.Request{})
+		first := f.receiveAttempt(0)
+		f.requireNoAttempt(5 * time.Minute)
+		first.sendOutput(openaiwire.OutputLiteral, []byte("reasoning "))
+		client.requireReceived("epoch1 reasoning")
+		f.requireNoAttempt(30 * time.Minute)
+		first.finish()
+		client.requireReceived("epoch1 reasoning ok")
+	})
+}
+
+func TestInterruptedStreamsResumeOldestFirstAndFailOnTime(t *testing.T) {
+	const crashInterval = 700 * time.Millisecond
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var clients [6]*testClient
+		var attempts [6]*testAttempt
+		for index := range clients {
+			f.addWorker(1, digest1)
+			clients[index], attempts[index] = f.openStream()
+		}
+		firstCrashAt := time.Now()
+		for _, interrupted := range attempts {
+			interrupted.worker.disconnect()
+			f.advanceTime(crashInterval)
+		}
+		f.startRequest(&workerv1.Request{})
+		f.addWorker(1, digest1)
+		require.Equal(t, attempts[0].request.Body, f.receiveAttempt(queuePollInterval).request.Body)
+		for index := 1; index < len(clients); index++ {
+			f.advanceTime(time.Until(firstCrashAt.Add(time.Duration(index)*crashInterval + f.config.ResumeTimeout - time.Millisecond)))
+			clients[index].requireReceived("epoch1 a")
+			f.advanceTime(2 * expiryInterval)
+			clients[index].requireReceived("epoch1 a worker_failed")
+		}
+	})
+}
+
+func TestRequestsWaitOnlyBehindTheirOwnCohortAndVersion(t *testing.T) {
+	const pausedHash, movedHash = 1 << 56, 2 << 56
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addWorker(1, digest1)
+		f.addWorker(1, digest2)
+		f.openStream()
+		f.startRequest(&workerv1.Request{})
+		for _, clientHash := range []uint64{pausedHash, movedHash} {
+			f.admissions.Store(core.SelectCohort(clientHash), lease.ErrPaused)
+			f.startRequest(&workerv1.Request{ClientHash: clientHash})
+		}
+		f.requireNoAttempt(f.config.QueueTimeout / 2)
+		f.admissions.Store(core.SelectCohort(movedHash), lease.Admission{Epoch: 2, Digest: digest2})
+		require.EqualValues(t, uint64(movedHash), f.receiveAttempt(queuePollInterval).request.ClientHash)
+	})
+}
+
+func TestSuspectRunsOneCopyAtATimeUntilItIsCleared(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addWorker(4, digest1)
+		f.addWorker(4, digest1)
+		client := f.startRequest(&workerv1.Request{Body: []byte("innocent")})
+		f.receiveAttempt(0).crashEngine(1)
+		trialAttempt := f.receiveAttempt(0)
+		require.True(t, trialAttempt.request.NeedsIsolation)
+		f.startRequest(&workerv1.Request{Body: []byte("innocent")})
+		f.requireNoAttempt(5 * time.Second)
+		trialAttempt.finish()
+		client.requireReceived("epoch1 ok")
+		require.False(t, f.receiveAttempt(queuePollInterval).request.NeedsIsolation)
+	})
+}
+
+func TestOnlyASuspectOfTwoCrashesIsQuarantinedAndOnlyForItsVersion(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		for _, digest := range []core.Digest{digest1, digest1, digest1, digest2} {
+			f.addWorker(4, digest)
+		}
+		client := f.startRequest(&workerv1.Request{Body: []byte("crash")})
+		f.receiveAttempt(0).crashEngine(1)
+		f.receiveAttempt(0).crashEngine(0) // Another request was in isolation.
+		f.receiveAttempt(0).crashEngine(2)
+		f.requireNoAttempt(announcementMargin)
+		client.requireReceived("request_quarantined")
+		f.startRequest(&workerv1.Request{Body: []byte("crash")}).requireReceived("request_quarantined")
+
+		f.admissions.Store(core.DefaultCohort, lease.Admission{Epoch: 2, Digest: digest2})
+		f.startRequest(&workerv1.Request{Body: []byte("crash")})
+		f.receiveAttempt(0)
+	})
+}
+
+func TestStreamThatProgressesBetweenCrashesKeepsResuming(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addWorker(1, digest1)
+		f.addWorker(1, digest1)
+		_, current := f.openStream()
+		for crashID := range uint64(5) {
+			current.crashEngine(crashID + 1)
+			current = f.receiveAttempt(0)
+			require.False(t, current.request.NeedsIsolation)
+			current.sendTokens(make([]string, clearingTokenCount)...)
+		}
+	})
+}
+
+// The link does not run, so it stays open, as it does right after a pause of the router.
+func TestReportOmitsWorkerAfterTwoSecondsOfSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, _ := net.Pipe()
+		client := streamlink.NewClient(connection, streamlink.DefaultSilenceTimeout)
+		dispatcher := &Dispatcher{workers: []*worker{{upstream: &upstream{client: client}, status: &workerv1.Status{}}}}
+		time.Sleep(2 * time.Second)
+		require.Len(t, dispatcher.SampleReport().GetWorkers(), 1)
+		time.Sleep(time.Millisecond)
+		require.Empty(t, dispatcher.SampleReport().GetWorkers())
+	})
+}
