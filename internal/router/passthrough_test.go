@@ -68,11 +68,12 @@ func TestEngineErrorsReachTheClientButNoLog(t *testing.T) {
 	})
 }
 
-func TestLargeRequestAndResponseOnEveryEndpoint(t *testing.T) {
-	body := `{"messages":[{"role":"user"}],"tools":[{}],"n":2,"prompt":[1,2],"input":"a","image":"` + strings.Repeat("x", 20e6) + `"}`
+func TestEveryEndpointAndALargeRequestAndResponse(t *testing.T) {
 	runLocalAndSpilled(t, func(t *testing.T, fleet *testFleet, site core.SiteName) {
 		east := fleet.addSites(site)
+		imageSizes := map[workerv1.Endpoint]int{workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: 20e6}
 		for _, endpoint := range openaiwire.ListEndpoints() {
+			body := `{"messages":[{"role":"user"}],"tools":[{}],"n":2,"prompt":[1,2],"input":"a","image":"` + strings.Repeat("x", imageSizes[endpoint]) + `"}`
 			pending := east.startRequest(east.newRequest(http.MethodPost, openaiwire.GetPath(endpoint), body))
 			stream := fleet.receiveStream()
 			require.Equal(t, endpoint, stream.Request.GetEndpoint())

@@ -68,6 +68,8 @@ func TestUnavailableWorkerGetsNoRequest(t *testing.T) {
 			fleet.addWorker("east", 8)
 			east := fleet.addRouter("east")
 			stream, response := fleet.openStream(east)
+			sendLiteral(stream, `data: {"epoch":1,"choices":[{"delta":{"content":"call","tool_calls":[{}]}}]}`+"\n\n")
+			response.readEvent() // The stream can no longer migrate.
 			makeUnavailable(fleet, stream.Worker)
 			east.waitForMetric("ready_slots", 8)
 			for conversation := range 20 {

@@ -254,7 +254,7 @@ func (l *link) readFrames(handleEvent func(event) error, handleBatchEnd func()) 
 		if cap(payload) <= retainedBufferLimit {
 			retained = payload
 		}
-		if err := reader.ReadPayload(payload); err != nil {
+		if err := l.readPayload(reader, payload); err != nil {
 			return fmt.Errorf("read a frame of %d bytes: %w", payloadSize, err)
 		}
 		if frameType != frameBatch || len(payload) < loadSize {
@@ -271,6 +271,22 @@ func (l *link) readFrames(handleEvent func(event) error, handleBatchEnd func()) 
 			l.sendHeartbeat()
 		}
 	}
+}
+
+// readPayload sends heartbeats while a large frame arrives, because the pings that
+// an idle Session would answer wait behind it.
+func (l *link) readPayload(reader *frame.Reader, payload []byte) error {
+	answeredAt := l.source.getLastReadTime()
+	for piece := range slices.Chunk(payload, readBufferSize) {
+		if err := reader.ReadPayload(piece); err != nil {
+			return err
+		}
+		if readAt := l.source.getLastReadTime(); readAt.Sub(answeredAt) >= busyHeartbeatInterval/2 {
+			answeredAt = readAt
+			l.sendHeartbeat()
+		}
+	}
+	return nil
 }
 
 func dispatchEvents(encoded []byte, handleEvent func(event) error) error {

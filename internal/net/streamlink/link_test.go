@@ -141,6 +141,30 @@ func TestSlowFrameIsNotSilence(t *testing.T) {
 	})
 }
 
+// slowConn reads 1 MB a second.
+type slowConn struct{ net.Conn }
+
+func (c slowConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	time.Sleep(time.Duration(byteCount) * time.Microsecond)
+	return byteCount, err
+}
+
+func TestIdleSessionIsNotSilentWhileALargeRequestArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clientConn, sessionConn := net.Pipe()
+		client := NewClient(clientConn, DefaultSilenceTimeout)
+		go func() { _ = client.Run(t.Context(), &recorder{}) }()
+		go func() { _ = NewSession(slowConn{sessionConn}).Run(t.Context(), &recorder{}) }()
+		require.NoError(t, client.Start(1, &workerv1.Request{Body: make([]byte, 5e6)}))
+		for range 50 {
+			time.Sleep(100 * time.Millisecond)
+			require.LessOrEqual(t, client.SinceLastReceive(), busyHeartbeatInterval)
+		}
+		time.Sleep(pingInterval / 2)
+	})
+}
+
 func TestFullQueueRefusesStartsButClosesASession(t *testing.T) {
 	conn, peer := net.Pipe()
 	large := make([]byte, batchLimit/3)

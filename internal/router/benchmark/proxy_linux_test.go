@@ -120,12 +120,16 @@ func startProcess(b *testing.B, shape workload, address string, arguments ...str
 	if shape.isTLS {
 		started.baseURL = "https://" + address
 	}
+	waitUntilReady(b, started)
+	return started
+}
+
+func waitUntilReady(b *testing.B, started proxy) {
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	require.Eventually(b, func() bool {
 		response, err := client.Head(started.baseURL + "/readyz")
 		return err == nil && response.StatusCode == http.StatusOK
 	}, time.Minute, 250*time.Millisecond)
-	return started
 }
 
 // listUsableCores returns the affinity with which this process started.
@@ -147,17 +151,21 @@ func reserveCores(b *testing.B, coreCount int) []int {
 	if len(coreIndexes) < 2*coreCount {
 		b.Skipf("this case needs at least %d cores", 2*coreCount)
 	}
-	var remaining unix.CPUSet
-	for _, index := range coreIndexes[coreCount:] {
-		remaining.Set(index)
+	runtime.GOMAXPROCS(len(coreIndexes) - coreCount)
+	pinProcess(b, os.Getpid(), coreIndexes[coreCount:])
+	return coreIndexes[:coreCount]
+}
+
+func pinProcess(b *testing.B, processID int, coreIndexes []int) {
+	var cores unix.CPUSet
+	for _, index := range coreIndexes {
+		cores.Set(index)
 	}
-	runtime.GOMAXPROCS(remaining.Count())
-	threads, err := procfs.AllThreads(os.Getpid())
+	threads, err := procfs.AllThreads(processID)
 	require.NoError(b, err)
 	for _, thread := range threads {
-		if err := unix.SchedSetaffinity(thread.PID, &remaining); !errors.Is(err, unix.ESRCH) {
+		if err := unix.SchedSetaffinity(thread.PID, &cores); !errors.Is(err, unix.ESRCH) {
 			require.NoError(b, err)
 		}
 	}
-	return coreIndexes[:coreCount]
 }

@@ -133,6 +133,8 @@ type vllmResponse struct {
 }
 
 const (
+	workerTokenIDs = "[10395]"
+
 	vllmHead      = `{"id":"chatcmpl-cd9685a481bf4b2190aab0c3a56d8dd0","object":"chat.completion`
 	vllmChoices   = `","created":1799400394,"model":"gulmora","choices":[{"index":0,`
 	vllmChunkHead = vllmHead + ".chunk" + vllmChoices + `"delta":{`
@@ -173,7 +175,7 @@ func appendEvent(buffer, data []byte) []byte {
 func (s *source) serveRouter(workerIndex int, stream *routertest.Stream) {
 	stream.Request.Body = nil // The scripted worker retains the request.
 	relay := engine.NewRelay(stream.Request, stream, engine.VLLMTokenIDs)
-	response := &vllmResponse{isStreamed: !s.shape.isUnstreamed, tokenIDs: "[10395]", writeEvent: func(data []byte) {
+	response := &vllmResponse{isStreamed: !s.shape.isUnstreamed, tokenIDs: workerTokenIDs, writeEvent: func(data []byte) {
 		if end := relay.WriteEvent("", data); end != nil {
 			stream.End(end)
 		}
@@ -187,16 +189,24 @@ func (s *source) serveRouter(workerIndex int, stream *routertest.Stream) {
 	}})
 }
 
-// ServeHTTP is the upstream of nginx.
-func (s *source) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if _, err := io.Copy(io.Discard, request.Body); err != nil || request.Method != http.MethodPost {
-		return
-	}
+func newHTTPResponse(writer io.Writer, isStreamed bool, tokenIDs string) *vllmResponse {
 	var event []byte
-	response := &vllmResponse{isStreamed: !s.shape.isUnstreamed, tokenIDs: "null", writeEvent: func(data []byte) {
+	return &vllmResponse{isStreamed: isStreamed, tokenIDs: tokenIDs, writeEvent: func(data []byte) {
 		event = appendEvent(event[:0], data)
 		_, _ = writer.Write(event)
 	}}
+}
+
+// ServeHTTP is the upstream of nginx.
+func (s *source) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	s.serveRequest(writer, request, "null")
+}
+
+func (s *source) serveRequest(writer http.ResponseWriter, request *http.Request, tokenIDs string) {
+	if _, err := io.Copy(io.Discard, request.Body); err != nil || request.Method != http.MethodPost {
+		return
+	}
+	response := newHTTPResponse(writer, !s.shape.isUnstreamed, tokenIDs)
 	finished := make(chan struct{})
 	s.addStream(rand.IntN(len(s.decoders)), request.Header.Get("X-Request-Id"), &sourceStream{
 		sendToken: func(token []byte) {
