@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
@@ -21,7 +22,7 @@ func TestStreamSurvivesTheLossOfItsWorkerOnRealServers(t *testing.T) {
 	enginetest.RunOnRealServers(t, func(t *testing.T, server enginetest.Server) {
 		lab := startFleet(t, fleetOptions{server: server, sites: []topology.Site{{Name: "site1", WorkerCount: 1}, {Name: "site2", WorkerCount: 1}}})
 		// llama-server is ten times faster, and the response must outlast the fault's command.
-		chat := newChat(map[bool]int64{true: 3000, false: 500}[strings.HasSuffix(t.Name(), "llama")])
+		chat := newChat(map[bool]int64{true: 1500, false: 500}[strings.HasSuffix(t.Name(), "llama")])
 		chat.StreamOptions.IncludeUsage = openai.Bool(true)
 		readResponse := func(interrupt func(site string)) string {
 			var response *http.Response
@@ -39,13 +40,13 @@ func TestStreamSurvivesTheLossOfItsWorkerOnRealServers(t *testing.T) {
 		}
 		expected := readResponse(func(string) {})
 		require.Equal(t, expected, readResponse(func(site string) { lab.Run(t, "lab", "fault", "kill", site+"-worker1") }))
-		require.NotZero(t, countLogLines(t, lab, core.RoleRouter, "stream resumed"))
+		require.NotZero(t, labtest.ReadMetric(t, lab.routers[0], "gulmora_router_resumptions_total"))
 	})
 }
 
 func countLogLines(t *testing.T, lab *fleet, role core.Role, message string) (lineCount int) {
 	for _, member := range lab.File.NodesWithRole(role) {
-		log, err := os.ReadFile(lab.GetLogPath(member.Name))
+		log, err := os.ReadFile(lab.LogPath(member.Name))
 		require.NoError(t, err)
 		lineCount += strings.Count(string(log), message)
 	}
@@ -68,7 +69,9 @@ func TestRequestThatCrashesEnginesCostsTwoAndFailsNoOther(t *testing.T) {
 	sendCrashingChats := func() {
 		for _, client := range lab.clients {
 			retrying := openai.NewClient(append(client.Options, option.WithMaxRetries(2))...)
-			require.ErrorContains(t, sendChat(retrying, "fault=exit", 1), "request_quarantined")
+			var refusal *openai.Error
+			require.ErrorAs(t, sendChat(retrying, "fault=exit", 1), &refusal)
+			require.Equal(t, "request_quarantined", refusal.Code)
 		}
 	}
 	sendCrashingChats()

@@ -1,10 +1,6 @@
 package intake
 
 import (
-	"bufio"
-	"net/http"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +10,6 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
-	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 const (
@@ -28,24 +23,9 @@ const (
 	idleDelay = 15 * time.Second
 )
 
-func readMetric(b *testing.B, node clusterfile.Node, name string) float64 {
-	response, err := http.Get(node.AdminURL + "/metrics")
-	require.NoError(b, err)
-	defer response.Body.Close()
-	for scanner := bufio.NewScanner(response.Body); scanner.Scan(); {
-		if text, found := strings.CutPrefix(scanner.Text(), name+" "); found {
-			value, err := strconv.ParseFloat(text, 64)
-			require.NoError(b, err)
-			return value
-		}
-	}
-	b.Fatalf("%s has no metric %s", node.Name, name)
-	return 0
-}
-
 func readMaximumMegabytes(b *testing.B, lab *labtest.Lab, role core.Role, metric string) (megabytes float64) {
 	for _, node := range lab.File.NodesWithRole(role) {
-		megabytes = max(megabytes, readMetric(b, node, metric)/1e6)
+		megabytes = max(megabytes, labtest.ReadMetric(b, node, metric)/1e6)
 	}
 	return megabytes
 }
@@ -75,9 +55,9 @@ func BenchmarkWorkerProcess(b *testing.B) {
 		worker := lab.File.NodesWithRole(core.RoleWorker)[0]
 		publishModel(b, lab, "large", 1)
 		touchFreeMemory(b, int64(modelSize))
-		startCPU, start := readMetric(b, worker, cpuMetric), time.Now()
+		startCPU, start := labtest.ReadMetric(b, worker, cpuMetric), time.Now()
 		commitModel(b, lab, "large")
-		seconds, cpuSeconds := time.Since(start).Seconds(), readMetric(b, worker, cpuMetric)-startCPU
+		seconds, cpuSeconds := time.Since(start).Seconds(), labtest.ReadMetric(b, worker, cpuMetric)-startCPU
 		gigabytes := float64(modelSize) / 1e9
 		b.ReportMetric(gigabytes/seconds, "GB/s")
 		b.ReportMetric(cpuSeconds/seconds, "cores")

@@ -151,21 +151,17 @@ func reserveCores(b *testing.B, coreCount int) []int {
 	if len(coreIndexes) < 2*coreCount {
 		b.Skipf("this case needs at least %d cores", 2*coreCount)
 	}
-	runtime.GOMAXPROCS(len(coreIndexes) - coreCount)
-	pinProcess(b, os.Getpid(), coreIndexes[coreCount:])
-	return coreIndexes[:coreCount]
-}
-
-func pinProcess(b *testing.B, processID int, coreIndexes []int) {
-	var cores unix.CPUSet
-	for _, index := range coreIndexes {
-		cores.Set(index)
+	var remaining unix.CPUSet
+	for _, index := range coreIndexes[coreCount:] {
+		remaining.Set(index)
 	}
-	threads, err := procfs.AllThreads(processID)
+	runtime.GOMAXPROCS(remaining.Count())
+	threads, err := procfs.AllThreads(os.Getpid())
 	require.NoError(b, err)
 	for _, thread := range threads {
-		if err := unix.SchedSetaffinity(thread.PID, &cores); !errors.Is(err, unix.ESRCH) {
+		if err := unix.SchedSetaffinity(thread.PID, &remaining); !errors.Is(err, unix.ESRCH) {
 			require.NoError(b, err)
 		}
 	}
+	return coreIndexes[:coreCount]
 }

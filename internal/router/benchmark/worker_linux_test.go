@@ -25,7 +25,8 @@ import (
 
 // BenchmarkWorkerAdapter measures a worker process, and nginx in its position, in
 // front of one engine that decodes 1,000 streams at 20 tokens/s. The engine sends a
-// step's events in one burst, or spread evenly over the step.
+// step's events in one burst, or spread evenly over the step. As in
+// production, the worker may use every core.
 func BenchmarkWorkerAdapter(b *testing.B) {
 	for name, burstCount := range map[string]int{"burst": 1, "spread": 500} {
 		shape := newConversation()
@@ -42,7 +43,7 @@ func BenchmarkWorkerAdapter(b *testing.B) {
 // startWorker runs a cluster with one worker. Its engine command only reports the
 // port and the model name, with which this process then serves.
 func startWorker(b *testing.B, tokens *source) proxy {
-	coreIndexes, reportPath := reserveCores(b, 1), filepath.Join(b.TempDir(), "engine")
+	reportPath := filepath.Join(b.TempDir(), "engine")
 	layout := labtest.NewTopology()
 	layout.SiteCount, layout.WorkerCount, layout.SlotCount = 1, 1, 2048
 	layout.Settings = topology.Settings{core.RoleWorker: yamlfile.Settings{}.With("engine.type", "openai").
@@ -63,7 +64,6 @@ func startWorker(b *testing.B, tokens *source) proxy {
 	b.Cleanup(func() { _ = server.Close() })
 	go func() { _ = server.Serve(listener) }()
 	started.processID = findWorkerProcess(b, started.processID)
-	pinProcess(b, started.processID, coreIndexes)
 	waitUntilReady(b, started)
 	return started
 }
@@ -72,7 +72,7 @@ func startWorker(b *testing.B, tokens *source) proxy {
 func findWorkerProcess(b *testing.B, processID int) int {
 	process, err := procfs.NewProc(processID)
 	require.NoError(b, err)
-	if arguments, _ := process.CmdLine(); slices.Contains(arguments, "worker") || slices.Contains(arguments, "--config") {
+	if arguments, _ := process.CmdLine(); slices.Contains(arguments, "worker") {
 		return processID
 	}
 	stat, err := process.Stat()
