@@ -288,7 +288,7 @@ inline log_grant() {
 #ifdef BROKEN_GRANT_TO_OLD_ROUTER
 #define CAN_GRANT true
 #else
-#define CAN_GRANT !(is_old_router && IS_SPLIT)
+#define CAN_GRANT (!is_old_router || !IS_SPLIT)
 #endif
 
 inline apply_grant() {
@@ -323,6 +323,8 @@ active proctype Router() {
 		renewal.previous_expiry = (EXTENDS_PREVIOUS -> fence : 0);
 		renewal.not_before = fence
 	}
+	/* A refused renewal still acknowledges a release. */
+	:: d_step { renewal.stage == REQUEST && !CAN_GRANT -> holder.must_release = holder.must_release && !IS_RELEASED; clear_renewal() }
 #ifdef BROKEN_DEPOSED_LEADER_GRANTS
 	:: d_step { renewal.stage == REQUEST -> renewal.stage = RESPONSE; renewal.state = STATE(1, ACTIVE) }
 #endif
