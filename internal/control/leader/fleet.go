@@ -170,9 +170,10 @@ func (f *measuredFleet) estimateReload(isRollback bool) {
 	slices.Sort(incoming)
 	slices.Sort(outgoing)
 	if f.IsReloadMeasured = len(incoming) > 0; f.IsReloadMeasured {
-		f.ReloadDuration = incoming[len(incoming)*9/10] + assignmentDelay
+		f.ReloadDuration, f.MedianReloadDuration = incoming[len(incoming)*9/10]+assignmentDelay, incoming[len(incoming)/2]+assignmentDelay
 	}
 	if len(outgoing) > 0 && (isRollback || !f.IsReloadMeasured) {
-		f.ReloadDuration = max(f.ReloadDuration, outgoing[len(outgoing)/2]+assignmentDelay)
+		f.MedianReloadDuration = max(f.MedianReloadDuration, outgoing[len(outgoing)/2]+assignmentDelay)
+		f.ReloadDuration = max(f.ReloadDuration, f.MedianReloadDuration)
 	}
 }

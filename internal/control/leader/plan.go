@@ -85,7 +85,11 @@ func (a assessment) selectWave() (deferred core.CohortSet, isDue bool) {
 func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 	desired, fleet := s.state.GetDesiredState(), plan.fleet
 	isRollbackNext := controlapi.IsWavePending(desired) && state.IsRollback(s.state.GetStagingRollout())
-	if desired.GetEpoch() == 0 || isRollbackNext || fleet.lacksReport && s.awaitsFirstReports(s.now) || s.state.GetClusterVersion() < core.ClusterVersion3 {
+	if desired.GetEpoch() == 0 || isRollbackNext || fleet.lacksReport && s.awaitsFirstReports(s.now) {
+		return
+	}
+	if s.state.GetClusterVersion() < core.ClusterVersion3 {
+		s.proposePreload(plan)
 		return
 	}
 	changes, isSettled := map[string]string{}, s.state.GetIncomingRollout() == nil
@@ -119,6 +123,21 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 			}
 		},
 	})
+}
+
+// proposePreload logs the part of plan that cluster version 2 can express.
+func (s step) proposePreload(plan *capacityPlan) {
+	desired, preload := s.state.GetDesiredState(), &controlv1.Preload{RolloutId: s.state.GetStagingRollout().GetId()}
+	for index, worker := range plan.Workers {
+		if worker.IsSingleResident && worker.Assignment == planner.Incoming {
+			preload.Workers = append(preload.Workers, plan.fleet.workerNames[index])
+		}
+	}
+	slices.Sort(preload.Workers)
+	if desired.GetTarget() != nil && !controlapi.IsCutoverPending(desired) && !slices.Equal(preload.Workers, desired.GetPreloadWorkers()) &&
+		!isPending(s.leader, (*controlv1.Entry).GetPreload) {
+		s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_Preload{Preload: preload}}})
+	}
 }
 
 // proposeJoins adds the joining workers that have loaded a version to the gate.

@@ -14,7 +14,7 @@ const (
 	// minTurnover applies when a pause in the arrivals has left no young streams.
 	minTurnover = 0.05
 	// The margins for random arrivals, in standard deviations of a Poisson count. The
-// preferred one also covers the error of a demand that is measured for a few cohorts.
+	// preferred one also covers the error of a demand that is measured for a few cohorts.
 	preferredDeviationCount, requiredDeviationCount = 5, 3
 	// minSlackShare covers the free slots that routers cannot find in time, because they are in other sites.
 	minSlackShare = 0.05

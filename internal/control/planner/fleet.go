@@ -41,9 +41,9 @@ type Fleet struct {
 	Cohorts [RoleCount]core.CohortSet
 	Demands Demands
 	Ages    AgeDistribution
-	// ReloadDuration is the expected time from an assignment until the leader
-	// knows that the worker is ready, or 0 if it is unknown.
-	ReloadDuration time.Duration
+	// ReloadDuration is the 90th percentile of the time from an assignment until
+	// the worker is ready. It and the median are 0 if they are unknown.
+	ReloadDuration, MedianReloadDuration time.Duration
 	// IsReloadMeasured is false while ReloadDuration is that of another version, or is often exceeded.
 	IsReloadMeasured bool
 }

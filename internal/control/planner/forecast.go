@@ -79,16 +79,18 @@ func (p *planner) isMoveFree(hasIncoming func(*Worker) bool) bool {
 // streamCount streams now. Their demand arrives only as fast as their old streams
 // end, and packing those frees workers at the same rate, one reload earlier.
 func (p *planner) canReloadKeepUp(margin margin, readySlots, streamCount float64) bool {
-	if p.ReloadDuration == 0 {
+	if p.MedianReloadDuration == 0 {
 		return false
 	}
-	growth := max(p.totalStreams-streamCount, 0) * p.Ages.getTurnover(p.ReloadDuration)
 	usableSlots := p.sumSlots(func(worker *Worker) bool {
 		return worker.isReady(Incoming) || worker.IsSingleResident && worker.States[Incoming] >= StateVerified
 	})
 	// A worker is freed only when a whole worker's streams have ended.
-	growth += p.getLargestWorkerSlots()
-	return margin.getSlots(streamCount+growth) <= readySlots && margin.getSlots(p.totalStreams)+growth <= usableSlots
+	slots := min(readySlots, usableSlots-p.getLargestWorkerSlots()-(p.totalStreams-streamCount))
+	peakStreamCount := streamCount + max(p.totalStreams-streamCount, 0)*p.Ages.getTurnover(p.MedianReloadDuration)
+	// The peak lasts for an instant, so it has fewer chances to exceed the margin than a steady load has.
+	margin.deviationCount--
+	return margin.getSlots(peakStreamCount) <= slots
 }
 
 // getStreamLimit returns the demand that Incoming can admit now. It counts

@@ -13,6 +13,13 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 )
 
+const (
+	// packingLead starts a drain before the other workers have room for its streams. They
+	// have room by the time that it takes effect, and until then the streams stay where they are.
+	packingLead         = 800 * time.Millisecond
+	maxPackingLeadShare = 0.1
+)
+
 // Policy is what the rollout permits.
 type Policy struct {
 	// Seed varies the order of the cohorts.
@@ -161,7 +168,7 @@ func (p *planner) getBakeSlotLimit() float64 {
 // getNeededSlots returns the ready slots that the version of role must keep.
 func (p *planner) getNeededSlots(role Role) float64 {
 	if p.Cohorts[role].IsEmpty() {
-		return p.countStreams(role)
+		return p.countStreams(role) * (1 - min(p.Ages.getTurnover(packingLead), maxPackingLeadShare))
 	}
 	return max(p.margin.getSlots(p.SumDemand(p.Cohorts[role]).GetStreamCount()), newRequiredMargin(p.SlackShare).getSlots(p.countStreams(role)))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"google.golang.org/protobuf/types/known/durationpb"
 )
 
 // retryInterval is how long the operator waits for a response.
@@ -72,7 +73,8 @@ func (o *operator) drawCommand() *controlv1.Command {
 	switch draw := w.random.Float64(); {
 	case draw < 0.45:
 		return newStartCommand(version, &controlv1.RolloutOptions{
-			StageOnly: w.drawBoolean(0.25), Urgent: w.drawBoolean(0.25), AcceptShedding: w.drawBoolean(0.1), CanaryShare: new(chooseOne(w.random, 0, 0.01)),
+			StageOnly: w.drawBoolean(0.25), Urgent: w.drawBoolean(0.25), AcceptShedding: w.drawBoolean(0.1),
+			CanaryShare: new(chooseOne(w.random, 0, 0.01)), Bake: durationpb.New(chooseOne(w.random, 0, 0, 3*time.Second)),
 		})
 	case draw < 0.7:
 		undo := &controlv1.UndoRollout{Version: chooseOne(w.random, "", version)}

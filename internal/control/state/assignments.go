@@ -32,10 +32,7 @@ func (s *State) copyAssignments(desired *controlv1.DesiredState, name core.SiteN
 	if !found || len(s.desired.GetAssignments())+len(s.desired.GetPreloadWorkers()) == 0 {
 		return
 	}
-	preloaded := s.desired.GetTarget()
-	if controlapi.IsCutoverPending(s.desired) {
-		preloaded = s.desired.GetCurrent()
-	}
+	preloaded := controlapi.GetPreloadedVersion(s.desired)
 	desired.Assignments = map[string]string{}
 	for _, worker := range s.sites[index].Workers {
 		version, isAssigned := s.desired.GetAssignments()[worker]
