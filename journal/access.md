@@ -16,8 +16,8 @@ None of this is on the request path, so the options were compared by their failu
 | In the registry | Chosen: a router receives it before any admission. Until then it answers 503, because SDKs do not retry a 401. |
 
 The cost is that each change resends the registry. Routers therefore strip the keys before they forward it to workers.
-With 8 routers in 4 sites 80-250 ms apart, 20 changes each, the time from the command's start until every router
-followed was 0.21-0.32 s with 3 keys, and 0.29-0.34 s with 9,993.
+With 8 routers in 4 sites 80-250 ms apart, two runs of 20 changes each, the time from the command's start until every router
+followed was 0.21-0.32 s with 2 or 3 keys, and 0.29-0.52 s with 9,993.
 
 Routers do not import their own key files, because one stale file would bring back a revoked key. The first key command
 imports the fleet directory's file. The first version refused that import for one lease TTL after the routers'

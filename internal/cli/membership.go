@@ -91,7 +91,7 @@ func newNodeRemoveCommand() *cobra.Command {
 }
 
 func removeNodes(command *cobra.Command, control *client.Client, names []string) error {
-	pending, err := omitUnregisteredFleetNodes(command, control, names)
+	pending, err := omitUnregistered(command, control, names, func(member core.Member) string { return string(member.Name) })
 	switch {
 	case err != nil, len(pending) == 0:
 	case len(pending) == 1: // Control nodes of every cluster version know this operation.
@@ -108,16 +108,16 @@ func removeNodes(command *cobra.Command, control *client.Client, names []string)
 	return printNodesResult(command, names, "removed", "removed", true)
 }
 
-// omitUnregisteredFleetNodes returns names without the nodes that only the fleet
+// omitUnregistered returns names without the nodes or sites that only the fleet
 // directory has, because they were removed with another credential or never started.
-func omitUnregisteredFleetNodes(command *cobra.Command, control *client.Client, names []string) ([]string, error) {
+func omitUnregistered(command *cobra.Command, control *client.Client, names []string, getName func(core.Member) string) ([]string, error) {
 	cluster, err := cliutil.LoadCluster(command)
 	if err != nil || cluster.FleetDirectory == "" {
 		return names, err
 	}
 	status, err := control.GetStatus(command.Context(), &controlv1.GetStatusRequest{IncludeNodes: true})
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return string(node.Name) == name }) &&
-			!slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return node.GetName() == name })
+		return slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return getName(node.Member) == name }) &&
+			!slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return getName(getStatusMember(node)) == name })
 	}), err
 }

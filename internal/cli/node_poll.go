@@ -44,5 +44,5 @@ func waitForNodes(ctx context.Context, control *client.Client, names []string, t
 }
 
 func getStatusMember(node *controlv1.NodeStatus) core.Member {
-	return core.Member{Name: core.NodeName(node.GetName()), Role: core.Role(node.GetRole()), Address: node.GetAddress()}
+	return core.Member{Name: core.NodeName(node.GetName()), Role: core.Role(node.GetRole()), Site: core.SiteName(node.GetSite()), Address: node.GetAddress()}
 }

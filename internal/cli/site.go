@@ -7,6 +7,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/provision"
 )
@@ -43,8 +44,11 @@ func newSiteDrainCommand(verb string, isDrained bool, short string) *cobra.Comma
 }
 
 func removeSite(command *cobra.Command, control *client.Client, site string) error {
-	remove := &controlv1.RemoveSite{Name: site}
-	if err := executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveSite{RemoveSite: remove}}); err != nil {
+	pending, err := omitUnregistered(command, control, []string{site}, func(member core.Member) string { return string(member.Site) })
+	if err == nil && len(pending) > 0 {
+		err = executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveSite{RemoveSite: &controlv1.RemoveSite{Name: site}}})
+	}
+	if err != nil {
 		return err
 	}
 	if err := dropFleetNodes(command, func(entry provision.Node) bool { return string(entry.Site) == site }); err != nil {

@@ -70,7 +70,7 @@ func writeFleet(directory string, description Description) (*clusterfile.File, e
 	}
 
 	operator := pki.FilesIn(filepath.Join(directory, operatorDirectory))
-	if err := authority.SaveTrust(operator, core.RoleOperator); err != nil {
+	if err := authority.UpdateTrust(operator, core.RoleOperator); err != nil {
 		return nil, err
 	}
 	controls := description.listControls()
@@ -129,7 +129,7 @@ func writeNodeFiles(directory string, member core.Member, configContent []byte, 
 	holder := getNodeHolder(directory, member)
 	var err error
 	if holder.hasCertificate() {
-		err = authority.SaveTrust(pki.FilesIn(holder.directory), member.Role)
+		err = authority.UpdateTrust(pki.FilesIn(holder.directory), member.Role)
 	} else {
 		_, err = authority.Issue(holder.directory, holder.identity)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/loopback"
 	"github.com/gulmora/gulmora/internal/lab/topology"
@@ -38,6 +39,12 @@ func startFleet(t *testing.T, controlCount int, options ...func(*topology.Topolo
 		option(&layout)
 	}
 	return fleet{labtest.Start(t, labtest.Options{Topology: layout}), t}
+}
+
+func withSetting(role core.Role, key string, value any) func(*topology.Topology) {
+	return func(layout *topology.Topology) {
+		layout.Settings = layout.Settings.Merge(topology.Settings{role: yamlfile.Settings{}.With(key, value)})
+	}
 }
 
 // run runs a command line that must succeed, and returns its standard output.

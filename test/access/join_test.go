@@ -17,9 +17,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
-	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -50,9 +48,7 @@ func (f fleet) newClient(credentials *pki.Credentials, err error) *client.Client
 
 func TestFiftyWorkersJoinDuringARollout(t *testing.T) {
 	const workerCount = 50
-	f := startFleet(t, 3, func(layout *topology.Topology) {
-		layout.Settings = topology.Settings{core.RoleWorker: yamlfile.Settings{}.With("engine.fake.load_delay", "2s")}
-	})
+	f := startFleet(t, 3, withSetting(core.RoleWorker, "engine.fake.load_delay", "2s"))
 	f.run("model push %s --name v2", f.generateWeights())
 	token := f.createToken("1h")
 	var requestCount atomic.Int64
@@ -138,9 +134,7 @@ func TestJoinTokenIsLimitedToItsSiteRoleAndLifetime(t *testing.T) {
 
 func TestJoinedWorkerRenewsItsCertificateUntilItIsRemoved(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, 1, func(layout *topology.Topology) {
-		layout.Settings = topology.Settings{core.RoleControl: yamlfile.Settings{}.With("worker_certificate_lifetime", "30s")}
-	})
+	f := startFleet(t, 1, withSetting(core.RoleControl, "worker_certificate_lifetime", "30s"))
 	token, directory, address := f.createToken("1h"), t.TempDir(), f.reserveAddresses(1)[0]
 	const join = "join --token-file %s --name joined --address %s --slots 8 --dir %s"
 	stop := f.start(join, token.path, address, directory)

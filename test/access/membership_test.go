@@ -50,7 +50,8 @@ func TestRegistryFollowsAnEditedDescription(t *testing.T) {
 
 func TestDrainNeedsConfirmationForTheLastCapacityAndCanWait(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, 1)
+	// A resumable stream would leave the drained worker at once.
+	f := startFleet(t, 1, withSetting(core.RoleWorker, "engine.fake.resumable", false))
 	for _, command := range []string{"node drain site1-worker1 site2-worker1", "node drain site1-router1 site2-worker1", "node remove site1-router1 site2-router1"} {
 		f.requireFailure("--accept-outage", "%s", command)
 	}
@@ -74,4 +75,8 @@ func TestDrainNeedsConfirmationForTheLastCapacityAndCanWait(t *testing.T) {
 	f.run("site drain site2 --accept-outage")
 	require.Regexp(t, `operator +drain_site +accept_outage=true name=site2`, f.run("audit"))
 	f.run("site drain site1")
+
+	f.run("site remove site2 --cluster %s", f.issueCredential("alice", "admin"))
+	f.run("site remove site2")
+	require.NoDirExists(t, provision.GetNodeDirectory(f.File.FleetDirectory, "site2-worker1"))
 }

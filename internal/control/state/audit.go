@@ -53,7 +53,10 @@ func describeCommand(command *controlv1.Command) (operation, arguments string) {
 	if command.GetAcceptOutage() {
 		arguments = "accept_outage=true " + arguments
 	}
-	return operation, truncateText(arguments)
+	if len(arguments) > maxTextLength {
+		arguments = truncateText(arguments) + "..."
+	}
+	return operation, arguments
 }
 
 func formatFields(message protoreflect.Message) string {

@@ -1,13 +1,16 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -107,7 +110,7 @@ func loadAuthorityFiles(directory string, names ...string) (*Authority, error) {
 // GetBundle returns the PEM certificates that the fleet trusts.
 func (a *Authority) GetBundle() []byte { return a.bundle }
 
-// Issue writes a new key and certificate for identity to FilesIn(directory), and calls SaveTrust.
+// Issue writes a new key and certificate for identity to FilesIn(directory), with the trusted authorities.
 func (a *Authority) Issue(directory string, identity Identity) (Files, error) {
 	issued, err := a.Generate(identity, CertificateLifetime)
 	if err != nil {
@@ -117,12 +120,29 @@ func (a *Authority) Issue(directory string, identity Identity) (Files, error) {
 	return files, errors.Join(
 		writeSecret(files.Key, []byte(issued.Key)),
 		disk.UpdateFile(files.Certificate, []byte(issued.Certificate), 0o644),
-		a.SaveTrust(files, identity.Role),
+		a.saveTrust(files, identity.Role),
 	)
 }
 
-// SaveTrust writes the trusted authorities and, for a control node, the worker issuer.
-func (a *Authority) SaveTrust(files Files, role core.Role) error {
+// UpdateTrust adds what is missing to the files of an existing certificate. It changes
+// nothing if they trust another authority, as those from an operator's own authority do.
+func (a *Authority) UpdateTrust(files Files, role core.Role) error {
+	trusted, err := os.ReadFile(files.CA)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for block, rest := pem.Decode(trusted); block != nil; block, rest = pem.Decode(rest) {
+		if !bytes.Contains(a.bundle, encodeCertificate(block.Bytes)) {
+			return nil
+		}
+	}
+	return a.saveTrust(files, role)
+}
+
+// saveTrust writes the trusted authorities and, for a control node, the worker issuer.
+func (a *Authority) saveTrust(files Files, role core.Role) error {
 	if err := disk.UpdateFile(files.CA, a.bundle, 0o644); err != nil || role != core.RoleControl {
 		return err
 	}

@@ -180,3 +180,18 @@ func TestRevocationCoversEarlierGenerationsOfOneOperatorName(t *testing.T) {
 	require.NoError(t, credentials.CheckRevocation(Identity{Name: "alice", Role: core.RoleOperator, Generation: 7}))
 	require.NoError(t, credentials.CheckRevocation(workerIdentity))
 }
+
+func TestUpdateTrustAddsTheWorkerIssuerButKeepsAnotherAuthority(t *testing.T) {
+	authority := createAuthority(t, t.TempDir())
+	own, foreign := issueFiles(t, authority, controlIdentity), issueFiles(t, createAuthority(t, t.TempDir()), controlIdentity)
+	require.NoError(t, os.WriteFile(own.CA, encodeCertificate(authority.signer.Leaf.Raw), 0o600))
+	require.NoError(t, os.Remove(getWorkerIssuerPath(own)))
+	for _, files := range []Files{own, foreign} {
+		require.NoError(t, authority.UpdateTrust(files, core.RoleControl))
+		_, err := Load(files)
+		require.NoError(t, err)
+	}
+	issuer, err := LoadWorkerIssuer(own)
+	require.NoError(t, err)
+	require.Equal(t, authority.GetBundle(), issuer.GetBundle())
+}
