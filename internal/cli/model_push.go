@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -15,16 +18,19 @@ import (
 )
 
 type pushResult struct {
-	Name       core.VersionName `json:"name"`
-	Digest     core.Digest      `json:"digest"`
-	Size       units.Bytes      `json:"size_bytes"`
+	Name   core.VersionName `json:"name"`
+	Digest core.Digest      `json:"digest"`
+	Size   units.Bytes      `json:"size_bytes"`
+	// WireSize is the sum over the origins.
+	WireSize   units.Bytes      `json:"wire_bytes"`
+	Base       core.VersionName `json:"base,omitempty"`
 	FileCount  int              `json:"file_count"`
 	ChunkCount int              `json:"chunk_count"`
 	BlockCount int              `json:"block_count"`
 }
 
 func newModelPushCommand() *cobra.Command {
-	var request push.Request
+	request := push.Request{History: push.GetUserHistory()}
 	var algorithmName string
 	command := &cobra.Command{
 		Use:   "push DIR|s3://BUCKET/PREFIX --name NAME",
@@ -58,6 +64,7 @@ copies. A name never changes its content.`,
 	flags.StringVar((*string)(&request.Name), "name", "", "`name` of the version")
 	flags.Var((*units.Bytes)(&request.Manifest.ChunkSize), "chunk-size", "size of a chunk, rounded down to whole blocks (default 64MB)")
 	flags.Var((*units.Bytes)(&request.Manifest.BlockSize), "block-size", "size of a block, a power of two from 1KiB to 4MiB (default: by model size)")
+	flags.StringVar(&request.BaseDirectory, "base", "", "local `directory` of a registered version to code against (default: those pushed from this account)")
 	flags.StringVar(&algorithmName, "hash", manifest.BLAKE3.String(), "block hash `algorithm`: blake3 or sha256")
 	flags.DurationVar(&request.StallTimeout, "stall-timeout", push.DefaultStallTimeout, "how long an origin may make no progress")
 	_ = command.MarkFlagRequired("name")
@@ -66,7 +73,17 @@ copies. A name never changes its content.`,
 
 func runPush(command *cobra.Command, client push.Client, request push.Request) error {
 	display := progress.New(command.ErrOrStderr())
-	request.ReportProgress = display.Update
+	var mutex sync.Mutex
+	uploads := map[string]push.Progress{}
+	request.ReportProgress = func(current push.Progress) {
+		var note string
+		if current.Step != push.HashStep {
+			mutex.Lock()
+			defer mutex.Unlock()
+			uploads[current.Step], note = current, describeWireBytes(units.Bytes(current.WireBytes), current.Base)
+		}
+		display.UpdateWithNote(current.Step, current.DoneBytes, current.TotalBytes, note)
+	}
 	m, err := client.Publish(command.Context(), request)
 	display.Close()
 	if err != nil {
@@ -76,6 +93,17 @@ func runPush(command *cobra.Command, client push.Client, request push.Request) e
 		Name: request.Name, Digest: m.Digest(), Size: units.Bytes(m.TotalBytes()),
 		FileCount: len(m.Files()), ChunkCount: m.ChunkCount(), BlockCount: m.BlockCount(),
 	}
-	return printMessage(command, result, "Pushed %s (digest %s, %s). Roll it out with: gulmora rollout start %s",
-		result.Name, result.Digest.Short(), result.Size, result.Name)
+	for _, upload := range uploads {
+		result.WireSize += units.Bytes(upload.WireBytes)
+		result.Base = cmp.Or(result.Base, upload.Base)
+	}
+	return printMessage(command, result, "Pushed %s (digest %s, %s, %s). Roll it out with: gulmora rollout start %s",
+		result.Name, result.Digest.Short(), result.Size, describeWireBytes(result.WireSize, result.Base), result.Name)
+}
+
+func describeWireBytes(size units.Bytes, base core.VersionName) string {
+	if base == "" {
+		return fmt.Sprintf("%s on the wire", size)
+	}
+	return fmt.Sprintf("%s on the wire against %s", size, base)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -17,4 +18,18 @@ func CheckVersionLimit(registry *controlv1.Registry, name string) error {
 		return fmt.Errorf("the registry has reached its limit of %d versions: run `gulmora model remove` for old ones", MaxVersionCount)
 	}
 	return nil
+}
+
+// ListVersionsByUrgency returns one version for each digest: those in use, then the
+// others from newest to oldest.
+func ListVersionsByUrgency(state *controlv1.DesiredState) (versions []*controlv1.Version) {
+	isListed := map[core.Digest]bool{{}: true}
+	inUse := []*controlv1.Version{state.GetPrevious(), state.GetTarget(), state.GetCurrent()}
+	for _, version := range slices.Backward(slices.Concat(state.GetRegistry().GetVersions(), inUse)) {
+		if digest := GetDigest(version); !isListed[digest] {
+			isListed[digest] = true
+			versions = append(versions, version)
+		}
+	}
+	return versions
 }

@@ -22,7 +22,10 @@ type Config struct {
 
 // DefaultConfig returns the defaults.
 func DefaultConfig() Config {
-	return Config{ScrubInterval: 24 * time.Hour, IncompletePushTimeout: 24 * time.Hour, Relay: relay.DefaultConfig()}
+	// The coded blocks of a push serve the rollout that follows it.
+	relayConfig := relay.DefaultConfig()
+	relayConfig.CodedCacheBytes, relayConfig.CodedCacheTimeout = 256*units.GiB, time.Hour
+	return Config{ScrubInterval: 24 * time.Hour, IncompletePushTimeout: 24 * time.Hour, Relay: relayConfig}
 }
 
 // Validate checks the ranges of all values.

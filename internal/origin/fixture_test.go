@@ -158,7 +158,9 @@ func startFleet(t *testing.T, originCount int, config Config) *testFleet {
 func newRequest(t *testing.T, name core.VersionName, options synthetic.Options) push.Request {
 	t.Helper()
 	directory := filepath.Join(t.TempDir(), "model")
-	options.Size, options.ChunkSize = modelSize, manifestOptions.ChunkSize
+	if options.ChunkSize = manifestOptions.ChunkSize; options.From == "" {
+		options.Size = modelSize
+	}
 	require.NoError(t, synthetic.Generate(t.Context(), directory, options))
 	return push.Request{Directory: directory, Name: name, Manifest: manifestOptions, StallTimeout: testTimeout}
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -34,6 +32,7 @@ type origin struct {
 	node        *node.Node
 	store       *store.Store
 	relay       *relay.Service
+	desired     *desiredVersions
 	collector   *collector
 	pushedBytes atomic.Int64
 	// registry is nil until a control node has sent one.
@@ -55,6 +54,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 		node: n, store: versions, relay: relay.NewService(n, versions, config.Relay),
 		collector: newCollector(versions, pushes, config.IncompletePushTimeout),
 	}
+	o.desired = &desiredVersions{relay: o.relay, store: versions}
 	o.registerHandlers()
 	o.registerMetrics()
 	n.SetReadiness(o.checkReadiness)
@@ -75,6 +75,7 @@ func (o *origin) runCollectionLoop(ctx context.Context) error {
 		if err := o.collector.collectGarbage(o.registry.Load(), time.Now()); err != nil {
 			o.node.Logger.Error("garbage collection failed", "error", err)
 		}
+		o.desired.dropRemovedPushes()
 	}
 	return nil
 }
@@ -82,24 +83,7 @@ func (o *origin) runCollectionLoop(ctx context.Context) error {
 func (o *origin) applyDesiredState(state *controlv1.DesiredState) {
 	o.registry.Store(state.GetRegistry())
 	o.node.ApplyRegistry(state.GetRegistry())
-	o.relay.SetDesiredState(relay.DesiredState{
-		Members:            controlapi.ListMembers(state.GetRegistry()),
-		Digests:            listDigestsByUrgency(state),
-		SiteBandwidthLimit: units.Bandwidth(state.GetSiteBandwidthLimit()),
-	})
-}
-
-// listDigestsByUrgency returns the versions in use, then the others from newest
-// to oldest.
-func listDigestsByUrgency(state *controlv1.DesiredState) []core.Digest {
-	versions := slices.Concat(state.GetRegistry().GetVersions(), []*controlv1.Version{state.GetPrevious(), state.GetTarget(), state.GetCurrent()})
-	var digests []core.Digest
-	for _, version := range slices.Backward(versions) {
-		if digest := controlapi.GetDigest(version); !digest.IsZero() && !slices.Contains(digests, digest) {
-			digests = append(digests, digest)
-		}
-	}
-	return digests
+	o.desired.setState(state)
 }
 
 // checkReadiness fails until the origin has every registered version, so that a
@@ -130,7 +114,7 @@ func (o *origin) registerMetrics() {
 	o.store.RegisterMetrics(o.node.Metrics)
 	o.node.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "gulmora_origin_pushed_bytes_total",
-		Help: "Bytes of blocks received from `model push`.",
+		Help: "Bytes of blocks received from `model push`, as coded.",
 	}, func() float64 { return float64(o.pushedBytes.Load()) }))
 	o.node.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "gulmora_origin_incomplete_versions",

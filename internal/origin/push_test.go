@@ -27,8 +27,8 @@ import (
 // callBeforeUpload runs action once, after the hashing and before any block is sent.
 func callBeforeUpload(request *push.Request, action func()) {
 	var once sync.Once
-	request.ReportProgress = func(step string, _, _ int64) {
-		if step != push.HashStep {
+	request.ReportProgress = func(progress push.Progress) {
+		if progress.Step != push.HashStep {
 			once.Do(action)
 		}
 	}
@@ -95,8 +95,8 @@ func TestPushResumesAfterWriteErrors(t *testing.T) {
 	f := startFleet(t, 1, DefaultConfig())
 	request := newRequest(t, "v1", synthetic.Options{})
 	var emptyReportCount atomic.Int32
-	request.ReportProgress = func(_ string, doneBytes, _ int64) {
-		if doneBytes == 0 {
+	request.ReportProgress = func(progress push.Progress) {
+		if progress.DoneBytes == 0 {
 			f.origins[0].disk.SetFaults(faultdisk.Faults{Full: emptyReportCount.Add(1) == 1})
 		}
 	}

@@ -39,13 +39,20 @@ func (o *origin) lookupVersion(digest core.Digest) (*store.Version, error) {
 	return version, nil
 }
 
-func (o *origin) writeBlock(digest core.Digest, index int, data []byte) error {
-	version, err := o.lookupVersion(digest)
+func (o *origin) writeBlock(block push.Block) error {
+	version, err := o.lookupVersion(block.Version)
 	if err != nil {
 		return err
 	}
-	o.pushedBytes.Add(int64(len(data)))
-	return version.WriteBlock(index, data)
+	o.pushedBytes.Add(int64(len(block.Data)))
+	if !block.IsCoded {
+		return version.WriteBlock(block.Index, block.Data)
+	}
+	base, found := o.store.Lookup(block.Base)
+	if !found && !block.Base.IsZero() {
+		return fmt.Errorf("base version %s is not stored", block.Base.Short())
+	}
+	return o.relay.Coder().StoreBlock(version, block.Index, base, block.Data)
 }
 
 func parseDigest(raw []byte) (core.Digest, error) {
@@ -76,7 +83,8 @@ func (o *origin) BeginPush(ctx context.Context, request *connect.Request[originv
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
 	o.node.Logger.Info("push began", "digest", digest, "operator", transport.PeerFromContext(ctx).Name)
-	return connect.NewResponse(&originv1.BeginPushResponse{}), nil
+	o.desired.addPush(digest)
+	return connect.NewResponse(&originv1.BeginPushResponse{AcceptsCodedBlocks: true}), nil
 }
 
 // GetCopy implements originv1connect.OriginServiceHandler.
@@ -134,6 +142,7 @@ func (o *origin) DiscardCopy(_ context.Context, request *connect.Request[originv
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	_, existed := o.store.Lookup(digest)
+	defer o.desired.dropRemovedPushes()
 	if err := o.store.Remove(digest); err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}

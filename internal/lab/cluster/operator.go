@@ -108,6 +108,7 @@ func (o *Operator) PublishVersion(ctx context.Context, name core.VersionName, op
 	published, err := push.Publish(ctx, o.dialer, o.file.MembersWithRole(core.RoleControl), push.Request{
 		Directory: directory,
 		Name:      name,
+		History:   push.History(filepath.Join(o.weightsDirectory, ".pushes")),
 		Manifest:  manifest.Options{ChunkSize: options.ChunkSize, BlockSize: int64(blockSize)},
 	})
 	if err != nil {

@@ -21,6 +21,8 @@ type Plan struct {
 	Encoder *codec.Encoder
 	// BaseIndex is the index of the base that Encoder uses, or -1.
 	BaseIndex int
+	// HasTensors is false if no base could help.
+	HasTensors bool
 }
 
 // ChoosePlan encodes samples of target alone and against each of bases, which are
@@ -30,6 +32,7 @@ func ChoosePlan(m *manifest.Manifest, blocks *bitset.BitSet, target manifest.Mod
 	if !encoder.HasTensors() {
 		return best
 	}
+	best.HasTensors = true
 	samples, rawBytes := readSamples(m, blocks, target)
 	bestBytes := rawBytes
 	for baseIndex := -1; baseIndex < len(bases); baseIndex++ {
@@ -37,7 +40,7 @@ func ChoosePlan(m *manifest.Manifest, blocks *bitset.BitSet, target manifest.Mod
 			encoder = codec.NewEncoder(target, bases[baseIndex])
 		}
 		if codedBytes, err := measureSamples(encoder, samples); err == nil && float64(bestBytes-codedBytes) > minSavedShare*float64(rawBytes) {
-			best, bestBytes = Plan{Encoder: encoder, BaseIndex: baseIndex}, codedBytes
+			best.Encoder, best.BaseIndex, bestBytes = encoder, baseIndex, codedBytes
 		}
 	}
 	return best

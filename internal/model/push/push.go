@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -48,13 +49,31 @@ type Request struct {
 	StallTimeout time.Duration
 	// ReportProgress, if set, is called for HashStep and for a step named
 	// after each origin. Calls for different steps are concurrent.
-	ReportProgress func(step string, doneBytes, totalBytes int64)
+	ReportProgress func(Progress)
+	// BaseDirectory is a local copy of a registered version, against which blocks may
+	// be coded. If it is empty, the directories in History are tried.
+	BaseDirectory string
+	History       History
+}
+
+// Progress is the state of one step of a push.
+type Progress struct {
+	Step       string
+	DoneBytes  int64
+	TotalBytes int64
+	// WireBytes is the coded size of the blocks that were sent to the step's origin.
+	WireBytes int64
+	// Base is empty unless blocks are coded against that version.
+	Base core.VersionName
 }
 
 // Validate checks every field except Directory.
 func (r Request) Validate() error {
 	if r.StallTimeout < 0 {
 		return fmt.Errorf("stall timeout %s is negative", r.StallTimeout)
+	}
+	if info, err := os.Stat(r.BaseDirectory); r.BaseDirectory != "" && (err != nil || !info.IsDir()) {
+		return fmt.Errorf("base %q is not a directory", r.BaseDirectory)
 	}
 	return errors.Join(core.ValidateName(r.Name), r.Manifest.Validate())
 }
@@ -84,6 +103,9 @@ func NewClient(control *client.Client) Client {
 // Publish pushes a directory, and returns its manifest.
 func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifest, error) {
 	request.StallTimeout = cmp.Or(request.StallTimeout, DefaultStallTimeout)
+	if request.ReportProgress == nil {
+		request.ReportProgress = func(Progress) {}
+	}
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
@@ -120,6 +142,7 @@ func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifes
 			return nil, err
 		}
 	}
+	request.History.recordPush(digest, request.Directory)
 	return model.manifest, nil
 }
 
@@ -175,11 +198,9 @@ func (c Client) storeCopies(ctx context.Context, request Request, model *model, 
 		return errors.New("the fleet has no origin: add one with `gulmora node add`")
 	}
 	unused := make(chan *upload, len(origins))
+	shared := &transfer{model: model, request: request, state: state}
 	for _, origin := range origins {
-		unused <- &upload{
-			dialer: c.Dialer, origin: origin, model: model, logIndex: state.GetLogIndex(), stallTimeout: request.StallTimeout,
-			progress: &progressCounter{report: request.ReportProgress, step: string(origin.Name), totalBytes: model.manifest.TotalBytes()},
-		}
+		unused <- &upload{transfer: shared, dialer: c.Dialer, origin: origin}
 	}
 	close(unused)
 	copyCount := min(requiredCopyCount, len(origins))
@@ -226,8 +247,14 @@ func hashModel(ctx context.Context, request Request) (*model, error) {
 	if err := release.ValidateSource(source); err != nil {
 		return nil, err
 	}
-	progress := &progressCounter{report: request.ReportProgress, step: HashStep, totalBytes: source.TotalBytes()}
-	m, err := source.BuildManifest(ctx, request.Manifest, progress.add)
+	var mutex sync.Mutex
+	progress := Progress{Step: HashStep, TotalBytes: source.TotalBytes()}
+	m, err := source.BuildManifest(ctx, request.Manifest, func(byteCount int64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		progress.DoneBytes += byteCount
+		request.ReportProgress(progress)
+	})
 	return &model{source: source, manifest: m}, err
 }
 
@@ -241,25 +268,3 @@ func (m *model) readBlock(index int, buffer []byte) ([]byte, error) {
 	}
 	return data, err
 }
-
-// progressCounter sums the bytes of one step, and reports each sum in order.
-type progressCounter struct {
-	report     func(step string, doneBytes, totalBytes int64)
-	step       string
-	totalBytes int64
-
-	mutex     sync.Mutex
-	doneBytes int64
-}
-
-func (p *progressCounter) add(byteCount int64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.doneBytes += byteCount
-	if p.report != nil {
-		p.report(p.step, p.doneBytes, p.totalBytes)
-	}
-}
-
-// set must not be concurrent with add.
-func (p *progressCounter) set(doneBytes int64) { p.add(doneBytes - p.doneBytes) }

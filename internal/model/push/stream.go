@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/net/frame"
@@ -24,17 +26,31 @@ const (
 	frameEnd
 	// frameResult has an error message, or nothing if every block was stored.
 	frameResult
+	// frameCodedBlock has the digest of the base, or zeros, between the index and the data.
+	frameCodedBlock
 )
 
 const (
 	blockHeaderSize = core.DigestSize + 4
+	codedHeaderSize = blockHeaderSize + core.DigestSize
 	maxResultSize   = 16 << 10
 	// frameTimeout bounds the transfer of one frame, at both ends.
 	frameTimeout = time.Minute
 )
 
-// BlockWriter stores a block of the version that has the digest.
-type BlockWriter func(digest core.Digest, index int, data []byte) error
+// Block is one pushed block.
+type Block struct {
+	Version core.Digest
+	Index   int
+	IsCoded bool
+	// Base is zero unless Data is coded against that version.
+	Base core.Digest
+	// Data is valid until the BlockWriter returns.
+	Data []byte
+}
+
+// BlockWriter stores a block.
+type BlockWriter func(Block) error
 
 // ServeStream is the origin's end of a block stream.
 func ServeStream(connection net.Conn, writeBlock BlockWriter) error {
@@ -44,11 +60,15 @@ func ServeStream(connection net.Conn, writeBlock BlockWriter) error {
 		message = []byte(err.Error())
 	}
 	_, writeErr := connection.Write(frame.Append(nil, frameResult, message))
+	if err != nil {
+		// Closing with unread data would reset the connection, which can discard the result.
+		_, _ = io.Copy(io.Discard, connection)
+	}
 	return errors.Join(err, writeErr)
 }
 
 func receiveBlocks(connection net.Conn, writeBlock BlockWriter) error {
-	reader := frame.NewReader(connection, blockHeaderSize+manifest.MaxBlockSize)
+	reader := frame.NewReader(connection, codedHeaderSize+manifest.MaxBlockSize)
 	for {
 		if err := connection.SetDeadline(time.Now().Add(frameTimeout)); err != nil {
 			return err
@@ -57,21 +77,37 @@ func receiveBlocks(connection net.Conn, writeBlock BlockWriter) error {
 		if err != nil || frameType == frameEnd {
 			return err
 		}
-		if frameType != frameBlock || len(payload) < blockHeaderSize {
-			return fmt.Errorf("unexpected frame of type %d and %d bytes", frameType, len(payload))
+		block, err := parseBlock(frameType, payload)
+		if err == nil {
+			err = writeBlock(block)
 		}
-		index := int(binary.BigEndian.Uint32(payload[core.DigestSize:]))
-		if err := writeBlock(core.Digest(payload), index, payload[blockHeaderSize:]); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 }
 
+func parseBlock(frameType frame.Type, payload []byte) (block Block, err error) {
+	switch {
+	case frameType == frameBlock && len(payload) >= blockHeaderSize:
+		block.Data = payload[blockHeaderSize:]
+	case frameType == frameCodedBlock && len(payload) >= codedHeaderSize:
+		block.IsCoded, block.Base, block.Data = true, core.Digest(payload[blockHeaderSize:]), payload[codedHeaderSize:]
+	default:
+		return block, fmt.Errorf("unexpected frame of type %d and %d bytes", frameType, len(payload))
+	}
+	block.Version, block.Index = core.Digest(payload), int(binary.BigEndian.Uint32(payload[core.DigestSize:]))
+	return block, nil
+}
+
 // blockSender is the client's end of a block stream.
 type blockSender struct {
-	connection  net.Conn
-	model       *model
-	addProgress func(byteCount int64)
+	connection net.Conn
+	model      *model
+	coding     coding
+	// takeBlock reports whether a block of a batch must still be sent.
+	takeBlock   func(index int) bool
+	recordBlock func(rawBytes, wireBytes int)
 }
 
 // sendBatches sends the blocks of each batch until batches is closed, and
@@ -97,24 +133,42 @@ func (s blockSender) sendBatches(ctx context.Context, batches <-chan []int) erro
 func (s blockSender) close() { _ = s.connection.Close() }
 
 func (s blockSender) writeFrames(batches <-chan []int) error {
-	m := s.model.manifest
-	digest := m.Digest()
-	buffer := make([]byte, frame.HeaderSize+blockHeaderSize+m.BlockSize())
+	buffer := make([]byte, s.model.manifest.BlockSize())
+	var encoded []byte
 	for batch := range batches {
 		for _, index := range batch {
-			header := frame.AppendHeader(buffer[:0], frameBlock, blockHeaderSize+m.BlockLength(index))
-			header = binary.BigEndian.AppendUint32(append(header, digest[:]...), uint32(index))
-			data, err := s.model.readBlock(index, buffer[len(header):])
+			if !s.takeBlock(index) {
+				continue
+			}
+			data, err := s.model.readBlock(index, buffer)
 			if err != nil {
 				return err
 			}
-			if err := s.writeFrame(buffer[:len(header)+len(data)]); err != nil {
+			var wireBytes int
+			encoded, wireBytes = s.buildFrame(encoded, index, data)
+			if err := s.writeFrame(encoded); err != nil {
 				return err
 			}
-			s.addProgress(int64(len(data)))
+			s.recordBlock(len(data), wireBytes)
 		}
 	}
 	return s.writeFrame(frame.Append(nil, frameEnd, nil))
+}
+
+// buildFrame overwrites buffer with a block's frame, which is plain unless coding shortens it.
+func (s blockSender) buildFrame(buffer []byte, index int, data []byte) (encoded []byte, dataSize int) {
+	digest, base := s.model.manifest.Digest(), controlapi.GetDigest(s.coding.base)
+	startFrame := func(frameType frame.Type) []byte {
+		return binary.BigEndian.AppendUint32(append(frame.AppendHeader(buffer[:0], frameType, blockHeaderSize+len(data)), digest[:]...), uint32(index))
+	}
+	if s.coding.encoder != nil {
+		encoded, err := s.coding.encoder.EncodeBlock(append(startFrame(frameCodedBlock), base[:]...), s.model.manifest.LocateBlock(index), data)
+		if dataSize = len(encoded) - frame.HeaderSize - codedHeaderSize; err == nil && dataSize < len(data) {
+			frame.SetLength(encoded)
+			return encoded, dataSize
+		}
+	}
+	return append(startFrame(frameBlock), data...), len(data)
 }
 
 func (s blockSender) writeFrame(encoded []byte) error {

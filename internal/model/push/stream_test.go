@@ -7,10 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
 	"github.com/gulmora/gulmora/internal/net/frame"
 )
@@ -18,22 +16,25 @@ import (
 func TestStreamReturnsRejectionToSender(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, synthetic.Generate(t.Context(), directory, synthetic.Options{Size: 100_000}))
-	model, err := hashModel(t.Context(), Request{Directory: directory})
+	model, err := hashModel(t.Context(), Request{Directory: directory, ReportProgress: func(Progress) {}})
 	require.NoError(t, err)
 	client, server := net.Pipe()
 	var received []int
 	served := make(chan error)
 	go func() {
-		served <- ServeStream(server, func(digest core.Digest, index int, data []byte) error {
-			if index == 4 || digest != model.manifest.Digest() || !model.manifest.MatchesBlock(index, data) {
+		served <- ServeStream(server, func(block Block) error {
+			if block.Index == 4 || block.Version != model.manifest.Digest() || !model.manifest.MatchesBlock(block.Index, block.Data) {
 				return errors.New("disk is full")
 			}
-			received = append(received, index)
+			received = append(received, block.Index)
 			return nil
 		})
 	}()
-	sender := blockSender{connection: client, model: model, addProgress: func(int64) {}}
-	require.EqualError(t, sender.sendBatches(t.Context(), groupBlocksByChunk(model.manifest, bitset.From([]uint64{0b1111010}))), "disk is full")
+	sender := blockSender{connection: client, model: model, takeBlock: func(index int) bool { return index != 2 }, recordBlock: func(_, _ int) {}}
+	batches := make(chan []int, 1)
+	batches <- []int{1, 2, 3, 4, 5, 6}
+	close(batches)
+	require.EqualError(t, sender.sendBatches(t.Context(), batches), "disk is full")
 	require.EqualError(t, <-served, "disk is full")
 	require.Equal(t, []int{1, 3}, received)
 }
@@ -51,11 +52,12 @@ func (c *bufferConnection) SetDeadline(time.Time) error     { return nil }
 func FuzzServeStream(f *testing.F) {
 	f.Add(frame.Append(frame.Append(nil, frameBlock, make([]byte, blockHeaderSize+3)), frameEnd, nil))
 	f.Add(frame.Append(nil, frameBlock, make([]byte, blockHeaderSize-1)))
+	f.Add(frame.Append(nil, frameCodedBlock, make([]byte, codedHeaderSize-1)))
 	f.Add(frame.AppendHeader(nil, frameBlock, 1<<30))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		connection := &bufferConnection{}
 		connection.input.Write(input)
-		err := ServeStream(connection, func(core.Digest, int, []byte) error { return nil })
+		err := ServeStream(connection, func(Block) error { return nil })
 		frameType, message, readErr := frame.NewReader(&connection.output, maxResultSize).Next()
 		require.NoError(t, readErr)
 		require.Equal(t, frameResult, frameType)

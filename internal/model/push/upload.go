@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,16 +26,29 @@ const (
 	maxStreamCount = 16
 	// minRehashRate, in bytes per second, scales the timeout of BeginPush.
 	minRehashRate = 20_000_000
+	// maxBatchBytes divides large chunks among the streams.
+	maxBatchBytes     = 16 << 20
+	statePollInterval = 100 * time.Millisecond
+	// exchangeWindow is the time over which the exchange between origins is measured.
+	exchangeWindow = 500 * time.Millisecond
 )
 
 // upload brings one origin to a complete, fsynced copy of a model.
+//
+// Its first pass sends only blocks that no other upload has taken, and the origins
+// exchange them. It sends the rest only if that exchange is slower than the first pass was.
 type upload struct {
-	dialer       *transport.Dialer
-	origin       core.Member
-	model        *model
-	logIndex     uint64
-	stallTimeout time.Duration
-	progress     *progressCounter
+	*transfer
+	dialer *transport.Dialer
+	origin core.Member
+
+	acceptsCoding bool
+	// rejectionCount selects the coding: a rejection may be caused by a wrong base.
+	rejectionCount int
+	coding         coding
+	wireBytes      atomic.Int64
+	// directRate is the raw bytes per second of the first pass, and 0 before its end.
+	directRate float64
 
 	hasBegun bool
 	// lastCopy is the origin's state at lastChange, when it last changed.
@@ -43,7 +57,7 @@ type upload struct {
 }
 
 // run retries until the copy is complete, an error is permanent, or the origin's
-// state has not changed for stallTimeout.
+// state has not changed for the stall timeout.
 func (u *upload) run(ctx context.Context) error {
 	u.lastChange = time.Now()
 	retry := backoff.Backoff{Min: 5 * time.Millisecond, Max: 250 * time.Millisecond}
@@ -52,8 +66,8 @@ func (u *upload) run(ctx context.Context) error {
 		switch {
 		case isComplete || isPermanent(err):
 			return removeErrorCode(err)
-		case time.Since(u.lastChange) > u.stallTimeout:
-			return fmt.Errorf("no progress for %s: %w", u.stallTimeout, u.explainStall(err))
+		case time.Since(u.lastChange) > u.request.StallTimeout:
+			return fmt.Errorf("no progress for %s: %w", u.request.StallTimeout, u.explainStall(err))
 		case err != nil:
 			u.hasBegun = false // The origin may have restarted with an empty disk.
 		}
@@ -91,7 +105,7 @@ func (u *upload) advanceCopy(ctx context.Context) (isComplete bool, err error) {
 		}
 		u.hasBegun = true
 	}
-	missing, err := u.fetchState(ctx)
+	missing, err := u.waitForExchange(ctx)
 	if err == nil && missing.Any() {
 		sendErr := u.sendBlocks(ctx, missing)
 		_, err = u.fetchState(ctx)
@@ -101,20 +115,21 @@ func (u *upload) advanceCopy(ctx context.Context) (isComplete bool, err error) {
 }
 
 func (u *upload) beginPush(ctx context.Context) error {
-	m := u.model.manifest
-	ctx, cancel := context.WithTimeout(ctx, u.stallTimeout+time.Duration(m.TotalBytes()/minRehashRate)*time.Second)
+	m := u.manifest
+	ctx, cancel := context.WithTimeout(ctx, u.request.StallTimeout+time.Duration(m.TotalBytes()/minRehashRate)*time.Second)
 	defer cancel()
 	digest := m.Digest()
-	request := &originv1.BeginPushRequest{Digest: digest[:], Manifest: m.Bytes(), LogIndex: u.logIndex}
-	_, err := newOriginClient(u.dialer, u.origin).BeginPush(ctx, connect.NewRequest(request))
+	request := &originv1.BeginPushRequest{Digest: digest[:], Manifest: m.Bytes(), LogIndex: u.state.GetLogIndex()}
+	response, err := newOriginClient(u.dialer, u.origin).BeginPush(ctx, connect.NewRequest(request))
+	u.acceptsCoding = err == nil && response.Msg.GetAcceptsCodedBlocks()
 	return err
 }
 
 // fetchState updates lastCopy and returns the blocks that the origin lacks.
 func (u *upload) fetchState(ctx context.Context) (missing *bitset.BitSet, err error) {
-	ctx, cancel := context.WithTimeout(ctx, u.stallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, u.request.StallTimeout)
 	defer cancel()
-	digest := u.model.manifest.Digest()
+	digest := u.manifest.Digest()
 	response, err := newOriginClient(u.dialer, u.origin).GetCopy(ctx, connect.NewRequest(&originv1.GetCopyRequest{Digest: digest[:]}))
 	if err != nil {
 		return nil, err
@@ -126,42 +141,112 @@ func (u *upload) fetchState(ctx context.Context) (missing *bitset.BitSet, err er
 		u.lastChange = time.Now()
 	}
 	u.lastCopy = state
-	u.progress.set(state.GetVerifiedBytes())
+	u.request.ReportProgress(Progress{
+		Step: string(u.origin.Name), DoneBytes: state.GetVerifiedBytes(), TotalBytes: u.manifest.TotalBytes(),
+		WireBytes: u.wireBytes.Load(), Base: core.VersionName(u.coding.base.GetName()),
+	})
 	return bitset.From(response.Msg.GetMissingBlocks()), nil
 }
 
-// sendBlocks spreads the missing blocks over parallel streams, a chunk at a time.
+// waitForExchange returns the blocks that the origin lacks, once sending them is
+// faster than waiting for the other origins.
+func (u *upload) waitForExchange(ctx context.Context) (missing *bitset.BitSet, err error) {
+	var windowEnd time.Time
+	requiredBytes, windowBytes := int64(0), int64(u.directRate*exchangeWindow.Seconds())
+	for {
+		missing, err = u.fetchState(ctx)
+		if err != nil || u.directRate == 0 || int64(missing.Count())*int64(u.manifest.BlockSize()) <= windowBytes/4 {
+			return missing, err
+		}
+		if time.Now().After(windowEnd) {
+			if u.lastCopy.GetVerifiedBytes() < requiredBytes {
+				return missing, nil
+			}
+			windowEnd, requiredBytes = time.Now().Add(exchangeWindow), u.lastCopy.GetVerifiedBytes()+windowBytes+1
+		}
+		if err := backoff.Sleep(ctx, statePollInterval/4); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// sendBlocks is one pass over the missing blocks. It skips those that arrive from
+// other origins meanwhile.
 func (u *upload) sendBlocks(ctx context.Context, missing *bitset.BitSet) error {
-	batches := groupBlocksByChunk(u.model.manifest, missing)
+	u.coding = coding{}
+	if u.acceptsCoding {
+		codings := u.listCodings(ctx, newOriginClient(u.dialer, u.origin), missing)
+		u.coding = codings[min(u.rejectionCount, len(codings)-1)]
+	}
+	var rawBytes atomic.Int64
+	var latestMissing atomic.Pointer[bitset.BitSet]
+	latestMissing.Store(missing)
+	isFirstPass, startTime := u.acceptsCoding && u.directRate == 0, time.Now()
+	sender := blockSender{
+		model: u.model, coding: u.coding,
+		takeBlock: func(index int) bool {
+			return latestMissing.Load().Test(uint(index)) && (!isFirstPass || u.claimBlock(index))
+		},
+		recordBlock: func(raw, wire int) {
+			rawBytes.Add(int64(raw))
+			u.wireBytes.Add(int64(wire))
+		},
+	}
+	batches := groupBlocks(u.manifest, missing)
+	if u.directRate > 0 {
+		slices.Reverse(batches) // Origins fetch in ascending order.
+	}
+	result := make(chan error, 1)
+	go func() { result <- u.runStreams(ctx, sender, batches) }()
+	for {
+		select {
+		case err := <-result:
+			if _, isRejection := errors.AsType[rejectionError](err); isRejection {
+				u.rejectionCount++
+			}
+			if isFirstPass {
+				u.directRate = float64(rawBytes.Load()+1) / time.Since(startTime).Seconds()
+			}
+			return err
+		case <-time.After(statePollInterval):
+			if missing, err := u.fetchState(ctx); err == nil {
+				latestMissing.Store(missing)
+			}
+		}
+	}
+}
+
+// runStreams spreads batches over parallel connections.
+func (u *upload) runStreams(ctx context.Context, template blockSender, batches [][]int) error {
+	queue := make(chan []int, len(batches))
+	for _, batch := range batches {
+		queue <- batch
+	}
+	close(queue)
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(maxStreamCount, len(batches)) {
-		group.Go(func() error {
-			connection, err := u.dialer.Dial(ctx, u.origin, Protocol)
-			if err != nil {
+		group.Go(func() (err error) {
+			sender := template
+			if sender.connection, err = u.dialer.Dial(ctx, u.origin, Protocol); err != nil {
 				return err
 			}
-			return blockSender{connection: connection, model: u.model, addProgress: u.progress.add}.sendBatches(ctx, batches)
+			return sender.sendBatches(ctx, queue)
 		})
 	}
 	return group.Wait()
 }
 
-// groupBlocksByChunk returns a closed channel with one batch for each chunk that
-// has any of blocks.
-func groupBlocksByChunk(m *manifest.Manifest, blocks *bitset.BitSet) <-chan []int {
-	batches := make(chan []int, m.ChunkCount())
-	defer close(batches)
+// groupBlocks divides blocks into batches that each lie in one chunk.
+func groupBlocks(m *manifest.Manifest, blocks *bitset.BitSet) (batches [][]int) {
 	for chunkIndex := range m.ChunkCount() {
-		var batch []int
+		var indexes []int
 		chunk := m.BlocksOfChunk(chunkIndex)
 		for index := chunk.Start; index < chunk.End; index++ {
 			if blocks.Test(uint(index)) {
-				batch = append(batch, index)
+				indexes = append(indexes, index)
 			}
 		}
-		if len(batch) > 0 {
-			batches <- batch
-		}
+		batches = slices.AppendSeq(batches, slices.Chunk(indexes, maxBatchBytes/m.BlockSize()))
 	}
 	return batches
 }

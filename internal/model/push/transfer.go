@@ -1,0 +1,69 @@
+package push
+
+import (
+	"context"
+	"sync"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
+	"github.com/gulmora/gulmora/internal/model/blockcoder"
+	"github.com/gulmora/gulmora/internal/model/codec"
+	"github.com/gulmora/gulmora/internal/model/manifest"
+)
+
+// coding is one way to send blocks. The zero value sends them plain.
+type coding struct {
+	encoder *codec.Encoder
+	// base is nil if the encoder has none.
+	base *controlv1.Version
+}
+
+// transfer is what the uploads of one model share.
+type transfer struct {
+	*model
+	request Request
+	state   *controlv1.DesiredState
+
+	chooseOnce sync.Once
+	codings    []coding
+
+	mutex sync.Mutex
+	// claimed has the blocks that some upload has taken.
+	claimed bitset.BitSet
+}
+
+// listCodings returns the best coding, and then those that depend on less.
+func (t *transfer) listCodings(ctx context.Context, origin originv1connect.OriginServiceClient, missing *bitset.BitSet) []coding {
+	t.chooseOnce.Do(func() {
+		plan := blockcoder.ChoosePlan(t.manifest, missing, t.source, nil)
+		t.codings = []coding{{encoder: plan.Encoder}, {}}
+		if !plan.HasTensors {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, t.request.StallTimeout/2)
+		defer cancel()
+		bases := findLocalBases(ctx, origin, t.request, t.state, t.manifest.Digest())
+		if len(bases) == 0 {
+			return
+		}
+		readers := make([]manifest.ModelReader, len(bases))
+		for index, base := range bases {
+			readers[index] = base.source
+		}
+		if plan = blockcoder.ChoosePlan(t.manifest, missing, t.source, readers); plan.BaseIndex >= 0 {
+			t.codings = append([]coding{{encoder: plan.Encoder, base: bases[plan.BaseIndex].version}}, t.codings...)
+		}
+	})
+	return t.codings
+}
+
+// claimBlock reports whether the caller is the first to take a block.
+func (t *transfer) claimBlock(index int) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isFirst := !t.claimed.Test(uint(index))
+	t.claimed.Set(uint(index))
+	return isFirst
+}
