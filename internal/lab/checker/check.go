@@ -43,8 +43,8 @@ type Commit struct {
 	// Earliest and Latest bound the commit on the observer's clock.
 	Earliest time.Time `yaml:"earliest"`
 	Latest   time.Time `yaml:"latest"`
-	// LiveSites is the control group's claim. The checker adds each site that
-	// clients saw serving throughout the commit.
+	// LiveSites is the control group's claim, which it records for the first wave. The
+	// checker adds each site that clients saw serving throughout the commit.
 	LiveSites []core.SiteName `yaml:"live_sites"`
 }
 

@@ -127,6 +127,10 @@ var violationCases = []struct {
 		r.facts.ClockUncertainty = 50 * time.Millisecond
 	}},
 	{"site without a verified worker serves", UnverifiedServing, func(r *testRun) { r.last.ServingSite = "north" }},
+	{"later wave after a worker of a serving site was lost", GateNotMet, func(r *testRun) {
+		r.addWorkerRecord("east-0", WorkerStopped, 21)
+		r.facts.Commits = append(r.facts.Commits, Commit{Epoch: 2, WaveIndex: 1, Version: "v2", Digest: manifestDigest, Earliest: toWallTime(30), Latest: toWallTime(31)})
+	}},
 	{"commit is missing at the end", LostEpoch, func(r *testRun) { delete(r.facts.FinalEpochs, 2) }},
 	{"69 percent ready", GateNotMet, func(r *testRun) { r.facts.WorkerRecords[readyRecordIndex].Time = toWallTime(19.5) }},
 	{"ready without verifying", GateNotMet, func(r *testRun) { r.facts.WorkerRecords[verifiedRecordIndex].Digest = core.Digest{9} }},

@@ -30,7 +30,7 @@ func (c checkRun) checkCommit(commit Commit, workers []workerTimeline) {
 	latest = latest.Add(c.facts.ClockUncertainty)
 
 	liveSites := c.listLiveSites(commit, earliest, latest)
-	if len(liveSites) == 0 {
+	if len(liveSites) == 0 && commit.WaveIndex == 0 {
 		c.violations.add(GateNotMet, "epoch %d was committed with no live site", commit.Epoch)
 	}
 	for _, site := range liveSites {

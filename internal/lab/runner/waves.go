@@ -37,8 +37,10 @@ func (t *rolloutTracker) observeCommit(rollout *controlv1.Rollout, waveCount int
 	if proposedAt := t.proposedAt.Swap(nil); proposedAt != nil && proposedAt.Before(commit.Earliest) {
 		commit.Earliest = *proposedAt
 	}
-	for _, share := range rollout.GetShares() {
-		commit.LiveSites = append(commit.LiveSites, core.SiteName(share.GetSite()))
+	if commit.WaveIndex == 0 {
+		for _, share := range rollout.GetShares() {
+			commit.LiveSites = append(commit.LiveSites, core.SiteName(share.GetSite()))
+		}
 	}
 	t.commits = append(t.commits, commit)
 	t.result.Epoch, t.result.CommittedAt, t.result.WaveCount = commit.Epoch, t.commits[0].Earliest, waveCount
