@@ -45,10 +45,8 @@ type leader struct {
 	// bakeReview is nil unless a rollout is baking.
 	bakeReview *bakeReview
 
-	// reportCount increases whenever a view in routers changes.
-	reportCount uint64
-	demand      fleetDemand
-	plan        *capacityPlan
+	demand fleetDemand
+	plan   *capacityPlan
 	// assignedAt has, by worker name, when this leader last changed its version.
 	assignedAt                               map[string]clock.Instant
 	reviewedAt, lastAssignmentAt, lastJoinAt clock.Instant

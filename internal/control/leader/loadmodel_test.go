@@ -262,7 +262,7 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 		if worker.siteIndex != siteIndex {
 			continue
 		}
-		reported := &controlv1.WorkerReport{Name: worker.name, SingleResident: !f.holdsTwoVersions}
+		reported := &controlv1.WorkerReport{Name: worker.name, SingleResident: !f.holdsTwoVersions, Binary: &controlv1.Binary{ClusterVersion: core.LatestClusterVersion}}
 		reported.RetainsPrevious = f.holdsTwoVersions && controlapi.FindAssignment(desired, worker.name) != nil
 		for _, version := range []*controlv1.Version{desired.GetCurrent(), desired.GetPrevious(), desired.GetTarget()} {
 			if version != nil {

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// planLifetime makes the cost of planning independent of the rate of reports.
+	planLifetime = 50 * time.Millisecond
 	// minWaveInterval lets workers that become ready at about the same time share a wave.
 	minWaveInterval = 2 * time.Second
 	// minAssignmentInterval bounds the renewals that new assignments cause.
@@ -25,20 +27,16 @@ const (
 type capacityPlan struct {
 	planner.Plan
 	fleet      *measuredFleet
-	key        planKey
+	stateIndex uint64
+	policy     planner.Policy
 	computedAt clock.Instant
 }
 
-type planKey struct {
-	stateIndex, reportCount uint64
-	policy                  planner.Policy
-}
-
 func (a assessment) getPlan() *capacityPlan {
-	key := planKey{a.state.GetDesiredState().GetLogIndex(), a.reportCount, a.newPolicy()}
-	if a.plan == nil || a.plan.key != key || a.now.Sub(a.plan.computedAt) >= reviewInterval {
+	stateIndex, policy := a.state.GetDesiredState().GetLogIndex(), a.newPolicy()
+	if a.plan == nil || a.plan.stateIndex != stateIndex || a.plan.policy != policy || a.now.Sub(a.plan.computedAt) >= planLifetime {
 		fleet := a.measureFleet()
-		a.plan = &capacityPlan{Plan: planner.ComputePlan(&fleet.Fleet, key.policy), fleet: fleet, key: key, computedAt: a.now}
+		a.plan = &capacityPlan{Plan: planner.ComputePlan(&fleet.Fleet, policy), fleet: fleet, stateIndex: stateIndex, policy: policy, computedAt: a.now}
 	}
 	return a.plan
 }

@@ -42,7 +42,9 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 	if renewal.GetIncarnation() == view.renewal.GetIncarnation() && renewal.GetSequence() <= view.renewal.GetSequence() {
 		return
 	}
-	l.reportCount++
+	if l.findRunningView(renewal.GetRouter(), queued.receivedAt.Boot) == nil {
+		l.plan = nil // It lacks this router's load.
+	}
 	view.renewal, view.receivedAt, view.report = renewal, queued.receivedAt.Boot, queued.request.GetReport()
 	view.roundTrip = queued.request.GetRoundTrip().AsDuration()
 	if hash := queued.request.GetWorkersHash(); hash != 0 {

@@ -7,22 +7,7 @@ import (
 )
 
 // allocator changes the assignments of a planner's workers.
-type allocator struct {
-	*planner
-	// isFrozen marks the workers whose reports were stale before this plan.
-	isFrozen  map[*Worker]bool
-	siteSlots []float64
-}
-
-func newAllocator(p *planner) allocator {
-	a := allocator{planner: p, isFrozen: map[*Worker]bool{}, siteSlots: p.sumSlotsBySite(matchAll)}
-	for index := range p.Workers {
-		if worker := &p.Workers[index]; worker.hasStaleReport() {
-			a.isFrozen[worker] = true
-		}
-	}
-	return a
-}
+type allocator struct{ *planner }
 
 // packRetiredVersion keeps Retired on the fewest workers that hold its streams.
 // Routers move the streams there from the workers that drain.
@@ -81,7 +66,7 @@ func (a allocator) assignTrialWorker() {
 	if assignedCount == 0 {
 		a.growIncoming(math.SmallestNonzeroFloat64, false)
 	}
-	if !a.ShouldWithdraw || !a.isFirstWave() {
+	if !a.ShouldWithdraw {
 		return
 	}
 	for worker := range a.newPool(Incoming, a.getNeededSlots(Incoming), matchSingleResident).releaseWorkers {

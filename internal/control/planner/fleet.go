@@ -66,6 +66,9 @@ type Worker struct {
 	// also holds Outgoing, and is assigned Incoming or Retired.
 	Assignment Role
 	States     [RoleCount]VersionState
+	// HasStaleReport means that States predates the assignment. The worker keeps that assignment,
+	// because after a change back, the report would show a version that may have been unloaded.
+	HasStaleReport bool
 	// TimeUntilReady is the rest of Fleet.ReloadDuration since the assignment, or 0 if its time is unknown.
 	TimeUntilReady time.Duration
 }
@@ -85,17 +88,6 @@ func (w *Worker) isPlanned(role Role) bool {
 
 // IsLoading reports whether the worker is expected to become ready for Incoming.
 func (w *Worker) IsLoading() bool { return w.isPlanned(Incoming) && !w.isReady(Incoming) }
-
-// hasStaleReport is true while a single-resident worker's report predates its assignment.
-// If the worker were assigned back, that report would show a version that may be unloaded.
-func (w *Worker) hasStaleReport() bool {
-	for role, state := range w.States {
-		if w.IsSingleResident && state == StateReady && Role(role) != w.Assignment {
-			return true
-		}
-	}
-	return false
-}
 
 func (f *Fleet) sumSlots(matches func(*Worker) bool) float64 {
 	var slots float64

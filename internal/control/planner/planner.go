@@ -92,7 +92,7 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	if isShedding {
 		forecast.roundCount, obstacle = 1, ObstacleNone
 	}
-	allocator := newAllocator(p)
+	allocator := allocator{p}
 	allocator.packRetiredVersion()
 	plan := Plan{Workers: p.Workers, Obstacle: obstacle, RoundCount: forecast.roundCount}
 	switch {
@@ -102,7 +102,10 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	case p.remaining.IsEmpty():
 		allocator.growIncoming(math.Inf(1), false)
 	case p.IsBlocked || obstacle != ObstacleNone:
-		if p.ShouldWithdraw || !p.IsBlocked {
+		if !p.isFirstWave() {
+			p.margin = newRequiredMargin(p.SlackShare)
+			allocator.growIncoming(p.getNeededSlots(Incoming), false)
+		} else if p.ShouldWithdraw || !p.IsBlocked {
 			allocator.assignTrialWorker()
 		}
 		allocator.restoreOutgoing(matchSingleResident)

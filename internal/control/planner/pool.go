@@ -11,7 +11,7 @@ type pool struct {
 	role Role
 	// The slots above the version's need.
 	spareReadySlots, sparePlannedSlots float64
-	sitePlannedSlots                   []float64
+	siteSlots, sitePlannedSlots        []float64
 	// siteCandidates has the workers that each site can give up, in order of preference.
 	siteCandidates [][]*Worker
 }
@@ -22,11 +22,12 @@ func (a allocator) newPool(role Role, neededSlots float64, isEligible func(*Work
 		role:              role,
 		spareReadySlots:   a.sumSlots(matchReady(role)) - neededSlots,
 		sparePlannedSlots: a.sumSlots(matchPlanned(role)) - neededSlots,
+		siteSlots:         a.sumSlotsBySite(matchAll),
 		sitePlannedSlots:  a.sumSlotsBySite(matchPlanned(role)),
 		siteCandidates:    make([][]*Worker, len(a.Sites)),
 	}
 	candidates := a.listWorkers(func(worker *Worker) bool {
-		return worker.Assignment == role && !a.isFrozen[worker] && isEligible(worker)
+		return worker.Assignment == role && !worker.HasStaleReport && isEligible(worker)
 	})
 	slices.SortStableFunc(candidates, func(first, second *Worker) int { return cmp.Compare(p.getReleaseCost(first), p.getReleaseCost(second)) })
 	for _, worker := range candidates {

@@ -138,5 +138,8 @@ func (w *worker) getVersionState(version *controlv1.Version) controlv1.VersionSt
 }
 
 func (w *worker) setVersions(versions []*controlv1.WorkerVersion) {
-	w.report = &controlv1.WorkerReport{Name: w.report.GetName(), SingleResident: w.report.GetSingleResident(), Versions: versions, EpochRecord: w.record}
+	w.report = &controlv1.WorkerReport{
+		Name: w.report.GetName(), SingleResident: w.report.GetSingleResident(), Versions: versions, EpochRecord: w.record,
+		Binary: &controlv1.Binary{ClusterVersion: core.LatestClusterVersion},
+	}
 }
