@@ -57,7 +57,7 @@ remaining node Z are a majority, but Z cannot know whether X and the dead node Y
 | An automatic override | It loses confirmed changes silently, drops every lease, and takes more than one TTL. |
 | Count a poll that every peer answers, without the 1.7 s delay | It covers only a death that follows the restart by more than two handshakes. |
 | Inode and change time of `raft.db` | A volume rollback restores them too. |
-| A marker of the last write, in shared memory | Chosen. With default timers a majority has a leader again in under 6 s of virtual time, for every choice of the two nodes. It costs two 16-byte writes to a tmpfs for each Raft write. |
+| A marker of the last write, in shared memory | Chosen. In 3,000 simulated runs at 80-250 ms, the group has a leader a median of 3.6 s after the start, and at most 6.3 s. It costs two 16-byte writes to a tmpfs for each Raft write. |
 
 **The counterexample for witnesses** (`BROKEN_ROUTERS_AS_WITNESSES` in `spec/member_recovery.pml`). Leader Y commits an
 entry with X, and confirms it to the operator. Before any router or Z receives it, Y dies and X is restored to a copy from
@@ -74,6 +74,12 @@ Each write stores a random ID. The marker holds the old and the new ID during th
 matches. A counter would not do: a copy from an abandoned history can have a higher one. The model rejects two
 simpler rules: a marker that is written during the poll, and one that is written before the log reaches the vote floor.
 Either lets a second restart verify a restored disk.
+
+The first version passed its unit tests, and then had no leader for 30 s in one of eight runs on real processes. A restarted
+voter knows no last leader, so it computed the same campaign slot as its peer. The two split the vote, reset their timers
+together and did so again, with no third voter to break the tie. The simulation then showed it in 12 of 400 runs; its
+liveness check had not, because every node runs again by then. Retries now use the plain name order, and of two pre-vote
+requests that cross, only one is granted.
 
 ## Detecting lost entries
 

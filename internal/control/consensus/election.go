@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -64,7 +66,8 @@ func (r *Replica) tickElection() error {
 		overdueTickCount < campaignMarginTickCount+r.getCampaignSlot()*timeoutTickCount/campaignSlotsPerTimeout {
 		return nil
 	}
-	r.election.silentTickCount = 0
+	// A restarted voter knows no last leader, so two voters can share a slot. Retries use the plain name order.
+	r.election.silentTickCount, r.election.lastLeaderID = 0, 0
 	return r.raft.Campaign()
 }
 
@@ -94,7 +97,7 @@ func (r *Replica) isElectionMessageAllowed(message *raftpb.Message) bool {
 	case raftpb.MsgVote:
 		return message.GetTerm() > r.floor.term && r.isCandidateAboveFloor(message)
 	case raftpb.MsgPreVote:
-		return r.isCandidateAboveFloor(message)
+		return r.isCandidateAboveFloor(message) && !r.hasCampaignPriority(message)
 	case raftpb.MsgTimeoutNow:
 		return r.hasReachedFloor()
 	case raftpb.MsgVoteResp:
@@ -105,7 +108,22 @@ func (r *Replica) isElectionMessageAllowed(message *raftpb.Message) bool {
 }
 
 func (r *Replica) isCandidateAboveFloor(request *raftpb.Message) bool {
-	return Position{Term: request.GetLogTerm(), Index: request.GetIndex()}.Compare(r.floor.position) >= 0
+	return getCandidatePosition(request).Compare(r.floor.position) >= 0
+}
+
+// hasCampaignPriority reports whether request crossed this member's own pre-vote
+// request, and comes from a voter with an older log, or an equal log and a higher
+// Raft ID. If both granted the other's request, they would split the vote.
+func (r *Replica) hasCampaignPriority(request *raftpb.Message) bool {
+	slotTickCount := countTicks(r.options.Config.ElectionTimeout) / campaignSlotsPerTimeout
+	if r.raft.BasicStatus().RaftState != raft.StatePreCandidate || r.election.silentTickCount >= slotTickCount {
+		return false
+	}
+	return cmp.Or(r.lastPosition.Position.Compare(getCandidatePosition(request)), cmp.Compare(request.GetFrom(), r.raftID)) > 0
+}
+
+func getCandidatePosition(request *raftpb.Message) Position {
+	return Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
 }
 
 // startVoteLifetime must run before the first vote request of a term is sent.

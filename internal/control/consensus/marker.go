@@ -58,10 +58,10 @@ func (r *Replica) saveMarker(marker Marker) error {
 
 // canRelyOnMarker reports whether the start-up poll may end without its usual
 // proof, because this member has forgotten nothing and completes a majority. The
-// poll gets one election timeout first: it also detects a disk that was used on
+// poll gets half an election timeout first: it also detects a disk that was used on
 // another machine, which the marker cannot.
 func (r *Replica) canRelyOnMarker() bool {
-	if config := r.options.Config; !r.isDiskVerified || r.readClock().Sub(r.startedAt) < config.getPollDelay()+config.ElectionTimeout {
+	if config := r.options.Config; !r.isDiskVerified || r.readClock().Sub(r.startedAt) < config.getPollDelay()+config.ElectionTimeout/2 {
 		return false
 	}
 	voterCount, runningCount := 0, 0

@@ -15,8 +15,6 @@ const (
 	batchRate = 0.1
 	// watchRate is the probability that a router watches a given control node at a change.
 	watchRate = 0.4
-	// rebootRate is the probability that a machine restarts with its process.
-	rebootRate = 0.3
 )
 
 // controlNode stands in for package control and consensus.Group.
@@ -46,7 +44,7 @@ func (c *controlNode) start() {
 	c.application = &checkedApplication{node: c, Coordinator: leader.New(leader.Options{
 		Name: c.Name, Config: w.parameters.coordinator, Clock: c, Logger: logger, OnChange: func() { c.isChanged = true },
 	})}
-	if w.drawBoolean(rebootRate) {
+	if w.drawBoolean(w.parameters.rebootRate) {
 		c.markers = consensus.MemoryMarkerStore{}
 	}
 	var err error

@@ -33,6 +33,8 @@ type parameters struct {
 	meanFaultInterval time.Duration
 	// triggerRate is the probability that a protocol step triggers a fault.
 	triggerRate float64
+	// rebootRate is the probability that a control node's machine restarts with its process.
+	rebootRate float64
 }
 
 func drawParameters(random *rand.Rand) parameters {
@@ -44,6 +46,7 @@ func drawParameters(random *rand.Rand) parameters {
 		maxRoundTrip:      chooseOne(random, time.Millisecond, 30*time.Millisecond, 250*time.Millisecond, 250*time.Millisecond),
 		messageFaultRate:  chooseOne(random, 0, 0.005, 0.05),
 		meanFaultInterval: chooseOne(random, time.Second, 3*time.Second, 8*time.Second),
+		rebootRate:        0.3,
 		triggerRate:       chooseOne(random, 0, 0.2, 0.6),
 	}
 	drawn.siteStreamCount, drawn.singleResidentRate = chooseOne(random, 0, 20, 40, 50), chooseOne(random, 0, 0.1, 1, 1)

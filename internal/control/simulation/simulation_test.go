@@ -18,6 +18,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/lease"
 )
 
 const defaultSeedCount = 400
@@ -118,17 +119,47 @@ func TestFailoverTime(t *testing.T) {
 	}
 }
 
-func measureFailover(t *testing.T, seed uint64, minRoundTrip time.Duration) time.Duration {
+func (w *world) hasLeader() bool { return w.findLeader() != nil }
+
+// startStableFleet returns a fleet with the default configuration, a leader and no faults.
+func startStableFleet(t *testing.T, seed uint64, controlCount int, minRoundTrip time.Duration) *world {
 	w := newWorld(rand.New(rand.NewPCG(seed, 0)), parameters{
-		controlCount: 5, siteCount: 5, coordinator: leader.DefaultConfig(), raft: consensus.DefaultConfig(),
+		controlCount: controlCount, siteCount: controlCount, coordinator: leader.DefaultConfig(), raft: consensus.DefaultConfig(),
 		minRoundTrip: minRoundTrip, maxRoundTrip: 250 * time.Millisecond,
 	}, nil)
 	w.startFleet()
-	hasLeader := func() bool { return w.findLeader() != nil }
-	require.True(t, w.runUntil(time.Minute, hasLeader))
+	require.True(t, w.runUntil(time.Minute, w.hasLeader))
 	w.runFor(w.drawUniform(4*time.Second, 5*time.Second))
+	return w
+}
+
+// TestRestartWhileAnotherNodeIsDown measures virtual time from the start of a
+// process, one of the two that run in a group of three, until the group has a leader.
+func TestRestartWhileAnotherNodeIsDown(t *testing.T) {
+	var durations []time.Duration
+	for seed := range *seedCount {
+		w := startStableFleet(t, seed, 3, 80*time.Millisecond)
+		order := w.random.Perm(3)
+		dead, restarted := w.controls[order[0]], w.controls[order[1]]
+		w.runAfter(w.drawUniform(0, 6*time.Second), dead.crashProcess)
+		w.runFor(5 * time.Second)
+		restarted.crashProcess()
+		leaseExpiry := w.now + leader.DefaultConfig().LeaseTTL - lease.RenewalInterval
+		w.runFor(w.drawUniform(0, 2*time.Second))
+		restarted.endCrash()
+		startedAt := w.now
+		isRecovered := func() bool { return restarted.isReady() && w.hasLeader() }
+		require.True(t, w.runUntil(leaseExpiry, isRecovered), "seed %d", seed)
+		durations = append(durations, w.now-startedAt)
+	}
+	slices.Sort(durations)
+	t.Logf("median %v, p99 %v, maximum %v", durations[len(durations)/2], durations[len(durations)*99/100], slices.Max(durations))
+}
+
+func measureFailover(t *testing.T, seed uint64, minRoundTrip time.Duration) time.Duration {
+	w := startStableFleet(t, seed, 5, minRoundTrip)
 	crashedAt := w.now
 	w.findLeader().crashProcess()
-	require.True(t, w.runUntil(time.Minute, hasLeader))
+	require.True(t, w.runUntil(time.Minute, w.hasLeader))
 	return w.now - crashedAt
 }
