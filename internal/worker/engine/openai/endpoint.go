@@ -4,10 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
 	"net"
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/node/subprocess"
+)
+
+const (
+	// firstPort is above Linux's ephemeral range, so that no other socket takes the
+	// port while the server starts.
+	firstPort        = 61000
+	portAttemptCount = 100
 )
 
 // errListenerQuery is a fault of the worker, such as a lack of descriptors, not of the server.
@@ -21,12 +31,24 @@ type endpoint struct {
 	listeners []subprocess.SocketID
 }
 
-func findFreePort() (int, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return 0, fmt.Errorf("find a free port: %w", err)
+// reservePort returns a free TCP port, which no other worker of this machine chooses
+// until reservation is closed. The reservation is the UDP port of the same number,
+// because the server could not bind a TCP port that the worker holds.
+func reservePort() (port int, reservation io.Closer, err error) {
+	for range portAttemptCount {
+		port = firstPort + rand.IntN(math.MaxUint16+1-firstPort)
+		address := endpoint{port: port}.getAddress()
+		if reservation, err = net.ListenPacket("udp", address); err != nil {
+			continue
+		}
+		var listener net.Listener
+		if listener, err = net.Listen("tcp", address); err == nil {
+			_ = listener.Close()
+			return port, reservation, nil
+		}
+		_ = reservation.Close()
 	}
-	return listener.Addr().(*net.TCPAddr).Port, listener.Close()
+	return 0, nil, fmt.Errorf("find a free port from %d: %w", firstPort, err)
 }
 
 // findEndpoint returns the present listeners of port.

@@ -94,7 +94,7 @@ func (e *Engine) startServer(weights *store.Version, files *store.Snapshot) (*in
 	if err != nil {
 		return nil, err
 	}
-	port, err := findFreePort()
+	port, reservation, err := reservePort()
 	if err != nil {
 		return nil, err
 	}
@@ -104,8 +104,12 @@ func (e *Engine) startServer(weights *store.Version, files *store.Snapshot) (*in
 	child, err := startProcess(e.gate, expandTemplates(config.Command, replacer), expandTemplates(config.Environment, replacer),
 		e.logger.With("digest", weights.Manifest().Digest(), "port", port, "model", modelName))
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, reservation.Close())
 	}
+	go func() {
+		<-child.Exited()
+		_ = reservation.Close()
+	}()
 	server := &instance{config: config, process: child, files: files, endpoint: endpoint{port: port}, failed: make(chan error, 1)}
 	server.client = client{baseURL: "http://" + server.endpoint.getAddress(), model: modelEntry{Name: modelName}, healthPath: config.HealthPath, idleTimeout: config.IdleTimeout}
 	server.transport = &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: idleConnectionLimit, IdleConnTimeout: idleConnectionTimeout}
