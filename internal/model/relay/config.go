@@ -18,9 +18,9 @@ type Config struct {
 	// link with a deep FIFO buffer, but left a shaped link 25% idle. Lower
 	// it if transfers delay other traffic. See journal/relay-distribution.md.
 	PipelineDuration time.Duration `yaml:"pipeline_duration"`
-	// MaxConnectionCount is the number of outgoing connections above which no
-	// peer gets a second one. One connection carries about 9 MB/s over a 250 ms
-	// round trip at default kernel settings.
+	// MaxConnectionCount limits the connections that download at once, although each
+	// peer gets at least one. Over a 250 ms round trip, one carries about 9 MB/s at
+	// default kernel settings, and 0.4 MB/s at 0.1% packet loss without BBR.
 	MaxConnectionCount int `yaml:"max_connections"`
 	// MaxBufferBytes lowers that number for large blocks: each connection
 	// buffers the block that it is receiving.
@@ -35,7 +35,7 @@ type Config struct {
 // DefaultConfig returns the default configuration.
 func DefaultConfig() Config {
 	return Config{
-		PipelineDuration: scheduler.DefaultPipelineDuration, MaxConnectionCount: 96, MaxBufferBytes: 96 * units.MiB,
+		PipelineDuration: scheduler.DefaultPipelineDuration, MaxConnectionCount: 256, MaxBufferBytes: 96 * units.MiB,
 		Coding: CodingEverywhere, CodedCacheBytes: 8 * units.GiB, CodedCacheTimeout: time.Minute,
 	}
 }

@@ -7,12 +7,13 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
+	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 const (
 	// maxQueuedPayloadCount and maxQueuedMessageBytes bound the memory that a peer
 	// which does not read can occupy. A correct peer stays far below both.
-	maxQueuedPayloadCount = 8 * scheduler.MaxWindowSize
+	maxQueuedPayloadCount = 2 * scheduler.MaxBatchSize * scheduler.MaxWindowSize
 	maxQueuedMessageBytes = 16 << 20
 )
 
@@ -20,6 +21,9 @@ const (
 // messages overtake queued payloads.
 type outbox struct {
 	ready wakeup.Signal
+	// isLegacy is true if the peer speaks only legacyProtocolName.
+	isLegacy       bool
+	isLossTolerant bool
 
 	mutex   sync.Mutex
 	encoded []byte
@@ -28,7 +32,9 @@ type outbox struct {
 	hasOverflowed bool
 }
 
-func newOutbox() *outbox { return &outbox{ready: wakeup.NewSignal()} }
+func newOutbox(conn *transport.Conn) *outbox {
+	return &outbox{ready: wakeup.NewSignal(), isLegacy: conn.Protocol == legacyProtocolName, isLossTolerant: conn.IsLossTolerant()}
+}
 
 func (o *outbox) enqueueMessage(message scheduler.Message) {
 	o.mutex.Lock()
@@ -37,6 +43,12 @@ func (o *outbox) enqueueMessage(message scheduler.Message) {
 	if len(o.payloads) >= maxQueuedPayloadCount || len(o.encoded) >= maxQueuedMessageBytes {
 		o.hasOverflowed = true
 		return
+	}
+	if _, isPong := message.(scheduler.Pong); isPong {
+		message = scheduler.Pong{IsLossTolerant: o.isLossTolerant}
+	}
+	if o.isLegacy {
+		message = downgradeMessage(message)
 	}
 	switch message.(type) {
 	case scheduler.BlockData, scheduler.ManifestData:

@@ -59,8 +59,11 @@ func (r *receiver) receiveMessages() error {
 
 func (r *receiver) reportMessage(message scheduler.Message) {
 	r.source.updateIfOpen(r.connection, func(now time.Duration) {
-		if _, isResponse := message.(scheduler.Unavailable); isResponse {
-			r.connection.requestCount--
+		switch message := message.(type) {
+		case scheduler.Unavailable:
+			r.source.completeRequest(now, r.connection, message.ID)
+		case scheduler.Pong:
+			r.source.isLossTolerant = message.IsLossTolerant
 		}
 		r.source.service.scheduler.HandleSourceMessage(now, r.source.member.Name, message)
 	})
@@ -178,7 +181,7 @@ func (r *receiver) storeBlock(target *store.Version, message scheduler.BlockData
 		if receipt.Outcome != scheduler.BlockStored {
 			s.refreshBases()
 		}
-		r.connection.requestCount--
+		r.source.completeRequest(now, r.connection, message.ID)
 		s.scheduler.HandleBlock(now, sender.Name, receipt)
 	})
 }

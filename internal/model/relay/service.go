@@ -61,6 +61,7 @@ type Service struct {
 	// mutex guards the fields below. It is never held during I/O.
 	mutex     sync.Mutex
 	scheduler *scheduler.Scheduler
+	budget    connectionBudget
 	// nextState is the desired state that Run has not applied yet, or nil.
 	nextState        *DesiredState
 	digests          []core.Digest
@@ -78,6 +79,7 @@ func NewService(n *node.Node, versionStore *store.Store, config Config) *Service
 	self := core.Member{Name: n.Identity.Name, Role: n.Identity.Role, Site: n.Identity.Site}
 	s := &Service{
 		config:        config,
+		budget:        connectionBudget{config: config},
 		site:          self.Site,
 		role:          self.Role,
 		store:         versionStore,
@@ -153,7 +155,7 @@ func (s *Service) tick(now time.Duration) time.Duration {
 	s.refreshBases()
 	s.scheduler.Tick(now)
 	for _, src := range s.sources {
-		src.closeIdleConnections(now)
+		src.tick(now)
 	}
 	if s.scheduler.IsActive() {
 		return scheduler.TickInterval
@@ -170,12 +172,12 @@ func (s *Service) update(change func(now time.Duration)) {
 	for _, effect := range s.scheduler.TakeEffects() {
 		switch effect.Kind {
 		case scheduler.EffectConnect:
-			s.sources[effect.Source.Name] = s.startSource(*effect.Source)
+			s.sources[effect.Source.Name] = s.startSource(*effect.Source, effect.Path)
 		case scheduler.EffectDisconnect:
 			s.sources[effect.Source.Name].stop()
 			delete(s.sources, effect.Source.Name)
 		case scheduler.EffectSendToSource:
-			s.sources[effect.Source.Name].sendMessage(now, effect.Message)
+			s.sources[effect.Source.Name].sendMessage(now, effect)
 		case scheduler.EffectSendToSubscriber:
 			s.subscribers[effect.Subscriber].enqueueMessage(effect.Message)
 		}

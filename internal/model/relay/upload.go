@@ -22,7 +22,7 @@ const (
 
 // serveSubscriber answers the requests on an accepted connection.
 func (s *Service) serveSubscriber(ctx context.Context, conn *transport.Conn) {
-	queue := newOutbox()
+	queue := newOutbox(conn)
 	subscriber := scheduler.Subscriber{Name: conn.Peer.Name, IsRemote: conn.Peer.Site != s.site}
 	s.update(func(time.Duration) {
 		s.lastSubscriberID++

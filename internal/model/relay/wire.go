@@ -30,6 +30,11 @@ const (
 	typeUnavailable
 	typeBlockData
 	typeManifestData
+	// The legacy protocol lacks these variants of Pong, UnsentRequest and Announcement.
+	typeLossTolerantPong
+	typeBatchRequest
+	// typeSizedAnnouncement begins with IsAwaitingOrigin, the number of sizes, and the complement of each.
+	typeSizedAnnouncement
 )
 
 // These frames exist only in protocolName, and the scheduler never sees them.
@@ -43,7 +48,7 @@ const (
 	blockDataFieldBytes  = versionKeyBytes + 4 + 4
 	codedBlockFieldBytes = blockDataFieldBytes + versionKeyBytes
 	// maxFieldBytes limits a message without a payload. The longest is an Announcement.
-	maxFieldBytes = versionKeyBytes + (5+scheduler.MaxListedBlockCount)*binary.MaxVarintLen32
+	maxFieldBytes = versionKeyBytes + (7+scheduler.MaxListedBlockCount)*binary.MaxVarintLen32
 )
 
 // appendMessage appends the frame of message, without the payloadSize bytes that
@@ -53,6 +58,9 @@ func appendMessage(buffer []byte, message scheduler.Message, payloadSize int) []
 	case scheduler.Ping:
 		return frame.AppendHeader(buffer, typePing, 0)
 	case scheduler.Pong:
+		if m.IsLossTolerant {
+			return frame.AppendHeader(buffer, typeLossTolerantPong, 0)
+		}
 		return frame.AppendHeader(buffer, typePong, 0)
 	case scheduler.Subscribe:
 		return appendFields(buffer, typeSubscribe, m.Version, nil, uint32(m.Stripes))
@@ -61,6 +69,9 @@ func appendMessage(buffer []byte, message scheduler.Message, payloadSize int) []
 	case scheduler.BlockRequest:
 		return appendFields(buffer, typeBlockRequest, m.Version, nil, uint32(m.ID), uint32(m.Block))
 	case scheduler.UnsentRequest:
+		if m.AcceptsBatch {
+			return appendFields(buffer, typeBatchRequest, m.Version, nil, uint32(m.ID), uint32(m.Stripes))
+		}
 		return appendFields(buffer, typeUnsentRequest, m.Version, nil, uint32(m.ID), uint32(m.Stripes))
 	case scheduler.Holdings:
 		return appendFields(buffer, typeHoldings, m.Version, m.Blocks)
@@ -69,9 +80,7 @@ func appendMessage(buffer []byte, message scheduler.Message, payloadSize int) []
 	case scheduler.Reject:
 		return appendFields(buffer, typeReject, m.Version, nil, uint32(m.Block))
 	case scheduler.Announcement:
-		return appendFields(buffer, typeAnnouncement, m.Version, m.Blocks,
-			uint32(m.Status.Health), encodeBool(m.Status.HasManifest), encodeBool(m.Status.HasYielded),
-			uint32(m.Status.UnsentStripes), m.HeldCount)
+		return appendAnnouncement(buffer, m)
 	case scheduler.Unavailable:
 		return appendFields(buffer, typeUnavailable, m.Version, nil, uint32(m.ID))
 	case scheduler.BlockData:
@@ -90,6 +99,35 @@ func appendMessage(buffer []byte, message scheduler.Message, payloadSize int) []
 func appendBlockFields(buffer []byte, message scheduler.BlockData) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(message.Version))
 	return binary.BigEndian.AppendUint64(buffer, uint64(message.ID)<<32|uint64(message.Block))
+}
+
+func appendAnnouncement(buffer []byte, m scheduler.Announcement) []byte {
+	frameType, fields := typeAnnouncement, make([]uint32, 0, 7+len(m.Sizes))
+	if m.Sizes != nil || m.Status.IsAwaitingOrigin {
+		frameType, fields = typeSizedAnnouncement, append(fields, encodeBool(m.Status.IsAwaitingOrigin), uint32(len(m.Sizes)))
+		for _, size := range m.Sizes {
+			fields = append(fields, uint32(^size))
+		}
+	}
+	fields = append(fields, uint32(m.Status.Health), encodeBool(m.Status.HasManifest), encodeBool(m.Status.HasYielded),
+		uint32(m.Status.UnsentStripes), m.HeldCount)
+	return appendFields(buffer, frameType, m.Version, m.Blocks, fields...)
+}
+
+// downgradeMessage returns message without the fields that the legacy protocol lacks.
+func downgradeMessage(message scheduler.Message) scheduler.Message {
+	switch m := message.(type) {
+	case scheduler.Pong:
+		return scheduler.Pong{}
+	case scheduler.UnsentRequest:
+		m.AcceptsBatch = false
+		return m
+	case scheduler.Announcement:
+		m.Sizes, m.Status.IsAwaitingOrigin = nil, false
+		return m
+	default:
+		return message
+	}
 }
 
 func appendFields(buffer []byte, frameType frame.Type, key scheduler.VersionKey, blocks []scheduler.BlockIndex, fields ...uint32) []byte {
@@ -172,8 +210,8 @@ func (d *fieldDecoder) decodeMessage(frameType frame.Type) scheduler.Message {
 	switch frameType {
 	case typePing:
 		return scheduler.Ping{}
-	case typePong:
-		return scheduler.Pong{}
+	case typePong, typeLossTolerantPong:
+		return scheduler.Pong{IsLossTolerant: frameType == typeLossTolerantPong}
 	}
 	key := scheduler.VersionKey(d.readFixed64())
 	switch frameType {
@@ -183,8 +221,8 @@ func (d *fieldDecoder) decodeMessage(frameType frame.Type) scheduler.Message {
 		return scheduler.Unsubscribe{Version: key}
 	case typeBlockRequest:
 		return scheduler.BlockRequest{Version: key, ID: d.readRequestID(), Block: d.readBlock()}
-	case typeUnsentRequest:
-		return scheduler.UnsentRequest{Version: key, ID: d.readRequestID(), Stripes: d.readStripes()}
+	case typeUnsentRequest, typeBatchRequest:
+		return scheduler.UnsentRequest{Version: key, ID: d.readRequestID(), Stripes: d.readStripes(), AcceptsBatch: frameType == typeBatchRequest}
 	case typeHoldings:
 		return scheduler.Holdings{Version: key, Blocks: d.readBlockList()}
 	case typeManifestRequest:
@@ -192,7 +230,9 @@ func (d *fieldDecoder) decodeMessage(frameType frame.Type) scheduler.Message {
 	case typeReject:
 		return scheduler.Reject{Version: key, Block: d.readBlock()}
 	case typeAnnouncement:
-		return scheduler.Announcement{Version: key, Status: d.readStatus(), HeldCount: d.readVarint(manifest.MaxBlockCount), Blocks: d.readBlockList()}
+		return d.readAnnouncement(key)
+	case typeSizedAnnouncement:
+		return d.readSizedAnnouncement(key)
 	case typeUnavailable:
 		return scheduler.Unavailable{Version: key, ID: d.readRequestID()}
 	case typeBlockData:
@@ -204,6 +244,24 @@ func (d *fieldDecoder) decodeMessage(frameType frame.Type) scheduler.Message {
 	default:
 		return nil
 	}
+}
+
+func (d *fieldDecoder) readAnnouncement(key scheduler.VersionKey) scheduler.Announcement {
+	return scheduler.Announcement{Version: key, Status: d.readStatus(), HeldCount: d.readVarint(manifest.MaxBlockCount), Blocks: d.readBlockList()}
+}
+
+func (d *fieldDecoder) readSizedAnnouncement(key scheduler.VersionKey) scheduler.Announcement {
+	isAwaitingOrigin := d.readVarint(1) == 1
+	var sizes []scheduler.WireSize
+	for range d.readVarint(scheduler.MaxListedBlockCount) {
+		sizes = append(sizes, ^scheduler.WireSize(d.readVarint(math.MaxUint8)))
+	}
+	announcement := d.readAnnouncement(key)
+	announcement.Status.IsAwaitingOrigin, announcement.Sizes = isAwaitingOrigin, sizes
+	if sizes != nil && len(sizes) != len(announcement.Blocks) {
+		d.markInvalid()
+	}
+	return announcement
 }
 
 func (d *fieldDecoder) markInvalid() { d.remaining, d.isInvalid = nil, true }

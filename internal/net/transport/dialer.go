@@ -113,24 +113,25 @@ func (d *Dialer) dialMember(ctx context.Context, member core.Member, protocols [
 		}
 		return nil
 	}
-	connection, err := d.dialTLS(ctx, d.mapAddress(member.Address), config, wrap)
+	connection, socket, err := d.dialTLS(ctx, d.mapAddress(member.Address), config, wrap)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s %s: %w", member.Role, member.Name, err)
 	}
+	selectCongestionControl(socket, d.credentials.Identity(), peer)
 	return &Conn{Conn: connection, Peer: peer, Protocol: connection.ConnectionState().NegotiatedProtocol}, nil
 }
 
-func (d *Dialer) dialTLS(ctx context.Context, address string, config *tls.Config, wrap func(net.Conn) net.Conn) (*tls.Conn, error) {
+func (d *Dialer) dialTLS(ctx context.Context, address string, config *tls.Config, wrap func(net.Conn) net.Conn) (*tls.Conn, net.Conn, error) {
 	socket, err := d.tcp.DialContext(ctx, "tcp", address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	connection := tls.Client(wrap(socket), config)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return connection, nil
+	return connection, socket, nil
 }
 
 func (d *Dialer) mapAddress(advertised string) string {

@@ -123,9 +123,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		switch {
 		case err == nil:
 			retry.Reset()
-			handlers.Go(func() {
-				s.serveConnection(ctx, tls.Server(wrapSocket(socket), s.credentials.NewTLSConfig(protocols...)), httpListener)
-			})
+			handlers.Go(func() { s.serveConnection(ctx, socket, protocols, httpListener) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -137,7 +135,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, httpListener *HandoffListener) {
+func (s *Server) serveConnection(ctx context.Context, socket net.Conn, protocols []string, httpListener *HandoffListener) {
+	connection := tls.Server(wrapSocket(socket), s.credentials.NewTLSConfig(protocols...))
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	err := connection.HandshakeContext(handshakeContext)
 	cancel()
@@ -151,6 +150,9 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, http
 		return
 	}
 	state := connection.ConnectionState()
+	if peer, err := pki.ParseIdentity(state.PeerCertificates[0]); err == nil {
+		selectCongestionControl(socket, s.credentials.Identity(), peer)
+	}
 	handler, isRawProtocol := s.protocols[state.NegotiatedProtocol]
 	if !isRawProtocol {
 		httpListener.Deliver(connection)

@@ -20,3 +20,22 @@ func deferPortSelection(_, _ string, socket syscall.RawConn) error {
 	})
 	return errors.Join(err, optionErr)
 }
+
+// setCongestionControl leaves the algorithm unchanged if name is not loaded or not
+// in net.ipv4.tcp_allowed_congestion_control.
+func setCongestionControl(descriptor int, name string) {
+	_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+}
+
+func getCongestionControl(descriptor int) string {
+	name, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	return name
+}
+
+func countOutOfOrderPackets(descriptor int) uint32 {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return info.Rcv_ooopack
+}

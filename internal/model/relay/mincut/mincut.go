@@ -117,6 +117,9 @@ func (n Network) addCapacities(graph flowGraph, duration time.Duration) {
 		for _, bandwidth := range site.Origins {
 			addEdge(len(graph)-1, base+originsVertex, bandwidth)
 		}
+		if site.WorkerCount == 0 && len(site.Origins) == 0 {
+			continue
+		}
 		addEdge(base+originsVertex, base+workersVertex, 0)
 		addEdge(base+originsVertex, base+egressInputVertex, 0)
 		addEdge(base+ingressVertex, base+workersVertex, site.Ingress)

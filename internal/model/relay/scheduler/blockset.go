@@ -4,8 +4,6 @@ import (
 	"iter"
 	"math"
 	"math/bits"
-
-	"github.com/bits-and-blooms/bitset"
 )
 
 // StripeCount is the largest number of workers in a site that fetch blocks from
@@ -34,7 +32,8 @@ func (m StripeMask) expandToWord() uint64 {
 	return uint64(m) * (math.MaxUint64 / uint64(AllStripes))
 }
 
-// blockSet is a bit set of blocks that knows its size in each stripe.
+// blockSet is a growing bit set of blocks that knows its size in each stripe.
+// The zero value is empty.
 type blockSet struct {
 	words []uint64
 	// counts[s] is the number of set bits whose index is s modulo StripeCount.
@@ -43,49 +42,34 @@ type blockSet struct {
 	firstWordIndex int
 }
 
-// convertBitSet copies source, which may be nil.
-func convertBitSet(source *bitset.BitSet, blockCount int) blockSet {
-	set := newBlockSet(blockCount)
-	if source != nil {
-		copy(set.words, source.Words())
-		set.assignWords(func(index int) uint64 { return set.words[index] })
+func (s *blockSet) getWord(index int) uint64 {
+	if index < len(s.words) {
+		return s.words[index]
 	}
-	return set
-}
-
-func newBlockSet(blockCount int) blockSet {
-	return blockSet{words: make([]uint64, (blockCount+wordBitCount-1)/wordBitCount)}
+	return 0
 }
 
 func (s *blockSet) contains(block BlockIndex) bool {
-	index := int(block / wordBitCount)
-	return index < len(s.words) && s.words[index]>>(block%wordBitCount)&1 != 0
+	return s.getWord(int(block/wordBitCount))>>(block%wordBitCount)&1 != 0
 }
 
 func (s *blockSet) add(block BlockIndex) {
-	if !s.contains(block) {
-		s.words[block/wordBitCount] |= 1 << (block % wordBitCount)
-		s.counts[block%StripeCount]++
-		s.firstWordIndex = min(s.firstWordIndex, int(block/wordBitCount))
+	if s.contains(block) {
+		return
 	}
+	index := int(block / wordBitCount)
+	if index >= len(s.words) {
+		s.words = append(s.words, make([]uint64, index+1-len(s.words))...)
+	}
+	s.words[index] |= 1 << (block % wordBitCount)
+	s.counts[block%StripeCount]++
+	s.firstWordIndex = min(s.firstWordIndex, index)
 }
 
 func (s *blockSet) remove(block BlockIndex) {
 	if s.contains(block) {
 		s.words[block/wordBitCount] &^= 1 << (block % wordBitCount)
 		s.counts[block%StripeCount]--
-	}
-}
-
-// assignWords replaces each word by computeWord of its index.
-func (s *blockSet) assignWords(computeWord func(index int) uint64) {
-	s.counts, s.firstWordIndex = [StripeCount]int{}, 0
-	for index := range s.words {
-		word := computeWord(index)
-		s.words[index] = word
-		for stripe := range StripeCount {
-			s.counts[stripe] += bits.OnesCount64(word & StripeMask(1<<stripe).expandToWord())
-		}
 	}
 }
 
@@ -108,44 +92,74 @@ func (s *blockSet) getStripes() StripeMask {
 	return stripes
 }
 
-// findLastBlock returns the highest block of s, which must not be empty.
-func (s *blockSet) findLastBlock() BlockIndex {
-	index := len(s.words) - 1
-	for s.words[index] == 0 {
-		index--
-	}
-	return BlockIndex(index*wordBitCount + bits.Len64(s.words[index]) - 1)
-}
-
-// iterate yields the blocks in stripes in ascending order.
-func (s *blockSet) iterate(stripes StripeMask) iter.Seq[BlockIndex] {
-	return s.iterateFrom(s.skipEmptyWords(), stripes)
-}
-
-// skipEmptyWords returns the first index of the first nonzero word.
-func (s *blockSet) skipEmptyWords() BlockIndex {
+// selectStripes returns a view of the blocks of s in stripes.
+func (s *blockSet) selectStripes(stripes StripeMask) blockView {
 	for s.firstWordIndex < len(s.words) && s.words[s.firstWordIndex] == 0 {
 		s.firstWordIndex++
 	}
-	return BlockIndex(s.firstWordIndex * wordBitCount)
+	mask := stripes.expandToWord()
+	return blockView{start: s.firstWordIndex, end: len(s.words), getWord: func(index int) uint64 { return s.words[index] & mask }}
 }
 
-// iterateFrom yields the blocks in stripes in ascending order. It begins at the
-// word that contains start, and wraps around.
-func (s *blockSet) iterateFrom(start BlockIndex, stripes StripeMask) iter.Seq[BlockIndex] {
+// blockView is a set of blocks that is computed word by word when it is read.
+type blockView struct {
+	// The words before start and from end on are empty.
+	start, end int
+	getWord    func(index int) uint64
+}
+
+// filter returns the blocks of v whose bits getMask sets.
+func (v blockView) filter(getMask func(index int) uint64) blockView {
+	return blockView{start: v.start, end: v.end, getWord: func(index int) uint64 {
+		word := v.getWord(index)
+		if word == 0 {
+			return 0
+		}
+		return word & getMask(index)
+	}}
+}
+
+// countUpTo returns the number of blocks, or limit if there are more.
+func (v blockView) countUpTo(limit int) int {
+	count := 0
+	for index := v.start; index < v.end && count < limit; index++ {
+		count += bits.OnesCount64(v.getWord(index))
+	}
+	return min(count, limit)
+}
+
+// iterate yields the blocks in ascending order, without the first skipCount.
+func (v blockView) iterate(skipCount int) iter.Seq[BlockIndex] {
 	return func(yield func(BlockIndex) bool) {
-		mask := stripes.expandToWord()
-		index := int(start / wordBitCount)
-		for range s.words {
-			if index >= len(s.words) {
-				index = 0
+		for index := v.start; index < v.end; index++ {
+			word := v.getWord(index)
+			if count := bits.OnesCount64(word); count <= skipCount {
+				skipCount -= count
+				continue
 			}
-			for word := s.words[index] & mask; word != 0; word &= word - 1 {
-				if !yield(BlockIndex(index*wordBitCount + bits.TrailingZeros64(word))) {
+			for ; word != 0; word &= word - 1 {
+				if skipCount > 0 {
+					skipCount--
+				} else if !yield(BlockIndex(index*wordBitCount + bits.TrailingZeros64(word))) {
 					return
 				}
 			}
-			index++
 		}
 	}
+}
+
+func (v blockView) findFirst() (BlockIndex, bool) {
+	for block := range v.iterate(0) {
+		return block, true
+	}
+	return 0, false
+}
+
+func (v blockView) findLast() (BlockIndex, bool) {
+	for index := v.end - 1; index >= v.start; index-- {
+		if word := v.getWord(index); word != 0 {
+			return BlockIndex(index*wordBitCount + bits.Len64(word) - 1), true
+		}
+	}
+	return 0, false
 }

@@ -1,48 +1,55 @@
 package scheduler
 
-import "time"
-
-const (
-	// localManifestTimeout and remoteManifestTimeout are the waits before a second
-	// source is asked for a manifest. Each further attempt waits one period longer.
-	localManifestTimeout  = 500 * time.Millisecond
-	remoteManifestTimeout = 5 * time.Second
+import (
+	"cmp"
+	"slices"
+	"time"
 )
 
 // manifestFetch is the latest request for a version's manifest.
 type manifestFetch struct {
+	// source is nil if no request is in progress.
 	source       *subscription
-	deadline     time.Duration
-	attemptCount int
+	requestedAt  time.Duration
+	timeoutCount int
 }
 
-// requestManifest asks the nearest source for the manifest, unless a request is
-// in progress. Only the owner of stripe 0 asks another site.
-func (s *Scheduler) requestManifest(v *version) {
-	fetch := &v.manifestFetch
-	if v.hasManifest || fetch.source != nil && fetch.source.isUsable() && s.now < fetch.deadline {
+// requestIfDue asks the nearest source for the manifest, unless a request is in
+// progress. Each timeout lengthens the next one.
+func (f *manifestFetch) requestIfDue(d *download) {
+	if d.replica.hasManifest {
 		return
 	}
-	var best *subscription
-	for _, sub := range v.subscriptions {
-		isPermitted := sub.peer.distance != distanceRemote || v.ownedStripes.containsStripe(0)
-		if !isPermitted || !sub.isUsable() || !sub.status.HasManifest {
-			continue
+	if f.source != nil && canSupplyManifest(d, f.source) {
+		if d.now-f.requestedAt < time.Duration(presumptionFactor+f.timeoutCount)*f.source.peer.getBaseTimeout() {
+			return
 		}
+		f.timeoutCount++
+	}
+	f.source = nil
+	sources := slices.DeleteFunc(slices.Clone(d.subscriptions), func(sub *subscription) bool { return !canSupplyManifest(d, sub) })
+	if len(sources) == 0 {
+		return
+	}
+	f.source, f.requestedAt = slices.MinFunc(sources, func(a, b *subscription) int {
+		return cmp.Or(cmp.Compare(a.peer.distance, b.peer.distance), cmp.Compare(a.peer.RoundTrip, b.peer.RoundTrip))
+	}), d.now
+	if f.timeoutCount > 0 {
 		// Retries choose at random, so that no set of faulty sources is asked forever.
-		isRetry := fetch.attemptCount > 0
-		if best == nil || isRetry && s.random.IntN(2) == 0 || !isRetry && sub.peer.distance < best.peer.distance {
-			best = sub
-		}
+		f.source = sources[d.random.IntN(len(sources))]
 	}
-	if best == nil {
-		return
+	d.sendToSource(f.source.peer, ManifestRequest{Version: d.replica.key})
+}
+
+// canSupplyManifest lets only the owner of stripe 0 ask another site. It asks a site with
+// an origin before that has announced anything, which saves a round trip.
+func canSupplyManifest(d *download, sub *subscription) bool {
+	source := sub.peer
+	if source.distance == distanceRemote && !d.plan.ownedStripes.containsStripe(0) {
+		return false
 	}
-	timeout := localManifestTimeout
-	if best.peer.distance == distanceRemote {
-		timeout = remoteManifestTimeout
+	if sub.isAwaitingStatus {
+		return source.isConnected && !source.isSuspected && len(d.topology.local.origins) == 0 && d.topology.hasOrigin(source.member.Site)
 	}
-	fetch.attemptCount++
-	fetch.source, fetch.deadline = best, s.now+time.Duration(fetch.attemptCount)*timeout
-	s.sendToSource(best.peer, ManifestRequest{Version: v.key})
+	return sub.isResponsive() && sub.status.HasManifest
 }

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/gulmora/gulmora/internal/core"
 )
@@ -9,11 +10,31 @@ import (
 // MaxListedBlockCount is the largest number of blocks that one message lists.
 const MaxListedBlockCount = 16384
 
+// ErrProtocol is the class of errors for messages that a correct peer never sends.
+var ErrProtocol = errors.New("relay protocol violation")
+
 // BlockIndex is the position of a block in its manifest.
 type BlockIndex uint32
 
 // RequestID pairs a response with its request.
 type RequestID uint32
+
+// BatchRequestID marks a BlockData that answers no request.
+const BatchRequestID RequestID = 0
+
+// WireSize is the length of a block on the wire, as the number of 256ths of a
+// plain block that coding saves. The zero value is a plain block.
+type WireSize uint8
+
+const wireSizeUnitCount = 256
+
+func newWireSize(byteCount, blockBytes int) WireSize {
+	return WireSize(min(max(blockBytes-byteCount, 0)*wireSizeUnitCount/blockBytes, wireSizeUnitCount-1))
+}
+
+func (s WireSize) countBytes(blockBytes int) int {
+	return (wireSizeUnitCount - int(s)) * blockBytes / wireSizeUnitCount
+}
 
 // VersionKey abbreviates a manifest digest in messages. A collision cannot
 // corrupt a version, because payloads are verified against the full digest.
@@ -47,6 +68,9 @@ type Status struct {
 	HasYielded bool
 	// UnsentStripes have blocks that no other site is known to hold.
 	UnsentStripes StripeMask
+	// IsAwaitingOrigin is true if those blocks have yet to come from an origin, so
+	// that the site has upload capacity to spare.
+	IsAwaitingOrigin bool
 }
 
 // Message is one of the message types of this file. A connection has one
@@ -76,6 +100,9 @@ type UnsentRequest struct {
 	Version VersionKey
 	ID      RequestID
 	Stripes StripeMask
+	// AcceptsBatch lets more blocks precede the response, with the ID BatchRequestID,
+	// as long as all of them together are about as long as one plain block.
+	AcceptsBatch bool
 }
 
 // Holdings tells a source that Blocks, in ascending order, exist outside its site.
@@ -98,7 +125,11 @@ type Reject struct {
 type Ping struct{}
 
 // Pong answers a Ping.
-type Pong struct{}
+type Pong struct {
+	// IsLossTolerant is true if the sender's congestion control keeps its rate under
+	// random packet loss. The scheduler leaves it to its caller.
+	IsLossTolerant bool
+}
 
 // Announcement carries a source's status and its new blocks, in ascending order.
 type Announcement struct {
@@ -106,6 +137,8 @@ type Announcement struct {
 	Status    Status
 	HeldCount uint32
 	Blocks    []BlockIndex
+	// Sizes has an entry for each of Blocks, or is nil if all of them travel plain.
+	Sizes []WireSize
 }
 
 // BlockData precedes the bytes of a block.
@@ -137,28 +170,3 @@ func (Announcement) isMessage()    {}
 func (BlockData) isMessage()       {}
 func (ManifestData) isMessage()    {}
 func (Unavailable) isMessage()     {}
-
-// SubscriberID identifies an accepted connection.
-type SubscriberID uint64
-
-// EffectKind says what an Effect asks of the caller.
-type EffectKind uint8
-
-const (
-	// EffectConnect asks the caller to keep a connection to Source, and to redial it after a failure.
-	EffectConnect EffectKind = iota
-	// EffectDisconnect cancels EffectConnect. The caller reports no further event of that connection.
-	EffectDisconnect
-	// EffectSendToSource asks the caller to send Message to Source.
-	EffectSendToSource
-	// EffectSendToSubscriber asks the caller to send Message, with its payload, to Subscriber.
-	EffectSendToSubscriber
-)
-
-// Effect is an action that the scheduler requests.
-type Effect struct {
-	Kind       EffectKind
-	Source     *core.Member
-	Subscriber SubscriberID
-	Message    Message
-}

@@ -9,71 +9,56 @@ import "time"
 // others so late that they request them only if their other sources are saturated.
 
 const (
-	// offloadPeriod is how long a worker offloads after a block entered or left its site through it.
-	offloadPeriod = 2 * time.Second
 	// offloadDelay exceeds the time in which a block spreads through a site.
 	offloadDelay = time.Second
 	// offerTimeout is the time after which a subscriber that has ignored an offer
-	// gets no further one, until offerRetryDelay has passed.
-	offerTimeout    = 250 * time.Millisecond
-	offerRetryDelay = 5 * time.Second
+	// gets no further one, until stallTimeout has passed.
+	offerTimeout = offloadDelay / 4
 )
 
-// withheldBlock is a held block that is not yet announced to all local subscribers.
+func (e *environment) isOffloading() bool {
+	return e.topology.rank >= 0 && e.topology.local.isLarge() && e.wideAreaBlockAt != 0 && e.now-e.wideAreaBlockAt < stallTimeout
+}
+
+// withheldBlock is a held block whose announcement is delayed.
 type withheldBlock struct {
 	block BlockIndex
 	dueAt time.Duration
 }
 
-func (s *Scheduler) isOffloading() bool { return s.now < s.offloadUntil }
-
-func (s *Scheduler) recordWideAreaBlock() {
-	if s.topology.rank >= 0 && s.topology.local.isLarge() {
-		s.offloadUntil = s.now + offloadPeriod
-	}
+// offloadQueue is the offloading state of one local subscriber.
+type offloadQueue struct {
+	// withheld is in ascending order of dueAt.
+	withheld []withheldBlock
+	// acceptsOffers is false for a subscriber that would not spread a block through this site at once.
+	acceptsOffers bool
+	lastOfferAt   time.Duration
+	// hasOpenOffer is true from an offer, at openOfferAt, until the next request.
+	hasOpenOffer bool
+	openOfferAt  time.Duration
 }
 
-// offerBlock announces a held block at once to the local subscriber whose last offer is oldest.
-func (s *Scheduler) offerBlock(v *version, block BlockIndex) {
-	var selected *feed
-	for _, f := range s.feeds {
-		if !f.acceptsOffers || !f.coversBlock(v, block) {
-			continue
-		}
-		if f.hasOpenOffer && s.now-f.openOfferAt > offerRetryDelay {
-			f.hasOpenOffer = false
-		}
-		isIgnoring := f.hasOpenOffer && s.now-f.openOfferAt > offerTimeout
-		if !isIgnoring && (selected == nil || f.lastOfferAt < selected.lastOfferAt) {
-			selected = f
-		}
-	}
-	if selected == nil {
-		s.enqueueAnnouncement(v, block, isLocalFeed)
-		return
-	}
-	if !selected.hasOpenOffer {
-		selected.hasOpenOffer, selected.openOfferAt = true, s.now
-	}
-	selected.lastOfferAt, selected.unannounced = s.now, append(selected.unannounced, block)
-	s.flushFeed(selected, v)
+func (q *offloadQueue) withholdBlock(now time.Duration, block BlockIndex) {
+	q.withheld = append(q.withheld, withheldBlock{block: block, dueAt: now + offloadDelay})
 }
 
-// announceBlock queues the announcements of a new block.
-func (s *Scheduler) announceBlock(v *version, block BlockIndex) {
-	s.enqueueAnnouncement(v, block, isRemoteFeed)
-	if s.isOffloading() {
-		v.withheld = append(v.withheld, withheldBlock{block: block, dueAt: s.now + offloadDelay})
-	} else {
-		s.enqueueAnnouncement(v, block, isLocalFeed)
+// appendDueBlocks moves the due blocks to blocks. A complete version withholds
+// nothing, because a delay would then add to the rollout time.
+func (q *offloadQueue) appendDueBlocks(blocks []BlockIndex, now time.Duration, isComplete bool) []BlockIndex {
+	for len(q.withheld) > 0 && (now >= q.withheld[0].dueAt || isComplete) {
+		blocks, q.withheld = append(blocks, q.withheld[0].block), q.withheld[1:]
 	}
+	return blocks
 }
 
-// releaseWithheldBlocks queues the announcements that are due. A complete version
-// withholds nothing, because a delay would then add to the rollout time.
-func (s *Scheduler) releaseWithheldBlocks(v *version) {
-	for len(v.withheld) > 0 && (s.now >= v.withheld[0].dueAt || v.isComplete()) {
-		s.enqueueAnnouncement(v, v.withheld[0].block, isLocalFeed)
-		v.withheld = v.withheld[1:]
+func (q *offloadQueue) canOffer(now time.Duration) bool {
+	age := now - q.openOfferAt
+	return q.acceptsOffers && (!q.hasOpenOffer || age <= offerTimeout || age > stallTimeout)
+}
+
+func (q *offloadQueue) recordOffer(now time.Duration) {
+	if !q.hasOpenOffer || now-q.openOfferAt > stallTimeout {
+		q.hasOpenOffer, q.openOfferAt = true, now
 	}
+	q.lastOfferAt = now
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,12 +9,12 @@ import (
 )
 
 const (
-	// KeepaliveInterval is the longest time between two pings to a responsive source.
+	// KeepaliveInterval is the time between two pings to a source that no download uses.
 	KeepaliveInterval = 10 * time.Second
-	// relayGroupProbeInterval is the silence after which a member of the relay
-	// group pings another during a download; probeInterval applies to other sources.
-	relayGroupProbeInterval = 250 * time.Millisecond
-	probeInterval           = 1500 * time.Millisecond
+	// PingInterval replaces it during a download, and relayGroupPingInterval
+	// between two members of a relay group.
+	PingInterval           = time.Second
+	relayGroupPingInterval = PingInterval / 4
 	// localResponseTimeout and remoteResponseTimeout are the shortest silences
 	// after a ping or a dial that make a source suspected.
 	localResponseTimeout  = time.Second
@@ -21,91 +22,99 @@ const (
 	// responseTimeoutFactor scales the response timeout with the block latency,
 	// because a Pong queues behind blocks.
 	responseTimeoutFactor = 3
-	// maxTimeoutDoublingCount limits the backoff of the response timeout.
-	maxTimeoutDoublingCount = 6
 	// reconnectFactor is the number of response timeouts after which a connection
 	// is replaced, so that TCP's retransmission backoff does not outlast a partition.
 	reconnectFactor = 5
 	// unusedPeerTimeout is how long a connection outlives its last subscription.
-	unusedPeerTimeout = 30 * time.Second
+	unusedPeerTimeout = 3 * KeepaliveInterval
 )
 
-// peer is the state of the connection to one source, shared by all versions.
+// Path is what the scheduler and its caller know of the network path to a source.
+type Path struct {
+	// RoundTrip is the shortest recent ping time, or 0 before the first Pong.
+	RoundTrip    time.Duration
+	LastPingTime time.Duration
+	// Latency is the moving average of the time from a request to its block, or 0 between downloads.
+	Latency time.Duration
+	// ExtraConnectionCount is set by the caller: the number of connections beyond
+	// the first that need a request in flight to reach the path's rate.
+	ExtraConnectionCount int
+}
+
+// peer is a node from which this node may download, in any version.
 type peer struct {
+	Path
 	member   core.Member
 	distance distance
 	// isStandby keeps the connection open without a subscription.
-	isStandby   bool
-	isConnected bool
+	isStandby bool
+	// isInRelayGroup is true if both this node and the peer are in the local relay group.
+	isInRelayGroup bool
+	isConnected    bool
 	// isSuspected is set by a failure or a timeout, and cleared by any message.
 	isSuspected bool
 	// isPingPending is true from a Ping until its Pong; only one is outstanding.
 	isPingPending bool
 	// probedAt is the time of the last Ping or EffectConnect.
-	probedAt time.Duration
-	heardAt  time.Duration
-	usedAt   time.Duration
-	// roundTrip is the shortest recent ping time, or 0 before the first Pong.
-	roundTrip    time.Duration
-	lastPingTime time.Duration
+	probedAt       time.Duration
+	lastReceivedAt time.Duration
+	usedAt         time.Duration
+	lastRequestID  RequestID
 }
 
-func (p *peer) recordActivity(now time.Duration) {
-	p.heardAt = now
-	p.isSuspected = false
-}
+func (p *peer) recordActivity(now time.Duration) { p.lastReceivedAt, p.isSuspected = now, false }
 
-// recordPong lets roundTrip rise only between downloads. During one, a Pong queues
-// behind the window, so a longer roundTrip and a larger window would feed each other.
+// recordPong lets RoundTrip rise only between downloads. During one, a Pong queues
+// behind the window, so a longer RoundTrip and a larger window would feed each other.
 func (p *peer) recordPong(now time.Duration) {
 	if !p.isPingPending {
 		return
 	}
 	pingTime := now - p.probedAt
+	if p.usedAt < p.probedAt {
+		p.RoundTrip, p.Latency = p.LastPingTime, 0
+	}
+	p.RoundTrip = min(cmp.Or(p.RoundTrip, pingTime), pingTime)
+	p.isPingPending, p.LastPingTime = false, pingTime
+}
+
+func (p *peer) getBaseTimeout() time.Duration {
+	if p.distance == distanceRemote {
+		return remoteResponseTimeout
+	}
+	return localResponseTimeout
+}
+
+// getResponseTimeout returns the silence after which p is suspected.
+func (p *peer) getResponseTimeout() time.Duration {
+	return max(p.getBaseTimeout(), responseTimeoutFactor*p.Latency)
+}
+
+func (p *peer) getPingInterval(now time.Duration) time.Duration {
 	switch {
-	case p.roundTrip == 0 || pingTime < p.roundTrip:
-		p.roundTrip = pingTime
-	case p.usedAt < p.probedAt:
-		p.roundTrip = min(pingTime, p.lastPingTime)
-	}
-	p.isPingPending, p.lastPingTime = false, pingTime
-}
-
-// HandleSourceConnected reports that the connection to source is established.
-func (s *Scheduler) HandleSourceConnected(now time.Duration, source core.NodeName) {
-	s.now = now
-	p := s.findPeer(source)
-	if p == nil {
-		return
-	}
-	p.isConnected = true
-	s.sendPing(p)
-	for _, v := range s.versions {
-		if _, sub := s.findSubscription(v.key, p); sub != nil {
-			s.sendToSource(p, Subscribe{Version: v.key, Stripes: sub.stripes})
-		}
+	case p.usedAt != now:
+		return KeepaliveInterval
+	case p.isInRelayGroup:
+		return relayGroupPingInterval
+	default:
+		return PingInterval
 	}
 }
 
-// HandleSourceDisconnected reports that the connection to source, or a dial, failed.
-func (s *Scheduler) HandleSourceDisconnected(now time.Duration, source core.NodeName) {
-	s.now = now
-	if p := s.findPeer(source); p != nil {
-		s.resetPeer(p)
-	}
+func (p *peer) allocateRequestID() RequestID {
+	p.lastRequestID = max(p.lastRequestID+1, BatchRequestID+1)
+	return p.lastRequestID
 }
 
-func (s *Scheduler) resetPeer(p *peer) {
-	wasConnected := p.isConnected
-	p.isConnected, p.isPingPending, p.isSuspected, p.roundTrip = false, false, true, 0
-	for _, v := range s.versions {
-		if _, sub := s.findSubscription(v.key, p); sub != nil && wasConnected {
-			v.resetSubscription(sub)
-		}
-	}
+// peerSet opens and closes the connections to peers, and detects their failures.
+type peerSet struct {
+	*environment
+	peers []*peer
+	// onReset is called when an established connection has ended.
+	onReset func(*peer)
 }
 
-func (s *Scheduler) findPeer(name core.NodeName) *peer {
+func (s *peerSet) findPeer(name core.NodeName) *peer {
 	for _, p := range s.peers {
 		if p.member.Name == name {
 			return p
@@ -114,7 +123,7 @@ func (s *Scheduler) findPeer(name core.NodeName) *peer {
 	return nil
 }
 
-func (s *Scheduler) ensurePeer(member *core.Member) *peer {
+func (s *peerSet) ensurePeer(member *core.Member) *peer {
 	p := s.findPeer(member.Name)
 	if p == nil {
 		p = &peer{member: *member, distance: getDistance(&s.self, member), usedAt: s.now}
@@ -124,107 +133,75 @@ func (s *Scheduler) ensurePeer(member *core.Member) *peer {
 	return p
 }
 
-func (s *Scheduler) connectPeer(p *peer) {
+func (s *peerSet) connectPeer(p *peer) {
 	p.probedAt = s.now
-	s.effects = append(s.effects, Effect{Kind: EffectConnect, Source: &p.member})
+	s.effects = append(s.effects, Effect{Kind: EffectConnect, Source: &p.member, Path: &p.Path})
 }
 
-func (s *Scheduler) disconnectPeer(p *peer) {
+func (s *peerSet) disconnectPeer(p *peer) {
 	s.resetPeer(p)
 	s.effects = append(s.effects, Effect{Kind: EffectDisconnect, Source: &p.member})
 }
 
-func (s *Scheduler) reconnectPeer(p *peer) {
+func (s *peerSet) reconnectPeer(p *peer) {
 	s.disconnectPeer(p)
 	s.connectPeer(p)
 }
 
-func (s *Scheduler) removePeers(shouldRemove func(*peer) bool) {
-	s.peers = slices.DeleteFunc(s.peers, func(p *peer) bool {
-		if !shouldRemove(p) {
-			return false
-		}
-		s.disconnectPeer(p)
-		for _, v := range s.versions {
-			s.removeSubscriptions(v, func(sub *subscription) bool { return sub.peer == p })
-		}
-		return true
-	})
+func (s *peerSet) handleConnected(p *peer) {
+	p.isConnected = true
+	s.sendPing(p)
 }
 
-// updatePeers applies a change of membership to the connections.
-func (s *Scheduler) updatePeers() {
-	s.removePeers(func(p *peer) bool { return !slices.Contains(s.members, p.member) })
+func (s *peerSet) resetPeer(p *peer) {
+	wasConnected := p.isConnected
+	p.isConnected, p.isPingPending, p.isSuspected, p.Path = false, false, true, Path{}
+	if wasConnected {
+		s.onReset(p)
+	}
+}
+
+func (s *peerSet) removePeers(shouldRemove func(*peer) bool) {
 	for _, p := range s.peers {
-		p.isStandby = false
+		if shouldRemove(p) {
+			s.disconnectPeer(p)
+		}
+	}
+	s.peers = slices.DeleteFunc(s.peers, shouldRemove)
+}
+
+func (s *peerSet) applyMembership(members []core.Member) {
+	s.removePeers(func(p *peer) bool { return !slices.Contains(members, p.member) })
+	for _, p := range s.peers {
+		p.isStandby, p.isInRelayGroup = false, false
 	}
 	for _, member := range s.topology.listStandbyPeers() {
 		s.ensurePeer(member).isStandby = true
 	}
+	for _, member := range s.topology.listGroupPeers() {
+		s.ensurePeer(member).isInRelayGroup = true
+	}
 }
 
-func (s *Scheduler) sendPing(p *peer) {
+func (s *peerSet) sendPing(p *peer) {
 	p.isPingPending, p.probedAt = true, s.now
 	s.sendToSource(p, Ping{})
 }
 
-// checkPeers closes unused connections, sends pings and applies response timeouts.
-func (s *Scheduler) checkPeers() {
-	for _, v := range s.versions {
-		for _, sub := range v.subscriptions {
-			sub.peer.usedAt = s.now
-		}
-	}
+// checkLiveness closes unused connections, sends pings and applies response timeouts.
+func (s *peerSet) checkLiveness() {
 	s.removePeers(func(p *peer) bool { return !p.isStandby && s.now-p.usedAt > unusedPeerTimeout })
 	for _, p := range s.peers {
-		if p.isConnected && !p.isPingPending {
-			if s.isPingDue(p) {
+		silence, timeout := s.now-max(p.probedAt, p.lastReceivedAt), p.getResponseTimeout()
+		switch {
+		case p.isConnected && !p.isPingPending:
+			if s.now-p.probedAt >= p.getPingInterval(s.now) {
 				s.sendPing(p)
 			}
-			continue
-		}
-		silence := s.now - max(p.probedAt, p.heardAt)
-		if silence <= localResponseTimeout {
-			continue
-		}
-		timeout := s.getResponseTimeout(p)
-		p.isSuspected = p.isSuspected || silence > timeout
-		if p.isConnected && silence > reconnectFactor*timeout {
+		case p.isConnected && silence > reconnectFactor*timeout:
 			s.reconnectPeer(p)
+		case silence > timeout:
+			p.isSuspected = true
 		}
 	}
-}
-
-func (s *Scheduler) isPingDue(p *peer) bool {
-	if s.now-p.probedAt >= KeepaliveInterval {
-		return true
-	}
-	silence := s.now - p.heardAt
-	if p.usedAt != s.now || silence < relayGroupProbeInterval {
-		return false
-	}
-	isPeer := func(worker *core.Member) bool { return worker.Name == p.member.Name }
-	return silence >= probeInterval || s.topology.isInRelayGroup() && slices.ContainsFunc(s.topology.local.getRelayGroup(), isPeer)
-}
-
-// getResponseTimeout returns the silence after which p is suspected. It doubles
-// for each other source in the site of p that was given up with requests in
-// flight: if the path is merely slow, every failover adds to its load.
-func (s *Scheduler) getResponseTimeout(p *peer) time.Duration {
-	timeout := localResponseTimeout
-	if p.distance == distanceRemote {
-		timeout = remoteResponseTimeout
-	}
-	abandonedCount := 0
-	for _, v := range s.versions {
-		for _, sub := range v.subscriptions {
-			switch other := sub.peer; {
-			case other == p:
-				timeout = max(timeout, responseTimeoutFactor*max(v.latencies[p.distance], sub.window.latency))
-			case other.distance == distanceRemote && other.member.Site == p.member.Site && sub.stripes == 0 && len(sub.requests) > 0:
-				abandonedCount++
-			}
-		}
-	}
-	return timeout << min(abandonedCount, maxTimeoutDoublingCount)
 }

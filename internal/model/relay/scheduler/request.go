@@ -3,8 +3,6 @@ package scheduler
 import (
 	"slices"
 	"time"
-
-	"github.com/gulmora/gulmora/internal/core"
 )
 
 const (
@@ -14,14 +12,16 @@ const (
 	// is left to request, endgameLateFactor scales it with the latency of all sources.
 	lateFactor        = 8
 	endgameLateFactor = 2
-	// latencyClampFactor limits a latency sample to a multiple of the average.
+	// latencyClampFactor limits a latency sample to a multiple of the average, which
+	// keeps one very slow source from raising the timeouts of all.
 	latencyClampFactor = 4
 	// stuckRequestFactor is the number of response timeouts after which a source
 	// that answers pings but not a request is reconnected.
 	stuckRequestFactor = 20
-	// holdingsInterval is the shortest time between two Holdings to one source.
-	holdingsInterval = time.Second
 )
+
+// initialLatencies are assumed until responses arrive.
+var initialLatencies = [distanceCount]time.Duration{distanceRemote: remoteResponseTimeout}
 
 // request is a BlockRequest or an UnsentRequest in flight.
 type request struct {
@@ -31,250 +31,252 @@ type request struct {
 	isUnsent bool
 	// isLate is true once the block was released to other sources.
 	isLate bool
-	sentAt time.Duration
-	// deliveredCount is the window's deliveredCount at sentAt.
-	deliveredCount int
+	// byteCount is the expected length of the response.
+	byteCount int
+	sentAt    time.Duration
+	// deliveredBytes is the window's deliveredBytes at sentAt.
+	deliveredBytes int
 }
 
-// BlockOutcome is the result of verifying and storing a received block.
-type BlockOutcome uint8
-
-const (
-	// BlockStored means that the block is verified and written.
-	BlockStored BlockOutcome = iota
-	// BlockCorrupt means that the bytes did not match the manifest.
-	BlockCorrupt
-	// BlockWriteFailed means that the local disk refused the block.
-	BlockWriteFailed
-)
-
-// BlockReceipt describes a received block.
-type BlockReceipt struct {
-	BlockData
-	ByteCount int
-	Outcome   BlockOutcome
+// requester keeps the window of each subscription full, and follows each request to its end.
+type requester struct {
+	picker
+	replica  *replica
+	peers    *peerSet
+	limiter  *rateLimiter
+	isPaused bool
+	// latencies is the moving average of the time from request to response, by distance.
+	latencies [distanceCount]time.Duration
 }
 
-// HandleBlock processes a block from source.
-func (s *Scheduler) HandleBlock(now time.Duration, source core.NodeName, receipt BlockReceipt) {
-	s.now = now
-	p := s.findPeer(source)
-	v, sub := s.findSubscription(receipt.Version, p)
-	if p == nil || v == nil || int(receipt.Block) >= v.blockCount {
-		return
-	}
-	p.recordActivity(now)
-	delivered, isPending := takeRequest(sub, receipt.ID)
-	if isPending {
-		latency := now - delivered.sentAt
-		sub.window.recordDelivery(delivered, latency, p.roundTrip, s.getPipelineDuration(p))
-		// The clamp keeps one very slow source from raising the timeouts of all.
-		average := &v.latencies[p.distance]
-		*average = smoothLatency(*average, min(latency, max(latencyClampFactor**average, minimumRequestTimeout)))
-	}
-	s.limiter.consumeBytes(p, receipt.ByteCount-v.blockBytes)
-	switch receipt.Outcome {
-	case BlockStored:
-		s.handleStoredBlock(v, receipt.Block, p.distance)
-	case BlockCorrupt:
-		s.sendToSource(p, Reject{Version: v.key, Block: receipt.Block})
-		if sub != nil {
-			sub.announced.remove(receipt.Block)
-		}
-	case BlockWriteFailed:
-		v.recordStoreFailure(now)
-	}
-	if isPending {
-		v.releaseRequest(delivered)
-		s.fillWindow(v, sub)
-	}
-	s.answerDeferredRequests()
-	s.flushDueFeeds()
-}
-
-func (s *Scheduler) handleStoredBlock(v *version, block BlockIndex, from distance) {
-	v.isFailed = false
-	v.arrivals.counts[from]++
-	if from == distanceRemote {
-		s.recordWideAreaBlock()
-	}
-	s.addHeldBlock(v, block, from)
-	// A held block is offered too, because SetInventory may have reported it first.
-	if from != distanceLocalWorker && s.isOffloading() {
-		s.offerBlock(v, block)
+func (r *requester) addMissingBlocks() {
+	for block := range BlockIndex(r.replica.blockCount) {
+		r.updateNeeded(block)
 	}
 }
 
-func (s *Scheduler) handleUnavailable(v *version, sub *subscription, id RequestID) {
-	refused, isPending := takeRequest(sub, id)
-	if !isPending {
-		return
-	}
-	s.limiter.consumeBytes(sub.peer, -v.blockBytes)
-	if refused.isUnsent {
-		sub.status.UnsentStripes = 0
+// updateNeeded lets any source be asked for block, unless it is held or pending.
+func (r *requester) updateNeeded(block BlockIndex) {
+	if r.replica.isMissing(block) {
+		r.needed.add(block)
 	} else {
-		sub.announced.remove(refused.block)
+		r.needed.remove(block)
 	}
-	v.releaseRequest(refused)
-	s.fillWindow(v, sub)
 }
 
-// takeRequest removes the request id from sub, which may be nil.
-func takeRequest(sub *subscription, id RequestID) (request, bool) {
-	if sub == nil {
-		return request{}, false
+// releaseBlock is updateNeeded for the block of a request. A late request has
+// released its block already, and another may have claimed it.
+func (r *requester) releaseBlock(ended request) {
+	if !ended.isUnsent && !ended.isLate {
+		r.updateNeeded(ended.block)
 	}
+}
+
+func (r *requester) pauseAndCloseWindows() {
+	r.isPaused = true
+	for _, sub := range r.subscriptions {
+		sub.window.productBytes = 0
+	}
+}
+
+// fillWindow sends as many requests to one source as its window allows.
+func (r *requester) fillWindow(sub *subscription) {
+	for canSend := true; canSend; {
+		canSend = r.sendRequest(sub)
+	}
+}
+
+// fillAllWindows sends requests to all sources in round-robin order, so that they
+// share a bandwidth cap.
+func (r *requester) fillAllWindows() {
+	count := len(r.subscriptions)
+	for idleCount, index := 0, r.random.IntN(count+1); idleCount < count; index++ {
+		idleCount++
+		if isSent := r.sendRequest(r.subscriptions[index%count]); isSent {
+			idleCount = 0
+		}
+	}
+}
+
+// sendRequest sends one request to the source of sub, and reports whether it could.
+func (r *requester) sendRequest(sub *subscription) bool {
+	if !r.canRequest(sub) {
+		return false
+	}
+	next, isChosen := r.chooseRequest(sub)
+	if !isChosen {
+		return false
+	}
+	next.id, next.sentAt, next.deliveredBytes = sub.peer.allocateRequestID(), r.now, sub.window.deliveredBytes
+	next.byteCount = r.replica.blockBytes
+	var message Message = BlockRequest{Version: r.replica.key, ID: next.id, Block: next.block}
+	if next.isUnsent {
+		sub.unsentCount++
+		r.reportHoldings(sub)
+		message = UnsentRequest{Version: r.replica.key, ID: next.id, Stripes: r.getUnsentStripes(sub), AcceptsBatch: !r.replica.isPlainOnly}
+	} else {
+		r.needed.remove(next.block)
+		if !r.replica.isPlainOnly {
+			next.byteCount = r.replica.getWireSize(next.block).countBytes(next.byteCount)
+		}
+	}
+	r.effects = append(r.effects, Effect{Kind: EffectSendToSource, Source: &sub.peer.member, Message: message, ResponseBytes: next.byteCount})
+	sub.requests = append(sub.requests, next)
+	sub.window.inFlightBytes += next.byteCount
+	r.limiter.consumeBytes(sub.peer, next.byteCount)
+	return true
+}
+
+func (r *requester) canRequest(sub *subscription) bool {
+	if r.isPaused || sub.stripes&r.needed.getStripes() == 0 || !sub.isResponsive() || r.limiter.isExhausted(sub.peer) {
+		return false
+	}
+	if sub.peer.distance == distanceLocalOrigin && r.pacer.shouldWait(r.plan.ownedStripes&r.needed.getStripes()) {
+		return false
+	}
+	if sub.peer.distance == distanceRemote {
+		sub.window.initialize(r.replica.blockCount*r.replica.blockBytes, len(r.topology.contacts[0]))
+	}
+	return sub.window.hasRoom(len(sub.requests), 1+sub.peer.ExtraConnectionCount)
+}
+
+// getUnsentStripes returns the stripes in which the source of sub should choose the
+// block. Only a worker lets it, because only workers relay blocks.
+func (r *requester) getUnsentStripes(sub *subscription) StripeMask {
+	if r.prefersLocalOrigins() {
+		return 0
+	}
+	return sub.status.UnsentStripes & sub.stripes & r.needed.getStripes()
+}
+
+// chooseRequest spends a source's upload on blocks that no other site has, while there
+// are any. If they trickle in from a slow origin, a node that has fallen behind uses
+// half of its requests for others.
+func (r *requester) chooseRequest(sub *subscription) (next request, isChosen bool) {
+	hasUnsent := r.getUnsentStripes(sub) != 0
+	hasSpareUpload := sub.status.IsAwaitingOrigin && 2*sub.unsentCount > len(sub.requests)
+	if !hasUnsent || hasSpareUpload {
+		next.block, isChosen = r.pickBlock(sub)
+	}
+	if !isChosen {
+		return request{isUnsent: true}, hasUnsent && !r.replica.isRehashing()
+	}
+	return next, true
+}
+
+// reportHoldings keeps a source from choosing a block that this site has already:
+// from an earlier version or through another sender.
+func (r *requester) reportHoldings(sub *subscription) {
+	if sub.reportedAt != 0 && r.now-sub.reportedAt < remoteAnnouncementInterval {
+		return
+	}
+	sub.reportedAt = r.now
+	needed := r.subscriptions.excludeOffered(r.needed.selectStripes(AllStripes), distanceLocalOrigin)
+	mask := sub.stripes.expandToWord()
+	unreported := blockView{end: (r.replica.blockCount + wordBitCount - 1) / wordBitCount, getWord: func(index int) uint64 {
+		if index < needed.end {
+			return mask &^ sub.reported.getWord(index) &^ needed.getWord(index)
+		}
+		return mask &^ sub.reported.getWord(index)
+	}}
+	blocks := slices.Collect(unreported.iterate(0))
+	for _, block := range blocks {
+		sub.reported.add(block)
+	}
+	for batch := range slices.Chunk(blocks, MaxListedBlockCount) {
+		r.sendToSource(sub.peer, Holdings{Version: r.replica.key, Blocks: batch})
+	}
+}
+
+// takeRequest ends the request id of sub, if it is in flight.
+func (r *requester) takeRequest(sub *subscription, id RequestID) (request, bool) {
 	index := slices.IndexFunc(sub.requests, func(pending request) bool { return pending.id == id })
 	if index < 0 {
 		return request{}, false
 	}
 	taken := sub.requests[index]
 	sub.requests = slices.Delete(sub.requests, index, index+1)
+	sub.window.inFlightBytes -= taken.byteCount
+	r.limiter.consumeBytes(sub.peer, -taken.byteCount)
+	r.releaseBlock(taken)
 	if taken.isLate {
 		sub.lateCount--
-		if !taken.isUnsent {
-			sub.announced.add(taken.block)
-		}
+	}
+	if taken.isUnsent {
+		sub.unsentCount--
+	} else if taken.isLate {
+		sub.announced.add(taken.block)
 	}
 	return taken, true
 }
 
-// releaseRequest lets other sources be asked for the block of an ended request.
-// A late request has released its block already, and another may have claimed it.
-func (v *version) releaseRequest(ended request) {
-	switch {
-	case ended.isUnsent:
-	case ended.isLate:
-		v.updateCandidates(ended.block)
-	default:
-		v.releaseBlock(ended.block)
+func (r *requester) handleBlock(source *peer, receipt BlockReceipt) {
+	r.limiter.consumeBytes(source, receipt.ByteCount)
+	sub := r.subscriptions.find(source)
+	if sub == nil {
+		return
+	}
+	if sub.unsentCount > 0 {
+		sub.reported.add(receipt.Block)
+	}
+	if delivered, isPending := r.takeRequest(sub, receipt.ID); isPending {
+		latency := r.now - delivered.sentAt
+		sub.window.recordDelivery(delivered, latency, r.getWindowDuration(source))
+		source.Latency = smoothLatency(source.Latency, latency)
+		average := &r.latencies[source.distance]
+		*average = smoothLatency(*average, min(latency, max(latencyClampFactor**average, minimumRequestTimeout)))
+	}
+	if receipt.Outcome == BlockCorrupt {
+		sub.announced.remove(receipt.Block)
+	}
+	r.fillWindow(sub)
+}
+
+func (r *requester) handleUnavailable(source *peer, id RequestID) {
+	sub := r.subscriptions.find(source)
+	if sub == nil {
+		return
+	}
+	if refused, isPending := r.takeRequest(sub, id); isPending {
+		if refused.isUnsent {
+			sub.status.UnsentStripes = 0
+		} else {
+			sub.announced.remove(refused.block)
+		}
+		r.fillWindow(sub)
 	}
 }
 
-// checkRequests releases the blocks of late requests. The requests stay in
+// expireRequests releases the blocks of late requests. The requests stay in
 // flight, and count against the window of their source.
-func (s *Scheduler) checkRequests(v *version) {
-	for _, sub := range v.subscriptions {
+func (r *requester) expireRequests() {
+	for _, sub := range r.subscriptions {
 		if len(sub.requests) == 0 {
 			continue
 		}
-		timeout := s.getRequestTimeout(v, sub)
-		for index := range sub.requests {
-			if pending := &sub.requests[index]; !pending.isLate && s.now-pending.sentAt > timeout {
-				v.markLate(sub, pending)
+		timeout := r.getRequestTimeout(sub)
+		for index, pending := range sub.requests {
+			if pending.isLate || r.now-pending.sentAt <= timeout {
+				continue
+			}
+			r.releaseBlock(pending)
+			sub.requests[index].isLate = true
+			sub.lateCount++
+			if !pending.isUnsent {
+				// The same source must not be asked for the block again before it answers.
+				sub.announced.remove(pending.block)
 			}
 		}
-		if sub.lateCount > 0 && s.now-sub.requests[0].sentAt > stuckRequestFactor*s.getResponseTimeout(sub.peer) {
-			s.reconnectPeer(sub.peer)
+		if sub.lateCount > 0 && r.now-sub.requests[0].sentAt > stuckRequestFactor*sub.peer.getResponseTimeout() {
+			r.peers.reconnectPeer(sub.peer)
 		}
 	}
 }
 
-func (v *version) markLate(sub *subscription, pending *request) {
-	if !pending.isUnsent {
-		// The same source must not be asked for the block again before it answers.
-		sub.announced.remove(pending.block)
-		v.releaseBlock(pending.block)
+func (r *requester) getRequestTimeout(sub *subscription) time.Duration {
+	typical := r.latencies[sub.peer.distance]
+	if isEndgame := r.needed.getStripes()&sub.assignedStripes == 0; isEndgame || sub.peer.isSuspected {
+		return max(minimumRequestTimeout, endgameLateFactor*max(typical, sub.peer.RoundTrip))
 	}
-	pending.isLate = true
-	sub.lateCount++
-}
-
-func (s *Scheduler) getRequestTimeout(v *version, sub *subscription) time.Duration {
-	typical := v.latencies[sub.peer.distance]
-	if isEndgame := v.needed.getStripes()&s.getAssignedStripes(v, sub) == 0; isEndgame || sub.peer.isSuspected {
-		return max(minimumRequestTimeout, endgameLateFactor*max(typical, sub.peer.roundTrip))
-	}
-	return max(minimumRequestTimeout, lateFactor*max(typical, sub.window.latency))
-}
-
-// fillWindow sends as many requests to one source as its window allows.
-func (s *Scheduler) fillWindow(v *version, sub *subscription) {
-	for canSend := true; canSend; {
-		canSend = s.sendRequest(v, sub)
-	}
-}
-
-// fillAllWindows sends requests to all sources in round-robin order, so that they
-// share a bandwidth cap.
-func (s *Scheduler) fillAllWindows(v *version) {
-	for idleCount, index := 0, v.nextSubscriptionIndex; idleCount < len(v.subscriptions); index++ {
-		idleCount++
-		if index %= len(v.subscriptions); s.sendRequest(v, v.subscriptions[index]) {
-			idleCount, v.nextSubscriptionIndex = 0, index+1
-		}
-	}
-}
-
-// sendRequest sends one request to the source of sub, and reports whether it could.
-func (s *Scheduler) sendRequest(v *version, sub *subscription) bool {
-	if v.isPaused || !sub.isResponsive() || len(sub.requests) >= sub.window.getSize() || s.limiter.isExhausted(sub.peer) {
-		return false
-	}
-	if sub.peer.distance == distanceLocalOrigin && v.isAheadOfExports(s.now) {
-		return false
-	}
-	next := request{id: s.lastRequestID + 1, sentAt: s.now, deliveredCount: sub.window.deliveredCount}
-	assignedStripes := s.getAssignedStripes(v, sub)
-	// Only a worker takes unsent blocks, because only workers relay them.
-	unsentStripes := sub.status.UnsentStripes & sub.stripes & v.needed.getStripes()
-	switch {
-	case unsentStripes != 0 && s.topology.rank >= 0:
-		if v.isRehashing() || v.hasNearerCandidates(unsentStripes) {
-			return false
-		}
-		next.isUnsent = true
-		s.reportHoldings(v, sub)
-		s.sendToSource(sub.peer, UnsentRequest{Version: v.key, ID: next.id, Stripes: unsentStripes})
-	case len(sub.requests) > 0 && sub.requests[len(sub.requests)-1].isUnsent:
-		// Any candidate may be the block that is on its way.
-		return false
-	case sub.candidates.getStripes()&assignedStripes != 0 || v.hasBacklog(sub):
-		next.block = s.selectBlock(v, sub, assignedStripes)
-		v.claimBlock(next.block)
-		s.sendToSource(sub.peer, BlockRequest{Version: v.key, ID: next.id, Block: next.block})
-	default:
-		return false
-	}
-	s.lastRequestID = next.id
-	sub.requests = append(sub.requests, next)
-	s.limiter.consumeBytes(sub.peer, v.blockBytes)
-	return true
-}
-
-// hasNearerCandidates reports whether this site holds needed blocks in stripes,
-// which the source of an UnsentRequest might choose.
-func (v *version) hasNearerCandidates(stripes StripeMask) bool {
-	return slices.ContainsFunc(v.subscriptions, func(sub *subscription) bool {
-		return sub.peer.distance != distanceRemote && v.reliesOn(sub) && sub.candidates.getStripes()&stripes != 0
-	})
-}
-
-// reportHoldings keeps a source from choosing a block that exists outside its
-// site already: from an earlier version or through another sender.
-func (s *Scheduler) reportHoldings(v *version, sub *subscription) {
-	if sub.reported.words == nil {
-		sub.reported = newBlockSet(v.blockCount)
-	} else if s.now-sub.reportedAt < holdingsInterval {
-		return
-	}
-	sub.reportedAt = s.now
-	unreported := newBlockSet(v.blockCount)
-	unreported.assignWords(func(index int) uint64 {
-		word := v.held.words[index] | v.pending.words[index]
-		for _, other := range v.subscriptions {
-			if other.peer.distance == distanceRemote && other.status.UnsentStripes&other.announced.getStripes() == 0 {
-				word |= other.announced.words[index]
-			}
-		}
-		return word &^ sub.reported.words[index]
-	})
-	blocks := slices.Collect(unreported.iterate(AllStripes))
-	for _, block := range blocks {
-		sub.reported.add(block)
-	}
-	for batch := range slices.Chunk(blocks, MaxListedBlockCount) {
-		s.sendToSource(sub.peer, Holdings{Version: v.key, Blocks: batch})
-	}
+	return max(minimumRequestTimeout, lateFactor*max(typical, sub.peer.Latency))
 }

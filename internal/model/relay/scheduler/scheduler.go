@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,25 +22,16 @@ type DesiredState struct {
 	SiteBytesPerSecond float64
 }
 
-// Scheduler is the transfer state of one node.
+// Scheduler is the transfer state of one node. It routes each event to the part
+// that it concerns, and decides which version downloads.
 type Scheduler struct {
-	self             core.Member
-	random           *rand.Rand
-	pipelineDuration time.Duration
-	// now is the time of the call in progress, from an arbitrary origin at or before the first call.
-	now      time.Duration
-	members  []core.Member
-	topology *topology
+	environment
+	members []core.Member
 	// versions is in order of urgency.
-	versions         []*version
-	peers            []*peer
-	feeds            []*feed
-	deferredRequests []deferredRequest
-	limiter          rateLimiter
-	// offloadUntil is the end of the offloadPeriod.
-	offloadUntil  time.Duration
-	lastRequestID RequestID
-	effects       []Effect
+	versions  []*version
+	peers     peerSet
+	announcer announcer
+	limiter   rateLimiter
 }
 
 // Options are the parameters of a Scheduler.
@@ -52,12 +44,15 @@ type Options struct {
 
 // New returns the scheduler of the node self.
 func New(self core.Member, options Options) *Scheduler {
-	return &Scheduler{
+	s := &Scheduler{environment: environment{
 		self:             self,
 		random:           rand.New(rand.NewPCG(options.Seed, 0)),
 		pipelineDuration: options.PipelineDuration,
 		topology:         newTopology(&self, nil),
-	}
+	}}
+	s.peers = peerSet{environment: &s.environment, onReset: s.resetSubscriptions}
+	s.announcer = announcer{environment: &s.environment}
+	return s
 }
 
 // TakeEffects returns the pending effects. The slice is valid until the next call of any method.
@@ -77,31 +72,25 @@ func (s *Scheduler) IsActive() bool {
 func (s *Scheduler) SetDesiredState(now time.Duration, state DesiredState) {
 	s.now = now
 	s.limiter.siteBytesPerSecond = state.SiteBytesPerSecond
-	isFirstState := s.members == nil
+	// A download in the first state may have begun before this process started.
+	isRecovering := s.members == nil
 	if !slices.Equal(s.members, state.Members) {
 		s.members = state.Members
 		s.topology = newTopology(&s.self, state.Members)
-		s.updatePeers()
-		for _, f := range s.feeds {
-			f.acceptsOffers = s.topology.local.isWorkerWithoutDuty(f.subscriber.Name)
-		}
+		s.peers.applyMembership(state.Members)
+		s.announcer.applyMembership()
 	}
 	previous := s.versions
 	versions := make([]*version, len(state.Versions))
 	for index, key := range state.Versions {
 		if versions[index] = s.findVersion(key); versions[index] == nil {
-			versions[index] = newVersion(key, now)
-		}
-		versions[index].isPlanStale = true
-		if isFirstState {
-			// The download may have begun before this process started.
-			versions[index].recovery.recordInterruption(now)
+			versions[index] = newVersion(key, &s.announcer, isRecovering)
 		}
 	}
 	s.versions = versions
 	for _, v := range previous {
 		if !slices.Contains(versions, v) {
-			s.removeSubscriptions(v, func(*subscription) bool { return true })
+			v.close()
 		}
 	}
 }
@@ -109,53 +98,77 @@ func (s *Scheduler) SetDesiredState(now time.Duration, state DesiredState) {
 // Tick runs the timeouts and the periodic work.
 func (s *Scheduler) Tick(now time.Duration) {
 	s.now = now
-	s.checkPeers()
+	for _, v := range s.versions {
+		if v.download != nil {
+			v.download.markPeersUsed()
+		} else if !v.isComplete() {
+			v.download = newDownload(&v.replica, &v.exporter, &s.peers, &s.limiter)
+		}
+	}
+	s.peers.checkLiveness()
 	isPreempted := false
 	var ownedStripes StripeMask
 	for _, v := range s.versions {
-		if v.isComplete() {
-			continue
+		if v.download != nil {
+			v.download.isPaused = isPreempted || now < v.health.retryAt
+			isPreempted = isPreempted || !v.isStalled(now)
+			v.health.observeDownload(v.download)
+			v.download.tick(v.getHealth())
+			ownedStripes |= v.download.plan.ownedStripes
 		}
-		v.isPaused = isPreempted || now < v.retryAt
-		isPreempted = isPreempted || !v.isStalled(now)
-		s.checkLag(v)
-		s.checkRecovery(v)
-		s.checkBalance(v)
-		s.checkRequests(v)
-		s.updateSubscriptions(v)
-		ownedStripes |= v.ownedStripes
 	}
 	s.limiter.refill(now, ownedStripes)
 	for _, v := range s.versions {
-		s.requestManifest(v)
-		s.fillAllWindows(v)
+		if v.download != nil {
+			v.download.fillAllWindows()
+		}
+		v.flushUploads()
 	}
-	s.answerDeferredRequests()
-	s.flushDueFeeds()
 }
 
-// HandleSourceMessage processes an Announcement, Unavailable or Pong from source.
-// Any other message, such as a ManifestData whose payload is still arriving,
-// only shows that source is responsive.
-func (s *Scheduler) HandleSourceMessage(now time.Duration, source core.NodeName, message Message) {
+// SetManifestAvailable reports that the caller holds the verified manifest of
+// key, and can serve it.
+func (s *Scheduler) SetManifestAvailable(now time.Duration, key VersionKey) {
 	s.now = now
-	p := s.findPeer(source)
-	if p == nil {
-		return
+	if v := s.findVersion(key); v != nil {
+		v.hasManifest, v.progressAt = true, now
+		v.flushUploads()
 	}
-	p.recordActivity(now)
-	switch message := message.(type) {
-	case Pong:
-		p.recordPong(now)
-	case Announcement:
-		if v, sub := s.findSubscription(message.Version, p); sub != nil {
-			s.handleAnnouncement(v, sub, message)
-		}
-	case Unavailable:
-		if v, sub := s.findSubscription(message.Version, p); sub != nil {
-			s.handleUnavailable(v, sub, message.ID)
-		}
+}
+
+// SetInventory reports which blocks of key the store holds. The next Tick acts on it.
+func (s *Scheduler) SetInventory(now time.Duration, key VersionKey, inventory Inventory) {
+	s.now = now
+	if v := s.findVersion(key); v != nil {
+		v.applyInventory(inventory)
 	}
+}
+
+// SetStoreFailed reports that key could not be staged. The node yields its
+// stripes until the version is staged or a block is stored.
+func (s *Scheduler) SetStoreFailed(now time.Duration, key VersionKey) {
+	s.now = now
+	if v := s.findVersion(key); v != nil {
+		v.recordStoreFailure()
+	}
+}
+
+// SetPlainOnly reports whether this node can take only plain blocks of key. Such
+// a node yields its stripes, so that the blocks cross between sites coded.
+func (s *Scheduler) SetPlainOnly(key VersionKey, isPlainOnly bool) {
+	if v := s.findVersion(key); v != nil {
+		v.isPlainOnly = isPlainOnly
+	}
+}
+
+// IterateUnavailableBlocks yields the missing blocks of key that no responsive
+// source has announced. It yields none while the download progresses.
+func (s *Scheduler) IterateUnavailableBlocks(key VersionKey) iter.Seq[BlockIndex] {
+	var unavailable blockView
+	if d := s.findDownload(key); d != nil && d.replica.isStalled(s.now) {
+		unavailable = d.subscriptions.excludeOffered(d.needed.selectStripes(AllStripes), distanceCount)
+	}
+	return unavailable.iterate(0)
 }
 
 func (s *Scheduler) findVersion(key VersionKey) *version {
@@ -167,25 +180,9 @@ func (s *Scheduler) findVersion(key VersionKey) *version {
 	return nil
 }
 
-func (s *Scheduler) findSubscription(key VersionKey, p *peer) (*version, *subscription) {
-	v := s.findVersion(key)
-	if v == nil {
-		return nil, nil
+func (s *Scheduler) findDownload(key VersionKey) *download {
+	if v := s.findVersion(key); v != nil {
+		return v.download
 	}
-	for _, sub := range v.subscriptions {
-		if sub.peer == p {
-			return v, sub
-		}
-	}
-	return v, nil
-}
-
-func (s *Scheduler) sendToSource(p *peer, message Message) {
-	if p.isConnected {
-		s.effects = append(s.effects, Effect{Kind: EffectSendToSource, Source: &p.member, Message: message})
-	}
-}
-
-func (s *Scheduler) sendToSubscriber(subscriber SubscriberID, message Message) {
-	s.effects = append(s.effects, Effect{Kind: EffectSendToSubscriber, Subscriber: subscriber, Message: message})
+	return nil
 }

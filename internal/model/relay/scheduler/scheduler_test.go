@@ -29,7 +29,7 @@ func newStagedScheduler(self core.Member, inventory Inventory) *Scheduler {
 	inventory.BlockCount, inventory.BlockBytes = testBlockCount, 1024
 	s.SetInventory(0, testKey, inventory)
 	s.Tick(0)
-	for _, p := range s.peers {
+	for _, p := range s.peers.peers {
 		s.HandleSourceConnected(0, p.member.Name)
 	}
 	s.TakeEffects()
@@ -127,7 +127,7 @@ func TestPendingBlockIsRequestedOnlyIfItTurnsOutMissing(t *testing.T) {
 	announceBlocks(s, remoteWorker, 0, 3)
 	require.Empty(t, s.TakeEffects())
 
-	s.SetInventory(0, testKey, Inventory{IsResumed: true})
+	s.SetInventory(0, testKey, Inventory{BlockCount: testBlockCount, BlockBytes: 1024, IsResumed: true})
 	s.Tick(0)
 	require.Len(t, takeMessages[BlockRequest](s), 1)
 }
@@ -139,7 +139,7 @@ func TestChangedAddressIsRedialedAndRemovedVersionUnsubscribed(t *testing.T) {
 	s.SetDesiredState(0, DesiredState{Members: []core.Member{moved, worker, remoteWorker}})
 	require.Equal(t, []Effect{
 		{Kind: EffectDisconnect, Source: &origin},
-		{Kind: EffectConnect, Source: &moved},
+		{Kind: EffectConnect, Source: &moved, Path: &Path{}},
 		{Kind: EffectSendToSource, Source: &remoteWorker, Message: Unsubscribe{Version: testKey}},
 	}, s.TakeEffects())
 }
@@ -163,23 +163,27 @@ func TestEveryWorkerHasAsManySubscribersAsSources(t *testing.T) {
 }
 
 func TestWindowConvergesToThePipelineDuration(t *testing.T) {
-	const roundTrip, blockTime = 200 * time.Millisecond, 2 * time.Millisecond
+	const roundTrip, blockTime, blockBytes = 200 * time.Millisecond, 2 * time.Millisecond, 1024
+	const duration = windowRoundTripCount*roundTrip + DefaultPipelineDuration
 	var (
-		w                 window
-		inFlight          []request
-		now, offloadUntil time.Duration
+		w                       window
+		inFlight                []request
+		now, busyUntil, latency time.Duration
 	)
 	for range 5000 {
-		for len(inFlight) < w.getSize() {
-			inFlight = append(inFlight, request{sentAt: now, deliveredCount: w.deliveredCount})
+		for w.hasRoom(len(inFlight), 1) {
+			w.inFlightBytes += blockBytes
+			inFlight = append(inFlight, request{sentAt: now, byteCount: blockBytes, deliveredBytes: w.deliveredBytes})
 		}
-		offloadUntil = max(offloadUntil, inFlight[0].sentAt) + blockTime
-		now = offloadUntil + roundTrip
-		w.recordDelivery(inFlight[0], now-inFlight[0].sentAt, roundTrip, DefaultPipelineDuration)
+		busyUntil = max(busyUntil, inFlight[0].sentAt) + blockTime
+		now = busyUntil + roundTrip
+		latency = now - inFlight[0].sentAt
+		w.inFlightBytes -= blockBytes
+		w.recordDelivery(inFlight[0], latency, duration)
 		inFlight = inFlight[1:]
 	}
-	require.Greater(t, w.getSize(), int(roundTrip/blockTime))
-	require.InEpsilon(t, windowGain*roundTrip+DefaultPipelineDuration, w.latency, 0.02)
+	require.Greater(t, len(inFlight), int(roundTrip/blockTime))
+	require.InEpsilon(t, duration, latency, 0.02)
 }
 
 func TestRoundTripRisesAfterTwoSlowPingsBetweenDownloads(t *testing.T) {
@@ -190,7 +194,7 @@ func TestRoundTripRisesAfterTwoSlowPingsBetweenDownloads(t *testing.T) {
 			p.usedAt = p.probedAt
 		}
 		p.recordPong(p.probedAt + pingTime)
-		return p.roundTrip
+		return p.RoundTrip
 	}
 	const short, long = 2 * time.Millisecond, 250 * time.Millisecond
 	require.Equal(t, short, measureRoundTrip(short, false))

@@ -13,7 +13,7 @@ import (
 
 const (
 	// minLargeSiteWorkerCount is the size from which a site has an owner for each
-	// stripe, and enough other workers to take over its duty holders' local uploads.
+	// stripe, and enough other workers to take over its relay workers' local uploads.
 	minLargeSiteWorkerCount = 48
 	// smallSiteOwnerCount is the number of workers that share the stripes of a smaller site.
 	smallSiteOwnerCount = 2
@@ -22,8 +22,7 @@ const (
 // maxChainLength is the number of workers that are tried for one neighbor.
 const maxChainLength = 3
 
-// distance orders sources. A block is requested only from the nearest sources
-// that have it.
+// distance classifies sources, the cheapest first.
 type distance uint8
 
 const (
@@ -53,8 +52,8 @@ type site struct {
 
 func (s *site) isLarge() bool { return len(s.workers) >= minLargeSiteWorkerCount }
 
-// countOwners returns a power of two, n. Duty i fetches from other sites the stripes
-// whose index is i modulo n, and duty n+i serves those stripes to them.
+// countOwners returns a power of two, n. Relay role i fetches from other sites the stripes
+// whose index is i modulo n, and role n+i serves those stripes to them.
 func (s *site) countOwners() int {
 	if s.isLarge() {
 		return StripeCount
@@ -62,35 +61,35 @@ func (s *site) countOwners() int {
 	return smallSiteOwnerCount
 }
 
-func (s *site) countDuties() int { return 2 * s.countOwners() }
+func (s *site) countRoles() int { return 2 * s.countOwners() }
 
 // getRelayGroup returns the top-ranked workers, which watch each other closely:
-// the default worker for each duty, and then its backup.
+// the default worker for each role, and then its backup.
 func (s *site) getRelayGroup() []*core.Member {
-	return s.workers[:min(2*s.countDuties(), len(s.workers))]
+	return s.workers[:min(2*s.countRoles(), len(s.workers))]
 }
 
-// isWorkerWithoutDuty reports whether name is a worker of s, and not the default one for a duty.
-func (s *site) isWorkerWithoutDuty(name core.NodeName) bool {
-	return slices.IndexFunc(s.workers, func(worker *core.Member) bool { return worker.Name == name }) >= s.countDuties()
+// isWorkerWithoutRole reports whether name is a worker of s, and not the default one for a role.
+func (s *site) isWorkerWithoutRole(name core.NodeName) bool {
+	return slices.IndexFunc(s.workers, func(worker *core.Member) bool { return worker.Name == name }) >= s.countRoles()
 }
 
 // listPreference returns the relay group in the order in which its workers take
-// over duty: the default worker, its backup, the other backups, and only then
-// workers that have a duty already. Of those, the ones with the same duty for
+// over role: the default worker, its backup, the other backups, and only then
+// workers that have a role already. Of those, the ones with the same role for
 // other stripes are first, which keeps owners and contacts apart.
-func (s *site) listPreference(duty int) []*core.Member {
+func (s *site) listPreference(role int) []*core.Member {
 	group := s.getRelayGroup()
 	if len(group) == 0 {
 		return nil
 	}
-	dutyCount := s.countDuties()
-	ranks := []int{duty % len(group), dutyCount + duty}
-	for offset := range dutyCount {
-		ranks = append(ranks, dutyCount+(duty^s.countOwners()^offset))
+	roleCount := s.countRoles()
+	ranks := []int{role % len(group), roleCount + role}
+	for offset := range roleCount {
+		ranks = append(ranks, roleCount+(role^s.countOwners()^offset))
 	}
-	for offset := range dutyCount {
-		ranks = append(ranks, duty^offset)
+	for offset := range roleCount {
+		ranks = append(ranks, role^offset)
 	}
 	preference := make([]*core.Member, 0, len(group))
 	for _, rank := range ranks {
@@ -101,15 +100,15 @@ func (s *site) listPreference(duty int) []*core.Member {
 	return preference
 }
 
-// candidateList has the members that may perform a duty, in order of preference.
+// candidateList has the members that may perform a role, in order of preference.
 type candidateList struct {
 	members []*core.Member
-	// hasBackups is true if the site has a backup for every duty.
+	// hasBackups is true if the site has a backup for every role.
 	hasBackups bool
 }
 
-func (s *site) listCandidates(duty int) candidateList {
-	return candidateList{members: s.listPreference(duty), hasBackups: len(s.workers) >= 2*s.countDuties()}
+func (s *site) listCandidates(role int) candidateList {
+	return candidateList{members: s.listPreference(role), hasBackups: len(s.workers) >= 2*s.countRoles()}
 }
 
 func (s *site) listOwners(stripe int) candidateList {
@@ -123,11 +122,11 @@ func (s *site) listOwners(stripe int) candidateList {
 // The first is not the stripe's owner, whose requests and TCP acknowledgements
 // would queue behind its own uploads. An owner beside an origin sends neither.
 func (s *site) listContacts(stripe int) candidateList {
-	duty := stripe % s.countOwners()
+	role := stripe % s.countOwners()
 	if len(s.origins) == 0 {
-		duty += s.countOwners()
+		role += s.countOwners()
 	}
-	contacts := s.listCandidates(duty)
+	contacts := s.listCandidates(role)
 	if groupSize := len(s.getRelayGroup()); len(s.workers) > groupSize {
 		contacts.members = append(contacts.members, s.workers[groupSize])
 	}
@@ -144,28 +143,65 @@ type topology struct {
 	rank int
 	// contacts[stripe] has one list of contacts for each other site.
 	contacts [StripeCount][]candidateList
-	// isFirstOriginSite is true in at most one site: the first by name that has an origin.
-	isFirstOriginSite bool
+	// origins and workers cover all sites.
+	origins, workers []*core.Member
+	// share is the part of a version that the origins beside this node send first.
+	share share
 }
 
 func newTopology(self *core.Member, members []core.Member) *topology {
 	sites := groupBySite(members)
 	result := &topology{}
-	foundOrigin := false
+	isSelf := func(member *core.Member) bool { return member.Name == self.Name }
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
-		current := sites[name]
+		result.origins, result.workers = append(result.origins, sites[name].origins...), append(result.workers, sites[name].workers...)
 		if name == self.Site {
-			result.local = *current
-			result.isFirstOriginSite = !foundOrigin && len(current.origins) > 0
-			continue
+			result.local = *sites[name]
 		}
-		foundOrigin = foundOrigin || len(current.origins) > 0
-		for stripe := range StripeCount {
-			result.contacts[stripe] = append(result.contacts[stripe], current.listContacts(stripe))
+		for _, sender := range sites[name].splitIntoSenders() {
+			if name != self.Site {
+				result.addContacts(sender)
+			} else if len(sender.workers) > 0 || slices.ContainsFunc(sender.origins, isSelf) {
+				result.share.index = result.share.count
+			}
+			if len(sender.origins) > 0 {
+				result.share.count++
+			}
 		}
 	}
-	result.rank = slices.IndexFunc(result.local.workers, func(worker *core.Member) bool { return worker.Name == self.Name })
+	if self.Role == core.RoleOrigin {
+		// This mixes the sites in each batch of a search.
+		slices.SortFunc(result.workers, CompareRank)
+	}
+	result.rank = slices.IndexFunc(result.local.workers, isSelf)
 	return result
+}
+
+// splitIntoSenders returns the parts of s that upload independently. Workers
+// relay for all origins of their site; without workers, each origin stands alone.
+func (s *site) splitIntoSenders() []*site {
+	if len(s.workers) > 0 {
+		return []*site{s}
+	}
+	var senders []*site
+	for origins := range slices.Chunk(s.origins, 1) {
+		senders = append(senders, &site{origins: origins})
+	}
+	return senders
+}
+
+func (t *topology) addContacts(remote *site) {
+	for stripe := range StripeCount {
+		t.contacts[stripe] = append(t.contacts[stripe], remote.listContacts(stripe))
+	}
+}
+
+func (t *topology) isOrigin(name core.NodeName) bool {
+	return slices.ContainsFunc(t.origins, func(origin *core.Member) bool { return origin.Name == name })
+}
+
+func (t *topology) hasOrigin(name core.SiteName) bool {
+	return slices.ContainsFunc(t.origins, func(origin *core.Member) bool { return origin.Site == name })
 }
 
 func groupBySite(members []core.Member) map[core.SiteName]*site {

@@ -17,7 +17,7 @@ func requireCompletion(t *testing.T, fleet *simulation.Fleet, workers []*simulat
 	t.Helper()
 	elapsed, err := fleet.RunUntilComplete(workers, timeout)
 	require.NoError(t, err)
-	t.Logf("completed after %s", elapsed.Round(time.Millisecond))
+	t.Logf("%s completed after %s", t.Name(), elapsed.Round(time.Millisecond))
 	return elapsed
 }
 
@@ -115,7 +115,7 @@ func runRandomFaults(t *testing.T, seed uint64) time.Duration {
 		sizes[index].WorkerCount = min(index, 1) + random.IntN(14)
 	}
 	if seed%4 == 0 {
-		// Duty holders offload their local uploads only in a large site.
+		// Relay workers offload their local uploads only in a large site.
 		sizes[seed/4%2].WorkerCount += 48
 	}
 	sizes[0].OriginCount++

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/model/relay/mincut"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
 )
 
@@ -29,10 +30,24 @@ const (
 type Model struct {
 	BlockCount int
 	BlockBytes int
+	// WireBytes has the coded size of each block, or is nil if blocks travel plain.
+	WireBytes []int
 }
 
-// GetTotalBytes returns the size of one copy.
-func (m Model) GetTotalBytes() float64 { return float64(m.BlockCount) * float64(m.BlockBytes) }
+// GetTotalBytes returns the size of one copy on the wire.
+func (m Model) GetTotalBytes() (total float64) {
+	for block := range scheduler.BlockIndex(m.BlockCount) {
+		total += float64(m.getWireBytes(block))
+	}
+	return total
+}
+
+func (m Model) getWireBytes(block scheduler.BlockIndex) int {
+	if m.WireBytes == nil {
+		return m.BlockBytes
+	}
+	return m.WireBytes[block]
+}
 
 // SiteSize is the number of nodes in a site.
 type SiteSize struct {
@@ -73,6 +88,7 @@ type Fleet struct {
 	lastSubscriberID scheduler.SubscriberID
 	isRollingOut     bool
 	rolloutStartedAt time.Duration
+	phases           []mincut.Phase
 }
 
 // NewFleet returns an idle fleet with no bandwidth caps, whose origins hold model.
@@ -101,12 +117,12 @@ func (f *Fleet) addNodes(site *Site, role core.Role, count int) []*Node {
 	for index := range nodes {
 		member := core.Member{
 			Name: core.NodeName(fmt.Sprintf("site%02d-%s%d", site.index, role, index)),
-			Site: core.SiteName(fmt.Sprintf("site%02d", site.index)),
+			Site: site.getName(),
 			Role: role,
 		}
 		node := &Node{Member: member, Blocks: bitset.New(uint(f.model.BlockCount)), fleet: f, site: site}
 		if role == core.RoleOrigin {
-			node.hasManifest = true
+			node.HasManifest = true
 			node.Blocks.SetAll()
 		}
 		nodes[index], f.nodes[member.Name], f.members = node, node, append(f.members, member)

@@ -61,7 +61,7 @@ func (s *stream) getLink() *Link { return &s.from.site.Links[s.to.site.index] }
 func (s *stream) sendMessage(message scheduler.Message) {
 	fleet := s.from.fleet
 	size := fleet.getMessageSize(message)
-	if len(s.unsent) == 0 && size < fleet.model.BlockBytes/quantaPerBlock {
+	if len(s.unsent) == 0 && !hasPayload(message) {
 		// Fair queueing lets a short message on an idle connection pass at once.
 		s.reserveBytes(size)
 		s.propagateMessage(message)
@@ -93,14 +93,14 @@ func (s *stream) transmitQuantum() {
 		quantum = min(quantum, fleet.model.BlockBytes/quantaPerBlock+messageOverheadBytes)
 	}
 	doneAt := s.reserveBytes(quantum)
-	if size < fleet.model.BlockBytes/quantaPerBlock {
+	if !hasPayload(s.unsent[0]) {
 		doneAt = fleet.now
 	}
 	fleet.scheduleAt(doneAt, func() {
 		if s.sentBytes += quantum; s.sentBytes == size {
 			s.propagateMessage(s.unsent[0])
 			s.unsent, s.sentBytes = s.unsent[1:], 0
-		} else if s.sentBytes%tlsRecordBytes < quantum && s == &s.connection.downstream {
+		} else if s.sentBytes%tlsRecordBytes < quantum && s != &s.connection.upstream {
 			// A nil message stands for a part of a payload.
 			s.propagateMessage(nil)
 		}
@@ -131,14 +131,23 @@ func (s *stream) deliverMessages() {
 	s.arrived = s.arrived[:0]
 }
 
+func hasPayload(message scheduler.Message) bool {
+	switch message.(type) {
+	case scheduler.BlockData, scheduler.ManifestData:
+		return true
+	default:
+		return false
+	}
+}
+
 func (f *Fleet) getMessageSize(message scheduler.Message) int {
 	switch message := message.(type) {
 	case scheduler.BlockData:
-		return messageOverheadBytes + f.model.BlockBytes
+		return messageOverheadBytes + f.model.getWireBytes(message.Block)
 	case scheduler.ManifestData:
 		return messageOverheadBytes + manifestBytesPerBlock*f.model.BlockCount
 	case scheduler.Announcement:
-		return messageOverheadBytes + len(message.Blocks)
+		return messageOverheadBytes + len(message.Blocks) + len(message.Sizes)
 	case scheduler.Holdings:
 		return messageOverheadBytes + len(message.Blocks)
 	default:

@@ -30,10 +30,14 @@ type Node struct {
 	Processor Resource
 	// Blocks is the content of the disk, which survives Kill.
 	Blocks *bitset.BitSet
+	// HasManifest is true if the disk has the manifest.
+	HasManifest bool
 	// IsFrozen stops the process and leaves its connections open.
 	IsFrozen bool
 	// IsDiskFull makes every write fail.
 	IsDiskFull bool
+	// IgnoresTarget keeps the version out of the node's desired state.
+	IgnoresTarget bool
 	// RehashDuration is the time from Start until the stored versions are rehashed.
 	RehashDuration time.Duration
 	// CompletedAt is the time from the rollout's start to the last block, or 0 before it.
@@ -41,11 +45,10 @@ type Node struct {
 	// MaxSourceCount is the largest number of peers that the node has dialed at once.
 	MaxSourceCount int
 
-	fleet       *Fleet
-	site        *Site
-	heldCount   int
-	hasManifest bool
-	rehash      rehash
+	fleet     *Fleet
+	site      *Site
+	heldCount int
+	rehash    rehash
 	// scheduler is nil while the node is killed.
 	scheduler   *scheduler.Scheduler
 	sources     map[core.NodeName]*connection
@@ -56,14 +59,16 @@ type Node struct {
 type connection struct {
 	subscriber           scheduler.Subscriber
 	upstream, downstream stream
-	isClosed             bool
+	// blocks carries the responses to requests between sites, as the relay's data connections do.
+	blocks   stream
+	isClosed bool
 }
 
 // Start starts the process of a killed node.
 func (n *Node) Start() {
 	started := scheduler.New(n.Member, scheduler.Options{Seed: n.fleet.random.Uint64(), PipelineDuration: scheduler.DefaultPipelineDuration})
 	n.scheduler, n.sources, n.subscribers = started, map[core.NodeName]*connection{}, map[scheduler.SubscriberID]*connection{}
-	n.rehash = rehash{startedAt: n.fleet.now, duration: n.RehashDuration, includesTarget: n.hasManifest}
+	n.rehash = rehash{startedAt: n.fleet.now, duration: n.RehashDuration, includesTarget: n.HasManifest}
 	n.applyDesiredState()
 	var tick func()
 	tick = func() {
@@ -102,7 +107,7 @@ func (n *Node) applyDesiredState() {
 		Versions:           []scheduler.VersionKey{currentKey},
 		SiteBytesPerSecond: float64(n.fleet.SiteBandwidthLimit),
 	}
-	if n.fleet.isRollingOut {
+	if n.fleet.isRollingOut && !n.IgnoresTarget {
 		state.Versions = append(state.Versions, targetKey)
 	}
 	n.update(func(now time.Duration) {
@@ -130,7 +135,7 @@ func (n *Node) update(change func(now time.Duration)) {
 			if data, isData := effect.Message.(scheduler.BlockData); isData && !n.Blocks.Test(uint(data.Block)) {
 				panic(fmt.Sprintf("%s sends block %d, which it does not have", n.Member.Name, data.Block))
 			}
-			n.subscribers[effect.Subscriber].downstream.sendMessage(effect.Message)
+			n.subscribers[effect.Subscriber].sendToSubscriber(effect.Message)
 		}
 	}
 }
@@ -148,6 +153,7 @@ func (n *Node) dialSource(source *Node, delay time.Duration) {
 	c.downstream = stream{connection: c, from: source, to: n, deliver: func(message scheduler.Message) {
 		n.update(func(now time.Duration) { n.receiveMessage(now, source.Member.Name, message) })
 	}}
+	c.blocks = c.downstream
 	n.sources[source.Member.Name] = c
 	n.MaxSourceCount = max(n.MaxSourceCount, len(n.sources))
 	n.fleet.scheduleAfter(delay+handshakeDelayCount*c.upstream.getLink().Delay, c.completeHandshake)
@@ -161,6 +167,17 @@ func (n *Node) disconnectSource(name core.NodeName) {
 		delete(source.subscribers, c.subscriber.ID)
 		source.scheduler.HandleSubscriberDisconnected(c.subscriber.ID)
 	}
+}
+
+func (c *connection) sendToSubscriber(message scheduler.Message) {
+	switch message.(type) {
+	case scheduler.BlockData, scheduler.Unavailable:
+		if c.subscriber.IsRemote {
+			c.blocks.sendMessage(message)
+			return
+		}
+	}
+	c.downstream.sendMessage(message)
 }
 
 func (c *connection) completeHandshake() {
@@ -188,13 +205,13 @@ func (c *connection) failAndRedial() {
 func (n *Node) receiveMessage(now time.Duration, source core.NodeName, message scheduler.Message) {
 	if data, isBlock := message.(scheduler.BlockData); isBlock {
 		n.scheduler.HandleBlock(now, source, scheduler.BlockReceipt{
-			BlockData: data, ByteCount: n.fleet.model.BlockBytes, Outcome: n.storeBlock(uint(data.Block)),
+			BlockData: data, ByteCount: n.fleet.model.getWireBytes(data.Block), Outcome: n.storeBlock(uint(data.Block)),
 		})
 		return
 	}
 	n.scheduler.HandleSourceMessage(now, source, message)
-	if _, isManifest := message.(scheduler.ManifestData); isManifest && !n.hasManifest {
-		n.hasManifest = true
+	if _, isManifest := message.(scheduler.ManifestData); isManifest && !n.HasManifest {
+		n.HasManifest = true
 		n.reportInventories(now)
 		n.scheduler.Tick(now)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A sender's processor cannot also upload its stripe to each of its neighbors.
-func TestDutyHoldersOfLargeSitesUploadEachBlockOnce(t *testing.T) {
+func TestRelayWorkersOfLargeSitesUploadEachBlockOnce(t *testing.T) {
 	t.Parallel()
 	fleet := simulation.NewFleet(makeSizes(3, 60), restartModel, 1)
 	fleet.WideAreaByteCost = 3

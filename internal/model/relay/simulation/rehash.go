@@ -36,7 +36,7 @@ func (n *Node) reportInventories(now time.Duration) {
 	blockCount := n.fleet.model.BlockCount
 	n.rehash.scannedCount, n.heldCount = n.rehash.countScannedBlocks(now, blockCount), int(n.Blocks.Count())
 	n.scheduler.SetInventory(now, currentKey, n.buildInventory(bitset.New(uint(blockCount)).SetAll(), true))
-	if n.hasManifest {
+	if n.HasManifest {
 		n.scheduler.SetInventory(now, targetKey, n.buildInventory(n.Blocks, n.rehash.includesTarget))
 	}
 }

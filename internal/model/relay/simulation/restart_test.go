@@ -52,8 +52,8 @@ func requireSingleExport(t *testing.T, fleet *simulation.Fleet) {
 	require.LessOrEqual(t, float64(fleet.Sites[0].Egress.ByteCount)/restartModel.GetTotalBytes(), 1.04)
 }
 
-func TestRestartOfDutyHoldersCostsAboutOneSecond(t *testing.T) {
-	type duty struct {
+func TestRestartOfRelayWorkersCostsAboutOneSecond(t *testing.T) {
+	type role struct {
 		name      string
 		siteIndex int
 		ranks     []int
@@ -62,7 +62,7 @@ func TestRestartOfDutyHoldersCostsAboutOneSecond(t *testing.T) {
 		name string
 		run  func(*simulation.Fleet, []*simulation.Node)
 	}
-	duties := []duty{{"sender", 0, []int{0}}, {"sender and backup", 0, []int{0, 4}}, {"owner and backup", 1, []int{0, 4}}, {"contact and backup", 1, []int{2, 6}}}
+	roles := []role{{"sender", 0, []int{0}}, {"sender and backup", 0, []int{0, 4}}, {"owner and backup", 1, []int{0, 4}}, {"contact and backup", 1, []int{2, 6}}}
 	timings := []timing{
 		{"before", func(fleet *simulation.Fleet, workers []*simulation.Node) {
 			restartWorkers(fleet, workers)
@@ -74,15 +74,15 @@ func TestRestartOfDutyHoldersCostsAboutOneSecond(t *testing.T) {
 			restartWorkers(fleet, workers)
 		}},
 	}
-	for _, duty := range duties {
+	for _, role := range roles {
 		for _, timing := range timings {
 			for seed := range *seedCount {
-				t.Run(fmt.Sprintf("%s/%s/seed=%d", duty.name, timing.name, seed), func(t *testing.T) {
+				t.Run(fmt.Sprintf("%s/%s/seed=%d", role.name, timing.name, seed), func(t *testing.T) {
 					t.Parallel()
 					fleet := newSingleCoreFleet(seed)
 					var restarted []*simulation.Node
-					for _, rank := range duty.ranks {
-						restarted = append(restarted, fleet.Sites[duty.siteIndex].Workers[rank])
+					for _, rank := range role.ranks {
+						restarted = append(restarted, fleet.Sites[role.siteIndex].Workers[rank])
 					}
 					timing.run(fleet, restarted)
 					requireCompletion(t, fleet, listWorkersExcept(fleet, restarted), healthyDuration+time.Second)

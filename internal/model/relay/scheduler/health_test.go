@@ -44,7 +44,7 @@ func (f ownerFixture) setHeldCount(heldCount uint) {
 // runFor advances the time while every other worker reports neighborHeldCount blocks.
 func (f ownerFixture) runFor(duration time.Duration, neighborHeldCount uint32) {
 	for end := f.now + duration; f.now < end; {
-		for _, p := range slices.Clone(f.peers) {
+		for _, p := range slices.Clone(f.peers.peers) {
 			if !p.isConnected {
 				f.HandleSourceConnected(f.now, p.member.Name)
 			}
@@ -57,18 +57,18 @@ func (f ownerFixture) runFor(duration time.Duration, neighborHeldCount uint32) {
 func (f ownerFixture) requireState(t *testing.T, health Health, ownedStripes StripeMask) {
 	t.Helper()
 	v := f.findVersion(testKey)
-	require.Equal(t, health, f.getStatus(v, Subscriber{}).Health)
-	require.Equal(t, ownedStripes, v.ownedStripes)
+	require.Equal(t, health, v.getStatus().Health)
+	require.Equal(t, ownedStripes, v.download.plan.ownedStripes)
 }
 
 func TestRestartedOwnerYieldsUntilItHasCaughtUp(t *testing.T) {
-	// In a site of 8 workers the backup has no other duty, so it keeps the stripe.
+	// In a site of 8 workers the backup has no other role, so it keeps the stripe.
 	for workerCount, expectedStripes := range map[int]StripeMask{4: evenStripes, 8: 0} {
 		fixture := newOwnerFixture(workerCount, testKey)
 		fixture.requireState(t, HealthLagging, 0)
 
 		fixture.setHeldCount(40)
-		fixture.runFor(2*lagPenalty, 50)
+		fixture.runFor(2*yieldPeriod, 50)
 		fixture.requireState(t, HealthLagging, 0)
 
 		fixture.setHeldCount(50)
@@ -93,20 +93,20 @@ func TestOwnerYieldsAsSoonAsAFreezeEnds(t *testing.T) {
 	fixture.runFor(10*time.Second, 40)
 	fixture.requireState(t, HealthGood, evenStripes)
 
-	fixture.Tick(fixture.now + 2*isolationTimeout)
+	fixture.Tick(fixture.now + 2*stallTimeout)
 	fixture.runFor(TickInterval, 50)
 	fixture.requireState(t, HealthLagging, 0)
 }
 
-func TestSecondFailoverGoesToAWorkerWithoutADuty(t *testing.T) {
+func TestSecondFailoverGoesToAWorkerWithoutARole(t *testing.T) {
 	local := newOwnerFixture(minLargeSiteWorkerCount).topology.local
-	dutyCount := local.countDuties()
+	roleCount := local.countRoles()
 	var thirdChoices []*core.Member
-	for duty := range dutyCount {
-		require.ElementsMatch(t, local.getRelayGroup(), local.listPreference(duty))
-		thirdChoices = append(thirdChoices, local.listPreference(duty)[2])
+	for role := range roleCount {
+		require.ElementsMatch(t, local.getRelayGroup(), local.listPreference(role))
+		thirdChoices = append(thirdChoices, local.listPreference(role)[2])
 	}
-	require.ElementsMatch(t, local.getRelayGroup()[dutyCount:], thirdChoices)
+	require.ElementsMatch(t, local.getRelayGroup()[roleCount:], thirdChoices)
 }
 
 func TestSubscriberThatPrecedesTheMembershipGetsOffers(t *testing.T) {
@@ -116,8 +116,10 @@ func TestSubscriberThatPrecedesTheMembershipGetsOffers(t *testing.T) {
 	require.NoError(t, fixture.HandleSubscriberMessage(0, subscriber, Subscribe{Version: testKey, Stripes: AllStripes}))
 	fixture.setVersions(testKey)
 	fixture.setHeldCount(1)
+	fixture.Tick(TickInterval)
 	fixture.TakeEffects()
 
-	fixture.offerBlock(fixture.findVersion(testKey), 0)
+	fixture.wideAreaBlockAt = fixture.now
+	fixture.announcer.offerBlock(fixture.findVersion(testKey), 0)
 	require.Len(t, takeMessages[Announcement](fixture.Scheduler), 1)
 }
