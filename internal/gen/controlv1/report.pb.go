@@ -194,6 +194,8 @@ type WorkerVersion struct {
 	UnavailableChunks []int64 `protobuf:"varint,5,rep,packed,name=unavailable_chunks,json=unavailableChunks,proto3" json:"unavailable_chunks,omitempty"`
 	// Bytes of the version that this process has received from origins and other sites, as coded.
 	WireBytes int64 `protobuf:"varint,14,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
+	// A node in another site that cannot use BBR, and whose connections to this worker lose packets.
+	LossLimitedSource string `protobuf:"bytes,15,opt,name=loss_limited_source,json=lossLimitedSource,proto3" json:"loss_limited_source,omitempty"`
 	// The latest time from being both verified and planned until READY, the drain of another version included.
 	ReloadDuration *durationpb.Duration `protobuf:"bytes,12,opt,name=reload_duration,json=reloadDuration,proto3" json:"reload_duration,omitempty"`
 	// The version is loaded, and is unloaded once its streams have ended.
@@ -272,6 +274,13 @@ func (x *WorkerVersion) GetWireBytes() int64 {
 		return x.WireBytes
 	}
 	return 0
+}
+
+func (x *WorkerVersion) GetLossLimitedSource() string {
+	if x != nil {
+		return x.LossLimitedSource
+	}
+	return ""
 }
 
 func (x *WorkerVersion) GetReloadDuration() *durationpb.Duration {
@@ -643,7 +652,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\rhighest_epoch\x18\x04 \x01(\x04R\fhighestEpoch\x12)\n" +
 	"\x10retains_previous\x18\f \x01(\bR\x0fretainsPrevious\x122\n" +
 	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\x12B\n" +
-	"\fepoch_record\x18\x15 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\"\xc6\x02\n" +
+	"\fepoch_record\x18\x15 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\"\xf6\x02\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -651,7 +660,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12-\n" +
 	"\x12unavailable_chunks\x18\x05 \x03(\x03R\x11unavailableChunks\x12\x1d\n" +
 	"\n" +
-	"wire_bytes\x18\x0e \x01(\x03R\twireBytes\x12B\n" +
+	"wire_bytes\x18\x0e \x01(\x03R\twireBytes\x12.\n" +
+	"\x13loss_limited_source\x18\x0f \x01(\tR\x11lossLimitedSource\x12B\n" +
 	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
 	"\bdraining\x18\r \x01(\bR\bdraining\"\xcc\x03\n" +
 	"\n" +

@@ -371,7 +371,9 @@ type StagingProgress struct {
 	SlowestSite      string  `protobuf:"bytes,2,opt,name=slowest_site,json=slowestSite,proto3" json:"slowest_site,omitempty"`
 	SlowestSiteShare float64 `protobuf:"fixed64,3,opt,name=slowest_site_share,json=slowestSiteShare,proto3" json:"slowest_site_share,omitempty"`
 	// Until those sites have the version at their recent rates. Absent if one of them makes no progress.
-	TimeLeft      *durationpb.Duration `protobuf:"bytes,4,opt,name=time_left,json=timeLeft,proto3" json:"time_left,omitempty"`
+	TimeLeft *durationpb.Duration `protobuf:"bytes,4,opt,name=time_left,json=timeLeft,proto3" json:"time_left,omitempty"`
+	// A correctable cause that slows the transfer to those sites, if one is known.
+	LimitedBy     string `protobuf:"bytes,5,opt,name=limited_by,json=limitedBy,proto3" json:"limited_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +434,13 @@ func (x *StagingProgress) GetTimeLeft() *durationpb.Duration {
 		return x.TimeLeft
 	}
 	return nil
+}
+
+func (x *StagingProgress) GetLimitedBy() string {
+	if x != nil {
+		return x.LimitedBy
+	}
+	return ""
 }
 
 // WaveProgress is computed from measured load and reload times.
@@ -741,12 +750,14 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"bakePassed\x12E\n" +
 	"\rbake_evidence\x18\x1e \x01(\v2 .gulmora.control.v1.BakeEvidenceR\fbakeEvidence\x12!\n" +
 	"\frepeats_bake\x18\x1f \x01(\bR\vrepeatsBake\x12=\n" +
-	"\astaging\x18  \x01(\v2#.gulmora.control.v1.StagingProgressR\astaging\"\xbd\x01\n" +
+	"\astaging\x18  \x01(\v2#.gulmora.control.v1.StagingProgressR\astaging\"\xdc\x01\n" +
 	"\x0fStagingProgress\x12!\n" +
 	"\fstaged_share\x18\x01 \x01(\x01R\vstagedShare\x12!\n" +
 	"\fslowest_site\x18\x02 \x01(\tR\vslowestSite\x12,\n" +
 	"\x12slowest_site_share\x18\x03 \x01(\x01R\x10slowestSiteShare\x126\n" +
-	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\x99\x01\n" +
+	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x1d\n" +
+	"\n" +
+	"limited_by\x18\x05 \x01(\tR\tlimitedBy\"\x99\x01\n" +
 	"\fWaveProgress\x12\x1f\n" +
 	"\vmoved_share\x18\x01 \x01(\x01R\n" +
 	"movedShare\x120\n" +
