@@ -63,8 +63,16 @@ func (s *Service) newCodingSession(conn *transport.Conn) *codingSession {
 
 // refreshBases selects the desired versions against which this node can decode.
 func (s *Service) refreshBases() {
-	if bases := s.coder.SelectBases(s.digests); !slices.Equal(bases, *s.bases.Load()) {
+	bases := s.coder.SelectBases(s.digests)
+	if !slices.Equal(bases, *s.bases.Load()) {
 		s.bases.Store(&bases)
+	}
+	if s.role != core.RoleWorker {
+		return
+	}
+	// The most urgent version is the current one, which the site's other workers have as a base.
+	for index, digest := range s.digests {
+		s.scheduler.SetPlainOnly(scheduler.NewVersionKey(digest), index > 0 && !slices.Contains(bases, s.digests[0]))
 	}
 }
 

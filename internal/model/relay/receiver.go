@@ -191,6 +191,8 @@ func (r *receiver) classifyWriteError(err error) scheduler.BlockOutcome {
 	switch {
 	case err == nil:
 		return scheduler.BlockStored
+	case errors.Is(err, blockcoder.ErrBase):
+		return scheduler.BlockUndecodable
 	case errors.Is(err, store.ErrCorrupt):
 		s.metrics.corruptBlocks.Inc()
 		s.logger.Warn("peer sent a corrupt block", "peer", r.source.member.Name, "error", err)
