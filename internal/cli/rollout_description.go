@@ -45,6 +45,9 @@ func describeProgress(rollout *controlv1.Rollout) string {
 		if staging.TimeLeft != nil {
 			text += fmt.Sprintf("; about %v of transfer left", staging.TimeLeft.AsDuration())
 		}
+		if staging.LimitedBy != "" {
+			text += "; limited by " + staging.LimitedBy
+		}
 		return text + "."
 	}
 	waves := rollout.GetProgress()

@@ -26,6 +26,7 @@ func TestProgressNamesTheStepAndTheTimeLeft(t *testing.T) {
 			`wave_count: 1 bake_started {} progress {moved_share: 0.008 estimated_wave_count: 4 time_left {seconds: 200}}`,
 			"Wave 1 of about 4: 0.8% of the traffic has moved; baking; about 3m20s left.",
 		},
+		{`staging {slowest_site: "a" limited_by: "packet loss"}`, "0% staged; the slowest site is a, at 0%; limited by packet loss."},
 		{`wave_count: 3 progress {moved_share: 0.9999}`, "Wave 3: 99.9% of the traffic has moved."},
 		{`wave_count: 3 state: ROLLOUT_STATE_ACTIVE`, ""},
 	} {

@@ -108,6 +108,7 @@ func (r *reporter) describeStaging(digest core.Digest, rejection error) (version
 	for _, chunkIndex := range progress.UnavailableChunks {
 		version.UnavailableChunks = append(version.UnavailableChunks, int64(chunkIndex))
 	}
+	version.LossLimitedSource = string(progress.LossLimitedSource)
 	version.State = controlv1.VersionState_VERSION_STATE_FETCHING
 	if problem = cmp.Or(rejection, stored.Err, progress.Err); problem != nil {
 		version.State = controlv1.VersionState_VERSION_STATE_FAILED

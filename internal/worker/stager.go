@@ -86,6 +86,7 @@ func (s *stager) directRelay(order *stagingOrder) {
 	s.transfers.SetDesiredState(relay.DesiredState{
 		Members:            controlapi.ListMembers(order.desired.Registry),
 		Digests:            digests,
+		ExpectedBytes:      controlapi.GetNewestVersion(order.desired).GetSizeBytes(),
 		SiteBandwidthLimit: units.Bandwidth(order.desired.SiteBandwidthLimit),
 	})
 }

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -58,7 +59,7 @@ func (a assessment) estimateStaging() *controlv1.StagingProgress {
 		return nil
 	}
 	staging := &controlv1.StagingProgress{SlowestSiteShare: 1}
-	var fleetWorkers []siteWorker
+	var fleetWorkers, blockingWorkers []siteWorker
 	var longestTimeLeft time.Duration
 	isEveryRateKnown := true
 	for _, site := range a.gate.Sites {
@@ -67,6 +68,7 @@ func (a assessment) estimateStaging() *controlv1.StagingProgress {
 		if site.Passes() {
 			continue
 		}
+		blockingWorkers = append(blockingWorkers, workers...)
 		if share := a.computeStagedShare(workers); share < staging.GetSlowestSiteShare() {
 			staging.SlowestSite, staging.SlowestSiteShare = site.Name, share
 		}
@@ -76,9 +78,25 @@ func (a assessment) estimateStaging() *controlv1.StagingProgress {
 	if staging.GetSlowestSite() == "" {
 		return nil
 	}
-	staging.StagedShare = a.computeStagedShare(fleetWorkers)
+	staging.StagedShare, staging.LimitedBy = a.computeStagedShare(fleetWorkers), describePacketLoss(blockingWorkers)
 	if isEveryRateKnown {
 		staging.TimeLeft = durationpb.New(longestTimeLeft.Round(time.Second))
 	}
 	return staging
+}
+
+// describePacketLoss names the sources of workers that packet loss limits, or returns "".
+func describePacketLoss(workers []siteWorker) string {
+	var sources []string
+	for _, worker := range workers {
+		if source := worker.newest.GetLossLimitedSource(); source != "" {
+			sources = append(sources, source)
+		}
+	}
+	if len(sources) == 0 {
+		return ""
+	}
+	slices.Sort(sources)
+	return fmt.Sprintf("packet loss, because BBR is not permitted on %s: load tcp_bbr, add bbr to net.ipv4.tcp_allowed_congestion_control and restart the node",
+		joinFirst(slices.Compact(sources), ", "))
 }

@@ -55,6 +55,9 @@ type connectionPool struct {
 	blockBytes int
 	// demand is this pool's part of the budget's demand, and targetCount the connections that take requests.
 	demand, targetCount int
+	// startupCount is the least demand until startupEndsAt, and 0 afterward.
+	startupCount  int
+	startupEndsAt time.Duration
 	// isLossTolerant is what the source last said of its congestion control.
 	isLossTolerant bool
 	lossProbe      lossProbe
@@ -64,16 +67,26 @@ func (p *connectionPool) closeConnections() {
 	for _, connection := range p.connections {
 		connection.cancel()
 	}
-	p.connections, p.waiting, p.requestedBytes, p.lossProbe = nil, nil, 0, lossProbe{}
+	p.connections, p.waiting, p.requestedBytes, p.startupCount, p.lossProbe = nil, nil, 0, 0, lossProbe{}
 	p.updateTarget()
 }
 
 // countMissingConnections returns the number of connections that should be opened.
 func (p *connectionPool) countMissingConnections() int {
-	if p.isRemote {
-		return 1 + max(p.targetCount, 1) - len(p.connections)
+	if p.isRemote && p.targetCount > 0 {
+		return 1 + p.targetCount - len(p.connections)
 	}
 	return p.targetCount - len(p.connections)
+}
+
+// prepareStartup lets connections open while the manifest is fetched.
+func (p *connectionPool) prepareStartup(now time.Duration, windowBytes int) {
+	p.startupCount, p.startupEndsAt = windowBytes/startupConnectionBytes, now+startupDuration
+	p.updateTarget()
+}
+
+func (p *connectionPool) isLossLimited() bool {
+	return p.lossProbe.connectionCount > 0 && p.requestedBytes > 0
 }
 
 func (p *connectionPool) updateTarget() {
@@ -82,9 +95,9 @@ func (p *connectionPool) updateTarget() {
 	previousDemand := p.demand
 	switch {
 	case p.requestedBytes == 0:
-		p.demand = 0
+		p.demand = p.startupCount
 	case p.isRemote:
-		p.demand = max(1+countRoundTripBytes(p.path, excessBytes)/remoteConnectionBytes, p.lossProbe.connectionCount)
+		p.demand = max(1+countRoundTripBytes(p.path, excessBytes)/remoteConnectionBytes, p.lossProbe.connectionCount, p.startupCount)
 	default:
 		p.demand = min(1+excessBytes/localConnectionBytes, maxLocalConnectionCount)
 	}
@@ -94,7 +107,7 @@ func (p *connectionPool) updateTarget() {
 		return
 	}
 	p.budget.remoteDemand += p.demand - previousDemand
-	p.targetCount = p.budget.getShare(p.demand, max(p.blockBytes, 1))
+	p.targetCount = p.budget.getShare(p.demand, cmp.Or(p.blockBytes, startupBlockBytes))
 	p.path.ExtraConnectionCount = max(min(p.lossProbe.connectionCount, p.targetCount)-1, 0)
 }
 
@@ -146,6 +159,9 @@ func (p *connectionPool) tick(now time.Duration) {
 			connection.cancel()
 			p.connections = slices.Delete(p.connections, index, index+1)
 		}
+	}
+	if p.startupCount > 0 && now >= p.startupEndsAt {
+		p.prepareStartup(now, 0)
 	}
 	switch {
 	case !p.isRemote || p.isLossTolerant || len(p.connections) < 2:

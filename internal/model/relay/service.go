@@ -35,6 +35,8 @@ type DesiredState struct {
 	Members []core.Member
 	// Digests are the versions, the most urgent first. Zero and repeated digests are ignored.
 	Digests []core.Digest
+	// ExpectedBytes is the size of the newest version, or 0 if it is unknown.
+	ExpectedBytes int64
 	// SiteBandwidthLimit caps the rate at which each site takes in versions; 0 means no cap.
 	SiteBandwidthLimit units.Bandwidth
 }
@@ -146,6 +148,7 @@ func (s *Service) tick(now time.Duration) time.Duration {
 		s.scheduler.SetDesiredState(now, scheduler.DesiredState{
 			Members:            state.Members,
 			Versions:           s.replaceVersions(state.Digests),
+			ExpectedBytes:      state.ExpectedBytes,
 			SiteBytesPerSecond: float64(state.SiteBandwidthLimit),
 		})
 	}
@@ -156,6 +159,7 @@ func (s *Service) tick(now time.Duration) time.Duration {
 	s.scheduler.Tick(now)
 	for _, src := range s.sources {
 		src.tick(now)
+		src.addConnections(now)
 	}
 	if s.scheduler.IsActive() {
 		return scheduler.TickInterval

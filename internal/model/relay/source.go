@@ -124,7 +124,8 @@ func (src *source) sendMessage(now time.Duration, effect scheduler.Effect) {
 		request.version, request.id = message.Version, message.ID
 	default:
 		src.connections[0].queue.enqueueMessage(message)
-		if subscribe, isSubscribe := message.(scheduler.Subscribe); isSubscribe && subscribe.Stripes != 0 {
+		if effect.ResponseBytes > 0 {
+			src.prepareStartup(now, effect.ResponseBytes)
 			src.addConnections(now)
 		}
 		return

@@ -30,6 +30,8 @@ type Progress struct {
 	// UnavailableChunks lists the first chunks with a block that no reachable peer
 	// has. It is empty while the download progresses.
 	UnavailableChunks []int
+	// LossLimitedSource is a peer that cannot use BBR on a path with random packet loss, or empty.
+	LossLimitedSource core.NodeName
 	// Err is the store error that blocks the download, if any.
 	Err error
 }
@@ -62,6 +64,11 @@ func (s *Service) GetProgress(digest core.Digest) Progress {
 	if v.stored != nil {
 		status := v.stored.GetStatus()
 		progress.VerifiedBytes, progress.Err = status.VerifiedBytes, status.Err
+	}
+	for name, src := range s.sources {
+		if src.isLossLimited() {
+			progress.LossLimitedSource = max(progress.LossLimitedSource, name)
+		}
 	}
 	for block := range s.scheduler.IterateUnavailableBlocks(key) {
 		progress.UnavailableChunks = slices.Compact(append(progress.UnavailableChunks, v.manifest.ChunkOfBlock(int(block))))

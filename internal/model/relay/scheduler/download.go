@@ -79,8 +79,7 @@ func (d *download) updatePlan(health Health) {
 			stripes = AllStripes
 		}
 		if isPlanned && (index >= previousCount || stripes != sub.stripes) {
-			sub.stripes = stripes
-			d.sendToSource(sub.peer, Subscribe{Version: d.replica.key, Stripes: stripes})
+			d.subscribeToStripes(sub, stripes)
 		}
 	}
 	d.removeSubscriptions(func(sub *subscription) bool {
@@ -88,6 +87,16 @@ func (d *download) updatePlan(health Health) {
 		return !isPlanned
 	})
 	d.isPlanStale = false
+}
+
+func (d *download) subscribeToStripes(sub *subscription, stripes StripeMask) {
+	sub.stripes = stripes
+	windowBytes := 0
+	if stripes != 0 && sub.peer.distance == distanceRemote && d.progress.count == 0 && len(d.topology.local.origins) == 0 {
+		windowBytes = d.getInitialWindowBytes()
+		sub.window.productBytes = float64(windowBytes)
+	}
+	d.requestFromSource(sub.peer, Subscribe{Version: d.replica.key, Stripes: stripes}, windowBytes)
 }
 
 func (d *download) ensureSubscription(member *core.Member) *subscription {

@@ -33,6 +33,7 @@ type Effect struct {
 	Subscriber SubscriberID
 	Message    Message
 	// ResponseBytes is the expected length of the response to a request for a block.
+	// For a Subscribe, it is the size of the first window.
 	ResponseBytes int
 }
 
@@ -42,16 +43,21 @@ type environment struct {
 	random           *rand.Rand
 	pipelineDuration time.Duration
 	// now is the time of the call in progress, from an arbitrary origin at or before the first call.
-	now      time.Duration
-	topology *topology
+	now           time.Duration
+	topology      *topology
+	expectedBytes int64
 	// wideAreaBlockAt is when a block last came from an origin or crossed between sites through this node, or 0.
 	wideAreaBlockAt time.Duration
 	effects         []Effect
 }
 
 func (e *environment) sendToSource(source *peer, message Message) {
+	e.requestFromSource(source, message, 0)
+}
+
+func (e *environment) requestFromSource(source *peer, message Message, responseBytes int) {
 	if source.isConnected {
-		e.effects = append(e.effects, Effect{Kind: EffectSendToSource, Source: &source.member, Message: message})
+		e.effects = append(e.effects, Effect{Kind: EffectSendToSource, Source: &source.member, Message: message, ResponseBytes: responseBytes})
 	}
 }
 

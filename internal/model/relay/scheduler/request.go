@@ -120,7 +120,7 @@ func (r *requester) sendRequest(sub *subscription) bool {
 			next.byteCount = r.replica.getWireSize(next.block).countBytes(next.byteCount)
 		}
 	}
-	r.effects = append(r.effects, Effect{Kind: EffectSendToSource, Source: &sub.peer.member, Message: message, ResponseBytes: next.byteCount})
+	r.requestFromSource(sub.peer, message, next.byteCount)
 	sub.requests = append(sub.requests, next)
 	sub.window.inFlightBytes += next.byteCount
 	r.limiter.consumeBytes(sub.peer, next.byteCount)
@@ -133,9 +133,6 @@ func (r *requester) canRequest(sub *subscription) bool {
 	}
 	if sub.peer.distance == distanceLocalOrigin && r.pacer.shouldWait(r.plan.ownedStripes&r.needed.getStripes()) {
 		return false
-	}
-	if sub.peer.distance == distanceRemote {
-		sub.window.initialize(r.replica.blockCount*r.replica.blockBytes, len(r.topology.contacts[0]))
 	}
 	return sub.window.hasRoom(len(sub.requests), 1+sub.peer.ExtraConnectionCount)
 }

@@ -18,6 +18,8 @@ type DesiredState struct {
 	Members []core.Member
 	// Versions are fetched and seeded, the most urgent first.
 	Versions []VersionKey
+	// ExpectedBytes is the size of the newest version, from which the first windows are guessed.
+	ExpectedBytes int64
 	// SiteBytesPerSecond caps the rate at which a site takes in versions; 0 means no cap.
 	SiteBytesPerSecond float64
 }
@@ -71,7 +73,7 @@ func (s *Scheduler) IsActive() bool {
 // The next Tick starts the downloads.
 func (s *Scheduler) SetDesiredState(now time.Duration, state DesiredState) {
 	s.now = now
-	s.limiter.siteBytesPerSecond = state.SiteBytesPerSecond
+	s.limiter.siteBytesPerSecond, s.expectedBytes = state.SiteBytesPerSecond, state.ExpectedBytes
 	// A download in the first state may have begun before this process started.
 	isRecovering := s.members == nil
 	if !slices.Equal(s.members, state.Members) {

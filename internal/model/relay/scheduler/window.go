@@ -15,10 +15,10 @@ const (
 	// maxWindowGrowth is the most that a delivered byte adds to a window. It keeps
 	// a token bucket's burst from opening the window to a slow source.
 	maxWindowGrowth = 1
-	// An owner's first windows to other sites sum to 1/initialWindowDivisor of the version, which
+	// A site's first windows to other sites sum to 1/initialWindowDivisor of the version, which
 	// bounds what a wrong guess costs on a slow path, and to at most maxInitialWindowBytes.
-	initialWindowDivisor  = 512
-	maxInitialWindowBytes = 32 << 20
+	initialWindowDivisor  = 64
+	maxInitialWindowBytes = 128 << 20
 	// smoothingDivisor is the inverse weight of a sample in a moving average.
 	smoothingDivisor = 8
 )
@@ -40,11 +40,9 @@ func (e *environment) getWindowDuration(source *peer) time.Duration {
 	return windowRoundTripCount*source.RoundTrip + localPipelineDuration
 }
 
-// initialize guesses the size of a window that has no measurement yet.
-func (w *window) initialize(versionBytes, sourceCount int) {
-	if w.deliveredBytes == 0 {
-		w.productBytes = float64(min(versionBytes/initialWindowDivisor, maxInitialWindowBytes) / max(sourceCount, 1))
-	}
+// getInitialWindowBytes guesses the window to another site before any measurement.
+func (e *environment) getInitialWindowBytes() int {
+	return int(min(e.expectedBytes/initialWindowDivisor, maxInitialWindowBytes)) / e.topology.local.countOwners() / max(len(e.topology.contacts[0]), 1)
 }
 
 // hasRoom allows a spare request for each connection, which keeps it busy, and makes

@@ -105,6 +105,7 @@ func (n *Node) applyDesiredState() {
 	state := scheduler.DesiredState{
 		Members:            n.fleet.members,
 		Versions:           []scheduler.VersionKey{currentKey},
+		ExpectedBytes:      int64(n.fleet.model.BlockCount * n.fleet.model.BlockBytes),
 		SiteBytesPerSecond: float64(n.fleet.SiteBandwidthLimit),
 	}
 	if n.fleet.isRollingOut && !n.IgnoresTarget {
