@@ -206,6 +206,25 @@ func TestSlowQueueRefusesNewRequestsBeforeQueuedOneTimesOut(t *testing.T) {
 	receiveValue(t, queued).requireRefusal(http.StatusServiceUnavailable, "no_capacity")
 }
 
+func TestRequestWaitsLongerWhileARolloutDividesTheWorkers(t *testing.T) {
+	fleet := newFleet(t)
+	worker := fleet.addWorker("east", 1)
+	east := fleet.addRouter("east", func(config *router.Config) {
+		config.Routing.QueueTimeout, config.Routing.RolloutQueueTimeout = quietPeriod, 4*testTimeout
+	})
+	open, _ := fleet.openStream(east)
+	east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "no_capacity")
+
+	fleet.updateControl(func(state routertest.ControlState) {
+		state.Desired.Assignments = map[string]string{string(worker.Member.Name): "v1"}
+	}, east)
+	queued := east.startChat(streamedChat)
+	time.Sleep(3 * quietPeriod)
+	require.Empty(t, queued)
+	open.Finish()
+	fleet.receiveStream().Finish()
+}
+
 func TestSlowWorkerIsEjectedButRemainsLastResort(t *testing.T) {
 	fleet := newFleet(t)
 	slow := fleet.addWorker("east", 16)

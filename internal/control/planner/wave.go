@@ -16,6 +16,8 @@ const (
 	largeCohortStreamCount = 5
 	// minWaveShare is the least share of the demand that a wave moves, unless it is a canary or the last.
 	minWaveShare = 0.02
+	// lastWaveAllowance is the share of the demand for which the last wave uses slack instead of waiting for another load.
+	lastWaveAllowance = 0.04
 )
 
 // cohortOrder lists cohorts in the order in which they move.
@@ -69,7 +71,8 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 	// The first wave does not wait for slow workers to provide the preferred margin.
 	isWaitOver := p.isFirstWave() && forecast.roundCount == 1 && !p.IsCapacityGrowing
 	fitsRequiredMargin := p.totalStreams <= newRequiredMargin(p.SlackShare).getStreamLimit(readySlots)
-	canMoveAll := p.totalStreams <= streamLimit || p.isMoveFree(matchReady(Incoming)) ||
+	canMoveAll := p.totalStreams <= streamLimit || fitsRequiredMargin && p.totalStreams*(1-lastWaveAllowance) <= streamLimit ||
+		p.isMoveFree(matchReady(Incoming)) ||
 		(isWaitOver || p.IsRollback) && fitsRequiredMargin ||
 		p.IsReloadMeasured && p.canReloadKeepUp(p.margin, readySlots, p.countStreams(Incoming))
 

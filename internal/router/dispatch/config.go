@@ -11,6 +11,9 @@ type Config struct {
 	QueueLimit int `yaml:"queue_limit"`
 	// QueueTimeout bounds a request's wait for a free slot.
 	QueueTimeout time.Duration `yaml:"queue_timeout"`
+	// RolloutQueueTimeout raises QueueTimeout while a rollout divides the workers between
+	// versions. A burst that the whole fleet absorbs can then fill one version's slots.
+	RolloutQueueTimeout time.Duration `yaml:"rollout_queue_timeout"`
 	// ResumeTimeout bounds an interrupted stream's wait for another worker.
 	ResumeTimeout time.Duration `yaml:"resume_timeout"`
 	// TokenTimeout is how long a resumable stream may wait for a token after its
@@ -29,13 +32,14 @@ type Config struct {
 // DefaultConfig returns the defaults.
 func DefaultConfig() Config {
 	return Config{
-		QueueLimit:         2048,
-		QueueTimeout:       750 * time.Millisecond,
-		ResumeTimeout:      5 * time.Second,
-		TokenTimeout:       time.Minute,
-		StreamTimeout:      time.Hour,
-		AffinityLoadFactor: 1.25,
-		EjectionFactor:     2.5,
+		QueueLimit:          2048,
+		QueueTimeout:        750 * time.Millisecond,
+		RolloutQueueTimeout: 12 * time.Second,
+		ResumeTimeout:       5 * time.Second,
+		TokenTimeout:        time.Minute,
+		StreamTimeout:       time.Hour,
+		AffinityLoadFactor:  1.25,
+		EjectionFactor:      2.5,
 	}
 }
 
@@ -46,6 +50,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("queue_limit %d must be positive", c.QueueLimit)
 	case c.QueueTimeout <= 0:
 		return fmt.Errorf("queue_timeout %v must be positive", c.QueueTimeout)
+	case c.RolloutQueueTimeout < 0:
+		return fmt.Errorf("rollout_queue_timeout %v must not be negative", c.RolloutQueueTimeout)
 	case c.ResumeTimeout <= 0:
 		return fmt.Errorf("resume_timeout %v must be positive", c.ResumeTimeout)
 	case c.TokenTimeout <= 0:

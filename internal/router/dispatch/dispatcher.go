@@ -77,6 +77,8 @@ type Dispatcher struct {
 	streamQueued    wakeup.Signal
 	registryChanged wakeup.Signal
 	isDraining      atomic.Bool
+	// areWorkersAssigned means that a rollout divides the workers between versions.
+	areWorkersAssigned atomic.Bool
 
 	mutex        sync.Mutex
 	desired      *controlv1.DesiredState

@@ -33,6 +33,7 @@ func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 		d.registryChanged.Notify()
 	}
 	d.desired = desired
+	d.areWorkersAssigned.Store(len(desired.GetAssignments()) > 0)
 	for _, connected := range d.workers {
 		connected.applyRegistry(desired.GetRegistry())
 		connected.client.SendState(update)

@@ -20,7 +20,7 @@ const (
 	// expiryInterval is the resolution of the deadlines of the streams behind a queue's first.
 	expiryInterval = 25 * time.Millisecond
 	// New requests are refused at once while the oldest queued one has waited
-	// for more than Config.QueueTimeout / overloadDelayDivisor.
+	// for more than the queue timeout / overloadDelayDivisor.
 	overloadDelayDivisor = 4
 )
 
@@ -126,11 +126,18 @@ func (d *Dispatcher) isSlotAwaitedLocked(digest core.Digest) bool {
 	return d.queues[queueKey{reason: waitForCapacity, digest: digest}] != nil || d.queues[queueKey{reason: waitForResumption, digest: digest}] != nil
 }
 
+func (d *Dispatcher) getQueueTimeout() time.Duration {
+	if d.areWorkersAssigned.Load() {
+		return max(d.config.QueueTimeout, d.config.RolloutQueueTimeout)
+	}
+	return d.config.QueueTimeout
+}
+
 func (d *Dispatcher) isOverloadedLocked(digest core.Digest) bool {
 	key := queueKey{reason: waitForCapacity, digest: digest}
 	first := d.peekQueueLocked(key)
 	return first != nil && (d.queues[key].Len() >= d.config.QueueLimit ||
-		time.Since(first.queuedAt) > d.config.QueueTimeout/overloadDelayDivisor)
+		time.Since(first.queuedAt) > d.getQueueTimeout()/overloadDelayDivisor)
 }
 
 // listQueueHeads returns the first entry of each queue, in order of priority.

@@ -130,7 +130,7 @@ func convertLeaseError(err error) *Failure {
 }
 
 func (s *Stream) startSearchDeadline() {
-	now, timeout := time.Now(), s.dispatcher.config.QueueTimeout
+	now, timeout := time.Now(), s.dispatcher.getQueueTimeout()
 	if s.isPinned() {
 		timeout = s.dispatcher.config.ResumeTimeout
 	}
