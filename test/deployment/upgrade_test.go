@@ -127,7 +127,7 @@ func (f *upgradedFleet) requireUpgraded() {
 	f.runScript("gulmora node wait $(ls fleet/nodes)") // An origin is ready only with a complete copy of every version.
 }
 
-// listWeightFiles returns the inode and modification time of each weight file of v2 on node. They change if it is fetched again.
+// listWeightFiles returns the inode and modification time of each weight file on node. They change if it is fetched again.
 func (f *upgradedFleet) listWeightFiles(node string) string {
 	return f.runScript(fmt.Sprintf(`find data/%s -type f -size +1000k -printf '%%i %%T@\n' | sort -u`, node))
 }
@@ -184,8 +184,14 @@ func (f *upgradedFleet) upgradeControlNodes() {
 		require.Less(f.t, attempt, 5, "elections that %s did not win", controls[0])
 		leader = f.pauseUntilDeposed(leader)
 	}
+	// A member with an empty disk and the earlier binary must install the leader's snapshot.
+	f.runScript(fmt.Sprintf(`gulmora node wait %s
+		ssh %s sudo systemctl disable --now gulmora@control
+		rm data/%[2]s/raft.db
+		ssh %[2]s sudo systemctl enable --now gulmora@control
+		gulmora node wait %[2]s`, strings.Join(controls, " "), controls[1]))
 	f.rollOutAndBack()
-	require.Equal(f.t, core.ClusterVersion2, max(f.getStatus().ClusterVersion, core.ClusterVersion2))
+	require.LessOrEqual(f.t, f.getStatus().ClusterVersion, core.ClusterVersion2)
 	for _, node := range controls[1:] {
 		f.runScript(fmt.Sprintf("gulmora node wait %s\ndeploy/update-node fleet %s", strings.Join(controls, " "), node))
 	}
