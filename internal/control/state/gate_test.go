@@ -79,7 +79,7 @@ func TestRenewalsThatGetNoGrant(t *testing.T) {
 	require.NoError(t, m.apply(`renew_leases {renewals {router: "a1" incarnation: 1 sequence: 1}}`))
 	require.NoError(t, m.execute(`drain_node {name: "a2" drained: true}`))
 	require.NoError(t, m.execute(`drain_site {name: "b" drained: true}`))
-	for router, expected := range map[string]string{"a1": "released", "a2": "drained", "b1": "drained", "a-worker": "not registered", "unknown": "not registered"} {
+	for router, expected := range map[string]string{"a1": "relinquished", "a2": "drained", "b1": "drained", "a-worker": "not registered", "unknown": "not registered"} {
 		require.ErrorContains(t, m.CheckGrant(&controlv1.Renewal{Router: router, Incarnation: 1}), expected)
 	}
 	require.NoError(t, m.CheckGrant(&controlv1.Renewal{Router: "a1", Incarnation: 2}))
