@@ -71,6 +71,8 @@ func TestRestoreOutlastsLeaseThatIsLongerThanTheBackupKnows(t *testing.T) {
 		heal := fleet.injectFault(fault.Spec{Kind: fault.Partition}, fleet.findNodes("site3")...)
 		fleet.setLeaseTTL(leaseTTL)
 		fleet.restartNodes(erasedDisk, fleet.controls...)
+		// Otherwise the restore could run on the partitioned node.
+		fleet.waitForStatuses(func(statuses []consensus.NodeStatus) bool { return statuses[0].Phase == consensus.PhaseJoining })
 		fleet.Run(t, "quorum", "restore", backupPath)
 		fleet.Run(t, "site", "drain", "site3")
 		fleet.requireHigherEpoch("site1", "site2")
