@@ -16,13 +16,14 @@ const (
 
 // Decoder holds reusable buffers. Its zero value is ready for use, by one goroutine at a time.
 type Decoder struct {
-	states [laneCount]uint32
+	states []uint32
 	// slots keeps stale values for a context without a table. Any value is memory-safe.
 	slots [contextCount * slotCount]uint32
 	table [slotCount]tableEntry
 	// input is the coded words, followed by vectorPadding bytes of capacity.
 	input       []byte
 	inputOffset int
+	inputCopy   []byte
 }
 
 // DecodePlane overwrites plane.Values.
@@ -36,19 +37,27 @@ func (d *Decoder) DecodePlane(plane *Plane, coded []byte) error {
 		fillSlots(d.slots[context*slotCount:], table, plane)
 	}
 	coded = reader.getRemainder()
+	laneCount := countLanes(plane.wordCount())
 	if len(coded) < laneCount*stateSize {
 		return fmt.Errorf("%w: %d bytes cannot hold %d states", ErrCorrupt, len(coded), laneCount)
 	}
-	for lane := range d.states {
-		d.states[lane], coded = binary.LittleEndian.Uint32(coded), coded[stateSize:]
+	d.states = d.states[:0]
+	for range laneCount {
+		d.states, coded = append(d.states, binary.LittleEndian.Uint32(coded)), coded[stateSize:]
 	}
-	d.input, d.inputOffset = append(slices.Grow(d.input[:0], len(coded)+vectorPadding), coded...), 0
 
-	vectorCount := countVectorWords(plane.wordCount())
-	decodeVectors(d, plane, vectorCount)
-	d.decodeWords(plane, vectorCount)
+	// The end of coded is the padding of the rest, so only that end needs a copy.
+	decodedCount, vectorCount := 0, countVectorWords(plane.wordCount())
+	if len(coded) > vectorPadding {
+		d.input, d.inputOffset = coded[:len(coded)-vectorPadding], 0
+		decodedCount = decodeVectors(d, plane, 0, vectorCount)
+		coded = coded[d.inputOffset:]
+	}
+	d.inputCopy = append(slices.Grow(d.inputCopy[:0], len(coded)+vectorPadding), coded...)
+	d.input, d.inputOffset = d.inputCopy, 0
+	d.decodeWords(plane, decodeVectors(d, plane, decodedCount, vectorCount))
 	if d.inputOffset != len(coded) || slices.Max(d.states[:]) != minState {
-		return fmt.Errorf("%w: decoding consumed %d of %d bytes, or did not reach the initial states", ErrCorrupt, d.inputOffset, len(coded))
+		return fmt.Errorf("%w: decoding consumed %d of the last %d bytes, or did not reach the initial states", ErrCorrupt, d.inputOffset, len(coded))
 	}
 	return nil
 }
@@ -70,7 +79,8 @@ func (d *Decoder) decodeWords(plane *Plane, start int) {
 	input, offset := d.input, d.inputOffset
 	values, predictions, contexts, contextShift := plane.Values, plane.Predictions, plane.Contexts, plane.ContextShift%16
 	for index := start; index < len(values)/WordSize && offset <= len(input); index++ {
-		state := d.states[uint(index)%laneCount]
+		lane := index & (len(d.states) - 1)
+		state := d.states[lane]
 		slot := d.slots[uint32(getWord(contexts, index))>>contextShift%contextCount*slotCount+state%slotCount]
 		uncodedCount := slot >> (slotLevelShift - 1) & 6
 		quotient := state >> slotBits >> uncodedCount
@@ -80,7 +90,7 @@ func (d *Decoder) decodeWords(plane *Plane, start int) {
 		// The load is unconditional, because a branch here is unpredictable.
 		refillCount := (state>>16 - 1) >> 31
 		refill := uint32(binary.LittleEndian.Uint16(input[offset : offset+WordSize]))
-		d.states[uint(index)%laneCount] = state<<(16*refillCount) | refill&-refillCount
+		d.states[lane] = state<<(16*refillCount) | refill&-refillCount
 		offset += int(refillCount) * WordSize
 	}
 	d.inputOffset = offset

@@ -13,7 +13,7 @@ const (
 
 // Encoder holds reusable buffers. Its zero value is ready for use, by one goroutine at a time.
 type Encoder struct {
-	states [laneCount]uint32
+	states []uint32
 	// keys has context*symbolCount + symbol for each word. Keys index counts and encodings.
 	keys      []uint16
 	counts    [contextCount * symbolCount]uint32
@@ -41,8 +41,9 @@ func (e *Encoder) AppendPlane(output []byte, plane *Plane) (result []byte, isCod
 
 	e.outputOffset = vectorPadding + len(plane.Values)
 	e.output = slices.Grow(e.output[:0], e.outputOffset)[:e.outputOffset]
-	for lane := range e.states {
-		e.states[lane] = minState
+	e.states = e.states[:0]
+	for range countLanes(wordCount) {
+		e.states = append(e.states, minState)
 	}
 	e.encodeWords(plane, vectorCount)
 	encodeVectors(e, plane, vectorCount)
@@ -100,7 +101,8 @@ func (e *Encoder) appendTables(output []byte, plane *Plane) (result []byte, isCo
 func (e *Encoder) encodeWords(plane *Plane, start int) {
 	offset := e.outputOffset
 	for index := len(e.keys) - 1; index >= start; index-- {
-		state, encoding := e.states[uint(index)%laneCount], e.encodings[e.keys[index]]
+		lane := index & (len(e.states) - 1)
+		state, encoding := e.states[lane], e.encodings[e.keys[index]]
 		frequency, uncodedCount := encoding&0xffff, encoding>>encodingUncodedShift&7
 		// The store is unconditional, because a branch here is unpredictable.
 		binary.LittleEndian.PutUint16(e.output[offset-WordSize:offset], uint16(state))
@@ -108,7 +110,7 @@ func (e *Encoder) encodeWords(plane *Plane, start int) {
 		offset -= int(flushCount) * WordSize
 		state >>= 16 * flushCount
 		uncodedBits := uint32(getWord(plane.Values, index)-getWord(plane.Predictions, index)) & (1<<uncodedCount - 1)
-		e.states[uint(index)%laneCount] = (state/frequency<<uncodedCount|uncodedBits)<<slotBits + encoding>>encodingSlotShift%slotCount + state%frequency
+		e.states[lane] = (state/frequency<<uncodedCount|uncodedBits)<<slotBits + encoding>>encodingSlotShift%slotCount + state%frequency
 	}
 	e.outputOffset = offset
 }

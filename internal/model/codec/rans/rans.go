@@ -2,11 +2,12 @@
 // predictions, with range asymmetric numeral systems.
 //
 // Each difference is a symbol and 0, 2, 4 or 6 uncoded low bits. Each of 16
-// contexts has its own symbol frequencies. Word i uses state i mod 32, so that
-// vector instructions can advance many states at once. A coded plane is:
+// contexts has its own symbol frequencies. Consecutive words use different
+// states (lanes), so that vector instructions can advance many at once.
+// A coded plane is:
 //
 //	the frequency table of each context, padded to a whole byte (table.go)
-//	32 little-endian uint32 states
+//	a little-endian uint32 state for each lane
 //	little-endian uint16 words, in the order in which the states consume them
 package rans
 
@@ -17,7 +18,6 @@ const WordSize = 2
 
 const (
 	contextCount = 16
-	laneCount    = 32
 	stateSize    = 4
 	// The frequencies of one context sum to slotCount.
 	slotBits  = 10
@@ -31,8 +31,13 @@ const (
 	symbolsPerLevel = 16
 	symbolCount     = maxLevel*symbolsPerLevel + 1<<(16-2*maxLevel)
 
+	// Each lane costs about 3 bytes, so a short plane has fewer.
+	vectorLaneCount = 8
+	maxLaneCount    = 128
+	minWordsPerLane = 256
+
 	// vectorPadding is how far a vector kernel may access beyond the coded words.
-	vectorPadding = laneCount * WordSize
+	vectorPadding = maxLaneCount * WordSize
 )
 
 // ErrCorrupt means that a coded plane is malformed. Not all corruption is detected.
@@ -74,10 +79,19 @@ func (p *Plane) describeSymbol(symbol uint32) (level, highBits uint32) {
 	return level, symbol - level*symbolsPerLevel - uint32(p.getAlphabet().bias)
 }
 
+// countLanes returns a power of two.
+func countLanes(wordCount int) int {
+	laneCount := vectorLaneCount
+	for laneCount < maxLaneCount && 2*laneCount*minWordsPerLane < wordCount {
+		laneCount *= 2
+	}
+	return laneCount
+}
+
 // countVectorWords returns the length of the prefix that the vector kernels process.
 func countVectorWords(wordCount int) int {
 	if !hasVectorKernels {
 		return 0
 	}
-	return wordCount - wordCount%laneCount
+	return wordCount - wordCount%countLanes(wordCount)
 }

@@ -73,7 +73,7 @@ func TestKernelsProduceOneStableFormat(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, "7ff4bb18140eece3", fmt.Sprintf("%.8x", digest.Sum(nil)))
+	require.Equal(t, "64c39d8cc6a21546", fmt.Sprintf("%.8x", digest.Sum(nil)))
 }
 
 func TestFrequenciesArePositiveAndFillAllSlots(t *testing.T) {

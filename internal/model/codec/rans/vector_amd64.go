@@ -2,15 +2,12 @@ package rans
 
 import "golang.org/x/sys/cpu"
 
-const (
-	vectorLaneCount = 8
-	// zeroByte is the VPSHUFB index that selects 0.
-	zeroByte = 0x80
-)
+// zeroByte is the VPSHUFB index that selects 0.
+const zeroByte = 0x80
 
 var hasVectorKernels = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
 
-var flushShuffles, refillShuffles = buildShuffles()
+var flushShuffles, refillShuffles = buildShuffles() //nolint:unused // The kernels read them.
 
 // buildShuffles returns VPSHUFB indexes for each set of lanes. flush moves the
 // words of the lanes outside the set to the end of a vector. refill moves
@@ -34,7 +31,7 @@ func buildShuffles() (flush [1 << vectorLaneCount][vectorLaneCount][WordSize]byt
 }
 
 // Each kernel does the work of its portable counterpart for the first wordCount
-// words. wordCount is a multiple of laneCount. If it is 0, no vector instruction runs.
+// words. wordCount is a multiple of the lane count. If it is 0, no vector instruction runs.
 
 //go:noescape
 func classifyVectors(e *Encoder, plane *Plane, alphabet *alphabet, wordCount int)
@@ -42,5 +39,7 @@ func classifyVectors(e *Encoder, plane *Plane, alphabet *alphabet, wordCount int
 //go:noescape
 func encodeVectors(e *Encoder, plane *Plane, wordCount int)
 
+// decodeVectors reads d.input from its start, and stops early if it passes the end.
+//
 //go:noescape
-func decodeVectors(d *Decoder, plane *Plane, wordCount int)
+func decodeVectors(d *Decoder, plane *Plane, start, wordCount int) (end int)

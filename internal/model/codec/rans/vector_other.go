@@ -7,4 +7,5 @@ var hasVectorKernels = false
 
 func classifyVectors(*Encoder, *Plane, *alphabet, int) {}
 func encodeVectors(*Encoder, *Plane, int)              {}
-func decodeVectors(*Decoder, *Plane, int)              {}
+
+func decodeVectors(*Decoder, *Plane, int, int) (end int) { return 0 }
