@@ -39,11 +39,15 @@ const (
 type link struct {
 	conn     net.Conn
 	liveness liveness
+	// frameInterval is the least time between frames.
+	frameInterval time.Duration
 
 	localLoad atomic.Uint32
 	sentLoad  atomic.Uint32
 	peerLoad  atomic.Uint32
-	source    activityReader
+	// startCount is the streams that the peer has started since the last frame to it.
+	startCount atomic.Uint32
+	source     activityReader
 
 	// hasWritten is set by each frame, and cleared by monitorPeer.
 	hasWritten atomic.Bool
@@ -195,6 +199,7 @@ func (l *link) writeFrames() {
 	batch := make([]byte, batchHeaderSize)
 	heartbeatTimer := time.NewTimer(busyHeartbeatInterval)
 	heartbeatTimer.Stop()
+	var writtenAt time.Time
 	for {
 		select {
 		case <-l.closed:
@@ -203,6 +208,8 @@ func (l *link) writeFrames() {
 			l.heartbeatDue.Store(true)
 		case <-l.flushSignal:
 		}
+		time.Sleep(time.Until(writtenAt.Add(l.frameInterval)))
+		l.startCount.Store(0)
 		l.mutex.Lock()
 		batch, l.pending = l.pending, batch[:batchHeaderSize]
 		sealed := l.sealed
@@ -220,8 +227,8 @@ func (l *link) writeFrames() {
 		}
 		l.writeFrame(batch, nil, load)
 		l.hasWritten.Store(true)
-		if load > 0 {
-			heartbeatTimer.Reset(computeHeartbeatDelay(time.Now()))
+		if writtenAt = time.Now(); load > 0 {
+			heartbeatTimer.Reset(computeHeartbeatDelay(writtenAt))
 		}
 		if cap(batch) > retainedBufferLimit {
 			batch = make([]byte, batchHeaderSize)

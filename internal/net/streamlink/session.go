@@ -14,6 +14,9 @@ import (
 const (
 	sessionCheckInterval = 10 * time.Second
 	loadFlushDelay       = 25 * time.Millisecond
+	// sessionFrameInterval lets the tokens of an engine that writes each stream
+	// separately share frames (journal/engine-path.md).
+	sessionFrameInterval = time.Millisecond
 	// sessionSilenceTimeout is long, because closing only frees slots, whereas a
 	// router that was merely paused can still finish its streams.
 	sessionSilenceTimeout = 30 * time.Second
@@ -44,11 +47,14 @@ type Session struct {
 
 // NewSession wraps conn.
 func NewSession(conn net.Conn) *Session {
-	return &Session{link: newLink(conn, liveness{checkInterval: sessionCheckInterval, silenceTimeout: sessionSilenceTimeout})}
+	session := &Session{link: newLink(conn, liveness{checkInterval: sessionCheckInterval, silenceTimeout: sessionSilenceTimeout})}
+	session.frameInterval = sessionFrameInterval
+	return session
 }
 
 // SetLoad sets the stream count that every later frame carries to PeerLoad.
-// If no frame is sent within loadFlushDelay, an empty one carries it.
+// If no frame is sent within loadFlushDelay, an empty one carries it, unless it
+// has only grown by streams that the Client itself started.
 func (s *Session) SetLoad(streamCount int) {
 	s.localLoad.Store(uint32(streamCount))
 	if s.loadFlushScheduled.CompareAndSwap(false, true) {
@@ -58,7 +64,8 @@ func (s *Session) SetLoad(streamCount int) {
 
 func (s *Session) flushLoad() {
 	s.loadFlushScheduled.Store(false)
-	if s.localLoad.Load() != s.sentLoad.Load() {
+	// The first load also changes the interval of heartbeats.
+	if load, sentLoad := s.localLoad.Load(), s.sentLoad.Load(); load != sentLoad && (sentLoad == 0 || load != sentLoad+s.startCount.Load()) {
 		s.flushSignal.Notify()
 	}
 }
@@ -94,7 +101,12 @@ func NewFailure(code workerv1.ErrorCode, message string) *workerv1.End {
 
 // Run serves the link until it fails or ctx ends. The error is never nil.
 func (s *Session) Run(ctx context.Context, handler Handler) error {
-	return s.run(ctx, func(e event) error { return deliverToHandler(e, handler) }, func() {})
+	return s.run(ctx, func(e event) error {
+		if e.kind == eventStart {
+			s.startCount.Add(1)
+		}
+		return deliverToHandler(e, handler)
+	}, func() {})
 }
 
 func deliverToHandler(e event, handler Handler) error {

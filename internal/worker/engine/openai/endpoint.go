@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
 	"github.com/gulmora/gulmora/internal/node/subprocess"
 )
 
@@ -98,5 +99,5 @@ func (e endpoint) dialHTTP(ctx context.Context, _, _ string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return connection, nil
+	return rawsocket.Wrap(connection), nil
 }
