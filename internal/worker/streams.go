@@ -105,7 +105,9 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 	t.open[key] = started
 	instance.streamCount++
 	t.publishLoadLocked()
-	instance.StartStream(ctx, request, adaptToLegacyRouter(request, started))
+	sink := adaptToLegacyRouter(request, started)
+	started.isStreamed = request.IsStreamed
+	instance.StartStream(ctx, request, sink)
 }
 
 // selectInstanceLocked returns the instance for request, or the refusal.
@@ -196,11 +198,12 @@ func (t *streamTable) isShuttingDown() bool {
 // stream implements engine.Sink.
 type stream struct {
 	streamKey
-	table     *streamTable
-	instance  *loadedInstance
-	requestID string
-	cancel    context.CancelFunc
-	hasTokens atomic.Bool
+	table      *streamTable
+	instance   *loadedInstance
+	requestID  string
+	cancel     context.CancelFunc
+	isStreamed bool
+	hasTokens  atomic.Bool
 	// isSuspected is guarded by table.mutex.
 	isSuspected bool
 }
@@ -214,6 +217,9 @@ func (s *stream) WriteOutput(output openaiwire.Output) {
 }
 
 func (s *stream) End(end *workerv1.End) {
+	if !s.isStreamed {
+		s.table.metrics.tokens.Add(float64(end.CompletionTokenCount))
+	}
 	s.table.mutex.Lock()
 	wasOpen := s.table.releaseLocked(s, end)
 	s.table.mutex.Unlock()
