@@ -39,7 +39,7 @@ func TestCrashIsAttributedToTheRequestInIsolation(t *testing.T) {
 			}
 			time.Sleep(crashDelay)
 			streams.abortInstance(digest)
-			synctest.Wait()
+			time.Sleep(time.Second)
 			require.Equal(t, isOrdinarySuspected, started[0].end.Load().SuspectedCrashId != 0)
 			require.NotZero(t, started[1].end.Load().SuspectedCrashId)
 			require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, started[2].getErrorCode())

@@ -42,6 +42,7 @@ func startTLSPair(b *testing.B, receiver Receiver) *Session {
 	sessions := make(chan *Session)
 	worker.Server.HandleProtocol(Protocol, []core.Role{core.RoleRouter}, func(ctx context.Context, conn *transport.Conn) {
 		session := NewSession(conn)
+		session.frameInterval = 0
 		sessions <- session
 		_ = session.Run(ctx, &recorder{})
 	})

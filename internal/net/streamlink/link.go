@@ -208,7 +208,13 @@ func (l *link) writeFrames() {
 			l.heartbeatDue.Store(true)
 		case <-l.flushSignal:
 		}
-		time.Sleep(time.Until(writtenAt.Add(l.frameInterval)))
+		if delay := l.frameInterval - time.Since(writtenAt); delay > 0 {
+			select {
+			case <-l.closed:
+				return
+			case <-time.After(delay):
+			}
+		}
 		l.startCount.Store(0)
 		l.mutex.Lock()
 		batch, l.pending = l.pending, batch[:batchHeaderSize]

@@ -63,6 +63,7 @@ func TestEventsArriveInOrderWithOneFramePerFlush(t *testing.T) {
 		require.NoError(t, client.Start(1, &workerv1.Request{Body: []byte("{}")}))
 		client.Cancel(1 << 40)
 		client.SendState(&workerv1.Accept{Epoch: 5})
+		time.Sleep(10 * sessionFrameInterval)
 		synctest.Wait()
 		receiver.calls = nil // The idle Session's answers.
 		session.SendAccept(1, &workerv1.Accept{Epoch: 7})
@@ -75,6 +76,19 @@ func TestEventsArriveInOrderWithOneFramePerFlush(t *testing.T) {
 		}
 		require.Equal(t, []string{"[start 1 {}]", "[cancel 1099511627776]", "[state [8 5]]"}, handler.calls)
 		require.Equal(t, []string{"[accept 1 7]", "[tokens 1 a 1]", "[tokens 2 bc 2]", "[end 1 bad\uFFFD]", "[batch]"}, receiver.calls)
+	})
+}
+
+func TestFlushesInQuickSuccessionShareFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		receiver := &tokenCounter{batches: make(chan int, 8)}
+		_, session := startPair(t, receiver, &recorder{})
+		for streamID := range StreamID(8) {
+			queueTokens(session, streamID, []byte("a"), 1)
+			session.Flush()
+			time.Sleep(sessionFrameInterval / 8)
+		}
+		require.Equal(t, []int{1, 7}, []int{<-receiver.batches, <-receiver.batches})
 	})
 }
 
@@ -227,6 +241,7 @@ func TestTokensAllocateNothing(t *testing.T) {
 			}
 			session.Flush()
 			<-receiver.batches
+			time.Sleep(sessionFrameInterval)
 		}))
 	})
 }

@@ -158,6 +158,9 @@ func (r *vllmResponse) finish() string {
 	const choiceEnd = `},"logprobs":null,"finish_reason":"length","stop_reason":null,"token_ids":null}]`
 	if r.isStreamed {
 		r.writeEvent([]byte(vllmChunkHead + `"content":""` + choiceEnd + "}"))
+		if r.tokenIDs == workerTokenIDs { // A worker also asks for usage.
+			r.writeEvent([]byte(vllmHead + `.chunk","created":1799400394,"model":"gulmora","choices":[],"usage":{"prompt_tokens":1155,"total_tokens":1366,"completion_tokens":211}}`))
+		}
 		r.writeEvent([]byte(openaiwire.DoneData))
 		return ""
 	}

@@ -77,7 +77,7 @@ func (s *Stream) getSlotQueue() queueKey {
 	switch {
 	case s.request.GetNeedsIsolation():
 		return queueKey{reason: waitForIsolation, digest: s.label.Digest}
-	case s.isPinned():
+	case s.isPinned() || s.search.failureCount > 0:
 		return queueKey{reason: waitForResumption, digest: s.label.Digest}
 	default:
 		return queueKey{reason: waitForCapacity, digest: s.label.Digest}
@@ -133,6 +133,8 @@ func (s *Stream) startSearchDeadline() {
 	now, timeout := time.Now(), s.dispatcher.getQueueTimeout()
 	if s.isPinned() {
 		timeout = s.dispatcher.config.ResumeTimeout
+	} else if s.search.failureCount > 0 {
+		timeout = max(timeout, s.dispatcher.config.ResumeTimeout)
 	}
 	if s.search.deadline = now.Add(timeout); s.search.startedAt.IsZero() {
 		s.search.startedAt = now

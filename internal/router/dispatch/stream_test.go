@@ -125,6 +125,19 @@ func TestInterruptedStreamsResumeOldestFirstAndFailOnTime(t *testing.T) {
 	})
 }
 
+func TestRestartHasThePriorityAndTheTimeoutOfAResumption(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addWorker(1, digest1)
+		f.startRequest(&workerv1.Request{})
+		first := f.receiveAttempt(0)
+		first.worker.disconnect()
+		f.advanceTime(f.config.ResumeTimeout / 2)
+		f.startRequest(&workerv1.Request{})
+		f.addWorker(1, digest1)
+		require.Equal(t, first.request.Body, f.receiveAttempt(queuePollInterval).request.Body)
+	})
+}
+
 func TestRequestsWaitOnlyBehindTheirOwnCohortAndVersion(t *testing.T) {
 	const pausedHash, movedHash = 1 << 56, 2 << 56
 	runWithFixture(t, func(t *testing.T, f *fixture) {

@@ -61,7 +61,7 @@ func (u *upstream) isPeer() bool { return u.member.Role == core.RoleRouter }
 
 // canServe requires Dispatcher.mutex.
 func (u *upstream) canServe(request *workerv1.Request, now time.Time) bool {
-	return (!request.GetNeedsPassThrough() || u.hasPassThrough.Load()) && !(request.GetNeedsIsolation() && now.Before(u.nextIsolationAt))
+	return (!request.GetNeedsPassThrough() || u.hasPassThrough.Load()) && (!request.GetNeedsIsolation() || !now.Before(u.nextIsolationAt))
 }
 
 func (u *upstream) addStream(streamID streamlink.StreamID, stream *Stream) {

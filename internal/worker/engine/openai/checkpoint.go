@@ -72,7 +72,7 @@ func (c *call) findPosition(ctx context.Context, engineDialect *dialect, saved c
 		commonSize := min(len(text), len(clientText))
 		failure = cmp.Or(failure, fetchFailure)
 		isValidExcess := len(text) == commonSize || !engineDialect.dropsWithheldText && !strings.HasSuffix(text, "\uFFFD")
-		if failure != nil || text[:commonSize] != clientText[:commonSize] || !isValidExcess {
+		if failure != nil || text == "" || text[:commonSize] != clientText[:commonSize] || !isValidExcess {
 			return false
 		}
 		found = position{tokenIDs: saved.tokenIDs[:count], retainedCount: count, unsentText: text[commonSize:], repeatedText: clientText[commonSize:]}
