@@ -70,7 +70,7 @@ func matchEventuallyReady(worker *Worker) bool {
 // isMoveFree reports whether moving all cohorts loses no capacity, given the workers that have Incoming.
 func (p *planner) isMoveFree(hasIncoming func(*Worker) bool) bool {
 	isLost := func(worker *Worker) bool {
-		return worker.isPlanned(Outgoing) && !hasIncoming(worker) && (worker.IsSingleResident || worker.isReady(Outgoing))
+		return !hasIncoming(worker) && (worker.IsSingleResident || worker.isReady(Outgoing))
 	}
 	return p.sumSlots(isLost) == 0 && p.sumSlots(hasIncoming) > 0
 }
