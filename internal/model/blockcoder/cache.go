@@ -14,6 +14,8 @@ import (
 const (
 	// maxEntryCount bounds the index to about 30 MB. It is the block count of a 1 TB version.
 	maxEntryCount = 1 << 18
+	// minEntryCount keeps a tiny ring from overwriting the blocks that are being sent.
+	minEntryCount = 64
 	reopenDelay   = 250 * time.Millisecond
 )
 
@@ -56,6 +58,8 @@ func (r *ring) isReadable(entry disk.Range) bool {
 	return entry.Length > 0 && r.end-entry.Offset <= r.capacity-r.capacity/4
 }
 
+func (r *ring) canHold(length int64) bool { return r != nil && length <= r.capacity/minEntryCount }
+
 func (r *ring) newReader(entry disk.Range) *io.SectionReader {
 	return io.NewSectionReader(r.file, entry.Offset%r.capacity, entry.Length)
 }
@@ -95,7 +99,6 @@ func (c *cache) addBlock(key cacheKey, coded []byte) *io.SectionReader {
 }
 
 func (c *cache) allocateEntry(length int64) (*ring, disk.Range) {
-	const minEntryCount = 64
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.usedAt = time.Now()
@@ -106,7 +109,7 @@ func (c *cache) allocateEntry(length int64) (*ring, disk.Range) {
 		}
 	}
 	r := c.ring
-	if r == nil || length > r.capacity/minEntryCount {
+	if !r.canHold(length) {
 		return nil, disk.Range{}
 	}
 	if remaining := r.capacity - r.end%r.capacity; length > remaining {

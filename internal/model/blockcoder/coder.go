@@ -10,6 +10,7 @@ package blockcoder
 import (
 	"context"
 	"runtime"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -52,8 +53,10 @@ type Coder struct {
 	cache    *cache
 	planners *lru.Cache[planKey, *planner]
 	// rejected has the blocks that are sent only plain, with a zero base.
-	rejected      *lru.Cache[cacheKey, struct{}]
-	encoderSlots  chan struct{}
+	rejected     *lru.Cache[cacheKey, struct{}]
+	encoderSlots chan struct{}
+	// blockMutexes, by block index, make concurrent senders of a block encode it once.
+	blockMutexes  [251]sync.Mutex
 	uncachedBytes *semaphore.Weighted
 	buffers       bufferpool.Pool
 
@@ -88,6 +91,13 @@ func (c *Coder) Run(ctx context.Context) {
 			c.rejected.Purge()
 		}
 	}
+}
+
+// CanCache reports whether the cache is open, and large enough for blocks of blockSize.
+func (c *Coder) CanCache(blockSize int) bool {
+	c.cache.mutex.Lock()
+	defer c.cache.mutex.Unlock()
+	return c.cache.ring.canHold(int64(blockSize))
 }
 
 // SelectBases returns the first of digests that this node can use as a base.

@@ -67,6 +67,12 @@ func (c *Coder) selectEncoder(target *store.Version, index int, bases []core.Dig
 // encodeBlock returns nil if the block is unreadable or does not shrink. A result
 // that is not cached is charged to uncachedBytes.
 func (c *Coder) encodeBlock(encoder *codec.Encoder, target *store.Version, key cacheKey) (coded *io.SectionReader, isCached bool) {
+	mutex := &c.blockMutexes[key.index%len(c.blockMutexes)]
+	mutex.Lock()
+	defer mutex.Unlock()
+	if coded := c.cache.findBlock(key); coded != nil {
+		return coded, true
+	}
 	c.encoderSlots <- struct{}{}
 	defer func() { <-c.encoderSlots }()
 	extent := target.Manifest().LocateBlock(key.index)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -28,7 +30,9 @@ type outbox struct {
 	mutex   sync.Mutex
 	encoded []byte
 	// payloads holds BlockData and ManifestData, whose bytes are read when they are written.
-	payloads      []scheduler.Message
+	payloads []scheduler.Message
+	// upcomingCount is the number of payloads that takeUpcomingBlocks has passed.
+	upcomingCount int
 	hasOverflowed bool
 }
 
@@ -69,6 +73,7 @@ func (o *outbox) takeBatch() (encoded []byte, payload scheduler.Message, err err
 	encoded, o.encoded = o.encoded, nil
 	if len(o.payloads) > 0 {
 		payload, o.payloads = o.payloads[0], o.payloads[1:]
+		o.upcomingCount = max(o.upcomingCount-1, 0)
 	}
 	if len(o.payloads) > 0 {
 		o.ready.Notify()
@@ -78,6 +83,9 @@ func (o *outbox) takeBatch() (encoded []byte, payload scheduler.Message, err err
 
 // writeMessages writes what is queued in queue until ctx ends or a write fails.
 func (s *Service) writeMessages(ctx context.Context, writer countingStream, queue *outbox, coding *codingSession) error {
+	var readAhead errgroup.Group
+	readAhead.SetLimit(readAheadCount + 1)
+	defer func() { _ = readAhead.Wait() }() // A block that is not coded is sent plain.
 	for {
 		select {
 		case <-ctx.Done():
@@ -89,6 +97,7 @@ func (s *Service) writeMessages(ctx context.Context, writer countingStream, queu
 			err = writer.writeFrames(coding.prependBases(encoded, s.bases.Load()), nil)
 		}
 		if err == nil && payload != nil {
+			s.encodeUpcomingBlocks(&readAhead, queue, coding)
 			err = s.writePayload(writer, payload, coding)
 		}
 		if err != nil {
