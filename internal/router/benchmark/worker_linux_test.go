@@ -82,7 +82,7 @@ func findWorkerProcess(b *testing.B, processID int) int {
 
 func newEngineHandler(tokens *source, modelName string) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		switch isProbe := strings.HasPrefix(request.Header.Get("X-Request-Id"), "_"); {
+		switch isProbe := strings.HasPrefix(request.Header.Get("X-Request-Id"), "probe"); {
 		case request.Method == http.MethodGet:
 			fmt.Fprintf(writer, `{"data":[{"id":%q,"owned_by":"vllm","max_model_len":65536}]}`, modelName)
 		case isProbe:
