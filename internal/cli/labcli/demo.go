@@ -19,12 +19,13 @@ var demoScenario []byte
 func NewDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo",
-		Short: "Watch a rollout, a site failure and a rollback on a local cluster",
-		Long: `Start five sites on this machine, send them streaming traffic, and roll out a new
-version while one site fails. The site returns and catches up, and a rollback
-follows. Then check every token that the clients received and print the timings.
+		Short: "Watch a rollout, a site failure and an automatic rollback on a local cluster",
+		Long: `Start five sites on this machine, send them streaming traffic, and roll out a
+fine-tune while one site fails. The weights travel coded, and clients move in waves.
+The site returns and catches up. A bad release follows, and its canary rolls it
+back. Then check every token that the clients received and print the timings.
 
-The demo takes about a minute on 2 cores, needs no root, and deletes its files.`,
+The demo takes under 2 minutes on 2 cores, needs no root, and deletes its files.`,
 		Example: "  gulmora demo",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -1,24 +1,35 @@
-# The main job, sized for 2 cores.
+# The main job, sized for 2 cores: workers hold one version. The traffic fills 55% of the
+# slots that remain after the site failure.
 format_version: 1
 name: demo
 topology:
   sites: [{name: virginia}, {name: frankfurt}, {name: mumbai}, {name: tokyo}, {name: oregon}]
-  workers: 2
+  workers: 3
   routers: 1
-  network: {site_bandwidth: 20Mbit}
+  slots: 12
+  network: {site_bandwidth: 10Mbit}
 model:
-  size: 40MB
-  chunk_size: 4MB
-  versions: [{name: v1, size: 1MB}, {name: v2}]
+  bf16: true
+  size: 14MB
+  chunk_size: 2MB
+  load_delay: 2s
+  resident_version_limit: 1
+  versions:
+    - {name: v1}
+    - {name: v2, from: v1, drift: 1e-3}
+    - {name: v3, from: v2, drift: 1e-5, defect: reject_system_prompt}
 traffic:
-  rate: 50
+  rate: 60
+  system_prompt: true
+  client_ids: {fraction: 1, zipf_exponent: 0.7}
   mix:
     - prompt_tokens: {mean: 200, cv: 1, max: 2000}
       output_tokens: {mean: 50, cv: 0.8, max: 160}
-  clients: {retries: 2, hop_fraction: 0.1}
+  clients: {retries: 2, retry_only_unreachable: true, hop_fraction: 0.1}
 timeline:
-  - {name: upgrade, at: 3s, rollout: {version: v2}, expect: {excluded_sites: [tokyo]}}
-  - {name: outage, at: upgrade.staged(40%), until: upgrade.end + 1s, targets: [tokyo], fault: {kind: crash}}
+  - {name: upgrade, at: 2s, rollout: {version: v2}, expect: {excluded_sites: [tokyo]}}
+  - {name: outage, at: upgrade.staged(40%), until: upgrade.end, targets: [tokyo], fault: {kind: crash}}
   - {name: recovery, at: outage.end, targets: [tokyo], catch_up: {deadline: 60s}}
-  - {name: rollback, at: recovery.end + 1s, rollback: {}}
+  - {name: bad-release, at: recovery.end, rollout: {version: v3, canary: 10%, bake: 1m}, expect: {outcome: rolled_back}}
+cooldown: 1s
 timeout: 100s
