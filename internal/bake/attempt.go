@@ -79,7 +79,8 @@ func (a *Attempt) End(outcome controlv1.AttemptOutcome) {
 	case outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED:
 		// An unstreamed response arrives as a whole.
 		a.bucket.firstToken = now.Sub(a.startedAt)
-	default:
+	case outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED:
+		// A client may have given up on a hung engine.
 		a.recordWait(now)
 	}
 	a.releaseBucket(cmp.Or(outcome, controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED))

@@ -16,8 +16,24 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// followRollout shows each site's progress until the rollout is active, aborted or staged.
+// followRollout returns the rollout's last state. If that is rolled back, it first follows the rollback.
 func followRollout(command *cobra.Command, client *client.Client, rollout *controlv1.Rollout) (*controlv1.Rollout, error) {
+	ended, err := showProgress(command, client, rollout)
+	if err != nil || !isRolledBack(ended) {
+		return ended, err
+	}
+	status, err := client.GetStatus(command.Context(), &controlv1.GetStatusRequest{})
+	if rollback := status.GetRollout(); rollback.GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK {
+		_, err = showProgress(command, client, rollback)
+	}
+	if err != nil {
+		return nil, errors.Join(errors.New(describeRollout(ended)), err)
+	}
+	return ended, nil
+}
+
+// showProgress shows each site's progress until the rollout is active, aborted or staged.
+func showProgress(command *cobra.Command, client *client.Client, rollout *controlv1.Rollout) (*controlv1.Rollout, error) {
 	follower := rolloutFollower{display: progress.New(command.ErrOrStderr()), printedAt: time.Now()}
 	defer follower.display.Close()
 	ended, err := client.WaitForRollout(command.Context(), rollout.Id, follower.showStatus)
