@@ -33,7 +33,6 @@ The hash must outlive the server. If a corrupt header crashes the server and tha
 is never repaired.
 
 One process for each version keeps weights and KV caches apart without relying on an engine's reload feature.
-Resumption is refused: text sent back as a prompt may tokenize differently, and sampler state is lost.
 
 ## Prefix cache
 

@@ -2,12 +2,12 @@
 package engines
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +29,7 @@ import (
 
 func TestMain(m *testing.M) {
 	mockserver.RunIfRequested()
+	runPacerIfRequested()
 	m.Run()
 }
 
@@ -65,6 +66,13 @@ func startFleet(t *testing.T, options fleetOptions) *fleet {
 			Merge(options.workerSettings),
 	}
 	f := &fleet{Lab: labtest.Start(t, labtest.Options{Topology: layout, KeepEmpty: true})}
+	t.Cleanup(func() {
+		for _, worker := range f.File.NodesWithRole(core.RoleWorker) {
+			for _, line := range f.listLogLines(t, worker.Name, "engine failed") {
+				t.Logf("engine failure: %s", line)
+			}
+		}
+	})
 	if name := options.removedWorker; name != "" {
 		f.Run(t, "lab", "fault", "kill", name)
 		f.Run(t, "node", "remove", name)
@@ -117,14 +125,17 @@ type engineStart struct {
 
 func (s engineStart) getBaseURL() string { return fmt.Sprintf("http://127.0.0.1:%d/v1", s.Port) }
 
-func (f *fleet) listEngineStarts(t *testing.T, worker core.NodeName) (starts []engineStart) {
-	content, err := os.ReadFile(f.LogPath(worker))
+func (f *fleet) listLogLines(t *testing.T, node core.NodeName, message string) [][]byte {
+	content, err := os.ReadFile(f.LogPath(node))
 	require.NoError(t, err)
-	for line := range bytes.Lines(content) {
-		var start engineStart
-		if bytes.Contains(line, []byte(`"engine process started"`)) && json.Unmarshal(line, &start) == nil {
-			starts = append(starts, start)
-		}
+	return regexp.MustCompile(`.*"msg":"`+message+`".*\n`).FindAll(content, -1)
+}
+
+func (f *fleet) listEngineStarts(t *testing.T, worker core.NodeName) []engineStart {
+	lines := f.listLogLines(t, worker, "engine process started")
+	starts := make([]engineStart, len(lines))
+	for index, line := range lines {
+		require.NoError(t, json.Unmarshal(line, &starts[index]))
 	}
 	return starts
 }

@@ -113,8 +113,11 @@ func startLoops(t *testing.T, clients []openai.Client, drawClientID func() strin
 			return nil
 		})
 	}
-	return func(epoch int) {
-		expected := observed.addResponses(epoch, 0) + responsesPerEpoch
-		require.Eventually(t, func() bool { return t.Failed() || observed.addResponses(epoch, 0) >= expected }, labtest.Timeout, 10*time.Millisecond)
-	}
+	return func(epoch int) { observed.waitForResponses(t, epoch) }
+}
+
+// waitForResponses returns after responsesPerEpoch more correct responses at epoch.
+func (o *observations) waitForResponses(t *testing.T, epoch int) {
+	expected := o.addResponses(epoch, 0) + responsesPerEpoch
+	require.Eventually(t, func() bool { return t.Failed() || o.addResponses(epoch, 0) >= expected }, labtest.Timeout, 10*time.Millisecond)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 type jsonObject = map[string]any
@@ -13,7 +14,7 @@ var (
 	labelFields = []string{"id", "model", "system_fingerprint", "epoch"}
 	// variableFields differ between two equal calls to a real engine. The prefix
 	// cache changes the last digits of a logprob.
-	variableFields = []string{"id", "item_id", "created", "created_at", "completed_at", "timings", "cached_tokens", "sequence_number", "logprob"}
+	variableFields = []string{"id", "item_id", "created", "created_at", "completed_at", "timings", "cached_tokens", "sequence_number", "content_index", "logprob"}
 	// deltaFields hold the parts of a text.
 	deltaFields = []string{"content", "text", "delta"}
 )
@@ -39,10 +40,16 @@ func (o outcome) formatComparable(isExact bool) string {
 		if isExact {
 			continue
 		}
+		// In these events vLLM 0.10.2 repeats only the last delta. response.completed has the whole.
+		if strings.HasSuffix(fmt.Sprint(object["type"]), ".done") {
+			object = jsonObject{"type": object["type"]}
+		}
 		maskVariableFields(object)
 		choices, _ := object["choices"].([]any)
 		delete(object, "choices")
 		for _, choice := range choices {
+			// vLLM 0.10.2 streams a completion's prompt_token_ids unasked. The fleet sends them only if asked.
+			delete(choice.(jsonObject), "prompt_token_ids")
 			object[fmt.Sprint("choice ", choice.(jsonObject)["index"])] = choice
 		}
 		mergeObject(merged, jsonObject{fmt.Sprint(object["type"]): object})

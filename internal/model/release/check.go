@@ -5,8 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
+	"slices"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
 const (
@@ -35,10 +40,25 @@ func (c Check) validate() error {
 		return errors.New("request must have either messages or prompt")
 	case c.Expect == nil && c.Forbid == nil && c.ExpectBody == nil:
 		return errors.New("expect, forbid or expect_body is required")
+	case slices.ContainsFunc([]*regexp.Regexp{c.Expect, c.Forbid, c.ExpectBody}, isEmptyPattern):
+		return errors.New("an empty pattern matches every response")
 	case c.Timeout < 0:
 		return fmt.Errorf("timeout %v must not be negative", c.Timeout)
 	}
+	if _, err := openaiwire.ParseRequest(c.GetEndpoint(), c.Request, math.MaxInt32); err != nil {
+		return fmt.Errorf("request: %w", err)
+	}
 	return nil
+}
+
+func isEmptyPattern(pattern *regexp.Regexp) bool { return pattern != nil && pattern.String() == "" }
+
+// GetEndpoint returns the endpoint that the request's fields imply.
+func (c Check) GetEndpoint() workerv1.Endpoint {
+	if c.Request.HasField("messages") {
+		return workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS
+	}
+	return workerv1.Endpoint_ENDPOINT_COMPLETIONS
 }
 
 // GetTimeout returns the limit on the check's request.

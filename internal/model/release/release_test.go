@@ -52,10 +52,12 @@ func TestInvalidFileNamesTheCause(t *testing.T) {
 		"checks: [{name: a, expect: '('}]": "missing closing )",
 		strings.Repeat("#", maxFileSize+1): "above the limit",
 
-		"checks: [{name: a, request: {prompt: b}}]":                       "expect, forbid or expect_body is required",
-		"checks: [{name: a, expect: b, request: &a {prompt: [*a]}}]":      "levels",
-		"checks: [{name: a, expect: b, request: {prompt: b, prompt: c}}]": "occurs once",
-		"checks: [{name: a, expect: b, request: {prompt: b, seed: 0x1}}]": "not a JSON number",
+		"checks: [{name: a, expect: '', request: {prompt: b}}]":               "empty pattern",
+		"checks: [{name: a, expect: b, request: {messages: [{content: c}]}}]": "role is required",
+		"checks: [{name: a, request: {prompt: b}}]":                           "expect, forbid or expect_body is required",
+		"checks: [{name: a, expect: b, request: &a {prompt: [*a]}}]":          "levels",
+		"checks: [{name: a, expect: b, request: {prompt: b, prompt: c}}]":     "occurs once",
+		"checks: [{name: a, expect: b, request: {prompt: b, seed: 0x1}}]":     "not a JSON number",
 	} {
 		_, err := decodeText(content)
 		require.ErrorContains(t, err, FileName, expected)

@@ -41,15 +41,11 @@ func RunChecks(ctx context.Context, instance Instance, checks []release.Check, c
 }
 
 func runCheck(ctx context.Context, instance Instance, check release.Check) error {
-	endpoint := workerv1.Endpoint_ENDPOINT_COMPLETIONS
-	if check.Request.HasField("messages") {
-		endpoint = workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS
-	}
 	changes := []openaiwire.Member{{Name: "stream"}, {Name: "stream_options"}}
 	if !check.Request.HasField("temperature") {
 		changes = append(changes, openaiwire.Member{Name: "temperature", Value: "0"})
 	}
-	request, requestError := NewLocalRequest(endpoint, openaiwire.AppendEditedObject(nil, string(check.Request), changes...))
+	request, requestError := NewLocalRequest(check.GetEndpoint(), openaiwire.AppendEditedObject(nil, string(check.Request), changes...))
 	if requestError != nil {
 		return WrongAnswerError{requestError}
 	}
