@@ -17,8 +17,8 @@ matrix:
     - name: unequal
       timeline: [&slow {name: slow-origin, targets: [origin2], fault: {kind: slow_machine, bandwidth: 4Mbit}}]
     - name: three-sites
-      topology: {origin_sites: [site1, site3, site4], network: {origin_bandwidth: 6Mbit}}
-      timeline: [*slow]
+      topology: {origin_sites: [site1, site3, site4], network: {origin_bandwidth: 80Mbit}}
+      timeline: [*slow, {name: other-origins, targets: [origin1, origin3], fault: {kind: slow_machine, bandwidth: 6Mbit}}]
     - name: origin-loss
       timeline:
         - *slow

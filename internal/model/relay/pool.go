@@ -55,9 +55,10 @@ type connectionPool struct {
 	blockBytes int
 	// demand is this pool's part of the budget's demand, and targetCount the connections that take requests.
 	demand, targetCount int
-	// startupCount is the least demand until startupEndsAt, and 0 afterward.
-	startupCount  int
-	startupEndsAt time.Duration
+	// peakCount does not fall until the pool is idle. BBR takes many seconds to claim
+	// the bandwidth that another connection leaves.
+	peakCount int
+	usedAt    time.Duration
 	// isLossTolerant is what the source last said of its congestion control.
 	isLossTolerant bool
 	lossProbe      lossProbe
@@ -67,7 +68,7 @@ func (p *connectionPool) closeConnections() {
 	for _, connection := range p.connections {
 		connection.cancel()
 	}
-	p.connections, p.waiting, p.requestedBytes, p.startupCount, p.lossProbe = nil, nil, 0, 0, lossProbe{}
+	p.connections, p.waiting, p.requestedBytes, p.peakCount, p.lossProbe = nil, nil, 0, 0, lossProbe{}
 	p.updateTarget()
 }
 
@@ -79,40 +80,43 @@ func (p *connectionPool) countMissingConnections() int {
 	return p.targetCount - len(p.connections)
 }
 
-// prepareStartup lets connections open while the manifest is fetched.
-func (p *connectionPool) prepareStartup(now time.Duration, windowBytes int) {
-	p.startupCount, p.startupEndsAt = windowBytes/startupConnectionBytes, now+startupDuration
-	p.updateTarget()
-}
-
 func (p *connectionPool) isLossLimited() bool {
 	return p.lossProbe.connectionCount > 0 && p.requestedBytes > 0
+}
+
+// reserveConnections raises peakCount to what carries roundTripBytes.
+func (p *connectionPool) reserveConnections(roundTripBytes int) {
+	p.peakCount = max(p.peakCount, 1+roundTripBytes/remoteConnectionBytes)
 }
 
 func (p *connectionPool) updateTarget() {
 	// The first requests only keep a pipeline full, whatever the size of a block.
 	excessBytes := max(p.requestedBytes-minPipelineDepth*p.blockBytes, 0)
 	previousDemand := p.demand
-	switch {
-	case p.requestedBytes == 0:
-		p.demand = p.startupCount
-	case p.isRemote:
-		p.demand = max(1+countRoundTripBytes(p.path, excessBytes)/remoteConnectionBytes, p.lossProbe.connectionCount, p.startupCount)
-	default:
-		p.demand = min(1+excessBytes/localConnectionBytes, maxLocalConnectionCount)
-	}
 	if !p.isRemote {
+		p.demand = min(1+excessBytes/localConnectionBytes, maxLocalConnectionCount, p.requestedBytes)
 		p.budget.localDemand += p.demand - previousDemand
 		p.targetCount = p.demand
 		return
 	}
+	if p.requestedBytes > 0 {
+		p.reserveConnections(countRoundTripBytes(p.path, excessBytes))
+	}
+	p.demand = max(p.peakCount, p.lossProbe.connectionCount)
 	p.budget.remoteDemand += p.demand - previousDemand
 	p.targetCount = p.budget.getShare(p.demand, cmp.Or(p.blockBytes, startupBlockBytes))
 	p.path.ExtraConnectionCount = max(min(p.lossProbe.connectionCount, p.targetCount)-1, 0)
 }
 
+// prepareWindow lets the connections for a first window open while the manifest is fetched.
+func (p *connectionPool) prepareWindow(now time.Duration, windowBytes int) {
+	p.usedAt = now
+	p.reserveConnections(windowBytes)
+	p.updateTarget()
+}
+
 func (p *connectionPool) enqueueRequest(now time.Duration, request blockRequest, blockBytes int) {
-	p.waiting, p.blockBytes = append(p.waiting, request), blockBytes
+	p.waiting, p.blockBytes, p.usedAt = append(p.waiting, request), blockBytes, now
 	p.requestedBytes += request.byteCount
 	p.dispatchRequests(now)
 }
@@ -154,15 +158,16 @@ func (p *connectionPool) dispatchRequests(now time.Duration) {
 
 // tick closes idle connections and probes for packet loss.
 func (p *connectionPool) tick(now time.Duration) {
-	for index := len(p.connections) - 1; index > 0; index-- {
+	for index := len(p.connections) - 1; index > p.targetCount; index-- {
 		if connection := p.connections[index]; len(connection.requests) == 0 && now-connection.usedAt > idleConnectionTimeout {
 			connection.cancel()
 			p.connections = slices.Delete(p.connections, index, index+1)
 		}
 	}
-	if p.startupCount > 0 && now >= p.startupEndsAt {
-		p.prepareStartup(now, 0)
+	if p.requestedBytes == 0 && now-p.usedAt > idleConnectionTimeout {
+		p.peakCount, p.lossProbe = 0, lossProbe{}
 	}
+	p.updateTarget()
 	switch {
 	case !p.isRemote || p.isLossTolerant || len(p.connections) < 2:
 		p.lossProbe = lossProbe{}

@@ -11,10 +11,6 @@ const (
 	// another site is opened. A default send buffer carries four times as much, and the
 	// margin lets the rate grow while the next connections are dialed.
 	remoteConnectionBytes = 512 << 10
-	// startupConnectionBytes replaces it for the first window, which TCP's slow start
-	// carries in four round trips. These connections are used for startupDuration.
-	startupConnectionBytes = 256 << 10
-	startupDuration        = 5 * time.Second
 	// startupBlockBytes is the block size that is assumed before the manifest arrives.
 	startupBlockBytes = 1 << 20
 	// Inside a site, connections only spread decryption and hashing over cores.

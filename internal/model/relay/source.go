@@ -125,7 +125,7 @@ func (src *source) sendMessage(now time.Duration, effect scheduler.Effect) {
 	default:
 		src.connections[0].queue.enqueueMessage(message)
 		if effect.ResponseBytes > 0 {
-			src.prepareStartup(now, effect.ResponseBytes)
+			src.prepareWindow(now, effect.ResponseBytes)
 			src.addConnections(now)
 		}
 		return

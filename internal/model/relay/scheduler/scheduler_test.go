@@ -203,3 +203,36 @@ func TestRoundTripRisesAfterTwoSlowPingsBetweenDownloads(t *testing.T) {
 	require.Equal(t, long, measureRoundTrip(time.Second, true))
 	require.Equal(t, long, measureRoundTrip(time.Second, true))
 }
+
+func TestBlocksCopiedToAnotherOriginStayUnsent(t *testing.T) {
+	s := newStagedScheduler(origin, Inventory{Held: bitset.New(testBlockCount).Set(0)})
+	second := core.Member{Name: "second-origin", Role: core.RoleOrigin, Site: "d"}
+	s.SetDesiredState(0, DesiredState{Members: []core.Member{origin, second, worker}, Versions: []VersionKey{testKey}})
+	require.NoError(t, s.HandleSubscriberMessage(0, Subscriber{ID: 1, Name: second.Name, IsRemote: true}, BlockRequest{Version: testKey, ID: 1}))
+	require.NoError(t, s.HandleSubscriberMessage(0, Subscriber{ID: 2, Name: worker.Name, IsRemote: true}, UnsentRequest{Version: testKey, ID: 1, Stripes: AllStripes}))
+	require.Len(t, takeMessages[BlockData](s), 2)
+}
+
+func TestSendersOfUnequalSpeedChooseDifferentBlocks(t *testing.T) {
+	const blockCount = 10 * wordBitCount
+	var unsent [2]blockSet
+	for block := range BlockIndex(blockCount) {
+		unsent[0].add(block)
+		unsent[1].add(block)
+	}
+	var sent blockSet
+	for turn := range blockCount {
+		index := min(turn%4, 1)
+		block, _ := share{index: index, count: 2}.pickBlock(nil, unsent[index].selectStripes(AllStripes))
+		unsent[index].remove(block)
+		sent.add(block)
+	}
+	require.Equal(t, blockCount, sent.countBlocks())
+}
+
+func TestUndecodableBlockIsRequestedAgainWithoutAReject(t *testing.T) {
+	s := newStagedScheduler(worker, Inventory{})
+	announceBlocks(s, origin, 0, 3)
+	s.HandleBlock(0, origin.Name, BlockReceipt{BlockData: BlockData(takeMessages[BlockRequest](s)[0]), Outcome: BlockUndecodable})
+	require.Equal(t, []Message{BlockRequest{Version: testKey, ID: 2, Block: 3}}, takeMessages[Message](s))
+}
