@@ -15,19 +15,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not vote."
       - alert: GulmoraSiteLost
-        expr: max by (site) (gulmora_control_site_live + gulmora_control_site_drained) == 0
+        expr: >
+          max by (site) (gulmora_control_site_live + gulmora_control_site_drained) == 0
+            and max by (site) (gulmora_control_site_routers + gulmora_control_site_registered_slots) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: No router of {{ $labels.site }} holds a lease.
       - alert: GulmoraSiteCapacityLow
         expr: >
-          max by (site) (gulmora_control_site_running_slots / gulmora_control_site_registered_slots
+          max by (site) (gulmora_control_site_serving_slots / gulmora_control_site_registered_slots
             and gulmora_control_site_live == 1) < 0.8
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Under 80% of the slots of {{ $labels.site }} are running. Below 70% it blocks rollouts and rollbacks.
+          summary: Under 80% of the slots of {{ $labels.site }} can serve. Below 70% it blocks rollouts and rollbacks.
       - alert: GulmoraRolloutStalled
         expr: max(gulmora_control_rollout_stalled) == 1
         for: 2m
@@ -40,6 +42,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Over 1% of requests are refused or fail.
+      - alert: GulmoraHealthProblem
+        # The excluded codes have their own alerts.
+        expr: max by (code, severity) (gulmora_control_health_problem{code!~"site_lost|capacity_low|rollout_stalled"}) == 1
+        for: 2m
+        annotations:
+          summary: "`gulmora status` lists {{ $labels.code }}."
       - alert: GulmoraDiskFaulty
         expr: increase(gulmora_store_corrupt_blocks_total[15m]) + increase(gulmora_store_write_errors_total[15m]) > 0
         labels: {severity: warning}

@@ -9,11 +9,22 @@ tests:
       - {series: 'gulmora_control_raft_is_voting{instance="a"}', values: 1x10 0x10}
       - {series: 'gulmora_control_site_live{site="lost"}', values: 1x10 0x10}
       - {series: 'gulmora_control_site_drained{site="lost"}', values: 0x21}
+      - {series: 'gulmora_control_site_routers{site="lost"}', values: 2x21}
+      - {series: 'gulmora_control_site_registered_slots{site="lost"}', values: 100x21}
       - {series: 'gulmora_control_site_live{site="drained"}', values: 0x21}
       - {series: 'gulmora_control_site_drained{site="drained"}', values: 1x21}
+      - {series: 'gulmora_control_site_routers{site="drained"}', values: 2x21}
+      - {series: 'gulmora_control_site_registered_slots{site="drained"}', values: 100x21}
       - {series: 'gulmora_control_site_live{site="degraded"}', values: 1x21}
       - {series: 'gulmora_control_site_registered_slots{site="degraded"}', values: 100x21}
-      - {series: 'gulmora_control_site_running_slots{site="degraded"}', values: 80x10 79x10}
+      - {series: 'gulmora_control_site_running_slots{site="degraded"}', values: 100x21}
+      - {series: 'gulmora_control_site_serving_slots{site="degraded"}', values: 80x10 79x10}
+      - {series: 'gulmora_control_site_live{site="control-only"}', values: 0x21}
+      - {series: 'gulmora_control_site_drained{site="control-only"}', values: 0x21}
+      - {series: 'gulmora_control_site_routers{site="control-only"}', values: 0x21}
+      - {series: 'gulmora_control_site_registered_slots{site="control-only"}', values: 0x21}
+      - {series: 'gulmora_control_health_problem{code="site_lost",severity="critical"}', values: 0x10 1x10}
+      - {series: 'gulmora_control_health_problem{code="origin_down",severity="warning"}', values: 0x10 1x10}
       - {series: gulmora_control_rollout_stalled, values: 0x10 1x10}
       - {series: gulmora_router_requests_total, values: 0+1000x21}
       - {series: gulmora_router_errors_total, values: 0+9x10 110+20x10}
@@ -33,5 +44,6 @@ tests:
           - {labels: '{alertname="GulmoraSiteCapacityLow",site="degraded"}', value: 1}
           - {labels: '{alertname="GulmoraRolloutStalled"}', value: 1}
           - {labels: '{alertname="GulmoraErrorRateHigh"}', value: 1}
+          - {labels: '{alertname="GulmoraHealthProblem"}', value: 1}
           - {labels: '{alertname="GulmoraDiskFaulty",instance="b"}', value: 1}
           - {labels: '{alertname="GulmoraCertificateExpiring"}', value: 1}

@@ -60,7 +60,7 @@ func (f *rolloutFollower) showStatus(status *controlv1.Status) {
 		for _, site := range status.Sites {
 			if site.WorkerCount > 0 {
 				// A bar is the mean over the site's workers, so its total is one copy.
-				f.display.UpdateWithNote(site.Name, site.StagedBytes/site.WorkerCount, site.TotalBytes/site.WorkerCount, describeSiteProgress(site))
+				f.display.UpdateWithNote(site.Name, site.GetStagedBytes()/site.WorkerCount, site.TotalBytes/site.WorkerCount, describeSiteProgress(site))
 			}
 		}
 	}
@@ -85,7 +85,10 @@ func describeSiteProgress(site *controlv1.SiteStatus) string {
 	if !site.Live {
 		return describeSiteState(site)
 	}
-	return fmt.Sprintf("%s on the wire, %s verified", units.Bytes(site.WireBytes), formatShare(site.VerifiedSlots, site.RegisteredSlots))
+	if site.RunningWorkerCount == nil {
+		return unknownFigure
+	}
+	return fmt.Sprintf("%s on the wire, %s verified", units.Bytes(site.GetWireBytes()), formatShare(site.GetVerifiedSlots(), site.RegisteredSlots))
 }
 
 func printRollout(command *cobra.Command, rollout *controlv1.Rollout) error {

@@ -2,41 +2,94 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/health"
+	"github.com/gulmora/gulmora/internal/health/overview"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const (
+	unknownFigure = "unknown"
+	// absentFigure stands for a figure that does not apply, such as the latency of no request.
+	absentFigure = "-"
 )
 
 func newStatusCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:     "status",
-		Short:   "Show the epoch, the latest rollout and every site",
+		Use:   "status",
+		Short: "Show health problems, the epoch, the latest rollout and every site",
+		Long: `Show health problems, the epoch, the latest rollout and every site.
+
+Rates and latencies cover about the last 10 s. The exit status is 0 whenever the
+leader answers, and 1 after the diagnosis of a missing leader.`,
 		Example: "  gulmora status\n  gulmora status --json",
 		Args:    cobra.NoArgs,
-		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
-			status, err := client.GetStatus(command.Context(), &controlv1.GetStatusRequest{})
+		RunE: withControlDialer(func(command *cobra.Command, dialer *transport.Dialer, controls []core.Member, _ []string) error {
+			status, err := overview.NewReader(dialer, controls).GetOverview(command.Context())
+			if diagnosis, isDiagnosed := errors.AsType[overview.NoLeaderError](err); isDiagnosed {
+				return errors.Join(err, printMissingLeader(command, diagnosis.Problem))
+			}
 			if err != nil {
 				return err
 			}
-			return cliutil.PrintResult(command, controlapi.ToJSONValue(status), func(output io.Writer) error {
-				fmt.Fprintf(output, "Epoch:    %d\nVersion:  %s\nPrevious: %s\nLeader:   %s\n",
-					status.Epoch, cmp.Or(status.Version, "none"), cmp.Or(status.PreviousVersion, "none"), status.Leader)
-				if status.Recovery != "" {
-					fmt.Fprintf(output, "Recovery: %s\n", status.Recovery)
-				}
-				if status.LeaseTtlWarning != "" {
-					fmt.Fprintf(output, "Leases:   %s\n", status.LeaseTtlWarning)
-				}
-				return printRolloutAndSites(output, status)
-			})
+			status.Nodes = nil
+			return cliutil.PrintResult(command, controlapi.ToJSONValue(status), func(output io.Writer) error { return printStatus(output, status) })
 		}),
 	}
+}
+
+func printMissingLeader(command *cobra.Command, problem *controlv1.Problem) error {
+	diagnosis := &controlv1.Health{Problems: []*controlv1.Problem{problem}}
+	fields := controlapi.ToJSONValue(&controlv1.Status{}).(map[string]any)
+	for name := range fields {
+		fields[name] = nil
+	}
+	fields["health"] = controlapi.ToJSONValue(diagnosis)
+	return cliutil.PrintResult(command, fields, func(output io.Writer) error {
+		printHealth(output, diagnosis)
+		return nil
+	})
+}
+
+func printHealth(output io.Writer, diagnosis *controlv1.Health) {
+	if len(diagnosis.GetProblems()) == 0 {
+		fmt.Fprintln(output, "No health problems.")
+	}
+	for _, problem := range diagnosis.GetProblems() {
+		fmt.Fprintf(output, "%-9s %s: %s\n%-9s %s\n", strings.ToUpper(controlapi.FormatEnum(problem.Severity)), problem.Code, problem.Message, "", problem.Advice)
+	}
+}
+
+func printStatus(output io.Writer, status *controlv1.Status) error {
+	printHealth(output, status.Health)
+	fmt.Fprintf(output, "\nEpoch:    %d\nVersion:  %s\nPrevious: %s\nLeader:   %s\n",
+		status.Epoch, cmp.Or(status.Version, "none"), cmp.Or(status.PreviousVersion, "none"), status.Leader)
+	if started := status.Rollout.GetStarted(); started != nil {
+		fmt.Fprintf(output, "Rollout:  started %s by %s\n", humanize.Time(started.Time.AsTime()), started.Actor)
+	}
+	if err := printRolloutAndSites(output, status); err != nil {
+		return err
+	}
+	var rows [][]string
+	for _, site := range status.Sites {
+		if site.Traffic.GetRouterCount() > 0 {
+			rows = append(rows, formatTrafficRow(site.Name, site.Traffic))
+		}
+	}
+	fmt.Fprintln(output)
+	return cliutil.PrintTable(output, []string{"CLIENTS OF", "ROUTERS", "REQUESTS/S", "ERRORS/S", "4XX/S", "FIRST TOKEN P50/P95", "INTER-TOKEN P50/P95"},
+		append(rows, formatTrafficRow("all sites", status.Traffic)))
 }
 
 func printRolloutAndSites(output io.Writer, status *controlv1.Status) error {
@@ -47,18 +100,60 @@ func printRolloutAndSites(output io.Writer, status *controlv1.Status) error {
 	fmt.Fprintln(output)
 	var rows [][]string
 	for _, site := range status.Sites {
-		rows = append(rows, []string{
-			site.Name,
-			describeSiteState(site),
-			fmt.Sprint(site.Epoch),
-			fmt.Sprint(site.LeaseCount),
-			fmt.Sprintf("%d/%d", site.RunningWorkerCount, site.WorkerCount),
-			formatShare(site.StagedBytes, site.TotalBytes),
-			formatShare(site.VerifiedSlots, site.RegisteredSlots),
-			fmt.Sprintf("%d/%d", site.ActiveStreams, site.RegisteredSlots),
-		})
+		rows = append(rows, formatSiteRow(site))
 	}
-	return cliutil.PrintTable(output, []string{"SITE", "STATE", "EPOCH", "LEASES", "WORKERS", "STAGED", "VERIFIED", "STREAMS"}, rows)
+	return cliutil.PrintTable(output, []string{"SITE", "STATE", "EPOCH", "LEASES", "WORKERS", "STAGED", "VERIFIED", "SERVING", "STREAMS"}, rows)
+}
+
+func formatSiteRow(site *controlv1.SiteStatus) []string {
+	formatCounts := func(part, total int64) string { return fmt.Sprintf("%d/%d", part, total) }
+	formatIfKnown := func(part *int64, total int64, format func(part, total int64) string) string {
+		if part == nil {
+			return unknownFigure
+		}
+		return format(*part, total)
+	}
+	epoch := absentFigure
+	if site.Live {
+		epoch = fmt.Sprint(site.Epoch)
+	}
+	return []string{
+		site.Name, describeSiteState(site), epoch, fmt.Sprint(site.LeaseCount),
+		formatIfKnown(site.RunningWorkerCount, site.WorkerCount, formatCounts),
+		formatIfKnown(site.StagedBytes, site.TotalBytes, formatShare),
+		formatIfKnown(site.VerifiedSlots, site.RegisteredSlots, formatShare),
+		formatIfKnown(site.ServingSlots, site.RegisteredSlots, formatShare),
+		formatIfKnown(site.ActiveStreams, site.RegisteredSlots, formatCounts),
+	}
+}
+
+func formatTrafficRow(name string, traffic *controlv1.Traffic) []string {
+	isComplete := traffic.GetReportingRouterCount() > 0 && traffic.GetReportingRouterCount() == traffic.GetRouterCount()
+	formatRate := func(rate float64) string {
+		switch {
+		case isComplete:
+			return fmt.Sprintf("%.1f", rate)
+		case rate > 0:
+			return fmt.Sprintf(">=%.1f", rate)
+		default:
+			return unknownFigure
+		}
+	}
+	formatLatency := func(latency *controlv1.Latency) string {
+		switch {
+		case latency != nil:
+			return health.FormatSeconds(latency.P50Seconds) + "/" + health.FormatSeconds(latency.P95Seconds)
+		case isComplete:
+			return absentFigure
+		default:
+			return unknownFigure
+		}
+	}
+	return []string{
+		name, fmt.Sprintf("%d/%d", traffic.GetReportingRouterCount(), traffic.GetRouterCount()),
+		formatRate(traffic.GetRequestRate()), formatRate(traffic.GetErrorRate()), formatRate(traffic.GetRejectionRate()),
+		formatLatency(traffic.GetFirstToken()), formatLatency(traffic.GetInterToken()),
+	}
 }
 
 func describeSiteState(site *controlv1.SiteStatus) string {
@@ -69,6 +164,8 @@ func describeSiteState(site *controlv1.SiteStatus) string {
 		return "drained"
 	case site.Live:
 		return "live"
+	case site.Traffic != nil && site.Traffic.RouterCount == 0:
+		return "no routers"
 	default:
 		return "no lease"
 	}

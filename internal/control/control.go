@@ -15,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/health"
 	"github.com/gulmora/gulmora/internal/node"
 )
 
@@ -24,19 +25,23 @@ const minWorkerCertificateLifetime = 10 * time.Second
 type Config struct {
 	leader.Config `yaml:",inline"`
 	Raft          consensus.Config `yaml:"raft"`
+	Health        health.Limits    `yaml:"health"`
 	// WorkerCertificateLifetime is how long a joined worker can stay off before it must join again.
 	WorkerCertificateLifetime time.Duration `yaml:"worker_certificate_lifetime"`
 }
 
 // DefaultConfig returns the production defaults.
 func DefaultConfig() Config {
-	return Config{Config: leader.DefaultConfig(), Raft: consensus.DefaultConfig(), WorkerCertificateLifetime: 90 * 24 * time.Hour}
+	return Config{Config: leader.DefaultConfig(), Raft: consensus.DefaultConfig(), Health: health.DefaultLimits(), WorkerCertificateLifetime: 90 * 24 * time.Hour}
 }
 
 // Validate reports the first invalid key.
 func (c Config) Validate() error {
 	if err := c.Raft.Validate(); err != nil {
 		return fmt.Errorf("raft: %w", err)
+	}
+	if err := c.Health.Validate(); err != nil {
+		return fmt.Errorf("health: %w", err)
 	}
 	if c.WorkerCertificateLifetime < minWorkerCertificateLifetime {
 		return fmt.Errorf("worker_certificate_lifetime is %v, expected at least %v", c.WorkerCertificateLifetime, minWorkerCertificateLifetime)
@@ -63,14 +68,19 @@ func Bootstrap(dataDirectory string, name core.NodeName, members []core.Member, 
 
 // Run runs the role until ctx ends. A leader then transfers its leadership.
 func Run(ctx context.Context, host *node.Node, config Config, dependencies Dependencies) error {
-	server := &server{node: host, changes: newNotifier(), workerCertificateLifetime: config.WorkerCertificateLifetime}
+	server := &server{
+		node: host, changes: newNotifier(), prober: &prober{node: host},
+		healthLimits: config.Health, workerCertificateLifetime: config.WorkerCertificateLifetime,
+	}
 	server.coordinator = leader.New(leader.Options{
 		Name:   host.Config.Name,
 		Config: config.Config,
 		Clock:  host.Clock,
 		Logger: host.Logger,
 		OnChange: func() {
-			host.ApplyRegistry(server.coordinator.GetState().GetDesiredState().GetRegistry())
+			registry := server.coordinator.GetState().GetDesiredState().GetRegistry()
+			host.ApplyRegistry(registry)
+			server.prober.registry.Store(registry)
 			server.changes.notify()
 		},
 	})
@@ -87,6 +97,10 @@ func Run(ctx context.Context, host *node.Node, config Config, dependencies Depen
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return host.Serve(serveContext) })
+	tasks.Go(func() error {
+		server.prober.run(ctx)
+		return nil
+	})
 	tasks.Go(func() error {
 		defer stopServing()
 		return server.group.Run(ctx)

@@ -2,12 +2,14 @@ package control
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/health"
 )
 
 const collectTimeout = 2 * time.Second
@@ -17,6 +19,9 @@ var (
 	recoveringDescription   = prometheus.NewDesc("gulmora_control_recovering", "1 from an override or a restore until leases are granted again.", nil, nil)
 	stalledDescription      = prometheus.NewDesc("gulmora_control_rollout_stalled", "1 while the latest rollout is stalled.", nil, nil)
 	rolloutDescription      = prometheus.NewDesc("gulmora_control_rollout_info", "1, with the latest rollout in the labels.", []string{"version", "state"}, nil)
+	problemDescription      = prometheus.NewDesc("gulmora_control_health_problem", "1 while `gulmora status` lists the problem.", []string{"code", "severity"}, nil)
+	routerDescription       = newSiteDescription("routers", "Routers of the site, except those that are drained and stopped.")
+	servingDescription      = newSiteDescription("serving_slots", "Slots of undrained workers with a responsive engine for a version that clients get.")
 	siteLiveDescription     = newSiteDescription("live", "1 while a router of the site holds a lease.")
 	siteDrainedDescription  = newSiteDescription("drained", "1 while the site is drained.")
 	registeredDescription   = newSiteDescription("registered_slots", "Slots of the site's registered workers.")
@@ -54,7 +59,8 @@ func (c fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 	defer cancel()
 	var status *controlv1.Status
 	var statusErr error
-	if err := c.server.group.Do(ctx, func() { status, statusErr = c.server.coordinator.GetStatus(nil) }); err != nil || statusErr != nil {
+	request := &controlv1.GetStatusRequest{IncludeNodes: true}
+	if err := c.server.group.Do(ctx, func() { status, statusErr = c.server.getLocalStatus(request) }); err != nil || statusErr != nil {
 		return
 	}
 	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
@@ -67,10 +73,19 @@ func (c fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 	if rollout != nil {
 		sendGauge(rolloutDescription, 1, rollout.GetVersion(), controlapi.FormatEnum(rollout.GetState()))
 	}
+	for _, code := range health.ListFleetCodes() {
+		isListed := slices.ContainsFunc(status.GetHealth().GetProblems(), func(problem *controlv1.Problem) bool { return problem.GetCode() == code.Name })
+		sendGauge(problemDescription, toGaugeValue(isListed), code.Name, controlapi.FormatEnum(code.Severity))
+	}
 	for _, site := range status.GetSites() {
+		sendGauge(routerDescription, float64(site.GetTraffic().GetRouterCount()), site.GetName())
 		sendGauge(siteLiveDescription, toGaugeValue(site.GetLive()), site.GetName())
 		sendGauge(siteDrainedDescription, toGaugeValue(site.GetDrained()), site.GetName())
 		sendGauge(registeredDescription, float64(site.GetRegisteredSlots()), site.GetName())
+		if site.RunningSlots == nil {
+			continue // An unknown figure has no series.
+		}
+		sendGauge(servingDescription, float64(site.GetServingSlots()), site.GetName())
 		sendGauge(runningDescription, float64(site.GetRunningSlots()), site.GetName())
 		sendGauge(verifiedDescription, float64(site.GetVerifiedSlots()), site.GetName())
 		sendGauge(activeStreamDescription, float64(site.GetActiveStreams()), site.GetName())

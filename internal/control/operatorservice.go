@@ -8,6 +8,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
+	"github.com/gulmora/gulmora/internal/health"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
@@ -45,13 +46,23 @@ func (s *server) GetStatus(ctx context.Context, call *connect.Request[controlv1.
 	}
 	return leaderCall[controlv1.GetStatusResponse]{
 		handle: func(reply func(*controlv1.GetStatusResponse, error)) {
-			status, err := s.coordinator.GetStatus(request)
+			status, err := s.getLocalStatus(request)
 			reply(&controlv1.GetStatusResponse{Status: status}, err)
 		},
 		forward: func(httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.GetStatusResponse], error) {
 			return controlv1connect.NewOperatorServiceClient(httpClient, baseURL).GetStatus(ctx, connect.NewRequest(request))
 		},
 	}.serve(ctx, s)
+}
+
+// getLocalStatus must run inside group.Do.
+func (s *server) getLocalStatus(request *controlv1.GetStatusRequest) (*controlv1.Status, error) {
+	status, err := s.coordinator.GetStatus(request)
+	if err == nil && request.GetIncludeNodes() {
+		s.prober.setStates(status.GetNodes())
+		status.Health = health.DiagnoseFleet(status, s.healthLimits)
+	}
+	return status, err
 }
 
 // waitForChange returns once the desired state is newer than afterIndex, the leader changes or timeout passes.

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/health"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
 )
@@ -25,9 +26,11 @@ type server struct {
 	// coordinator may be used only inside group.Do.
 	coordinator    *leader.Coordinator
 	changes        *notifier
+	prober         *prober
 	renewalSeconds prometheus.Histogram
 	renewalBytes   prometheus.Counter
 
+	healthLimits              health.Limits
 	workerCertificateLifetime time.Duration
 }
 

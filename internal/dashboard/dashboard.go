@@ -6,18 +6,22 @@ import (
 	"crypto/rand"
 	"embed"
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/health/overview"
 )
 
 const (
-	queryTimeout = 3 * time.Second
+	// queryTimeout outlasts the diagnosis of a missing leader.
+	queryTimeout = 14 * time.Second
 	// historyLimit is the number of recent rollouts on the page.
 	historyLimit = 20
 )
@@ -25,9 +29,9 @@ const (
 //go:embed assets
 var embedded embed.FS
 
-// Source is the read-only part of the operator API.
+// Source is the part of overview.Reader that the page needs.
 type Source interface {
-	GetStatus(context.Context, *controlv1.GetStatusRequest) (*controlv1.Status, error)
+	GetOverview(context.Context) (*controlv1.Status, error)
 	GetHistory(context.Context) ([]*controlv1.Rollout, error)
 }
 
@@ -40,8 +44,12 @@ func NewHandler(source Source) (handler http.Handler, path string) {
 	mux.Handle("GET "+prefix+"/", http.StripPrefix(prefix, http.FileServerFS(assets)))
 	mux.HandleFunc("GET "+prefix+"/state.json", func(writer http.ResponseWriter, request *http.Request) {
 		state, err := queryState(request.Context(), source)
-		if err != nil {
-			http.Error(writer, err.Error(), http.StatusBadGateway)
+		if diagnosis, isDiagnosed := errors.AsType[overview.NoLeaderError](err); isDiagnosed {
+			state = map[string]any{"problem": controlapi.ToJSONValue(diagnosis.Problem)}
+		} else if err != nil {
+			// The other lines repeat the cause for each control node.
+			summary, _, _ := strings.Cut(err.Error(), "\n")
+			http.Error(writer, summary, http.StatusBadGateway)
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")
@@ -61,10 +69,10 @@ func queryState(ctx context.Context, source Source) (map[string]any, error) {
 	var (
 		status   *controlv1.Status
 		rollouts []*controlv1.Rollout
-		queries  errgroup.Group
 	)
+	queries, ctx := errgroup.WithContext(ctx)
 	queries.Go(func() (err error) {
-		status, err = source.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true})
+		status, err = source.GetOverview(ctx)
 		return err
 	})
 	queries.Go(func() (err error) {

@@ -107,7 +107,7 @@ func newRegistry(credentials *pki.Credentials) *prometheus.Registry {
 	return registry
 }
 
-// registerDiagnostics adds the readiness metric, and gives operators the admin endpoints and profiles on the TLS port.
+// registerDiagnostics adds the readiness metric, and serves the admin endpoints and profiles on the TLS port.
 func (n *Node) registerDiagnostics() {
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name:        "gulmora_node_ready",
@@ -121,7 +121,7 @@ func (n *Node) registerDiagnostics() {
 	}))
 	operators := []core.Role{core.RoleOperator}
 	for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
-		n.Server.HandleHTTP(path, core.ListViewerRoles(), n.AdminHandler())
+		n.Server.HandleHTTP(path, core.ListViewerRoles(core.RoleControl), n.AdminHandler())
 	}
 	n.Server.HandleHTTP("/debug/pprof/", operators, http.HandlerFunc(pprof.Index))
 	n.Server.HandleHTTP("/debug/pprof/profile", operators, http.HandlerFunc(pprof.Profile))

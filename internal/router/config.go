@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/router/clientapi"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
+	"github.com/gulmora/gulmora/internal/router/usage"
 )
 
 // Config is the router section of a node's configuration file.
@@ -31,6 +32,7 @@ type Config struct {
 	ShutdownTimeout time.Duration    `yaml:"shutdown_timeout"`
 	Limits          clientapi.Limits `yaml:"limits"`
 	Routing         dispatch.Config  `yaml:"routing"`
+	UsageLog        usage.LogConfig  `yaml:"usage_log"`
 }
 
 // ClientTLS holds the paths of two PEM files. Changes apply without a restart.
@@ -53,12 +55,13 @@ func DefaultConfig() Config {
 		ShutdownTimeout: 100 * time.Second,
 		Limits:          clientapi.DefaultLimits(),
 		Routing:         dispatch.DefaultConfig(),
+		UsageLog:        usage.DefaultLogConfig(),
 	}
 }
 
 // ResolvePaths makes the relative paths read from the file at filePath absolute.
 func (c *Config) ResolvePaths(filePath string) error {
-	return core.ResolvePaths(filePath, &c.APIKeysFile, &c.ClientTLS.Certificate, &c.ClientTLS.Key)
+	return core.ResolvePaths(filePath, &c.APIKeysFile, &c.ClientTLS.Certificate, &c.ClientTLS.Key, &c.UsageLog.File)
 }
 
 // Validate reports the first invalid key.
@@ -78,6 +81,9 @@ func (c Config) Validate() error {
 	}
 	if err := c.Limits.Validate(); err != nil {
 		return fmt.Errorf("limits: %w", err)
+	}
+	if err := c.UsageLog.Validate(); err != nil {
+		return fmt.Errorf("usage_log: %w", err)
 	}
 	if err := c.Routing.Validate(); err != nil {
 		return fmt.Errorf("routing: %w", err)

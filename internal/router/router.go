@@ -16,6 +16,7 @@ import (
 	"github.com/gulmora/gulmora/internal/router/clientapi"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/keyring"
+	"github.com/gulmora/gulmora/internal/router/usage"
 )
 
 type router struct {
@@ -24,6 +25,7 @@ type router struct {
 	keeper     *keeper.Keeper
 	dispatcher *dispatch.Dispatcher
 	api        *clientapi.Server
+	usage      *usage.Recorder
 	// workerRegistry is the latest registry without its API keys.
 	workerRegistry *controlv1.Registry
 }
@@ -31,7 +33,11 @@ type router struct {
 // Run serves clients until ctx ends. It then refuses new requests, lets the open
 // ones finish within config.ShutdownTimeout, and releases the lease.
 func Run(ctx context.Context, self *node.Node, config Config, dependencies Dependencies) error {
-	role, err := newRouter(self, config)
+	recorder := usage.NewRecorder(usage.Options{
+		Log: config.UsageLog, DataDirectory: self.Config.DataDir, Router: self.Identity, Logger: self.Logger, Metrics: self.Metrics,
+	})
+	defer recorder.Close()
+	role, err := newRouter(self, config, recorder)
 	if err != nil {
 		return err
 	}
@@ -67,13 +73,14 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	return group.Wait()
 }
 
-func newRouter(self *node.Node, config Config) (*router, error) {
+func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*router, error) {
 	options := clientapi.Options{
 		ModelName: config.ModelName,
 		Limits:    config.Limits,
 		Admin:     self.AdminHandler(),
 		Logger:    self.Logger,
 		Metrics:   self.Metrics,
+		Usage:     recorder,
 	}
 	var err error
 	if options.Keys, err = keyring.Open(self.Config.DataDir, config.APIKeysFile, self.Logger); err != nil {
@@ -84,7 +91,7 @@ func newRouter(self *node.Node, config Config) (*router, error) {
 			return nil, fmt.Errorf("client_tls: %w", err)
 		}
 	}
-	role := &router{node: self, keys: options.Keys}
+	role := &router{node: self, keys: options.Keys, usage: recorder}
 	role.keeper, err = keeper.New(self, keeper.Callbacks{
 		SampleReport:   role.sampleReport,
 		OnDesiredState: role.applyDesiredState,
@@ -101,7 +108,7 @@ func newRouter(self *node.Node, config Config) (*router, error) {
 
 func (r *router) sampleReport() *controlv1.SiteReport {
 	report := r.dispatcher.SampleReport()
-	report.RequestCount, report.ErrorCount = r.api.CountRequests()
+	r.usage.CompleteReport(report)
 	return report
 }
 

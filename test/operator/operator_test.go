@@ -4,6 +4,8 @@ package operator_test
 import (
 	"bytes"
 	"encoding/json"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -39,6 +41,17 @@ func getStatus(t *testing.T, lab *labtest.Lab) (status fleetStatus) {
 	return status
 }
 
+func fetchText(t *testing.T, url string) string {
+	t.Helper()
+	response, err := http.Get(url)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.StatusCode, "%s: %s", url, body)
+	return string(body)
+}
+
 func requireServing(t *testing.T, lab *labtest.Lab, epoch core.Epoch, version string) {
 	t.Helper()
 	status := getStatus(t, lab)
@@ -71,7 +84,7 @@ func TestStagePromoteAndUndoAreSafeToRetry(t *testing.T) {
 		lab.Run(t, "rollout", "undo")
 		requireServing(t, lab, 3, "initial")
 	}
-	require.Regexp(t, `(?s)v2 is active as epoch 2.*promoted +\S+ by operator.*verified +\S+ 100%.*rollback to initial`, lab.Run(t, "rollout", "history"))
+	require.Regexp(t, `(?s)v2 was epoch 2, and is superseded.*promoted +\S+ by operator.*verified +\S+ 100%.*rollback to initial`, lab.Run(t, "rollout", "history"))
 	require.Contains(t, lab.Run(t, "__complete", "rollout", "start", ""), "initial\nv2\n")
 }
 

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -10,11 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
-	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/traffic"
 )
 
 // GetStatus returns the leader's view of the fleet. Later entries do not change the result.
@@ -45,14 +43,18 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		Recovery:        l.describeRecovery(now),
 	}
 	var workers []siteWorker
+	var trafficReports []*controlv1.TrafficReport
+	sites := map[string]*siteObservation{}
 	for _, site := range c.state.ListSites() {
-		siteWorkers := l.listSiteWorkers(site, now)
-		workers = append(workers, siteWorkers...)
-		status.Sites = append(status.Sites, l.newSiteStatus(site, siteWorkers, now))
+		observed := l.observeSite(site, now)
+		sites[site.Name] = observed
+		workers, trafficReports = append(workers, observed.workers...), append(trafficReports, observed.trafficReports...)
+		status.Sites = append(status.Sites, l.newSiteStatus(observed))
 	}
+	status.Traffic = traffic.SumReports(trafficReports)
 	status.Versions = listVersionStatuses(desired.GetRegistry(), workers)
 	if request.GetIncludeNodes() {
-		status.Nodes = l.listNodeStatuses(workers, now)
+		status.Nodes = l.listNodeStatuses(sites, workers, now)
 	}
 	sortByName(status.Sites)
 	sortByName(status.Nodes)
@@ -114,49 +116,6 @@ func (l *leader) explainCutover(rollout *controlv1.Rollout, now clock.Instant) {
 	}
 }
 
-func (l *leader) newSiteStatus(site state.Site, workers []siteWorker, now clock.Instant) *controlv1.SiteStatus {
-	view := l.getSiteView(site, now)
-	capacity := view.renewal.GetCapacity()
-	newest := controlapi.GetNewestVersion(l.state.GetDesiredState())
-	if !bytes.Equal(capacity.GetDigest(), newest.GetDigest()) {
-		// The router has not reported since the target changed.
-		capacity = controlapi.SumCapacity(l.state.GetDesiredState(), core.SiteName(site.Name), view.workers)
-	}
-	status := &controlv1.SiteStatus{
-		Name:               site.Name,
-		Drained:            site.IsDrained,
-		RegisteredSlots:    site.RegisteredSlots,
-		RunningSlots:       capacity.GetRunningSlots(),
-		VerifiedSlots:      capacity.GetVerifiedSlots(),
-		ReadySlots:         capacity.GetReadySlots(),
-		ActiveStreams:      view.report.GetActiveStreams(),
-		TotalBytes:         int64(len(site.Workers)) * newest.GetSizeBytes(),
-		WorkerCount:        int64(len(site.Workers)),
-		RunningWorkerCount: int64(len(workers)),
-		ReceivedBytes:      view.report.GetReceivedBytes(),
-	}
-	for _, worker := range workers {
-		status.StagedBytes += worker.newest.GetStagedBytes()
-		status.WireBytes += worker.newest.GetWireBytes()
-		if controlapi.HasCompleteCopy(worker.newest) {
-			status.VerifiedWorkerCount++
-		}
-	}
-	for _, holder := range l.state.ListHolders() {
-		if holder.GetSite() == site.Name && state.IsLive(holder) {
-			status.Live, status.Epoch = true, max(status.Epoch, holder.GetEpoch())
-			status.LeaseCount++
-		}
-	}
-	for _, router := range site.Routers {
-		if running := l.findRunningView(router, now); running != nil {
-			status.RequestCount += running.report.GetRequestCount()
-			status.ErrorCount += running.report.GetErrorCount()
-		}
-	}
-	return status
-}
-
 func listVersionStatuses(registry *controlv1.Registry, workers []siteWorker) []*controlv1.VersionStatus {
 	copyCounts := map[string]int64{}
 	for _, worker := range workers {
@@ -174,31 +133,6 @@ func listVersionStatuses(registry *controlv1.Registry, workers []siteWorker) []*
 			SizeBytes:           version.GetSizeBytes(),
 			VerifiedWorkerCount: copyCounts[string(version.GetDigest())],
 		})
-	}
-	return statuses
-}
-
-func (l *leader) listNodeStatuses(workers []siteWorker, now clock.Instant) []*controlv1.NodeStatus {
-	reports := indexReports(workers)
-	var statuses []*controlv1.NodeStatus
-	for _, member := range l.getRegistry().GetMembers() {
-		status := &controlv1.NodeStatus{
-			Name:     member.GetName(),
-			Role:     member.GetRole(),
-			Site:     member.GetSite(),
-			Address:  member.GetAddress(),
-			Slots:    member.GetSlots(),
-			Drained:  member.GetDrained(),
-			Versions: reports[member.GetName()].GetVersions(),
-			Binary:   cmp.Or(reports[member.GetName()].GetBinary(), controlapi.EncodeBinary(l.binaries[core.NodeName(member.GetName())].Binary)),
-		}
-		switch core.Role(member.GetRole()) {
-		case core.RoleWorker:
-			status.Running = new(reports[member.GetName()] != nil)
-		case core.RoleRouter:
-			status.Running = new(l.findRunningView(member.GetName(), now) != nil)
-		}
-		statuses = append(statuses, status)
 	}
 	return statuses
 }

@@ -1,129 +1,116 @@
-// Builds the page from the fleet's state. Strings enter the document only as text nodes.
-import { trafficWindowSeconds } from "./rates.js";
+// Renders the fleet's state, except for the sites and the chart.
+import { createElement, createHeader, createRow, updateChildren, updateContent } from "./dom.js";
+import { describeTraffic, formatDuration, formatFraction, formatRounded, formatSum, formatTime, getPercent, unknown } from "./format.js";
+import { renderSites } from "./sites.js";
 
-const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
-const formatRounded = new Intl.NumberFormat("en", { maximumSignificantDigits: 2, useGrouping: false }).format;
-const getPercent = (part, total) => (total > 0 ? Math.floor((100 * part) / total) : 0);
+// Slower transfers, in bytes per second, have an empty cell.
+const minVisibleTransferRate = 1e4;
 
-// `share` sets the percentage that the style sheet fills. Other keys are DOM properties.
-function createElement(tagName, { share, ...properties }, ...children) {
-  const element = Object.assign(document.createElement(tagName), properties);
-  if (share !== undefined) element.style.setProperty("--share", `${share}%`);
-  element.append(...children);
-  return element;
-}
-
-const createRow = (...cells) => createElement("tr", {}, ...cells);
-const createCell = (...children) => createElement("td", {}, ...children);
-const createNumberCell = (text) => createElement("td", { className: "number" }, text);
-const setChildren = (id, children) => document.getElementById(id).replaceChildren(...children);
-
-function renderSummary(status, rates) {
-  const latest = rates.traffic.at(-1);
-  const figures = {
-    Epoch: status.epoch,
-    Version: status.version || "none",
-    "Live sites": `${status.sites.filter((site) => site.live).length} / ${status.sites.length}`,
-    Streams: formatCount(status.sites.reduce((sum, site) => sum + site.active_streams, 0)),
-    "Requests/s": formatCount(latest?.requests ?? 0),
-    "Errors/s": formatRounded(latest?.errors ?? 0),
-    Leader: status.leader,
-  };
-  setChildren(
-    "summary",
-    Object.entries(figures).map(([label, value]) => createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value))),
+// problems is undefined before the first response.
+export function renderProblems(problems) {
+  const items = problems?.map(({ severity, code, message, advice }) =>
+    createElement("li", { class: severity }, createElement("b", {}, severity), " ", createElement("code", {}, code), " ", message, " ", createElement("small", {}, advice)),
   );
+  const summary = problems ? createElement("li", { class: "healthy" }, "No health problems.") : createElement("li", {}, "Connecting to the fleet.");
+  updateContent("problems", ...(items?.length ? items : [summary]));
 }
 
-function renderRollout({ rollout, recovery }) {
-  const banner = document.getElementById("rollout");
-  banner.className = `banner ${recovery ? "stalled" : (rollout?.state ?? "")}`;
-  const ending = rollout?.reason ? `: ${rollout.reason}` : ".";
-  banner.textContent =
-    recovery || (rollout ? `The ${rollout.kind} to ${rollout.version} is ${rollout.state}${ending}` : "No rollout has started.");
+// ageMs is null while the figures are current.
+export function renderAge(ageMs) {
+  document.querySelector("main").classList.toggle("stale", ageMs !== null);
+  for (const label of document.querySelectorAll(".age")) updateChildren(label, ageMs === null ? [] : [`${formatDuration(ageMs)} old`]);
 }
 
-function createWorkerCell(worker, version) {
-  const staged = worker.versions.find(({ digest }) => digest === version?.digest);
-  let state = staged?.error ? "failed" : (staged?.state ?? "idle");
-  if (worker.drained) state = "drained";
-  else if (!worker.running) state = "unreachable";
-  const share = getPercent(staged?.staged_bytes ?? 0, version?.size_bytes);
-  return createElement("i", { className: `worker ${state}`, share, title: `${worker.name}: ${state}, ${share}% staged ${staged?.error ?? ""}` });
+function renderFigures(id, figures) {
+  const createFigure = ([label, value]) => createElement("div", {}, createElement("dt", {}, label), createElement("dd", { "data-label": label }, value));
+  updateContent(id, ...Object.entries(figures).map(createFigure));
 }
 
-function describeLease(site) {
-  if (site.drained) return site.live ? "draining" : "drained";
-  return site.live ? `${site.lease_count} held` : "none";
-}
-
-function renderSites({ status, gate_percent: gatePercent }, rates) {
-  const isStaging = ["staging", "stalled"].includes(status.rollout?.state);
-  const version = status.versions.find(({ name }) => name === (isStaging ? status.rollout.version : status.version));
-  const workersBySite = Map.groupBy(
-    status.nodes.filter((node) => node.role === "worker"),
-    (node) => node.site,
-  );
-  document.getElementById("sites").style.setProperty("--gate", `${gatePercent}%`);
-  const rows = status.sites.map((site) => {
-    const share = getPercent(site.verified_slots, site.registered_slots);
-    const workers = (workersBySite.get(site.name) ?? []).map((worker) => createWorkerCell(worker, version));
-    const isBlocking = status.rollout?.state === "stalled" && status.rollout.blocking_sites.includes(site.name);
-    return createRow(
-      createElement("td", { className: isBlocking ? "blocking" : "" }, site.name),
-      createElement("td", { className: site.live ? "" : "errors" }, describeLease(site)),
-      createCell(site.epoch || "-"),
-      createCell(createElement("span", { className: share >= gatePercent ? "capacity passes" : "capacity", share }), `${share}%`),
-      createCell(createElement("div", { className: "workers" }, ...workers)),
-      createNumberCell(formatCount(site.active_streams)),
-      createNumberCell(formatCount(rates.getRequestRate(site.name))),
-      createNumberCell(formatRounded(rates.getErrorRate(site.name))),
-    );
+function renderSummary({ epoch, version, leader, sites, traffic }) {
+  const routedSites = sites.filter((site) => site.live || site.worker_count > 0 || site.traffic?.router_count > 0);
+  const streamCount = sites.reduce((sum, site) => sum + site.active_streams, 0);
+  renderFigures("summary", {
+    Epoch: epoch,
+    Version: version || "none",
+    "Live sites": `${sites.filter((site) => site.live).length} / ${routedSites.length}`,
+    "Routers reporting": traffic ? `${traffic.reporting_router_count} / ${traffic.router_count}` : unknown,
+    Streams: formatSum(streamCount, sites.every((site) => site.active_streams !== null)),
+    ...describeTraffic(traffic),
+    Leader: leader,
   });
-  setChildren("sites", rows);
 }
 
-function renderFlows(status, rates) {
-  const visibleRate = 1e4;
-  const names = status.sites.map((site) => site.name);
-  const matrix = names.map((sender) => names.map((receiver) => (sender === receiver ? 0 : rates.getTransferRate(sender, receiver))));
-  const highestRate = Math.max(visibleRate, ...matrix.flat());
-  const createHeading = (name) => createElement("th", { title: name }, name);
-  const createFlowCell = (rate) => createElement("td", { share: getPercent(rate, highestRate) }, rate < visibleRate ? "" : formatRounded(rate / 1e6));
-  setChildren("flows", [
-    createRow(createHeading(""), ...names.map(createHeading)),
-    ...names.map((sender, index) => createRow(createHeading(sender), ...matrix[index].map(createFlowCell))),
-  ]);
+function describeState(rollout, currentEpoch) {
+  if (rollout.state === "aborted" && rollout.epoch) return "rolled back";
+  if (rollout.state === "active") return rollout.epoch >= currentEpoch ? "active" : "superseded";
+  return rollout.staged ? "staged" : rollout.state;
 }
 
-function renderTraffic(traffic) {
-  const [width, baseline, height] = [600, 125, 105];
-  const highestRate = Math.max(1, ...traffic.flatMap((point) => [point.requests, point.errors]));
-  document.getElementById("traffic-scale").textContent = `${formatCount(highestRate)}/s`;
-  for (const [id, series] of Object.entries({ "request-line": "requests", "error-line": "errors" })) {
-    const points = traffic.map((point) => [
-      width * (1 - (traffic.at(-1).time - point.time) / trafficWindowSeconds),
-      baseline - (height * point[series]) / highestRate,
-    ]);
-    document.getElementById(id).setAttribute("points", points.join(" "));
+function describeBake({ bake_started: started, bake_passed: passed, options }) {
+  if (passed) return "passed";
+  if (started) return `${formatDuration(Date.now() - new Date(started.time))} of ${options.bake}`;
+  return options?.bake && options.bake !== "0s" ? `${options.bake}, not started` : "none";
+}
+
+function describeProgress(rollout) {
+  const { staging, progress, wave_count: waveCount } = rollout;
+  if (rollout.ended || rollout.staged) return {};
+  if (staging) {
+    return {
+      Staged: formatFraction(staging.staged_share),
+      "Slowest site": `${staging.slowest_site}, at ${formatFraction(staging.slowest_site_share)}`,
+      "Transfer time left": staging.time_left ?? unknown,
+      Bake: describeBake(rollout),
+    };
   }
+  return {
+    Wave: progress?.estimated_wave_count >= Math.max(waveCount, 1) ? `${waveCount} of about ${progress.estimated_wave_count}` : waveCount,
+    "Traffic moved": progress ? formatFraction(progress.moved_share) : unknown,
+    "Time left": progress?.time_left ?? unknown,
+    Bake: describeBake(rollout),
+  };
 }
 
-function renderHistory(rollouts) {
-  const rows = rollouts.toReversed().map((rollout) => {
-    const startedAt = new Date(rollout.started.time);
-    const texts = [rollout.epoch || "-", rollout.version, rollout.kind, rollout.state, startedAt.toLocaleString(), rollout.started.actor];
-    const duration = rollout.ended ? `${((new Date(rollout.ended.time) - startedAt) / 1000).toFixed(1)} s` : "";
-    return createRow(...texts.map((text) => createCell(text)), createNumberCell(duration));
-  });
-  setChildren("history", rows);
+function renderRollout({ rollout, epoch }) {
+  renderFigures("rollout", rollout ? { Version: rollout.version, Kind: rollout.kind, State: describeState(rollout, epoch), ...describeProgress(rollout) } : {});
+  updateContent("rollout-reason", rollout ? rollout.reason : "No rollout has started.");
 }
 
-export function renderState(state, rates) {
-  renderSummary(state.status, rates);
+function renderFlows({ sites }) {
+  const isKnown = (receiver) => receiver.worker_count === 0 || receiver.traffic?.reporting_router_count > 0;
+  const highestRate = Math.max(0, ...sites.flatMap((site) => Object.values(site.transfer_rates)));
+  if (highestRate < minVisibleTransferRate) {
+    updateContent("flows", sites.every(isKnown) ? "None." : "None into the sites that report. The others are unknown.");
+    return;
+  }
+  const createFlowCell = (sender, receiver) => {
+    const rate = receiver.transfer_rates[sender.name];
+    if (rate >= minVisibleTransferRate) return createElement("td", { share: getPercent(rate, highestRate) }, formatRounded(rate / 1e6));
+    return createElement("td", {}, isKnown(receiver) ? "" : "?");
+  };
+  const rows = sites.map((sender) => createElement("tr", {}, createElement("th", {}, sender.name), ...sites.map((receiver) => createFlowCell(sender, receiver))));
+  updateContent("flows", createElement("table", {}, createHeader(["", ...sites.map((site) => site.name)]), createElement("tbody", {}, ...rows)));
+}
+
+function renderHistory(rollouts, currentEpoch) {
+  const rows = rollouts.toReversed().map((rollout) => ({
+    Epoch: rollout.epoch && rollout.epoch === currentEpoch ? createElement("b", {}, `${rollout.epoch} (current)`) : rollout.epoch || "-",
+    Version: rollout.version,
+    Kind: rollout.kind,
+    State: describeState(rollout, currentEpoch),
+    Started: formatTime(rollout.started.time),
+    By: rollout.started.actor,
+    Duration: rollout.ended ? `${((new Date(rollout.ended.time) - new Date(rollout.started.time)) / 1000).toFixed(1)} s` : "-",
+    "Abort reason": rollout.state === "aborted" ? rollout.reason : [],
+  }));
+  updateContent("history", createHeader(Object.keys(rows[0] ?? {})), ...rows.map((cells) => createElement("tbody", {}, createRow(cells))));
+}
+
+export function renderState(state) {
+  document.querySelector("main").hidden = false;
+  renderSummary(state.status);
   renderRollout(state.status);
-  renderSites(state, rates);
-  renderFlows(state.status, rates);
-  renderTraffic(rates.traffic);
-  renderHistory(state.history.rollouts);
+  renderSites(state);
+  renderFlows(state.status);
+  renderHistory(state.history.rollouts, state.status.epoch);
 }

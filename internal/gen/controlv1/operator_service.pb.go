@@ -336,9 +336,12 @@ type Status struct {
 	Recovery       string `protobuf:"bytes,11,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	ClusterVersion uint32 `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Why leases are shorter than the leader's lease_ttl, otherwise empty.
-	LeaseTtlWarning string `protobuf:"bytes,21,opt,name=lease_ttl_warning,json=leaseTtlWarning,proto3" json:"lease_ttl_warning,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	LeaseTtlWarning string   `protobuf:"bytes,21,opt,name=lease_ttl_warning,json=leaseTtlWarning,proto3" json:"lease_ttl_warning,omitempty"`
+	Traffic         *Traffic `protobuf:"bytes,12,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// Only with include_nodes.
+	Health        *Health `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -462,34 +465,55 @@ func (x *Status) GetLeaseTtlWarning() string {
 	return ""
 }
 
+func (x *Status) GetTraffic() *Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+func (x *Status) GetHealth() *Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 // SiteStatus describes a site. Slots and bytes refer to the target version, or
-// to the current one if no rollout is staging.
+// to the current one if no rollout is staging. The optional fields are absent
+// while no router of the site reports them.
 type SiteStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Live            bool                   `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
 	Drained         bool                   `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
 	RegisteredSlots int64                  `protobuf:"varint,4,opt,name=registered_slots,json=registeredSlots,proto3" json:"registered_slots,omitempty"`
-	RunningSlots    int64                  `protobuf:"varint,5,opt,name=running_slots,json=runningSlots,proto3" json:"running_slots,omitempty"`
+	RunningSlots    *int64                 `protobuf:"varint,5,opt,name=running_slots,json=runningSlots,proto3,oneof" json:"running_slots,omitempty"`
 	// Slots that count toward the commit gate.
-	VerifiedSlots int64 `protobuf:"varint,6,opt,name=verified_slots,json=verifiedSlots,proto3" json:"verified_slots,omitempty"`
-	ReadySlots    int64 `protobuf:"varint,7,opt,name=ready_slots,json=readySlots,proto3" json:"ready_slots,omitempty"`
-	ActiveStreams int64 `protobuf:"varint,8,opt,name=active_streams,json=activeStreams,proto3" json:"active_streams,omitempty"`
+	VerifiedSlots *int64 `protobuf:"varint,6,opt,name=verified_slots,json=verifiedSlots,proto3,oneof" json:"verified_slots,omitempty"`
+	ReadySlots    *int64 `protobuf:"varint,7,opt,name=ready_slots,json=readySlots,proto3,oneof" json:"ready_slots,omitempty"`
+	ActiveStreams *int64 `protobuf:"varint,8,opt,name=active_streams,json=activeStreams,proto3,oneof" json:"active_streams,omitempty"`
 	// Sums over the site's registered workers.
-	StagedBytes         int64 `protobuf:"varint,9,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
-	TotalBytes          int64 `protobuf:"varint,10,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	WireBytes           int64 `protobuf:"varint,64,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
-	WorkerCount         int64 `protobuf:"varint,11,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
-	RunningWorkerCount  int64 `protobuf:"varint,12,opt,name=running_worker_count,json=runningWorkerCount,proto3" json:"running_worker_count,omitempty"`
-	VerifiedWorkerCount int64 `protobuf:"varint,13,opt,name=verified_worker_count,json=verifiedWorkerCount,proto3" json:"verified_worker_count,omitempty"`
+	StagedBytes         *int64 `protobuf:"varint,9,opt,name=staged_bytes,json=stagedBytes,proto3,oneof" json:"staged_bytes,omitempty"`
+	TotalBytes          int64  `protobuf:"varint,10,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	WireBytes           *int64 `protobuf:"varint,64,opt,name=wire_bytes,json=wireBytes,proto3,oneof" json:"wire_bytes,omitempty"`
+	WorkerCount         int64  `protobuf:"varint,11,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	RunningWorkerCount  *int64 `protobuf:"varint,12,opt,name=running_worker_count,json=runningWorkerCount,proto3,oneof" json:"running_worker_count,omitempty"`
+	VerifiedWorkerCount *int64 `protobuf:"varint,13,opt,name=verified_worker_count,json=verifiedWorkerCount,proto3,oneof" json:"verified_worker_count,omitempty"`
 	// Routers that hold a lease.
 	LeaseCount int64 `protobuf:"varint,14,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
 	// The highest epoch that a router of the site holds a lease on.
 	Epoch uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Counters, which decrease when a process restarts. See SiteReport.
 	ReceivedBytes map[string]int64 `protobuf:"bytes,16,rep,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	RequestCount  uint64           `protobuf:"varint,17,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
-	ErrorCount    uint64           `protobuf:"varint,18,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
+	RequestCount  *uint64          `protobuf:"varint,17,opt,name=request_count,json=requestCount,proto3,oneof" json:"request_count,omitempty"`
+	ErrorCount    *uint64          `protobuf:"varint,18,opt,name=error_count,json=errorCount,proto3,oneof" json:"error_count,omitempty"`
+	// Slots of undrained workers with a responsive engine for a version that clients get.
+	ServingSlots *int64 `protobuf:"varint,19,opt,name=serving_slots,json=servingSlots,proto3,oneof" json:"serving_slots,omitempty"`
+	// Requests that entered at the site's routers, wherever they were served.
+	Traffic *Traffic `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// Recent wide-area bytes per second into the site's workers, by sending site.
+	TransferRates map[string]float64 `protobuf:"bytes,21,rep,name=transfer_rates,json=transferRates,proto3" json:"transfer_rates,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,36 +577,36 @@ func (x *SiteStatus) GetRegisteredSlots() int64 {
 }
 
 func (x *SiteStatus) GetRunningSlots() int64 {
-	if x != nil {
-		return x.RunningSlots
+	if x != nil && x.RunningSlots != nil {
+		return *x.RunningSlots
 	}
 	return 0
 }
 
 func (x *SiteStatus) GetVerifiedSlots() int64 {
-	if x != nil {
-		return x.VerifiedSlots
+	if x != nil && x.VerifiedSlots != nil {
+		return *x.VerifiedSlots
 	}
 	return 0
 }
 
 func (x *SiteStatus) GetReadySlots() int64 {
-	if x != nil {
-		return x.ReadySlots
+	if x != nil && x.ReadySlots != nil {
+		return *x.ReadySlots
 	}
 	return 0
 }
 
 func (x *SiteStatus) GetActiveStreams() int64 {
-	if x != nil {
-		return x.ActiveStreams
+	if x != nil && x.ActiveStreams != nil {
+		return *x.ActiveStreams
 	}
 	return 0
 }
 
 func (x *SiteStatus) GetStagedBytes() int64 {
-	if x != nil {
-		return x.StagedBytes
+	if x != nil && x.StagedBytes != nil {
+		return *x.StagedBytes
 	}
 	return 0
 }
@@ -595,8 +619,8 @@ func (x *SiteStatus) GetTotalBytes() int64 {
 }
 
 func (x *SiteStatus) GetWireBytes() int64 {
-	if x != nil {
-		return x.WireBytes
+	if x != nil && x.WireBytes != nil {
+		return *x.WireBytes
 	}
 	return 0
 }
@@ -609,15 +633,15 @@ func (x *SiteStatus) GetWorkerCount() int64 {
 }
 
 func (x *SiteStatus) GetRunningWorkerCount() int64 {
-	if x != nil {
-		return x.RunningWorkerCount
+	if x != nil && x.RunningWorkerCount != nil {
+		return *x.RunningWorkerCount
 	}
 	return 0
 }
 
 func (x *SiteStatus) GetVerifiedWorkerCount() int64 {
-	if x != nil {
-		return x.VerifiedWorkerCount
+	if x != nil && x.VerifiedWorkerCount != nil {
+		return *x.VerifiedWorkerCount
 	}
 	return 0
 }
@@ -644,17 +668,38 @@ func (x *SiteStatus) GetReceivedBytes() map[string]int64 {
 }
 
 func (x *SiteStatus) GetRequestCount() uint64 {
-	if x != nil {
-		return x.RequestCount
+	if x != nil && x.RequestCount != nil {
+		return *x.RequestCount
 	}
 	return 0
 }
 
 func (x *SiteStatus) GetErrorCount() uint64 {
-	if x != nil {
-		return x.ErrorCount
+	if x != nil && x.ErrorCount != nil {
+		return *x.ErrorCount
 	}
 	return 0
+}
+
+func (x *SiteStatus) GetServingSlots() int64 {
+	if x != nil && x.ServingSlots != nil {
+		return *x.ServingSlots
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetTraffic() *Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetTransferRates() map[string]float64 {
+	if x != nil {
+		return x.TransferRates
+	}
+	return nil
 }
 
 type VersionStatus struct {
@@ -734,12 +779,15 @@ type NodeStatus struct {
 	Address string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	Slots   int64                  `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
 	Drained bool                   `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
-	// Whether a router is renewing, or a worker is in a router's report. Absent for other roles.
+	// Whether the node is reachable. Absent if that is unknown.
 	Running *bool `protobuf:"varint,7,opt,name=running,proto3,oneof" json:"running,omitempty"`
 	// A worker's versions.
 	Versions []*WorkerVersion `protobuf:"bytes,8,rep,name=versions,proto3" json:"versions,omitempty"`
 	// What the node last reported. Absent if it has reported none.
-	Binary        *Binary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
+	Binary *Binary   `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
+	State  NodeState `protobuf:"varint,9,opt,name=state,proto3,enum=gulmora.control.v1.NodeState" json:"state,omitempty"`
+	// The error behind the state, if there is one.
+	Reason        string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +883,20 @@ func (x *NodeStatus) GetBinary() *Binary {
 		return x.Binary
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetState() NodeState {
+	if x != nil {
+		return x.State
+	}
+	return NodeState_NODE_STATE_UNSPECIFIED
+}
+
+func (x *NodeStatus) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type GetAccessRequest struct {
@@ -1002,7 +1064,7 @@ var File_gulmora_control_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	")gulmora/control/v1/operator_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/report.proto\x1a gulmora/control/v1/rollout.proto\"]\n" +
+	")gulmora/control/v1/operator_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\x1fgulmora/control/v1/report.proto\x1a gulmora/control/v1/rollout.proto\"]\n" +
 	"\x0eExecuteRequest\x125\n" +
 	"\acommand\x18\x01 \x01(\v2\x1b.gulmora.control.v1.CommandR\acommand\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\"H\n" +
@@ -1018,7 +1080,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xa9\x04\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\x94\x05\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -1033,43 +1095,64 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	" \x03(\v2\x1e.gulmora.control.v1.NodeStatusR\x05nodes\x12\x1a\n" +
 	"\brecovery\x18\v \x01(\tR\brecovery\x12'\n" +
 	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x12*\n" +
-	"\x11lease_ttl_warning\x18\x15 \x01(\tR\x0fleaseTtlWarning\"\x92\x06\n" +
+	"\x11lease_ttl_warning\x18\x15 \x01(\tR\x0fleaseTtlWarning\x125\n" +
+	"\atraffic\x18\f \x01(\v2\x1b.gulmora.control.v1.TrafficR\atraffic\x122\n" +
+	"\x06health\x18\r \x01(\v2\x1a.gulmora.control.v1.HealthR\x06health\"\x90\n" +
+	"\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x18\n" +
 	"\adrained\x18\x03 \x01(\bR\adrained\x12)\n" +
-	"\x10registered_slots\x18\x04 \x01(\x03R\x0fregisteredSlots\x12#\n" +
-	"\rrunning_slots\x18\x05 \x01(\x03R\frunningSlots\x12%\n" +
-	"\x0everified_slots\x18\x06 \x01(\x03R\rverifiedSlots\x12\x1f\n" +
-	"\vready_slots\x18\a \x01(\x03R\n" +
-	"readySlots\x12%\n" +
-	"\x0eactive_streams\x18\b \x01(\x03R\ractiveStreams\x12!\n" +
-	"\fstaged_bytes\x18\t \x01(\x03R\vstagedBytes\x12\x1f\n" +
+	"\x10registered_slots\x18\x04 \x01(\x03R\x0fregisteredSlots\x12(\n" +
+	"\rrunning_slots\x18\x05 \x01(\x03H\x00R\frunningSlots\x88\x01\x01\x12*\n" +
+	"\x0everified_slots\x18\x06 \x01(\x03H\x01R\rverifiedSlots\x88\x01\x01\x12$\n" +
+	"\vready_slots\x18\a \x01(\x03H\x02R\n" +
+	"readySlots\x88\x01\x01\x12*\n" +
+	"\x0eactive_streams\x18\b \x01(\x03H\x03R\ractiveStreams\x88\x01\x01\x12&\n" +
+	"\fstaged_bytes\x18\t \x01(\x03H\x04R\vstagedBytes\x88\x01\x01\x12\x1f\n" +
 	"\vtotal_bytes\x18\n" +
 	" \x01(\x03R\n" +
-	"totalBytes\x12\x1d\n" +
+	"totalBytes\x12\"\n" +
 	"\n" +
-	"wire_bytes\x18@ \x01(\x03R\twireBytes\x12!\n" +
-	"\fworker_count\x18\v \x01(\x03R\vworkerCount\x120\n" +
-	"\x14running_worker_count\x18\f \x01(\x03R\x12runningWorkerCount\x122\n" +
-	"\x15verified_worker_count\x18\r \x01(\x03R\x13verifiedWorkerCount\x12\x1f\n" +
+	"wire_bytes\x18@ \x01(\x03H\x05R\twireBytes\x88\x01\x01\x12!\n" +
+	"\fworker_count\x18\v \x01(\x03R\vworkerCount\x125\n" +
+	"\x14running_worker_count\x18\f \x01(\x03H\x06R\x12runningWorkerCount\x88\x01\x01\x127\n" +
+	"\x15verified_worker_count\x18\r \x01(\x03H\aR\x13verifiedWorkerCount\x88\x01\x01\x12\x1f\n" +
 	"\vlease_count\x18\x0e \x01(\x03R\n" +
 	"leaseCount\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12X\n" +
-	"\x0ereceived_bytes\x18\x10 \x03(\v21.gulmora.control.v1.SiteStatus.ReceivedBytesEntryR\rreceivedBytes\x12#\n" +
-	"\rrequest_count\x18\x11 \x01(\x04R\frequestCount\x12\x1f\n" +
-	"\verror_count\x18\x12 \x01(\x04R\n" +
-	"errorCount\x1a@\n" +
+	"\x0ereceived_bytes\x18\x10 \x03(\v21.gulmora.control.v1.SiteStatus.ReceivedBytesEntryR\rreceivedBytes\x12(\n" +
+	"\rrequest_count\x18\x11 \x01(\x04H\bR\frequestCount\x88\x01\x01\x12$\n" +
+	"\verror_count\x18\x12 \x01(\x04H\tR\n" +
+	"errorCount\x88\x01\x01\x12(\n" +
+	"\rserving_slots\x18\x13 \x01(\x03H\n" +
+	"R\fservingSlots\x88\x01\x01\x125\n" +
+	"\atraffic\x18\x14 \x01(\v2\x1b.gulmora.control.v1.TrafficR\atraffic\x12X\n" +
+	"\x0etransfer_rates\x18\x15 \x03(\v21.gulmora.control.v1.SiteStatus.TransferRatesEntryR\rtransferRates\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a@\n" +
+	"\x12TransferRatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x10\n" +
+	"\x0e_running_slotsB\x11\n" +
+	"\x0f_verified_slotsB\x0e\n" +
+	"\f_ready_slotsB\x11\n" +
+	"\x0f_active_streamsB\x0f\n" +
+	"\r_staged_bytesB\r\n" +
+	"\v_wire_bytesB\x17\n" +
+	"\x15_running_worker_countB\x18\n" +
+	"\x16_verified_worker_countB\x10\n" +
+	"\x0e_request_countB\x0e\n" +
+	"\f_error_countB\x10\n" +
+	"\x0e_serving_slots\"\x8e\x01\n" +
 	"\rVersionStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x122\n" +
-	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xb0\x02\n" +
+	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xfd\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1080,7 +1163,10 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1d\n" +
 	"\arunning\x18\a \x01(\bH\x00R\arunning\x88\x01\x01\x12=\n" +
 	"\bversions\x18\b \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x122\n" +
-	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binaryB\n" +
+	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\x123\n" +
+	"\x05state\x18\t \x01(\x0e2\x1d.gulmora.control.v1.NodeStateR\x05state\x12\x16\n" +
+	"\x06reason\x18\n" +
+	" \x01(\tR\x06reasonB\n" +
 	"\n" +
 	"\b_running\"\x12\n" +
 	"\x10GetAccessRequest\"G\n" +
@@ -1110,7 +1196,7 @@ func file_gulmora_control_v1_operator_service_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_operator_service_proto_rawDescData
 }
 
-var file_gulmora_control_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_gulmora_control_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
 	(*ExecuteRequest)(nil),      // 0: gulmora.control.v1.ExecuteRequest
 	(*ExecuteResponse)(nil),     // 1: gulmora.control.v1.ExecuteResponse
@@ -1127,46 +1213,55 @@ var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
 	(*GetChangesRequest)(nil),   // 12: gulmora.control.v1.GetChangesRequest
 	(*GetChangesResponse)(nil),  // 13: gulmora.control.v1.GetChangesResponse
 	nil,                         // 14: gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	(*Command)(nil),             // 15: gulmora.control.v1.Command
-	(*Rollout)(nil),             // 16: gulmora.control.v1.Rollout
-	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
-	(CutoverPhase)(0),           // 18: gulmora.control.v1.CutoverPhase
-	(*WorkerVersion)(nil),       // 19: gulmora.control.v1.WorkerVersion
-	(*Binary)(nil),              // 20: gulmora.control.v1.Binary
-	(*Access)(nil),              // 21: gulmora.control.v1.Access
-	(*Change)(nil),              // 22: gulmora.control.v1.Change
+	nil,                         // 15: gulmora.control.v1.SiteStatus.TransferRatesEntry
+	(*Command)(nil),             // 16: gulmora.control.v1.Command
+	(*Rollout)(nil),             // 17: gulmora.control.v1.Rollout
+	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
+	(CutoverPhase)(0),           // 19: gulmora.control.v1.CutoverPhase
+	(*Traffic)(nil),             // 20: gulmora.control.v1.Traffic
+	(*Health)(nil),              // 21: gulmora.control.v1.Health
+	(*WorkerVersion)(nil),       // 22: gulmora.control.v1.WorkerVersion
+	(*Binary)(nil),              // 23: gulmora.control.v1.Binary
+	(NodeState)(0),              // 24: gulmora.control.v1.NodeState
+	(*Access)(nil),              // 25: gulmora.control.v1.Access
+	(*Change)(nil),              // 26: gulmora.control.v1.Change
 }
 var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
-	15, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
-	16, // 1: gulmora.control.v1.ExecuteResponse.rollout:type_name -> gulmora.control.v1.Rollout
-	17, // 2: gulmora.control.v1.GetStatusRequest.wait:type_name -> google.protobuf.Duration
+	16, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
+	17, // 1: gulmora.control.v1.ExecuteResponse.rollout:type_name -> gulmora.control.v1.Rollout
+	18, // 2: gulmora.control.v1.GetStatusRequest.wait:type_name -> google.protobuf.Duration
 	6,  // 3: gulmora.control.v1.GetStatusResponse.status:type_name -> gulmora.control.v1.Status
-	16, // 4: gulmora.control.v1.GetHistoryResponse.rollouts:type_name -> gulmora.control.v1.Rollout
-	18, // 5: gulmora.control.v1.Status.phase:type_name -> gulmora.control.v1.CutoverPhase
-	16, // 6: gulmora.control.v1.Status.rollout:type_name -> gulmora.control.v1.Rollout
+	17, // 4: gulmora.control.v1.GetHistoryResponse.rollouts:type_name -> gulmora.control.v1.Rollout
+	19, // 5: gulmora.control.v1.Status.phase:type_name -> gulmora.control.v1.CutoverPhase
+	17, // 6: gulmora.control.v1.Status.rollout:type_name -> gulmora.control.v1.Rollout
 	7,  // 7: gulmora.control.v1.Status.sites:type_name -> gulmora.control.v1.SiteStatus
 	8,  // 8: gulmora.control.v1.Status.versions:type_name -> gulmora.control.v1.VersionStatus
 	9,  // 9: gulmora.control.v1.Status.nodes:type_name -> gulmora.control.v1.NodeStatus
-	14, // 10: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	19, // 11: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
-	20, // 12: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
-	21, // 13: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
-	22, // 14: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
-	0,  // 15: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
-	2,  // 16: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
-	4,  // 17: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
-	10, // 18: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
-	12, // 19: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
-	1,  // 20: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	3,  // 21: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	5,  // 22: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	11, // 23: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
-	13, // 24: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
-	20, // [20:25] is the sub-list for method output_type
-	15, // [15:20] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 10: gulmora.control.v1.Status.traffic:type_name -> gulmora.control.v1.Traffic
+	21, // 11: gulmora.control.v1.Status.health:type_name -> gulmora.control.v1.Health
+	14, // 12: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	20, // 13: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
+	15, // 14: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
+	22, // 15: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
+	23, // 16: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
+	24, // 17: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
+	25, // 18: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
+	26, // 19: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
+	0,  // 20: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
+	2,  // 21: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
+	4,  // 22: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
+	10, // 23: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
+	12, // 24: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
+	1,  // 25: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	3,  // 26: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	5,  // 27: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	11, // 28: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
+	13, // 29: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_operator_service_proto_init() }
@@ -1177,8 +1272,10 @@ func file_gulmora_control_v1_operator_service_proto_init() {
 	file_gulmora_control_v1_access_proto_init()
 	file_gulmora_control_v1_command_proto_init()
 	file_gulmora_control_v1_desired_state_proto_init()
+	file_gulmora_control_v1_health_proto_init()
 	file_gulmora_control_v1_report_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()
+	file_gulmora_control_v1_operator_service_proto_msgTypes[7].OneofWrappers = []any{}
 	file_gulmora_control_v1_operator_service_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1186,7 +1283,7 @@ func file_gulmora_control_v1_operator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_operator_service_proto_rawDesc), len(file_gulmora_control_v1_operator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -305,7 +305,7 @@ type SiteReport struct {
 	Workers []*WorkerReport `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
 	// Occupied slots of those workers, whichever router opened the streams.
 	ActiveStreams int64 `protobuf:"varint,2,opt,name=active_streams,json=activeStreams,proto3" json:"active_streams,omitempty"`
-	// Wide-area bytes that those workers have received, by sending site.
+	// Wide-area bytes that workers have received while connected to this router process, by sending site.
 	ReceivedBytes map[string]int64 `protobuf:"bytes,3,rep,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Client requests that this router process has received.
 	RequestCount uint64 `protobuf:"varint,4,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
@@ -313,9 +313,13 @@ type SiteReport struct {
 	ErrorCount uint64      `protobuf:"varint,5,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
 	Load       *LoadReport `protobuf:"bytes,12,opt,name=load,proto3" json:"load,omitempty"`
 	// The two highest epochs at which this router has used its site's engines. Only during a bake.
-	EpochSamples  []*EpochSamples `protobuf:"bytes,40,rep,name=epoch_samples,json=epochSamples,proto3" json:"epoch_samples,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpochSamples []*EpochSamples `protobuf:"bytes,40,rep,name=epoch_samples,json=epochSamples,proto3" json:"epoch_samples,omitempty"`
+	Traffic      *TrafficReport  `protobuf:"bytes,6,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// Workers whose engine produces no output, and those that this router has ejected.
+	StalledWorkers []string `protobuf:"bytes,7,rep,name=stalled_workers,json=stalledWorkers,proto3" json:"stalled_workers,omitempty"`
+	EjectedWorkers []string `protobuf:"bytes,8,rep,name=ejected_workers,json=ejectedWorkers,proto3" json:"ejected_workers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SiteReport) Reset() {
@@ -393,6 +397,27 @@ func (x *SiteReport) GetLoad() *LoadReport {
 func (x *SiteReport) GetEpochSamples() []*EpochSamples {
 	if x != nil {
 		return x.EpochSamples
+	}
+	return nil
+}
+
+func (x *SiteReport) GetTraffic() *TrafficReport {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+func (x *SiteReport) GetStalledWorkers() []string {
+	if x != nil {
+		return x.StalledWorkers
+	}
+	return nil
+}
+
+func (x *SiteReport) GetEjectedWorkers() []string {
+	if x != nil {
+		return x.EjectedWorkers
 	}
 	return nil
 }
@@ -644,7 +669,7 @@ var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\"\xd2\x02\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\"\xd2\x02\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
@@ -663,7 +688,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"wire_bytes\x18\x0e \x01(\x03R\twireBytes\x12.\n" +
 	"\x13loss_limited_source\x18\x0f \x01(\tR\x11lossLimitedSource\x12B\n" +
 	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
-	"\bdraining\x18\r \x01(\bR\bdraining\"\xcc\x03\n" +
+	"\bdraining\x18\r \x01(\bR\bdraining\"\xdb\x04\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
@@ -673,7 +698,10 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\verror_count\x18\x05 \x01(\x04R\n" +
 	"errorCount\x122\n" +
 	"\x04load\x18\f \x01(\v2\x1e.gulmora.control.v1.LoadReportR\x04load\x12E\n" +
-	"\repoch_samples\x18( \x03(\v2 .gulmora.control.v1.EpochSamplesR\fepochSamples\x1a@\n" +
+	"\repoch_samples\x18( \x03(\v2 .gulmora.control.v1.EpochSamplesR\fepochSamples\x12;\n" +
+	"\atraffic\x18\x06 \x01(\v2!.gulmora.control.v1.TrafficReportR\atraffic\x12'\n" +
+	"\x0fstalled_workers\x18\a \x03(\tR\x0estalledWorkers\x12'\n" +
+	"\x0fejected_workers\x18\b \x03(\tR\x0eejectedWorkers\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xaf\x01\n" +
@@ -729,6 +757,7 @@ var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(*EpochRecord)(nil),         // 9: gulmora.control.v1.EpochRecord
 	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
 	(*EpochSamples)(nil),        // 11: gulmora.control.v1.EpochSamples
+	(*TrafficReport)(nil),       // 12: gulmora.control.v1.TrafficReport
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
@@ -740,12 +769,13 @@ var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	8,  // 6: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
 	4,  // 7: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
 	11, // 8: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	5,  // 9: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 9: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
+	5,  // 10: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }
@@ -755,6 +785,7 @@ func file_gulmora_control_v1_report_proto_init() {
 	}
 	file_gulmora_control_v1_bake_proto_init()
 	file_gulmora_control_v1_epoch_record_proto_init()
+	file_gulmora_control_v1_health_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

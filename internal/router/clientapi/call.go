@@ -12,6 +12,8 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
+	"github.com/gulmora/gulmora/internal/router/usage"
+	"github.com/gulmora/gulmora/internal/traffic"
 )
 
 const (
@@ -34,8 +36,10 @@ type call struct {
 	// clientHash is 0 unless the key has client IDs.
 	clientHash uint64
 	receivedAt time.Time
-	label      dispatch.Label
-	usage      dispatch.Usage
+	// firstTokenAt is zero until output is streamed.
+	firstTokenAt time.Time
+	label        dispatch.Label
+	usage        dispatch.Usage
 }
 
 func newCall(request *http.Request) *call {
@@ -77,24 +81,36 @@ func isShortText(text string, sizeLimit int) bool {
 	return text != "" && len(text) <= sizeLimit && !strings.ContainsFunc(text, func(char rune) bool { return char < ' ' || char > '~' })
 }
 
+// describeUsage requires a call that has ended. failure is nil after success.
+func (c *call) describeUsage(failure *apiError) usage.Request {
+	request := usage.Request{
+		ID: c.requestID, KeyName: c.keyName, Epoch: c.label.Epoch, Version: c.label.Version, Site: c.label.Site, Code: usage.CodeSuccess,
+		PromptTokenCount: c.usage.PromptTokenCount, CachedTokenCount: c.usage.CachedTokenCount, OutputTokenCount: c.usage.OutputTokenCount,
+		ReceivedAt: c.receivedAt, FirstTokenAt: c.firstTokenAt, EndedAt: time.Now(),
+	}
+	switch {
+	case failure == nil:
+	case failure.Code == string(dispatch.CodeCanceled):
+		request.Code = failure.Code
+	case failure.status < http.StatusInternalServerError:
+		request.Code, request.Outcome = failure.Code, traffic.OutcomeRejected
+	default:
+		request.Code, request.Outcome = failure.Code, traffic.OutcomeFailed
+	}
+	return request
+}
+
 // recordOutcome counts and logs a call that has ended. failure is nil after success.
 func (s *Server) recordOutcome(call *call, failure *apiError) {
-	code, level := codeSuccess, slog.LevelDebug
-	s.metrics.requestCount.Add(1)
-	if failure != nil {
-		code = failure.Code
-		if failure.status >= http.StatusInternalServerError {
-			s.metrics.errorCount.Add(1)
-			if s.warningLimiter.Allow() {
-				level = slog.LevelWarn
-			}
-		}
+	request, level := call.describeUsage(failure), slog.LevelDebug
+	s.options.Usage.RecordRequest(request)
+	if request.Outcome == traffic.OutcomeFailed && s.warningLimiter.Allow() {
+		level = slog.LevelWarn
 	}
-	s.metrics.requests.WithLabelValues(code).Inc()
 	if !s.options.Logger.Enabled(context.Background(), level) {
 		return
 	}
-	attributes := []any{"request_id", call.requestID, "key", call.keyName, "code", code, "duration", time.Since(call.receivedAt)}
+	attributes := []any{"request_id", call.requestID, "key", call.keyName, "code", request.Code, "duration", time.Since(call.receivedAt)}
 	if call.traceParent != "" {
 		attributes = append(attributes, "traceparent", call.traceParent)
 	}

@@ -53,7 +53,8 @@ func (r *response) Begin(label dispatch.Label) { r.call.label = label }
 
 // beginEvents sends the header of a stream. Until then an error can have its own status.
 func (r *response) beginEvents() {
-	r.server.metrics.firstTokenLatency.Observe(time.Since(r.call.receivedAt).Seconds())
+	r.call.firstTokenAt = time.Now()
+	r.server.options.Usage.RecordFirstToken(r.call.label.Version, r.call.receivedAt, r.call.firstTokenAt)
 	header := r.newHeader()
 	header["Content-Type"], header["Cache-Control"], header["X-Accel-Buffering"] = []string{"text/event-stream"}, []string{"no-cache"}, []string{"no"}
 	r.writer.writeHeader(http.StatusOK, header)
@@ -115,6 +116,10 @@ func (r *response) End(result dispatch.Result) {
 	var failure *apiError
 	if result.Failure != nil {
 		failure = convertFailure(result)
+		if r.isStreamed && !r.hasSentHeader && result.Failure.Code == dispatch.CodeCanceled {
+			// Otherwise the clients' timeouts would remove the slowest requests from the latency.
+			r.server.options.Usage.RecordFirstToken(r.call.label.Version, r.call.receivedAt, time.Now())
+		}
 	}
 	r.reserveMemory(0)
 	r.call.usage = result.Usage

@@ -28,6 +28,7 @@ import (
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/http2server"
 	"github.com/gulmora/gulmora/internal/router/keyring"
+	"github.com/gulmora/gulmora/internal/router/usage"
 )
 
 const (
@@ -53,12 +54,12 @@ type Options struct {
 	Admin   http.Handler
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	Usage   *usage.Recorder
 }
 
 // Server is the client API of one router.
 type Server struct {
 	options Options
-	metrics *metrics
 	// warningLimiter lowers failed requests past warningsPerSecond to the debug level.
 	warningLimiter *rate.Limiter
 	model          []byte // The model's description in JSON.
@@ -80,9 +81,9 @@ func NewServer(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	registerMetrics(options.Metrics, sockets)
 	return &Server{
 		options:        options,
-		metrics:        newMetrics(options.Metrics, sockets),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningsPerSecond),
 		model:          openaiwire.EncodeModel(options.ModelName, time.Now()),
 		requestMemory:  semaphore.NewWeighted(int64(options.Limits.RequestMemory)),
@@ -158,13 +159,6 @@ func (s *Server) acceptConnections(ctx context.Context, listener *net.TCPListene
 		}
 		retry.Reset()
 	}
-}
-
-// CountRequests returns the completion requests that have ended, and those of
-// them that the fleet refused or failed through no fault of the client.
-func (s *Server) CountRequests() (requestCount, errorCount uint64) {
-	errorCount = s.metrics.errorCount.Load()
-	return s.metrics.requestCount.Load(), errorCount
 }
 
 // CheckConnectionLimit returns an error while requests are refused because too

@@ -88,6 +88,8 @@ type Dispatcher struct {
 	streams      map[*Stream]struct{}
 	queues       map[queueKey]*list.List // Of *queueEntry. No list is empty.
 	lastStreamID streamlink.StreamID
+	// receivedBytes is SiteReport.ReceivedBytes. It never decreases.
+	receivedBytes map[string]int64
 	// The buffers of chooseWorker and choosePeer.
 	candidates       []*upstream
 	workerCandidates []balance.Worker
@@ -110,6 +112,7 @@ func newDispatcher(config Config, site core.SiteName, lease Lease, logger *slog.
 		logger:          logger,
 		recorder:        newRecorder(),
 		suspects:        suspect.NewTable(),
+		receivedBytes:   map[string]int64{},
 		flusherCount:    runtime.GOMAXPROCS(0),
 		flushQueue:      make(chan *flushList, flushQueueCapacity),
 		streamQueued:    wakeup.NewSignal(),

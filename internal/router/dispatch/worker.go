@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -111,6 +112,12 @@ func (w *worker) HandleState(encoded []byte) error {
 	if len(w.readyDigests) == 0 {
 		w.health = balance.NewHealth(time.Now())
 	}
+	// A link's first status has bytes that the worker received at an unknown time.
+	if w.status != nil {
+		for site, byteCount := range status.GetReceivedBytes() {
+			w.dispatcher.receivedBytes[site] += max(byteCount-w.status.GetReceivedBytes()[site], 0)
+		}
+	}
 	w.status, w.readyDigests, w.drainingDigests = status, readyDigests, drainingDigests
 	w.dispatcher.mutex.Unlock()
 	w.dispatcher.lease.NotifyReportChanged()
@@ -129,9 +136,11 @@ func (w *worker) sampleLoad() {
 
 // SampleReport returns the workers' part of the site's report.
 func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
-	report := &controlv1.SiteReport{ReceivedBytes: map[string]int64{}, Load: d.load.SampleReport(time.Now())}
+	now := time.Now()
+	report := &controlv1.SiteReport{Load: d.load.SampleReport(now)}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	report.ReceivedBytes = maps.Clone(d.receivedBytes)
 	if d.desired.GetBaking() {
 		report.EpochSamples = d.recorder.ListSamples()
 	}
@@ -141,8 +150,11 @@ func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
 		}
 		report.Workers = append(report.Workers, connected.status.GetReport())
 		report.ActiveStreams += int64(connected.getLoad())
-		for site, byteCount := range connected.status.GetReceivedBytes() {
-			report.ReceivedBytes[site] += byteCount
+		if connected.status.GetEngineStalled() {
+			report.StalledWorkers = append(report.StalledWorkers, string(connected.member.Name))
+		}
+		if connected.health.IsEjected(now) {
+			report.EjectedWorkers = append(report.EjectedWorkers, string(connected.member.Name))
 		}
 	}
 	return report

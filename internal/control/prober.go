@@ -1,0 +1,85 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/node"
+)
+
+const (
+	probeInterval      = time.Second
+	probeTimeout       = 3 * time.Second
+	maxProbeReasonSize = 1024
+)
+
+// prober polls /readyz of the origins and the other control nodes, which no router
+// reports. Followers poll too, so that a new leader has results at once.
+type prober struct {
+	node     *node.Node
+	registry atomic.Pointer[controlv1.Registry]
+	// results maps a node's name to its latest probeResult.
+	results sync.Map
+}
+
+type probeResult struct {
+	state  controlv1.NodeState
+	reason string
+}
+
+func (p *prober) run(ctx context.Context) {
+	for backoff.Sleep(ctx, probeInterval) == nil {
+		var probes sync.WaitGroup
+		for _, member := range controlapi.ListMembers(p.registry.Load(), core.RoleControl, core.RoleOrigin) {
+			if member.Name != p.node.Config.Name {
+				probes.Go(func() { p.results.Store(string(member.Name), p.probeMember(ctx, member)) })
+			}
+		}
+		probes.Wait()
+	}
+}
+
+func (p *prober) probeMember(ctx context.Context, member core.Member) probeResult {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	client, baseURL := p.node.Dialer.HTTPClient(member)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/readyz", nil)
+	if err != nil {
+		return probeResult{controlv1.NodeState_NODE_STATE_UNREACHABLE, err.Error()}
+	}
+	response, err := client.Do(request)
+	if failure, hasFailed := errors.AsType[*url.Error](err); hasFailed {
+		if failure.Timeout() {
+			return probeResult{controlv1.NodeState_NODE_STATE_UNREACHABLE, "no response within " + probeTimeout.String()}
+		}
+		return probeResult{controlv1.NodeState_NODE_STATE_UNREACHABLE, failure.Err.Error()}
+	}
+	defer response.Body.Close()
+	// A binary of cluster version 2 refuses a control node's request, and so shows only that it runs.
+	if response.StatusCode != http.StatusServiceUnavailable {
+		return probeResult{state: controlv1.NodeState_NODE_STATE_RUNNING}
+	}
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxProbeReasonSize))
+	return probeResult{controlv1.NodeState_NODE_STATE_NOT_READY, strings.TrimSpace(strings.ToValidUTF8(string(reason), ""))}
+}
+
+// setStates sets the state of each of nodes that has been probed.
+func (p *prober) setStates(nodes []*controlv1.NodeStatus) {
+	for _, status := range nodes {
+		role := core.Role(status.GetRole())
+		if result, exists := p.results.Load(status.GetName()); exists && (role == core.RoleControl || role == core.RoleOrigin) {
+			controlapi.SetNodeState(status, result.(probeResult).state, result.(probeResult).reason)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+// Renders the table of sites, and the nodes of the expanded ones.
+import { createElement, createHeader, createRow, updateContent } from "./dom.js";
+import { describeTraffic, formatShare, formatSum, getPercent, unknown } from "./format.js";
+
+const expandedSites = new Set();
+
+export function toggleSite(name) {
+  if (expandedSites.has(name)) expandedSites.delete(name);
+  else expandedSites.add(name);
+}
+
+// Returns a node's own state if that is abnormal, and otherwise a worker's state of version.
+function describeNode(node, version) {
+  const staged = node.versions.find(({ digest }) => digest === version?.digest);
+  let state = node.state;
+  // A leader of cluster version 2 reports only `running`.
+  if (state === "unspecified") state = { true: "running", false: "unreachable", null: unknown }[node.running];
+  if (state === "running" || state === "loading") state = staged?.state ?? state;
+  if (node.drained) state = "drained";
+  const share = getPercent(staged?.staged_bytes ?? 0, version?.size_bytes);
+  const details = [state === "fetching" ? `fetching ${share}%` : state, node.reason || staged?.error];
+  return { state, share, text: `${node.name}: ${details.filter(Boolean).join(", ")}` };
+}
+
+const createIcon = ({ state, share, text }) => createElement("i", { class: `worker ${state}`, share, title: text });
+
+function describeLease(site) {
+  if (site.drained) return site.live ? "draining" : "drained";
+  if (site.live) return `${site.lease_count} held`;
+  return site.traffic?.router_count === 0 ? "no routers" : createElement("span", { class: "errors" }, "none");
+}
+
+function describeVerified(site, gatePercent) {
+  const text = formatShare(site.verified_slots, site.registered_slots);
+  if (site.verified_slots === null || site.registered_slots === 0) return text;
+  const share = getPercent(site.verified_slots, site.registered_slots);
+  return [createElement("span", { class: share >= gatePercent ? "capacity passes" : "capacity", share }), text];
+}
+
+export function renderSites({ status, gate_percent: gatePercent }) {
+  const { rollout } = status;
+  const version = status.versions.find(({ name }) => name === (rollout && !rollout.ended ? rollout.version : status.version));
+  const nodesBySite = Map.groupBy(status.nodes, (node) => node.site);
+  let labels = [];
+  const bodies = status.sites.map((site) => {
+    const nodes = (nodesBySite.get(site.name) ?? []).map((node) => ({ role: node.role, ...describeNode(node, version) }));
+    const isExpanded = expandedSites.has(site.name);
+    const isBlocking = rollout?.state === "stalled" && rollout.blocking_sites.includes(site.name);
+    const cells = {
+      Site: createElement("button", { class: isBlocking ? "blocking" : "", value: site.name, "aria-expanded": isExpanded }, site.name),
+      Lease: describeLease(site),
+      Epoch: site.epoch || "-",
+      Staged: formatShare(site.staged_bytes, site.total_bytes),
+      Verified: describeVerified(site, gatePercent),
+      Workers: createElement("div", { class: "workers" }, ...nodes.filter(({ role }) => role === "worker").map(createIcon)),
+      Serving: formatShare(site.serving_slots, site.registered_slots),
+      Streams: formatSum(site.active_streams, site.active_streams !== null),
+      ...describeTraffic(site.traffic),
+    };
+    labels = Object.keys(cells);
+    const body = createElement("tbody", {}, createRow(cells));
+    if (isExpanded) {
+      const list = createElement("ul", {}, ...nodes.map((node) => createElement("li", {}, createIcon(node), node.text)));
+      body.append(createElement("tr", {}, createElement("td", { class: "nodes", colspan: labels.length }, list)));
+    }
+    return body;
+  });
+  document.getElementById("sites").style.setProperty("--gate", `${gatePercent}%`);
+  updateContent("sites", createHeader(labels), ...bodies);
+}

@@ -1,0 +1,86 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	critical = controlv1.Severity_SEVERITY_CRITICAL
+	warning  = controlv1.Severity_SEVERITY_WARNING
+)
+
+// Code is a kind of problem. Scripts and alerts depend on its name.
+type Code struct {
+	Name     string
+	Severity controlv1.Severity
+	advice   string
+}
+
+var (
+	controlUnreachable = Code{"control_unreachable", critical, "Check this machine's network, its credential and the addresses in its cluster file. If they are right, start the control nodes."}
+	quorumLost         = Code{"quorum_lost", critical, "Start those nodes or repair the network. Only if they cannot return, run `gulmora quorum override`."}
+	noLeader           = Code{"no_leader", critical, "Repair the network between the control nodes. `gulmora quorum status` gives each one's reason."}
+	recovering         = Code{"recovering", critical, "Wait, or drain each site that will not return."}
+	noVersion          = Code{"no_version", critical, "Run `gulmora model push`, then `gulmora rollout start`."}
+	siteLost           = Code{"site_lost", critical, "Check that the load balancer has withdrawn the site, then its routers and its network."}
+	errorRateHigh      = Code{"error_rate_high", critical, "Fix the other problems listed. If the errors began with a rollout, run `gulmora rollout undo`."}
+
+	healthUnknown      = Code{"health_unknown", warning, "Run the command again in a few seconds. If this persists, finish upgrading the fleet."}
+	controlNodeDown    = Code{"control_node_down", warning, "Start them or repair their network, and restart no other control node meanwhile."}
+	originDown         = Code{"origin_down", warning, "Start them or repair their network. Serving is not affected."}
+	routerDown         = Code{"router_down", warning, "Start them, or run `gulmora node remove`."}
+	workerDown         = Code{"worker_down", warning, "Start them, or run `gulmora node remove`."}
+	workerFailed       = Code{"worker_failed", warning, "`gulmora node list` has each error. Workers retry by themselves."}
+	engineStalled      = Code{"engine_stalled", warning, "Routers avoid them, and a worker restarts an engine that does not recover. A long prefill also causes this."}
+	workerSlow         = Code{"worker_slow", warning, "If the same workers recur, run `gulmora node drain` and check their hardware."}
+	capacityLow        = Code{"capacity_low", warning, "Wait for loading workers, and repair, undrain or remove the others. Below 70%, rollouts and rollbacks stall."}
+	utilizationHigh    = Code{"utilization_high", warning, "Add workers, or limit the busiest keys."}
+	rejectionRateHigh  = Code{"rejection_rate_high", warning, "If this began with a rollout, run `gulmora rollout undo`. Otherwise the routers' usage records name the key."}
+	firstTokenSlow     = Code{"first_token_slow", warning, latencyAdvice}
+	interTokenSlow     = Code{"inter_token_slow", warning, latencyAdvice}
+	rolloutStalled     = Code{"rollout_stalled", warning, "Remove the cause, or run `gulmora rollout abort`."}
+	transferPacketLoss = Code{"transfer_packet_loss", warning, "The rollout continues meanwhile, at a lower rate."}
+	leaseTTLLimited    = Code{"lease_ttl_limited", warning, "Start or remove the nodes that it waits for."}
+	usageRecordsLost   = Code{"usage_records_lost", warning, "Free space on the routers' disks. Their logs have the error."}
+)
+
+const latencyAdvice = "If this began with a rollout, run `gulmora rollout undo`. If it is normal for the model, raise the limit under `control.health`."
+
+// ListFleetCodes returns the codes that DiagnoseFleet reports, in its order:
+// the critical ones first, and causes before their symptoms.
+func ListFleetCodes() []Code {
+	return []Code{
+		recovering, noVersion, siteLost, errorRateHigh,
+		healthUnknown, controlNodeDown, originDown, routerDown, workerDown, workerFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
+		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, transferPacketLoss, leaseTTLLimited, usageRecordsLost,
+	}
+}
+
+func findCodeIndex(problem *controlv1.Problem) int {
+	return slices.IndexFunc(ListFleetCodes(), func(code Code) bool { return code.Name == problem.GetCode() })
+}
+
+func (c Code) newProblem(format string, arguments ...any) *controlv1.Problem {
+	return &controlv1.Problem{Code: c.Name, Severity: c.Severity, Advice: c.advice, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (c Code) newNodeProblem(summary string, nodes []*controlv1.NodeStatus) *controlv1.Problem {
+	var names, sites []string
+	var example string
+	for _, node := range nodes {
+		names = append(names, node.GetName())
+		if !slices.Contains(sites, node.GetSite()) {
+			sites = append(sites, node.GetSite())
+		}
+		if example == "" && node.GetReason() != "" {
+			example = fmt.Sprintf(" %s: %.300q", node.GetName(), strings.Join(strings.Fields(node.GetReason()), " "))
+		}
+	}
+	problem := c.newProblem("%s: %s.%s", summary, joinFirst(names), example)
+	problem.Nodes, problem.Sites = names, sites
+	return problem
+}

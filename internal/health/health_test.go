@@ -1,0 +1,82 @@
+package health
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// formatNodes returns one node of site a for each state, named ROLE0, ROLE1 and so on.
+func formatNodes(role string, states ...string) string {
+	var text strings.Builder
+	for index, state := range states {
+		fmt.Fprintf(&text, ` nodes {name: "%s%d" role: %[1]q site: "a" state: NODE_STATE_%[3]s}`, role, index, state)
+	}
+	return text.String()
+}
+
+func parseStatus(t *testing.T, text string) *controlv1.Status {
+	status := &controlv1.Status{}
+	require.NoError(t, prototext.Unmarshal([]byte("epoch: 1 "+text), status))
+	return status
+}
+
+func TestDiagnoseFleet(t *testing.T) {
+	formatTraffic := func(fields string) string { return `sites {name: "a" traffic {request_rate: 100 ` + fields + `}}` }
+	for _, testCase := range [][2]string{
+		{`sites {name: "a"}` + formatNodes("control", "RUNNING", "UNKNOWN", "RUNNING"), ``},
+		{formatNodes("control", "RUNNING", "RUNNING", "RUNNING", "RUNNING", "NOT_READY"), `control_node_down: .*loss of 1 more.*control4\.`},
+		{
+			formatNodes("control", "RUNNING", "RUNNING", "RUNNING", "UNREACHABLE", "UNREACHABLE") + formatNodes("origin", "UNREACHABLE", "UNREACHABLE"),
+			`control_node_down: The next failure loses the quorum. 2 of 5 .*\norigin_down: .*2 of 2 .*origin0, origin1\.`,
+		},
+		{`sites {name: "a" live: true traffic {reporting_router_count: 1}}` + formatNodes("router", "RUNNING", "UNREACHABLE"), `router_down: .*router1\.`},
+		{`sites {name: "a" traffic {reporting_router_count: 1}}` + formatNodes("router", "RUNNING"), `site_lost: .*a \(no lease\)\.`},
+		{`recovery: "waiting" sites {name: "a" traffic {reporting_router_count: 1}}` + formatNodes("router", "RUNNING"), `recovering: .*waiting`},
+		{`sites {name: "a" worker_count: 1}`, `site_lost: .*no undrained router.*`},
+		{`sites {name: "a" drained: true}` + formatNodes("router", "UNREACHABLE") + formatNodes("worker", "UNREACHABLE"), ``},
+		{`nodes {name: "w" role: "worker" state: NODE_STATE_FAILED reason: "out of\n\x1b[31mmemory"}`, `worker_failed: .* w: "out of \\x1b\[31mmemory"`},
+		{formatNodes("worker", "STALLED", "STALLED", "STALLED", "STALLED", "STALLED", "JOINING"), `engine_stalled: 5 of 6 .*worker3 and 1 more\.`},
+		{`sites {name: "a" registered_slots: 100 serving_slots: 80 active_streams: 73}`, `utilization_high: .*73 of 80.*`},
+		{`sites {name: "a" registered_slots: 100 serving_slots: 0} sites {name: "b" registered_slots: 100}`, `capacity_low: .*: a \(0 of 100\)\.`},
+		{formatTraffic(`error_rates {key: "no_capacity" value: 1}`), ``},
+		{`sites {name: "a" traffic {request_rate: 0.2 error_rates {key: "no_capacity" value: 0.2}}}`, ``},
+		{
+			formatTraffic(`rejection_rates {key: "invalid_request" value: 11} error_rates {key: "no_capacity" value: 4} error_rates {key: "no_lease" value: 1}`),
+			`error_rate_high: .*a \(5%, most often no_capacity\)\.\nrejection_rate_high: .*11%, most often invalid_request.*`,
+		},
+		{formatTraffic(`first_token {sample_count: 4 p95_seconds: 9} inter_token {sample_count: 5 p95_seconds: 0.125}`), `inter_token_slow: .*a \(125ms\)\.`},
+		{formatTraffic(`first_token {sample_count: 5 p95_seconds: 9} lost_usage_record_count: 1`), `first_token_slow: .*a \(9s\)\.\nusage_records_lost: .*`},
+		{`rollout {state: ROLLOUT_STATE_STALLED reason: "full disk" staging {limited_by: "packet loss"}}`, `rollout_stalled: .*full disk\ntransfer_packet_loss: .*by packet loss\.`},
+	} {
+		var lines []string
+		for _, problem := range DiagnoseFleet(parseStatus(t, testCase[0]), DefaultLimits()).GetProblems() {
+			lines = append(lines, problem.GetCode()+": "+problem.GetMessage())
+		}
+		require.Regexp(t, "^"+testCase[1]+"$", strings.Join(lines, "\n"), testCase[0])
+	}
+}
+
+func TestDiagnoseMissingLeader(t *testing.T) {
+	for expected, states := range map[string][]string{
+		"control_unreachable": {"UNREACHABLE", "UNREACHABLE", "UNREACHABLE"},
+		"quorum_lost":         {"UNREACHABLE", "UNREACHABLE", "NOT_READY", "NOT_READY"},
+		"no_leader":           {"UNREACHABLE", "NOT_READY", "NOT_READY"},
+	} {
+		require.Equal(t, expected, DiagnoseMissingLeader(parseStatus(t, formatNodes("control", states...)).GetNodes()).GetCode())
+	}
+}
+
+func TestEveryCodeIsDocumented(t *testing.T) {
+	page, err := os.ReadFile("../../docs/monitoring.md")
+	require.NoError(t, err)
+	for _, code := range append(ListFleetCodes(), controlUnreachable, quorumLost, noLeader) {
+		require.True(t, strings.Contains(string(page), "`"+code.Name+"`"), "the page lacks %s", code.Name)
+	}
+}

@@ -1,0 +1,155 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// minServingPercent leaves a margin above the commit gate.
+	minServingPercent     = 80
+	maxUtilizationPercent = 90
+
+	stateUnknown     = controlv1.NodeState_NODE_STATE_UNKNOWN
+	stateUnreachable = controlv1.NodeState_NODE_STATE_UNREACHABLE
+	stateNotReady    = controlv1.NodeState_NODE_STATE_NOT_READY
+)
+
+type nodeList []*controlv1.NodeStatus
+
+func (l nodeList) selectNodes(isSelected func(*controlv1.NodeStatus) bool) (selected nodeList) {
+	for _, node := range l {
+		if isSelected(node) {
+			selected = append(selected, node)
+		}
+	}
+	return selected
+}
+
+func (l nodeList) selectStates(states ...controlv1.NodeState) nodeList {
+	return l.selectNodes(func(node *controlv1.NodeStatus) bool { return slices.Contains(states, node.GetState()) })
+}
+
+func (l nodeList) selectSite(site string) nodeList {
+	return l.selectNodes(func(node *controlv1.NodeStatus) bool { return node.GetSite() == site })
+}
+
+// listNodes omits the routers and workers that an operator has drained, alone or with their site.
+func (d *diagnosis) listNodes(role core.Role) nodeList {
+	isSiteDrained := map[string]bool{}
+	for _, site := range d.status.GetSites() {
+		isSiteDrained[site.GetName()] = site.GetDrained() && (role == core.RoleRouter || role == core.RoleWorker)
+	}
+	return nodeList(d.status.GetNodes()).selectNodes(func(node *controlv1.NodeStatus) bool {
+		return node.GetRole() == string(role) && !node.GetDrained() && !isSiteDrained[node.GetSite()]
+	})
+}
+
+// CanHaveQuorum reports whether a majority of controls is reachable.
+func CanHaveQuorum(controls []*controlv1.NodeStatus) bool {
+	return 2*len(nodeList(controls).selectStates(stateUnreachable)) < len(controls)
+}
+
+// DiagnoseMissingLeader explains why no leader answers, from each control node's own answer to the operator.
+func DiagnoseMissingLeader(controls []*controlv1.NodeStatus) *controlv1.Problem {
+	const effect = "Every site refuses requests once its lease lapses"
+	switch unreachable := nodeList(controls).selectStates(stateUnreachable); {
+	case len(unreachable) == len(controls):
+		return controlUnreachable.newNodeProblem("The fleet's state is unknown. No control node answers this machine", controls)
+	case !CanHaveQuorum(controls):
+		return quorumLost.newNodeProblem(fmt.Sprintf("%s. %d of %d control nodes do not answer", effect, len(unreachable), len(controls)), unreachable)
+	default:
+		return noLeader.newNodeProblem(effect+". These control nodes answer, but none for a leader", nodeList(controls).selectStates(stateNotReady))
+	}
+}
+
+// DiagnoseOldLeader returns the problem of a leader whose binary computes no health.
+func DiagnoseOldLeader(leader string) *controlv1.Problem {
+	return healthUnknown.newProblem("The leader %s runs an older binary, which reports no health problems and no rates.", leader)
+}
+
+func (d *diagnosis) checkControlGroup() {
+	controls := d.listNodes(core.RoleControl)
+	down := controls.selectStates(stateUnreachable, stateNotReady)
+	margin := "The next failure loses the quorum"
+	if spareCount := (len(controls)-1)/2 - len(down); spareCount > 0 {
+		margin = fmt.Sprintf("The quorum survives the loss of %d more", spareCount)
+	}
+	d.addNodeProblem(controlNodeDown, fmt.Sprintf("%s. %d of %d control nodes are unreachable or not ready", margin, len(down), len(controls)), down)
+	if recovery := d.status.GetRecovery(); recovery != "" {
+		d.addProblem(recovering, "No lease is granted until the recovery ends: %s", recovery)
+	}
+	if limit := d.status.GetLeaseTtlWarning(); limit != "" {
+		d.addProblem(leaseTTLLimited, "%s", limit)
+	}
+}
+
+func (d *diagnosis) checkOrigins() {
+	origins := d.listNodes(core.RoleOrigin)
+	down := origins.selectStates(stateUnreachable, stateNotReady)
+	d.addNodeProblem(originDown, fmt.Sprintf("Pushes and rollouts can fail. %d of %d origins are unreachable or not ready", len(down), len(origins)), down)
+}
+
+func (d *diagnosis) checkRollout() {
+	rollout := d.status.GetRollout()
+	if d.status.GetEpoch() == 0 {
+		d.addProblem(noVersion, "Every request is refused, because no version has been rolled out.")
+	}
+	if rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_STALLED {
+		d.addProblem(rolloutStalled, "The rollout of %s is stalled: %s", rollout.GetVersion(), rollout.GetReason()).Sites = rollout.GetBlockingSites()
+	}
+	if cause := rollout.GetStaging().GetLimitedBy(); cause != "" {
+		d.addProblem(transferPacketLoss, "The transfer of %s is limited by %s.", rollout.GetVersion(), cause)
+	}
+}
+
+// checkSites reports a lost site instead of its routers, and a recovery instead of the lost sites.
+func (d *diagnosis) checkSites() {
+	routers, isSiteLost := d.listNodes(core.RoleRouter), map[string]bool{}
+	d.addSiteProblem(healthUnknown, "The leader has no rates yet from some routers", func(site *controlv1.SiteStatus) (string, bool) {
+		expectedCount := len(routers.selectSite(site.GetName()).selectStates(stateUnknown, controlv1.NodeState_NODE_STATE_RUNNING))
+		return "", site.GetTraffic().GetReportingRouterCount() < int64(expectedCount)
+	})
+	d.addSiteProblem(siteLost, "Requests to these sites fail, or will once their leases lapse", func(site *controlv1.SiteStatus) (detail string, _ bool) {
+		own := routers.selectSite(site.GetName())
+		switch {
+		case site.GetDrained() || len(own) == 0 && site.GetWorkerCount() == 0:
+		case len(own) == 0:
+			detail = "it has workers, but no undrained router"
+		case len(own.selectStates(stateUnreachable)) == len(own):
+			detail = "no router reaches the leader"
+		case !site.GetLive() && d.status.GetRecovery() == "":
+			detail = "no lease"
+		}
+		isSiteLost[site.GetName()] = detail != ""
+		return detail, detail != ""
+	})
+	d.addNodeProblem(routerDown, "These routers do not reach the leader, so their traffic is unknown",
+		routers.selectStates(stateUnreachable).selectNodes(func(router *controlv1.NodeStatus) bool { return !isSiteLost[router.GetSite()] }))
+}
+
+func (d *diagnosis) checkWorkers() {
+	workers := d.listNodes(core.RoleWorker)
+	addProblem := func(code Code, state controlv1.NodeState, predicate string) {
+		affected := workers.selectStates(state)
+		d.addNodeProblem(code, fmt.Sprintf("%d of %d workers %s", len(affected), len(workers), predicate), affected)
+	}
+	addProblem(workerDown, stateUnreachable, "are unreachable")
+	addProblem(workerFailed, controlv1.NodeState_NODE_STATE_FAILED, "serve nothing because of an error")
+	addProblem(engineStalled, controlv1.NodeState_NODE_STATE_STALLED, "have an engine that produces no output")
+	addProblem(workerSlow, controlv1.NodeState_NODE_STATE_EJECTED, "are much slower than their site, and are ejected")
+}
+
+func (d *diagnosis) checkCapacity() {
+	d.addSiteProblem(capacityLow, fmt.Sprintf("Under %d%% of the registered slots can serve", minServingPercent), func(site *controlv1.SiteStatus) (string, bool) {
+		isLow := site.ServingSlots != nil && 100*site.GetServingSlots() < minServingPercent*site.GetRegisteredSlots()
+		return fmt.Sprintf("%d of %d", site.GetServingSlots(), site.GetRegisteredSlots()), isLow && !site.GetDrained()
+	})
+	d.addSiteProblem(utilizationHigh, fmt.Sprintf("Over %d%% of the serving slots are occupied", maxUtilizationPercent), func(site *controlv1.SiteStatus) (string, bool) {
+		isHigh := site.GetServingSlots() > 0 && 100*site.GetActiveStreams() > maxUtilizationPercent*site.GetServingSlots()
+		return fmt.Sprintf("%d of %d", site.GetActiveStreams(), site.GetServingSlots()), isHigh
+	})
+}

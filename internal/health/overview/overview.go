@@ -1,0 +1,94 @@
+// Package overview reads the fleet's status and health for an operator, also
+// while the control group has no leader.
+package overview
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/health"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const (
+	// memberQueryDelay is how long the leader has before each control node is asked for its own state.
+	memberQueryDelay   = 1500 * time.Millisecond
+	memberQueryTimeout = 3 * time.Second
+	// electionTimeout is how long a reachable majority may lack a leader before that is reported.
+	electionTimeout = 8 * time.Second
+)
+
+// NoLeaderError reports that no leader answered, and why.
+type NoLeaderError struct{ Problem *controlv1.Problem }
+
+func (e NoLeaderError) Error() string {
+	return "no leader answered, so the fleet's figures are unknown"
+}
+
+// Reader is safe for concurrent use.
+type Reader struct {
+	*client.Client
+	members consensus.Client
+}
+
+// NewReader returns a Reader that contacts controls.
+func NewReader(dialer *transport.Dialer, controls []core.Member) *Reader {
+	return &Reader{client.New(dialer, controls), consensus.Client{Dialer: dialer, Controls: controls}}
+}
+
+// GetOverview returns the status with its nodes and health. Without a quorum it
+// returns a NoLeaderError within seconds, where other calls wait for an election.
+func (r *Reader) GetOverview(ctx context.Context) (*controlv1.Status, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(r.waitForDiagnosis(ctx)) }()
+	status, err := r.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true})
+	if err != nil {
+		if diagnosis, isDiagnosed := errors.AsType[NoLeaderError](context.Cause(ctx)); isDiagnosed {
+			return nil, diagnosis
+		}
+		return nil, err
+	}
+	if status.Health == nil {
+		status.Health = &controlv1.Health{Problems: []*controlv1.Problem{health.DiagnoseOldLeader(status.GetLeader())}}
+	}
+	return status, nil
+}
+
+// waitForDiagnosis returns a NoLeaderError once no answer can be expected, or the error of ctx.
+func (r *Reader) waitForDiagnosis(ctx context.Context) error {
+	for start := time.Now(); ; {
+		if err := backoff.Sleep(ctx, memberQueryDelay); err != nil {
+			return err
+		}
+		queryContext, cancel := context.WithTimeout(ctx, memberQueryTimeout)
+		members := r.members.ListStatuses(queryContext)
+		cancel()
+		// The cluster file can list replaced nodes, so a minority of them can know a leader.
+		knowsLeader := slices.ContainsFunc(members, func(member consensus.NodeStatus) bool { return member.Leader != "" })
+		if controls := convertMembers(members); !knowsLeader && (!health.CanHaveQuorum(controls) || time.Since(start) >= electionTimeout) {
+			return NoLeaderError{health.DiagnoseMissingLeader(controls)}
+		}
+	}
+}
+
+func convertMembers(members []consensus.NodeStatus) []*controlv1.NodeStatus {
+	controls := make([]*controlv1.NodeStatus, len(members))
+	for index, member := range members {
+		state := controlv1.NodeState_NODE_STATE_NOT_READY
+		if member.Phase == consensus.PhaseUnreachable {
+			state = controlv1.NodeState_NODE_STATE_UNREACHABLE
+		}
+		controls[index] = &controlv1.NodeStatus{Name: string(member.Node.Name), Site: string(member.Node.Site)}
+		controlapi.SetNodeState(controls[index], state, member.Reason)
+	}
+	return controls
+}

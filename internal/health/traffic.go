@@ -1,0 +1,57 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/traffic"
+)
+
+// These minimums keep single requests at an almost idle site from being a problem.
+const (
+	// minFailureRate is between 2 and 3 requests in a window, whose length varies.
+	minFailureRate        = 2.5 * float64(time.Second) / float64(traffic.Window)
+	minLatencySampleCount = 5
+)
+
+func (d *diagnosis) checkTraffic() {
+	d.checkFailures(errorRateHigh, "are refused or fail", d.limits.ErrorShare, (*controlv1.Traffic).GetErrorRates)
+	d.checkFailures(rejectionRateHigh, "get a 4xx status", d.limits.RejectionShare, (*controlv1.Traffic).GetRejectionRates)
+	d.checkLatency(firstTokenSlow, "to the first token", d.limits.FirstTokenP95, (*controlv1.Traffic).GetFirstToken)
+	d.checkLatency(interTokenSlow, "between tokens", d.limits.InterTokenP95, (*controlv1.Traffic).GetInterToken)
+	d.addSiteProblem(usageRecordsLost, "Routers cannot write their usage records", func(site *controlv1.SiteStatus) (string, bool) {
+		return "", site.GetTraffic().GetLostUsageRecordCount() > 0
+	})
+}
+
+func (d *diagnosis) checkFailures(code Code, predicate string, limit units.Share, getRates func(*controlv1.Traffic) map[string]float64) {
+	d.addSiteProblem(code, fmt.Sprintf("Over %v of requests %s", limit, predicate), func(site *controlv1.SiteStatus) (string, bool) {
+		rates, failureRate := getRates(site.GetTraffic()), 0.0
+		for _, rate := range rates {
+			failureRate += rate
+		}
+		share := failureRate / site.GetTraffic().GetRequestRate()
+		if failureRate < minFailureRate || share <= float64(limit) {
+			return "", false
+		}
+		mostFrequent := slices.MaxFunc(slices.Sorted(maps.Keys(rates)), func(a, b string) int { return cmp.Compare(rates[a], rates[b]) })
+		return fmt.Sprintf("%.3g%%, most often %s", 100*share, mostFrequent), true
+	})
+}
+
+func (d *diagnosis) checkLatency(code Code, name string, limit time.Duration, getLatency func(*controlv1.Traffic) *controlv1.Latency) {
+	d.addSiteProblem(code, fmt.Sprintf("The p95 of the time %s is over %v", name, limit), func(site *controlv1.SiteStatus) (string, bool) {
+		latency := getLatency(site.GetTraffic())
+		return FormatSeconds(latency.GetP95Seconds()), latency.GetSampleCount() >= minLatencySampleCount && latency.GetP95Seconds() > limit.Seconds()
+	})
+}
+
+// FormatSeconds rounds a latency to milliseconds.
+func FormatSeconds(seconds float64) string {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond).String()
+}

@@ -1,0 +1,167 @@
+package usage
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"io"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/DeRuina/timberjack"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/net/pki"
+)
+
+const (
+	recordFormatVersion = 1
+	fileSizeMiB         = 100
+	maxFileCount        = 100_000
+	flushInterval       = 250 * time.Millisecond
+	// maxQueuedCount bounds memory while the disk stalls. That many records fit in one file.
+	maxQueuedCount = 1 << 16
+)
+
+// LogConfig is the usage_log section of a router's configuration.
+type LogConfig struct {
+	IsEnabled bool `yaml:"enabled"`
+	// File defaults to usage/usage.jsonl in the data directory.
+	File string `yaml:"file,omitempty"`
+	// FileCount is the number of files kept, the current one included.
+	FileCount int `yaml:"file_count"`
+}
+
+// DefaultLogConfig keeps about 3 million records.
+func DefaultLogConfig() LogConfig { return LogConfig{IsEnabled: true, FileCount: 10} }
+
+// Validate reports the first invalid key.
+func (c LogConfig) Validate() error {
+	return core.CheckRange("file_count", c.FileCount, 2, maxFileCount)
+}
+
+// openFile creates the file and its directory at the first write.
+func (c LogConfig) openFile(dataDirectory string) io.WriteCloser {
+	path := cmp.Or(c.File, filepath.Join(dataDirectory, "usage", "usage.jsonl"))
+	return &timberjack.Logger{Filename: path, MaxSize: fileSizeMiB, MaxBackups: c.FileCount - 1}
+}
+
+// record is one line of the log. An unknown value is null.
+type record struct {
+	FormatVersion     int               `json:"format_version"`
+	Time              time.Time         `json:"time"`
+	RequestID         string            `json:"request_id"`
+	Key               string            `json:"key"`
+	Router            core.NodeName     `json:"router"`
+	IngressSite       core.SiteName     `json:"ingress_site"`
+	Site              *core.SiteName    `json:"site"`
+	Epoch             *core.Epoch       `json:"epoch"`
+	Version           *core.VersionName `json:"version"`
+	Outcome           string            `json:"outcome"`
+	PromptTokens      *uint32           `json:"prompt_tokens"`
+	CachedTokens      *uint32           `json:"cached_tokens"`
+	OutputTokens      uint32            `json:"output_tokens"`
+	FirstTokenSeconds *float64          `json:"first_token_seconds"`
+	DurationSeconds   float64           `json:"duration_seconds"`
+}
+
+func newRecord(request *Request, router pki.Identity) *record {
+	created := &record{
+		FormatVersion: recordFormatVersion, Time: request.EndedAt.UTC(), RequestID: request.ID, Key: request.KeyName,
+		Router: router.Name, IngressSite: router.Site, Outcome: request.Code, OutputTokens: request.OutputTokenCount,
+		DurationSeconds: request.EndedAt.Sub(request.ReceivedAt).Seconds(),
+	}
+	if request.Epoch != 0 {
+		created.Site, created.Epoch, created.Version = &request.Site, &request.Epoch, &request.Version
+	}
+	if request.PromptTokenCount > 0 {
+		created.PromptTokens = &request.PromptTokenCount
+		if request.Code == CodeSuccess {
+			created.CachedTokens = &request.CachedTokenCount
+		}
+	}
+	if !request.FirstTokenAt.IsZero() {
+		created.FirstTokenSeconds = new(request.FirstTokenAt.Sub(request.ReceivedAt).Seconds())
+	}
+	return created
+}
+
+// recordLog encodes and writes records in batches, on its own goroutine.
+type recordLog struct {
+	router pki.Identity
+	// onLoss gets a nil cause for a record that found the queue full.
+	onLoss  func(recordCount int, cause error)
+	closing chan struct{}
+	writer  sync.WaitGroup
+
+	mutex  sync.Mutex
+	queued []Request
+
+	// The writing goroutine owns the remaining fields.
+	file io.WriteCloser
+	// unwritten is empty between batches, unless a failed write left the rest of a line.
+	unwritten bytes.Buffer
+}
+
+func startLog(file io.WriteCloser, router pki.Identity, onLoss func(recordCount int, cause error)) *recordLog {
+	log := &recordLog{file: file, router: router, onLoss: onLoss, closing: make(chan struct{})}
+	log.writer.Go(log.writeUntilClosed)
+	return log
+}
+
+func (l *recordLog) addRequest(request Request) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.queued) == maxQueuedCount {
+		l.onLoss(1, nil)
+		return
+	}
+	l.queued = append(l.queued, request)
+}
+
+func (l *recordLog) writeUntilClosed() {
+	defer l.file.Close()
+	var batch []Request
+	for ticks, isClosing := time.Tick(flushInterval), false; !isClosing; {
+		select {
+		case <-ticks:
+		case <-l.closing:
+			isClosing = true
+		}
+		l.mutex.Lock()
+		batch, l.queued = l.queued, batch[:0]
+		l.mutex.Unlock()
+		l.writeBatch(batch)
+	}
+}
+
+func (l *recordLog) writeBatch(batch []Request) {
+	isInsideLine := l.unwritten.Len() > 0
+	encoder := json.NewEncoder(&l.unwritten)
+	for index := range batch {
+		_ = encoder.Encode(newRecord(&batch[index], l.router)) // Every record has a JSON encoding.
+	}
+	if l.unwritten.Len() == 0 {
+		return
+	}
+	writtenSize, err := l.file.Write(l.unwritten.Bytes())
+	if written := l.unwritten.Next(writtenSize); len(written) > 0 {
+		isInsideLine = written[len(written)-1] != '\n'
+	}
+	if err == nil {
+		return
+	}
+	// The next batch completes a partial line, so that every line stays valid JSON.
+	retainedSize := 0
+	if isInsideLine {
+		retainedSize = bytes.IndexByte(l.unwritten.Bytes(), '\n') + 1
+	}
+	l.onLoss(bytes.Count(l.unwritten.Bytes()[retainedSize:], []byte("\n")), err)
+	l.unwritten.Truncate(retainedSize)
+}
+
+func (l *recordLog) close() {
+	close(l.closing)
+	l.writer.Wait()
+}

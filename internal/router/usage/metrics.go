@@ -1,0 +1,106 @@
+package usage
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/gulmora/gulmora/internal/traffic"
+)
+
+const (
+	maxKeyLabelCount, keyIdleTimeout         = 100, time.Hour
+	maxVersionLabelCount, versionIdleTimeout = 8, 5 * time.Minute
+	// overflowValue is not a valid name of a key or a version.
+	overflowValue = "(other)"
+)
+
+type metrics struct {
+	keys, versions         *boundedLabel
+	requests, tokens       *prometheus.CounterVec
+	errors, lostRecords    prometheus.Counter
+	rejections             prometheus.Counter
+	firstToken, interToken *prometheus.HistogramVec
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("gulmora_router_", registry))
+	m := &metrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "requests_total", Help: "Client requests that have ended, by error code or ok.",
+		}, []string{"key", "version", "code"}),
+		tokens: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "usage_tokens_total", Help: "Prompt, cached and output tokens of ended requests. The prompt includes the cached ones.",
+		}, []string{"key", "version", "kind"}),
+		errors:      factory.NewCounter(prometheus.CounterOpts{Name: "errors_total", Help: "Client requests that were refused or failed through no fault of the client."}),
+		rejections:  factory.NewCounter(prometheus.CounterOpts{Name: "rejections_total", Help: "Client requests with a 4xx status from the router or an engine."}),
+		lostRecords: factory.NewCounter(prometheus.CounterOpts{Name: "usage_records_lost_total", Help: "Usage records that could not be written."}),
+		firstToken: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "first_token_seconds", Help: "Time from a streamed request's headers to its first token, or to an earlier cancellation.",
+			Buckets: []float64{.005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10, 30, 60},
+		}, []string{"version"}),
+		interToken: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "inter_token_seconds", Help: "Mean time between the tokens of a streamed response.",
+			Buckets: []float64{.005, .01, .015, .02, .03, .04, .05, .075, .1, .15, .25, .5, 1, 5},
+		}, []string{"version"}),
+	}
+	m.keys = newBoundedLabel("key", maxKeyLabelCount, keyIdleTimeout, m.requests.MetricVec, m.tokens.MetricVec)
+	m.versions = newBoundedLabel("version", maxVersionLabelCount, versionIdleTimeout,
+		m.requests.MetricVec, m.tokens.MetricVec, m.firstToken.MetricVec, m.interToken.MetricVec)
+	// An idle router's rate is then 0 instead of absent.
+	m.requests.WithLabelValues("", "", CodeSuccess)
+	return m
+}
+
+func (m *metrics) countRequest(request Request, version string) {
+	key := m.keys.selectValue(request.KeyName, request.EndedAt)
+	m.requests.WithLabelValues(key, version, request.Code).Inc()
+	switch request.Outcome {
+	case traffic.OutcomeFailed:
+		m.errors.Inc()
+	case traffic.OutcomeRejected:
+		m.rejections.Inc()
+	}
+	if request.Epoch != 0 {
+		m.tokens.WithLabelValues(key, version, "prompt").Add(float64(request.PromptTokenCount))
+		m.tokens.WithLabelValues(key, version, "cached").Add(float64(request.CachedTokenCount))
+		m.tokens.WithLabelValues(key, version, "output").Add(float64(request.OutputTokenCount))
+	}
+}
+
+// boundedLabel limits a label's distinct values. At the limit, a new value
+// replaces one that has been idle for idleTimeout, and deletes its series.
+type boundedLabel struct {
+	limit       int
+	idleTimeout time.Duration
+
+	mutex  sync.Mutex
+	usedAt *simplelru.LRU[string, time.Time]
+}
+
+func newBoundedLabel(name string, limit int, idleTimeout time.Duration, vectors ...*prometheus.MetricVec) *boundedLabel {
+	// NewLRU fails only if limit is not positive.
+	usedAt, _ := simplelru.NewLRU(limit, func(value string, _ time.Time) {
+		for _, vector := range vectors {
+			vector.DeletePartialMatch(prometheus.Labels{name: value})
+		}
+	})
+	return &boundedLabel{limit: limit, idleTimeout: idleTimeout, usedAt: usedAt}
+}
+
+// selectValue returns value, or overflowValue if the limit does not permit it.
+func (l *boundedLabel) selectValue(value string, now time.Time) string {
+	if value == "" {
+		return ""
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if _, oldestUse, _ := l.usedAt.GetOldest(); l.usedAt.Len() == l.limit && !l.usedAt.Contains(value) && now.Sub(oldestUse) < l.idleTimeout {
+		return overflowValue
+	}
+	l.usedAt.Add(value, now)
+	return value
+}

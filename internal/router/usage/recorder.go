@@ -1,0 +1,101 @@
+// Package usage accounts for a router's client requests: one record for each in
+// a log, Prometheus metrics, and the recent rates that the leader receives.
+package usage
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/traffic"
+)
+
+// CodeSuccess is the Code of a complete response.
+const CodeSuccess = "ok"
+
+// Request describes a request that has ended. It has no content.
+type Request struct {
+	ID string
+	// KeyName is empty without a valid key.
+	KeyName string
+	// Epoch, Version and Site are zero unless an engine has answered.
+	Epoch   core.Epoch
+	Version core.VersionName
+	Site    core.SiteName
+	Outcome traffic.Outcome
+	Code    string
+	// PromptTokenCount is 0 if the engine has not reported it.
+	PromptTokenCount, CachedTokenCount, OutputTokenCount uint32
+	// FirstTokenAt is zero unless output was streamed.
+	ReceivedAt, FirstTokenAt, EndedAt time.Time
+}
+
+// Options are the inputs of NewRecorder.
+type Options struct {
+	Log           LogConfig
+	DataDirectory string
+	Router        pki.Identity
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
+}
+
+// Recorder is safe for concurrent use. No method but Close waits for the disk.
+type Recorder struct {
+	meter   *traffic.Meter
+	metrics *metrics
+	log     *recordLog // Nil if it is disabled.
+}
+
+// NewRecorder registers the metrics. The caller must call Close.
+func NewRecorder(options Options) *Recorder {
+	recorder := &Recorder{meter: traffic.NewMeter(time.Now()), metrics: newMetrics(options.Metrics)}
+	if options.Log.IsEnabled {
+		recorder.log = startLog(options.Log.openFile(options.DataDirectory), options.Router, func(recordCount int, cause error) {
+			recorder.meter.CountLostRecords(recordCount)
+			recorder.metrics.lostRecords.Add(float64(recordCount))
+			if cause != nil {
+				options.Logger.Error("usage records lost", "record_count", recordCount, "error", cause)
+			}
+		})
+	}
+	return recorder
+}
+
+// RecordFirstToken records how long a streamed request waited for output.
+func (r *Recorder) RecordFirstToken(version core.VersionName, receivedAt, now time.Time) {
+	r.meter.ObserveFirstToken(now.Sub(receivedAt))
+	r.metrics.firstToken.WithLabelValues(r.metrics.versions.selectValue(string(version), now)).Observe(now.Sub(receivedAt).Seconds())
+}
+
+// RecordRequest counts request. It logs none without a key, so that anonymous
+// requests cannot rotate the others out of the log.
+func (r *Recorder) RecordRequest(request Request) {
+	version := r.metrics.versions.selectValue(string(request.Version), request.EndedAt)
+	r.meter.CountRequest(request.Outcome, request.Code)
+	r.metrics.countRequest(request, version)
+	if !request.FirstTokenAt.IsZero() && request.OutputTokenCount > 1 {
+		latency := request.EndedAt.Sub(request.FirstTokenAt) / time.Duration(request.OutputTokenCount-1)
+		r.meter.ObserveInterToken(latency)
+		r.metrics.interToken.WithLabelValues(version).Observe(latency.Seconds())
+	}
+	if r.log != nil && request.KeyName != "" {
+		r.log.addRequest(request)
+	}
+}
+
+// CompleteReport adds the clients' traffic to a report that has the workers' part.
+func (r *Recorder) CompleteReport(report *controlv1.SiteReport) {
+	report.RequestCount, report.ErrorCount = r.meter.GetTotals()
+	report.Traffic = r.meter.SampleReport(time.Now(), report.GetReceivedBytes())
+}
+
+// Close writes the remaining records.
+func (r *Recorder) Close() {
+	if r.log != nil {
+		r.log.close()
+	}
+}
