@@ -170,6 +170,10 @@ func (p *planner) getBakeSlotLimit() float64 {
 
 // getNeededSlots returns the ready slots that the version of role must keep.
 func (p *planner) getNeededSlots(role Role) float64 {
+	if role == Retired && !slices.ContainsFunc(p.Workers, func(worker Worker) bool { return worker.IsSingleResident }) {
+		// Outgoing's streams take some of the same workers' slots.
+		return p.countStreams(role) * (1 + minSlackShare)
+	}
 	if p.Cohorts[role].IsEmpty() {
 		return p.countStreams(role) * (1 - min(p.Ages.getTurnover(packingLead), maxPackingLeadShare))
 	}

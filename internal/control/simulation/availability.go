@@ -30,7 +30,8 @@ func (a *checkedApplication) Renew(request *controlv1.RenewRequest, reply func(*
 func (a *checkedApplication) countReportedStreams() int {
 	streamCount, now := 0, a.node.Now().Boot
 	for name, renewal := range a.renewals {
-		if now.Sub(renewal.receivedAt) < reportLifetime && controlapi.FindMember(a.GetState().GetDesiredState().GetRegistry(), name) != nil {
+		hasClients := now.Sub(renewal.receivedAt) < reportLifetime && !renewal.request.GetRenewal().GetRelinquished()
+		if hasClients && controlapi.FindMember(a.GetState().GetDesiredState().GetRegistry(), name) != nil {
 			streamCount += int(renewal.request.GetReport().GetLoad().GetCohortStreamCounts()[0])
 		}
 	}

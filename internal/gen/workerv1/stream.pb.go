@@ -250,8 +250,10 @@ type Request struct {
 	NeedsIsolation bool `protobuf:"varint,22,opt,name=needs_isolation,json=needsIsolation,proto3" json:"needs_isolation,omitempty"`
 	// The response can hold more than one choice of text.
 	NeedsPassThrough bool `protobuf:"varint,23,opt,name=needs_pass_through,json=needsPassThrough,proto3" json:"needs_pass_through,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Between routers only: another attempt still serves the stream, so a draining worker must not take it.
+	IsMigration   bool `protobuf:"varint,30,opt,name=is_migration,json=isMigration,proto3" json:"is_migration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -434,6 +436,13 @@ func (x *Request) GetNeedsIsolation() bool {
 func (x *Request) GetNeedsPassThrough() bool {
 	if x != nil {
 		return x.NeedsPassThrough
+	}
+	return false
+}
+
+func (x *Request) GetIsMigration() bool {
+	if x != nil {
+		return x.IsMigration
 	}
 	return false
 }
@@ -753,7 +762,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xff\x05\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xa2\x06\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -788,7 +797,8 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\vclient_hash\x18\x15 \x01(\x06R\n" +
 	"clientHash\x12'\n" +
 	"\x0fneeds_isolation\x18\x16 \x01(\bR\x0eneedsIsolation\x12,\n" +
-	"\x12needs_pass_through\x18\x17 \x01(\bR\x10needsPassThroughJ\x04\b\f\x10\r\"d\n" +
+	"\x12needs_pass_through\x18\x17 \x01(\bR\x10needsPassThrough\x12!\n" +
+	"\fis_migration\x18\x1e \x01(\bR\visMigrationJ\x04\b\f\x10\r\"d\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +

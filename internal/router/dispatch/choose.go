@@ -19,7 +19,7 @@ func (d *Dispatcher) chooseUpstreamLocked(stream *Stream) *upstream {
 		return chosen
 	}
 	// New streams would keep a draining version loaded for as long as the site is full.
-	mayUseDraining := stream.isPinned() || !slices.ContainsFunc(d.workers, isReady)
+	mayUseDraining := !stream.request.GetIsMigration() && (stream.isPinned() || !slices.ContainsFunc(d.workers, isReady))
 	return d.chooseWorkerLocked(stream, now, func(candidate *worker) bool {
 		return isReady(candidate) || mayUseDraining && candidate.isDrainingVersion(digest)
 	})

@@ -17,6 +17,9 @@ const (
 	minMigrationWait = 300 * time.Millisecond
 	// migrationsPerPass bounds the prefills that a router starts every upstreamCheckInterval for one worker's streams.
 	migrationsPerPass = 32
+	// remoteMigrationDelay is how long a drain uses only this site's slots. Other sites start to drain the same
+	// version at the same time, and until their reports show that, they appear to have room for every stream.
+	remoteMigrationDelay = 500 * time.Millisecond
 	// The delays before the next migration of a stream, after a target that had no
 	// slot, and after one that was too slow or failed.
 	refusedMigrationDelay = 200 * time.Millisecond
@@ -44,6 +47,7 @@ type evacuation struct {
 	// digests is the versions whose streams should leave, or nil for all.
 	digests     []core.Digest
 	streamCount int
+	mayUsePeer  bool
 }
 
 // listEvacuations puts the workers with the fewest streams first. If free slots
@@ -56,9 +60,12 @@ func (d *Dispatcher) listEvacuations(now time.Time) (evacuations []evacuation) {
 		if !connected.isAccepting() || connected.health.IsEjected(now) {
 			digests = nil
 		} else if len(digests) == 0 {
+			connected.evacuationStartedAt = time.Time{}
 			continue
 		}
-		evacuations = append(evacuations, evacuation{connected.upstream, digests, connected.getLoad()})
+		connected.evacuationStartedAt = cmp.Or(connected.evacuationStartedAt, now)
+		mayUsePeer := digests == nil || now.Sub(connected.evacuationStartedAt) >= remoteMigrationDelay
+		evacuations = append(evacuations, evacuation{connected.upstream, digests, connected.getLoad(), mayUsePeer})
 	}
 	slices.SortFunc(evacuations, func(a, b evacuation) int {
 		return cmp.Or(cmp.Compare(a.streamCount, b.streamCount), cmp.Compare(a.source.member.Name, b.source.member.Name))
@@ -70,18 +77,18 @@ func (d *Dispatcher) listEvacuations(now time.Time) (evacuations []evacuation) {
 func (d *Dispatcher) migrateStreams() {
 	type streamClass struct {
 		digest     core.Digest
-		isFromPeer bool
+		mayUsePeer bool
 	}
 	now, lacksSlots := time.Now(), map[streamClass]bool{}
 	for _, next := range d.listEvacuations(now) {
 		startedCount := 0
 		next.source.visitStreams(func(stream *Stream) {
-			class := streamClass{stream.label.Digest, stream.isFromPeer}
+			class := streamClass{stream.label.Digest, next.mayUsePeer && !stream.isFromPeer}
 			isAffected := next.digests == nil || slices.Contains(next.digests, class.digest)
 			if !isAffected || startedCount == migrationsPerPass || lacksSlots[class] || !stream.canMigrate(now) {
 				return
 			}
-			if target := d.assignMigrationTarget(stream, now); target.upstream != nil {
+			if target := d.assignMigrationTarget(stream, now, class.mayUsePeer); target.upstream != nil {
 				startedCount++
 				stream.startMigration(target, false)
 			} else {
@@ -97,7 +104,7 @@ func (s *Stream) canMigrate(now time.Time) bool {
 }
 
 // assignMigrationTarget returns the zero attempt unless a slot is free that no queued stream needs.
-func (d *Dispatcher) assignMigrationTarget(stream *Stream, now time.Time) attempt {
+func (d *Dispatcher) assignMigrationTarget(stream *Stream, now time.Time, mayUsePeer bool) attempt {
 	stream.request.NeedsIsolation = false
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -105,14 +112,17 @@ func (d *Dispatcher) assignMigrationTarget(stream *Stream, now time.Time) attemp
 		return attempt{}
 	}
 	chosen := d.chooseHealthyWorkerLocked(stream, now)
-	if chosen == nil {
+	if chosen == nil && mayUsePeer {
 		chosen = d.choosePeerLocked(stream, now, false)
 	}
 	return d.reserveSlotLocked(stream, chosen)
 }
 
 func (s *Stream) startMigration(target attempt, isRepetition bool) {
-	if err := s.sendRequest(target); err != nil {
+	s.request.IsMigration = true
+	err := s.sendRequest(target)
+	s.request.IsMigration = false
+	if err != nil {
 		return
 	}
 	s.state, s.migration = stateMigrating, migration{target: target, isRepetition: isRepetition}

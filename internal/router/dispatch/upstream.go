@@ -37,11 +37,13 @@ type upstream struct {
 	dispatcher *Dispatcher
 	member     core.Member
 	client     link
-	// Dispatcher.mutex guards isDrained and nextIsolationAt.
+	// Dispatcher.mutex guards isDrained, nextIsolationAt and evacuationStartedAt.
 	isDrained bool
 	// nextIsolationAt is the earliest time for the next request that needs isolation.
 	nextIsolationAt time.Time
-	hasPassThrough  atomic.Bool
+	// evacuationStartedAt is zero unless streams should leave this worker.
+	evacuationStartedAt time.Time
+	hasPassThrough      atomic.Bool
 	// streamCount is len(streams).
 	streamCount atomic.Int64
 
