@@ -158,16 +158,16 @@ func (p *connectionPool) dispatchRequests(now time.Duration) {
 
 // tick closes idle connections and probes for packet loss.
 func (p *connectionPool) tick(now time.Duration) {
+	if p.requestedBytes == 0 && now-p.usedAt > idleConnectionTimeout {
+		p.peakCount, p.lossProbe = 0, lossProbe{}
+	}
+	p.updateTarget()
 	for index := len(p.connections) - 1; index > p.targetCount; index-- {
 		if connection := p.connections[index]; len(connection.requests) == 0 && now-connection.usedAt > idleConnectionTimeout {
 			connection.cancel()
 			p.connections = slices.Delete(p.connections, index, index+1)
 		}
 	}
-	if p.requestedBytes == 0 && now-p.usedAt > idleConnectionTimeout {
-		p.peakCount, p.lossProbe = 0, lossProbe{}
-	}
-	p.updateTarget()
 	switch {
 	case !p.isRemote || p.isLossTolerant || len(p.connections) < 2:
 		p.lossProbe = lossProbe{}

@@ -35,11 +35,11 @@ func enqueueRequests(pool *connectionPool, count, blockBytes int) {
 func TestRequestsWaitForConnectionsThatAreBeingOpened(t *testing.T) {
 	pool := newRemotePool(&connectionBudget{config: DefaultConfig()})
 	enqueueRequests(pool, 40, 1<<20)
-	require.Len(t, pool.connections[0].requests, maxPipelineBytes>>20)
+	require.Len(t, pool.connections[0].requests, minPipelineDepth)
 
 	openConnections(pool, pool.countMissingConnections())
 	require.Empty(t, pool.waiting)
-	require.Len(t, pool.connections[0].requests, maxPipelineBytes>>20)
+	require.Len(t, pool.connections[0].requests, minPipelineDepth)
 	for _, connection := range pool.connections[1:] {
 		require.LessOrEqual(t, len(connection.requests), 1)
 	}
