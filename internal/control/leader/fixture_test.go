@@ -37,7 +37,7 @@ const (
 // site. Messages have no delay. Package simulation covers delays and real Raft.
 type fleet struct {
 	*leader.Coordinator
-	t            *testing.T
+	t            testing.TB
 	now          clock.Reading
 	position     consensus.Position
 	uncommitted  []consensus.Entry
@@ -65,7 +65,7 @@ func newFleet(t *testing.T, hasEarlyRelease bool) *fleet {
 	return newFleetWithLayout(t, hasEarlyRelease, slices.Repeat([]int{workersPerSite}, siteCount), slotsPerWorker)
 }
 
-func newFleetWithLayout(t *testing.T, hasEarlyRelease bool, workerCounts []int, slotCount int) *fleet {
+func newFleetWithLayout(t testing.TB, hasEarlyRelease bool, workerCounts []int, slotCount int) *fleet {
 	f := &fleet{t: t, now: clock.Reading{Boot: 1e12, Wall: time.Unix(1e9, 0)}, position: consensus.Position{Index: 1}, hasQuorum: true, stepInterval: stepInterval}
 	config := leader.DefaultConfig()
 	config.EarlyRelease = hasEarlyRelease

@@ -90,7 +90,7 @@ type modelStream struct {
 }
 
 // newLoadedFleet returns a fleet that serves v1 at a steady load.
-func newLoadedFleet(t *testing.T, options loadOptions) *loadedFleet {
+func newLoadedFleet(t testing.TB, options loadOptions) *loadedFleet {
 	f := &loadedFleet{fleet: newFleetWithLayout(t, true, options.workerCounts, options.slotCount), loadOptions: options}
 	f.random = rand.New(rand.NewPCG(options.seed, 1))
 	f.clients = rand.NewZipf(f.random, 1.01, 10, 100_000)

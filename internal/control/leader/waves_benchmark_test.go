@@ -2,9 +2,12 @@ package leader_test
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 )
 
 var modelSeedCount = flag.Int("model-seeds", 0, "number of seeds for which TestMeasureWaves runs each case")
@@ -43,6 +46,28 @@ func TestMeasureWaves(t *testing.T) {
 				refusalCounts = append(refusalCounts, f.refusalCount)
 			}
 			t.Logf("%s: seconds %v, waves %v, refusals %v, log kB %v", name, seconds, waveCounts, refusalCounts, logKilobytes)
+		})
+	}
+}
+
+// BenchmarkPlan measures one plan and one status between two waves.
+func BenchmarkPlan(b *testing.B) {
+	for _, workerCounts := range [][]int{slices.Repeat([]int{60}, 12), slices.Repeat([]int{200}, 30)} {
+		b.Run(fmt.Sprint(len(workerCounts), "x", workerCounts[0]), func(b *testing.B) {
+			f := newLoadedFleet(b, loadOptions{workerCounts: workerCounts, slotCount: 4, utilization: 0.65, loadTime: 30 * time.Second})
+			f.execute(startV2)
+			f.runUntilMoved(0.2)
+			reportBytes, stateBytes := proto.Size(f.reports[0]), proto.Size(f.NewWatchResponse("s0", f.GetState().GetDesiredState().GetRegistry().GetLogIndex()))
+			for b.Loop() {
+				b.StopTimer()
+				f.beforeStep = nil
+				f.runStep()
+				f.now.Boot = f.now.Boot.Add(modelInterval)
+				b.StartTimer()
+				f.getStatus()
+			}
+			b.ReportMetric(float64(reportBytes), "report-bytes")
+			b.ReportMetric(float64(stateBytes), "state-bytes")
 		})
 	}
 }

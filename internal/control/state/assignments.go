@@ -10,8 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// assignWorkers is the only change of the assignments. No command changes them,
-// so none can take workers from a version that admits requests.
+// assignWorkers is the only way in which a worker leaves a version that admits requests.
 func (t transition) assignWorkers(assign *controlv1.AssignWorkers) error {
 	if latestID := t.GetLatestRollout().GetId(); assign.GetRolloutId() != latestID {
 		return fmt.Errorf("the assignments are for rollout %d, and the latest is %d", assign.GetRolloutId(), latestID)
@@ -24,6 +23,12 @@ func (t transition) assignWorkers(assign *controlv1.AssignWorkers) error {
 	t.desired.PreloadWorkers = nil
 	t.stampDesiredState()
 	return nil
+}
+
+// dropEndedAssignments must run before a version becomes the target. An earlier
+// rollout's assignments to that version would otherwise apply again.
+func (t transition) dropEndedAssignments() {
+	maps.DeleteFunc(t.desired.GetAssignments(), func(worker, _ string) bool { return controlapi.FindAssignment(t.desired, worker) == nil })
 }
 
 // copyAssignments gives desired the assignments of site's workers, in the forms of both cluster versions.

@@ -141,6 +141,7 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 	if rollout == nil {
 		rollout = t.appendRollout(name)
 		t.desired.PreloadWorkers = nil
+		t.dropEndedAssignments()
 	}
 	if t.GetClusterVersion() >= core.ClusterVersion3 {
 		kind, options = mergeRepeatedCommand(rollout, kind, options)

@@ -119,3 +119,13 @@ func TestRecoveryBetweenWavesKeepsEachCohortsVersion(t *testing.T) {
 	m.requireCurrent(5, "v2")
 	require.True(t, m.IsBakePending())
 }
+
+func TestAssignmentsOfAnAbortedRolloutDoNotApplyToTheNext(t *testing.T) {
+	m := newMachine(t)
+	m.rollOut("v1")
+	m.stage("v2")
+	require.NoError(t, m.execute("abort_rollout {}"))
+	require.NoError(t, m.apply(`assign_workers {rollout_id: %d changes {key: "a-worker" value: "v2"}}`, m.GetLatestRollout().GetId()))
+	m.stage("v2")
+	require.Equal(t, "v1", controlapi.GetResidentVersion(m.GetDesiredState(), "a-worker").GetName())
+}
