@@ -15,9 +15,9 @@
 #define SHORT_TTL 1
 #define LONG_TTL 2
 #define LAST_LOST_EPOCH 3
-#define NODE_COUNT 3
+#define MACHINE_COUNT 3
 #define WORKER 2
-#define NO_WITNESS NODE_COUNT
+#define NO_WITNESS MACHINE_COUNT
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 mtype = { ORIGINAL, RECOVERING, RECOVERED };
@@ -45,7 +45,7 @@ byte announced_ttl = SHORT_TTL;
 byte grantable_ttl = SHORT_TTL;
 /* Time since the restore, up to LONG_TTL. */
 byte recovery_age;
-NodeState nodes[NODE_COUNT];
+NodeState nodes[MACHINE_COUNT];
 
 /* Not known to the protocol. */
 byte served_epoch;
@@ -66,7 +66,7 @@ inline restart() {
 	node.has_held_lease = false
 }
 
-active [NODE_COUNT] proctype Node() {
+active [MACHINE_COUNT] proctype Node() {
 	do
 	:: d_step {
 		group == ORIGINAL ->
@@ -103,7 +103,7 @@ active [NODE_COUNT] proctype Node() {
 		committed_epoch = 1;
 		announced_ttl = SHORT_TTL;
 		grantable_ttl = SHORT_TTL;
-		for (cursor : 0 .. NODE_COUNT - 1) { nodes[cursor].has_acknowledged_limit = false; nodes[cursor].has_lost_disk = true }
+		for (cursor : 0 .. MACHINE_COUNT - 1) { nodes[cursor].has_acknowledged_limit = false; nodes[cursor].has_lost_disk = true }
 		skip
 	}
 	:: d_step {
@@ -167,7 +167,7 @@ active proctype Control() {
 active proctype Time() {
 	do
 	:: d_step {
-		for (cursor : 0 .. NODE_COUNT - 1) { nodes[cursor].expiry = MAX(nodes[cursor].expiry - 1, 0) }
+		for (cursor : 0 .. MACHINE_COUNT - 1) { nodes[cursor].expiry = MAX(nodes[cursor].expiry - 1, 0) }
 		recovery_age = recovery_age + (group != ORIGINAL && recovery_age < LONG_TTL)
 	}
 	od
