@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// planLifetime makes the cost of planning independent of the rate of reports.
-	planLifetime = 50 * time.Millisecond
+	// A plan's lifetime keeps planning under a tenth of the leader's time, whatever the rate of reports.
+	minPlanLifetime       = 50 * time.Millisecond
+	planLifetimePerWorker = 40 * time.Microsecond
 	// minWaveInterval lets workers that become ready at about the same time share a wave.
 	minWaveInterval = 2 * time.Second
 	// minAssignmentInterval bounds the renewals that new assignments cause.
@@ -32,9 +33,13 @@ type capacityPlan struct {
 	computedAt clock.Instant
 }
 
+func (p *capacityPlan) hasExpired(now clock.Instant) bool {
+	return now.Sub(p.computedAt) >= max(minPlanLifetime, time.Duration(len(p.Workers))*planLifetimePerWorker)
+}
+
 func (a assessment) getPlan() *capacityPlan {
 	stateIndex, policy := a.state.GetDesiredState().GetLogIndex(), a.newPolicy()
-	if a.plan == nil || a.plan.stateIndex != stateIndex || a.plan.policy != policy || a.now.Sub(a.plan.computedAt) >= planLifetime {
+	if a.plan == nil || a.plan.stateIndex != stateIndex || a.plan.policy != policy || a.plan.hasExpired(a.now) {
 		fleet := a.measureFleet()
 		a.plan = &capacityPlan{Plan: planner.ComputePlan(&fleet.Fleet, policy), fleet: fleet, stateIndex: stateIndex, policy: policy, computedAt: a.now}
 	}
