@@ -80,7 +80,7 @@ type margin struct {
 func newPreferredMargin(fleet *Fleet, streamCount, configuredShare float64) margin {
 	totalSlots, largestSiteSlots := fleet.sumSlots(matchAll), slices.Max(append(fleet.sumSlotsBySite(matchAll), 0))
 	idleShare := (totalSlots - streamCount) / max(streamCount, 1)
-	share := max(minSlackShare, min(configuredShare, idleShare/3))
+	share := max(minSlackShare, min(configuredShare, idleShare/4))
 	if largestSiteSlots < totalSlots {
 		share = max(share, min(largestSiteSlots/(totalSlots-largestSiteSlots), idleShare/2))
 	}

@@ -18,6 +18,7 @@ const (
 	minWaveShare = 0.02
 	// lastWaveAllowance is the share of the demand for which the last wave uses slack instead of waiting for another load.
 	lastWaveAllowance = 0.04
+	spillHorizon      = 3 * time.Second
 )
 
 // cohortOrder lists cohorts in the order in which they move.
@@ -95,9 +96,10 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 	return wave
 }
 
-// hasAvoidableSpill reports whether a site lacks slots for its part of wave, and is about to have more.
+// hasAvoidableSpill reports whether a site lacks slots for the part of wave that
+// reaches it within spillHorizon, and is about to have more.
 func (p *planner) hasAvoidableSpill(wave core.CohortSet) bool {
-	waveShare := p.SumDemand(wave).GetStreamCount() / max(p.totalStreams, 1)
+	waveShare := p.SumDemand(wave).GetStreamCount() / max(p.totalStreams, 1) * p.Ages.getTurnover(spillHorizon)
 	readySlots := p.sumSlotsBySite(matchReady(Incoming))
 	plannedSlots := p.sumSlotsBySite(func(worker *Worker) bool { return worker.isPlanned(Incoming) && worker.TimeUntilReady < time.Second })
 	for index, site := range p.Sites {
