@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // raritySampleSize is the number of candidates among which the rarest is requested.
@@ -19,6 +20,17 @@ type picker struct {
 	needed blockSet
 	// progress follows the held blocks.
 	progress progressMeter
+}
+
+// estimateTimeLeft returns the time until every block of stripes is requested, if all stripes progress alike.
+func (p *picker) estimateTimeLeft(stripes StripeMask) time.Duration {
+	neededCount := 0
+	for stripe, count := range p.needed.counts {
+		if stripes.containsStripe(stripe) {
+			neededCount = max(neededCount, count)
+		}
+	}
+	return time.Duration(float64(neededCount*StripeCount) / max(p.progress.rate, 1) * float64(time.Second))
 }
 
 // pickBlock returns the next block to request from the source of sub.

@@ -218,7 +218,7 @@ func (r *requester) handleBlock(source *peer, receipt BlockReceipt) {
 	}
 	if delivered, isPending := r.takeRequest(sub, receipt.ID); isPending {
 		latency := r.now - delivered.sentAt
-		sub.window.recordDelivery(delivered, latency, r.getWindowDuration(source))
+		sub.window.recordDelivery(delivered, latency, r.getWindowDuration(source, r.estimateTimeLeft(sub.assignedStripes)))
 		source.Latency = smoothLatency(source.Latency, latency)
 		average := &r.latencies[source.distance]
 		*average = smoothLatency(*average, min(latency, max(latencyClampFactor**average, minimumRequestTimeout)))

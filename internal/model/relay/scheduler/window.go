@@ -12,6 +12,8 @@ const (
 	localPipelineDuration = 50 * time.Millisecond
 	// windowRoundTripCount is the number of round trips that a window covers besides the pipeline duration.
 	windowRoundTripCount = 2
+	// queueTaperDivisor limits the pipeline duration to a fraction of the time left.
+	queueTaperDivisor = 8
 	// maxWindowGrowth is the most that a delivered byte adds to a window. It keeps
 	// a token bucket's burst from opening the window to a slow source.
 	maxWindowGrowth = 1
@@ -19,6 +21,8 @@ const (
 	// bounds what a wrong guess costs on a slow path, and to at most maxInitialWindowBytes.
 	initialWindowDivisor  = 64
 	maxInitialWindowBytes = 128 << 20
+	// A smaller one only lets the first sites take an unequal share.
+	minInitialWindowBytes = 512 << 10
 	// smoothingDivisor is the inverse weight of a sample in a moving average.
 	smoothingDivisor = 8
 )
@@ -33,16 +37,23 @@ type window struct {
 	deliveredBytes int
 }
 
-func (e *environment) getWindowDuration(source *peer) time.Duration {
+// getWindowDuration shortens the queues to other sites toward the end, so that slow
+// sources hold few of the last blocks, and an owner that is behind gets more bandwidth.
+func (e *environment) getWindowDuration(source *peer, timeLeft time.Duration) time.Duration {
+	queueDuration := localPipelineDuration
 	if source.distance == distanceRemote {
-		return windowRoundTripCount*source.RoundTrip + e.pipelineDuration
+		queueDuration = min(e.pipelineDuration, localPipelineDuration+timeLeft/queueTaperDivisor)
 	}
-	return windowRoundTripCount*source.RoundTrip + localPipelineDuration
+	return windowRoundTripCount*source.RoundTrip + queueDuration
 }
 
 // getInitialWindowBytes guesses the window to another site before any measurement.
 func (e *environment) getInitialWindowBytes() int {
-	return int(min(e.expectedBytes/initialWindowDivisor, maxInitialWindowBytes)) / e.topology.local.countOwners() / max(len(e.topology.contacts[0]), 1)
+	windowBytes := int(min(e.expectedBytes/initialWindowDivisor, maxInitialWindowBytes)) / e.topology.local.countOwners() / max(len(e.topology.contacts[0]), 1)
+	if windowBytes < minInitialWindowBytes {
+		return 0
+	}
+	return windowBytes
 }
 
 // hasRoom allows a spare request for each connection, which keeps it busy, and makes
