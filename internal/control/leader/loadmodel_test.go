@@ -38,8 +38,10 @@ type loadOptions struct {
 	loadTime     time.Duration
 	// The shares of the requests that have no client ID, and that come from one client.
 	anonymousShare, busyClientShare float64
-	holdsTwoVersions, cannotResume  bool
-	seed                            uint64
+	// dualResidentCount is how many workers of each site hold two versions.
+	dualResidentCount int
+	cannotResume      bool
+	seed              uint64
 }
 
 // loadedFleet adds a queueing model to a fleet: Poisson arrivals from Zipf-distributed
@@ -60,9 +62,10 @@ type loadedFleet struct {
 }
 
 type modelWorker struct {
-	name          string
-	siteIndex     int
-	extraLoadTime time.Duration
+	name             string
+	siteIndex        int
+	holdsTwoVersions bool
+	extraLoadTime    time.Duration
 	// failingVersion never loads.
 	failingVersion string
 	instances      []*modelInstance
@@ -98,7 +101,7 @@ func newLoadedFleet(t testing.TB, options loadOptions) *loadedFleet {
 	for siteIndex, s := range f.sites {
 		s.sampleReport = func() *controlv1.SiteReport { return f.reports[siteIndex] }
 		for index := range options.workerCounts[siteIndex] {
-			worker := &modelWorker{name: s.getWorkerName(index), siteIndex: siteIndex, plannedAt: map[string]clock.Instant{}}
+			worker := &modelWorker{name: s.getWorkerName(index), siteIndex: siteIndex, holdsTwoVersions: index < options.dualResidentCount, plannedAt: map[string]clock.Instant{}}
 			worker.instances = []*modelInstance{{worker: worker, version: "v1", isLoaded: true}}
 			worker.reloadDurations = map[string]*durationpb.Duration{"v1": durationpb.New(options.loadTime)}
 			f.workers = append(f.workers, worker)
@@ -220,7 +223,7 @@ func (w *modelWorker) findInstance(version string) *modelInstance {
 
 func (f *loadedFleet) listPlannedVersions(worker *modelWorker) []string {
 	desired := f.sites[worker.siteIndex].holder.GetDesiredState()
-	if !f.holdsTwoVersions {
+	if !worker.holdsTwoVersions {
 		return []string{controlapi.GetResidentVersion(desired, worker.name).GetName()}
 	}
 	second := cmp.Or(desired.GetTarget(), desired.GetPrevious(), desired.GetCurrent())
@@ -262,8 +265,8 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 		if worker.siteIndex != siteIndex {
 			continue
 		}
-		reported := &controlv1.WorkerReport{Name: worker.name, SingleResident: !f.holdsTwoVersions, Binary: &controlv1.Binary{ClusterVersion: core.LatestClusterVersion}}
-		reported.RetainsPrevious = f.holdsTwoVersions && controlapi.FindAssignment(desired, worker.name) != nil
+		reported := &controlv1.WorkerReport{Name: worker.name, SingleResident: !worker.holdsTwoVersions, Binary: &controlv1.Binary{ClusterVersion: core.LatestClusterVersion}}
+		reported.RetainsPrevious = worker.holdsTwoVersions && controlapi.FindAssignment(desired, worker.name) != nil
 		for _, version := range []*controlv1.Version{desired.GetCurrent(), desired.GetPrevious(), desired.GetTarget()} {
 			if version != nil {
 				reported.Versions = append(reported.Versions, f.describeVersion(worker, version))

@@ -31,6 +31,7 @@ func TestWavesRefuseNothing(t *testing.T) {
 		"equal sites":            func(*loadOptions) {},
 		"two workers a site":     func(o *loadOptions) { o.workerCounts, o.utilization = []int{2, 2, 2}, 0.55 },
 		"uneven sites":           func(o *loadOptions) { o.workerCounts = []int{1, 3, 16} },
+		"some workers hold two":  func(o *loadOptions) { o.dualResidentCount = 1 },
 		"one site":               func(o *loadOptions) { o.workerCounts = []int{20} },
 		"one very busy client":   func(o *loadOptions) { o.busyClientShare = 0.25 },
 		"keys with and without":  func(o *loadOptions) { o.anonymousShare = 0.25 },
@@ -202,7 +203,7 @@ func TestVersionThatFailsToLoadNeverCommits(t *testing.T) {
 }
 
 func TestCommitWaitsForASlowEngineThatTheLoadNeeds(t *testing.T) {
-	f := newLoadedFleet(t, loadOptions{workerCounts: []int{4}, slotCount: 256, utilization: 0.87, loadTime: modelLoadTime, holdsTwoVersions: true})
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{4}, slotCount: 256, utilization: 0.87, loadTime: modelLoadTime, dualResidentCount: 4})
 	f.workers[3].extraLoadTime = 25 * time.Second
 	require.Greater(t, f.runRollout(startV2), modelLoadTime+25*time.Second)
 	f.requireSettled("v2")
@@ -210,7 +211,7 @@ func TestCommitWaitsForASlowEngineThatTheLoadNeeds(t *testing.T) {
 
 func TestThirdVersionDoesNotWaitForTheFirstOnesStreams(t *testing.T) {
 	options := newLoadOptions(0.4, 1)
-	options.holdsTwoVersions = true
+	options.dualResidentCount = 5
 	f := newLoadedFleet(t, options)
 	f.runRollout(startV2)
 	require.Less(t, f.runRollout(`start_rollout {version: "v3"}`), modelLoadTime+5*time.Second)

@@ -1,7 +1,7 @@
 // Package planner decides which version each worker holds, and which cohorts
 // move in the next wave, so that each version has loaded capacity for the load
 // that it admits. It is a pure function of the leader's measurements, and keeps no
-// state: after a failover, a fault or an operator's command, the next plan simply
+// state: after a failover, a fault or an operator's command, the next plan
 // starts from what is loaded then.
 package planner
 
@@ -170,7 +170,7 @@ func (p *planner) getBakeSlotLimit() float64 {
 
 // getNeededSlots returns the ready slots that the version of role must keep.
 func (p *planner) getNeededSlots(role Role) float64 {
-	if role == Retired && !slices.ContainsFunc(p.Workers, func(worker Worker) bool { return worker.IsSingleResident }) {
+	if role == Retired && p.sumSlots(matchSingleResident) == 0 {
 		// Outgoing's streams take some of the same workers' slots.
 		return p.countStreams(role) * (1 + minSlackShare)
 	}

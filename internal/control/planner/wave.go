@@ -67,16 +67,26 @@ func (p *planner) isNegligible(wave core.CohortSet) bool {
 	return p.SumDemand(wave).GetStreamCount() <= minWaveShare*p.totalStreams
 }
 
-func (p *planner) selectWave(forecast forecast) core.CohortSet {
-	readySlots, streamLimit := p.sumSlots(matchReady(Incoming)), p.getStreamLimit()
-	// The first wave does not wait for slow workers to provide the preferred margin.
-	isWaitOver := p.isFirstWave() && forecast.roundCount == 1 && !p.IsCapacityGrowing
-	fitsRequiredMargin := p.totalStreams <= newRequiredMargin(p.SlackShare).getStreamLimit(readySlots)
-	canMoveAll := p.totalStreams <= streamLimit || fitsRequiredMargin && p.totalStreams*(1-lastWaveAllowance) <= streamLimit ||
-		p.isMoveFree(matchReady(Incoming)) ||
-		(isWaitOver || p.IsRollback) && fitsRequiredMargin ||
-		p.IsReloadMeasured && p.canReloadKeepUp(p.margin, readySlots, p.countStreams(Incoming))
+// canMoveAll reports whether the next wave can be the last. streamLimit is the result of getStreamLimit.
+func (p *planner) canMoveAll(forecast forecast, streamLimit float64) bool {
+	readySlots := p.sumSlots(matchReady(Incoming))
+	switch {
+	case p.totalStreams <= streamLimit, p.isMoveFree(matchReady(Incoming)):
+		return true
+	case p.IsReloadMeasured && p.canReloadKeepUp(p.margin, readySlots, p.countStreams(Incoming)):
+		return true
+	case p.totalStreams > newRequiredMargin(p.SlackShare).getStreamLimit(readySlots):
+		return false
+	default:
+		// Only the preferred margin is missing.
+		awaitsOnlySlowWorkers := p.isFirstWave() && forecast.roundCount == 1 && !p.IsCapacityGrowing
+		return p.IsRollback || awaitsOnlySlowWorkers || p.totalStreams*(1-lastWaveAllowance) <= streamLimit
+	}
+}
 
+func (p *planner) selectWave(forecast forecast) core.CohortSet {
+	streamLimit := p.getStreamLimit()
+	canMoveAll := p.canMoveAll(forecast, streamLimit)
 	var wave core.CohortSet
 	switch canary := p.selectCanary(forecast.firstStreamLimit); {
 	case !canary.IsEmpty():
