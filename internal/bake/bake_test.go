@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -134,4 +135,26 @@ func BenchmarkCompare(b *testing.B) {
 		Compare(routers, 2)
 	}
 	b.ReportMetric(float64(proto.Size(&controlv1.SiteReport{EpochSamples: routers[0].Epochs})), "B/report")
+}
+
+func TestARetiredEpochKeepsItsShareOfQuickErrors(t *testing.T) {
+	recorder, random := NewRecorder(func() clock.Instant { return 0 }), rand.New(rand.NewPCG(1, 2))
+	// At a high rate, every bucket is following a long answer when its epoch's traffic stops.
+	fillBuckets := func(epoch core.Epoch) (open []*Attempt) {
+		for range 20 * identifiedBucketCount {
+			if attempt := recorder.StartAttempt(epoch, random.Uint64()); random.Float64() < 0.2 {
+				attempt.End(rejected)
+			} else {
+				open = append(open, attempt)
+			}
+		}
+		return open
+	}
+	for _, attempt := range fillBuckets(1) {
+		attempt.End(served)
+	}
+	fillBuckets(2)
+	rejections := Compare([]RouterSamples{{Epochs: recorder.ListSamples()}}, 2).GetComparisons()[0]
+	require.InDeltaSlice(t, []float64{0.2, 0.2}, []float64{rejections.GetBaselineShare(), rejections.GetShare()}, 0.05)
+	require.False(t, rejections.GetRegression())
 }

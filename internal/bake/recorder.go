@@ -49,8 +49,12 @@ type epochRecord struct {
 // bucket holds the latest value of each observation; 0 means none.
 type bucket struct {
 	// attempt is the open attempt that the bucket follows, or nil.
-	attempt                   *Attempt
-	outcome                   controlv1.AttemptOutcome
+	attempt *Attempt
+	outcome controlv1.AttemptOutcome
+	// priorOutcome is outcome when the latest attempt started. A superseded epoch
+	// reports it, because the attempt that is open when traffic stops is more likely
+	// a long answer than a quick error.
+	priorOutcome              controlv1.AttemptOutcome
 	firstToken, tokenInterval time.Duration
 }
 
@@ -76,6 +80,7 @@ func (r *Recorder) StartAttempt(epoch core.Epoch, clientHash uint64) *Attempt {
 	if selected.attempt == nil {
 		selected.attempt, attempt.bucket = attempt, selected
 		attempt.isTiming.Store(true)
+		selected.priorOutcome = selected.outcome
 		// Errors return sooner than answers. Without this they would dominate a new epoch's first samples.
 		selected.outcome = cmp.Or(selected.outcome, controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED)
 	}
@@ -120,11 +125,12 @@ func (r *Recorder) ListSamples() []*controlv1.EpochSamples {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var samples []*controlv1.EpochSamples
-	for _, record := range r.epochs {
+	for index, record := range r.epochs {
+		isSuperseded := index < len(r.epochs)-1
 		samples = append(samples, &controlv1.EpochSamples{
 			Epoch:                 uint64(record.epoch),
-			Identified:            encodeTable(record.identified[:]),
-			Anonymous:             encodeTable(record.anonymous[:]),
+			Identified:            encodeTable(record.identified[:], isSuperseded),
+			Anonymous:             encodeTable(record.anonymous[:], isSuperseded),
 			AnonymousAcceptedRate: record.acceptedRate.computeRate(),
 		})
 	}
@@ -132,12 +138,15 @@ func (r *Recorder) ListSamples() []*controlv1.EpochSamples {
 }
 
 // encodeTable returns nil if no bucket has a sample.
-func encodeTable(buckets []bucket) *controlv1.SampleTable {
+func encodeTable(buckets []bucket, isSuperseded bool) *controlv1.SampleTable {
 	if !slices.ContainsFunc(buckets, func(sampled bucket) bool { return sampled.outcome != 0 }) {
 		return nil
 	}
 	table := &controlv1.SampleTable{}
 	for _, sampled := range buckets {
+		if isSuperseded {
+			sampled.outcome = cmp.Or(sampled.priorOutcome, sampled.outcome)
+		}
 		table.Outcomes = append(table.Outcomes, sampled.outcome)
 		table.FirstTokenMilliseconds = append(table.FirstTokenMilliseconds, roundUpToMilliseconds(sampled.firstToken))
 		table.TokenIntervalMilliseconds = append(table.TokenIntervalMilliseconds, roundUpToMilliseconds(sampled.tokenInterval))

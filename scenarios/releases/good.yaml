@@ -1,6 +1,6 @@
 # Fifty good rollouts, five in each case, none of which may be rolled back. During
 # each bake a site is lost and returns, and the traffic has bursts. One client sends
-# a quarter as many invalid requests as all others send valid ones.
+# 50 invalid requests a second.
 format_version: 1
 topology:
   site_count: 6
@@ -40,5 +40,6 @@ matrix:
     - {name: no-canary, topology: {settings: {control: {canary: 0%}}}}
     - {name: mixed-keys, traffic: {client_ids: {fraction: 0.8}}}
     - {name: no-ids, traffic: {rate: 130, client_ids: {fraction: 0}}}
-  - - {name: one-resident, model: {resident_version_limit: 1}}
-    - {name: two-resident, model: {resident_version_limit: 2}}
+  - - {name: two-resident, model: {resident_version_limit: 2}}
+    # The bursts reach 145% of 40 slots a worker, at which no wave fits and so no bake starts.
+    - {name: one-resident, model: {resident_version_limit: 1}, topology: {slots: 100}}
