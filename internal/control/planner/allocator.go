@@ -42,7 +42,7 @@ func (a allocator) growIncoming(slotLimit float64, isShedding bool) {
 		// Workers that hold both versions have one set of slots.
 		sharedSlots := a.sumSlots(func(worker *Worker) bool { return worker.isReady(Incoming) && worker.isReady(Outgoing) })
 		exclusiveSlots := a.sumSlots(matchReady(Incoming)) - sharedSlots
-		neededSlots += min(max(a.SumDemand(a.Cohorts[Incoming]).GetStreamCount()-exclusiveSlots, 0), sharedSlots)
+		neededSlots += min(max(a.getNeededSlots(Incoming)-exclusiveSlots, 0), sharedSlots)
 	}
 	if isShedding {
 		neededSlots = 0
