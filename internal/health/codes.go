@@ -23,18 +23,19 @@ type Code struct {
 var (
 	controlUnreachable = Code{"control_unreachable", critical, "Check this machine's network, its credential and the addresses in its cluster file. If they are right, start the control nodes."}
 	quorumLost         = Code{"quorum_lost", critical, "Start those nodes or repair the network. Only if they cannot return, run `gulmora quorum override`."}
-	noLeader           = Code{"no_leader", critical, "Repair the network between the control nodes. `gulmora quorum status` gives each one's reason."}
+	noLeader           = Code{"no_leader", critical, "Repair the network between them: `gulmora quorum status` shows which peers each one misses. Do not override the quorum while they run."}
 	recovering         = Code{"recovering", critical, "Wait, or drain each site that will not return."}
 	noVersion          = Code{"no_version", critical, "Run `gulmora model push`, then `gulmora rollout start`."}
 	siteLost           = Code{"site_lost", critical, "Check that the load balancer has withdrawn the site, then its routers and its network."}
-	errorRateHigh      = Code{"error_rate_high", critical, "Fix the other problems listed. If the errors began with a rollout, run `gulmora rollout undo`."}
+	errorRateHigh      = Code{"error_rate_high", critical, "This clears 10 s after its cause, which may be listed too. If errors other than no_lease began with a rollout, run `gulmora rollout undo`."}
+	streamsStalled     = Code{"streams_stalled", critical, "If this began with a rollout, run `gulmora rollout undo`. Otherwise engines hang or are overloaded: check the workers' logs."}
 
 	healthUnknown      = Code{"health_unknown", warning, "Run the command again in a few seconds. If this persists, finish upgrading the fleet."}
 	controlNodeDown    = Code{"control_node_down", warning, "Start them or repair their network, and restart no other control node meanwhile."}
 	originDown         = Code{"origin_down", warning, "Start them or repair their network. Serving is not affected."}
 	routerDown         = Code{"router_down", warning, "Start them, or run `gulmora node remove`."}
 	workerDown         = Code{"worker_down", warning, "Start them, or run `gulmora node remove`."}
-	workerFailed       = Code{"worker_failed", warning, "`gulmora node list` has each error. Workers retry by themselves."}
+	workerFailed       = Code{"worker_failed", warning, "`gulmora node list` has each error. Workers retry by themselves. If this began with a rollout, run `gulmora rollout undo`."}
 	engineStalled      = Code{"engine_stalled", warning, "Routers avoid them, and a worker restarts an engine that does not recover. A long prefill also causes this."}
 	workerSlow         = Code{"worker_slow", warning, "If the same workers recur, run `gulmora node drain` and check their hardware."}
 	capacityLow        = Code{"capacity_low", warning, "Wait for loading workers, and repair, undrain or remove the others. Below 70%, rollouts and rollbacks stall."}
@@ -54,7 +55,7 @@ const latencyAdvice = "If this began with a rollout, run `gulmora rollout undo`.
 // the critical ones first, and causes before their symptoms.
 func ListFleetCodes() []Code {
 	return []Code{
-		recovering, noVersion, siteLost, errorRateHigh,
+		recovering, noVersion, siteLost, streamsStalled, errorRateHigh,
 		healthUnknown, controlNodeDown, originDown, routerDown, workerDown, workerFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
 		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, transferPacketLoss, leaseTTLLimited, usageRecordsLost,
 	}

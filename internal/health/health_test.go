@@ -45,6 +45,7 @@ func TestDiagnoseFleet(t *testing.T) {
 		{formatNodes("worker", "STALLED", "STALLED", "STALLED", "STALLED", "STALLED", "JOINING"), `engine_stalled: 5 of 6 .*worker3 and 1 more\.`},
 		{`sites {name: "a" registered_slots: 100 serving_slots: 80 active_streams: 73}`, `utilization_high: .*73 of 80.*`},
 		{`sites {name: "a" registered_slots: 100 serving_slots: 0} sites {name: "b" registered_slots: 100}`, `capacity_low: .*: a \(0 of 100\)\.`},
+		{`sites {name: "a" active_streams: 100 stalled_stream_count: 21} sites {name: "b" active_streams: 100 stalled_stream_count: 20}`, `streams_stalled: .*: a \(21 of 100\)\.`},
 		{formatTraffic(`error_rates {key: "no_capacity" value: 1}`), ``},
 		{`sites {name: "a" traffic {request_rate: 0.2 error_rates {key: "no_capacity" value: 0.2}}}`, ``},
 		{

@@ -62,7 +62,7 @@ func DiagnoseMissingLeader(controls []*controlv1.NodeStatus) *controlv1.Problem 
 	case !CanHaveQuorum(controls):
 		return quorumLost.newNodeProblem(fmt.Sprintf("%s. %d of %d control nodes do not answer", effect, len(unreachable), len(controls)), unreachable)
 	default:
-		return noLeader.newNodeProblem(effect+". These control nodes answer, but none for a leader", nodeList(controls).selectStates(stateNotReady))
+		return noLeader.newNodeProblem(effect+". These control nodes answer this machine, but have elected no leader", nodeList(controls).selectStates(stateNotReady))
 	}
 }
 
@@ -109,9 +109,9 @@ func (d *diagnosis) checkRollout() {
 // checkSites reports a lost site instead of its routers, and a recovery instead of the lost sites.
 func (d *diagnosis) checkSites() {
 	routers, isSiteLost := d.listNodes(core.RoleRouter), map[string]bool{}
-	d.addSiteProblem(healthUnknown, "The leader has no rates yet from some routers", func(site *controlv1.SiteStatus) (string, bool) {
+	d.addSiteProblem(healthUnknown, "The leader has no complete report yet from some routers of", func(site *controlv1.SiteStatus) (string, bool) {
 		expectedCount := len(routers.selectSite(site.GetName()).selectStates(stateUnknown, controlv1.NodeState_NODE_STATE_RUNNING))
-		return "", site.GetTraffic().GetReportingRouterCount() < int64(expectedCount)
+		return "", site.GetTraffic().GetReportingRouterCount() < int64(expectedCount) || expectedCount > 0 && site.GetWorkerCount() > 0 && site.RunningWorkerCount == nil
 	})
 	d.addSiteProblem(siteLost, "Requests to these sites fail, or will once their leases lapse", func(site *controlv1.SiteStatus) (detail string, _ bool) {
 		own := routers.selectSite(site.GetName())

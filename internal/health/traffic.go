@@ -17,13 +17,22 @@ const (
 	// minFailureRate is between 2 and 3 requests in a window, whose length varies.
 	minFailureRate        = 2.5 * float64(time.Second) / float64(traffic.Window)
 	minLatencySampleCount = 5
+	minStalledStreamCount = 3
 )
+
+// maxStalledPercent allows for some long prefills.
+const maxStalledPercent = 20
 
 func (d *diagnosis) checkTraffic() {
 	d.checkFailures(errorRateHigh, "are refused or fail", d.limits.ErrorShare, (*controlv1.Traffic).GetErrorRates)
 	d.checkFailures(rejectionRateHigh, "get a 4xx status", d.limits.RejectionShare, (*controlv1.Traffic).GetRejectionRates)
 	d.checkLatency(firstTokenSlow, "to the first token", d.limits.FirstTokenP95, (*controlv1.Traffic).GetFirstToken)
 	d.checkLatency(interTokenSlow, "between tokens", d.limits.InterTokenP95, (*controlv1.Traffic).GetInterToken)
+	// A request that hangs is in no rate and no latency until it ends.
+	d.addSiteProblem(streamsStalled, fmt.Sprintf("Open streams have waited over %v for a token", traffic.StallThreshold), func(site *controlv1.SiteStatus) (string, bool) {
+		stalledCount, streamCount := site.GetStalledStreamCount(), max(site.GetActiveStreams(), site.GetStalledStreamCount())
+		return fmt.Sprintf("%d of %d", stalledCount, streamCount), stalledCount >= minStalledStreamCount && 100*stalledCount > maxStalledPercent*streamCount
+	})
 	d.addSiteProblem(usageRecordsLost, "Routers cannot write their usage records", func(site *controlv1.SiteStatus) (string, bool) {
 		return "", site.GetTraffic().GetLostUsageRecordCount() > 0
 	})

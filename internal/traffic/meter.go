@@ -15,7 +15,10 @@ import (
 
 const (
 	// Window is the time that a report covers. It is shorter after a start, and longer after a pause.
-	Window           = 10 * time.Second
+	Window = 10 * time.Second
+	// StallThreshold is the wait for a token after which a stream counts as stalled.
+	StallThreshold = 5 * time.Second
+
 	snapshotInterval = 500 * time.Millisecond
 	// pauseThreshold is the time without a call of SampleReport that means that the process was paused.
 	pauseThreshold = 2 * time.Second

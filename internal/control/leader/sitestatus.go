@@ -93,6 +93,7 @@ func (l *leader) newSiteStatus(site *siteObservation) *controlv1.SiteStatus {
 	}
 	for _, view := range site.runningViews {
 		status.RequestCount = new(status.GetRequestCount() + view.report.GetRequestCount())
+		status.StalledStreamCount = new(status.GetStalledStreamCount() + view.report.GetStalledStreamCount())
 		status.ErrorCount = new(status.GetErrorCount() + view.report.GetErrorCount())
 	}
 	return status

@@ -60,7 +60,7 @@ func TestNewLeaderReportsUnknownUntilRoutersReachIt(t *testing.T) {
 
 	f.omitsWorkerReports = true
 	f.runFor(time.Second)
-	require.Equal(t, 40.0, f.requireHealth(map[string]int{"unknown": 20}).GetTraffic().GetRequestRate())
+	require.Equal(t, 40.0, f.requireHealth(map[string]int{"unknown": 20}, "health_unknown").GetTraffic().GetRequestRate())
 	f.omitsWorkerReports = false
 	f.runFor(time.Second)
 	f.requireHealth(map[string]int{"running": 20})
@@ -77,6 +77,21 @@ func TestPartitionedSiteIsLostAndUnknownBeforeItsLeaseLapses(t *testing.T) {
 
 	f.execute(`drain_site {name: "s1" drained: true}`)
 	require.EqualValues(t, 3, f.requireHealth(map[string]int{"running": 15, "unknown": 5}).GetTraffic().GetRouterCount())
+}
+
+func TestSiteWithoutAReportIsNotTheSlowest(t *testing.T) {
+	f := newFleetWithTraffic(t)
+	f.sites[1].editReports(func(report *controlv1.SiteReport) {
+		for _, worker := range report.GetWorkers() {
+			worker.Versions[1].State, worker.Versions[1].StagedBytes = fetching, 500
+		}
+	})
+	f.sites[2].isPartitioned = true
+	f.execute(startV2)
+	f.runFor(4 * time.Second)
+	staging := f.getStatus().GetRollout().GetStaging()
+	require.Equal(t, "s1", staging.GetSlowestSite())
+	require.Nil(t, staging.GetTimeLeft())
 }
 
 func TestWorkersOfAResumedRouterAreUnknown(t *testing.T) {

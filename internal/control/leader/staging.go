@@ -54,6 +54,7 @@ func (a assessment) computeStagedShare(workers []siteWorker) float64 {
 }
 
 // estimateStaging returns nil unless a site blocks the first wave and lacks some bytes.
+// The share of a site without reported workers is unknown.
 func (a assessment) estimateStaging() *controlv1.StagingProgress {
 	if a.rollout.GetEpoch() != 0 {
 		return nil
@@ -69,11 +70,11 @@ func (a assessment) estimateStaging() *controlv1.StagingProgress {
 			continue
 		}
 		blockingWorkers = append(blockingWorkers, workers...)
-		if share := a.computeStagedShare(workers); share < staging.GetSlowestSiteShare() {
+		if share := a.computeStagedShare(workers); len(workers) > 0 && share < staging.GetSlowestSiteShare() {
 			staging.SlowestSite, staging.SlowestSiteShare = site.Name, share
 		}
 		timeLeft, isKnown := a.getSiteProgress(site.Name).estimateTimeLeft()
-		longestTimeLeft, isEveryRateKnown = max(longestTimeLeft, timeLeft), isEveryRateKnown && isKnown
+		longestTimeLeft, isEveryRateKnown = max(longestTimeLeft, timeLeft), isEveryRateKnown && isKnown && len(workers) > 0
 	}
 	if staging.GetSlowestSite() == "" {
 		return nil

@@ -40,9 +40,10 @@ function renderSummary({ epoch, version, leader, sites, traffic }) {
   });
 }
 
-function describeState(rollout, currentEpoch) {
+// An epoch stays active until the last wave of a higher one.
+function describeState(rollout, activeEpoch) {
   if (rollout.state === "aborted" && rollout.epoch) return "rolled back";
-  if (rollout.state === "active") return rollout.epoch >= currentEpoch ? "active" : "superseded";
+  if (rollout.state === "active") return rollout.epoch >= activeEpoch ? "active" : "superseded";
   return rollout.staged ? "staged" : rollout.state;
 }
 
@@ -93,11 +94,12 @@ function renderFlows({ sites }) {
 }
 
 function renderHistory(rollouts, currentEpoch) {
+  const activeEpoch = rollouts.findLast(({ state }) => state === "active")?.epoch;
   const rows = rollouts.toReversed().map((rollout) => ({
     Epoch: rollout.epoch && rollout.epoch === currentEpoch ? createElement("b", {}, `${rollout.epoch} (current)`) : rollout.epoch || "-",
     Version: rollout.version,
     Kind: rollout.kind,
-    State: describeState(rollout, currentEpoch),
+    State: describeState(rollout, activeEpoch),
     Started: formatTime(rollout.started.time),
     By: rollout.started.actor,
     Duration: rollout.ended ? `${((new Date(rollout.ended.time) - new Date(rollout.started.time)) / 1000).toFixed(1)} s` : "-",

@@ -514,8 +514,10 @@ type SiteStatus struct {
 	Traffic *Traffic `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Recent wide-area bytes per second into the site's workers, by sending site.
 	TransferRates map[string]float64 `protobuf:"bytes,21,rep,name=transfer_rates,json=transferRates,proto3" json:"transfer_rates,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Active streams that have waited over 5 s for a token.
+	StalledStreamCount *int64 `protobuf:"varint,22,opt,name=stalled_stream_count,json=stalledStreamCount,proto3,oneof" json:"stalled_stream_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -700,6 +702,13 @@ func (x *SiteStatus) GetTransferRates() map[string]float64 {
 		return x.TransferRates
 	}
 	return nil
+}
+
+func (x *SiteStatus) GetStalledStreamCount() int64 {
+	if x != nil && x.StalledStreamCount != nil {
+		return *x.StalledStreamCount
+	}
+	return 0
 }
 
 type VersionStatus struct {
@@ -1097,7 +1106,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x12*\n" +
 	"\x11lease_ttl_warning\x18\x15 \x01(\tR\x0fleaseTtlWarning\x125\n" +
 	"\atraffic\x18\f \x01(\v2\x1b.gulmora.control.v1.TrafficR\atraffic\x122\n" +
-	"\x06health\x18\r \x01(\v2\x1a.gulmora.control.v1.HealthR\x06health\"\x90\n" +
+	"\x06health\x18\r \x01(\v2\x1a.gulmora.control.v1.HealthR\x06health\"\xe0\n" +
 	"\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
@@ -1129,7 +1138,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\rserving_slots\x18\x13 \x01(\x03H\n" +
 	"R\fservingSlots\x88\x01\x01\x125\n" +
 	"\atraffic\x18\x14 \x01(\v2\x1b.gulmora.control.v1.TrafficR\atraffic\x12X\n" +
-	"\x0etransfer_rates\x18\x15 \x03(\v21.gulmora.control.v1.SiteStatus.TransferRatesEntryR\rtransferRates\x1a@\n" +
+	"\x0etransfer_rates\x18\x15 \x03(\v21.gulmora.control.v1.SiteStatus.TransferRatesEntryR\rtransferRates\x125\n" +
+	"\x14stalled_stream_count\x18\x16 \x01(\x03H\vR\x12stalledStreamCount\x88\x01\x01\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a@\n" +
@@ -1146,7 +1156,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x16_verified_worker_countB\x10\n" +
 	"\x0e_request_countB\x0e\n" +
 	"\f_error_countB\x10\n" +
-	"\x0e_serving_slots\"\x8e\x01\n" +
+	"\x0e_serving_slotsB\x17\n" +
+	"\x15_stalled_stream_count\"\x8e\x01\n" +
 	"\rVersionStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +

@@ -318,8 +318,10 @@ type SiteReport struct {
 	// Workers whose engine produces no output, and those that this router has ejected.
 	StalledWorkers []string `protobuf:"bytes,7,rep,name=stalled_workers,json=stalledWorkers,proto3" json:"stalled_workers,omitempty"`
 	EjectedWorkers []string `protobuf:"bytes,8,rep,name=ejected_workers,json=ejectedWorkers,proto3" json:"ejected_workers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// This router's streams on the site's workers that have waited over 5 s for a token.
+	StalledStreamCount int64 `protobuf:"varint,9,opt,name=stalled_stream_count,json=stalledStreamCount,proto3" json:"stalled_stream_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SiteReport) Reset() {
@@ -420,6 +422,13 @@ func (x *SiteReport) GetEjectedWorkers() []string {
 		return x.EjectedWorkers
 	}
 	return nil
+}
+
+func (x *SiteReport) GetStalledStreamCount() int64 {
+	if x != nil {
+		return x.StalledStreamCount
+	}
+	return 0
 }
 
 // LoadReport counts the open requests of one router's own clients, wherever they are served.
@@ -688,7 +697,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"wire_bytes\x18\x0e \x01(\x03R\twireBytes\x12.\n" +
 	"\x13loss_limited_source\x18\x0f \x01(\tR\x11lossLimitedSource\x12B\n" +
 	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
-	"\bdraining\x18\r \x01(\bR\bdraining\"\xdb\x04\n" +
+	"\bdraining\x18\r \x01(\bR\bdraining\"\x8d\x05\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
@@ -701,7 +710,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\repoch_samples\x18( \x03(\v2 .gulmora.control.v1.EpochSamplesR\fepochSamples\x12;\n" +
 	"\atraffic\x18\x06 \x01(\v2!.gulmora.control.v1.TrafficReportR\atraffic\x12'\n" +
 	"\x0fstalled_workers\x18\a \x03(\tR\x0estalledWorkers\x12'\n" +
-	"\x0fejected_workers\x18\b \x03(\tR\x0eejectedWorkers\x1a@\n" +
+	"\x0fejected_workers\x18\b \x03(\tR\x0eejectedWorkers\x120\n" +
+	"\x14stalled_stream_count\x18\t \x01(\x03R\x12stalledStreamCount\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xaf\x01\n" +

@@ -83,12 +83,13 @@ func (r *Reader) waitForDiagnosis(ctx context.Context) error {
 func convertMembers(members []consensus.NodeStatus) []*controlv1.NodeStatus {
 	controls := make([]*controlv1.NodeStatus, len(members))
 	for index, member := range members {
-		state := controlv1.NodeState_NODE_STATE_NOT_READY
+		// A running member's own reason suggests an override, because it cannot tell that its peers run too.
+		state, reason := controlv1.NodeState_NODE_STATE_NOT_READY, ""
 		if member.Phase == consensus.PhaseUnreachable {
-			state = controlv1.NodeState_NODE_STATE_UNREACHABLE
+			state, reason = controlv1.NodeState_NODE_STATE_UNREACHABLE, member.Reason
 		}
 		controls[index] = &controlv1.NodeStatus{Name: string(member.Node.Name), Site: string(member.Node.Site)}
-		controlapi.SetNodeState(controls[index], state, member.Reason)
+		controlapi.SetNodeState(controls[index], state, reason)
 	}
 	return controls
 }

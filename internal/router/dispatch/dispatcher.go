@@ -73,6 +73,8 @@ type Dispatcher struct {
 	flushQueue   chan *flushList
 	// unflushedStreamCount is the streams in flushQueue and in the flushers' current lists.
 	unflushedStreamCount atomic.Int64
+	// stalledStreamCount is as of the latest sweep.
+	stalledStreamCount atomic.Int64
 
 	streamQueued    wakeup.Signal
 	registryChanged wakeup.Signal

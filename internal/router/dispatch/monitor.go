@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/router/balance"
+	"github.com/gulmora/gulmora/internal/traffic"
 )
 
 const (
@@ -33,9 +34,7 @@ func (d *Dispatcher) runMonitor(ctx context.Context) {
 			now := time.Now()
 			d.ejectSlowWorkers(now)
 			d.recorder.Sweep()
-			for _, stream := range d.listStreams() {
-				stream.checkTimeouts(now)
-			}
+			d.sweepStreams(now)
 		}
 	}
 }
@@ -78,9 +77,26 @@ func (d *Dispatcher) ejectSlowWorkers(now time.Time) {
 	}
 }
 
+func (d *Dispatcher) sweepStreams(now time.Time) {
+	var stalledCount int64
+	for _, stream := range d.listStreams() {
+		stream.mutex.Lock()
+		stream.checkTimeouts(now)
+		if stream.isStalled(now) {
+			stalledCount++
+		}
+		stream.mutex.Unlock()
+	}
+	d.stalledStreamCount.Store(stalledCount)
+}
+
+// isStalled is false for an attempt at a peer, which counts it itself.
+func (s *Stream) isStalled(now time.Time) bool {
+	awaitsToken := s.state == stateStarting || s.state == stateStreaming
+	return awaitsToken && now.Sub(s.lastProgressAt) > traffic.StallThreshold && s.request.GetIsStreamed() && !s.attempt.upstream.isPeer()
+}
+
 func (s *Stream) checkTimeouts(now time.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.checkTrialProgress()
 	switch config, idleDuration := &s.dispatcher.config, now.Sub(s.lastProgressAt); {
 	case s.state == stateDone:

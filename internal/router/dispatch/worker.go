@@ -137,7 +137,7 @@ func (w *worker) sampleLoad() {
 // SampleReport returns the workers' part of the site's report.
 func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
 	now := time.Now()
-	report := &controlv1.SiteReport{Load: d.load.SampleReport(now)}
+	report := &controlv1.SiteReport{Load: d.load.SampleReport(now), StalledStreamCount: d.stalledStreamCount.Load()}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	report.ReceivedBytes = maps.Clone(d.receivedBytes)
