@@ -91,6 +91,9 @@ func (h *Holder) ObserveReport(report *controlv1.SiteReport) {
 	}
 }
 
+// PermitsCommit reports whether the latest request lets a wave pass this site's gate.
+func (h *Holder) PermitsCommit() bool { return h.permitsCommit(h.reportedCapacity) }
+
 // permitsCommit reports whether a wave is expected and capacity passes this site's gate.
 func (h *Holder) permitsCommit(capacity *controlv1.SiteCapacity) bool {
 	return (h.desired.GetTarget() != nil || controlapi.AreCohortsSplit(h.desired)) &&

@@ -40,7 +40,8 @@ func (s step) advanceRollout() {
 	}
 	isIdle := s.state.GetIncomingRollout() == nil && len(s.state.GetDesiredState().GetAssignments()) == 0
 	// A plan is valid only for the assignments and cohorts from which it was computed.
-	if isIdle || isPending(s.leader, (*controlv1.Entry).GetCommit) || isPending(s.leader, (*controlv1.Entry).GetAssignWorkers) {
+	if isIdle || isPending(s.leader, (*controlv1.Entry).GetCommit) || isPending(s.leader, (*controlv1.Entry).GetActivate) ||
+		isPending(s.leader, (*controlv1.Entry).GetAssignWorkers) {
 		return
 	}
 	a := s.assessRollout(s.now)

@@ -141,6 +141,7 @@ func (k *Keeper) newRequest() *controlv1.RenewRequest {
 	if k.callbacks.GetAccess != nil {
 		request.Access = k.callbacks.GetAccess(request.GetRenewal().GetEpochRecord() != nil)
 	}
+	k.reports.recordGate(k.holder.PermitsCommit())
 	k.reports.omitKnownWorkers(request, time.Now())
 	return request
 }

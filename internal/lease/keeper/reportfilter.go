@@ -15,8 +15,18 @@ const minWorkerReportInterval = 500 * time.Millisecond
 
 // reportFilter makes steady control traffic independent of the number of workers.
 type reportFilter struct {
-	leaderHash uint64 // Of the worker reports that the leader has.
-	sentAt     time.Time
+	leaderHash      uint64 // Of the worker reports that the leader has.
+	sentAt          time.Time
+	permittedCommit bool
+}
+
+// recordGate lifts the rate limit when the site begins to pass the gate. The
+// leader then selects workers at once, and would otherwise find none in this site.
+func (f *reportFilter) recordGate(permitsCommit bool) {
+	if permitsCommit && !f.permittedCommit {
+		f.sentAt = time.Time{}
+	}
+	f.permittedCommit = permitsCommit
 }
 
 // omitKnownWorkers removes the worker reports from request, unless the leader needs them.

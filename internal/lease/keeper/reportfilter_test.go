@@ -30,3 +30,14 @@ func TestWorkerReportsAreSentOnlyWhenTheLeaderLacksThem(t *testing.T) {
 	require.Empty(t, sendAfter(time.Second, "b", "a").GetReport().GetWorkers())
 	require.NotZero(t, sendAfter(time.Second).GetWorkersHash(), "an empty list differs from an omitted one")
 }
+
+func TestWorkersAreSentAtOnceWhenTheSiteBeginsToPassTheGate(t *testing.T) {
+	var filter reportFilter
+	now := time.Now()
+	for index, step := range []struct{ permitsCommit, isSent bool }{{false, true}, {false, false}, {true, true}, {true, false}} {
+		request := &controlv1.RenewRequest{Report: &controlv1.SiteReport{Workers: []*controlv1.WorkerReport{{HighestEpoch: uint64(index)}}}}
+		filter.recordGate(step.permitsCommit)
+		filter.omitKnownWorkers(request, now)
+		require.Equal(t, step.isSent, request.GetWorkersHash() != 0, "request %d", index)
+	}
+}
