@@ -115,7 +115,7 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 	s.lastAssignmentAt = s.now
 	s.options.Logger.Info("assignments proposed", "version", fleet.versions[planner.Incoming].GetName(), "worker_count", len(reassigned),
 		"reload_duration", fleet.ReloadDuration.String())
-	assign := &controlv1.AssignWorkers{RolloutId: s.state.GetLatestRollout().GetId(), Changes: changes}
+	assign := &controlv1.AssignWorkers{RolloutId: s.state.GetIncomingRollout().GetId(), Changes: changes}
 	s.propose(proposal{
 		entry: &controlv1.Entry{Operation: &controlv1.Entry_AssignWorkers{AssignWorkers: assign}},
 		onApplied: func(outcome outcome) {

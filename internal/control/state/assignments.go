@@ -12,8 +12,8 @@ import (
 
 // assignWorkers is the only way in which a worker leaves a version that admits requests.
 func (t transition) assignWorkers(assign *controlv1.AssignWorkers) error {
-	if latestID := t.GetLatestRollout().GetId(); assign.GetRolloutId() != latestID {
-		return fmt.Errorf("the assignments are for rollout %d, and the latest is %d", assign.GetRolloutId(), latestID)
+	if incomingID := t.GetIncomingRollout().GetId(); assign.GetRolloutId() != incomingID {
+		return fmt.Errorf("the assignments are for rollout %d, and the one in progress is %d", assign.GetRolloutId(), incomingID)
 	}
 	if len(assign.GetChanges()) == 0 || len(t.desired.GetAssignments()) == 0 {
 		t.desired.Assignments = assign.GetChanges()

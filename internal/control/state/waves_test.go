@@ -124,8 +124,10 @@ func TestAssignmentsOfAnAbortedRolloutDoNotApplyToTheNext(t *testing.T) {
 	m := newMachine(t)
 	m.rollOut("v1")
 	m.stage("v2")
+	const assign = `assign_workers {rollout_id: %d changes {key: "a-worker" value: "v2"}}`
+	require.NoError(t, m.apply(assign, m.GetLatestRollout().GetId()))
 	require.NoError(t, m.execute("abort_rollout {}"))
-	require.NoError(t, m.apply(`assign_workers {rollout_id: %d changes {key: "a-worker" value: "v2"}}`, m.GetLatestRollout().GetId()))
+	require.ErrorContains(t, m.apply(assign, m.GetLatestRollout().GetId()), "the one in progress is 0")
 	m.stage("v2")
 	require.Equal(t, "v1", controlapi.GetResidentVersion(m.GetDesiredState(), "a-worker").GetName())
 }

@@ -739,7 +739,7 @@ func (x *Activate) GetWaveIndex() uint32 {
 	return 0
 }
 
-// AssignWorkers changes DesiredState.assignments, unless a later rollout than `rollout_id` exists.
+// AssignWorkers changes DesiredState.assignments, if `rollout_id` is the rollout in progress, or 0 and none is.
 type AssignWorkers struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RolloutId uint64                 `protobuf:"varint,1,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
