@@ -12,6 +12,9 @@ import (
 // expiryGracePeriod is the documented time after an election without expiries, on the leader's clock.
 const expiryGracePeriod = 2 * time.Second
 
+// maxCommitProposalCount ends a run whose leader commits without end, before it exhausts the memory.
+const maxCommitProposalCount = 1000
+
 type proposalRecord struct {
 	data       []byte
 	proposedAt time.Duration
@@ -22,6 +25,12 @@ type proposalRecord struct {
 // checkProposal records an entry that its proposer appended after leading for tenure.
 func (c *checker) checkProposal(position consensus.Position, record proposalRecord, tenure time.Duration) {
 	c.proposals[position] = record
+	if decodeEntry(record.data).GetCommit() != nil {
+		c.world.statistics["commit proposal"]++
+	}
+	if count := c.world.statistics["commit proposal"]; count > maxCommitProposalCount {
+		reportViolation(InvariantLiveness, "leaders have proposed %d commits", count)
+	}
 	if tenure < expiryGracePeriod && decodeEntry(record.data).GetExpireLease() != nil {
 		reportViolation(InvariantExpiryGrace, "the leader of term %d proposes an expiry after %v", position.Term, tenure)
 	}
