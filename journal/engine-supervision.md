@@ -23,7 +23,7 @@ The worker restarted a server after three failed health checks, and trusted its 
 From outside, a hang and a long prefill look alike for the first seconds. Avoiding a worker is cheap to undo, so it
 happens after 5 s. A restart costs a load, so it needs more evidence: a stopped process, 90 s without CPU use, or
 10 minutes with it. After SIGSTOP to a real EngineCore under 6 streams, no request failed, and the next process
-started after 17 s, `stop_timeout` included (one run, on an overloaded machine).
+started after 10 s, and after 17 s on an overloaded machine.
 
 With three mock engines at 10 requests/s and default settings, one run each, none of 250 requests failed:
 
@@ -70,6 +70,7 @@ The first test ran 21 closed-loop streams on 8 workers of 4 slots, and 3 to 7 re
 600 KB model is bound by CPU, so that load was saturation, not 65%: all loops collect at the slower version. A proxy
 that releases a token every 50 ms gives slots their meaning. With Poisson arrivals on 8 workers of 32 slots and 3 s loads:
 
-| Queue timeout during the rollout | Refused, of about 5,200 | Rollout; rollback |
+| Queue timeout during the rollout | Refused, of 3,800-5,400 | Rollout; rollback |
 | --- | --- | --- |
 | 750 ms | 0, 4, 16 | 78-80 s; 68-71 s |
+| `rollout_queue_timeout`, with later planner changes | 0, 0, 0 | 53-88 s; 51-64 s |

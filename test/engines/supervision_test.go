@@ -68,4 +68,7 @@ func TestRestartedWorkerLoadsTheCurrentVersionFirstAndAlone(t *testing.T) {
 	}
 	require.Equal(t, starts[1].Digest, starts[2].Digest)
 	require.Greater(t, starts[3].Time.Sub(starts[2].Time), loadDelay*9/10)
+
+	require.NoError(t, lab.Close())
+	require.ErrorIs(t, syscall.Kill(starts[3].ProcessID, 0), syscall.ESRCH)
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/inject"
 	"github.com/gulmora/gulmora/internal/lab/process"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai"
 )
 
 // timeSlice is how long a slowed process runs between two SIGSTOPs.
@@ -72,12 +74,17 @@ func (m *machine) start() error {
 	return m.reconcile()
 }
 
+// engineExitTimeout bounds the wait for the model servers of a killed worker.
+const engineExitTimeout = 30 * time.Second
+
 // close kills the node and prevents any later start.
 func (m *machine) close() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isClosed = true
-	return m.reconcile()
+	ctx, cancel := context.WithTimeout(context.Background(), engineExitTimeout)
+	defer cancel()
+	return errors.Join(m.reconcile(), openai.WaitForServers(ctx, m.node.DataDir))
 }
 
 func (m *machine) getProcess() *process.Process {

@@ -39,6 +39,20 @@ func newStartGate(dataDirectory string) *startGate {
 	return &startGate{lockPath: filepath.Join(dataDirectory, lockFileName), starting: semaphore.NewWeighted(1)}
 }
 
+// WaitForServers returns when every server process of the stopped worker that
+// used dataDirectory has exited.
+func WaitForServers(ctx context.Context, dataDirectory string) error {
+	gate := newStartGate(dataDirectory)
+	if _, err := os.Stat(gate.lockPath); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := gate.beginStart(ctx); err != nil {
+		return err
+	}
+	gate.endStart()
+	return nil
+}
+
 // beginStart waits for the gate. After success, the caller calls endStart once its server is ready or stopped.
 func (g *startGate) beginStart(ctx context.Context) error {
 	if err := g.starting.Acquire(ctx, 1); err != nil {
