@@ -7,27 +7,29 @@ const zeroByte = 0x80
 
 var hasVectorKernels = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
 
-var flushShuffles, refillShuffles = buildShuffles() //nolint:unused // The kernels read them.
+// These are VPSHUFB indexes for each set of lanes.
+var (
+	// flushShuffles moves the words of the lanes outside the set to the end of a vector.
+	flushShuffles [1 << vectorLaneCount][vectorLaneCount][WordSize]byte
+	// refillShuffles moves consecutive words into the lanes of the set, and zeroes the rest.
+	refillShuffles [1 << vectorLaneCount][vectorLaneCount][stateSize]byte
+)
 
-// buildShuffles returns VPSHUFB indexes for each set of lanes. flush moves the
-// words of the lanes outside the set to the end of a vector. refill moves
-// consecutive words into the lanes of the set, and zeroes the rest.
-func buildShuffles() (flush [1 << vectorLaneCount][vectorLaneCount][WordSize]byte, refill [1 << vectorLaneCount][vectorLaneCount][stateSize]byte) {
-	for laneSet := range refill {
+func init() {
+	for laneSet := range refillShuffles {
 		var flushed [][WordSize]byte
 		var inputOffset byte
 		for lane := range byte(vectorLaneCount) {
-			refill[laneSet][lane] = [stateSize]byte{zeroByte, zeroByte, zeroByte, zeroByte}
+			refillShuffles[laneSet][lane] = [stateSize]byte{zeroByte, zeroByte, zeroByte, zeroByte}
 			if laneSet>>lane&1 == 0 {
 				flushed = append(flushed, [WordSize]byte{WordSize * lane, WordSize*lane + 1})
 				continue
 			}
-			refill[laneSet][lane][0], refill[laneSet][lane][1] = inputOffset, inputOffset+1
+			refillShuffles[laneSet][lane][0], refillShuffles[laneSet][lane][1] = inputOffset, inputOffset+1
 			inputOffset += WordSize
 		}
-		copy(flush[laneSet][vectorLaneCount-len(flushed):], flushed)
+		copy(flushShuffles[laneSet][vectorLaneCount-len(flushed):], flushed)
 	}
-	return flush, refill
 }
 
 // Each kernel does the work of its portable counterpart for the first wordCount
