@@ -28,7 +28,9 @@ type Config struct {
 	AllowPlaintext bool `yaml:"allow_plaintext,omitempty"`
 	// ModelName is the model name that clients request.
 	ModelName string `yaml:"model_name"`
-	// ShutdownTimeout is how long open streams may run after a shutdown signal.
+	// WithdrawalDelay is how long new requests are still served after a shutdown signal, while /readyz fails.
+	WithdrawalDelay time.Duration `yaml:"withdrawal_delay"`
+	// ShutdownTimeout is how long open streams may run after WithdrawalDelay.
 	ShutdownTimeout time.Duration    `yaml:"shutdown_timeout"`
 	Limits          clientapi.Limits `yaml:"limits"`
 	Routing         dispatch.Config  `yaml:"routing"`
@@ -52,6 +54,7 @@ func DefaultConfig() Config {
 	return Config{
 		APIKeysFile:     apikey.FileName,
 		ModelName:       "gulmora",
+		WithdrawalDelay: 8 * time.Second,
 		ShutdownTimeout: 100 * time.Second,
 		Limits:          clientapi.DefaultLimits(),
 		Routing:         dispatch.DefaultConfig(),
@@ -76,8 +79,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("client_listen %q is not a loopback address: set client_tls, or allow_plaintext to accept API keys unencrypted", c.ClientListen)
 	case c.ModelName == "":
 		return errors.New("model_name must not be empty")
-	case c.ShutdownTimeout < 0:
-		return fmt.Errorf("shutdown_timeout %v must not be negative", c.ShutdownTimeout)
+	case min(c.WithdrawalDelay, c.ShutdownTimeout) < 0:
+		return fmt.Errorf("withdrawal_delay %v and shutdown_timeout %v must not be negative", c.WithdrawalDelay, c.ShutdownTimeout)
 	}
 	if err := c.Limits.Validate(); err != nil {
 		return fmt.Errorf("limits: %w", err)

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -12,6 +13,8 @@ func (r *router) applyDesiredState(desired *controlv1.DesiredState) {
 	if registry := desired.GetRegistry(); registry.GetLogIndex() != r.workerRegistry.GetLogIndex() {
 		r.node.ApplyRegistry(registry)
 		r.keys.ApplyRegistry(registry)
+		member := controlapi.FindMember(registry, r.node.Identity.Name)
+		r.isDrained.Store(member == nil || controlapi.IsDrained(registry, member))
 		r.workerRegistry = cloneShallow(registry)
 		r.workerRegistry.Access = &controlv1.Access{Credentials: registry.GetAccess().GetCredentials()}
 	}

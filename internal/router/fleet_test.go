@@ -132,7 +132,7 @@ func (f *testFleet) startRouter(site core.SiteName, options ...func(*router.Conf
 	started := &testRouter{node: self, config: router.DefaultConfig(), testClient: newTestClient(f.test, listener.Addr().String(), secret)}
 	started.config.ClientListen = listener.Addr().String()
 	started.config.APIKeysFile = filepath.Join(f.test.TempDir(), "keys.yaml")
-	started.config.ShutdownTimeout = 0
+	started.config.WithdrawalDelay, started.config.ShutdownTimeout = 0, 0
 	started.config.Routing.QueueTimeout, started.config.Routing.ResumeTimeout = 4*testTimeout, testTimeout
 	for _, option := range options {
 		option(&started.config)

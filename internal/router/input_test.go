@@ -128,7 +128,7 @@ func TestConnectionLimit(t *testing.T) {
 	excess.sendText(east.formatChat("1.1", ""))
 	excess.readResponse().requireRefusal(http.StatusServiceUnavailable, "too_many_connections")
 	excess.requireClosed()
-	require.Equal(t, http.StatusServiceUnavailable, east.getStatus("/readyz"))
+	require.Equal(t, http.StatusOK, east.getStatus("/readyz"), "overload must not withdraw a router")
 	finishStream(stream, response)
 }
 

@@ -3,10 +3,10 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,11 +27,12 @@ type router struct {
 	api        *clientapi.Server
 	usage      *usage.Recorder
 	// workerRegistry is the latest registry without its API keys.
-	workerRegistry *controlv1.Registry
+	workerRegistry        *controlv1.Registry
+	isDrained, isStopping atomic.Bool
 }
 
-// Run serves clients until ctx ends. It then refuses new requests, lets the open
-// ones finish within config.ShutdownTimeout, and releases the lease.
+// Run serves clients until ctx ends. It then fails /readyz, refuses new requests after
+// config.WithdrawalDelay, lets the open ones finish within config.ShutdownTimeout, and releases the lease.
 func Run(ctx context.Context, self *node.Node, config Config, dependencies Dependencies) error {
 	recorder := usage.NewRecorder(usage.Options{
 		Log: config.UsageLog, DataDirectory: self.Config.DataDir, Router: self.Identity, Logger: self.Logger, Metrics: self.Metrics,
@@ -65,6 +66,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	case <-ctx.Done():
 	case <-serveContext.Done():
 	}
+	role.withdrawFromService(serveContext, config.WithdrawalDelay)
 	self.Logger.Info("draining open streams", "timeout", config.ShutdownTimeout.String())
 	drainContext, cancel := context.WithTimeout(serveContext, config.ShutdownTimeout)
 	defer cancel()
@@ -101,7 +103,7 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 		return nil, err
 	}
 	role.dispatcher = dispatch.New(self, config.Routing, role.keeper)
-	options.Dispatcher = role.dispatcher
+	options.Dispatcher, options.IsWithdrawn = role.dispatcher, role.isWithdrawn
 	role.api, err = clientapi.NewServer(options)
 	return role, err
 }
@@ -110,11 +112,4 @@ func (r *router) sampleReport() *controlv1.SiteReport {
 	report := r.dispatcher.SampleReport()
 	r.usage.CompleteReport(report)
 	return report
-}
-
-func (r *router) checkReadiness() error {
-	if err := r.dispatcher.CheckReadiness(); err != nil {
-		return err
-	}
-	return cmp.Or(r.keys.CheckLoaded(), r.api.CheckConnectionLimit())
 }

@@ -182,7 +182,7 @@ func TestQueueIsOrderedAndBounded(t *testing.T) {
 		east.waitForMetric("queued_requests", index+1)
 	}
 	east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "no_capacity")
-	require.Equal(t, http.StatusServiceUnavailable, east.getStatus("/readyz"))
+	require.Equal(t, http.StatusOK, east.getStatus("/readyz"), "overload must not withdraw a router")
 	cancels[1]()
 	east.waitForMetric("queued_requests", 2)
 
@@ -200,7 +200,9 @@ func TestSlowQueueRefusesNewRequestsBeforeQueuedOneTimesOut(t *testing.T) {
 	east := fleet.addRouter("east", func(config *router.Config) { config.Routing.QueueTimeout = 4 * time.Second })
 	fleet.openStream(east)
 	queued := east.startChat(streamedChat)
-	waitUntil(t, "the router is not ready", func() bool { return east.node.CheckReadiness() != nil })
+	east.waitForMetric("queued_requests", 1)
+	time.Sleep(east.config.Routing.QueueTimeout / 4)
+	require.NoError(t, east.node.CheckReadiness())
 	east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "no_capacity")
 	require.Empty(t, queued)
 	receiveValue(t, queued).requireRefusal(http.StatusServiceUnavailable, "no_capacity")

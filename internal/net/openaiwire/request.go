@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -53,10 +56,10 @@ type requestBody struct {
 	StreamOptions struct {
 		IncludeUsage bool `json:"include_usage"`
 	} `json:"stream_options"`
-	MaxTokens           *int      `json:"max_tokens"`
-	MaxCompletionTokens *int      `json:"max_completion_tokens"`
-	MaxOutputTokens     *int      `json:"max_output_tokens"`
-	ChoiceCount         *int      `json:"n"`
+	MaxTokens           *integer  `json:"max_tokens"`
+	MaxCompletionTokens *integer  `json:"max_completion_tokens"`
+	MaxOutputTokens     *integer  `json:"max_output_tokens"`
+	ChoiceCount         *integer  `json:"n"`
 	Echo                isSet     `json:"echo"`
 	Tools               isSet     `json:"tools"`
 	Functions           isSet     `json:"functions"`
@@ -68,6 +71,19 @@ type requestBody struct {
 	Conversation        isSet     `json:"conversation"`
 	Background          isSet     `json:"background"`
 	Store               isSet     `json:"store"`
+}
+
+// integer accepts every JSON number with an integer value, such as 2.0 and 1e3, as engines do.
+type integer int32
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (i *integer) UnmarshalJSON(encoded []byte) error {
+	value, err := strconv.ParseFloat(string(encoded), 64)
+	*i = integer(value)
+	if err == nil && float64(*i) != value {
+		return strconv.ErrRange
+	}
+	return err
 }
 
 // isSet is true for any JSON value but null, false and an empty string or array.
@@ -175,7 +191,10 @@ func ParseRequest(endpoint workerv1.Endpoint, encoded []byte, tokenLimit int) (R
 }
 
 func (b *requestBody) decodeJSON(encoded []byte) *RequestError {
-	err := json.Unmarshal(encoded, b)
+	if !utf8.Valid(encoded) {
+		return &RequestError{Message: "the body is not valid UTF-8"}
+	}
+	err := json.Unmarshal(encoded, b, jsontext.AllowInvalidUTF8(true)) // The engine decides about half of a surrogate pair.
 	if typeError, ok := errors.AsType[*json.SemanticError](err); ok {
 		if typeError.JSONPointer == "" {
 			return &RequestError{Message: "the body must be a JSON object"}
@@ -189,7 +208,7 @@ func (b *requestBody) decodeJSON(encoded []byte) *RequestError {
 }
 
 func (b *requestBody) getMaxTokens(endpoint workerv1.Endpoint, tokenLimit int) (int, *RequestError) {
-	name, value, lowest := "max_tokens", b.MaxTokens, 1
+	name, value, lowest := "max_tokens", b.MaxTokens, integer(1)
 	switch {
 	case endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES:
 		name, value = "max_output_tokens", b.MaxOutputTokens
@@ -201,10 +220,10 @@ func (b *requestBody) getMaxTokens(endpoint workerv1.Endpoint, tokenLimit int) (
 	if value == nil {
 		return 0, nil
 	}
-	if *value < lowest || *value > tokenLimit {
+	if *value < lowest || int(*value) > tokenLimit {
 		return 0, newParameterError(name, "is %d, expected %d to %d", *value, lowest, tokenLimit)
 	}
-	return *value, nil
+	return int(*value), nil
 }
 
 // checkStatelessInput refuses what depends on state in one engine, which the next

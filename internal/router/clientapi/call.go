@@ -34,8 +34,9 @@ type call struct {
 	traceParent           string
 	keyName               string
 	// clientHash is 0 unless the key has client IDs.
-	clientHash uint64
-	receivedAt time.Time
+	clientHash  uint64
+	receivedAt  time.Time
+	hasReadBody bool
 	// firstTokenAt is zero until output is streamed.
 	firstTokenAt time.Time
 	label        dispatch.Label

@@ -1,29 +1,18 @@
 package clientapi
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"io"
 	"net/http"
-	"os"
 	"strconv"
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
-	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/http2server"
 )
 
-const (
-	// requestOverhead is what an open request counts against Limits.RequestMemory
-	// beside its body.
-	requestOverhead = 16 * units.KiB
-	headerMinEpoch  = "Gulmora-Min-Epoch"
-	byteOrderMark   = "\uFEFF"
-)
+const headerMinEpoch = "Gulmora-Min-Epoch"
 
 func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandler {
 	return func(writer http.ResponseWriter, request *http.Request, call *call, key apikey.Key) *apiError {
@@ -34,7 +23,7 @@ func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandle
 			return refusal
 		}
 		sink := &response{server: s, call: call, endpoint: endpoint}
-		upstreamRequest, refusal := s.readCompletionRequest(writer, request, sink)
+		upstreamRequest, refusal := s.readCompletionRequest(request, sink)
 		if refusal == nil {
 			refusal = s.startStream(writer, request, upstreamRequest, sink)
 		}
@@ -46,7 +35,7 @@ func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandle
 }
 
 // readCompletionRequest reads and checks a request.
-func (s *Server) readCompletionRequest(writer http.ResponseWriter, request *http.Request, sink *response) (*workerv1.Request, *apiError) {
+func (s *Server) readCompletionRequest(request *http.Request, sink *response) (*workerv1.Request, *apiError) {
 	var minEpoch uint64
 	if text := request.Header.Get(headerMinEpoch); text != "" {
 		var err error
@@ -54,7 +43,7 @@ func (s *Server) readCompletionRequest(writer http.ResponseWriter, request *http
 			return nil, newInvalidRequestError("the %s header is %.32q, expected a non-negative integer", headerMinEpoch, text)
 		}
 	}
-	body, refusal := s.readBody(writer, request, sink)
+	body, refusal := s.readBody(request, sink)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -85,46 +74,13 @@ func (s *Server) readCompletionRequest(writer http.ResponseWriter, request *http
 	}, s.checkModel(parsed.Model)
 }
 
-// readBody reserves memory for the body in sink, then reads it.
-func (s *Server) readBody(writer http.ResponseWriter, request *http.Request, sink *response) ([]byte, *apiError) {
-	limit, expectedSize := s.options.Limits.RequestSize, units.Bytes(request.ContentLength)
-	if expectedSize > limit {
-		return nil, newTooLargeError(limit)
-	}
-	if expectedSize < 0 {
-		expectedSize = limit
-	}
-	if !sink.reserveMemory(expectedSize + requestOverhead) {
-		return nil, newAPIError(http.StatusServiceUnavailable, "router_overloaded", "open requests have reached the router's memory limit")
-	}
-	var body []byte
-	var err error
-	if request.ContentLength < 0 {
-		body, err = io.ReadAll(http.MaxBytesReader(writer, request.Body, int64(limit)))
-		sink.reserveMemory(units.Bytes(len(body)) + requestOverhead)
-	} else {
-		body = make([]byte, request.ContentLength)
-		_, err = io.ReadFull(request.Body, body)
-	}
-	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
-	case isTooLarge:
-		return nil, newTooLargeError(limit)
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, newAPIError(http.StatusRequestTimeout, "request_timeout", "the request did not arrive within %v", s.options.Limits.ReadTimeout)
-	case err != nil:
-		return nil, newInvalidRequestError("the body is truncated, or its framing is invalid")
-	}
-	return bytes.TrimPrefix(body, []byte(byteOrderMark)), nil
-}
-
-func newTooLargeError(limit units.Bytes) *apiError {
-	return newAPIError(http.StatusRequestEntityTooLarge, "request_too_large", "the body exceeds the limit of %d bytes", limit)
-}
-
 // startStream takes over the response from writer, and dispatches the request.
 func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, upstreamRequest *workerv1.Request, sink *response) *apiError {
 	dispatchTo := func(writer responseWriter) (cancelStream func()) {
 		sink.writer = writer
+		if s.options.IsWithdrawn() {
+			writer.preventReuse()
+		}
 		return s.options.Dispatcher.Start(upstreamRequest, sink).Cancel
 	}
 	if writer, isHTTP2 := writer.(*http2server.ResponseWriter); isHTTP2 {

@@ -23,7 +23,7 @@ func (s *Server) newHandler() http.Handler {
 	mux.Handle("/v1/models", s.wrapEndpoint(http.MethodGet, s.handleModels))
 	mux.Handle("/v1/models/{model...}", s.wrapEndpoint(http.MethodGet, s.handleModels))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		s.refuseCall(writer, newCall(request), newAPIError(http.StatusNotFound, "unknown_url", "no endpoint has the path %.128q", request.URL.Path))
+		s.refuseCall(writer, request, newCall(request), newAPIError(http.StatusNotFound, "unknown_url", "no endpoint has the path %.128q", request.URL.Path))
 	})
 	return mux
 }
@@ -36,21 +36,21 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 		key, isAuthenticated := s.authenticateClient(request)
 		call.keyName = key.Name
 		var refusal *apiError
-		switch connectionErr := s.CheckConnectionLimit(); {
-		case connectionErr != nil:
-			refusal = newAPIError(http.StatusServiceUnavailable, codeTooManyConnections, "%v", connectionErr)
+		switch {
+		case s.sockets.countSockets() > s.sockets.limit:
+			refusal = newAPIError(http.StatusServiceUnavailable, codeTooManyConnections, "the router has more than its limit of %d client connections", s.sockets.limit)
 		case keysErr != nil:
 			refusal = newAPIError(http.StatusServiceUnavailable, string(dispatch.CodeNoLease), "%v", keysErr)
 		case !isAuthenticated:
 			refusal = newAPIError(http.StatusUnauthorized, "invalid_api_key", "the Authorization header must be \"Bearer \" and a valid API key")
-		case request.Method != method:
+		case request.Method != method && (request.Method != http.MethodHead || method != http.MethodGet):
 			writer.Header().Set("Allow", method)
 			refusal = newAPIError(http.StatusMethodNotAllowed, "method_not_allowed", "the method must be %s", method)
 		default:
 			refusal = handle(writer, request, call, key)
 		}
 		if refusal != nil {
-			s.refuseCall(writer, call, refusal)
+			s.refuseCall(writer, request, call, refusal)
 		}
 	}
 }
@@ -63,12 +63,10 @@ func (s *Server) authenticateClient(request *http.Request) (apikey.Key, bool) {
 	return s.options.Keys.Authenticate(strings.TrimSpace(secret))
 }
 
-func (s *Server) refuseCall(writer http.ResponseWriter, call *call, refusal *apiError) {
+func (s *Server) refuseCall(writer http.ResponseWriter, request *http.Request, call *call, refusal *apiError) {
 	s.recordOutcome(call, refusal)
 	writer.Header().Set(headerRequestID, call.requestID)
-	body := refusal.encodeResponse(writer.Header())
-	writer.WriteHeader(refusal.status)
-	_, _ = writer.Write(body)
+	writeRefusal(writer, request, refusal.status, refusal.encodeResponse(writer.Header()), call.hasReadBody)
 }
 
 func (s *Server) handleModels(writer http.ResponseWriter, request *http.Request, call *call, _ apikey.Key) *apiError {

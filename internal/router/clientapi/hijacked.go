@@ -3,18 +3,23 @@ package clientapi
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 )
 
 const (
 	lineEnd   = "\r\n"
 	lastChunk = "0\r\n\r\n"
+	// maxPipelinedSize bounds the bytes of later requests that are buffered during a response.
+	maxPipelinedSize = 256 << 10
 )
 
 // reusedConn is a connection that has been hijacked. Reads return first the bytes
@@ -97,17 +102,46 @@ func (s *Server) hijackConnection(writer http.ResponseWriter, request *http.Requ
 // client's next request. This is a stream's only goroutine.
 func (w *hijackedWriter) run(cancelStream func()) {
 	err := w.conn.waitForRequest()
-	if err != nil {
-		cancelStream()
+	isReusable := err == nil
+	select {
+	case <-w.ended:
+	default:
+		if isReusable {
+			isReusable = w.bufferPipelinedRequests(cancelStream)
+		} else {
+			cancelStream()
+		}
 	}
 	<-w.ended
 	w.socket.restoreBlocking()
-	if err != nil || w.isLast {
+	if !isReusable || w.isLast {
 		_ = w.conn.Close()
 		return
 	}
 	w.server.httpListener.Deliver(w.conn)
 }
+
+// bufferPipelinedRequests reads until the response ends, because only a read
+// detects a disconnect. It reports whether all that it read is in conn.unread.
+func (w *hijackedWriter) bufferPipelinedRequests(cancelStream func()) (isIntact bool) {
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		buffer := bytes.NewBuffer(w.conn.unread)
+		_, err := io.CopyN(buffer, w.conn.Conn, int64(maxPipelinedSize-buffer.Len()))
+		w.conn.unread, isIntact = buffer.Bytes(), errors.Is(err, os.ErrDeadlineExceeded)
+		if !isIntact {
+			_, _ = io.Copy(io.Discard, w.conn)
+			cancelStream()
+		}
+	})
+	<-w.ended
+	_ = w.conn.SetReadDeadline(time.Now())
+	reading.Wait()
+	_ = w.conn.SetReadDeadline(time.Time{})
+	return isIntact
+}
+
+func (w *hijackedWriter) preventReuse() { w.isLast = true }
 
 func (w *hijackedWriter) writeHeader(status int, header http.Header) {
 	header.Set("Date", time.Now().UTC().Format(http.TimeFormat))

@@ -28,6 +28,7 @@ func (w http2Writer) writeHeader(status int, header http.Header) {
 }
 func (w http2Writer) writeBody(body []byte, isEnd bool) { w.stream.WriteBody(body, isEnd) }
 func (w http2Writer) getBacklogSize() int               { return w.stream.GetBacklogSize() }
+func (w http2Writer) preventReuse()                     { w.stream.AnnounceShutdown() }
 
 // negotiateProtocol completes the TLS handshake, and passes the connection to the
 // server of the protocol that ALPN selected. net/http reports a failed handshake.

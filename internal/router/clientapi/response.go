@@ -20,6 +20,8 @@ type responseWriter interface {
 	// getBacklogSize returns the written bytes that the client is not ready for.
 	// It may be called concurrently with the other methods, and after the end.
 	getBacklogSize() int
+	// preventReuse makes the client open a new connection for its later requests. It precedes writeHeader.
+	preventReuse()
 }
 
 // response is the dispatch.Sink of a client's completion.

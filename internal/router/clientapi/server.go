@@ -10,7 +10,6 @@ package clientapi
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -50,6 +49,8 @@ type Options struct {
 	// TLS is nil for plaintext.
 	TLS        *tls.Config
 	Dispatcher *dispatch.Dispatcher
+	// IsWithdrawn reports whether clients should move to another router.
+	IsWithdrawn func() bool
 	// Admin serves /healthz and /readyz.
 	Admin   http.Handler
 	Logger  *slog.Logger
@@ -159,13 +160,4 @@ func (s *Server) acceptConnections(ctx context.Context, listener *net.TCPListene
 		}
 		retry.Reset()
 	}
-}
-
-// CheckConnectionLimit returns an error while requests are refused because too
-// many connections are open.
-func (s *Server) CheckConnectionLimit() error {
-	if s.sockets.countSockets() > s.sockets.limit {
-		return fmt.Errorf("the router has more than its limit of %d client connections", s.sockets.limit)
-	}
-	return nil
 }

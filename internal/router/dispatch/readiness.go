@@ -8,6 +8,8 @@ import (
 )
 
 // CheckReadiness returns the reason for which a new request would be refused, or nil.
+// Overload is no such reason: it affects all routers at once, and a load balancer
+// would withdraw the whole fleet.
 func (d *Dispatcher) CheckReadiness() error {
 	admissions, err := d.lease.ListAdmissions()
 	switch {
@@ -21,7 +23,7 @@ func (d *Dispatcher) CheckReadiness() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	canServe := func(admission lease.Admission) bool {
-		return !d.isOverloadedLocked(admission.Digest) && d.hasUpstreamLocked(admission.Digest)
+		return d.hasUpstreamLocked(admission.Digest)
 	}
 	if !slices.ContainsFunc(admissions, canServe) {
 		return failureNoCapacity

@@ -180,7 +180,12 @@ func encodeFields(fields ...string) []byte {
 // writeRequest ends the stream unless method is POST.
 func (c *frameClient) writeRequest(streamID uint32, method, path string, fields ...string) error {
 	block := encodeFields(append([]string{":method", method, ":scheme", "http", ":path", path}, fields...)...)
-	return c.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block, EndHeaders: true, EndStream: method != http.MethodPost})
+	fragments := slices.Collect(slices.Chunk(block, maxFrameSize))
+	err := c.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: fragments[0], EndHeaders: len(fragments) == 1, EndStream: method != http.MethodPost})
+	for i := 1; i < len(fragments) && err == nil; i++ {
+		err = c.WriteContinuation(streamID, i == len(fragments)-1, fragments[i])
+	}
+	return err
 }
 
 func (c *frameClient) writeTrailers(streamID uint32) error {

@@ -18,6 +18,11 @@ const (
 	headerTableSize   = 4 << 10
 	defaultWindowSize = 1<<16 - 1
 
+	// maxDecodedHeaderSize bounds a header list that is decoded only to be refused.
+	// A larger one ends the connection, which a proxy shares among clients, so this
+	// exceeds what proxies forward.
+	maxDecodedHeaderSize = 128 << 10
+
 	// lingerTimeout is how long a client has to close the connection after the last
 	// frame. Closing it first can cause a TCP reset, which discards unread responses.
 	lingerTimeout = time.Second
@@ -77,7 +82,7 @@ func newConnection(server *Server, conn Conn) *connection {
 	c.framer = http2.NewFramer(&c.output, &c.input)
 	c.framer.SetReuseFrames()
 	c.framer.SetMaxReadFrameSize(maxFrameSize)
-	c.framer.MaxHeaderListSize = uint32(server.MaxHeaderSize)
+	c.framer.MaxHeaderListSize = maxDecodedHeaderSize
 	c.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	// An encoder without a dynamic table satisfies any SETTINGS_HEADER_TABLE_SIZE.
 	c.headerEncoder = hpack.NewEncoder(&c.headerBlock)

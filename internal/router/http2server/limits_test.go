@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -105,6 +106,13 @@ func TestOversizedHeaderListGets431(t *testing.T) {
 	runWithClient(t, func(_ *testing.T, client *frameClient) {
 		fields := slices.Repeat([]string{"a", "b"}, 1000) // Each field counts 32 bytes more.
 		client.requireReply(client.writeRequest(1, http.MethodGet, "/", fields...), "HEADERS 1 431", "DATA 1 0 END")
+		client.openStream(3)
+	})
+}
+
+func TestOversizedFieldEndsOnlyItsOwnStream(t *testing.T) {
+	runWithClient(t, func(_ *testing.T, client *frameClient) {
+		client.requireReply(client.writeRequest(1, http.MethodGet, "/", "cookie", strings.Repeat("a", 40_000)), "HEADERS 1 431", "DATA 1 0 END")
 		client.openStream(3)
 	})
 }

@@ -68,7 +68,7 @@ func (c *connection) startHeaderTimeout() (stopTimeout func()) {
 // readFrameHeader also bounds the bytes of the frame with its CONTINUATION frames,
 // because the framer accepts any number of empty ones.
 func (c *connection) readFrameHeader() (http2.FrameHeader, error) {
-	c.input.N = 2 * int64(c.server.MaxHeaderSize+maxFrameSize)
+	c.input.N = maxDecodedHeaderSize + maxFrameSize
 	return c.framer.ReadFrameHeader()
 }
 

@@ -23,7 +23,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	// A reset closes a stream at once, so handlers need a bound of their own.
 	case c.isDraining || len(c.streams) >= c.server.MaxStreamCount || c.handlerCount >= 2*c.server.MaxStreamCount:
 		return newStreamError(frame.StreamID, http2.ErrCodeRefusedStream)
-	case frame.Truncated:
+	case frame.Truncated || sumFieldSizes(frame) > c.server.MaxHeaderSize:
 		stream := c.openStream(frame, &http.Request{}, func() {})
 		stream.sendHeader(http.StatusRequestHeaderFieldsTooLarge, nil)
 		stream.sendBody(nil, true)
@@ -35,6 +35,13 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	}
 	c.startHandler(frame, request)
 	return nil
+}
+
+func sumFieldSizes(frame *http2.MetaHeadersFrame) (size int) {
+	for _, field := range frame.Fields {
+		size += int(field.Size())
+	}
+	return size
 }
 
 func (c *connection) handleTrailers(frame *http2.MetaHeadersFrame) error {

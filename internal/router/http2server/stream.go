@@ -3,6 +3,7 @@ package http2server
 import (
 	"container/list"
 	"context"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -51,6 +52,17 @@ func (s *Stream) WriteBody(body []byte, isEnd bool) {
 	s.connection.mutex.Lock()
 	defer s.connection.flushAndUnlock()
 	s.sendBody(body, isEnd)
+}
+
+// AnnounceShutdown asks the client to open no further stream on the connection.
+// Those that are already in flight are still accepted (RFC 9113, section 6.8).
+func (s *Stream) AnnounceShutdown() {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	if !c.isDraining {
+		_ = c.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
+	}
 }
 
 // GetBacklogSize returns the written bytes that wait for flow control or for the

@@ -1,0 +1,32 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core/backoff"
+)
+
+var errWithdrawn = errors.New("the router is drained or shutting down")
+
+// isWithdrawn reports whether the router is about to stop serving. A drained one serves for the rest of its lease.
+func (r *router) isWithdrawn() bool { return r.isDrained.Load() || r.isStopping.Load() }
+
+func (r *router) checkReadiness() error {
+	if r.isWithdrawn() {
+		return errWithdrawn
+	}
+	return cmp.Or(r.dispatcher.CheckReadiness(), r.keys.CheckLoaded())
+}
+
+// withdrawFromService fails /readyz, and gives load balancers delay to notice
+// that. A router that already refuses requests has no reason to wait.
+func (r *router) withdrawFromService(ctx context.Context, delay time.Duration) {
+	r.isStopping.Store(true)
+	if r.dispatcher.CheckReadiness() == nil {
+		r.node.Logger.Info("waiting for load balancers to withdraw the router", "withdrawal_delay", delay.String())
+		_ = backoff.Sleep(ctx, delay)
+	}
+}

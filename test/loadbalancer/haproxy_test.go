@@ -1,0 +1,147 @@
+// Package loadbalancer_test runs deploy/haproxy.cfg in front of a cluster of real processes.
+package loadbalancer_test
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v4"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lab/fault"
+	"github.com/gulmora/gulmora/internal/lab/labtest"
+	"github.com/gulmora/gulmora/internal/lab/loopback"
+	"github.com/gulmora/gulmora/internal/lab/process"
+)
+
+// balancedFleet has HAProxy in front of site1, with the routers of site2 as backups.
+type balancedFleet struct {
+	*labtest.Lab
+	client *http.Client
+	url    string
+}
+
+// saveTestCertificate writes the certificate and key of package httptest into one file, and returns a client that trusts it.
+func saveTestCertificate(t *testing.T, path string) *http.Client {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), 0o600))
+	return server.Client()
+}
+
+func startBalancedFleet(t *testing.T) balancedFleet {
+	executable, err := exec.LookPath("haproxy")
+	if err != nil {
+		t.Skip("HAProxy is not installed")
+	}
+	directory := t.TempDir()
+	certificatePath, configPath := filepath.Join(directory, "api.pem"), filepath.Join(directory, "haproxy.cfg")
+	client := saveTestCertificate(t, certificatePath)
+	topology := labtest.NewTopology()
+	topology.RouterCount = 2
+	require.NoError(t, yaml.Unmarshal(fmt.Appendf(nil, "router: {client_tls: {certificate: %[1]q, key: %[1]q}}", certificatePath), &topology.Settings))
+	lab := labtest.Start(t, labtest.Options{Topology: topology})
+	reservation, err := loopback.Reserve(1, 1, true)
+	require.NoError(t, err)
+	t.Cleanup(reservation.Release)
+	address := reservation.Address(0, 0).String()
+
+	replacements := []string{"bind :443", "bind " + address, "/etc/haproxy/api.pem", certificatePath, "/etc/ssl/certs/ca-certificates.crt", certificatePath}
+	for i, name := range []string{"east-router-1", "east-router-2", "west-router-1", "west-router-2"} {
+		routerURL, err := url.Parse(lab.File.NodesWithRole(core.RoleRouter)[i].URL)
+		require.NoError(t, err)
+		replacements = append(replacements, name+".example.com:443", routerURL.Host)
+	}
+	example, err := os.ReadFile("../../deploy/haproxy.cfg")
+	require.NoError(t, err)
+	config := strings.NewReplacer(replacements...).Replace(string(example))
+	require.NotContains(t, config, ".example.com:", "every server must be one of the lab's")
+	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
+	child, err := process.Start(process.Command{Executable: executable, Arguments: []string{"-db", "-f", configPath}, LogPath: filepath.Join(directory, "log")})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		require.NoError(t, child.Kill())
+		log, _ := os.ReadFile(filepath.Join(directory, "log"))
+		t.Logf("HAProxy's log:\n%s", log)
+	})
+	fleet := balancedFleet{Lab: lab, client: client, url: "https://" + address + "/v1/chat/completions"}
+	require.Eventually(t, func() bool { return fleet.sendChat("") == "served by site1" }, time.Minute, 100*time.Millisecond)
+	return fleet
+}
+
+// sendChat returns "served by SITE", or a description of the failure.
+func (f balancedFleet) sendChat(cookie string) string {
+	const body = `{"stream":true,"max_tokens":8,"messages":[{"role":"user","content":"hi"}]}`
+	request, err := http.NewRequest(http.MethodPost, f.url, strings.NewReader(body))
+	if err != nil {
+		return err.Error()
+	}
+	request.Header = http.Header{"Authorization": {"Bearer " + f.File.APIKey}, "Cookie": {cookie}}
+	response, err := f.client.Do(request)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if !strings.HasSuffix(string(content), "data: [DONE]\n\n") {
+		return fmt.Sprintf("status %d, error %v, body %q", response.StatusCode, err, content)
+	}
+	return "served by " + response.Header.Get("Gulmora-Site")
+}
+
+func TestNoRequestFailsThroughMaintenanceBehindHAProxy(t *testing.T) {
+	fleet := startBalancedFleet(t)
+	ctx, stopClients := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer stopClients()
+	var remoteCount atomic.Int64
+	for range 16 {
+		clients.Go(func() {
+			for ctx.Err() == nil && !t.Failed() {
+				outcome := fleet.sendChat("")
+				assert.Contains(t, outcome, "served by")
+				if outcome == "served by site2" {
+					remoteCount.Add(1)
+				}
+			}
+		})
+	}
+
+	// These share their HTTP/2 connections to the routers with the other clients.
+	for range 50 {
+		require.Contains(t, fleet.sendChat(strings.Repeat("x", 17_000)), "status 431")
+		time.Sleep(10 * time.Millisecond)
+	}
+	_, err := fleet.InjectFault(fault.Spec{Kind: fault.Shutdown}, fleet.File.NodesWithRole(core.RoleRouter)[:1])
+	require.NoError(t, err)
+	require.Zero(t, remoteCount.Load(), "requests that left a site with a ready router")
+	fleet.Run(t, "node", "drain", "site1-router2")
+	require.Eventually(t, func() bool {
+		status, err := fleet.Operator.GetStatus(t.Context(), &controlv1.GetStatusRequest{})
+		return err == nil && !status.GetSites()[0].GetLive()
+	}, labtest.Timeout, 100*time.Millisecond)
+	require.Positive(t, remoteCount.Load())
+}
