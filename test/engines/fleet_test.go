@@ -102,8 +102,8 @@ func (f *fleet) waitUntilCurrent(t *testing.T) {
 }
 
 // requireBlockedRollout starts a rollout that must report expected without a commit, and aborts it.
-func (f *fleet) requireBlockedRollout(t *testing.T, version, expected string) {
-	f.Run(t, "rollout", "start", version, "--detach")
+func (f *fleet) requireBlockedRollout(t *testing.T, version, expected string, flags ...string) {
+	f.Run(t, append([]string{"rollout", "start", version, "--detach"}, flags...)...)
 	waitUntil(t, func() error {
 		if status := f.Run(t, "rollout", "status"); !strings.Contains(status, expected) {
 			return fmt.Errorf("rollout status lacks %q: %s", expected, status)

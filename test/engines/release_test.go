@@ -77,6 +77,15 @@ func checkSettingsFollowTheEpoch(t *testing.T, lab *fleet) {
 	requireToken(" m1w0-next")
 }
 
+func TestNoFlagSkipsTheChecks(t *testing.T) {
+	t.Parallel()
+	lab := startFleet(t, fleetOptions{server: enginetest.GetMockServer(), sites: newSites(1)})
+	lab.pushVersion(t, "wrong", newMockRelease(3, "checks: [{name: seed, request: {prompt: Hi}, expect: m9}]"))
+	for _, flag := range []string{"--accept-shedding", "--urgent"} {
+		lab.requireBlockedRollout(t, "wrong", "expected `m9`", flag)
+	}
+}
+
 type previewAddress struct {
 	URL    string `json:"url"`
 	APIKey string `json:"api_key"`

@@ -68,7 +68,7 @@ func (a assessment) newPolicy() planner.Policy {
 // selectWave returns the cohorts that the next wave leaves behind. It requires that a commit is permitted.
 func (a assessment) selectWave() (deferred core.CohortSet, isDue bool) {
 	if a.rollout.GetOptions().GetUrgent() || a.state.GetDesiredState().GetEpoch() == 0 {
-		return deferred, true
+		return deferred, a.hasPassedChecks()
 	}
 	plan := a.getPlan()
 	deferred = plan.fleet.Cohorts[planner.Outgoing].Subtract(plan.Wave)
@@ -81,6 +81,13 @@ func (a assessment) selectWave() (deferred core.CohortSet, isDue bool) {
 	default:
 		return deferred, deferred.IsEmpty() || !plan.Wave.IsEmpty() && a.now.Sub(a.fenceAppendedAt) >= minWaveInterval
 	}
+}
+
+// hasPassedChecks reports whether the rollout's version has served before, or is ready on
+// a worker. The gate does not imply it, because single-resident workers count once they have its files.
+func (a assessment) hasPassedChecks() bool {
+	hasServed := a.rollout.GetEpoch() != 0 || state.IsRollback(a.rollout) || a.rollout.GetVersion() == a.state.GetDesiredState().GetPrevious().GetName()
+	return hasServed || slices.ContainsFunc(a.gate.Sites, func(site state.SiteGate) bool { return site.Capacity.GetReadySlots() > 0 })
 }
 
 // proposeAssignments logs the plan's changes. It also lists every single-resident
