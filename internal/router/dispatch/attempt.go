@@ -29,7 +29,7 @@ func (s *Stream) sendRequest(assigned attempt) error {
 		request.Epoch, request.Digest = 0, nil
 	}
 	s.movePendingToSink(false)
-	request.IsResumption, request.ResumeTokenCount, request.Checkpoint = s.isPinned(), s.tokenCount, s.checkpoint
+	request.IsResumption, request.ResumeTokenCount, request.Checkpoint = s.isPinned(), s.tokenCount, s.checkpoint.joinRecords()
 	s.dispatcher.metrics.countAttempt(target.isPeer(), s.isPinned())
 	err := target.client.Start(assigned.id, target.adaptRequest(request))
 	if request.Checkpoint = nil; err != nil {

@@ -159,7 +159,8 @@ func (s *Stream) forwardOutput(output openaiwire.Output) {
 	case output.Kind == openaiwire.OutputLegacyText:
 		s.phase = phaseResumable
 	case output.Kind == openaiwire.OutputLiteral:
-		s.phase, s.checkpoint = phaseUnresumable, nil
+		s.phase = phaseUnresumable
+		s.checkpoint.release()
 	}
 	s.tokenCount += uint32(output.CountNewTokens())
 	if s.pending.hasCapacityFor(output) {
@@ -181,7 +182,7 @@ func (s *Stream) movePendingToSink(mayMerge bool) {
 func (s *Stream) appendToSink(output openaiwire.Output, mayMerge bool) {
 	s.sink.AppendOutput(output, mayMerge)
 	if output.Kind == openaiwire.OutputText && s.phase == phaseResumable {
-		s.checkpoint = append(s.checkpoint, output.Data...)
+		s.checkpoint.appendRecords(output.Data)
 	}
 }
 

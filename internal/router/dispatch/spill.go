@@ -79,10 +79,10 @@ func (s *spillSession) HandleStart(streamID streamlink.StreamID, request *worker
 		isFromPeer: true,
 		label:      Label{Epoch: core.Epoch(request.GetEpoch())},
 		tokenCount: request.GetResumeTokenCount(),
-		checkpoint: request.GetCheckpoint(),
 	}
 	if request.GetEpoch() != 0 {
 		stream.phase = phaseResumable
+		stream.checkpoint.appendRecords(request.GetCheckpoint())
 	}
 	copy(stream.label.Digest[:], request.GetDigest())
 	s.mutex.Lock()

@@ -64,7 +64,7 @@ type Stream struct {
 	pending        pendingText
 	sink           Sink
 	// checkpoint is all text records that the sink has. It is kept only in phaseResumable.
-	checkpoint []byte
+	checkpoint checkpoint
 
 	dispatcher *Dispatcher
 	request    *workerv1.Request
@@ -198,7 +198,8 @@ func (s *Stream) finish(result Result) {
 	s.movePendingToSink(false)
 	s.sink.End(result)
 	s.loadEntry.Close()
-	s.state, s.request, s.checkpoint, s.search = stateDone, nil, nil, search{}
+	s.checkpoint.release()
+	s.state, s.request, s.search = stateDone, nil, search{}
 	s.dispatcher.mutex.Lock()
 	defer s.dispatcher.mutex.Unlock()
 	s.dispatcher.dequeueLocked(s)

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
@@ -33,6 +34,8 @@ const (
 
 // client sends requests to one server. It is safe for concurrent use.
 type client struct {
+	// A stream has a connection of its own from dial. Other requests use transport.
+	dial      func(context.Context) (*net.TCPConn, error)
 	transport *http.Transport
 	baseURL   string
 	// model is the server's entry in /v1/models.
@@ -75,7 +78,7 @@ func (c *call) run(ctx context.Context) *workerv1.End {
 		c.idleTimer = time.AfterFunc(c.idleTimeout, func() { cancel(fmt.Errorf("no output within idle_timeout %v", c.idleTimeout)) })
 		defer c.idleTimer.Stop()
 	}
-	end := c.forwardRequest(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { c.hasConnected.Store(true) }}))
+	end := c.forwardRequest(ctx)
 	switch {
 	case end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED || end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE || ctx.Err() != nil:
 	case !c.hasConnected.Load():
@@ -113,11 +116,10 @@ func (c *client) isDown(ctx context.Context) bool {
 	return response.StatusCode != http.StatusOK
 }
 
-// post returns the body of a response with status 200, or the failure.
-func (c *call) post(ctx context.Context, path string, body []byte) (io.ReadCloser, *workerv1.End) {
+func (c *call) newRequest(ctx context.Context, path string, body []byte) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.baseURL+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, newIOFailure(path, err)
+		return nil, err
 	}
 	// vLLM uses X-Request-Id as the key of a request's output, so an ID that is used
 	// twice, even after a cancellation, mixes the tokens of two requests.
@@ -127,29 +129,33 @@ func (c *call) post(ctx context.Context, path string, body []byte) (io.ReadClose
 			request.Header.Set(name, value)
 		}
 	}
+	return request, nil
+}
+
+func readEngineError(response *http.Response) *workerv1.End {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, errorSizeLimit)) // The status stands even without it.
+	return engine.NewEngineError(response.StatusCode, body)
+}
+
+// fetchBody returns the whole body of a response with status 200, or the failure.
+func (c *call) fetchBody(ctx context.Context, path string, body []byte) (string, *workerv1.End) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { c.hasConnected.Store(true) }})
+	request, err := c.newRequest(ctx, path, body)
+	if err != nil {
+		return "", newIOFailure(path, err)
+	}
 	// This entry is not sent. It lets http.Transport retry when the server has
 	// closed a reused connection.
 	request.Header["Idempotency-Key"] = nil
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
-		return nil, newIOFailure(path, err)
-	}
-	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return "", newIOFailure(path, err)
 	}
 	defer response.Body.Close()
-	errorBody, _ := io.ReadAll(io.LimitReader(response.Body, errorSizeLimit)) // The status stands even without it.
-	return nil, engine.NewEngineError(response.StatusCode, errorBody)
-}
-
-// fetchBody returns the whole body of a response with status 200, or the failure.
-func (c *call) fetchBody(ctx context.Context, path string, body []byte) (string, *workerv1.End) {
-	response, failure := c.post(ctx, path, body)
-	if failure != nil {
-		return "", failure
+	if response.StatusCode != http.StatusOK {
+		return "", readEngineError(response)
 	}
-	defer response.Close()
-	content, err := io.ReadAll(io.LimitReader(response, bodySizeLimit+1))
+	content, err := io.ReadAll(io.LimitReader(response.Body, bodySizeLimit+1))
 	if err != nil {
 		return "", newIOFailure(path, err)
 	}

@@ -10,7 +10,6 @@ import (
 	"net"
 	"slices"
 
-	"github.com/gulmora/gulmora/internal/net/rawsocket"
 	"github.com/gulmora/gulmora/internal/node/subprocess"
 )
 
@@ -99,5 +98,5 @@ func (e endpoint) dialHTTP(ctx context.Context, _, _ string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rawsocket.Wrap(connection), nil
+	return connection, nil
 }

@@ -55,7 +55,7 @@ func (i *instance) bindEndpoint(ctx context.Context, candidate endpoint) error {
 		return fmt.Errorf("/v1/models lists %q, expected %q", names, i.model.Name)
 	}
 	i.model = models[max(slices.Index(names, i.model.Name), 0)]
-	i.endpoint, i.transport.DialContext = candidate, candidate.dialHTTP
+	i.endpoint, i.dial, i.transport.DialContext = candidate, candidate.dial, candidate.dialHTTP
 	return nil
 }
 

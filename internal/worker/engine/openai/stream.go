@@ -2,29 +2,23 @@ package openai
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"io"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
-// eventSizeLimit bounds one line of a stream, in bytes. The last event of
-// /v1/responses holds the whole response.
-const eventSizeLimit = 16 << 20
+// A stream resets its idle timer at most idleTimerSteps times in each timeout.
+const idleTimerSteps = 100
 
-// drainTimeout bounds the wait for the end of the body after the last event.
-// Reading to that end keeps the connection reusable.
-const drainTimeout = 50 * time.Millisecond
-
-var errTruncatedStream = errors.New("the stream ended before its last event")
+// streamPoller reads the streams of all versions.
+var streamPoller rawsocket.Poller
 
 // forwardRequest sends the client's request to the engine, and the engine's response to the sink.
 func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
@@ -69,62 +63,45 @@ func (c *call) relayResponse(ctx context.Context, body []byte, relay *engine.Rel
 	return relay.WriteBody(response)
 }
 
-// eventHandler returns nil unless the event with name and data ends the response.
-type eventHandler func(name string, data []byte) *workerv1.End
-
 // streamEvents passes the events of the response to body to handle, and returns its result or the failure.
 func (c *call) streamEvents(ctx context.Context, path string, body []byte, handle eventHandler) *workerv1.End {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	response, failure := c.post(ctx, path, body)
-	if failure != nil {
-		return failure
-	}
-	defer response.Close()
-	end, err := readEvents(&progressReader{source: response, call: c}, handle)
+	request, err := c.newRequest(ctx, path, body)
 	if err != nil {
 		return newIOFailure(path, err)
 	}
-	defer time.AfterFunc(drainTimeout, cancel).Stop()
-	_, _ = io.Copy(io.Discard, response)
-	return end
-}
-
-// progressReader flushes the events of each read together, before it waits for more.
-type progressReader struct {
-	source  io.Reader
-	call    *call
-	hasRead bool
-}
-
-func (r *progressReader) Read(buffer []byte) (int, error) {
-	if r.hasRead {
-		r.call.sink.Flush()
-		r.call.idleTimer.Reset(r.call.idleTimeout)
+	conn, err := c.dial(ctx)
+	if err != nil {
+		return newIOFailure(path, err)
 	}
-	r.hasRead = true
-	return r.source.Read(buffer)
-}
-
-// readEvents parses server-sent events, each with one line of data, until handle returns an End.
-func readEvents(source io.Reader, handle eventHandler) (*workerv1.End, error) {
-	scanner := bufio.NewScanner(source)
-	scanner.Buffer(nil, eventSizeLimit)
-	var name string
-	var end *workerv1.End
-	for end == nil && scanner.Scan() {
-		field, value, _ := bytes.Cut(scanner.Bytes(), []byte(":"))
-		switch value = bytes.TrimSpace(value); string(field) {
-		case "event":
-			name = string(value)
-		case "data":
-			end, name = handle(name, value), ""
-		case "error": // Older versions of llama-server.
-			end = engine.NewEngineError(0, bytes.Clone(value))
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	c.hasConnected.Store(true)
+	_ = request.Write(conn) // A server can reject a request before it has read all of it.
+	buffered := bufio.NewReader(conn)
+	response, err := http.ReadResponse(buffered, nil)
+	if err != nil {
+		return newIOFailure(path, cmp.Or(context.Cause(ctx), err))
+	}
+	if response.StatusCode != http.StatusOK {
+		return readEngineError(response)
+	}
+	parser := &eventParser{handle: handle, isChunked: len(response.TransferEncoding) > 0}
+	var resetAt time.Time
+	consume := func(data []byte) (isDone bool) {
+		isDone = parser.parseBody(data)
+		c.sink.Flush()
+		if time.Since(resetAt) > c.idleTimeout/idleTimerSteps {
+			resetAt = time.Now()
+			c.idleTimer.Reset(c.idleTimeout + c.idleTimeout/idleTimerSteps)
 		}
+		return isDone
 	}
-	if end == nil {
-		return nil, cmp.Or(scanner.Err(), errTruncatedStream)
+	received, _ := buffered.Peek(buffered.Buffered())
+	if isDone := consume(received); !isDone {
+		err = streamPoller.ReadUntilDone(ctx, conn, consume)
 	}
-	return end, nil
+	if end := parser.finish(); end != nil {
+		return end
+	}
+	return newIOFailure(path, cmp.Or(parser.err, err))
 }

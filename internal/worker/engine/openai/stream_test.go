@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -68,32 +70,53 @@ func newStreamedChat(body string) *workerv1.Request {
 	return &workerv1.Request{Endpoint: chatEndpoint, Body: []byte(body), IsStreamed: true}
 }
 
-// relayEvents returns the text of a successful stream.
-func relayEvents(source io.Reader) (text string, isSuccess bool) {
+// relayEvents parses body in pieces of pieceSize bytes, and returns the text of a successful stream.
+func relayEvents(body string, isChunked bool, pieceSize int) (text string, isSuccess bool) {
 	var sink outputSink
-	end, err := readEvents(source, engine.NewRelay(newStreamedChat("{}"), &sink, nil).WriteEvent)
-	return expandText(sink.outputs, end), err == nil && end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED
+	parser := eventParser{handle: engine.NewRelay(newStreamedChat("{}"), &sink, nil).WriteEvent, isChunked: isChunked}
+	for piece := range slices.Chunk([]byte(body), pieceSize) {
+		parser.parseBody(piece)
+		clear(piece) // The poller reuses it.
+	}
+	end := parser.finish()
+	return expandText(sink.outputs, end), end != nil && end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED
 }
 
-func TestEventsSplitAcrossReadsAreReassembled(t *testing.T) {
-	text, isSuccess := relayEvents(iotest.OneByteReader(strings.NewReader(wholeStream)))
-	require.True(t, isSuccess)
-	require.Equal(t, "é!", text)
+func encodeChunks(body string, chunkSize int) string {
+	var encoded strings.Builder
+	writer := httputil.NewChunkedWriter(&encoded)
+	for chunk := range slices.Chunk([]byte(body), chunkSize) {
+		_, _ = writer.Write(chunk)
+	}
+	_ = writer.Close()
+	return encoded.String()
+}
+
+func TestEventsSplitAcrossChunksAndReadsAreReassembled(t *testing.T) {
+	for _, chunkSize := range []int{1, 17, len(tokenEvent), len(wholeStream)} {
+		for pieceSize := 1; pieceSize < 2*len(wholeStream); pieceSize++ {
+			text, isSuccess := relayEvents(encodeChunks(wholeStream, chunkSize), true, pieceSize)
+			require.True(t, isSuccess)
+			require.Equal(t, "é!", text)
+		}
+	}
 }
 
 func TestTruncatedStreamIsNeverANormalStop(t *testing.T) {
 	for length := range len(strings.TrimSpace(wholeStream)) {
-		_, isSuccess := relayEvents(strings.NewReader(wholeStream[:length]))
+		_, isSuccess := relayEvents(wholeStream[:length], false, len(wholeStream))
 		require.False(t, isSuccess, "truncated to %d bytes", length)
 	}
 }
 
-func FuzzReadEvents(f *testing.F) {
-	f.Add(wholeStream)
-	f.Fuzz(func(t *testing.T, body string) {
-		if _, isSuccess := relayEvents(strings.NewReader(body)); isSuccess {
-			require.Contains(t, body, openaiwire.DoneData)
-		}
+func FuzzParseEvents(f *testing.F) {
+	f.Add(wholeStream, uint8(7))
+	f.Fuzz(func(t *testing.T, body string, size uint8) {
+		relayEvents(body, true, int(size)+1)
+		text, isSuccess := relayEvents(body, false, len(body)+1)
+		require.True(t, !isSuccess || strings.Contains(body, openaiwire.DoneData))
+		chunkedText, isChunkedSuccess := relayEvents(encodeChunks(body, int(size)+1), true, 5)
+		require.Equal(t, []any{text, isSuccess}, []any{chunkedText, isChunkedSuccess})
 	})
 }
 
@@ -117,6 +140,9 @@ func newMockClient(t testing.TB, handler http.HandlerFunc) *mockClient {
 	mock.client = &client{
 		baseURL: mock.server.URL, model: modelEntry{Name: "expected"}, healthPath: "/health", idleTimeout: time.Minute,
 		transport: &http.Transport{DisableKeepAlives: true},
+		dial: func(context.Context) (*net.TCPConn, error) {
+			return net.DialTCP("tcp", nil, mock.server.Listener.Addr().(*net.TCPAddr))
+		},
 	}
 	return mock
 }
