@@ -99,3 +99,40 @@ repeat the step in which a site is cut off.
 - To cut a site off across a cutover, stage with `--stage-only`, start the partition, and promote as soon as one of the site's routers
   stops answering. A fixed time misses: 3 s too late, the gate waits for the site's leases to expire instead.
 - A site that returns before the commit is live again, so the gate waits for it.
+
+## The plan under production conditions
+
+The runs above had two resident versions, instant loads, origins in one site and no packet loss. Their fault order and one site's
+outputs were also made easier after failures. This plan was written before any run of it.
+
+| Part | Plan |
+| --- | --- |
+| Sites | Sites 1-6 have 105 workers and 7 routers each. Site 7, which fails, has 90 and 6. The network's eighth site holds site 7's clients. |
+| VMs | 720 workers of 1 core; 42 routers of 8 cores, each with its generator; 6 routers and 6 generators of 4 cores for site 7; 5 control nodes of 2 cores in sites 1-5; 2 origins of 4 cores in sites 1 and 2; an operator of 8 |
+| Network | Round trips of 80-250 ms, and 0.1% loss each way. CUBIC is the default, and BBR is permitted as in the deployment guide. The MTU is 60,000, because at 1,500 a VM's tunnel needs most of a core. |
+| Caps | 23.8 Mbit/s on each directed pair of sites 1-7. A site without an origin can take in 6 x 23.8 = 142.8 Mbit/s, which is the minimum cut: the origins' sites can send 10 x 23.8 to the others. So 2 GB takes 112 s, and only if all six links are full. No cap changes during the run. |
+| Model | 2 GB of BF16. Each release is a fine-tune with `--drift 1e-3`. One version is resident, and a load takes 30 s after the last block. |
+| Load | 55.6 requests/s for each worker, all with client IDs. Sites 1-6 have mean outputs of 240 tokens and 1,026 slots a worker; site 7 has 28 tokens and 120 slots. Each is at 65%. Site 1's clients use TLS and HTTP/2. |
+| Retries | Clients of sites 1-6 never retry. Those of site 7 check health, and retry twice at other sites. Their first-token timeout is 15 s, not the earlier 3 s, because a request may queue for 12 s during waves. |
+
+| Step | Faults, from its `rollout start` | Minutes | Core-hours |
+| --- | --- | --- | --- |
+| Control nodes, origins, links and five pushes | | 5 | 3 |
+| Starting the other VMs | | 3-8 | 110-200 |
+| First version, and load until steady | | 3 | 57 |
+| Healthy rollout | | 3.7 | 70 |
+| Rollout with faults | Every 30 s, 8 workers are killed for 10 s, so at least 1% are always down or loading. Site 7 loses power at 10 s, the link between sites 3 and 5 is cut from 20 s to 50 s, and an origin loses power at 30 s. The leader is killed 0.3 s after it proposes the second wave. | 4 | 75 |
+| Site 7 returns | | 1.5 | 28 |
+| Bad release | Every request to it gets a 500. | 2 | 38 |
+| Site cut off | Site 7 is cut off from about 80 s to 150 s. Two control nodes and 15 workers lose power as soon as it is. | 3.7 | 70 |
+| Checks, with the workers already released | | 3 | 25 |
+
+Limits of this plan:
+
+- Bandwidth is scaled down 70 times, and requests are not. A site's prompts are 215 Mbit/s, so a spill of 10% takes 15% of its links,
+  where the target's would take 0.2%. Spilled and migrated requests still share the capped links, and their failures count.
+- Failed-over requests come from the clients' site, whose links have delay and loss but no cap, as on the public network.
+- When site 7 returns, its routers start after its workers have loaded. Otherwise they would spill more than its links carry.
+- A lost site and a cut link each remove a sixth of a site's minimum cut, which they would not under site caps.
+- At an MTU of 60,000, 0.1% of packets is up to 40 times fewer losses for each byte than at 1,500.
+- Versions are pushed before the link between the origins is capped.
