@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/core"
@@ -85,8 +87,15 @@ func startReportingFleet(b *testing.B, siteCount, workerCount int, isStaging boo
 func newSyntheticReport(workers []core.Member, siteCount int, isStaging bool) *controlv1.SiteReport {
 	const modelBytes = 140e9
 	report := &controlv1.SiteReport{ActiveStreams: 35000, RequestCount: 1e9, ReceivedBytes: map[string]int64{}}
+	report.Traffic = &controlv1.TrafficReport{
+		Window: durationpb.New(10_123 * time.Millisecond), RequestCount: 17_000, RejectionCounts: map[string]uint64{"invalid_request": 10},
+		FirstTokenCounts: slices.Repeat([]uint32{400}, 44), InterTokenCounts: slices.Repeat([]uint32{600}, 28),
+	}
 	for index := range siteCount - 1 {
 		report.ReceivedBytes[fmt.Sprintf("site%d", index)] = modelBytes
+	}
+	if isStaging {
+		report.Traffic.ReceivedBytes = report.ReceivedBytes
 	}
 	for _, member := range workers {
 		worker := &controlv1.WorkerReport{Name: string(member.Name)}

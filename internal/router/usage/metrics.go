@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/traffic"
 )
 
@@ -15,10 +16,19 @@ const (
 	maxKeyLabelCount, keyIdleTimeout         = 100, time.Hour
 	maxVersionLabelCount, versionIdleTimeout = 8, 5 * time.Minute
 	// overflowValue is not a valid name of a key or a version.
-	overflowValue = "(other)"
+	overflowValue   = "(other)"
+	updateBatchSize = 64
 )
 
+// metrics applies updates in batches, and before each scrape. A single update
+// would find the label sets and the series evicted from the CPU's caches.
 type metrics struct {
+	registry *prometheus.Registry
+
+	mutex           sync.Mutex
+	pendingRequests []Request
+	pendingWaits    []firstTokenWait
+
 	keys, versions         *boundedLabel
 	requests, tokens       *prometheus.CounterVec
 	errors, lostRecords    prometheus.Counter
@@ -26,9 +36,16 @@ type metrics struct {
 	firstToken, interToken *prometheus.HistogramVec
 }
 
-func newMetrics(registry prometheus.Registerer) *metrics {
+type firstTokenWait struct {
+	version            core.VersionName
+	startedAt, endedAt time.Time
+}
+
+func newMetrics() *metrics {
+	registry := prometheus.NewRegistry()
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("gulmora_router_", registry))
 	m := &metrics{
+		registry: registry,
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "requests_total", Help: "Client requests that have ended, by error code or ok.",
 		}, []string{"key", "version", "code"}),
@@ -55,8 +72,40 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) countRequest(request Request, version string) {
-	key := m.keys.selectValue(request.KeyName, request.EndedAt)
+// Describe implements prometheus.Collector.
+func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) { m.registry.Describe(descriptions) }
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(series chan<- prometheus.Metric) {
+	m.mutex.Lock()
+	m.applyPendingLocked()
+	m.mutex.Unlock()
+	m.registry.Collect(series)
+}
+
+func queueUpdate[Update any](m *metrics, pending *[]Update, update Update) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if *pending = append(*pending, update); len(*pending) == updateBatchSize {
+		m.applyPendingLocked()
+	}
+}
+
+func (m *metrics) applyPendingLocked() {
+	for _, wait := range m.pendingWaits {
+		m.firstToken.WithLabelValues(m.versions.selectValue(string(wait.version), wait.endedAt)).Observe(wait.endedAt.Sub(wait.startedAt).Seconds())
+	}
+	for _, request := range m.pendingRequests {
+		m.countRequestLocked(request)
+	}
+	m.pendingWaits, m.pendingRequests = m.pendingWaits[:0], m.pendingRequests[:0]
+}
+
+func (m *metrics) countRequestLocked(request Request) {
+	key, version := m.keys.selectValue(request.KeyName, request.EndedAt), m.versions.selectValue(string(request.Version), request.EndedAt)
+	if latency, exists := request.computeInterTokenLatency(); exists {
+		m.interToken.WithLabelValues(version).Observe(latency.Seconds())
+	}
 	m.requests.WithLabelValues(key, version, request.Code).Inc()
 	switch request.Outcome {
 	case traffic.OutcomeFailed:
@@ -76,9 +125,7 @@ func (m *metrics) countRequest(request Request, version string) {
 type boundedLabel struct {
 	limit       int
 	idleTimeout time.Duration
-
-	mutex  sync.Mutex
-	usedAt *simplelru.LRU[string, time.Time]
+	usedAt      *simplelru.LRU[string, time.Time]
 }
 
 func newBoundedLabel(name string, limit int, idleTimeout time.Duration, vectors ...*prometheus.MetricVec) *boundedLabel {
@@ -96,8 +143,6 @@ func (l *boundedLabel) selectValue(value string, now time.Time) string {
 	if value == "" {
 		return ""
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if _, oldestUse, _ := l.usedAt.GetOldest(); l.usedAt.Len() == l.limit && !l.usedAt.Contains(value) && now.Sub(oldestUse) < l.idleTimeout {
 		return overflowValue
 	}

@@ -34,6 +34,13 @@ type Request struct {
 	ReceivedAt, FirstTokenAt, EndedAt time.Time
 }
 
+func (r *Request) computeInterTokenLatency() (_ time.Duration, exists bool) {
+	if r.FirstTokenAt.IsZero() || r.OutputTokenCount < 2 {
+		return 0, false
+	}
+	return r.EndedAt.Sub(r.FirstTokenAt) / time.Duration(r.OutputTokenCount-1), true
+}
+
 // Options are the inputs of NewRecorder.
 type Options struct {
 	Log           LogConfig
@@ -52,7 +59,8 @@ type Recorder struct {
 
 // NewRecorder registers the metrics. The caller must call Close.
 func NewRecorder(options Options) *Recorder {
-	recorder := &Recorder{meter: traffic.NewMeter(time.Now()), metrics: newMetrics(options.Metrics)}
+	recorder := &Recorder{meter: traffic.NewMeter(time.Now()), metrics: newMetrics()}
+	options.Metrics.MustRegister(recorder.metrics)
 	if options.Log.IsEnabled {
 		recorder.log = startLog(options.Log.openFile(options.DataDirectory), options.Router, func(recordCount int, cause error) {
 			recorder.meter.CountLostRecords(recordCount)
@@ -68,20 +76,17 @@ func NewRecorder(options Options) *Recorder {
 // RecordFirstToken records how long a streamed request waited for output.
 func (r *Recorder) RecordFirstToken(version core.VersionName, receivedAt, now time.Time) {
 	r.meter.ObserveFirstToken(now.Sub(receivedAt))
-	r.metrics.firstToken.WithLabelValues(r.metrics.versions.selectValue(string(version), now)).Observe(now.Sub(receivedAt).Seconds())
+	queueUpdate(r.metrics, &r.metrics.pendingWaits, firstTokenWait{version, receivedAt, now})
 }
 
 // RecordRequest counts request. It logs none without a key, so that anonymous
 // requests cannot rotate the others out of the log.
 func (r *Recorder) RecordRequest(request Request) {
-	version := r.metrics.versions.selectValue(string(request.Version), request.EndedAt)
 	r.meter.CountRequest(request.Outcome, request.Code)
-	r.metrics.countRequest(request, version)
-	if !request.FirstTokenAt.IsZero() && request.OutputTokenCount > 1 {
-		latency := request.EndedAt.Sub(request.FirstTokenAt) / time.Duration(request.OutputTokenCount-1)
+	if latency, exists := request.computeInterTokenLatency(); exists {
 		r.meter.ObserveInterToken(latency)
-		r.metrics.interToken.WithLabelValues(version).Observe(latency.Seconds())
 	}
+	queueUpdate(r.metrics, &r.metrics.pendingRequests, request)
 	if r.log != nil && request.KeyName != "" {
 		r.log.addRequest(request)
 	}
