@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -39,17 +40,28 @@ type socketReader struct {
 	result  chan error
 }
 
-// ReadUntilDone passes conn's bytes to consume until that returns true, and closes
-// conn. consume must neither block nor retain data. The error is io.EOF if conn ends first.
-func (p *Poller) ReadUntilDone(ctx context.Context, conn *net.TCPConn, consume func(data []byte) (isDone bool)) error {
+// ReadUntilDone passes conn's bytes to consume, which must neither block nor retain data,
+// until it returns true. It takes ownership of conn, and after success returns a
+// connection for the same socket. The error is io.EOF if conn ends first.
+func (p *Poller) ReadUntilDone(ctx context.Context, conn *net.TCPConn, consume func(data []byte) (isDone bool)) (*net.TCPConn, error) {
 	// Only closing conn removes the socket from Go's own poller.
 	descriptor, err := duplicateDescriptor(conn)
 	if _ = conn.Close(); err != nil {
-		return fmt.Errorf("duplicate a socket: %w", err)
+		return nil, fmt.Errorf("duplicate a socket: %w", err)
 	}
-	defer unix.Close(descriptor)
-	reader := socketReader{consume: consume, result: make(chan error, 1)}
-	if err := p.addReader(int32(descriptor), reader); err != nil {
+	if err := p.runReader(ctx, int32(descriptor), socketReader{consume: consume, result: make(chan error, 1)}); err != nil {
+		_ = unix.Close(descriptor)
+		return nil, err
+	}
+	file := os.NewFile(uintptr(descriptor), "socket")
+	defer file.Close()
+	restored, err := net.FileConn(file)
+	conn, _ = restored.(*net.TCPConn)
+	return conn, err
+}
+
+func (p *Poller) runReader(ctx context.Context, descriptor int32, reader socketReader) error {
+	if err := p.addReader(descriptor, reader); err != nil {
 		return fmt.Errorf("poll a socket: %w", err)
 	}
 	select {
@@ -58,7 +70,7 @@ func (p *Poller) ReadUntilDone(ctx context.Context, conn *net.TCPConn, consume f
 	case <-ctx.Done():
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.removeReaderLocked(int32(descriptor))
+		p.removeReaderLocked(descriptor)
 		return context.Cause(ctx)
 	}
 }

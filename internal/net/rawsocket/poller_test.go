@@ -3,6 +3,7 @@ package rawsocket
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -33,21 +34,22 @@ func TestPollerDeliversEveryByteAndTheEnd(t *testing.T) {
 			_, _ = peer.Write(sent)
 		}()
 		var received []byte
-		require.ErrorIs(t, poller.ReadUntilDone(t.Context(), polled, func(data []byte) bool {
+		_, err := poller.ReadUntilDone(t.Context(), polled, func(data []byte) bool {
 			received = append(received, data...)
 			return false
-		}), io.EOF)
+		})
+		require.ErrorIs(t, err, io.EOF)
 		require.True(t, bytes.Equal(sent, received))
 	}
 }
 
-func TestPollerClosesTheSocketWhenDoneOrCanceled(t *testing.T) {
+func TestPollerReturnsTheSocketWhenDoneAndClosesItWhenCanceled(t *testing.T) {
 	for _, isDone := range []bool{false, true} {
 		polled, peer := connectSockets(t)
 		_, err := peer.Write([]byte{1})
 		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
-		err = new(Poller).ReadUntilDone(ctx, polled, func([]byte) bool {
+		restored, err := new(Poller).ReadUntilDone(ctx, polled, func([]byte) bool {
 			if !isDone {
 				cancel()
 			}
@@ -55,7 +57,14 @@ func TestPollerClosesTheSocketWhenDoneOrCanceled(t *testing.T) {
 		})
 		require.Equal(t, ctx.Err(), err)
 		cancel()
-		_, err = peer.Read(make([]byte, 1))
-		require.ErrorIs(t, err, io.EOF)
+		var expected string
+		if isDone {
+			expected = "next request"
+			_, err = io.WriteString(restored, expected)
+			require.NoError(t, errors.Join(err, restored.Close()))
+		}
+		received, err := io.ReadAll(peer)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(received))
 	}
 }

@@ -34,10 +34,11 @@ const (
 
 // client sends requests to one server. It is safe for concurrent use.
 type client struct {
-	// A stream has a connection of its own from dial. Other requests use transport.
-	dial      func(context.Context) (*net.TCPConn, error)
-	transport *http.Transport
-	baseURL   string
+	// Streams use streamPool and dial, and other requests use transport.
+	streamPool connectionPool
+	dial       func(context.Context) (*net.TCPConn, error)
+	transport  *http.Transport
+	baseURL    string
 	// model is the server's entry in /v1/models.
 	model       modelEntry
 	healthPath  string

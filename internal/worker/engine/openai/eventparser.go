@@ -31,6 +31,8 @@ type eventParser struct {
 	// Parsing stops once end or err is set.
 	end *workerv1.End
 	err error
+	// hasBodyEnded means that the end of the body arrived together with the last event.
+	hasBodyEnded bool
 }
 
 func (p *eventParser) isDone() bool { return p.end != nil || p.err != nil }
@@ -49,6 +51,7 @@ func (p *eventParser) parseBody(data []byte) (isDone bool) {
 		size := len(chunk) - len(p.cutLine(&p.eventLine, chunk, p.parseEventLine))
 		data, p.chunkSize = data[size:], p.chunkSize-size
 	}
+	p.hasBodyEnded = p.end != nil && p.isChunked && bytes.HasSuffix(data, []byte("\r\n0\r\n\r\n"))
 	return p.isDone()
 }
 

@@ -1,7 +1,6 @@
 package openai
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"net/http"
@@ -65,27 +64,11 @@ func (c *call) relayResponse(ctx context.Context, body []byte, relay *engine.Rel
 
 // streamEvents passes the events of the response to body to handle, and returns its result or the failure.
 func (c *call) streamEvents(ctx context.Context, path string, body []byte, handle eventHandler) *workerv1.End {
-	request, err := c.newRequest(ctx, path, body)
-	if err != nil {
-		return newIOFailure(path, err)
+	opened, failure := c.openStream(ctx, path, body)
+	if failure != nil {
+		return failure
 	}
-	conn, err := c.dial(ctx)
-	if err != nil {
-		return newIOFailure(path, err)
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	c.hasConnected.Store(true)
-	_ = request.Write(conn) // A server can reject a request before it has read all of it.
-	buffered := bufio.NewReader(conn)
-	response, err := http.ReadResponse(buffered, nil)
-	if err != nil {
-		return newIOFailure(path, cmp.Or(context.Cause(ctx), err))
-	}
-	if response.StatusCode != http.StatusOK {
-		return readEngineError(response)
-	}
-	parser := &eventParser{handle: handle, isChunked: len(response.TransferEncoding) > 0}
+	parser := &eventParser{handle: handle, isChunked: len(opened.response.TransferEncoding) > 0}
 	var resetAt time.Time
 	consume := func(data []byte) (isDone bool) {
 		isDone = parser.parseBody(data)
@@ -96,9 +79,15 @@ func (c *call) streamEvents(ctx context.Context, path string, body []byte, handl
 		}
 		return isDone
 	}
-	received, _ := buffered.Peek(buffered.Buffered())
+	conn := opened.conn
+	received, err := opened.buffered.Peek(opened.buffered.Buffered())
 	if isDone := consume(received); !isDone {
-		err = streamPoller.ReadUntilDone(ctx, conn, consume)
+		conn, err = streamPoller.ReadUntilDone(ctx, conn, consume)
+	}
+	if err == nil && parser.hasBodyEnded && !opened.response.Close {
+		c.streamPool.addConnection(conn)
+	} else if err == nil {
+		_ = conn.Close()
 	}
 	if end := parser.finish(); end != nil {
 		return end

@@ -270,3 +270,19 @@ func TestSilentEngineTimesOut(t *testing.T) {
 	_, end := runStream(t, mock, newStreamedChat("{}"))
 	require.Contains(t, end.ErrorMessage, "idle_timeout")
 }
+
+func TestStreamsReuseAConnectionUntilTheServerClosesIt(t *testing.T) {
+	addresses := make(chan string, 3)
+	mock := newMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
+		addresses <- request.RemoteAddr
+		writer.Header().Set("Transfer-Encoding", "chunked")
+		_, _ = io.WriteString(writer, wholeStream)
+	})
+	for index := range cap(addresses) {
+		if index == 2 {
+			mock.server.CloseClientConnections()
+		}
+		require.Equal(t, "é!", expandText(runStream(t, mock, newStreamedChat("{}"))))
+	}
+	require.Equal(t, <-addresses, <-addresses)
+}
