@@ -230,3 +230,16 @@ func TestCrossingTheGateIsReportedAtOnce(t *testing.T) {
 	require.False(t, isReportedAtOnce("a", "b"))
 	require.True(t, isReportedAtOnce("a"))
 }
+
+func TestGrantRestartsThePauseTimeout(t *testing.T) {
+	holder := newHolder()
+	renew := func(sentAt, receivedAt int) {
+		response := newResponse(holder.NewRequest(readClock(sentAt), nil), newState(2, releasing), 0, 0)
+		response.Grant.PauseTimeout = durationpb.New(3 * time.Second)
+		holder.HandleResponse(readClock(receivedAt), response)
+	}
+	renew(900, 1000)
+	renew(1000, 3800)
+	require.Equal(t, lease.ErrPaused.Error(), describeAdmission(holder, 6700))
+	require.Equal(t, lease.ErrPauseTimeout.Error(), describeAdmission(holder, 6900))
+}

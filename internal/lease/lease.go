@@ -52,7 +52,7 @@ type Lease struct {
 	notBefore clock.Instant
 
 	releaseAttempt uint32
-	// pause starts at the first acknowledgement of releaseAttempt, and has no duration until then.
+	// pause starts at the first acknowledgement of releaseAttempt, and has no duration until then. Each grant restarts it.
 	pause        clock.Deadline
 	pauseTimeout time.Duration
 }
@@ -172,7 +172,8 @@ func (l *Lease) applyGrant(sentAt, receivedAt clock.Reading, grant *controlv1.Gr
 	l.expiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetExpiry().AsDuration()})
 	l.previousExpiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetPreviousExpiry().AsDuration()})
 	l.notBefore = min(l.notBefore, receivedAt.Boot.Add(grant.GetNotBefore().AsDuration()))
-	l.pauseTimeout = grant.GetPauseTimeout().AsDuration()
+	// A grant proves that the control group still commits, so it will end the pause.
+	l.pauseTimeout, l.pause.Start = grant.GetPauseTimeout().AsDuration(), receivedAt
 }
 
 // applyPreviousGrant requires that grant was issued in an earlier wave. It then
