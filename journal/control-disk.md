@@ -81,3 +81,16 @@ sequence, each with a log entry and a snapshot, between the writes of renewals. 
 
 A rejoin thus takes about 18 writes, and either kind of overload can explain 20 s. The original runs recorded no write
 times, so which one it was is unknown. The node casts no vote meanwhile, and nothing was changed.
+
+## Slow disks and the pause timeout
+
+Routers refuse requests once an early release has had no outcome for 3 s, so that a lost quorum fails quickly. With writes
+of 1.4 s on every control node, the cancellation took 5.6 s, and `control-disk/cutover/all-slow` began to fail.
+
+| Rule | Refused requests |
+| --- | --- |
+| A fixed timeout | 264, 227 |
+| Each grant restarts the timeout | 130, 168, 125: grants are as slow as the cancellation |
+| A control node that knows a leader and is inside a slow write also restarts it, through its watch streams (chosen) | 0, 0, 0 |
+
+A longer timeout would delay every refusal after a real loss of the quorum.

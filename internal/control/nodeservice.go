@@ -17,6 +17,8 @@ import (
 // maxRenewalBytes limits the logged part of a renewal, which normally has under 200 bytes.
 const maxRenewalBytes = 1024
 
+const releaseDelayCheckInterval = 250 * time.Millisecond
+
 // Renew implements controlv1connect.NodeServiceHandler.
 func (s *server) Renew(ctx context.Context, call *connect.Request[controlv1.RenewRequest]) (*connect.Response[controlv1.RenewResponse], error) {
 	request, renewal := call.Msg, call.Msg.GetRenewal()
@@ -69,10 +71,30 @@ func (s *server) Watch(ctx context.Context, call *connect.Request[controlv1.Watc
 		if err := stream.Send(response); err != nil {
 			return err
 		}
+		if err := s.waitForUpdate(ctx, stream, response.GetDesiredState().GetPhase(), changed); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// waitForUpdate returns when changed is closed or ctx ends. Meanwhile it tells the
+// watcher whenever a slow disk delays an early release, so that routers keep their queues.
+func (s *server) waitForUpdate(ctx context.Context, stream *connect.ServerStream[controlv1.WatchResponse], phase controlv1.CutoverPhase, changed <-chan struct{}) (err error) {
+	var ticks <-chan time.Time
+	if phase == controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING {
+		ticks = time.Tick(releaseDelayCheckInterval)
+	}
+	for err == nil {
 		select {
+		case <-ticks:
+			if s.group.IsInSlowWrite() && s.group.GetStatus().Leader != "" {
+				err = stream.Send(&controlv1.WatchResponse{IsReleaseDelayed: true})
+			}
 		case <-changed:
+			return nil
 		case <-ctx.Done():
 			return nil
 		}
 	}
+	return err
 }

@@ -83,6 +83,9 @@ func (h *Holder) IsRenewalDue(now clock.Reading) bool { return h.nextRenewal.Has
 // RequestRenewal makes a renewal due.
 func (h *Holder) RequestRenewal() { h.nextRenewal = clock.Deadline{} }
 
+// RestartPause keeps requests queued for another pause timeout, because the control group is slow but running.
+func (h *Holder) RestartPause(now clock.Reading) { h.lease.pause.Start = now }
+
 // ObserveReport makes a renewal due if report could change the gate's decision.
 func (h *Holder) ObserveReport(report *controlv1.SiteReport) {
 	capacity := controlapi.SumCapacity(h.desired, h.site, report.GetWorkers())

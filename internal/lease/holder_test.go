@@ -231,7 +231,7 @@ func TestCrossingTheGateIsReportedAtOnce(t *testing.T) {
 	require.True(t, isReportedAtOnce("a"))
 }
 
-func TestGrantRestartsThePauseTimeout(t *testing.T) {
+func TestRunningControlGroupRestartsThePauseTimeout(t *testing.T) {
 	holder := newHolder()
 	renew := func(sentAt, receivedAt int) {
 		response := newResponse(holder.NewRequest(readClock(sentAt), nil), newState(2, releasing), 0, 0)
@@ -242,4 +242,6 @@ func TestGrantRestartsThePauseTimeout(t *testing.T) {
 	renew(1000, 3800)
 	require.Equal(t, lease.ErrPaused.Error(), describeAdmission(holder, 6700))
 	require.Equal(t, lease.ErrPauseTimeout.Error(), describeAdmission(holder, 6900))
+	holder.RestartPause(readClock(6900))
+	require.Equal(t, lease.ErrPaused.Error(), describeAdmission(holder, 7000))
 }

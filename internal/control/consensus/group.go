@@ -30,10 +30,11 @@ type Group struct {
 	markers markerFile // Has no file if the machine has no tmpfs.
 	network *network
 	// closeLinks ends the network's outgoing connections.
-	closeLinks context.CancelFunc
-	calls      chan func()
-	stopped    chan struct{}
-	status     atomic.Pointer[Status]
+	closeLinks    context.CancelFunc
+	calls         chan func()
+	stopped       chan struct{}
+	status        atomic.Pointer[Status]
+	saveStartedAt atomic.Pointer[time.Time]
 }
 
 // Open loads the node's data directory into application, and registers the Raft
@@ -59,7 +60,7 @@ func Open(host *node.Node, config Config, application Application, wrapStorage f
 			queues:   map[core.Member]chan Message{},
 		},
 	}
-	timed := timedStorage{Storage: storage, saveSeconds: newSaveHistogram()}
+	timed := timedStorage{Storage: storage, saveStartedAt: &group.saveStartedAt, saveSeconds: newSaveHistogram()}
 	if wrapStorage != nil {
 		timed.Storage = wrapStorage(storage)
 	}
@@ -179,6 +180,12 @@ func (g *Group) Do(ctx context.Context, call func()) error {
 
 // GetStatus returns the status after the latest batch. Any goroutine may call it.
 func (g *Group) GetStatus() Status { return *g.status.Load() }
+
+// IsInSlowWrite reports whether a write to disk has blocked this member for two heartbeat intervals. Any goroutine may call it.
+func (g *Group) IsInSlowWrite() bool {
+	startedAt := g.saveStartedAt.Load()
+	return startedAt != nil && time.Since(*startedAt) >= g.config.getSlowSaveDuration()
+}
 
 // CheckReady fails until this member votes, has caught up and knows a leader.
 func (g *Group) CheckReady() error {

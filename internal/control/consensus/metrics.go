@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"sync/atomic"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -9,10 +12,14 @@ const metricPrefix = "gulmora_control_raft_"
 // timedStorage records the duration of each Save.
 type timedStorage struct {
 	Storage
-	saveSeconds prometheus.Histogram
+	// saveStartedAt is nil between writes.
+	saveStartedAt *atomic.Pointer[time.Time]
+	saveSeconds   prometheus.Histogram
 }
 
 func (s timedStorage) Save(update Update) error {
+	s.saveStartedAt.Store(new(time.Now()))
+	defer s.saveStartedAt.Store(nil)
 	defer prometheus.NewTimer(s.saveSeconds).ObserveDuration()
 	return s.Storage.Save(update)
 }

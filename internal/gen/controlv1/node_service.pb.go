@@ -535,10 +535,13 @@ type WatchResponse struct {
 	// Absent while the control node or its group is recovering.
 	DesiredState *DesiredState `protobuf:"bytes,1,opt,name=desired_state,json=desiredState,proto3" json:"desired_state,omitempty"`
 	// Empty while the control node knows no leader.
-	Leader        string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term   uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Sent alone and repeatedly during an early release, while the control node
+	// knows a leader and its own disk is slow. The outcome is then late, not lost.
+	IsReleaseDelayed bool `protobuf:"varint,20,opt,name=is_release_delayed,json=isReleaseDelayed,proto3" json:"is_release_delayed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
@@ -590,6 +593,13 @@ func (x *WatchResponse) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *WatchResponse) GetIsReleaseDelayed() bool {
+	if x != nil {
+		return x.IsReleaseDelayed
+	}
+	return false
 }
 
 type RegisterRequest struct {
@@ -760,11 +770,12 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x122\n" +
 	"\x06binary\x18\x0f \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\x12B\n" +
-	"\fepoch_record\x18\x14 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\"\x82\x01\n" +
+	"\fepoch_record\x18\x14 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\"\xb0\x01\n" +
 	"\rWatchResponse\x12E\n" +
 	"\rdesired_state\x18\x01 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"z\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12,\n" +
+	"\x12is_release_delayed\x18\x14 \x01(\bR\x10isReleaseDelayed\"z\n" +
 	"\x0fRegisterRequest\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.gulmora.control.v1.MemberR\x06member\x12\x1d\n" +
 	"\n" +

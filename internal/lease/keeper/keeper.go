@@ -153,6 +153,9 @@ func (k *Keeper) sendRenewal(ctx context.Context, request *controlv1.RenewReques
 }
 
 func (k *Keeper) handleUpdate(update *controlv1.WatchResponse) {
+	if update.GetIsReleaseDelayed() {
+		k.holder.RestartPause(k.node.Clock.Now())
+	}
 	if update.GetLeader() != "" && update.GetTerm() > k.leaderTerm {
 		k.leaderTerm = update.GetTerm()
 		k.client.SetPreferred(core.NodeName(update.GetLeader()))
