@@ -13,7 +13,8 @@ import (
 const (
 	// lookupBatchSize is the number of outputs whose streams are looked up together.
 	lookupBatchSize = 64
-	// pendingTextCapacity is in bytes. It holds the records of about 100 ms.
+	// pendingTextCapacity is in bytes. It holds the records of about 200 ms, which
+	// is how long a garbage collection can delay a saturated router.
 	pendingTextCapacity = 62
 )
 
