@@ -44,4 +44,4 @@ behind those fsyncs. Renewals now wait up to 200 ms, and any other proposal flus
 | What is progress? | A new maximum for some worker | With plain increases, one worker that keeps restarting would hide a stall. |
 | Does a second `rollout undo` go forward again? | No | An idempotency key does not cover an operator who repeats the command after a timeout. |
 | Are rejected commands remembered too? | Yes | Calls are hedged, so a delayed duplicate could succeed after the operator saw it fail. |
-| Does a rollback wait only for the minimum? | Except on workers that hold one version | See [resident-versions.md](resident-versions.md). |
+| Does a rollback wait only for the minimum? | Only with `--urgent` | A rollback that skipped preloading refused 3,849 of 57,079 requests at 40% utilization. See [waves.md](waves.md). |
