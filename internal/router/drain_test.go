@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/router"
 )
 
@@ -17,7 +19,8 @@ func TestRetryAfterShutdownRefusalUsesNewConnection(t *testing.T) {
 	runForEachProtocol(t, allowDrain, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		stream, response := fleet.openStream(east)
 		go east.stop()
-		waitUntil(t, "/readyz fails", func() bool { return east.getStatus("/readyz") == http.StatusServiceUnavailable })
+		waitUntil(t, "the router refuses requests", func() bool { return fmt.Sprint(east.node.CheckReadiness()) == "the router is shutting down" })
+		require.Equal(t, http.StatusServiceUnavailable, east.getStatus("/readyz"))
 		var isReused atomic.Bool
 		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused.Store(info.Reused) }})
 		for range 2 {
@@ -27,4 +30,25 @@ func TestRetryAfterShutdownRefusalUsesNewConnection(t *testing.T) {
 		require.False(t, isReused.Load())
 		finishStream(stream, response)
 	})
+}
+
+func TestWithdrawnRouterFailsReadinessButStillServes(t *testing.T) {
+	for name, withdrawRouter := range map[string]func(*testFleet, *testRouter){
+		"shutdown": func(_ *testFleet, east *testRouter) { go east.stop() },
+		"drain": func(fleet *testFleet, _ *testRouter) {
+			fleet.control.UpdateRegistry(func(registry *controlv1.Registry) { registry.DrainedSites = []string{"east"} })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleet := newFleet(t)
+			fleet.addWorker("east", 1)
+			fleet.serveStreams(sendGreeting)
+			east := fleet.addRouter("east", func(config *router.Config) { config.WithdrawalDelay = router.DefaultConfig().WithdrawalDelay })
+			withdrawRouter(fleet, east)
+			waitUntil(t, "/readyz fails", func() bool { return east.getStatus("/readyz") == http.StatusServiceUnavailable })
+			response := east.sendChat(streamedChat)
+			response.requireGreeting()
+			require.True(t, response.Close)
+		})
+	}
 }

@@ -9,16 +9,17 @@ import (
 	"github.com/gulmora/gulmora/internal/core/backoff"
 )
 
-var errWithdrawn = errors.New("the router is drained or shutting down")
+var errWithdrawn = errors.New("the router is drained or about to stop")
 
 // isWithdrawn reports whether the router is about to stop serving. A drained one serves for the rest of its lease.
 func (r *router) isWithdrawn() bool { return r.isDrained.Load() || r.isStopping.Load() }
 
 func (r *router) checkReadiness() error {
-	if r.isWithdrawn() {
+	err := cmp.Or(r.dispatcher.CheckReadiness(), r.keys.CheckLoaded())
+	if err == nil && r.isWithdrawn() {
 		return errWithdrawn
 	}
-	return cmp.Or(r.dispatcher.CheckReadiness(), r.keys.CheckLoaded())
+	return err
 }
 
 // withdrawFromService fails /readyz, and gives load balancers delay to notice
