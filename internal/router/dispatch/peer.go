@@ -83,8 +83,9 @@ func (p *peer) getProbeAge() time.Duration {
 }
 
 // isCongested is false without streams, so that a route that has become longer stays usable.
+// An answered probe counts half: its delay may be one retransmission, after which the link is idle.
 func (p *peer) isCongested() bool {
-	return p.streamCount.Load() > 0 && max(p.lastRoundTrip, p.getProbeAge()) > p.minRoundTrip+maxQueueingDelay
+	return p.streamCount.Load() > 0 && max(p.lastRoundTrip/2, p.getProbeAge()) > p.minRoundTrip+maxQueueingDelay
 }
 
 // isSilent reports whether a reply is overdue, and nothing else has arrived either.

@@ -26,6 +26,7 @@ func BenchmarkFullScale(b *testing.B) {
 	for _, fleetCase := range []fullScaleCase{
 		{"12x60-140GB-4MiB", makeSizes(12, 60), simulation.Model{BlockCount: 33_379, BlockBytes: 4 << 20}, false},
 		{"12x60-140GB-1MiB", makeSizes(12, 60), simulation.Model{BlockCount: 133_515, BlockBytes: 1 << 20}, true},
+		{"8x90-140GB-4MiB", makeSizes(8, 90), simulation.Model{BlockCount: 33_379, BlockBytes: 4 << 20}, true},
 		{"30x8-1TB-4MiB", makeSizes(30, 8), simulation.Model{BlockCount: 238_419, BlockBytes: 4 << 20}, true},
 		{"30x200-40GB-4MiB", makeSizes(30, 200), simulation.Model{BlockCount: 9537, BlockBytes: 4 << 20}, true},
 		{"30x200-1TB-128MiB", makeSizes(30, 200), simulation.Model{BlockCount: 7451, BlockBytes: 128 << 20}, true},
