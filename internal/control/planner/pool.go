@@ -9,6 +9,8 @@ import (
 type pool struct {
 	allocator
 	role Role
+	// neededShare is the version's need as a share of all slots.
+	neededShare float64
 	// The slots above the version's need.
 	spareReadySlots, sparePlannedSlots float64
 	siteSlots, sitePlannedSlots        []float64
@@ -20,6 +22,7 @@ func (a allocator) newPool(role Role, neededSlots float64, isEligible func(*Work
 	p := &pool{
 		allocator:         a,
 		role:              role,
+		neededShare:       neededSlots / a.sumSlots(matchAll),
 		spareReadySlots:   a.sumSlots(matchReady(role)) - neededSlots,
 		sparePlannedSlots: a.sumSlots(matchPlanned(role)) - neededSlots,
 		siteSlots:         a.sumSlotsBySite(matchAll),
@@ -53,11 +56,17 @@ func (p *pool) getReleaseCost(worker *Worker) int {
 
 // releaseWorkers iterates over the workers that the version can do without. The caller reassigns each, or stops.
 func (p *pool) releaseWorkers(yield func(*Worker) bool) {
+	hasSkippedWorker := false
 	for worker := p.takeCandidate(); worker != nil; worker = p.takeCandidate() {
 		isReady, isPlanned := worker.isReady(p.role), worker.isPlanned(p.role)
 		// A version without cohorts has no use for a worker that must load it first.
 		isUseful := isPlanned && (!p.Cohorts[p.role].IsEmpty() || worker.States[p.role] >= StateDraining)
 		if isReady && worker.Slots > p.spareReadySlots || isUseful && worker.Slots > p.sparePlannedSlots {
+			hasSkippedWorker = true
+			continue
+		}
+		if hasSkippedWorker && p.shouldPreserveSite(worker.SiteIndex) {
+			p.siteCandidates[worker.SiteIndex] = nil
 			continue
 		}
 		if !yield(worker) {
@@ -71,6 +80,14 @@ func (p *pool) releaseWorkers(yield func(*Worker) bool) {
 			p.sitePlannedSlots[worker.SiteIndex] -= worker.Slots
 		}
 	}
+}
+
+// shouldPreserveSite reports whether spare slots should accumulate for a larger worker of
+// another site. A site of small workers would otherwise supply every remainder, and
+// spill its traffic. If no worker is loading, the next wave may depend on the remainder.
+func (p *pool) shouldPreserveSite(siteIndex int) bool {
+	return p.role == Outgoing && !p.Cohorts[Outgoing].IsEmpty() &&
+		p.getSiteShare(siteIndex) <= p.neededShare && p.sumSlots((*Worker).IsLoading) > 0
 }
 
 // takeCandidate removes the best candidate of all sites, or returns nil.
