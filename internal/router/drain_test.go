@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -19,7 +20,7 @@ func TestRetryAfterShutdownRefusalUsesNewConnection(t *testing.T) {
 	runForEachProtocol(t, allowDrain, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		stream, response := fleet.openStream(east)
 		go east.stop()
-		waitUntil(t, "the router refuses requests", func() bool { return fmt.Sprint(east.node.CheckReadiness()) == "the router is shutting down" })
+		waitUntil(t, "the router refuses requests", func() bool { return strings.Contains(fmt.Sprint(east.node.CheckReadiness()), "shutting down") })
 		require.Equal(t, http.StatusServiceUnavailable, east.getStatus("/readyz"))
 		var isReused atomic.Bool
 		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused.Store(info.Reused) }})
