@@ -17,6 +17,9 @@ const (
 	minMigrationWait = 300 * time.Millisecond
 	// migrationsPerPass bounds the prefills that a router starts every upstreamCheckInterval for one worker's streams.
 	migrationsPerPass = 32
+	// All drains together start migrations for this percentage of the router's streams in one pass, or for the
+	// minimum. A rollout drains a quarter of a site at once, and that many prefills would delay every other stream.
+	drainPercentPerPass, minDrainMigrationsPerPass = 4, 8
 	// remoteMigrationDelay is how long a drain uses only this site's slots. Other sites start to drain the same
 	// version at the same time, and until their reports show that, they appear to have room for every stream.
 	remoteMigrationDelay = 500 * time.Millisecond
@@ -80,12 +83,18 @@ func (d *Dispatcher) migrateStreams() {
 		mayUsePeer bool
 	}
 	now, lacksSlots := time.Now(), map[streamClass]bool{}
+	d.mutex.Lock()
+	drainBudget := max(len(d.streams)*drainPercentPerPass/100, minDrainMigrationsPerPass)
+	d.mutex.Unlock()
 	for _, next := range d.listEvacuations(now) {
-		startedCount := 0
+		startedCount, limit := 0, migrationsPerPass
+		if next.digests != nil {
+			limit = min(limit, drainBudget)
+		}
 		next.source.visitStreams(func(stream *Stream) {
 			class := streamClass{stream.label.Digest, next.mayUsePeer && !stream.isFromPeer}
 			isAffected := next.digests == nil || slices.Contains(next.digests, class.digest)
-			if !isAffected || startedCount == migrationsPerPass || lacksSlots[class] || !stream.canMigrate(now) {
+			if !isAffected || startedCount >= limit || lacksSlots[class] || !stream.canMigrate(now) {
 				return
 			}
 			if target := d.assignMigrationTarget(stream, now, class.mayUsePeer); target.upstream != nil {
@@ -95,6 +104,7 @@ func (d *Dispatcher) migrateStreams() {
 				lacksSlots[class] = true
 			}
 		})
+		drainBudget -= startedCount
 	}
 }
 

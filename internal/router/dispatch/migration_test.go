@@ -143,3 +143,22 @@ func TestStreamsLeaveAnEjectedWorker(t *testing.T) {
 		require.Same(t, fast.worker, moved.worker)
 	})
 }
+
+func TestDrainsSpreadTheirMigrationsOverSeveralPasses(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		sources := []*testWorker{f.addWorker(minDrainMigrationsPerPass, digest1), f.addWorker(minDrainMigrationsPerPass, digest1)}
+		for range len(sources) * minDrainMigrationsPerPass {
+			f.openStream()
+		}
+		for _, source := range sources {
+			source.drainVersion()
+		}
+		f.addWorker(100, digest1)
+		for range sources {
+			for range minDrainMigrationsPerPass {
+				f.receiveAttempt(upstreamCheckInterval).sendTokens("B")
+			}
+			f.requireNoAttempt(upstreamCheckInterval / 2)
+		}
+	})
+}
