@@ -2,7 +2,6 @@ package planner
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -75,14 +74,16 @@ type margin struct {
 	deviationCount, minShare, maxShare float64
 }
 
-// newPreferredMargin has slack for the loss of the largest site. Reloading uses
-// the slots that are neither occupied nor slack, so slack gets at most half of the idle ones.
+// newPreferredMargin has slack for the loss of a site. Reloading uses the slots that are neither
+// occupied nor slack, so it covers only the sites whose loss takes at most half of the idle ones.
 func newPreferredMargin(fleet *Fleet, streamCount, configuredShare float64) margin {
-	totalSlots, largestSiteSlots := fleet.sumSlots(matchAll), slices.Max(append(fleet.sumSlotsBySite(matchAll), 0))
+	totalSlots := fleet.sumSlots(matchAll)
 	idleShare := (totalSlots - streamCount) / max(streamCount, 1)
 	share := max(minSlackShare, min(configuredShare, idleShare/4))
-	if largestSiteSlots < totalSlots {
-		share = max(share, min(largestSiteSlots/(totalSlots-largestSiteSlots), idleShare/2))
+	for _, siteSlots := range fleet.sumSlotsBySite(matchAll) {
+		if lossShare := siteSlots / (totalSlots - siteSlots); lossShare <= idleShare/2 {
+			share = max(share, lossShare)
+		}
 	}
 	return margin{deviationCount: preferredDeviationCount, minShare: share, maxShare: preferredDeviationCount}
 }
