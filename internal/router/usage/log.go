@@ -3,7 +3,6 @@ package usage
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"io"
 	"path/filepath"
 	"sync"
@@ -16,10 +15,9 @@ import (
 )
 
 const (
-	recordFormatVersion = 1
-	fileSizeMiB         = 100
-	maxFileCount        = 100_000
-	flushInterval       = 250 * time.Millisecond
+	fileSizeMiB   = 100
+	maxFileCount  = 100_000
+	flushInterval = 250 * time.Millisecond
 	// maxQueuedCount bounds memory while the disk stalls. That many records fit in one file.
 	maxQueuedCount = 1 << 16
 )
@@ -45,46 +43,6 @@ func (c LogConfig) Validate() error {
 func (c LogConfig) openFile(dataDirectory string) io.WriteCloser {
 	path := cmp.Or(c.File, filepath.Join(dataDirectory, "usage", "usage.jsonl"))
 	return &timberjack.Logger{Filename: path, MaxSize: fileSizeMiB, MaxBackups: c.FileCount - 1}
-}
-
-// record is one line of the log. An unknown value is null.
-type record struct {
-	FormatVersion     int               `json:"format_version"`
-	Time              time.Time         `json:"time"`
-	RequestID         string            `json:"request_id"`
-	Key               string            `json:"key"`
-	Router            core.NodeName     `json:"router"`
-	IngressSite       core.SiteName     `json:"ingress_site"`
-	Site              *core.SiteName    `json:"site"`
-	Epoch             *core.Epoch       `json:"epoch"`
-	Version           *core.VersionName `json:"version"`
-	Outcome           string            `json:"outcome"`
-	PromptTokens      *uint32           `json:"prompt_tokens"`
-	CachedTokens      *uint32           `json:"cached_tokens"`
-	OutputTokens      uint32            `json:"output_tokens"`
-	FirstTokenSeconds *float64          `json:"first_token_seconds"`
-	DurationSeconds   float64           `json:"duration_seconds"`
-}
-
-func newRecord(request *Request, router pki.Identity) *record {
-	created := &record{
-		FormatVersion: recordFormatVersion, Time: request.EndedAt.UTC(), RequestID: request.ID, Key: request.KeyName,
-		Router: router.Name, IngressSite: router.Site, Outcome: request.Code, OutputTokens: request.OutputTokenCount,
-		DurationSeconds: request.EndedAt.Sub(request.ReceivedAt).Seconds(),
-	}
-	if request.Epoch != 0 {
-		created.Site, created.Epoch, created.Version = &request.Site, &request.Epoch, &request.Version
-	}
-	if request.PromptTokenCount > 0 {
-		created.PromptTokens = &request.PromptTokenCount
-		if request.Code == CodeSuccess {
-			created.CachedTokens = &request.CachedTokenCount
-		}
-	}
-	if !request.FirstTokenAt.IsZero() {
-		created.FirstTokenSeconds = new(request.FirstTokenAt.Sub(request.ReceivedAt).Seconds())
-	}
-	return created
 }
 
 // recordLog encodes and writes records in batches, on its own goroutine.
@@ -138,9 +96,8 @@ func (l *recordLog) writeUntilClosed() {
 
 func (l *recordLog) writeBatch(batch []Request) {
 	isInsideLine := l.unwritten.Len() > 0
-	encoder := json.NewEncoder(&l.unwritten)
 	for index := range batch {
-		_ = encoder.Encode(newRecord(&batch[index], l.router)) // Every record has a JSON encoding.
+		l.unwritten.Write(appendRecord(l.unwritten.AvailableBuffer(), &batch[index], l.router))
 	}
 	if l.unwritten.Len() == 0 {
 		return
