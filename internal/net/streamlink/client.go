@@ -96,7 +96,12 @@ func deliverToReceiver(e event, receiver Receiver) error {
 	case eventAccept:
 		return deliverMessage(e, &workerv1.Accept{}, receiver.HandleAccept)
 	case eventEnd:
-		return deliverMessage(e, &workerv1.End{}, receiver.HandleEnd)
+		end := &workerv1.End{}
+		if err := decodeBodyEvent(e, end, endBodyNumber, &end.Body); err != nil {
+			return err
+		}
+		receiver.HandleEnd(e.streamID, end)
+		return nil
 	case eventState:
 		return receiver.HandleState(e.payload)
 	default:

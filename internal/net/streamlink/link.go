@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -109,24 +108,6 @@ func (l *link) enqueueMessage(kind eventKind, streamID StreamID, message proto.M
 		return
 	}
 	l.enqueue(event{kind: kind, streamID: streamID, payload: payload})
-}
-
-// newBodyEvent encodes message into buffer without copying its field number
-// bodyNumber, to which body points. No other goroutine may use message meanwhile.
-func newBodyEvent(kind eventKind, streamID StreamID, buffer []byte, message proto.Message, bodyNumber protowire.Number, body *[]byte) (event, error) {
-	detached := *body
-	*body = nil
-	payload, err := proto.MarshalOptions{}.MarshalAppend(buffer, message)
-	*body = detached
-	if err != nil {
-		return event{}, fmt.Errorf("encode %T: %w", message, err)
-	}
-	payload = protowire.AppendVarint(protowire.AppendTag(payload, bodyNumber, protowire.BytesType), uint64(len(detached)))
-	return event{kind: kind, streamID: streamID, payload: payload, body: detached}, nil
-}
-
-func findBodyNumber(message proto.Message) protowire.Number {
-	return message.ProtoReflect().Descriptor().Fields().ByName("body").Number()
 }
 
 // enqueue queues an event that must not be lost while the link is open.

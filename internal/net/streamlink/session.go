@@ -112,7 +112,12 @@ func (s *Session) Run(ctx context.Context, handler Handler) error {
 func deliverToHandler(e event, handler Handler) error {
 	switch e.kind {
 	case eventStart:
-		return deliverMessage(e, &workerv1.Request{}, handler.HandleStart)
+		request := &workerv1.Request{}
+		if err := decodeBodyEvent(e, request, requestBodyNumber, &request.Body); err != nil {
+			return err
+		}
+		handler.HandleStart(e.streamID, request)
+		return nil
 	case eventCancel:
 		handler.HandleCancel(e.streamID)
 		return nil

@@ -53,10 +53,10 @@ func (d *Dispatcher) probePeers() (silent []*peer) {
 	return silent
 }
 
-// withdrawFromSilentPeer retries a request that has no token yet. Others wait for
-// the link's timeout, because not every engine can resume.
+// withdrawFromSilentPeer retries a streamed request that has no token yet. Others wait
+// for the link's timeout: not every stream can resume, and an unstreamed request may have run for minutes.
 func (s *Stream) withdrawFromSilentPeer() {
-	if !s.isPinned() {
+	if !s.isPinned() && s.request.GetIsStreamed() {
 		s.abandonAttempt(retryPeerSilent)
 	}
 }
