@@ -56,17 +56,18 @@ func (p *pool) getReleaseCost(worker *Worker) int {
 
 // releaseWorkers iterates over the workers that the version can do without. The caller reassigns each, or stops.
 func (p *pool) releaseWorkers(yield func(*Worker) bool) {
-	hasSkippedWorker := false
+	// While no worker loads, the next wave may depend on any worker that the version can spare.
+	isBalanceRequired := p.sumSlots((*Worker).IsLoading) > 0
 	for worker := p.takeCandidate(); worker != nil; worker = p.takeCandidate() {
 		isReady, isPlanned := worker.isReady(p.role), worker.isPlanned(p.role)
 		// A version without cohorts has no use for a worker that must load it first.
 		isUseful := isPlanned && (!p.Cohorts[p.role].IsEmpty() || worker.States[p.role] >= StateDraining)
 		if isReady && worker.Slots > p.spareReadySlots || isUseful && worker.Slots > p.sparePlannedSlots {
-			hasSkippedWorker = true
 			continue
 		}
-		if hasSkippedWorker && p.shouldPreserveSite(worker.SiteIndex) {
-			p.siteCandidates[worker.SiteIndex] = nil
+		if !p.isSiteAtNeededShare(worker.SiteIndex) {
+			isBalanceRequired = true
+		} else if isBalanceRequired && isReady {
 			continue
 		}
 		if !yield(worker) {
@@ -82,12 +83,10 @@ func (p *pool) releaseWorkers(yield func(*Worker) bool) {
 	}
 }
 
-// shouldPreserveSite reports whether spare slots should accumulate for a larger worker of
-// another site. A site of small workers would otherwise supply every remainder, and
-// spill its traffic. If no worker is loading, the next wave may depend on the remainder.
-func (p *pool) shouldPreserveSite(siteIndex int) bool {
-	return p.role == Outgoing && !p.Cohorts[Outgoing].IsEmpty() &&
-		p.getSiteShare(siteIndex) <= p.neededShare && p.sumSlots((*Worker).IsLoading) > 0
+// isSiteAtNeededShare reports whether a site has given up its part of Outgoing's spare slots. If it
+// also gave up those of sites whose workers are larger or still staging, it would spill its traffic.
+func (p *pool) isSiteAtNeededShare(siteIndex int) bool {
+	return p.role == Outgoing && !p.Cohorts[Outgoing].IsEmpty() && p.getSiteShare(siteIndex) <= p.neededShare
 }
 
 // takeCandidate removes the best candidate of all sites, or returns nil.

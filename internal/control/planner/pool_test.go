@@ -6,17 +6,24 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 )
 
-func TestSiteOfSmallWorkersKeepsCapacityForItsClients(t *testing.T) {
+func TestEachSiteKeepsCapacityForItsClients(t *testing.T) {
 	const utilization, workersPerSite = 0.65, 15
-	for _, largeSlots := range []float64{500, 1026, 2000} {
+	type site struct {
+		slots    float64
+		incoming VersionState
+	}
+	for name, sites := range map[string][]site{
+		"small workers": {{1026, StateVerified}, {1026, StateVerified}, {1026, StateVerified}, {50, StateVerified}},
+		"still staging": {{1026, StateVerified}, {1026, StateIncomplete}, {1026, StateIncomplete}, {1026, StateIncomplete}},
+	} {
 		fleet := &Fleet{}
 		fleet.Cohorts[Outgoing] = core.GetAllCohorts()
-		for siteIndex, slots := range []float64{largeSlots, largeSlots, largeSlots, 50} {
-			fleet.Sites = append(fleet.Sites, Site{StreamCounts: [RoleCount]float64{Outgoing: utilization * slots * workersPerSite}})
+		for siteIndex, site := range sites {
+			fleet.Sites = append(fleet.Sites, Site{StreamCounts: [RoleCount]float64{Outgoing: utilization * site.slots * workersPerSite}})
 			for range workersPerSite {
 				fleet.Workers = append(fleet.Workers, Worker{
-					SiteIndex: siteIndex, Slots: slots, IsSingleResident: true, Assignment: Outgoing,
-					States: [RoleCount]VersionState{Incoming: StateVerified, Outgoing: StateReady},
+					SiteIndex: siteIndex, Slots: site.slots, IsSingleResident: true, Assignment: Outgoing,
+					States: [RoleCount]VersionState{Incoming: site.incoming, Outgoing: StateReady},
 				})
 			}
 		}
@@ -27,11 +34,11 @@ func TestSiteOfSmallWorkersKeepsCapacityForItsClients(t *testing.T) {
 		fleet.Workers = ComputePlan(fleet, Policy{SlackShare: 0.15, CanSplit: true}).Workers
 
 		if fleet.sumSlots(matchPlanned(Incoming)) == 0 {
-			t.Errorf("largeSlots %v: no worker reloads", largeSlots)
+			t.Errorf("%s: no worker reloads", name)
 		}
 		for siteIndex, slots := range fleet.sumSlotsBySite(matchReady(Outgoing)) {
 			if streamCount := fleet.Sites[siteIndex].StreamCounts[Outgoing]; slots < streamCount {
-				t.Errorf("largeSlots %v: site %d keeps %v slots, expected at least %v", largeSlots, siteIndex, slots, streamCount)
+				t.Errorf("%s: site %d keeps %v slots, expected at least %v", name, siteIndex, slots, streamCount)
 			}
 		}
 	}
