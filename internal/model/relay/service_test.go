@@ -171,3 +171,10 @@ func TestWorkerThatCorruptsItsWritesDoesNotBlockTheSite(t *testing.T) {
 	fleet.startRollout()
 	fleet.requireModel(workers[1:]...)
 }
+
+func TestConnectionRejectedAfterItsDialIsClosed(t *testing.T) {
+	fleet, origin := newTestFleet(t)
+	worker := fleet.addWorkers("b", 1)[0]
+	require.NoError(t, worker.service.DialAndReject(t.Context(), origin.member))
+	require.Eventually(t, func() bool { return origin.getMetric("gulmora_relay_connections") == 0 }, waitTimeout, pollInterval)
+}

@@ -89,10 +89,12 @@ func (src *source) dialAndReceive(ctx context.Context, handleDial func(now time.
 			connection.queue, connection.usedAt = newOutbox(conn), now
 			src.connections = append(src.connections, connection)
 			src.dispatchRequests(now)
-		} else {
-			cancel()
 		}
 	})
+	if err == nil && connection.queue == nil {
+		_ = conn.NetConn().Close() // The connection was rejected before it carried a message.
+		return
+	}
 	if err == nil {
 		err = s.runConnection(ctx, conn, connection.queue, func(reader *messageReader) error {
 			return (&receiver{source: src, connection: connection, conn: conn, reader: reader}).receiveMessages()
