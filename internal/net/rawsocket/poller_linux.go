@@ -17,8 +17,8 @@ import (
 const (
 	// After each batch a Poller pauses for pausePerSocket for each of its sockets, up
 	// to maxPause. That is the most that it delays a message.
-	pausePerSocket = 3 * time.Microsecond
-	maxPause       = 3 * time.Millisecond
+	pausePerSocket = 5 * time.Microsecond
+	maxPause       = 5 * time.Millisecond
 	// pollTimeout bounds the life of a Poller's goroutine after its last socket closes.
 	pollTimeout    = 100 * time.Millisecond
 	pollBatchSize  = 1024
