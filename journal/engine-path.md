@@ -47,7 +47,7 @@ find one; restarts now have the timeout and priority of resumptions.
 
 ## The adapter's CPU
 
-`BenchmarkWorkerAdapter` on an 8-core VM, in µs a token, one run each. nginx took 22-27 in the same runs, and one build
+`BenchmarkWorkerAdapter` on an 8-core VM, in µs a token, one run each unless noted. nginx took 21-27 in the same runs, and one build
 varied by about 20%, so only the large steps are certain.
 
 | Step | Events spread over a step | In one burst |
@@ -58,21 +58,34 @@ varied by about 20%, so only the large steps are certain.
 | An own `epoll` set that wakes the goroutines every 1 ms; every 5 ms | 35.3; 35.5 | 23.0; 32.4 |
 | The same with `GOMAXPROCS=1` | 24.7 | |
 | One goroutine reads and parses all streams, with a new connection for each | 29.0 | 21.3 |
-| Connections reused | 22.6 | |
+| Connections reused (medians of three) | 22.6 | 20.3 |
+| Batches of 5 ms instead of 3 (medians of three; within the noise) | 21.8 | 21.3 |
 
 The wrong guess was that batching wake-ups would be enough. Each goroutine still ran on whichever core was idle, and
 missed the cache in each of about ten layers between `bufio.Scanner` and the socket. Checking the engine's listener for each new
 connection was then 12% of the profile. Batches cost latency: the median from engine to client, router included, rose from
-0.5 to 4.6 ms at 1,000 streams. The pause is proportional to the number of streams.
+0.5 to 6.3 ms at 1,000 streams. The pause is proportional to the number of streams.
 
 ## The router's CPU
 
 `directServer`, `Sink.Prefetch` and the raw clock call were removed together with this change, and not measured alone.
+Medians and ranges of three alternating runs on the same VM, the earlier build with its shorter events:
+
+| Case | 23dfd9f | Pass-through | nginx |
+| --- | --- | --- | --- |
+| µs a token at 20,000 tokens/s | 17.5 (17.4-18.8) | 20.1 (17.6-21.0) | 23.3 (19.2-27.2) |
+| Unstreamed at 20,000 tokens/s | 4.3 (3.6-4.6) | 4.2 (3.2-4.8) | 1.5 (1.2-1.7) |
+| Unstreamed at 200,000 tokens/s | 1.3 (1.2-1.5) | 1.7 (1.5-1.8) | 0.74 (0.63-0.79) |
+| Thousand tokens/s sustained with TLS | 147 (146-151) | 132 (121-162) | 89 (88-111) |
+
+Twenty minutes earlier 23dfd9f sustained 223 and 177 on that VM, and builds with pass-through 106-169, so the loss may be
+larger on a quiet host.
 
 | Change | Gain alone |
 | --- | --- |
 | No frame for a load that only the receiving router raised | Unstreamed at 200,000 tokens/s: 1.48 µs a token (1.25-1.71) to 1.28 (1.20-1.51) |
 | Checkpoints in pooled pages | About 12 KB less garbage a request, computed. No change of rate above the noise. |
+| 126 bytes of waiting tokens in a stream instead of 70 | None above the noise |
 | `GOGC=200` | None: 128 thousand tokens/s with TLS (121-144) against 127 (106-147). Not kept. |
 
 An unstreamed request has no token left to optimize. In its profile, socket calls and polling take 24%, `net/http`'s
@@ -80,5 +93,5 @@ work for a connection that returns from a hijack 12%, the runtime's monitor thre
 allocation 8%, stack growth 5%, JSON validation 5% and the choice of a worker 4%. nginx's whole cost is about a third of the
 router's, so the socket calls, TLS to the worker and JSON validation alone use up the target of 1.2x.
 
-At saturation the windows that miss 100 ms follow a garbage collection, which takes a quarter of the one core for
+At saturation most windows that miss 100 ms follow a garbage collection, which takes a quarter of the one core for
 100-180 ms. A request leaves about 22 KB of garbage, of which 9 KB is the buffers that `net/http` abandons at each hijack.
