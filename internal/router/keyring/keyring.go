@@ -13,11 +13,13 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/file/statefile"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -106,14 +108,19 @@ func (k *Keyring) Authenticate(secret string) (apikey.Key, bool) {
 	return apikey.Key{}, false
 }
 
-// Run stores each change until ctx ends, and then returns nil.
+// Run stores each change until ctx ends, and then returns nil. It repeats a failed write.
 func (k *Keyring) Run(ctx context.Context) error {
+	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: 10 * time.Second}
 	for ctx.Err() == nil || len(k.changed) > 0 {
 		select {
 		case <-ctx.Done():
 		case <-k.changed:
-			if err := k.storeAccess(); err != nil {
+			retry.Reset()
+			for err := k.storeAccess(); err != nil; err = k.storeAccess() {
 				k.logger.Error("API keys not stored", "error", err)
+				if retry.Wait(ctx) != nil {
+					break
+				}
 			}
 		}
 	}

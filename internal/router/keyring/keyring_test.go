@@ -2,12 +2,16 @@ package keyring
 
 import (
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
@@ -44,4 +48,29 @@ func TestRevocationOutlastsTheKeyFileARestartAndAnOlderRegistry(t *testing.T) {
 	require.Equal(t, []string{"new"}, applyKeys(nil), "a backup from before the import")
 	require.Len(t, keyring.GetReport(false).GetApiKeys().GetRevokedSha256(), 1)
 	require.Empty(t, applyKeys(&controlv1.ApiKeySet{Keys: apikey.EncodeKeys(oldKey)}), "a backup from before the revocation")
+}
+
+// signalingWriter signals each log line.
+type signalingWriter struct{ written wakeup.Signal }
+
+func (w signalingWriter) Write(line []byte) (int, error) {
+	w.written.Notify()
+	return len(line), nil
+}
+
+func TestFailedWriteIsRepeated(t *testing.T) {
+	directory, log := filepath.Join(t.TempDir(), "absent"), signalingWriter{wakeup.NewSignal()}
+	keyring, err := Open(directory, filepath.Join(directory, apikey.FileName), slog.New(slog.NewTextHandler(log, nil)))
+	require.NoError(t, err)
+	_, key := apikey.Generate("revoked")
+	keyring.ApplyRegistry(&controlv1.Registry{Access: &controlv1.Access{ApiKeys: &controlv1.ApiKeySet{RevokedSha256: [][]byte{key.SHA256[:]}}}})
+	nodetest.Start(t, keyring.Run)
+	<-log.written
+
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		reopened, err := Open(directory, filepath.Join(directory, apikey.FileName), slog.Default())
+		require.NoError(t, err)
+		require.Len(t, reopened.GetReport(true).GetApiKeys().GetRevokedSha256(), 1)
+	}, time.Minute, 10*time.Millisecond)
 }
