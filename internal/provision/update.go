@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -84,6 +85,8 @@ func applyDescription(directory, clusterPath string, description Description) er
 	}
 	if previous, err := clusterfile.Load(clusterPath); err == nil {
 		cluster.LabSocket = previous.LabSocket
+		// Outside a lab, the operator adds this key to the cluster file.
+		cluster.ClientIDAPIKey = cmp.Or(cluster.ClientIDAPIKey, previous.ClientIDAPIKey)
 	}
 	return cluster.Save(clusterPath)
 }

@@ -141,3 +141,12 @@ func TestPersonalCredentialHasNoSecretOfTheFleet(t *testing.T) {
 	require.ErrorContains(t, IssueOperator(cluster, identity, fleet.directory), "belongs to a fleet directory")
 	require.NotEmpty(t, fleet.loadCluster(t).APIKey)
 }
+
+func TestUpdateKeepsTheOperatorsClientIDKey(t *testing.T) {
+	fleet := newExampleFleet(t)
+	cluster := fleet.loadCluster(t)
+	cluster.ClientIDAPIKey = "gm-secret"
+	require.NoError(t, cluster.Save(fleet.clusterPath))
+	require.NoError(t, fleet.addWorker("added"))
+	require.Equal(t, "gm-secret", fleet.loadCluster(t).ClientIDAPIKey)
+}
