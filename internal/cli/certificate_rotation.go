@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
@@ -46,7 +47,7 @@ func waitForJoinedWorkers(command *cobra.Command, control *client.Client, direct
 	}
 	command.PrintErrf("Waiting until %d joined workers have the previous step. Each fetches it within 5 minutes, or when it restarts.\n", len(names))
 	return waitForNodes(command.Context(), control, names, rotationWaitTimeout, func(ctx context.Context, node *controlv1.NodeStatus) error {
-		if _, err := queryNode(ctx, dialer, getStatusMember(node), "/healthz"); err != nil {
+		if _, err := queryNode(ctx, dialer, controlapi.GetStatusMember(node), "/healthz"); err != nil {
 			return fmt.Errorf("step %s would cut off %s; install every control node, and start or remove the worker: %w", step, node.GetName(), err)
 		}
 		return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -118,6 +119,6 @@ func omitUnregistered(command *cobra.Command, control *client.Client, names []st
 	status, err := control.GetStatus(command.Context(), &controlv1.GetStatusRequest{IncludeNodes: true})
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		return slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return getName(node.Member) == name }) &&
-			!slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return getName(getStatusMember(node)) == name })
+			!slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return getName(controlapi.GetStatusMember(node)) == name })
 	}), err
 }

@@ -82,7 +82,7 @@ func runPush(command *cobra.Command, client push.Client, request push.Request) e
 			defer mutex.Unlock()
 			uploads[current.Step], note = current, describeWireBytes(units.Bytes(current.WireBytes), current.Base)
 		}
-		display.UpdateWithNote(current.Step, current.DoneBytes, current.TotalBytes, note)
+		display.UpdateBar(current.Step, current.DoneBytes, current.TotalBytes, note)
 	}
 	m, err := client.Publish(command.Context(), request)
 	display.Close()

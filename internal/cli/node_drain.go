@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -75,7 +76,7 @@ func waitUntilIdle(ctx context.Context, control *client.Client, names []string, 
 }
 
 func fetchStreamCount(ctx context.Context, dialer *transport.Dialer, node *controlv1.NodeStatus) (int, error) {
-	metrics, err := queryNode(ctx, dialer, getStatusMember(node), "/metrics")
+	metrics, err := queryNode(ctx, dialer, controlapi.GetStatusMember(node), "/metrics")
 	if err != nil {
 		return 0, err
 	}

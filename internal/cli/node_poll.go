@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi/client"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -41,8 +40,4 @@ func waitForNodes(ctx context.Context, control *client.Client, names []string, t
 		}
 	}
 	return ctx.Err()
-}
-
-func getStatusMember(node *controlv1.NodeStatus) core.Member {
-	return core.Member{Name: core.NodeName(node.GetName()), Role: core.Role(node.GetRole()), Site: core.SiteName(node.GetSite()), Address: node.GetAddress()}
 }

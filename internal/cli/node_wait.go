@@ -1,11 +1,8 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,18 +56,5 @@ func queryNode(ctx context.Context, dialer *transport.Dialer, member core.Member
 	ctx, cancel := context.WithTimeout(ctx, nodeQueryTimeout)
 	defer cancel()
 	httpClient, baseURL := dialer.HTTPClient(member)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := httpClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s returned status %d: %q", path, response.StatusCode, bytes.TrimSpace(body))
-	}
-	return body, err
+	return transport.FetchBody(ctx, httpClient, baseURL+path)
 }

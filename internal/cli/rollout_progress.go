@@ -60,7 +60,7 @@ func (f *rolloutFollower) showStatus(status *controlv1.Status) {
 		for _, site := range status.Sites {
 			if site.WorkerCount > 0 {
 				// A bar is the mean over the site's workers, so its total is one copy.
-				f.display.UpdateWithNote(site.Name, site.GetStagedBytes()/site.WorkerCount, site.TotalBytes/site.WorkerCount, describeSiteProgress(site))
+				f.display.UpdateBar(site.Name, site.GetStagedBytes()/site.WorkerCount, site.TotalBytes/site.WorkerCount, describeSiteProgress(site))
 			}
 		}
 	}

@@ -3,10 +3,8 @@ package control
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"net/url"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,13 +13,13 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
 )
 
 const (
-	probeInterval      = time.Second
-	probeTimeout       = 3 * time.Second
-	maxProbeReasonSize = 1024
+	probeInterval = time.Second
+	probeTimeout  = 3 * time.Second
 )
 
 // prober polls /readyz of the origins and the other control nodes, which no router
@@ -54,24 +52,18 @@ func (p *prober) probeMember(ctx context.Context, member core.Member) probeResul
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	client, baseURL := p.node.Dialer.HTTPClient(member)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/readyz", nil)
-	if err != nil {
-		return probeResult{controlv1.NodeState_NODE_STATE_UNREACHABLE, err.Error()}
-	}
-	response, err := client.Do(request)
+	_, err := transport.FetchBody(ctx, client, baseURL+"/readyz")
 	if failure, hasFailed := errors.AsType[*url.Error](err); hasFailed {
 		if failure.Timeout() {
 			return probeResult{controlv1.NodeState_NODE_STATE_UNREACHABLE, "no response within " + probeTimeout.String()}
 		}
 		return probeResult{controlv1.NodeState_NODE_STATE_UNREACHABLE, failure.Err.Error()}
 	}
-	defer response.Body.Close()
-	// A binary of cluster version 2 refuses a control node's request, and so shows only that it runs.
-	if response.StatusCode != http.StatusServiceUnavailable {
-		return probeResult{state: controlv1.NodeState_NODE_STATE_RUNNING}
+	if refusal, _ := errors.AsType[transport.StatusError](err); refusal.StatusCode == http.StatusServiceUnavailable {
+		return probeResult{controlv1.NodeState_NODE_STATE_NOT_READY, refusal.Reason}
 	}
-	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxProbeReasonSize))
-	return probeResult{controlv1.NodeState_NODE_STATE_NOT_READY, strings.TrimSpace(strings.ToValidUTF8(string(reason), ""))}
+	// A binary of cluster version 2 refuses a control node's request, and so shows only that it runs.
+	return probeResult{state: controlv1.NodeState_NODE_STATE_RUNNING}
 }
 
 // setStates sets the state of each of nodes that has been probed.

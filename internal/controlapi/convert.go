@@ -36,6 +36,11 @@ func DecodeMember(member *controlv1.Member) core.Member {
 	}
 }
 
+// GetStatusMember returns the identity and the address of node.
+func GetStatusMember(node *controlv1.NodeStatus) core.Member {
+	return core.Member{Name: core.NodeName(node.GetName()), Role: core.Role(node.GetRole()), Site: core.SiteName(node.GetSite()), Address: node.GetAddress()}
+}
+
 // ListMembers returns the members that have one of roles, or all members if
 // roles is empty, sorted by name.
 func ListMembers(registry *controlv1.Registry, roles ...core.Role) []core.Member {

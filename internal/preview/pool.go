@@ -95,7 +95,7 @@ func (p *Pool) fetchWorkers(ctx context.Context) ([]core.Member, error) {
 		switch version := controlapi.FindWorkerVersion(&controlv1.WorkerReport{Versions: node.GetVersions()}, p.digest[:]); {
 		case !p.isInScope(node):
 		case controlapi.IsReady(version):
-			workers = append(workers, core.Member{Name: core.NodeName(node.GetName()), Role: core.RoleWorker, Site: core.SiteName(node.GetSite()), Address: node.GetAddress()})
+			workers = append(workers, controlapi.GetStatusMember(node))
 		case version.GetError() != "":
 			problem = fmt.Errorf("%w: %s reports %.300q", ErrNoWorker, node.GetName(), version.GetError())
 		}

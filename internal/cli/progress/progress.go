@@ -39,14 +39,9 @@ func newDisplay(r renderer) *Display {
 	return &Display{renderer: r, meters: map[string]*meter{}}
 }
 
-// Update sets the bar called name, and creates it on first use. doneBytes may
-// decrease.
-func (d *Display) Update(name string, doneBytes, totalBytes int64) {
-	d.UpdateWithNote(name, doneBytes, totalBytes, "")
-}
-
-// UpdateWithNote is Update with a short text that follows the figures.
-func (d *Display) UpdateWithNote(name string, doneBytes, totalBytes int64, note string) {
+// UpdateBar sets the bar called name, and creates it on first use. doneBytes may
+// decrease. note is a short text that follows the figures.
+func (d *Display) UpdateBar(name string, doneBytes, totalBytes int64, note string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.meters[name] == nil {

@@ -15,10 +15,10 @@ func TestLinesShowRateAndRemainingTime(t *testing.T) {
 		var output bytes.Buffer
 		display := New(&output)
 		for second := range int64(30) {
-			display.Update("east", min(second, 12)*1e6, 12e6)
+			display.UpdateBar("east", min(second, 12)*1e6, 12e6, "")
 			time.Sleep(time.Second)
 		}
-		display.UpdateWithNote("west", 5e6, 5e6, "5 of 5 workers")
+		display.UpdateBar("west", 5e6, 5e6, "5 of 5 workers")
 		display.Printf("epoch %d", 2)
 		display.Close()
 		require.Equal(t, `east:  41%  5 MB of 12 MB, 1 MB/s, 7s remaining
@@ -42,10 +42,10 @@ func TestRateFallsToZeroDuringStall(t *testing.T) {
 func TestBarCanDecreaseAndEndsWithoutRemainingTime(t *testing.T) {
 	var output bytes.Buffer
 	display := newDisplay(newBarRenderer(&output, mpb.WithAutoRefresh(), mpb.WithWidth(100)))
-	display.Update("east", 0, 100)
-	display.Update("east", 100, 100)
+	display.UpdateBar("east", 0, 100, "")
+	display.UpdateBar("east", 100, 100, "")
 	time.Sleep(pointInterval)
-	display.Update("east", 50, 100)
+	display.UpdateBar("east", 50, 100, "")
 	display.Printf("stalled")
 	display.Close()
 	require.Regexp(t, `east \[=+>-+\] +50%  50 B of 100 B *\n$`, output.String())

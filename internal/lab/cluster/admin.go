@@ -1,15 +1,14 @@
 package cluster
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
@@ -67,18 +66,5 @@ func (c *Cluster) SaveMetrics(ctx context.Context) error {
 
 // ReadEndpoint returns the body of a successful response from path on the admin address of node.
 func ReadEndpoint(ctx context.Context, node clusterfile.Node, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.AdminURL+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := adminClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s returned %d: %s", path, response.StatusCode, bytes.TrimSpace(body))
-	}
-	return body, err
+	return transport.FetchBody(ctx, adminClient, node.AdminURL+path)
 }

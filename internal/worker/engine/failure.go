@@ -9,11 +9,12 @@ import (
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
 
-// newEngineFailure returns the End of a response that the engine left incomplete.
-func newEngineFailure(format string, arguments ...any) *workerv1.End {
-	return &workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, ErrorMessage: fmt.Sprintf(format, arguments...)}
+// NewFailure returns the End of a response that the engine left incomplete.
+func NewFailure(format string, arguments ...any) *workerv1.End {
+	return streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, fmt.Sprintf(format, arguments...))
 }
 
 // NewEngineError returns the End for an error that the engine reported in body.
@@ -28,7 +29,7 @@ func NewEngineError(status int, body []byte) *workerv1.End {
 	if status/100 != 4 && status/100 != 5 {
 		status = http.StatusInternalServerError
 	}
-	end := newEngineFailure("the engine returned status %d", status)
+	end := NewFailure("the engine returned status %d", status)
 	end.Status, end.Body = uint32(status), body
 	if status/100 == 4 && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout {
 		end.ErrorCode = workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST

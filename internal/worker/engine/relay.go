@@ -68,7 +68,7 @@ func (r *Relay) WriteEvent(name string, data []byte) *workerv1.End {
 	case encoded == openaiwire.DoneData:
 		return r.endCompletion()
 	case !event.IsObject() || !gjson.Valid(encoded):
-		return newEngineFailure("the engine sent an event of %d bytes that is not a JSON object", len(data))
+		return NewFailure("the engine sent an event of %d bytes that is not a JSON object", len(data))
 	case r.request.GetEndpoint() == workerv1.Endpoint_ENDPOINT_RESPONSES:
 		return r.writeResponseEvent(name, event)
 	default:
@@ -80,7 +80,7 @@ func (r *Relay) WriteEvent(name string, data []byte) *workerv1.End {
 func (r *Relay) WriteBody(body string) *workerv1.End {
 	object := gjson.Parse(body)
 	if !object.IsObject() || !gjson.Valid(body) {
-		return newEngineFailure("the engine's response of %d bytes is not a JSON object", len(body))
+		return NewFailure("the engine's response of %d bytes is not a JSON object", len(body))
 	}
 	if _, failure := r.readObject(object); failure != nil {
 		return failure
@@ -113,7 +113,7 @@ func (r *Relay) readObject(object gjson.Result) (summary objectSummary, failure 
 		switch reason := choice.Get("finish_reason").Str; reason {
 		case "":
 		case "abort", "error": // vLLM and SGLang report an interrupted generation so.
-			return summary, newEngineFailure("the engine ended the response with finish_reason %q", reason)
+			return summary, NewFailure("the engine ended the response with finish_reason %q", reason)
 		default:
 			summary.hasFinishReason, r.end.FinishReason = true, strings.ToValidUTF8(reason, "")
 		}
@@ -214,7 +214,7 @@ func (r *Relay) takeTail() (events []byte) {
 // endCompletion requires a finish_reason, so that a truncated stream is never a normal stop.
 func (r *Relay) endCompletion() *workerv1.End {
 	if r.end.FinishReason == "" {
-		return newEngineFailure("the engine's stream has no finish_reason")
+		return NewFailure("the engine's stream has no finish_reason")
 	}
 	r.end.Body = append(r.takeTail(), openaiwire.DoneEvent...)
 	return r.end

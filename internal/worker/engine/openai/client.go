@@ -86,7 +86,7 @@ func (c *call) run(ctx context.Context) *workerv1.End {
 		end.ErrorCode = workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE
 	case c.hasCrashed(ctx, end):
 		// vLLM reports its own death to open streams as an error with code 400.
-		end = streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, end.ErrorMessage+", and then failed a health check")
+		end = engine.NewFailure("%s, and then failed a health check", end.ErrorMessage)
 		end.HasCrashed = true
 	}
 	return end
@@ -170,5 +170,5 @@ func (c *call) fetchBody(ctx context.Context, path string, body []byte) (string,
 // newIOFailure omits any quoted part of err, in which net/http repeats malformed bytes of the response.
 func newIOFailure(path string, err error) *workerv1.End {
 	cause, _, _ := strings.Cut(err.Error(), `"`)
-	return streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, fmt.Sprintf("the engine did not complete POST %s: %s", path, cause))
+	return engine.NewFailure("the engine did not complete POST %s: %s", path, cause)
 }

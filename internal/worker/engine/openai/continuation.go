@@ -102,7 +102,7 @@ func (c *continuation) handleEvent(_ string, data []byte) *workerv1.End {
 	}
 	chunk := gjson.ParseBytes(data)
 	if !gjson.Valid(chunk.Raw) {
-		return streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, fmt.Sprintf("the engine sent an event of %d bytes that is not JSON", len(data)))
+		return engine.NewFailure("the engine sent an event of %d bytes that is not JSON", len(data))
 	}
 	if chunk.Get("error").Type != gjson.Null {
 		return engine.NewEngineError(0, []byte(chunk.Raw))
@@ -148,7 +148,7 @@ func (c *continuation) handleText(text string) *workerv1.End {
 func (c *continuation) finish(reason, text string) *workerv1.End {
 	switch {
 	case reason != "stop" && reason != "length":
-		return streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, fmt.Sprintf("the engine ended a continuation with finish_reason %.32q", reason))
+		return engine.NewFailure("the engine ended a continuation with finish_reason %.32q", reason)
 	case c.repeatedText != "":
 		return newResumptionFailure("the engine stopped before the end of the text that the client has")
 	}
