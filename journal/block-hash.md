@@ -8,7 +8,7 @@ takes most of a core.
 ## Measurements
 
 Medians and ranges of three runs on an idle 32-core EPYC VM with SHA extensions and AVX2: `BenchmarkBlockHash` in
-`internal/manifest`, and `BenchmarkTransfer` in `internal/lab/intake` with three workers and 1 MiB blocks.
+`internal/model/manifest`, and `BenchmarkTransfer` in `internal/lab/intake` with three workers and 1 MiB blocks.
 
 | | SHA-256 | BLAKE3 |
 | --- | --- | --- |

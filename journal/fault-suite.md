@@ -28,7 +28,7 @@ Each mutant is the real binary with one line changed.
 
 | Case | Defect | Fix |
 | --- | --- | --- |
-| `worker/staging/corrupt-writes` | A worker whose disk corrupted every write kept its share of the site's wide-area fetches. Its neighbors rejected 22,204 blocks, and the rollout was still stalled after 240 s. | A worker that finds its own blocks corrupt yields its duties. The rollout takes 9 s. |
+| `worker/staging/corrupt-writes` | A worker whose disk corrupted every write kept its share of the site's wide-area fetches. Its neighbors rejected 22,204 blocks, and the rollout was still stalled after 240 s. | A worker that finds its own blocks corrupt yields its roles. The rollout takes 9 s. |
 | `worker/staging/slow-disk` | A worker that became slow, but kept responding, kept its stripe: 78 s against a floor of 6.4 s. A frozen worker cost only 2 s. | The other workers take over the remaining blocks: 13 s. |
 | `named/corrupt-after-staging` | When a site's workers died together, a stream used up its resumptions on the other dead workers and was cut. | Simultaneous crashes do not count toward the limit. |
 

@@ -1,8 +1,7 @@
 # From one machine to 720 workers
 
 The lab emulates links on TCP streams, with no packet loss and no congestion control. Separate VMs were the first
-contact with real TCP. docs/performance.md has the full-size figures; this is how they came about. The runs used
-about 1,460 core-hours.
+contact with real TCP. docs/performance.md has the full-size figures; this is how they came about.
 
 ## The first attempt, at c67d2df
 
@@ -52,9 +51,9 @@ Two later steps cut 23 streams, which were not diagnosed and did not recur.
 | Symptom | Cause | Before | After |
 | --- | --- | --- | --- |
 | Connections failed 5 s after the second generator started. | Linux scans every even source port before any odd one. Two generators passed 14,000 connections to one router, on a VM already at 88% CPU. Failed health checks then sent clients to other sites, over links far too small for them. The generator now sets `IP_LOCAL_PORT_RANGE`. | 2.5 ms (2.5-3.5) a connect with 16,000 open | 0.09 ms (0.07-0.10) |
-| One stripe was two minutes late. | A restarted worker kept its relay duties while it rehashed ([relay duties](relay-duties.md)). | six restarts cost 20-22 s | 3.4-3.7 s |
+| One stripe was two minutes late. | A restarted worker kept its relay roles while it rehashed ([relay roles](relay-duties.md)). | six restarts cost 20-22 s | 3.4-3.7 s |
 | Killing the leader cost 10 s. | A new leader never retried early release ([lease fencing](lease-fencing.md)). | 10.1 s from commit to activation | 1.9-2.0 s |
-| A healthy rollout took 1.19x on 244 VMs, although small sites were fine. | In a site of 90, the workers that cross the wide area also uploaded up to four local copies, and saturated their core ([relay duties](relay-duties.md)). | 133.8 s | 120.2 s, with 60 workers in those sites |
+| A healthy rollout took 1.19x on 244 VMs, although small sites were fine. | In a site of 90, the workers that cross the wide area also uploaded up to four local copies, and saturated their core ([relay roles](relay-duties.md)). | 133.8 s | 120.2 s, with 60 workers in those sites |
 
 The first row is `go test ./internal/lab/load -bench AcquireConnection -benchtime 1000x -count 3`. It shows the mechanism;
 neither the whole collapse nor the whole two minutes was reproduced. The fourth row was found only because a rehearsal gave two sites
@@ -90,8 +89,8 @@ Run 1 met its rollout times, but two of site 8's six generators saw timeouts thr
 
 Each of those VMs carried about 23,000 tokens/s through its tunnel, a quarter of the rate that had saturated a tunnel
 earlier, and the same as in the first attempt. The margin that matters is that of the slowest VM.
-Run 2 cut site 8's mean output from 28 tokens to 6, on the same VMs, and passed the checker. There was no budget left to
-repeat the step in which a site is cut off.
+Run 2 cut site 8's mean output from 28 tokens to 6, on the same VMs, and passed the checker. The step in which a site is
+cut off was not repeated.
 
 ## Timing faults at this size
 

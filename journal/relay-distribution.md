@@ -16,12 +16,12 @@ site to receive at its cap from the first second to the last. With a cap on each
 
 ## Method
 
-`internal/relay/simulation` runs the production scheduler over a simulated network. Unless marked as real, a
+`internal/model/relay/simulation` runs the production scheduler over a simulated network. Unless marked as real, a
 figure here is simulated: the time until every healthy worker has every block, divided by a floor of 100 s, on
 12 sites x 5 workers with 8,192 blocks, as the median of 3 seeds.
 
 ```
-go test ./internal/relay/simulation -run Floor -v -seeds 3
+go test ./internal/model/relay/simulation -run Floor -v -seeds 3
 ```
 
 ## Topology between sites
@@ -136,7 +136,7 @@ that the clique spent its uploads on itself. On the regular ring, sizes from 16 
 
 | Mechanism | Case | Without | With |
 | --- | --- | --- | --- |
-| A lagging worker yields its duties | uneven links, slow owners | 1.80 | 1.15 |
+| A lagging worker yields its roles | uneven links, slow owners | 1.80 | 1.15 |
 | Rebalancing the last stripe | a contact becomes slow | 9.02 | 1.06 |
 | A sender jumps away from another sender's range | origins in two sites (2 seeds) | 1.05, 1.11 | 1.03 |
 | Timeouts that scale with latency and double on each failover | a block takes over 5 s | never ends | 1.33 |

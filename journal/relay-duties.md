@@ -1,7 +1,7 @@
-# Relay duties: restarts and load
+# Relay roles: restarts and load
 
-A *duty* is fetching a stripe for a site (owner), serving it to other sites (contact), or both in the origins' site
-(sender). Two runs on one-core VMs showed that a whole rollout waits for the slowest duty holder.
+A *role* is fetching a stripe for a site (owner), serving it to other sites (contact), or both in the origins' site
+(sender). Two runs on one-core VMs showed that a whole rollout waits for the slowest role holder.
 
 ## Restarts
 
@@ -13,7 +13,7 @@ cost over 0.9 s, because the lag detector covers the rehash and the other stripe
 machine's uploads and downloads shared one processor. There were three faults:
 
 1. After a sender and its backup, the next preference was the other sender, whose one core then sent everything.
-2. A worker took its duty back as soon as it was no longer slow, although it was still behind and loading its engine.
+2. A worker took its role back as soon as it was no longer slow, although it was still behind and loading its engine.
 3. A worker whose download was paused by the rehash of the current version reported good health for the target.
 
 Simulated: 4 x 12 workers, pair caps, a floor of 100 s, and 102.7 s without a fault. A processor moves 3.2 times the
@@ -25,22 +25,22 @@ seeds, for a restart just before the rollout / 10 s into it:
 | Before (b8cea79) | 109.0 / 104.0 | 122.2 / 111.1 | 110.2 / 108.6 | 103.7 / 105.5 |
 | **Now** | **103.3 / 102.8** | **103.4 / 103.1** | **103.4 / 103.3** | **103.3 / 103.1** |
 | Without: a second failover goes to an idle worker | 103.3 / 102.8 | 131.1 / 120.1 | 103.4 / 103.4 | 103.3 / 102.9 |
-| Without: a backup keeps the duty | 109.1 / 105.6 | 109.5 / 103.4 | 106.5 / 104.8 | 103.3 / 103.1 |
+| Without: a backup keeps the role | 109.1 / 105.6 | 109.5 / 103.4 | 106.5 / 104.8 | 103.3 / 103.1 |
 | Without: unhealthy until caught up | 103.8 / 103.0 | 103.9 / 103.1 | 103.2 / 103.7 | 103.3 / 103.0 |
 | Without: the origins' site is paced | 103.3 / 102.8 | 103.4 / 103.1 | 103.3 / 103.3 | 103.1 / 102.8 |
 
 ```
-go test ./internal/relay/simulation -run RestartOfDuty -v -seeds 3
+go test ./internal/model/relay/simulation -run RestartOfRelayWorkers -v -seeds 3
 ```
 
-Catching up gains little here, but it is the only rule in sites of fewer than 8 workers, where duties do return.
+Catching up gains little here, but it is the only rule in sites of fewer than 8 workers, where roles do return.
 Pacing gains nothing here. It frees the origins' site for requests, and took the coarse simulation of 12 x 60 workers and
 140 GB from 1.143 to 1.024 times the floor (measured together with the other three changes). Its cost: when every
 other site is 20 times slower, the origins' site takes 120 s instead of about 65 s, which matters only if those sites
 are drained. That bound is a quarter of an owner's peak rate. The first choice, two thirds, would have left the origins'
 site of the VM runs saturated.
 
-With real processes, `gulmora lab run scenarios/performance/duty-restarts.yaml` restarts a sender, an owner, a contact and
+With real processes, `gulmora lab run scenarios/performance/role-restarts.yaml` restarts a sender, an owner, a contact and
 their backups at once, a quarter of the fleet. The floor is 60 s. Medians and ranges of three runs, with disks in memory:
 
 | Restart | Before (b8cea79) | Now (a0edf85) |
@@ -79,14 +79,14 @@ costs three local ones, as on the VMs. With unlimited processors the first row t
 | Design | 90 workers: 55 MB/s | 47 MB/s | 40 MB/s | Network cards at 1.1 times the rate |
 | --- | --- | --- | --- | --- |
 | Every subscriber asks the owner | 1.19 | | | 1.11 (24 workers) |
-| One offer, late announcements, and duty holders asked last (bf34224) | 1.08 | 1.15 | 1.38 | 1.41 (24) |
+| One offer, late announcements, and role holders asked last (bf34224) | 1.08 | 1.15 | 1.38 | 1.41 (24) |
 | The same with four owners | | 1.09 | 1.09 | 1.47 (48) |
 | **Four owners, one offer and late announcements** | | **1.09** | **1.09** | **1.08** (48) |
 
-- Asking duty holders last looked safer, but wastes their upload when the site needs it. A delay of one second alone lets
+- Asking role holders last looked safer, but wastes their upload when the site needs it. A delay of one second alone lets
   a saturated site use it.
-- In a site of 60, owners are 15 apart on the ring and subscribe to each other. Offers to another duty holder were withheld
-  again, and an owner uploaded 0.65 copies instead of 0.25. Offers now go only to workers without a default duty.
+- In a site of 60, owners are 15 apart on the ring and subscribe to each other. Offers to another role holder were withheld
+  again, and an owner uploaded 0.65 copies instead of 0.25. Offers now go only to workers without a default role.
 - Four owners cost about 0.4 s where processors are no limit, so small sites keep two. They cost more with few blocks:
   see Limits.
 

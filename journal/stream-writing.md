@@ -15,7 +15,7 @@ cannot afford thousands of TLS handshakes a second.
 | Parsing HTTP | `net/http` parses, the handler hijacks, and the connection returns to `net/http` through a listener (later only for unusual requests, see below) | An own parser or fasthttp: more exposed code, and a second server for HTTP/2 |
 | Writing | Link readers buffer tokens and queue the streams. One flusher for each core writes. | A goroutine for each stream, woken for each token |
 | Coalescing | Tokens that arrive while a stream is queued share its write | A timer, which delays tokens on an idle router too |
-| Slow clients | A non-blocking socket with a backlog, beneath TLS | Write deadlines: a timeout breaks a `tls.Conn` for good |
+| Slow clients | A non-blocking socket with a backlog, beneath TLS | Write deadlines: a timeout breaks a `tls.Conn` permanently |
 
 ## First results
 
@@ -44,7 +44,7 @@ Three runs each on a busy host, where everything costs more. The last two rows r
 | --- | --- |
 | The v2 JSON package instead of `encoding/json` and a UTF-8 pass | 215 to 62 µs for a 12,000-token prompt |
 | HTTP/1.1 first in ALPN (`client_tls.prefer_http2` reverses it) | 44.0 µs a token (42.8-45.9) to 29.1 (28.1-29.6). The socket write is only a third of the HTTP/2 profile: `net/http` passes each flush through three goroutines. An own HTTP/2 server could share writes between streams, and was not built. |
-| Raw system calls (`internal/rawsocket`) | 29.9 µs a token (29.2-30.5) to 27.4 (26.2-28.1) at 20,000 tokens/s, and 23.6 to 22.6 at 35,000. The monitor thread had been 9% of the profile. A first comparison showed no gain (16.1 to 16.8), but its ordinary calls ran after other cases had left the host. |
+| Raw system calls (`internal/net/rawsocket`) | 29.9 µs a token (29.2-30.5) to 27.4 (26.2-28.1) at 20,000 tokens/s, and 23.6 to 22.6 at 35,000. The monitor thread had been 9% of the profile. A first comparison showed no gain (16.1 to 16.8), but its ordinary calls ran after other cases had left the host. |
 
 ## Second pass: toward the roofline
 

@@ -27,7 +27,7 @@ guess was that the manifest, 7.6 MB, would be the risk. It was the smallest part
 | --- | --- |
 | A fixed `GOMEMLIMIT` | Not tried: it collects continuously once the live heap passes it. |
 | `GOGC` recomputed after each collection | The goal still reached 350 MB, because the value lags a growing heap. |
-| A limit of 210 MB, raised after each collection to the live heap plus an eighth | Chosen (`internal/heapbudget`). A late update costs a collection, not memory. |
+| A limit of 210 MB, raised after each collection to the live heap plus an eighth | Chosen (`internal/node/heapbudget`). A late update costs a collection, not memory. |
 
 The rest of the live heap is up to 96 MiB of received blocks, the manifests, and 31 MB of the fake engine's digests.
 Every source gets one connection whatever `relay.max_buffer_size` says, so each source that starts to send after the
@@ -45,5 +45,5 @@ That is with two versions. Each further version on disk adds its manifest, 4.5 M
 file would make those pages reclaimable, but would let disk corruption change the digests that blocks are checked against.
 
 With `sync.Pool` for blocks, a worker's heap peaked at 86-90 MB with 1 MiB blocks. That pool keeps a buffer for each
-processor, so 192 cores and 4 MiB blocks would have passed the limit. `internal/bufferpool` keeps only as many as were in
+processor, so 192 cores and 4 MiB blocks would have passed the limit. `internal/core/bufferpool` keeps only as many as were in
 use at once.

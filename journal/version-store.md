@@ -34,7 +34,7 @@ start on partial files, so for it only the fsync overlaps, and the rehash runs b
 ## Mistakes
 
 - The first rehash skipped every hole. A block of zeros becomes a hole in a sparse copy, so origins that were all
-  restored that way would have lost it for good. The rehash now reads a hole whose digest is that of zeros.
+  restored that way would have lost it permanently. The rehash now reads a hole whose digest is that of zeros.
 - The block size follows the model's size, so two similar versions can have incomparable digests. Reuse then tries the
   same path and offset, and keeps what verifies.
 - `ReadPieces` stopped at the first corrupt block of a piece, which took one repair round for each block. It now checks
