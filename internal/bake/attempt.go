@@ -80,7 +80,7 @@ func (a *Attempt) End(outcome controlv1.AttemptOutcome) {
 		// An unstreamed response arrives as a whole.
 		a.bucket.firstToken = now.Sub(a.startedAt)
 	case outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED:
-		// A client may have given up on a hung engine.
+		// A client may have canceled its request to a hung engine.
 		a.recordWait(now)
 	}
 	a.releaseBucket(cmp.Or(outcome, controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED))

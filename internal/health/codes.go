@@ -23,7 +23,7 @@ type Code struct {
 var (
 	controlUnreachable = Code{"control_unreachable", critical, "Check this machine's network, its credential and the addresses in its cluster file. If they are right, start the control nodes."}
 	quorumLost         = Code{"quorum_lost", critical, "Start those nodes or repair the network. Only if they cannot return, run `gulmora quorum override`."}
-	noLeader           = Code{"no_leader", critical, "Repair the network between them: `gulmora quorum status` shows which peers each one misses. Do not override the quorum while they run."}
+	noLeader           = Code{"no_leader", critical, "Repair the network between them: `gulmora quorum status` shows which control nodes each one misses. Do not override the quorum while they run."}
 	recovering         = Code{"recovering", critical, "Wait, or drain each site that will not return."}
 	noVersion          = Code{"no_version", critical, "Run `gulmora model push`, then `gulmora rollout start`."}
 	siteLost           = Code{"site_lost", critical, "Check that the load balancer has withdrawn the site, then its routers and its network."}

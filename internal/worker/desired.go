@@ -46,7 +46,7 @@ func (d *desiredState) mergeUpdate(received *controlv1.DesiredState) {
 	}
 }
 
-// pollControl calls fetch whenever no router was heard for routerSilenceLimit,
+// pollControl calls fetch whenever all routers were silent for routerSilenceLimit,
 // until ctx ends.
 func (d *desiredState) pollControl(
 	ctx context.Context,

@@ -61,11 +61,11 @@ func TestRequestThatCrashesEnginesCostsTwoAndFailsNoOther(t *testing.T) {
 		_, err := client.Chat.Completions.New(t.Context(), chat)
 		return err
 	}
-	var innocents errgroup.Group
+	var validRequests errgroup.Group
 	for index := range 6 {
-		innocents.Go(func() error { return sendChat(lab.clients[0], fmt.Sprint("innocent ", index), 400) })
+		validRequests.Go(func() error { return sendChat(lab.clients[0], fmt.Sprint("valid ", index), 400) })
 	}
-	require.NoError(t, sendChat(lab.clients[0], "after the innocents have started", 40))
+	require.NoError(t, sendChat(lab.clients[0], "after the valid requests have started", 40))
 	sendCrashingChats := func() {
 		for _, client := range lab.clients {
 			retrying := openai.NewClient(append(client.Options, option.WithMaxRetries(2))...)
@@ -75,7 +75,7 @@ func TestRequestThatCrashesEnginesCostsTwoAndFailsNoOther(t *testing.T) {
 		}
 	}
 	sendCrashingChats()
-	require.NoError(t, innocents.Wait())
+	require.NoError(t, validRequests.Wait())
 	lab.waitUntilCurrent(t)
 	sendCrashingChats()
 	require.Equal(t, len(lab.File.NodesWithRole(core.RoleWorker))+2, countLogLines(t, lab, core.RoleWorker, "engine process started"))

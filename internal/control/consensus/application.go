@@ -68,8 +68,8 @@ type Application interface {
 	// ListControlMembers returns the registered control nodes in a
 	// deterministic order. The leader changes the Raft membership to match.
 	ListControlMembers() []core.Member
-	// RecordBinary reports the binary of a peer that has just answered a poll.
-	RecordBinary(peer core.NodeName, binary core.Binary)
+	// RecordBinary reports the binary of a control node that has just answered a poll.
+	RecordBinary(control core.NodeName, binary core.Binary)
 	// SetLeadership reports each change, before any entry of a later term applies.
 	SetLeadership(leadership Leadership)
 	// IsFailoverUrgent reports whether clients wait for the leader now. Followers

@@ -68,7 +68,7 @@ func Open(host *node.Node, config Config, application Application, wrapStorage f
 	if group.markers, err = openMarkerFile(sharedMemoryDirectory, host.Config.DataDir); err == nil {
 		markers = group.markers
 	} else {
-		host.Logger.Warn("no write marker: after a restart, this node needs a leader or every peer before it votes", "error", err)
+		host.Logger.Warn("no write marker: after a restart, this node needs a leader or every other control node before it votes", "error", err)
 	}
 	group.replica, err = NewReplica(ReplicaOptions{
 		Name:           host.Config.Name,
@@ -94,7 +94,7 @@ func Open(host *node.Node, config Config, application Application, wrapStorage f
 
 func addCorruptionAdvice(err error) error {
 	if errors.Is(err, ErrCorrupt) {
-		return fmt.Errorf("%w; move %s away and restart, and this node rejoins from its peers", err, databaseFileName)
+		return fmt.Errorf("%w; move %s away and restart, and this node rejoins from the other control nodes", err, databaseFileName)
 	}
 	return err
 }

@@ -111,7 +111,7 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) error {
 		members = append(members, changed)
 	}
 	r.membership = buildMembership(entry.GetIndex(), members)
-	r.refreshPeers()
+	r.refreshControls()
 	if r.raft != nil {
 		r.raft.ApplyConfChange(&confChange)
 	}

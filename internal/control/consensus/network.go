@@ -18,9 +18,9 @@ import (
 
 const (
 	protocolName = "gulmora-raft/1"
-	// messageQueueLength bounds each peer's send queue, and the receive queue.
+	// messageQueueLength bounds each other control node's send queue, and the receive queue.
 	messageQueueLength = 1024
-	// idleLinkTimeout ends the redialing of a peer to which nothing is sent.
+	// idleLinkTimeout ends the redialing of a control node to which nothing is sent.
 	idleLinkTimeout = time.Minute
 )
 
@@ -29,7 +29,7 @@ const (
 	frameEnvelope
 )
 
-// network carries Messages over one outgoing connection for each peer. Both ends
+// network carries Messages over one outgoing connection for each other control node. Both ends
 // send keepalives and drop a silent connection, because TCP's retransmission
 // backoff would keep it stalled long after a partition heals.
 type network struct {
@@ -59,18 +59,18 @@ func (n *network) send(ctx context.Context, recipient core.Member, message Messa
 	}
 }
 
-// maintainLink keeps a connection to peer open even while queue is empty, so
+// maintainLink keeps a connection to control open even while queue is empty, so
 // that an election between followers does not wait for handshakes.
-func (n *network) maintainLink(ctx context.Context, peer core.Member, queue chan Message) {
+func (n *network) maintainLink(ctx context.Context, control core.Member, queue chan Message) {
 	for usedAt := time.Now(); time.Since(usedAt) < idleLinkTimeout; {
 		dialContext, cancel := context.WithTimeout(ctx, n.config.getLinkTimeout())
-		connection, err := n.dialer.Dial(dialContext, peer, protocolName)
+		connection, err := n.dialer.Dial(dialContext, control, protocolName)
 		cancel()
 		if err == nil {
 			err = n.exchangeFrames(ctx, connection, queue)
 			usedAt = time.Now()
 		}
-		n.logger.Debug("no Raft connection", "peer", peer.Name, "error", err)
+		n.logger.Debug("no Raft connection", "control", control.Name, "error", err)
 		for len(queue) > 0 {
 			<-queue
 			usedAt = time.Now()
@@ -81,13 +81,13 @@ func (n *network) maintainLink(ctx context.Context, peer core.Member, queue chan
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	delete(n.queues, peer)
+	delete(n.queues, control)
 }
 
 func (n *network) handleConnection(ctx context.Context, connection *transport.Conn) {
 	err := n.exchangeFrames(ctx, connection, nil)
 	if ctx.Err() == nil {
-		n.logger.Info("incoming Raft connection ended", "peer", connection.Peer.Name, "error", err)
+		n.logger.Info("incoming Raft connection ended", "control", connection.Peer.Name, "error", err)
 	}
 }
 
@@ -99,7 +99,7 @@ func (n *network) exchangeFrames(ctx context.Context, connection *transport.Conn
 	group.Go(func() error { return n.writeFrames(ctx, connection, queue) })
 	group.Go(func() error {
 		<-ctx.Done()
-		// Closing the TLS layer would wait to write an alert to a silent peer.
+		// Closing the TLS layer would wait to write an alert to a silent control node.
 		return connection.NetConn().Close()
 	})
 	return group.Wait()

@@ -19,28 +19,28 @@ const minGenerationGap = 1 << 20
 // later attempt can succeed.
 var ErrOverrideTooEarly = errors.New("an election may be in progress")
 
-// pendingOverride is an override that waits for peers to leave the old generation.
+// pendingOverride is an override that waits for control nodes to leave the old generation.
 type pendingOverride struct {
-	// peers answered when the override was requested.
-	peers []core.NodeName
+	// controls answered when the override was requested.
+	controls []core.NodeName
 	// backup is the source of the new generation, or nil for this member's log.
 	backup *consensusv1.Backup
 	term   uint64
-	// deadline is when the override is abandoned, because a peer has stopped answering.
+	// deadline is when the override is abandoned, because a control node has stopped answering.
 	deadline clock.Instant
 }
 
 // Override starts a new generation from backupData, or from this member's log
-// if backupData is empty. The caller asserts that the peers which do not answer
+// if backupData is empty. The caller asserts that the other control nodes which do not answer
 // are not running a group of their own.
 //
-// This member first retires its Raft ID, and each answering peer does so on the
+// This member first retires its Raft ID, and each answering control node does so on the
 // next poll. Only then does it become the sole voter, so that no grant of the
-// old generation commits after ApplyRecovery. The peers join as learners.
+// old generation commits after ApplyRecovery. The other control nodes join as learners.
 //
 // An error means that nothing changed, and the Replica remains usable.
 func (r *Replica) Override(backupData []byte) error {
-	override := &pendingOverride{peers: slices.Sorted(maps.Keys(r.reports)), deadline: r.readClock().Add(r.options.Config.getOverrideDelay())}
+	override := &pendingOverride{controls: slices.Sorted(maps.Keys(r.reports)), deadline: r.readClock().Add(r.options.Config.getOverrideDelay())}
 	source := r.lastPosition
 	if len(backupData) > 0 {
 		backup, err := decodeBackup(backupData)
@@ -52,7 +52,7 @@ func (r *Replica) Override(backupData []byte) error {
 	if err := r.checkQuorumLost(); err != nil {
 		return err
 	}
-	if err := r.checkNewestSource(source, override.peers); err != nil {
+	if err := r.checkNewestSource(source, override.controls); err != nil {
 		return err
 	}
 	override.term = max(source.Term, r.computeFloor().term) + 1
@@ -76,17 +76,17 @@ func (r *Replica) checkQuorumLost() error {
 		return fmt.Errorf("%w: %s has had no leader for %v, and an override requires %v",
 			ErrOverrideTooEarly, r.options.Name, elapsed.Round(time.Millisecond), required)
 	}
-	if peer := r.findPeerWithLeader(); peer != "" {
-		return fmt.Errorf("control node %s has a leader", peer)
+	if control := r.findControlWithLeader(); control != "" {
+		return fmt.Errorf("control node %s has a leader", control)
 	}
 	return nil
 }
 
-func (r *Replica) checkNewestSource(source LogPosition, peers []core.NodeName) error {
+func (r *Replica) checkNewestSource(source LogPosition, controls []core.NodeName) error {
 	newestName, newest := r.options.Name, r.lastPosition
-	for _, peer := range peers {
-		if position := decodeLogPosition(r.reports[peer].GetLastPosition()); position.Compare(newest) > 0 {
-			newestName, newest = peer, position
+	for _, control := range controls {
+		if position := decodeLogPosition(r.reports[control].GetLastPosition()); position.Compare(newest) > 0 {
+			newestName, newest = control, position
 		}
 	}
 	if newest.Compare(source) > 0 {
@@ -94,17 +94,17 @@ func (r *Replica) checkNewestSource(source LogPosition, peers []core.NodeName) e
 			newestName, newest.Index, source.Index)
 	}
 	if source.Index == 0 {
-		return fmt.Errorf("neither %s nor its %d answering peers hold a log: run `gulmora quorum restore FILE`", r.options.Name, len(peers))
+		return fmt.Errorf("neither %s nor its %d answering control nodes hold a log: run `gulmora quorum restore FILE`", r.options.Name, len(controls))
 	}
 	return nil
 }
 
-// completeOverride writes the new generation once each peer has reported from it.
+// completeOverride writes the new generation once each other control node has reported from it.
 func (r *Replica) completeOverride() error {
 	override := r.override
-	if slices.ContainsFunc(override.peers, func(peer core.NodeName) bool { return r.reports[peer] == nil }) {
+	if slices.ContainsFunc(override.controls, func(control core.NodeName) bool { return r.reports[control] == nil }) {
 		if r.readClock() > override.deadline {
-			r.options.Logger.Error("override abandoned: a peer stopped answering", "peers", override.peers)
+			r.options.Logger.Error("override abandoned: a control node stopped answering", "controls", override.controls)
 			r.override = nil
 		}
 		return nil
@@ -130,7 +130,7 @@ func (r *Replica) completeOverride() error {
 		return err
 	}
 	r.leaderSeenAt = r.readClock()
-	r.options.Logger.Warn("started a new generation of the control group", "generation", identity.Generation, "peers", override.peers)
+	r.options.Logger.Warn("started a new generation of the control group", "generation", identity.Generation, "controls", override.controls)
 	return r.resumeRaft()
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 )
 
-// tickPoll expires reports and polls the peers. The leader polls to find members
+// tickPoll expires reports and polls the other control nodes. The leader polls to find members
 // that are joining; a voter that follows a leader has nothing to ask.
 func (r *Replica) tickPoll() error {
 	if r.tickCount%countTicks(r.options.Config.getPollInterval()) != 0 {
@@ -25,10 +25,10 @@ func (r *Replica) tickPoll() error {
 }
 
 func (r *Replica) sendPolls() {
-	r.refreshPeers()
+	r.refreshControls()
 	poll := &consensusv1.Poll{Incarnation: r.incarnation, SentAt: int64(r.readClock())}
-	for _, peer := range r.peers {
-		r.sendMessage(peer.Name, Message{Poll: poll})
+	for _, control := range r.otherControls {
+		r.sendMessage(control.Name, Message{Poll: poll})
 	}
 }
 
@@ -68,8 +68,8 @@ func (r *Replica) recordReport(sender core.NodeName, report *consensusv1.Report)
 	}
 	r.reports[sender] = report
 	r.options.Application.RecordBinary(sender, core.Binary{Version: report.GetBinaryVersion(), ClusterVersion: report.GetClusterVersion()})
-	if report.GetIncarnation() != r.peerIncarnations[sender] {
-		r.peerIncarnations[sender] = report.GetIncarnation()
+	if report.GetIncarnation() != r.controlIncarnations[sender] {
+		r.controlIncarnations[sender] = report.GetIncarnation()
 		r.earliestPollTime = max(r.earliestPollTime, r.readClock())
 	}
 	r.transferFromSlowDisk(sender)
@@ -79,7 +79,7 @@ func (r *Replica) recordReport(sender core.NodeName, report *consensusv1.Report)
 	return r.evaluatePoll()
 }
 
-// evaluatePoll ends the start-up poll once enough peers have answered.
+// evaluatePoll ends the start-up poll once enough control nodes have answered.
 func (r *Replica) evaluatePoll() error {
 	isPolling := r.raft == nil
 	if (!isPolling && r.hasReachedFloor()) || !r.isPollComplete() {
@@ -103,12 +103,12 @@ func (r *Replica) evaluatePoll() error {
 }
 
 // resumeRaft starts Raft on the loaded log. It skips the first election timeout
-// if no peer knows a leader.
+// if no control node knows a leader.
 func (r *Replica) resumeRaft() error {
 	if err := r.startRaft(r.applied.Index); err != nil {
 		return err
 	}
-	if r.findPeerWithLeader() == "" {
+	if r.findControlWithLeader() == "" {
 		r.election.silentTickCount = countTicks(r.options.Config.ElectionTimeout)
 	}
 	return nil
@@ -125,7 +125,7 @@ func (r *Replica) persistTerm(term uint64) error {
 	return r.log.SetHardState(hardState)
 }
 
-// isPollComplete reports whether every peer has answered, or a majority of the
+// isPollComplete reports whether every other control node has answered, or a majority of the
 // voters has answered as voting members. That majority must include the leader
 // of the highest term, the only member sure to hold every entry that this
 // member acknowledged in that term.
@@ -145,7 +145,7 @@ func (r *Replica) isPollComplete() bool {
 			hasLeaderAnswered = hasLeaderAnswered || (report.GetIsLeader() && report.GetTerm() == highestTerm)
 		}
 	}
-	return (votingCount > voterCount/2 && hasLeaderAnswered) || len(r.listMissingPeers()) == 0 || r.canRelyOnMarker()
+	return (votingCount > voterCount/2 && hasLeaderAnswered) || len(r.listMissingControls()) == 0 || r.canRelyOnMarker()
 }
 
 func (r *Replica) hasAnsweredPoll(name core.NodeName) bool {
@@ -153,14 +153,14 @@ func (r *Replica) hasAnsweredPoll(name core.NodeName) bool {
 	return exists && getPollTime(report) >= r.earliestPollTime
 }
 
-// listMissingPeers returns the peers that have not answered the start-up poll.
+// listMissingControls returns the other control nodes that have not answered the start-up poll.
 // It includes registered nodes outside the membership: they may have joined
 // after a restored disk was copied.
-func (r *Replica) listMissingPeers() []core.NodeName {
+func (r *Replica) listMissingControls() []core.NodeName {
 	var missing []core.NodeName
-	for _, peer := range r.mergePeers(nil) {
-		if !r.hasAnsweredPoll(peer.Name) {
-			missing = append(missing, peer.Name)
+	for _, control := range r.mergeControls(nil) {
+		if !r.hasAnsweredPoll(control.Name) {
+			missing = append(missing, control.Name)
 		}
 	}
 	return missing
@@ -187,18 +187,18 @@ func (r *Replica) isReportedVoting(member *consensusv1.Member) bool {
 	return member.GetIsVoter() && report.GetIsVoting() && report.GetRaftId() == member.GetRaftId()
 }
 
-// findPeerWithLeader returns a peer that recently knew a leader, or "".
-func (r *Replica) findPeerWithLeader() core.NodeName {
-	for _, peer := range r.peers {
-		if r.reports[peer.Name].GetHasLeader() {
-			return peer.Name
+// findControlWithLeader returns a control node that recently knew a leader, or "".
+func (r *Replica) findControlWithLeader() core.NodeName {
+	for _, control := range r.otherControls {
+		if r.reports[control.Name].GetHasLeader() {
+			return control.Name
 		}
 	}
 	return ""
 }
 
 // findNewestMembership returns the latest committed configuration that this
-// member holds or a peer reported.
+// member holds or a control node reported.
 func (r *Replica) findNewestMembership() *consensusv1.Membership {
 	newest := r.membership
 	for _, report := range r.reports {

@@ -69,7 +69,7 @@ func TestPollMajorityMustIncludeLeader(t *testing.T) {
 	cluster.waitUntilReady()
 }
 
-func TestPollRepeatsAfterPeerRestart(t *testing.T) {
+func TestPollRepeatsAfterControlRestart(t *testing.T) {
 	cluster := startFiveNodes(t)
 	answering := []core.NodeName{"b", "d", "e"}
 	cluster.isDropped = func(recipient core.NodeName, message Message) bool {
@@ -77,7 +77,7 @@ func TestPollRepeatsAfterPeerRestart(t *testing.T) {
 	}
 	cluster.startNodes("c")
 	cluster.runFor(5 * time.Second)
-	// x reaches the other peers after their answers, and a answers without it.
+	// x reaches the other control nodes after their answers, and a answers without it.
 	answering = nil
 	cluster.commitValue("x")
 	cluster.eraseDisks("a")
@@ -108,7 +108,7 @@ func TestCandidateIgnoresExpiredVotes(t *testing.T) {
 	require.Empty(t, candidate.GetStatus().Leader)
 }
 
-func TestWholeClusterRestartWaitsForEveryPeer(t *testing.T) {
+func TestWholeClusterRestartWaitsForEveryControl(t *testing.T) {
 	cluster := startFiveNodes(t)
 	cluster.commitValue("x")
 	cluster.killNodes("e")
@@ -143,7 +143,7 @@ func TestOverrideKeepsNewestLog(t *testing.T) {
 	cluster.requireValues("x", recoveryValue)
 }
 
-func TestOverrideIsAbandonedWhenPeerStops(t *testing.T) {
+func TestOverrideIsAbandonedWhenControlStops(t *testing.T) {
 	cluster := startFiveNodes(t)
 	cluster.killNodes("a", "b", "c")
 	cluster.runFor(10 * time.Second)

@@ -73,15 +73,15 @@ type Replica struct {
 	// membershipChangeIndex is the last change proposed, while leadership.IsLeader.
 	membershipChangeIndex uint64
 
-	// peers are sorted by name and exclude this member.
-	peers []core.Member
-	// reports has each peer's latest unexpired report in this generation.
+	// otherControls are sorted by name.
+	otherControls []core.Member
+	// reports has each other control node's latest unexpired report in this generation.
 	reports map[core.NodeName]*consensusv1.Report
-	// peerIncarnations has the process that last answered for each peer.
-	peerIncarnations map[core.NodeName]uint64
+	// controlIncarnations has the process that last answered for each other control node.
+	controlIncarnations map[core.NodeName]uint64
 	// earliestPollTime is when a poll must be sent to count. It is after the poll
-	// delay, and after each of peerIncarnations started. Otherwise an entry could
-	// escape the poll, by moving from a peer that then loses its disk to a peer that
+	// delay, and after each of controlIncarnations started. Otherwise an entry could
+	// escape the poll, by moving from a control node that then loses its disk to a control node that
 	// has already answered.
 	earliestPollTime clock.Instant
 	floor            voteFloor
@@ -91,7 +91,7 @@ type Replica struct {
 }
 
 // NewReplica loads options.Storage into options.Application. The member starts
-// by polling its peers, or by joining if the disk holds no Raft ID.
+// by polling the other control nodes, or by joining if the disk holds no Raft ID.
 func NewReplica(options ReplicaOptions) (*Replica, error) {
 	state, err := options.Storage.Load()
 	if err != nil {
@@ -99,14 +99,14 @@ func NewReplica(options ReplicaOptions) (*Replica, error) {
 	}
 	now := options.Clock.Now().Boot
 	r := &Replica{
-		options:          options,
-		incarnation:      options.GenerateRandom(),
-		earliestPollTime: now.Add(options.Config.getPollDelay()),
-		peerIncarnations: map[core.NodeName]uint64{},
-		leaderSeenAt:     now,
-		startedAt:        now,
-		identity:         state.Identity,
-		reports:          map[core.NodeName]*consensusv1.Report{},
+		options:             options,
+		incarnation:         options.GenerateRandom(),
+		earliestPollTime:    now.Add(options.Config.getPollDelay()),
+		controlIncarnations: map[core.NodeName]uint64{},
+		leaderSeenAt:        now,
+		startedAt:           now,
+		identity:            state.Identity,
+		reports:             map[core.NodeName]*consensusv1.Report{},
 	}
 	if err := r.verifyDisk(state.WriteID); err != nil {
 		return nil, err
@@ -180,7 +180,7 @@ func (r *Replica) Tick() error {
 	return r.reconcileMembership()
 }
 
-// Step processes a message from a peer.
+// Step processes a message from a control node.
 func (r *Replica) Step(message Message) error {
 	if message.Generation > r.identity.Generation {
 		if err := r.rejoin(message.Generation, fmt.Sprintf("%s is in a later generation", message.From)); err != nil {

@@ -58,7 +58,7 @@ func (s quorumService) Override(ctx context.Context, request *connect.Request[co
 	}
 	for status := s.group.GetStatus(); status.Generation != generation || !status.IsLeader; status = s.group.GetStatus() {
 		if status.Generation >= generation && status.Phase == PhaseJoining {
-			return nil, connect.NewError(connect.CodeAborted, errors.New("a peer stopped answering during the override: run the command again"))
+			return nil, connect.NewError(connect.CodeAborted, errors.New("a control node stopped answering during the override: run the command again"))
 		}
 		if err := backoff.Sleep(ctx, TickInterval); err != nil {
 			return nil, connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("%s: %w", status.Reason, err))

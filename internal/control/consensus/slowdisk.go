@@ -38,20 +38,20 @@ func (r *Replica) saveUpdate(update Update) error {
 	return nil
 }
 
-// transferFromSlowDisk makes peer the leader if this member's disk is slow and
-// peer's is not. Followers would not do so: writes that are shorter than the
+// transferFromSlowDisk makes control the leader if this member's disk is slow and
+// control's is not. Followers would not do so: writes that are shorter than the
 // election timeout delay every grant, but leave time for heartbeats.
-func (r *Replica) transferFromSlowDisk(peer core.NodeName) {
+func (r *Replica) transferFromSlowDisk(control core.NodeName) {
 	if r.slowSaves.count < slowSaveLimit || !r.isLeading() || r.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	// An earlier report may precede a delay that affects every disk.
-	report := r.reports[peer]
+	report := r.reports[control]
 	if getPollTime(report) < r.slowSaves.firstEndedAt || report.GetHasSlowDisk() {
 		return
 	}
 	if r.isReportedVoting(findMemberByID(r.membership, report.GetRaftId())) {
-		r.options.Logger.Warn("transferring leadership because of a slow disk", "successor", peer)
+		r.options.Logger.Warn("transferring leadership because of a slow disk", "successor", control)
 		r.raft.TransferLeader(report.GetRaftId())
 	}
 }

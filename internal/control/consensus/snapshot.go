@@ -41,7 +41,7 @@ func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) error {
 	r.applied, r.snapshotIndex, r.appendTimes = position, position.Index, nil
 	r.lastPosition = LogPosition{Generation: data.GetGeneration(), Position: position}
 	r.membership = data.GetMembership()
-	r.refreshPeers()
+	r.refreshControls()
 	return r.log.ApplySnapshot(snapshot)
 }
 

@@ -104,15 +104,15 @@ func (r *Replica) getPhase() Phase {
 func (r *Replica) explainPhase(phase Phase) string {
 	switch {
 	case phase == PhaseOverriding:
-		return fmt.Sprintf("the override waits for %v to leave the previous generation", r.override.peers)
+		return fmt.Sprintf("the override waits for %v to leave the previous generation", r.override.controls)
 	case r.leadership.Leader == "" && r.readClock().Sub(r.leaderSeenAt) < r.options.Config.getOverrideDelay():
 		return fmt.Sprintf("%s, and waiting for a leader", phase)
 	case phase == PhasePolling:
-		return fmt.Sprintf("the start-up poll needs a voting majority or every peer, and %v did not answer: %s", r.listMissingPeers(), overrideAdvice)
-	case phase == PhaseJoining && (r.findPeerWithLeader() != "" || len(r.reports) == 0):
+		return fmt.Sprintf("the start-up poll needs a voting majority or every other control node, and %v did not answer: %s", r.listMissingControls(), overrideAdvice)
+	case phase == PhaseJoining && (r.findControlWithLeader() != "" || len(r.reports) == 0):
 		return "waiting for a leader to add this node: it must be reachable, and registered by `gulmora node add`"
 	case r.leadership.Leader == "":
-		return fmt.Sprintf("no majority can elect a leader, and %v did not answer: %s", r.listMissingPeers(), overrideAdvice)
+		return fmt.Sprintf("no majority can elect a leader, and %v did not answer: %s", r.listMissingControls(), overrideAdvice)
 	case phase == PhaseLearning || !r.hasReachedFloor():
 		return fmt.Sprintf("catching up with leader %s from index %d", r.leadership.Leader, r.lastPosition.Index)
 	default:

@@ -106,7 +106,7 @@ func (t transition) revokeKey(name string) error {
 	})
 }
 
-// issueCredential records a certificate that is about to be signed, and forgets expired join tokens.
+// issueCredential records a certificate that is about to be signed, and deletes expired join tokens.
 func (t transition) issueCredential(credential *controlv1.Credential) error {
 	if err := errors.Join(core.ValidateName(credential.GetName()), core.ValidateName(credential.GetRole())); err != nil {
 		return err

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -56,7 +55,7 @@ func (t transition) commit(commit *controlv1.Commit) error {
 	}
 	gate := t.EvaluateGate(commit.GetOldestFreshIndex(), (*controlv1.Holder).GetRenewal)
 	if !gate.Passes() {
-		return errors.New("the commit gate does not pass")
+		return fmt.Errorf("the commit gate does not pass for wave %d of epoch %d", commit.GetWaveIndex(), commit.GetEpoch())
 	}
 	t.snapshot.FenceDelay = durationpb.New(t.GetLongestTTL())
 	deferred := core.DecodeCohortSet(commit.GetDeferredCohorts())

@@ -33,11 +33,11 @@ func (s *State) CheckGrant(renewal *controlv1.Renewal) error {
 	case controlapi.IsDrained(registry, router):
 		return fmt.Errorf("router %s or its site %s is drained", router.GetName(), router.GetSite())
 	case controlapi.AreCohortsSplit(s.desired) && renewal.GetClusterVersion() < core.ClusterVersion3:
-		return errors.New("a rollout in waves is in progress, and this router's release has no cohorts: upgrade it")
+		return fmt.Errorf("a rollout in waves is in progress, and router %s runs a binary without cohorts: upgrade it", router.GetName())
 	case renewal.GetClusterVersion() < core.ClusterVersion3 && len(s.GetAccess().GetApiKeys().GetRevokedSha256()) > 0:
 		return fmt.Errorf("router %s runs a binary that would accept revoked API keys from its key file: upgrade it", router.GetName())
 	case !IsLive(s.findHolder(renewal.GetRouter(), renewal.GetIncarnation())):
-		return errors.New("this incarnation has relinquished its lease")
+		return fmt.Errorf("incarnation %d of router %s has relinquished its lease", renewal.GetIncarnation(), router.GetName())
 	default:
 		return nil
 	}

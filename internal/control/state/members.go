@@ -141,7 +141,7 @@ func (t transition) removeNodes(names ...string) error {
 			}
 			registry.Members = slices.Delete(registry.Members, index, index+1)
 		}
-		forgetEmptySites(registry)
+		undrainEmptySites(registry)
 		return nil
 	})
 }
@@ -190,13 +190,13 @@ func (t transition) removeSite(name string) error {
 	}
 	return t.editRegistry(func(registry *controlv1.Registry) error {
 		registry.Members = slices.DeleteFunc(registry.Members, func(member *controlv1.Member) bool { return member.GetSite() == name })
-		forgetEmptySites(registry)
+		undrainEmptySites(registry)
 		return nil
 	})
 }
 
-// forgetEmptySites keeps a later site of the same name from starting drained.
-func forgetEmptySites(registry *controlv1.Registry) {
+// undrainEmptySites keeps a later site of the same name from starting drained.
+func undrainEmptySites(registry *controlv1.Registry) {
 	registry.DrainedSites = slices.DeleteFunc(registry.DrainedSites, func(site string) bool {
 		return !slices.ContainsFunc(registry.GetMembers(), func(member *controlv1.Member) bool { return member.GetSite() == site })
 	})

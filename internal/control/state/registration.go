@@ -50,7 +50,7 @@ func (t transition) registerNode(register *controlv1.RegisterNode) error {
 			return insertMember(registry, member)
 		}
 		existing.Site, existing.Address, existing.Slots = member.GetSite(), member.GetAddress(), member.GetSlots()
-		forgetEmptySites(registry)
+		undrainEmptySites(registry)
 		return nil
 	})
 }

@@ -83,7 +83,7 @@ func (r *Reader) waitForDiagnosis(ctx context.Context) error {
 func convertMembers(members []consensus.NodeStatus) []*controlv1.NodeStatus {
 	controls := make([]*controlv1.NodeStatus, len(members))
 	for index, member := range members {
-		// A running member's own reason suggests an override, because it cannot tell that its peers run too.
+		// A running member's own reason suggests an override, because it cannot tell that the others run too.
 		state, reason := controlv1.NodeState_NODE_STATE_NOT_READY, ""
 		if member.Phase == consensus.PhaseUnreachable {
 			state, reason = controlv1.NodeState_NODE_STATE_UNREACHABLE, member.Reason

@@ -11,7 +11,7 @@ import (
 const (
 	minVerifiedPercent = 70
 	// maxReportAge is how stale the gate's knowledge of a worker may be: a report
-	// counts workers heard from within 2 s, and stays fresh for 3 s.
+	// counts workers that reported within 2 s, and stays fresh for 3 s.
 	maxReportAge = 5 * time.Second
 )
 

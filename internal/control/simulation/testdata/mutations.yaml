@@ -402,7 +402,7 @@
       old: "now := options.Clock.Now().Boot"
       new: "empty, _ := options.Application.EncodeSnapshot(); _ = BootstrapStorage(options.Storage, options.Name, []core.Member{{Name: options.Name}}, empty); state, _ = options.Storage.Load(); now := options.Clock.Now().Boot"
 - name: no-start-up-poll
-  rule: A starting member processes no Raft message until it has polled its peers.
+  rule: A starting member processes no Raft message until it has polled the other control nodes.
   edits:
     - file: control/consensus/poll.go
       old: "|| !r.isPollComplete()"
@@ -414,7 +414,7 @@
       old: "r.persistTerm(floor.term)"
       new: "error(nil)"
 - name: poll-without-majority
-  rule: A poll that lacks a peer needs a majority of voting members.
+  rule: A poll that lacks a control node needs a majority of voting members.
   edits:
     - file: control/consensus/poll.go
       old: "votingCount > voterCount/2 && hasLeaderAnswered"
@@ -425,12 +425,12 @@
     - file: control/consensus/poll.go
       old: "votingCount > voterCount/2 && hasLeaderAnswered"
       new: "votingCount > voterCount/2"
-- name: poll-without-every-peer
-  rule: Without a voting majority, a poll needs every peer.
+- name: poll-without-every-control
+  rule: Without a voting majority, a poll needs every control node.
   edits:
     - file: control/consensus/poll.go
-      old: "len(r.listMissingPeers()) == 0"
-      new: "len(r.listMissingPeers()) <= 1"
+      old: "len(r.listMissingControls()) == 0"
+      new: "len(r.listMissingControls()) <= 1"
 - name: poll-accepts-old-reports
   rule: A poll counts only the answers to this process.
   edits:
@@ -443,8 +443,8 @@
     - file: control/consensus/poll.go
       old: "r.readClock() < r.earliestPollTime"
       new: "false"
-- name: poll-spans-peer-restart
-  rule: A poll starts over when a peer restarts.
+- name: poll-spans-control-restart
+  rule: A poll starts over when a control node restarts.
   edits:
     - file: control/consensus/poll.go
       old: "r.earliestPollTime = max(r.earliestPollTime, r.readClock())"

@@ -14,7 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
-// truncationMark, followed by a count, takes the place of a token ID in a record.
+// truncationMark, followed by a count, replaces a token ID in a record.
 // It discards the earlier IDs after that many.
 const truncationMark = "="
 

@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/core"
+)
+
+// mergeControls returns the other control nodes, sorted by name. The first source
+// of a name wins: preferred, then the registry, then the newest membership.
+func (r *Replica) mergeControls(preferred []core.Member) []core.Member {
+	var controls []core.Member
+	addControl := func(control core.Member) {
+		if index, exists := searchControls(controls, control.Name); !exists && control.Name != r.options.Name {
+			control.Role = core.RoleControl
+			controls = slices.Insert(controls, index, control)
+		}
+	}
+	for _, control := range preferred {
+		addControl(control)
+	}
+	for _, control := range r.options.Application.ListControlMembers() {
+		addControl(control)
+	}
+	for _, member := range r.findNewestMembership().GetMembers() {
+		addControl(core.Member{Name: core.NodeName(member.GetName()), Site: core.SiteName(member.GetSite()), Address: member.GetAddress()})
+	}
+	return controls
+}
+
+func searchControls(controls []core.Member, name core.NodeName) (index int, exists bool) {
+	return slices.BinarySearchFunc(controls, name, func(control core.Member, name core.NodeName) int {
+		return cmp.Compare(control.Name, name)
+	})
+}
+
+func (r *Replica) refreshControls() { r.otherControls = r.mergeControls(r.options.Seeds) }
+
+// sendMessage sends message to recipient, unless its address is unknown.
+func (r *Replica) sendMessage(recipient core.NodeName, message Message) {
+	if _, exists := searchControls(r.otherControls, recipient); !exists {
+		r.refreshControls()
+	}
+	if index, exists := searchControls(r.otherControls, recipient); exists {
+		message.From, message.Generation = r.options.Name, r.identity.Generation
+		r.options.Send(r.otherControls[index], message)
+	}
+}
