@@ -33,7 +33,7 @@ type rolloutFlags struct {
 func (f *rolloutFlags) bind(command *cobra.Command, submit func(context.Context, *client.Client, []string) (*controlv1.Rollout, error)) {
 	command.Flags().BoolVar(&f.detach, "detach", false, "return once the command is committed, without following the rollout")
 	command.Flags().BoolVar(&f.urgent, "urgent", false, "commit at 70% verified capacity, whatever the load")
-	command.Flags().BoolVar(&f.acceptShedding, "accept-shedding", false, "commit even if workers that hold one version cannot preload enough capacity")
+	command.Flags().BoolVar(&f.acceptShedding, "accept-shedding", false, "proceed even if no wave fits the capacity, and refuse the excess requests")
 	command.RunE = withControlClient(func(command *cobra.Command, client *client.Client, arguments []string) error {
 		if f.deadline < 0 {
 			return cliutil.NewUsageError("--deadline is %v, expected a positive duration", f.deadline)

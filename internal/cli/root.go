@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/cli/labcli"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 )
 
 // Exit statuses of the gulmora command.
@@ -69,7 +72,20 @@ func newRootCommand() *cobra.Command {
 	)
 	addHelpGroup(root, "Local clusters:", labcli.NewDemoCommand(), labcli.NewLabCommand())
 	root.AddCommand(newVersionCommand())
+	hideZeroDefaults(root)
 	return root
+}
+
+// hideZeroDefaults omits a default of 0 from the help. pflag does so only if it has no unit.
+func hideZeroDefaults(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if slices.Contains([]string{units.Bytes(0).String(), units.Bandwidth(0).String(), units.Share(0).String()}, flag.DefValue) {
+			flag.DefValue = "0"
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		hideZeroDefaults(subcommand)
+	}
 }
 
 func addHelpGroup(root *cobra.Command, title string, commands ...*cobra.Command) {

@@ -33,10 +33,11 @@ func TestExitStatusSeparatesUsageErrorsFromFailures(t *testing.T) {
 	}
 }
 
-func TestEveryCommandHasAnExample(t *testing.T) {
+func TestEveryCommandHasAnExampleAndNoZeroDefault(t *testing.T) {
 	for pending := []*cobra.Command{newRootCommand()}; len(pending) > 0; pending = append(pending[1:], pending[0].Commands()...) {
 		if command := pending[0]; !command.HasSubCommands() && !command.Hidden {
 			assert.Contains(t, command.Example, command.CommandPath())
+			assert.NotRegexp(t, `\(default 0[ %]`, command.Flags().FlagUsages())
 		}
 	}
 }

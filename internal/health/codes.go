@@ -43,7 +43,7 @@ var (
 	rejectionRateHigh  = Code{"rejection_rate_high", warning, "If this began with a rollout, run `gulmora rollout undo`. Otherwise the routers' usage records name the key."}
 	firstTokenSlow     = Code{"first_token_slow", warning, latencyAdvice}
 	interTokenSlow     = Code{"inter_token_slow", warning, latencyAdvice}
-	rolloutStalled     = Code{"rollout_stalled", warning, "Remove the cause, or run `gulmora rollout abort`."}
+	rolloutStalled     = Code{"rollout_stalled", warning, "Remove the cause, or run `gulmora rollout abort`. After the first wave, run `gulmora rollout undo` instead."}
 	transferPacketLoss = Code{"transfer_packet_loss", warning, "The rollout continues meanwhile, at a lower rate."}
 	leaseTTLLimited    = Code{"lease_ttl_limited", warning, "Start or remove the nodes that it waits for."}
 	usageRecordsLost   = Code{"usage_records_lost", warning, "Free space on the routers' disks. Their logs have the error."}
