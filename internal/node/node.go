@@ -45,6 +45,8 @@ type Node struct {
 	adminListener net.Listener // Nil without Config.AdminListen.
 	readiness     atomic.Pointer[func() error]
 	registry      atomic.Pointer[controlv1.Registry]
+	// hasUnstoredRevocations makes the next ApplyRegistry repeat a failed write.
+	hasUnstoredRevocations bool
 }
 
 // New loads the node's credentials, creates its data directory and binds its

@@ -30,7 +30,7 @@ func (n *Node) loadRevocations() error {
 
 // ApplyRegistry must receive each registry that the role does. Calls must not be concurrent.
 func (n *Node) ApplyRegistry(registry *controlv1.Registry) {
-	if n.registry.Swap(registry).GetLogIndex() != registry.GetLogIndex() {
+	if n.registry.Swap(registry).GetLogIndex() != registry.GetLogIndex() || n.hasUnstoredRevocations {
 		n.applyRevocations(registry)
 	}
 }
@@ -53,11 +53,12 @@ func (n *Node) applyRevocations(registry *controlv1.Registry) {
 			revocations[name] = credential.GetGeneration()
 		}
 	}
-	if maps.Equal(revocations, known) {
+	if maps.Equal(revocations, known) && !n.hasUnstoredRevocations {
 		return
 	}
 	n.Credentials.SetRevocations(revocations)
-	if err := statefile.Write(filepath.Join(n.Config.DataDir, revocationsFile), revocationsFormatVersion, revocations); err != nil {
+	err := statefile.Write(filepath.Join(n.Config.DataDir, revocationsFile), revocationsFormatVersion, revocations)
+	if n.hasUnstoredRevocations = err != nil; n.hasUnstoredRevocations {
 		n.Logger.Error("revocations not stored", "error", err)
 	}
 }
