@@ -54,6 +54,9 @@ waited 11 s for its last 4% of the traffic. Packing ahead by 0.8 s showed no gai
   a third version took 39-41 s against a target of 35 s. A site now needs slots only for the next 3 s.
 - **Migration to other sites at the start of a drain.** When every worker began to drain one version, stale reports sent streams to
   other sites' draining workers, and no worker was empty for 5 s. They are now empty after 1-2 s.
+- **Packing onto the fewest workers.** After a cutover and the staging of a third version, all 20 streams of the first were on one
+  worker, and every other worker had unloaded it. The loss of that worker's site cut all 20; commit 23dfd9f cut 10. A reserve, taken
+  from slots that the new version does not need, now covers the loss of one site or worker: 0 of 20, in four runs with 2 and 5 workers a site.
 - **Rate-limited worker reports.** The last site to pass the gate had no candidates in its report, and so no preloaded worker: 11.6 s
   against a target of 10 s.
 - **One Spin model with cohorts and two release attempts** had used 2.5 GB when it was stopped. Each is now checked without the other.

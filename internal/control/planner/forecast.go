@@ -86,7 +86,7 @@ func (p *planner) canReloadKeepUp(margin margin, readySlots, streamCount float64
 		return worker.isReady(Incoming) || worker.IsSingleResident && worker.States[Incoming] >= StateVerified
 	})
 	// A worker is freed only when a whole worker's streams have ended.
-	slots := min(readySlots, usableSlots-p.getLargestWorkerSlots()-(p.totalStreams-streamCount))
+	slots := min(readySlots, usableSlots-p.getLargestWorkerSlots(matchAll)-(p.totalStreams-streamCount))
 	peakStreamCount := streamCount + max(p.totalStreams-streamCount, 0)*p.Ages.getTurnover(p.MedianReloadDuration)
 	// The peak lasts for an instant, so it has fewer chances to exceed the margin than a steady load has.
 	margin.deviationCount--

@@ -94,6 +94,7 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	}
 	allocator := allocator{p}
 	allocator.packRetiredVersion()
+	allocator.keepReserve(Retired)
 	plan := Plan{Workers: p.Workers, Obstacle: obstacle, RoundCount: forecast.roundCount}
 	switch {
 	case p.IsBaking:
@@ -101,6 +102,7 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 		allocator.restoreOutgoing(matchSingleResident)
 	case p.remaining.IsEmpty():
 		allocator.growIncoming(math.Inf(1), false)
+		allocator.keepReserve(Outgoing)
 	case p.IsBlocked || obstacle != ObstacleNone:
 		if !p.isFirstWave() {
 			p.margin = newRequiredMargin(p.SlackShare)
@@ -165,7 +167,7 @@ func (p *planner) getPreloadSlotLimit() float64 {
 
 // getBakeSlotLimit leaves Outgoing enough for all cohorts, unless Incoming needs those slots itself.
 func (p *planner) getBakeSlotLimit() float64 {
-	return max(p.getNeededSlots(Incoming), p.sumSlots(matchAll)-p.margin.getSlots(p.totalStreams)-p.getLargestWorkerSlots())
+	return max(p.getNeededSlots(Incoming), p.sumSlots(matchAll)-p.margin.getSlots(p.totalStreams)-p.getLargestWorkerSlots(matchAll))
 }
 
 // getNeededSlots returns the ready slots that the version of role must keep.
@@ -180,10 +182,12 @@ func (p *planner) getNeededSlots(role Role) float64 {
 	return max(p.margin.getSlots(p.SumDemand(p.Cohorts[role]).GetStreamCount()), newRequiredMargin(p.SlackShare).getSlots(p.countStreams(role)))
 }
 
-func (p *planner) getLargestWorkerSlots() float64 {
+func (p *planner) getLargestWorkerSlots(matches func(*Worker) bool) float64 {
 	var slots float64
-	for _, worker := range p.Workers {
-		slots = max(slots, worker.Slots)
+	for index := range p.Workers {
+		if worker := &p.Workers[index]; matches(worker) {
+			slots = max(slots, worker.Slots)
+		}
 	}
 	return slots
 }
