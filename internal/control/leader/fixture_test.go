@@ -42,6 +42,8 @@ type fleet struct {
 	position     consensus.Position
 	uncommitted  []consensus.Entry
 	stepInterval time.Duration
+	// waitTimeout limits the virtual time of one runUntil.
+	waitTimeout time.Duration
 	// beforeStep, if set, runs after each advance of the clock.
 	beforeStep         func()
 	hasQuorum          bool
@@ -66,7 +68,7 @@ func newFleet(t *testing.T, hasEarlyRelease bool) *fleet {
 }
 
 func newFleetWithLayout(t testing.TB, hasEarlyRelease bool, workerCounts []int, slotCount int) *fleet {
-	f := &fleet{t: t, now: clock.Reading{Boot: 1e12, Wall: time.Unix(1e9, 0)}, position: consensus.Position{Index: 1}, hasQuorum: true, stepInterval: stepInterval}
+	f := &fleet{t: t, now: clock.Reading{Boot: 1e12, Wall: time.Unix(1e9, 0)}, position: consensus.Position{Index: 1}, hasQuorum: true, stepInterval: stepInterval, waitTimeout: 2 * time.Minute}
 	config := leader.DefaultConfig()
 	config.EarlyRelease = hasEarlyRelease
 	f.Coordinator = leader.New(leader.Options{Name: "control", Config: config, Clock: f, Logger: slog.New(slog.DiscardHandler), OnChange: func() {}})
@@ -157,7 +159,7 @@ func (f *fleet) runUntil(condition func(latest *controlv1.Rollout) bool) time.Du
 	f.t.Helper()
 	start := f.now.Boot
 	for rollout := f.getStatus().GetRollout(); !condition(rollout); rollout = f.getStatus().GetRollout() {
-		require.Less(f.t, f.now.Boot.Sub(start), 20*time.Minute, "the rollout is %v", rollout)
+		require.Less(f.t, f.now.Boot.Sub(start), f.waitTimeout, "the rollout is %v", rollout)
 		f.runStep()
 	}
 	return f.now.Boot.Sub(start)

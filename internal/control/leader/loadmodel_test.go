@@ -109,6 +109,7 @@ func newLoadedFleet(t testing.TB, options loadOptions) *loadedFleet {
 		f.sampleSite(siteIndex)
 	}
 	f.nextArrival, f.stepInterval, f.beforeStep = f.now.Boot, modelInterval, f.advanceModel
+	f.waitTimeout = 20 * time.Minute // A rollout in waves takes several loads.
 	f.runFor(40 * time.Second)
 	return f
 }

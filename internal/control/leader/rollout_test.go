@@ -59,7 +59,7 @@ func TestAbortAtShortDeadlineNamesWorkers(t *testing.T) {
 func TestStallOnLoadingWorkersAdvisesWaiting(t *testing.T) {
 	f := newFleet(t, true)
 	f.sites[1].getTargetState = func(int) controlv1.VersionState { return verified }
-	f.stepInterval = 200 * time.Millisecond
+	f.stepInterval, f.waitTimeout = 200*time.Millisecond, 20*time.Minute
 	f.execute(startV2)
 	require.Greater(t, f.runUntilState("stalled"), 15*time.Minute)
 	require.Contains(t, f.getStatus().GetRollout().GetReason(), "wait for older streams")

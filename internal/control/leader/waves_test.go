@@ -50,7 +50,7 @@ func TestWavesRefuseNothing(t *testing.T) {
 }
 
 func TestOneWaveIsUsedWhenOneFits(t *testing.T) {
-	f := newLoadedFleet(t, newLoadOptions(0.3, 0))
+	f := newLoadedFleet(t, newLoadOptions(0.4, 0))
 	f.execute(startV2)
 	f.runFor(10 * time.Second)
 	require.Equal(t, 10, f.countWorkers("v2"))
@@ -147,7 +147,7 @@ func TestWavesSurviveTheLossOfASiteAndTheLeader(t *testing.T) {
 }
 
 func TestLoadThatFitsNoPlanStallsWithAdvice(t *testing.T) {
-	f := newLoadedFleet(t, newLoadOptions(0.62, 1))
+	f := newLoadedFleet(t, newLoadOptions(0.6, 1))
 	f.execute(startV2)
 	f.runUntilState("stalled")
 	for _, expected := range []string{"without a client ID", "--client-ids", "under 43% of the slots", "--accept-shedding"} {
@@ -163,7 +163,7 @@ func TestLoadThatFitsNoPlanStallsWithAdvice(t *testing.T) {
 }
 
 func TestPreloadEndsWhenLoadNeedsTheWorkers(t *testing.T) {
-	options := newLoadOptions(0.3, 1)
+	options := newLoadOptions(0.4, 1)
 	options.loadTime = 10 * time.Minute
 	f := newLoadedFleet(t, options)
 	f.execute(startV2)
@@ -171,16 +171,16 @@ func TestPreloadEndsWhenLoadNeedsTheWorkers(t *testing.T) {
 		utilization         float64
 		expectedWorkerCount int
 		expectedState       string
-	}{{0.3, 10, "staging"}, {0.6, 1, "stalled"}} {
+	}{{0.4, 10, "staging"}, {0.44, 10, "staging"}, {0.55, 1, "stalled"}, {0.48, 1, "stalled"}, {0.3, 10, "staging"}} {
 		f.utilization = step.utilization
 		f.runFor(time.Minute)
-		require.Equal(t, step.expectedWorkerCount, f.countWorkers("v2"))
+		require.Equal(t, step.expectedWorkerCount, f.countWorkers("v2"), "at utilization %v", step.utilization)
 		require.Equal(t, step.expectedState, f.getRolloutState())
 	}
 }
 
 func TestNewLeaderWaitsForTheWorkersReports(t *testing.T) {
-	f := newLoadedFleet(t, newLoadOptions(0.3, 1))
+	f := newLoadedFleet(t, newLoadOptions(0.4, 1))
 	f.execute(`undo_rollout {version: "v2"}`)
 	f.electLeader()
 	f.omitsWorkerReports = true
@@ -189,7 +189,7 @@ func TestNewLeaderWaitsForTheWorkersReports(t *testing.T) {
 }
 
 func TestVersionThatFailsToLoadNeverCommits(t *testing.T) {
-	for _, utilization := range []float64{0, 0.3, 0.7} {
+	for _, utilization := range []float64{0, 0.4, 0.7} {
 		f := newLoadedFleet(t, newLoadOptions(utilization, 1))
 		for _, worker := range f.workers {
 			worker.failingVersion = "v2"
