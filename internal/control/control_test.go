@@ -141,7 +141,9 @@ func TestInvalidRequestsAreRefusedAndChangeNothing(t *testing.T) {
 		return err
 	}
 	drainAs := func(name core.NodeName) error {
-		return client.New(c.nodes[name].Dialer, c.controls).SetSiteDrained(t.Context(), "east", true)
+		drain := &controlv1.Command{Operation: &controlv1.Command_DrainSite{DrainSite: &controlv1.DrainSite{Name: "east", Drained: true}}}
+		_, err := client.New(c.nodes[name].Dialer, c.controls).Execute(t.Context(), drain)
+		return err
 	}
 	_, emptyCommandErr := c.operator.Execute(t.Context(), &controlv1.Command{})
 	_, oversizedErr := c.operator.AbortRollout(t.Context(), strings.Repeat("x", controlapi.MaxMessageBytes))

@@ -168,16 +168,16 @@ func (c *Coordinator) EncodeSnapshot() ([]byte, error) { return c.state.EncodeSn
 
 // RestoreSnapshot implements consensus.Application.
 func (c *Coordinator) RestoreSnapshot(snapshot consensus.Entry) error {
-	state, err := state.DecodeSnapshot(snapshot.Data)
+	restored, err := state.DecodeSnapshot(snapshot.Data)
 	if err != nil {
 		return err
 	}
-	c.state = state
+	c.state = restored
 	clear(c.grantAppendedAt)
-	for _, holder := range state.ListHolders() {
+	for _, holder := range restored.ListHolders() {
 		c.grantAppendedAt[getHolderKey(holder)] = snapshot.AppendedAt
 	}
-	c.recordGrantTTL(snapshot.AppendedAt, state.GetLongestTTL())
+	c.recordGrantTTL(snapshot.AppendedAt, restored.GetLongestTTL())
 	c.fenceAppendedAt, c.rolloutAppendedAt, c.activationAppendedAt = snapshot.AppendedAt, snapshot.AppendedAt, snapshot.AppendedAt
 	c.options.OnChange()
 	return nil

@@ -51,7 +51,7 @@ func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
 	switch {
 	case l.isServingWithout(newWithdrawal(commands...)):
 		return nil
-	case len(c.state.ListHolders()) > 0 && l.readClock().Sub(l.electedAt) < reportLifetime:
+	case len(c.state.ListHolders()) > 0 && l.awaitsFirstReports(l.readClock()):
 		return errReportsPending
 	case l.isServingWithout(withdrawal{}):
 		return RejectionError{errLastCapacity}

@@ -119,18 +119,6 @@ func (c *Client) RemoveNode(ctx context.Context, name core.NodeName) error {
 	return c.changeRegistry(ctx, &controlv1.Command{Operation: &controlv1.Command_RemoveNode{RemoveNode: remove}})
 }
 
-// SetNodeDrained drains or undrains a worker or a router.
-func (c *Client) SetNodeDrained(ctx context.Context, name core.NodeName, isDrained bool) error {
-	drain := &controlv1.DrainNode{Name: string(name), Drained: isDrained}
-	return c.changeRegistry(ctx, &controlv1.Command{Operation: &controlv1.Command_DrainNode{DrainNode: drain}})
-}
-
-// SetSiteDrained drains or undrains a site.
-func (c *Client) SetSiteDrained(ctx context.Context, name core.SiteName, isDrained bool) error {
-	drain := &controlv1.DrainSite{Name: string(name), Drained: isDrained}
-	return c.changeRegistry(ctx, &controlv1.Command{Operation: &controlv1.Command_DrainSite{DrainSite: drain}})
-}
-
 func (c *Client) changeRegistry(ctx context.Context, command *controlv1.Command) error {
 	_, err := c.Execute(ctx, command)
 	return err
