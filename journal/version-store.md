@@ -40,6 +40,8 @@ start on partial files, so for it only the fsync overlaps, and the rehash runs b
 - `ReadPieces` stopped at the first corrupt block of a piece, which took one repair round for each block. It now checks
   them all.
 
-## Known costs
+## Restarts
 
-After a restart all stored versions rehash concurrently, so the current one shares the disk with the others.
+All versions used to rehash together, and each load then read its version again: 49.7 s where one read takes 10 s. Now a
+version without holes is presumed intact, the engine starts at once, and the load's own verification resolves the pending
+blocks while other rehashes pause: 11.3 s. A wrong presumption costs one engine start, and never a request.
