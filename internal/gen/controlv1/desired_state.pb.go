@@ -113,6 +113,8 @@ type DesiredState struct {
 	MovingCohorts []byte `protobuf:"bytes,14,opt,name=moving_cohorts,json=movingCohorts,proto3" json:"moving_cohorts,omitempty"`
 	// The rollout of `epoch` has a bake, and has not ended.
 	Baking bool `protobuf:"varint,17,opt,name=baking,proto3" json:"baking,omitempty"`
+	// `target` equals `previous`, but waits for the rollout of `epoch` to end instead of reversing it.
+	PreviousQueued bool `protobuf:"varint,22,opt,name=previous_queued,json=previousQueued,proto3" json:"previous_queued,omitempty"`
 	// The latest attempt at early release in the latest wave, counted from 0.
 	ReleaseAttempt uint32 `protobuf:"varint,11,opt,name=release_attempt,json=releaseAttempt,proto3" json:"release_attempt,omitempty"`
 	// Cap on wide-area bytes per second into each site, or 0 for none.
@@ -234,6 +236,13 @@ func (x *DesiredState) GetMovingCohorts() []byte {
 func (x *DesiredState) GetBaking() bool {
 	if x != nil {
 		return x.Baking
+	}
+	return false
+}
+
+func (x *DesiredState) GetPreviousQueued() bool {
+	if x != nil {
+		return x.PreviousQueued
 	}
 	return false
 }
@@ -717,7 +726,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\"\xa2\a\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\"\xcb\a\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -731,6 +740,7 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x0elagging_groups\x18\r \x03(\v2\x1f.gulmora.control.v1.CohortGroupR\rlaggingGroups\x12%\n" +
 	"\x0emoving_cohorts\x18\x0e \x01(\fR\rmovingCohorts\x12\x16\n" +
 	"\x06baking\x18\x11 \x01(\bR\x06baking\x12'\n" +
+	"\x0fprevious_queued\x18\x16 \x01(\bR\x0epreviousQueued\x12'\n" +
 	"\x0frelease_attempt\x18\v \x01(\rR\x0ereleaseAttempt\x120\n" +
 	"\x14site_bandwidth_limit\x18\b \x01(\x03R\x12siteBandwidthLimit\x12S\n" +
 	"\vassignments\x18\x10 \x03(\v21.gulmora.control.v1.DesiredState.AssignmentsEntryR\vassignments\x12'\n" +
