@@ -32,6 +32,7 @@ func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 	} else {
 		d.registryChanged.Notify()
 	}
+	d.recordRollbackLocked(desired)
 	d.desired = desired
 	d.areWorkersAssigned.Store(len(desired.GetAssignments()) > 0)
 	for _, connected := range d.workers {

@@ -19,6 +19,7 @@ const (
 	retryConnectionLost retryReason = "connection_lost"
 	retryPeerSilent     retryReason = "peer_silent"
 	retryTokenTimeout   retryReason = "token_timeout"
+	retryRolledBack     retryReason = "rolled_back"
 )
 
 type metrics struct {

@@ -79,9 +79,11 @@ func (d *Dispatcher) ejectSlowWorkers(now time.Time) {
 
 func (d *Dispatcher) sweepStreams(now time.Time) {
 	var stalledCount int64
+	rolledBackDigest := d.getRolledBackDigest()
 	for _, stream := range d.listStreams() {
 		stream.mutex.Lock()
 		stream.checkTimeouts(now)
+		stream.restartAfterRollback(rolledBackDigest, now)
 		if stream.isStalled(now) {
 			stalledCount++
 		}
