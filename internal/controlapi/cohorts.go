@@ -48,7 +48,12 @@ func GetMovingCohorts(desired *controlv1.DesiredState) core.CohortSet {
 // IsTargetQueued reports whether the target must wait for the remaining waves or
 // the bake of the committed epoch, because at most two versions admit requests.
 func IsTargetQueued(desired *controlv1.DesiredState) bool {
-	return (AreCohortsSplit(desired) || desired.GetBaking()) && desired.GetTarget().GetName() != desired.GetPrevious().GetName()
+	return (AreCohortsSplit(desired) || desired.GetBaking()) && !isReversalNext(desired)
+}
+
+// isReversalNext reports whether the next wave returns to the previous version.
+func isReversalNext(desired *controlv1.DesiredState) bool {
+	return desired.GetTarget().GetName() == desired.GetPrevious().GetName() && !desired.GetPreviousQueued()
 }
 
 // GetIncomingVersion returns the version of the next wave, or the current one if there is none.

@@ -15,9 +15,9 @@ func AdvanceEpochRecord(record *controlv1.EpochRecord, desired *controlv1.Desire
 		record = CopyEpochRecord(record)
 		record.HighestEpoch = epoch + 1
 	}
-	// Recovery must not give every client a version that has not finished its bake.
+	// Recovery must not give every client a version that is baking, or whose rollback is staging.
 	epoch, version := desired.GetEpoch(), desired.GetCurrent()
-	if desired.GetBaking() {
+	if desired.GetBaking() || AreCohortsSplit(desired) && isReversalNext(desired) {
 		epoch, version = desired.GetPreviousEpoch(), desired.GetPrevious()
 	}
 	if epoch > record.GetEpoch() {

@@ -140,8 +140,10 @@ func (c *Coordinator) recordAppendTime(committed consensus.Entry, entry *control
 		delete(c.grantAppendedAt, holderKey{operation.ExpireLease.GetRouter(), operation.ExpireLease.GetIncarnation()})
 	case *controlv1.Entry_Commit:
 		c.fenceAppendedAt = committed.AppendedAt
-	case *controlv1.Entry_Activate, *controlv1.Entry_FinishRecovery:
+	case *controlv1.Entry_Activate:
 		c.activationAppendedAt = committed.AppendedAt
+	case *controlv1.Entry_FinishRecovery:
+		c.activationAppendedAt, c.rolloutAppendedAt = committed.AppendedAt, committed.AppendedAt
 	}
 }
 

@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
+
+const recoveryAbortReason = "the control group was overridden or restored"
 
 // IsRecovering reports whether committed entries may have been lost, and the
 // epoch that replaces theirs is not committed yet.
@@ -26,7 +29,7 @@ func (s *State) GetRecoveryIndex() uint64 { return s.snapshot.GetRecovery().GetL
 func (s *State) BeginRecovery(index uint64, action *controlv1.Action) {
 	t := transition{State: s, index: index, action: action}
 	if t.GetStagingRollout() != nil {
-		t.abortStaging("the control group was overridden or restored")
+		t.abortStaging(recoveryAbortReason)
 	}
 	if controlapi.IsWavePending(t.desired) {
 		t.endWave(false)
@@ -142,6 +145,7 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 		// Workers have deleted the version that this state calls previous.
 		t.desired.PreviousEpoch, t.desired.Previous, t.desired.LaggingGroups = 0, nil, nil
 	}
+	interrupted := t.GetLatestRollout()
 	rollout := t.appendRollout(version.GetName())
 	rollout.Kind = controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY
 	if controlapi.AreCohortsSplit(t.desired) {
@@ -149,5 +153,18 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 	}
 	t.commitVersion(rollout, version)
 	t.endWave(false)
-	return nil
+	return t.resumeRollback(interrupted, finish.GetRecoveryIndex())
+}
+
+// resumeRollback stages interrupted again if it is a rollback that recovery aborted
+// between waves. Those waves would otherwise give every client the rejected version.
+func (t transition) resumeRollback(interrupted *controlv1.Rollout, recoveryIndex uint64) error {
+	if !IsRollback(interrupted) || interrupted.GetReason() != recoveryAbortReason ||
+		!controlapi.AreCohortsSplit(t.desired) || interrupted.GetVersion() != t.desired.GetPrevious().GetName() {
+		return nil
+	}
+	// This entry starts two rollouts, whose IDs must differ.
+	t.GetUnfinishedRollout().Id = recoveryIndex
+	_, err := t.stageVersion(interrupted.GetKind(), interrupted.GetVersion(), proto.CloneOf(interrupted.GetOptions()))
+	return err
 }

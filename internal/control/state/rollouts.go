@@ -134,7 +134,7 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 		}
 		return committed, nil
 	}
-	if t.hasWorkLeft() && name == previous {
+	if t.hasWorkLeft() && name == previous && !IsRollback(t.GetUnfinishedRollout()) && !options.GetStageOnly() {
 		kind = controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK
 	}
 	rollout := t.GetStagingRollout()
@@ -205,6 +205,7 @@ func (t transition) promoteRollout(promote *controlv1.PromoteRollout) (*controlv
 	}
 	t.raiseUrgency(rollout, promote.GetUrgent(), promote.GetAcceptShedding())
 	rollout.Options.StageOnly, rollout.Promoted = false, t.action
+	t.stampDesiredState()
 	return rollout, nil
 }
 

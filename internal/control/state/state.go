@@ -167,6 +167,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		LaggingGroups:      s.desired.GetLaggingGroups(),
 		MovingCohorts:      s.desired.GetMovingCohorts(),
 		Baking:             s.desired.GetBaking(),
+		PreviousQueued:     s.desired.GetPreviousQueued(),
 	}
 	s.copyAssignments(desired, site)
 	if registry.GetLogIndex() != registryIndex {
@@ -178,6 +179,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 // stampDesiredState records that this entry changed the desired state.
 func (t transition) stampDesiredState() {
 	t.desired.LogIndex, t.desired.Baking = t.index, t.GetBakingRollout() != nil
+	t.desired.PreviousQueued = t.isPreviousQueued()
 }
 
 // appendBounded appends element, and drops the oldest elements above maxLength.

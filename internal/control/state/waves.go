@@ -26,6 +26,16 @@ func (s *State) GetIncomingRollout() *controlv1.Rollout {
 	return s.GetUnfinishedRollout()
 }
 
+// isPreviousQueued reports whether a rollout of the previous version waits for the unfinished one. Reversing
+// that one would move clients before a promotion, or more of them than a canary has.
+func (s *State) isPreviousQueued() bool {
+	staging := s.GetStagingRollout()
+	if staging == nil || IsRollback(staging) || staging.GetVersion() != s.desired.GetPrevious().GetName() || !s.hasWorkLeft() {
+		return false
+	}
+	return staging.GetOptions().GetStageOnly() || s.hasBake(staging) || !IsRollback(s.GetUnfinishedRollout())
+}
+
 // NewCommit returns the identity of the next wave. It requires an incoming rollout.
 func (s *State) NewCommit() *controlv1.Commit {
 	rollout := s.GetIncomingRollout()

@@ -106,15 +106,20 @@ func TestBakeHoldsTheSecondWave(t *testing.T) {
 	require.Equal(t, "v2", controlapi.AdvanceEpochRecord(nil, m.GetDesiredState()).GetVersion().GetName())
 }
 
-func TestRecoveryBetweenWavesKeepsEachCohortsVersion(t *testing.T) {
-	m := newSplitMachine(t, "bake {seconds: 60}")
+// recoverInPlace runs an override that loses no entry.
+func (m *machine) recoverInPlace() {
 	m.index++
 	m.BeginRecovery(m.index, nil)
 	for _, site := range siteNames {
 		m.renew(site+"1", "epoch_record {highest_epoch: 3}")
 		m.renew(site+"2", "epoch_record {highest_epoch: 3}")
 	}
-	require.NoError(t, m.apply("finish_recovery {recovery_index: %d}", m.GetRecoveryIndex()))
+	require.NoError(m.t, m.apply("finish_recovery {recovery_index: %d}", m.GetRecoveryIndex()))
+}
+
+func TestRecoveryBetweenWavesKeepsEachCohortsVersion(t *testing.T) {
+	m := newSplitMachine(t, "bake {seconds: 60}")
+	m.recoverInPlace()
 	m.requireLagging(4, "v1", 1, 2)
 	m.requireCurrent(5, "v2")
 	require.True(t, m.IsBakePending())
@@ -130,4 +135,65 @@ func TestAssignmentsOfAnAbortedRolloutDoNotApplyToTheNext(t *testing.T) {
 	require.ErrorContains(t, m.apply(assign, m.GetLatestRollout().GetId()), "the one in progress is 0")
 	m.stage("v2")
 	require.Equal(t, "v1", controlapi.GetResidentVersion(m.GetDesiredState(), "a-worker").GetName())
+}
+
+// newRollbackMachine has cohort 3 at v2, and the others back at v1.
+func newRollbackMachine(t *testing.T) *machine {
+	m := newSplitMachine(t, "")
+	require.NoError(t, m.execute("undo_rollout {}"))
+	m.runWave(3)
+	return m
+}
+
+func TestUndoLeavesAVersionThatWasStartedDuringItsRollback(t *testing.T) {
+	m := newRollbackMachine(t)
+	require.NoError(t, m.execute(`start_rollout {version: "v2"}`))
+	m.runWave()
+	m.requireCurrent(4, "v2")
+	require.NoError(t, m.execute("undo_rollout {}"))
+	require.Equal(t, "v1", m.GetStagingRollout().GetVersion())
+}
+
+func TestStartDuringARollbackKeepsItsBake(t *testing.T) {
+	m := newRollbackMachine(t)
+	require.NoError(t, m.execute(`start_rollout {version: "v2" options {bake {seconds: 60}}}`))
+	require.Equal(t, "v1", controlapi.GetIncomingVersion(m.NewDesiredState("a", 0)).GetName())
+	m.runWave()
+	m.requireCurrent(3, "v1")
+	m.runWave(1, 2)
+	require.True(t, m.IsBakePending())
+}
+
+func TestStagingThePreviousVersionDoesNotReverseTheWaves(t *testing.T) {
+	for _, m := range []*machine{newSplitMachine(t, ""), newRollbackMachine(t)} {
+		epoch, current, previous := m.GetDesiredState().GetEpoch(), m.GetDesiredState().GetCurrent().GetName(), m.GetDesiredState().GetPrevious().GetName()
+		require.NoError(t, m.execute("start_rollout {version: %q options {stage_only: true}}", previous))
+		m.runWave()
+		m.requireCurrent(epoch, current)
+		require.ErrorContains(t, m.CheckWave(), "is not promoted")
+	}
+}
+
+func TestPromotionOfThePreviousVersionReversesARollback(t *testing.T) {
+	m := newRollbackMachine(t)
+	require.NoError(t, m.execute(`start_rollout {version: "v2" options {stage_only: true}}`))
+	require.NoError(t, m.execute("promote_rollout {}"))
+	m.runWave()
+	m.requireCurrent(4, "v2")
+}
+
+func TestEpochRecordOmitsAVersionWhoseBakeFailed(t *testing.T) {
+	m := newSplitMachine(t, "bake {seconds: 60}")
+	require.NoError(t, m.apply(`end_bake {rollout_id: %d reason: "errors"}`, m.GetBakingRollout().GetId()))
+	require.Equal(t, "v1", controlapi.AdvanceEpochRecord(nil, m.GetDesiredState()).GetVersion().GetName())
+}
+
+func TestRecoveryBetweenWavesKeepsAStagingRollback(t *testing.T) {
+	m := newSplitMachine(t, "")
+	require.NoError(t, m.execute("undo_rollout {options {accept_shedding: true}}"))
+	m.recoverInPlace()
+	require.True(t, m.GetStagingRollout().GetOptions().GetAcceptShedding())
+	require.Same(t, m.GetStagingRollout(), m.FindRollout(m.GetStagingRollout().GetId()))
+	m.runWave()
+	m.requireCurrent(6, "v1")
 }

@@ -367,7 +367,7 @@
   rule: At most two versions admit requests.
   edits:
     - file: controlapi/cohorts.go
-      old: "desired.GetTarget().GetName() != desired.GetPrevious().GetName()"
+      old: "!isReversalNext(desired)"
       new: "desired.GetTarget() == nil"
 - name: loading-workers-counted
   rule: A wave needs workers that have loaded its version.
