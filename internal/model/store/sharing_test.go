@@ -99,3 +99,20 @@ func TestCorruptSharedDataIsRepairedInEveryVersion(t *testing.T) {
 		})
 	}
 }
+
+// Writing them again would modify the base's file, and so restart its engine.
+func TestFailedSyncKeepsTheBlocksOfLinkedFiles(t *testing.T) {
+	directory, fileSystem := t.TempDir(), faultdisk.New()
+	if disk.CanClone(fileSystem, directory) {
+		t.Skip("this file system uses clones instead of links")
+	}
+	older, _ := buildRelatedModels(t)
+	newer := buildModel(t, manifest.Options{BlockSize: shardBlockSize}, map[string][]byte{"a": older.contents["a"]})
+	s := openStore(t, directory, store.Options{FS: fileSystem})
+	storeModel(t, s, older)
+	fileSystem.SetFaults(faultdisk.Faults{FailSync: true})
+	version := stageModel(t, s, newer)
+	waitUntil(t, func() bool { return version.GetStatus().Err != nil })
+	fileSystem.SetFaults(faultdisk.Faults{})
+	waitUntil(t, func() bool { return version.GetStatus().Complete })
+}
