@@ -7,7 +7,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/http2server"
 )
@@ -47,7 +46,7 @@ func (s *Server) readCompletionRequest(request *http.Request, sink *response) (*
 	if refusal != nil {
 		return nil, refusal
 	}
-	parsed, requestErr := openaiwire.ParseRequest(sink.endpoint, body, s.options.Limits.MaxTokens)
+	parsed, requestErr := s.parser.parseBody(sink.endpoint, body)
 	if requestErr != nil {
 		refusal = newInvalidRequestError("%v", requestErr)
 		refusal.Parameter = requestErr.Parameter

@@ -67,6 +67,7 @@ type Server struct {
 
 	rateLimits    rateLimits
 	requestMemory *semaphore.Weighted
+	parser        requestParser
 
 	sockets *socketSet
 	// httpListener passes new connections, and returns hijacked ones, to net/http.
@@ -88,6 +89,7 @@ func NewServer(options Options) (*Server, error) {
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningsPerSecond),
 		model:          openaiwire.EncodeModel(options.ModelName, time.Now()),
 		requestMemory:  semaphore.NewWeighted(int64(options.Limits.RequestMemory)),
+		parser:         newRequestParser(options.Limits.MaxTokens),
 		rateLimits:     rateLimits{limiters: map[string]*rate.Limiter{}},
 		sockets:        sockets,
 	}, nil
