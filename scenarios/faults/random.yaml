@@ -38,12 +38,9 @@ matrix:
     - {name: seed-6, traffic: {seed: 6}}
     - &waves
       name: waves-1
-      topology: {slots: 16, settings: {worker: {engine: {fake: {token_interval: 100ms}}}}}
+      topology: {slots: 16}
       model: {size: 2MB, load_delay: 3s, resident_version_limit: 1}
-      traffic:
-        rate: 110
-        client_ids: {fraction: 0.95}
-        mix: [{prompt_tokens: {mean: 100, cv: 1, max: 1000}, output_tokens: {mean: 16, cv: 0.8, max: 50}}]
+      traffic: {rate: 110, client_ids: {fraction: 0.95}}
       timeline: [{name: upgrade, expect: {deadline: 180s}}]
       timeout: 15m
     - {<<: *waves, name: waves-2}

@@ -17,12 +17,9 @@ matrix:
     - {name: cutover, timeline: [{name: fault, at: upgrade.committed + 50ms}]}
     # One resident version at 55% utilization, with a load of two mean streams, needs waves.
     - name: wave
-      topology: {slots: 16, settings: {worker: {engine: {fake: {token_interval: 100ms}}}}}
+      topology: {slots: 16}
       model: {size: 2MB, load_delay: 3s, resident_version_limit: 1}
-      traffic:
-        rate: 110
-        client_ids: {fraction: 0.95}
-        mix: [{prompt_tokens: {mean: 100, cv: 1, max: 1000}, output_tokens: {mean: 16, cv: 0.8, max: 50}}]
+      traffic: {rate: 110, client_ids: {fraction: 0.95}}
       timeline:
         - {name: upgrade, at: 5s, expect: {min_waves: 2, deadline: 120s}}
         - {name: fault, at: upgrade.wave(2)}
