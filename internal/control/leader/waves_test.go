@@ -217,3 +217,13 @@ func TestThirdVersionDoesNotWaitForTheFirstOnesStreams(t *testing.T) {
 	require.Less(t, f.runRollout(`start_rollout {version: "v3"}`), modelLoadTime+5*time.Second)
 	f.requireSettled("v3")
 }
+
+func TestEverySiteThatHoldsTwoVersionsHasAReadyWorkerAtTheCommit(t *testing.T) {
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{1, 1, 1, 1}, slotCount: 256, utilization: 0.05, loadTime: time.Second, dualResidentCount: 1})
+	f.runRollout(startV2)
+	f.runRollout(`undo_rollout {version: "v3"}`)
+	for _, worker := range f.workers {
+		instance := worker.findInstance("v3")
+		require.True(t, instance != nil && instance.isLoaded, worker.name)
+	}
+}

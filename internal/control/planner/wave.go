@@ -100,10 +100,22 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 			wave = selected
 		}
 	}
-	if p.isFirstWave() && !p.IsRollback && p.IsCapacityGrowing && p.hasAvoidableSpill(wave) {
+	if p.isFirstWave() && (p.hasFullyRetainedSite() || !p.IsRollback && p.IsCapacityGrowing && p.hasAvoidableSpill(wave)) {
 		return core.CohortSet{}
 	}
 	return wave
+}
+
+// hasFullyRetainedSite reports whether a site of workers that hold two versions has none ready. It passes
+// the gate only because they have kept Retired, and all of its requests would depend on its links to other sites.
+func (p *planner) hasFullyRetainedSite() bool {
+	readySlots, singleResidentSlots := p.sumSlotsBySite(matchReady(Incoming)), p.sumSlotsBySite(matchSingleResident)
+	for index, slots := range p.sumSlotsBySite(matchAll) {
+		if slots > 0 && readySlots[index]+singleResidentSlots[index] == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // hasAvoidableSpill reports whether a site lacks slots for the part of wave that
