@@ -59,6 +59,11 @@ waited 11 s for its last 4% of the traffic. Packing ahead by 0.8 s showed no gai
   from slots that the new version does not need, now covers the loss of one site or worker: 0 of 20, in four runs with 2 and 5 workers a site.
 - **Rate-limited worker reports.** The last site to pass the gate had no candidates in its report, and so no preloaded worker: 11.6 s
   against a target of 10 s.
+- **Slack for a site whose loss it cannot cover.** Four sites gave it half of their idle slots, and took 135-158 s. Without it they
+  take 97-132 s.
+- **Pacing the first drain's migrations** was meant to end token gaps above 500 ms in `peak.yaml`, seen in one of three runs. With it, four
+  of eight runs had them, so it shows no gain on one 8-core VM. It remains because it bounds a real engine's burst of prefills.
+- **Counting a worker that keeps an older version toward the gate** let a site of one worker commit with none ready.
 - **One Spin model with cohorts and two release attempts** had used 2.5 GB when it was stopped. Each is now checked without the other.
 
 The simulation's availability invariant found four faults, the rarest once in 100,000 seeds: a delayed report that supplied a wave's
@@ -69,5 +74,5 @@ overloaded fleet to move to equal capacity.
 ## Limits
 
 - Few large workers are slow, because a worker is freed only when almost all of the moved streams have ended. Six workers at 65% took
-  148 s with 10 s loads, and twelve took 105 s, against about 45 s for 48.
+  119 s with 10 s loads, and twelve took 57 s, against about 45 s for 48.
 - A version that is so slow that its streams cannot migrate within the gap limit drains at the pace of its longest stream.
