@@ -10,6 +10,9 @@ const (
 	DefaultPipelineDuration = 800 * time.Millisecond
 	// localPipelineDuration is its counterpart for sources in the same site.
 	localPipelineDuration = 50 * time.Millisecond
+	// originPipelineDuration is longer, because no other source makes up for the time
+	// in which a slow origin waits for a busy worker.
+	originPipelineDuration = 5 * localPipelineDuration
 	// windowRoundTripCount is the number of round trips that a window covers besides the pipeline duration.
 	windowRoundTripCount = 2
 	// queueTaperDivisor limits the pipeline duration to a fraction of the time left.
@@ -43,6 +46,8 @@ func (e *environment) getWindowDuration(source *peer, timeLeft time.Duration) ti
 	queueDuration := localPipelineDuration
 	if source.distance == distanceRemote {
 		queueDuration = min(e.pipelineDuration, localPipelineDuration+timeLeft/queueTaperDivisor)
+	} else if source.distance == distanceLocalOrigin {
+		queueDuration = originPipelineDuration
 	}
 	return windowRoundTripCount*source.RoundTrip + queueDuration
 }
