@@ -155,6 +155,28 @@ func TestSlowFrameIsNotSilence(t *testing.T) {
 	})
 }
 
+// slowReceiver takes longer than any silence timeout to handle an End.
+type slowReceiver struct{ recorder }
+
+func (r *slowReceiver) HandleEnd(id StreamID, end *workerv1.End) {
+	time.Sleep(5 * DefaultSilenceTimeout)
+	r.recorder.HandleEnd(id, end)
+}
+
+func TestSlowReceiverIsNotSilenceOfThePeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var receiver slowReceiver
+		_, session := startPair(t, &receiver, &recorder{})
+		for streamID := range StreamID(2) {
+			session.SendEnd(streamID, &workerv1.End{})
+			session.Flush()
+			time.Sleep(6 * DefaultSilenceTimeout)
+		}
+		synctest.Wait()
+		require.Contains(t, receiver.calls, "[end 1 ]")
+	})
+}
+
 // slowConn reads 1 MB a second.
 type slowConn struct{ net.Conn }
 

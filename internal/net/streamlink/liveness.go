@@ -77,7 +77,7 @@ func (l *link) monitorPeer(ctx context.Context) error {
 		case <-time.After(checkTime.Sub(now)):
 		}
 		silence, sincePing = silence+interval, sincePing+interval
-		if readOffset := l.source.lastReadOffset.Load(); readOffset != previousReadOffset {
+		if readOffset := l.source.lastReadOffset.Load(); readOffset != previousReadOffset || l.source.isBetweenReads.Load() {
 			previousReadOffset, silence = readOffset, 0
 		}
 		if silence >= l.liveness.silenceTimeout+l.getIdleAllowance() {
@@ -102,6 +102,8 @@ type activityReader struct {
 	createdAt time.Time
 	// lastReadOffset is in nanoseconds after createdAt.
 	lastReadOffset atomic.Int64
+	// isBetweenReads is set while this end processes a frame, and so cannot see bytes arrive.
+	isBetweenReads atomic.Bool
 }
 
 func (r *activityReader) getLastReadTime() time.Time {
@@ -109,7 +111,9 @@ func (r *activityReader) getLastReadTime() time.Time {
 }
 
 func (r *activityReader) Read(buffer []byte) (int, error) {
+	r.isBetweenReads.Store(false)
 	byteCount, err := r.reader.Read(buffer)
+	r.isBetweenReads.Store(true)
 	if byteCount > 0 {
 		r.lastReadOffset.Store(int64(time.Since(r.createdAt)))
 	}
