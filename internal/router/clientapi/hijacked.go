@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -76,7 +75,7 @@ type hijackedWriter struct {
 	supportsChunks bool
 	isChunked      bool
 	// head is the status line and the headers, until they go with the first write.
-	head   []byte
+	head   *pooledBuffer
 	ended  chan struct{}
 	server *Server
 	conn   *reusedConn
@@ -143,25 +142,31 @@ func (w *hijackedWriter) bufferPipelinedRequests(cancelStream func()) (isIntact 
 
 func (w *hijackedWriter) preventReuse() { w.isLast = true }
 
+// writeHeader adds no field to header, which would grow the map.
 func (w *hijackedWriter) writeHeader(status int, header http.Header) {
-	header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
+	w.head = acquireBuffer()
+	head := strconv.AppendInt(append(w.head.data, "HTTP/1.1 "...), int64(status), 10)
+	head = append(append(head, ' '), http.StatusText(status)...)
+	head = time.Now().UTC().AppendFormat(append(head, lineEnd+"Date: "...), http.TimeFormat+lineEnd)
 	if w.isChunked = w.supportsChunks && header.Get("Content-Length") == ""; w.isChunked {
-		header.Set("Transfer-Encoding", "chunked")
+		head = append(head, "Transfer-Encoding: chunked"+lineEnd...)
 	}
-	if w.isLast = w.isLast || header.Get("Connection") == "close"; w.isLast {
-		header.Set("Connection", "close")
+	if header.Get("Connection") == "close" {
+		w.isLast = true
+	} else if w.isLast {
+		head = append(head, "Connection: close"+lineEnd...)
 	}
-	const typicalHeadSize = 512
-	head := bytes.NewBuffer(make([]byte, 0, typicalHeadSize))
-	fmt.Fprintf(head, "HTTP/1.1 %d %s"+lineEnd, status, http.StatusText(status))
-	_ = header.Write(head)
-	w.head = append(head.Bytes(), lineEnd...)
+	buffer := bytes.NewBuffer(head)
+	_ = header.Write(buffer)
+	w.head.data = append(buffer.Bytes(), lineEnd...)
 }
 
 func (w *hijackedWriter) writeBody(body []byte, isEnd bool) {
-	buffer := acquireBuffer()
-	output := append(buffer.data, w.head...)
-	w.head = nil
+	buffer := w.head
+	if w.head = nil; buffer == nil {
+		buffer = acquireBuffer()
+	}
+	output := buffer.data
 	if w.isChunked && len(body) > 0 {
 		output = append(strconv.AppendInt(output, int64(len(body)), 16), lineEnd...)
 		output = append(append(output, body...), lineEnd...)
