@@ -28,6 +28,17 @@ type Attempt struct {
 	idleSweepCount  int
 }
 
+// NeedsTokens reports whether ObserveTokens has any effect. It is false for most
+// attempts of a busy router, and never changes from false to true.
+func (a *Attempt) NeedsTokens() bool {
+	if a == nil {
+		return false
+	}
+	a.recorder.mutex.Lock()
+	defer a.recorder.mutex.Unlock()
+	return a.bucket != nil
+}
+
 // ObserveTokens records the arrival of count tokens.
 func (a *Attempt) ObserveTokens(count int) {
 	if a == nil || count == 0 {

@@ -121,7 +121,9 @@ func (r *modelRequest) getEpoch() core.Epoch {
 
 func (f *modelFleet) scheduleOutput(attempt *Attempt, remaining modelRequest, delayTicks int) {
 	f.events[f.tick+delayTicks] = append(f.events[f.tick+delayTicks], func() {
-		attempt.ObserveTokens(min(remaining.tokenCount, 1))
+		if attempt.NeedsTokens() {
+			attempt.ObserveTokens(min(remaining.tokenCount, 1))
+		}
 		if remaining.tokenCount--; remaining.tokenCount > 0 {
 			f.scheduleOutput(attempt, remaining, remaining.intervalTicks)
 		} else {

@@ -18,6 +18,8 @@ type attempt struct {
 	upstream *upstream
 	// sample is nil unless the attempt is sampled for a bake.
 	sample *bake.Attempt
+	// samplesTokens is sample.NeedsTokens(). The copy saves each token a cache miss.
+	samplesTokens bool
 }
 
 // sendRequest starts assigned, an attempt that has a slot. If it fails, the slot is free again.

@@ -20,6 +20,7 @@ func newRecorder() *bake.Recorder {
 func (s *Stream) sampleAttempt() {
 	if !s.attempt.upstream.isPeer() && !s.request.GetIsResumption() {
 		s.attempt.sample = s.dispatcher.recorder.StartAttempt(s.label.Epoch, s.request.GetClientHash())
+		s.attempt.samplesTokens = s.attempt.sample.NeedsTokens()
 	}
 }
 

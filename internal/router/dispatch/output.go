@@ -13,9 +13,9 @@ import (
 const (
 	// lookupBatchSize is the number of outputs whose streams are looked up together.
 	lookupBatchSize = 64
-	// pendingTextCapacity is in bytes. It holds the records of about 200 ms, which
-	// is how long a garbage collection can delay a saturated router.
-	pendingTextCapacity = 62
+	// pendingTextCapacity is in bytes. It holds about 10 records, or 250 ms at 40
+	// tokens/s, which is how long a garbage collection can delay a saturated router.
+	pendingTextCapacity = 126
 )
 
 // frameState is what an upstream accumulates while it reads one frame.
@@ -113,7 +113,9 @@ func (s *Stream) receiveOutput(event *outputEvent, frame *frameState) (needsFlus
 	}
 	tokenCount := event.output.CountNewTokens()
 	frame.tokenCount += tokenCount
-	s.attempt.sample.ObserveTokens(tokenCount)
+	if s.attempt.samplesTokens {
+		s.attempt.sample.ObserveTokens(tokenCount)
+	}
 	if s.state == stateMigrating {
 		s.migration.withheld = append(s.migration.withheld, cloneOutput(event.output))
 		return false
