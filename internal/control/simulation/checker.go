@@ -140,7 +140,12 @@ func (c *checker) checkLiveSet(state *state.State) {
 
 // checkCommit requires that an entry has just changed the epoch of state.
 func (c *checker) checkCommit(state *state.State, generation uint64) {
-	rollout, committed := state.GetLatestRollout(), core.Epoch(state.GetDesiredState().GetEpoch())
+	committed := core.Epoch(state.GetDesiredState().GetEpoch())
+	index := slices.IndexFunc(state.ListRollouts(), func(listed *controlv1.Rollout) bool { return core.Epoch(listed.GetEpoch()) == committed })
+	if index < 0 {
+		reportViolation(InvariantCommands, "epoch %d is committed without a rollout", committed)
+	}
+	rollout := state.ListRollouts()[index]
 	c.world.recordEvent("commit: "+controlapi.FormatEnum(rollout.GetKind()), "epoch", committed)
 	c.committedEpoch = max(c.committedEpoch, committed)
 	if committed <= c.visibleEpoch {
