@@ -108,12 +108,12 @@ func (c *checker) checkLoadedCapacity(state *state.State, proposal proposalRecor
 		loadedAt, wasLoaded := counted.loadedAt[version]
 		return wasLoaded && loadedAt >= c.getOldestSample(proposal.proposedAt)
 	})
-	// A fleet that is already overloaded may move to a version that has as many slots.
+	// A fleet that is already overloaded may move to a version that has as many slots, and at least one.
 	previousSlotCount := c.world.sumAssignedSlots(desired, desired.GetPrevious().GetName(), func(counted *worker) bool {
 		hasLease := func(holder *router) bool { return holder.Site == counted.Site && holder.hasLease() }
 		return counted.getVersionState(desired.GetPrevious()) == controlv1.VersionState_VERSION_STATE_READY && slices.ContainsFunc(c.world.routers, hasLease)
 	})
-	if streamCount := countCohorts(desired)[version] * proposal.cohortStreamCount; slotCount < streamCount && (slotCount < previousSlotCount || len(desired.GetAssignments()) > 0) {
+	if streamCount := countCohorts(desired)[version] * proposal.cohortStreamCount; slotCount < streamCount && (slotCount < max(previousSlotCount, 1) || len(desired.GetAssignments()) > 0) {
 		reportViolation(InvariantAvailability, "wave %d of epoch %d admits %d streams at %s, which has %d loaded slots",
 			desired.GetWaveIndex(), desired.GetEpoch(), streamCount, version, slotCount)
 	}
