@@ -117,10 +117,14 @@ func (s *stager) removeOldVersions(order *stagingOrder) error {
 	needsSpace := slices.ContainsFunc(order.plan.named, func(digest core.Digest) bool {
 		return errors.Is(s.transfers.GetProgress(digest).Err, store.ErrNoSpace)
 	})
+	retainedLimit := s.retainedCount
+	if s.canDeferDeletion(order) {
+		retainedLimit++
+	}
 	var retained []core.Digest
 	for _, digest := range candidates {
 		_, isStored := s.versions.Lookup(digest)
-		isSpare := isStored && !needsSpace && len(retained) < s.retainedCount
+		isSpare := isStored && !needsSpace && len(retained) < retainedLimit
 		if (isSpare || slices.Contains(required, digest)) && !slices.Contains(retained, digest) {
 			retained = append(retained, digest)
 		}
@@ -133,6 +137,21 @@ func (s *stager) removeOldVersions(order *stagingOrder) error {
 	}
 	s.retained = retained
 	return nil
+}
+
+// canDeferDeletion reports whether the target is incomplete and fits beside the version
+// that it replaces on disk, which may be the best base for its coded blocks.
+func (s *stager) canDeferDeletion(order *stagingOrder) bool {
+	target := order.desired.GetTarget()
+	if target == nil {
+		return false
+	}
+	if version, found := s.versions.Lookup(controlapi.GetDigest(target)); found {
+		return !version.GetStatus().Complete
+	}
+	// The factor of 2 leaves space for the cache of coded blocks.
+	spareBytes, err := s.versions.GetSpareBytes()
+	return err == nil && spareBytes >= 2*target.GetSizeBytes()
 }
 
 func (s *stager) isRehashing(digest core.Digest) bool {

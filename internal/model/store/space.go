@@ -97,6 +97,20 @@ func (s *Store) countUnreservedBytes() (byteCount int64) {
 	return byteCount
 }
 
+// GetSpareBytes returns the space that the file system and the quota have left once
+// the stored versions are complete. It may be negative.
+func (s *Store) GetSpareBytes() (int64, error) {
+	freeBytes, err := s.options.FS.GetFreeBytes(s.directory)
+	if err != nil {
+		return 0, err
+	}
+	spareBytes := freeBytes - s.countUnreservedBytes()
+	if quota := s.options.QuotaBytes; quota > 0 {
+		spareBytes = min(spareBytes, quota-s.GetUsedBytes())
+	}
+	return spareBytes, nil
+}
+
 // OpenScratchFile replaces the store's file for data that can be recomputed. Its
 // capacity is at most half of the spare space. The file has no name, and Stage
 // closes it when a version needs the space.
@@ -109,13 +123,9 @@ func (s *Store) OpenScratchFile(maxBytes int64) (file disk.File, capacity int64,
 		return nil, 0, ErrClosed
 	}
 	s.closeScratchFileLocked()
-	freeBytes, err := s.options.FS.GetFreeBytes(s.directory)
+	spareBytes, err := s.GetSpareBytes()
 	if err != nil {
 		return nil, 0, err
-	}
-	spareBytes := freeBytes - s.countUnreservedBytes()
-	if quota := s.options.QuotaBytes; quota > 0 {
-		spareBytes = min(spareBytes, quota-s.GetUsedBytes())
 	}
 	path := filepath.Join(s.directory, deletedPrefix+rand.Text())
 	if file, err = s.options.FS.OpenFile(path, os.O_RDWR|os.O_CREATE); err != nil {
