@@ -137,13 +137,18 @@ type testFleet struct {
 }
 
 func startFleet(t *testing.T, originCount int, config Config) *testFleet {
+	return startFleetInSites(t, slices.Repeat([]core.SiteName{"east"}, originCount), config)
+}
+
+// startFleetInSites starts one origin for each element of sites.
+func startFleetInSites(t *testing.T, sites []core.SiteName, config Config) *testFleet {
 	t.Parallel()
 	nodes := nodetest.NewFleet(t)
 	controlNode, controlMember := nodes.NewNode("control1", core.RoleControl, "east")
 	f := &testFleet{control: &fakeControl{}}
 	f.client = push.Client{Dialer: nodes.NewOperatorDialer(), Control: f.control}
-	for i := range originCount {
-		originNode, member := nodes.NewNode(core.NodeName(fmt.Sprint("origin", i+1)), core.RoleOrigin, "east")
+	for i, site := range sites {
+		originNode, member := nodes.NewNode(core.NodeName(fmt.Sprint("origin", i+1)), core.RoleOrigin, site)
 		originNode.Config.Controls = []core.Member{controlMember}
 		f.origins, f.members = append(f.origins, &testOrigin{node: originNode, disk: faultdisk.New()}), append(f.members, member)
 		f.origins[i].start(t, config)

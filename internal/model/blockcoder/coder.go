@@ -24,8 +24,9 @@ import (
 	"github.com/gulmora/gulmora/internal/model/store"
 )
 
-// MaxBaseCount is the number of bases that a receiver may name.
-const MaxBaseCount = 4
+// MaxBaseCount is the number of bases that a receiver may name. An origin keeps
+// every version, and a fine-tune may derive from an old one.
+const MaxBaseCount = 16
 
 const (
 	// maxConcurrency limits encoding, and separately decoding, to about 16 GB/s.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -25,8 +26,8 @@ const (
 	// comparedBlockCount blocks identify a local copy. A wrong match costs only a
 	// retry, because the origin verifies what it decodes.
 	comparedBlockCount = 32
-	// maxFetchedManifestCount bounds the search for bases.
-	maxFetchedManifestCount = 2 * blockcoder.MaxBaseCount
+	// maxComparisonConcurrency bounds the manifests that are in memory at once.
+	maxComparisonConcurrency = 4
 )
 
 // History is a directory that records from where this machine has pushed each
@@ -72,7 +73,7 @@ type localBase struct {
 
 // findLocalBases returns the bases in the order in which workers prefer them.
 func findLocalBases(ctx context.Context, origin originv1connect.OriginServiceClient, request Request, state *controlv1.DesiredState, target core.Digest) (bases []localBase) {
-	fetchCount := 0
+	var candidates []localBase
 	for _, version := range controlapi.ListVersionsByUrgency(state) {
 		digest, directory := controlapi.GetDigest(version), request.BaseDirectory
 		if directory == "" {
@@ -85,11 +86,23 @@ func findLocalBases(ctx context.Context, origin originv1connect.OriginServiceCli
 		if err != nil || source.TotalBytes() != version.GetSizeBytes() {
 			continue
 		}
-		if isCopyOfVersion(ctx, origin, source, digest) {
-			bases = append(bases, localBase{version: version, source: source})
-		}
-		if fetchCount++; fetchCount == maxFetchedManifestCount || len(bases) == blockcoder.MaxBaseCount {
+		if candidates = append(candidates, localBase{version: version, source: source}); len(candidates) == blockcoder.MaxBaseCount {
 			break
+		}
+	}
+	isCopy := make([]bool, len(candidates))
+	var comparisons errgroup.Group
+	comparisons.SetLimit(maxComparisonConcurrency)
+	for index, candidate := range candidates {
+		comparisons.Go(func() error {
+			isCopy[index] = isCopyOfVersion(ctx, origin, candidate.source, controlapi.GetDigest(candidate.version))
+			return nil
+		})
+	}
+	_ = comparisons.Wait()
+	for index, candidate := range candidates {
+		if isCopy[index] {
+			bases = append(bases, candidate)
 		}
 	}
 	return bases
