@@ -57,6 +57,8 @@ the base and write as much, which one NVMe drive may not do: on real machines th
 | Coding, 3 GB at 10 Gb/s, the same scheduler | 3.21 s | 2.43 s and 1.60 s |
 | Sending each pushed block to one of two origins, 1 GB of random bytes | 2 GB | 1 GB |
 | Coding that push, for a fine-tune | 1 GB | 407 MB |
+| 16 candidate bases instead of 4: a fine-tune of the oldest of eight versions, to a third origin, one run | 68% of its size | 26% |
+| A worker deletes its oldest version after the download, not before: a fine-tune of that version, one run | 68% | 27% |
 | Reserving space in the background, 2 GB on a VM with untouched memory, one run | first block after 9.6 s | 0.08 s |
 | Verifying during the load after a restart, the current version first | 49.7 s | 11.3 s |
 
