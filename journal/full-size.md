@@ -135,3 +135,91 @@ Limits of this plan:
 - A lost site and a cut link each remove a sixth of a site's minimum cut, which they would not under site caps.
 - At an MTU of 60,000, 0.1% of packets is up to 40 times fewer losses for each byte than at 1,500.
 - Versions are pushed before the link between the origins is capped.
+
+## Rehearsals of that plan
+
+**The full-size run has not been made.** The rehearsals used about 130 core-hours, and none met the limit of 1.25x with faults.
+
+| Rehearsal | Layout |
+| --- | --- |
+| 12 sites | `scenarios/main-job.yaml` on one 8-core VM: one run at b4060bc, and two at 4dd1d9c |
+| 7 sites | Its first two steps with 7 equal sites of 12 workers and `link_bandwidth: 667kbit`: three runs at 4dd1d9c |
+| 142 VMs | One run at b4060bc, with an MTU of 1,500, 2 GB, pair caps of 47.6 Mbit/s and 6,900 requests/s. The sites had 15 (TLS and HTTP/2), 4, 90 and 15 (failing) two-core workers. Every worker, and every router but the smallest site's, had its full-size load. |
+
+| Measure | Target | 12 sites | 7 sites | 142 VMs |
+| --- | --- | --- | --- | --- |
+| Healthy: staged | 56 s | 51.4-52.0 s | 50.7-50.8 s | 54.7 s |
+| Healthy: every client moved | 195 s | 155-156 s | 148-163 s | **214 s** |
+| Healthy: failed requests | 0 | 0 | 0 | 0 of 1.48 million |
+| With faults: staged | | 52-53 s | 65 s | 91 s |
+| With faults: every client moved | 1.25x | **205, 216 and 218 s: 1.31-1.40x** | **260-286 s: 1.70-1.76x** | **295 s: 1.38x** |
+| With faults: new requests failed | 0.1% | 0 | 0 | 0.02% |
+| Bad release: gone after; clients reached | 30 s; 2% | 5.5-6.7 s; 0.3-0.6% | | 3.5 s; 0.9% |
+| Site cut off, with power losses | nothing lost; it refuses | met | | met |
+| Violations | 0 | 0 | 0 | **12,715 stalled requests** |
+
+The scenario's own limit is 1.25 x 195 s, because it cannot compare two rollouts. It therefore passes while missing that ratio.
+
+To save VM time, the site of 90 was removed before the last two steps, and the control nodes got the planner fixes below. The last
+step had one link at 250 Mbit/s, a cut of 35 s, and power loss on 2 workers instead of 15. The five pushes took 17-31 s each.
+
+The stalled requests all came from the failing site's clients, and those sampled fell in the 100 s between that removal and their site's
+return. There was no clients' site, so their failover lost one of its three capped links. The likely cause is that it overloaded the
+other two: the same routers' local clients had no stall. It was not reproduced, so that run counts as failed.
+
+| Symptom on VMs | Cause | Result |
+| --- | --- | --- |
+| The site of small workers reloaded 11 of 15 at once, and spilled 60% of its traffic. | When no large worker fitted the spare slots, the planner took small ones, all from that site. | Each site gives up only its share. It then reloaded 3 of 15. |
+| Two sites reloaded 67% and 75% of their workers, 405 requests were refused, and the first round moved 7% of the traffic. | The gate passed before the planner saw the slowest site's workers as verified, so the others supplied every reload. | The same rule, checked by a unit test and not on VMs |
+| A worker crashed. | The relay ran a connection that it had rejected after the dial, with no outbox. | Fixed |
+| The healthy rollout took five rounds of 21%. | Half of the idle slots were slack for a site whose loss they could not cover. | Slack is kept only for sites that it covers. Not measured on VMs. |
+| A link carried no blocks for about 10 s after a cut of 30 s. | Not diagnosed | Open |
+| Links out of the origins' sites were 15-50% used for 12 s. | Not diagnosed. Those sites were fetching from the others meanwhile. | Open |
+
+### Why faults cost more than 1.25x
+
+At utilization u and margin m, a round of reloads moves 1 / (u (1 + m)) - 1 of the traffic. Losing one of 12 sites, with the restarts, raises u
+from 65% to 73%, and the rounds from 2.8 to about 4. Losing one of 7 equal sites raises it to 77%. Under pair caps the transfer also
+takes 15 s longer. So most of the extra time is waves, and the faster the healthy rollout, the harder the ratio.
+
+| Planner, on 12 sites at 4dd1d9c | Healthy | With faults | Ratio |
+| --- | --- | --- | --- |
+| As committed | 155 and 155 s | 216 and 218 s | 1.39 and 1.40 |
+| Without the rule that each site gives up only its share | 156 s | 222 s | 1.42 |
+| Only the required margin once a site is lost | 152 and 156 s | 197 and 194 s | 1.30 and 1.25 |
+
+The last option was not adopted: it gives up the slack for a second lost site, and still does not reliably meet the limit. The runs of the
+last two rows were stopped after that rollout, so their requests were not checked.
+
+### What to change in the plan
+
+- **Give workers two cores.** While staging, a worker's VM used 1.0-1.2 cores (at most 1.65), of which the worker took 0.5-0.6 (0.98).
+  One core at an MTU of 60,000 was not tried. Two allow an MTU of 1,500, and raise the cost from about 550 to 850 core-hours.
+- Eight cores suffice for a router and its generator: 6.3 (7.1) with HTTP/1.1, and 5.5 (6.1) with TLS and HTTP/2.
+- Expect about 185 s for the healthy rollout and 205-235 s with faults, by the formula above. Site 7 has 13% of the requests but under 2%
+  of the slots, so its loss is far easier for the waves than the target's. Publish the 12-site scenario's ratio beside this run's.
+
+## Running the plan
+
+The files are in [full-size/](full-size/).
+
+| Order | Where | Action |
+| --- | --- | --- |
+| 1 | Operator | `describe-fleet > fleet.yaml` and `gulmora init fleet.yaml`. Give site 1's routers a certificate for their names. |
+| 2 | Network | Set every link's delay, loss and cap, except the cap between sites 1 and 2. Do so before any node connects, and while few machines exist. |
+| 3 | Each machine | `sysctl -w net.ipv4.tcp_congestion_control=cubic net.ipv4.tcp_allowed_congestion_control='reno cubic bbr'`, and `ulimit -n 20000` |
+| 4 | Operator | With only the control nodes and origins running, generate and push v1 (`--size 2GB --safetensors`), and v2 to v5 (`--from BASE --drift 1e-3 --seed N`; push with `--base`). Their bases are v1, v2, v3 and v3. v4 also has `echo error > gulmora-fake-defect`. Keep each `lab digest`. |
+| 5 | Operator | `key create load --client-ids`, whose secret is `client_id_api_key` in the generators' cluster files. Set the last cap. |
+| 6 | All | Start the workers and routers, and run `rollout start v1`. |
+| 7 | Generators | `lab load --site SITE --traffic FILE --ca client.crt --duration 0`, with `--http2` in site 1. Wait 45 s. |
+| 8 | Operator | `rollout start` v2; 45 s later v3; after site 7's return `v4 --canary 1% --bake 2m`; 35 s later v5. Inject the plan's faults. |
+| 9 | Generators | Interrupt `lab load`, and run `lab check --summary`, which takes about 10 s. |
+| 10 | Operator | `lab check *.summary --clock-uncertainty 50ms --run run.yaml --worker-logs logs` |
+
+- Wait for an epoch before step 7. Until the first commit, `status` shows every slot as serving.
+- Kill the leader from its own machine, when its log has `commit proposed` with `"wave_index":1`. The next leader may log that again.
+- A version is staged at the workers' last gate record with `"event":"verified"`.
+- Take the isolation's times from connection attempts on site 7's routers, because a partition takes seconds to apply. Keep its clients
+  connected to both sides, and no control node in it.
+- Search every log for `panic`. Outside the lab, the checker does not notice a node that crashed by itself.
+- A summary with client IDs is about 3 MB for three epochs, and an origin needs over 10 GB.
