@@ -61,7 +61,7 @@ waited 11 s for its last 4% of the traffic. Packing ahead by 0.8 s showed no gai
   against a target of 10 s.
 - **Slack for a site whose loss it cannot cover.** Four sites gave it half of their idle slots, and took 135-158 s. Without it they
   take 97-132 s.
-- **Pacing the first drain's migrations** was meant to end token gaps above 500 ms in `peak.yaml`, seen in one of three runs. With it, four
+- **Pacing the first drain's migrations** was meant to end token gaps above 500 ms in `peak.yaml`, seen in one of three runs (`third-version.yaml` had 1.4 s). With it, four
   of eight runs had them, so it shows no gain on one 8-core VM. It remains because it bounds a real engine's burst of prefills.
 - **Counting a worker that keeps an older version toward the gate** let a site of one worker commit with none ready.
 - **One Spin model with cohorts and two release attempts** had used 2.5 GB when it was stopped. Each is now checked without the other.
