@@ -1,0 +1,51 @@
+# Review of changed tests
+
+## Problem
+
+A failed test's limits or workload may change only if the test was wrong and its replacement is as strict. A model that wrote
+none of the code compared every test and scenario with commit 23dfd9f, and ran the original workloads. Each figure is from one run
+on a shared 26-core host, at a load average of 80 to 550.
+
+## Changes that followed a failure
+
+| Change | Evidence | Verdict |
+| --- | --- | --- |
+| The faults in waves got 4 times fewer and slower tokens. | The host was overloaded; the test was not wrong. Fewer tokens check less of each resumption. Results are below. | Not justified. Restored. |
+| The one-resident cases of `good.yaml` went from 40 to 100 slots. | At 40, nothing committed in 8 minutes. Bursts exceed the fleet, so a stall is right, and no bake was tested. At 70, both canary cases passed two bakes and began a third before the run was stopped. | The original was wrong, but 100 is lighter than those two cases need. Kept: 50 of 50 holds for bursts of 58% of the slots. Only the two-resident cases bake under overload. |
+| The demo went from 69% to about 50% utilization. | With 10 slots (about 66%) it passed in 111 s, and with 12 (55%) in 95 s, not limited to 2 cores. | Kept: the demo is not a test of capacity. Its 80 s holds only at about 50%. |
+| The availability invariant ignores the load of a router that has relinquished its lease. | That router admits no request. | Justified. |
+| It lets an overloaded fleet without assignments move to at least as many slots. | Such a commit removes no capacity, and forbidding it would block a fix during an overload. Five mutations still violate the invariant within 7 seeds. | Justified, but it also admitted a move from 0 slots to 0. That is a violation again. |
+| The simulation finds a commit's rollout by its epoch, and not as the latest. | A recovery can commit one rollout and stage another. Every check remains, and a commit without a rollout is a new violation. | Justified. |
+
+A sixth mutation, by which a fleet that holds two versions moves before all of its serving workers have loaded the new one, passed 1,500 seeds.
+The simulation is weak evidence for that rule.
+
+## Other changes
+
+| Change | Verdict |
+| --- | --- |
+| The leader's tests waited 20 minutes of virtual time for a state, not 2. | Restored, except for waves and for the stall after a long load. |
+| The preloading tests ran at 30% utilization, not 40%, expected a stall at 62%, not 60%, and lost three steps of hysteresis. | Restored, and they pass. One step is 44%, not 48%: the load is now random, and at 48% the preloading ends. |
+| `scenarios/residency` was replaced by `scenarios/waves`, which has no rollback without client IDs. | Its `single-version` and `third-version` still pass. `TestCommandsAtAnyInstantRefuseNothing` has that rollback, at 28%. |
+| Three router tests expect `/readyz` to pass under overload. | Justified: they asserted the fault. They still require the refusals. |
+| A request that fails every engine gets 2 attempts, not 4. | Stricter. |
+| A stalled rollout keeps 1 worker at its version, not 0. | Justified: that worker measures the reload and serves previews. |
+| Tests of delayed tokens, the direct HTTP path and the refusal of tools were deleted. | Justified: that code was removed. |
+| The real-engine test of a cut stream asks for `logprobs`. | Justified: plain text now resumes, which another test checks. |
+
+## Faults in waves at the original token rate
+
+Of the 69 cases, 66 passed, and 3 missed a limit. No finished case broke a promise. All three ran while the load average was
+over 400, and none was repeated.
+
+| Case | Miss | Generator overloaded |
+| --- | --- | --- |
+| `router/wave/silent-crash` | Rollback in 100 s, against 60 s; 29 and 40 failed requests in its two windows | yes |
+| `router/wave/shutdown` | Rollback in 60.6 s | yes |
+| `router/wave/pause` | One `no_capacity` after the last wave, at the ordinary queue timeout. The cause is not established. | no |
+
+## What the unit tests missed
+
+The inputs of known faults, given to both binaries on local clusters, found two that their unit tests did not:
+streams [packed into one site](waves.md#what-failed), and the memory of parsing. 100 bodies of 4 MiB with 340,000 members each took a router to
+4.8 GiB at 23dfd9f, and to 3.6 GiB since. With at most 32 MiB of large bodies parsed at once, it reaches 1.2 GiB.
