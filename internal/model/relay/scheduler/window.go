@@ -44,9 +44,10 @@ type window struct {
 // sources hold few of the last blocks, and an owner that is behind gets more bandwidth.
 func (e *environment) getWindowDuration(source *peer, timeLeft time.Duration) time.Duration {
 	queueDuration := localPipelineDuration
-	if source.distance == distanceRemote {
+	switch source.distance {
+	case distanceRemote:
 		queueDuration = min(e.pipelineDuration, localPipelineDuration+timeLeft/queueTaperDivisor)
-	} else if source.distance == distanceLocalOrigin {
+	case distanceLocalOrigin:
 		queueDuration = originPipelineDuration
 	}
 	return windowRoundTripCount*source.RoundTrip + queueDuration
