@@ -60,5 +60,6 @@ No gain is visible from outside. Medians and ranges of three alternating runs on
 | Unstreamed at 20,000 tokens/s | 3.4 (3.3-3.5) | 3.9 (2.6-3.9) | 0.81-1.87 |
 | Unstreamed at 200,000 tokens/s | 1.9 (1.5-2.1) | 1.7 (1.4-1.9) | 0.51-0.81 |
 | Thousand tokens/s sustained with TLS | 145 (129-147) | 109 (22-136) | 52-103 |
+| The same again, beside only nginx | 185 (144-198) | 193 (153-241) | 84-114 |
 
 The plaintext memory case failed once for each commit. Its message was not recorded.
