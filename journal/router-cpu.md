@@ -62,4 +62,6 @@ No gain is visible from outside. Medians and ranges of three alternating runs on
 | Thousand tokens/s sustained with TLS | 145 (129-147) | 109 (22-136) | 52-103 |
 | The same again, beside only nginx | 185 (144-198) | 193 (153-241) | 84-114 |
 
-The plaintext memory case failed once for each commit. Its message was not recorded.
+The plaintext memory case failed once for each commit. It also failed in one of four later runs of an earlier build, with 30 errors,
+the last `received 21 tokens, expected 20`. The benchmark's source sends a whole response for a resumption too, so any resumption or migration
+gives too many tokens. That is the likely cause, but neither it nor its trigger was confirmed.
