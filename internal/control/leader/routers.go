@@ -35,9 +35,12 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 	renewal := queued.request.GetRenewal()
 	view := l.routers[renewal.GetRouter()]
 	if view == nil {
+		// A removed router that still reports can be added again, and its load then counts at once.
+		maps.DeleteFunc(l.routers, func(name string, _ *routerView) bool {
+			return controlapi.FindMember(l.getRegistry(), name) == nil && l.findRunningView(name, queued.receivedAt.Boot) == nil
+		})
 		view = &routerView{}
 		l.routers[renewal.GetRouter()] = view
-		maps.DeleteFunc(l.routers, func(name string, _ *routerView) bool { return controlapi.FindMember(l.getRegistry(), name) == nil })
 	}
 	if renewal.GetIncarnation() == view.renewal.GetIncarnation() && renewal.GetSequence() <= view.renewal.GetSequence() {
 		return
