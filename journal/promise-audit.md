@@ -6,6 +6,7 @@ kept outside the repository, that uses the commands, the client API, the logs an
 Python's `http.client`, python-hyper's `h2` and curl.
 
 Neither audit found a violation of the five promises. The first found seven smaller defects, and the second four.
+A [third audit](#third-audit) covers waves, canaries, migration, coded transfer, a real engine and upgrades.
 
 ## Promises and checks
 
@@ -120,9 +121,70 @@ router and intake benchmarks. These raised a limit or shortened a fault:
 An erased control node twice took 17 and 22 s to rejoin on an overloaded host. Slow writes reproduce such times
 ([control-disk.md](control-disk.md#a-slow-rejoin)).
 
-## Not covered
+## Not covered by the first two audits
 
 Clock faults, power loss, one-way partitions, 429 responses, malformed HTTP/2 frames, real engines, fleets that mix two
 binaries, and hashing on processors without AVX-512. The relay's times and traffic are not measured, only its results.
 Faults land near a protocol step, not exactly on it. At these request rates, an ordering error of a few milliseconds could
 be missed.
+
+## Third audit
+
+A model that had written none of the code wrote a new recorder and checker in Python, outside the repository. It found no
+violation of the five promises, and four defects where two features meet. It wrote their fixes, so it is not independent of those.
+
+Most runs have 3 sites of 5 workers that hold one version, at about 60% utilization, under open-loop HTTP/1.1 traffic on two
+keys with client IDs and two without. The checker recomputes every token, and orders epochs for each client ID and among all
+other traffic. Probes follow a new epoch to every router. It also checks labels, usage, stream endings, the history, the gate's
+stored shares, refusals in a cut-off site, revoked keys and a canary's exposure.
+
+| Scenario (runs) | Events |
+| --- | --- |
+| `chaos` (3), `commands` (2), `restart` | Random `start`, `undo`, `abort` and `promote`; in `chaos` also drains, and kills, pauses and partitions of leaders, routers, workers and sites |
+| `canary` (3), `failedbake` (2) | All five kinds of bad release; a leader's crash in a bake; loss of the control group before the rollback commits |
+| `resume`, `llama` | Streams that migrate and resume during rollouts, on the fake engine and on llama-server |
+| `coding` (2) | Fine-tunes with corrupt, truncated and deleted bases; killed, corrupt and erased origins; a site below the gate |
+| `restore` (4), `override` (6), `reboot`, `access` | Recovery between waves, with stale logs, lowered TTLs, erased disks, a cut-off site and revoked keys |
+| `upgrade` (2), `oldbackup` | Node by node from 23dfd9f, with a rollout halfway through each role; a restore of that release's backup |
+
+| Count, in 30 runs at 79a082f | |
+| --- | --- |
+| Requests | 404,674 |
+| Completed | 370,100 |
+| 503 `no_lease`; 503 `no_capacity` | 19,943; 657 |
+| 401, all for revoked keys | 11,615 |
+| Errors of bad releases; error events | 305; 6 |
+| Reset or refused by a killed router | 2,048 |
+| Tokens checked | 7,149,735 |
+| Epochs; waves | 171; 507 |
+| Kills, pauses and partitions; damaged data directories | 305; 110 |
+| Failed requests during upgrades | 0 of 45,823 |
+| Violations of the five promises | 0 |
+
+29 runs passed. `resume` allows no failure, and one stream got the error event: two rollouts had packed its version onto
+one worker, which was then killed. Promise 1 permits that, but packing keeps no spare worker for a retired version.
+
+### Defects
+
+| Finding | Fix |
+| --- | --- |
+| Epoch records took a version as soon as its bake failed. A restore before the rollback committed gave it to every client: 6,209 errors. | The records omit a version whose rollback is staging between waves: 58 errors. |
+| An override aborted a staging rollback, and continued the waves toward the rejected version. Found by reading. | Recovery stages that rollback again. |
+| `rollout start` during a rollback became a rollback itself. It ignored `--canary`, `--bake` and `--stage-only`, and the next `undo` exited 0 without leaving the version. | It stays a rollout, and with those flags waits for the rollback. |
+| Requests on a release that hangs stayed open after its rollback, and kept workers from reloading. 64 reached the client's 90 s timeout, and the next rollout took 105 s. | Routers restart them at the new epoch: no timeout, and 33 s. |
+
+### Checks of the checker, and wrong guesses
+
+The checker rejects seven mutated records in every run. A binary that drops a spilled request's cohort gave 159 stale epochs,
+and one that does not hold the first byte gave 10.
+
+- 11 of 24 llama-server streams with the longest gaps differed from a replay. Each took the second-best token at a log-probability
+  gap under 0.004. The bare server also diverged in 5 of 8 continuations, so the check now accepts only such ties.
+- llama-server sends usage in a streamed text completion without being asked. The bare server does too.
+- The first runs starved the recorder, whose bursts then caused 503s. The first upgrade used SIGKILL, and cut one stream.
+
+### Still open
+
+- An override ends a bake without a verdict if every client already has the version.
+- With one resident version, a request just after a fleet's first rollout can get `no_capacity`.
+- Not covered: HTTP/2, vLLM, stop sequences, `/v1/responses`, release checks, previews, clock faults and power loss.
