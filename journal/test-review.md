@@ -49,3 +49,10 @@ over 400, and none was repeated.
 The inputs of known faults, given to both binaries on local clusters, found two that their unit tests did not:
 streams [packed into one site](waves.md#what-failed), and the memory of parsing. 100 bodies of 4 MiB with 340,000 members each took a router to
 4.8 GiB at 23dfd9f, and to 3.6 GiB since. With at most 32 MiB of large bodies parsed at once, it reaches 1.2 GiB.
+
+## Two intermittent failures
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| A resumed llama-server stream differed from token 583 of 1,500. | The engine alone does that: with its default F16 cache, 29 of 55 continuations from a prefix diverged from its own uninterrupted answer. With an F32 cache and no flash attention, 0 of 60 did. | The tests' server has those flags. The comparison is still exact, and the manual states the condition. |
+| The deployment guide's last `node list` showed a worker as unreachable. | It ran just after both of that site's routers had restarted. | The same assertion may take up to 10 s to hold. |

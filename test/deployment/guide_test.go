@@ -210,8 +210,12 @@ func TestDeploymentGuide(t *testing.T) {
 	}
 	require.Empty(t, checks, "the guide no longer has these commands")
 
-	nodes := w.runScript("gulmora node list")
-	require.Regexp(t, `east-worker-3 .* v3 ready`, nodes)
+	// The last step restarted the routers, which report their workers only after reconnecting.
+	nodes, readyWorker := "", regexp.MustCompile(`east-worker-3 .* v3 ready`)
+	for deadline := time.Now().Add(10 * time.Second); !readyWorker.MatchString(nodes) && time.Now().Before(deadline); {
+		nodes = w.runScript("gulmora node list")
+	}
+	require.Regexp(t, readyWorker, nodes)
 	require.Contains(t, nodes, "north-control-2")
 	require.NotRegexp(t, `east-worker-[24]|south|north-control `, nodes)
 	require.NotRegexp(t, `(?m)^v1 `, w.runScript("gulmora model list"))
