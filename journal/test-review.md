@@ -55,4 +55,6 @@ streams [packed into one site](waves.md#what-failed), and the memory of parsing.
 | Test | Cause | Change |
 | --- | --- | --- |
 | A resumed llama-server stream differed from token 583 of 1,500. | The engine alone does that: with its default F16 cache, 29 of 55 continuations from a prefix diverged from its own uninterrupted answer. With an F32 cache and no flash attention, 0 of 60 did. | The tests' server has those flags. The comparison is still exact, and the manual states the condition. |
-| The deployment guide's last `node list` showed a worker as unreachable. | It ran just after both of that site's routers had restarted. | The same assertion may take up to 10 s to hold. |
+| The deployment guide's last `node list` showed a worker as unreachable. | It ran within 0.4 s of that worker's restart, before a router's next report. The first guess, a restart of the routers, was wrong. | The same assertion may take up to 10 s to hold. |
+
+A model that did not write these changes checked both. No test now runs llama-server with its default cache.

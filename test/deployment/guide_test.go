@@ -210,7 +210,7 @@ func TestDeploymentGuide(t *testing.T) {
 	}
 	require.Empty(t, checks, "the guide no longer has these commands")
 
-	// The last step restarted the routers, which report their workers only after reconnecting.
+	// The guide has just restarted this worker, and the list lags behind it by a router's report.
 	nodes, readyWorker := "", regexp.MustCompile(`east-worker-3 .* v3 ready`)
 	for deadline := time.Now().Add(10 * time.Second); !readyWorker.MatchString(nodes) && time.Now().Before(deadline); {
 		nodes = w.runScript("gulmora node list")
