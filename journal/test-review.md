@@ -58,3 +58,7 @@ streams [packed into one site](waves.md#what-failed), and the memory of parsing.
 | The deployment guide's last `node list` showed a worker as unreachable. | It ran within 0.4 s of that worker's restart, before a router's next report. The first guess, a restart of the routers, was wrong. | The same assertion may take up to 10 s to hold. |
 
 A model that did not write these changes checked both. No test now runs llama-server with its default cache.
+
+With the race detector, all packages at once and a second test run on the machine, two router tests failed: a conversation changed its
+worker, and a stream stopped. The probable cause is that a scripted worker got no CPU and counted as silent. The tests are unchanged, and
+CI runs the simulations apart from them.
