@@ -62,3 +62,6 @@ A model that did not write these changes checked both. No test now runs llama-se
 With the race detector, all packages at once and a second test run on the machine, two router tests failed: a conversation changed its
 worker, and a stream stopped. The probable cause is that a scripted worker got no CPU and counted as silent. The tests are unchanged, and
 CI runs the simulations apart from them.
+
+That was not enough. While the hypervisor took 26-33% of the CPU time, up to seven router tests failed with 32 threads, and the process
+spent six times as long in the kernel as outside it. With 2 or 4 threads, six of six runs passed, although it then took only 11-13%. CI uses 4.
