@@ -134,6 +134,11 @@ func TestWorkerReadsAndWatchesDesiredState(t *testing.T) {
 
 func TestInvalidRequestsAreRefusedAndChangeNothing(t *testing.T) {
 	c := newCluster(t, 3)
+	workerClient := client.New(c.nodes["worker"].Dialer, c.controls)
+	c.waitUntil("the first leader has logged the TTL limit, which is a change", func() bool {
+		desired, _ := workerClient.GetDesiredState(t.Context())
+		return desired.GetTtlLimit() != nil
+	})
 	changeIndex := c.getStatus().GetChangeIndex()
 	renewAs := func(name core.NodeName, renewal *controlv1.Renewal) error {
 		service := controlv1connect.NewNodeServiceClient(c.nodes[name].Dialer.HTTPClient(c.controls[0]))
