@@ -41,6 +41,10 @@ func (r *run) startAria2(node core.NodeName, trackerURL string) (*process.Proces
 	if slices.Contains(r.fleet.origins, node) {
 		arguments = append(arguments, "--bt-seed-unverified", "--dir="+r.directory)
 	} else {
+		// aria2c abandons a download if another process creates a parent directory at the same time.
+		if err := os.MkdirAll(r.getWorkerDirectory(node), 0o700); err != nil {
+			return nil, err
+		}
 		arguments = append(arguments, "--dir="+r.getWorkerDirectory(node), "--on-bt-download-complete="+filepath.Join(r.directory, completionHookName))
 	}
 	arguments = append(arguments, r.options.Aria2Options...)
