@@ -51,10 +51,6 @@ func (sub *subscription) isResponsive() bool {
 // isUsable reports whether the source answers in time.
 func (sub *subscription) isUsable() bool { return sub.isResponsive() && sub.lateCount == 0 }
 
-func (sub *subscription) isReadingOrigin() bool {
-	return sub.peer.distance == distanceLocalOrigin && len(sub.requests) > sub.lateCount
-}
-
 // subscriptionList is the subscriptions of one version, at most one for each peer.
 type subscriptionList []*subscription
 
@@ -65,6 +61,14 @@ func (l subscriptionList) find(p *peer) *subscription {
 		}
 	}
 	return nil
+}
+
+// isReadingOrigin reports whether a local origin is expected to deliver a block that is not in ignored.
+func (l subscriptionList) isReadingOrigin(ignored *blockSet) bool {
+	isExpected := func(pending request) bool { return !pending.isLate && !ignored.contains(pending.block) }
+	return slices.ContainsFunc(l, func(sub *subscription) bool {
+		return sub.peer.distance == distanceLocalOrigin && slices.ContainsFunc(sub.requests, isExpected)
+	})
 }
 
 // excludeOffered returns blocks without those that a usable source nearer than limit offers.

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -46,9 +45,10 @@ func (v *version) endDownload() {
 
 func (v *version) getHealth() Health { return v.health.getHealth(v.now, v.download) }
 
-// getIncomingStripes returns the stripes in which local origins are supplying more blocks.
+// getIncomingStripes returns the stripes in which local origins are supplying more unsent
+// blocks. An exported block does not count, because it answers no deferred request.
 func (v *version) getIncomingStripes() StripeMask {
-	if v.download == nil || !slices.ContainsFunc(v.download.subscriptions, (*subscription).isReadingOrigin) {
+	if v.download == nil || !v.download.subscriptions.isReadingOrigin(&v.exporter.exported) {
 		return 0
 	}
 	return v.download.plan.ownedStripes

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/model/relay/simulation"
+	"github.com/stretchr/testify/require"
 )
 
 // newIdleFleet returns 4 sites with an origin in the first two, and a version that no worker needs.
@@ -47,4 +49,26 @@ func TestOriginsExchangeTheirPartsWithoutWaitingForWorkers(t *testing.T) {
 	origins[1].Blocks.FlipRange(half, 2*half)
 	fleet.StartRollout()
 	requireCompletion(t, fleet, origins, floor/20+3*time.Second)
+}
+
+// Once every block has left the origins' sites, those sites still read the blocks that they
+// lack. Their links were idle meanwhile, because all requests waited for an unsent block.
+func TestOriginSitesKeepSendingWhileTheyReadExportedBlocks(t *testing.T) {
+	const linkBandwidth, sampleInterval = 47.6 * units.Mbit, 2 * time.Second
+	sizes := makeSizes(4, 4)
+	sizes[0].OriginCount, sizes[1].OriginCount = 1, 1
+	fleet := simulation.NewFleet(sizes, simulation.Model{BlockCount: 7629, BlockBytes: 256 << 10, WireBytes: slices.Repeat([]int{102 << 10}, 7629)}, 0)
+	capLinks(fleet, func(int, int) units.Bandwidth { return linkBandwidth })
+	capNodes(250*units.Mbit, fleet.ListRunningWorkers()...)
+	capNodes(200*units.Mbit, listOrigins(fleet)...)
+	fleet.StartRollout()
+	fleet.RecordNetwork()
+	fleet.RunFor(sampleInterval)
+	ingress, sampleCount := &fleet.Sites[3].Ingress, int(fleet.ComputeFloor()/sampleInterval)-1
+	for sampleIndex := range sampleCount {
+		previousByteCount := ingress.ByteCount
+		fleet.RunFor(sampleInterval)
+		utilization := float64(ingress.ByteCount-previousByteCount) / sampleInterval.Seconds() / float64(3*linkBandwidth)
+		require.Greater(t, utilization, 0.95, "utilization in sample %d", sampleIndex)
+	}
 }
