@@ -15,6 +15,8 @@ const (
 	dialTimeout    = 10 * time.Second
 	minRedialDelay = 100 * time.Millisecond
 	maxRedialDelay = 2 * time.Second
+	// acknowledgementTimeout allows for three retransmissions at a round trip of 250 ms.
+	acknowledgementTimeout = 5 * time.Second
 )
 
 // source opens the connections to a peer from which this node downloads. A failure
@@ -96,6 +98,7 @@ func (src *source) dialAndReceive(ctx context.Context, handleDial func(now time.
 		return
 	}
 	if err == nil {
+		conn.SetAcknowledgementTimeout(acknowledgementTimeout)
 		err = s.runConnection(ctx, conn, connection.queue, func(reader *messageReader) error {
 			return (&receiver{source: src, connection: connection, conn: conn, reader: reader}).receiveMessages()
 		})

@@ -4,6 +4,7 @@ import (
 	"net"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/net/pki"
 )
@@ -37,6 +38,13 @@ func (c *Conn) IsLossTolerant() (isTolerant bool) {
 func (c *Conn) CountOutOfOrderPackets() (count uint32) {
 	controlSocket(c.NetConn(), func(descriptor int) { count = countOutOfOrderPackets(descriptor) })
 	return count
+}
+
+// SetAcknowledgementTimeout makes c fail once the peer's kernel has left sent bytes
+// unacknowledged for timeout. Otherwise TCP doubles the interval between retransmissions, and
+// resumes up to a partition's length after its end. It does nothing outside Linux.
+func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
+	controlSocket(c.NetConn(), func(descriptor int) { setAcknowledgementTimeout(descriptor, timeout) })
 }
 
 // controlSocket calls operation with the descriptor of socket, unless it has none or is closed.

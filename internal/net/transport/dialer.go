@@ -20,6 +20,9 @@ import (
 )
 
 const (
+	// connectTimeout ends a dial before TCP spaces its attempts by more than 2 s, so
+	// that a caller which redials notices the end of a partition within that time.
+	connectTimeout   = 4 * time.Second
 	handshakeTimeout = 10 * time.Second
 	protocolHTTP2    = "h2"
 	protocolHTTP1    = "http/1.1"
@@ -68,6 +71,7 @@ func NewDialer(credentials *pki.Credentials, network NetworkConfig) (*Dialer, er
 		}
 		dialer.tcp = NewTCPDialer(sourceIP)
 	}
+	dialer.tcp.Timeout = connectTimeout
 	if network.AddressMapFile != "" {
 		var err error
 		if dialer.addressMap, err = reload.Open(parseAddressMap, network.AddressMapFile); err != nil {

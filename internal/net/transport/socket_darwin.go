@@ -1,6 +1,9 @@
 package transport
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 const hasLowWaterMark = false
 
@@ -13,3 +16,5 @@ func setCongestionControl(int, string) {}
 func getCongestionControl(int) string { return "" }
 
 func countOutOfOrderPackets(int) uint32 { return 0 }
+
+func setAcknowledgementTimeout(int, time.Duration) {}

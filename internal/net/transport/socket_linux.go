@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,4 +39,9 @@ func countOutOfOrderPackets(descriptor int) uint32 {
 		return 0
 	}
 	return info.Rcv_ooopack
+}
+
+func setAcknowledgementTimeout(descriptor int, timeout time.Duration) {
+	// The option fails only on a closed socket, which the next read reports.
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
