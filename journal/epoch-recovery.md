@@ -47,6 +47,18 @@ Waiting for every worker would make each recovery of a large fleet manual, since
 has held a lease since it started knows every epoch that it served, whatever happened to its disk. So workers are
 awaited only if some router is lost or has restarted.
 
+## Reading the disk of a control node that missed the override
+
+With every router's and worker's disk erased, a restore committed epoch 2 although a stopped control node had epoch 4. That node then
+joined the new generation, and a snapshot replaced its log unread. A joining node now puts its log's epoch record into each answer to a poll.
+The leader logs the record before it adds the node, so the snapshot cannot destroy the only copy.
+
+| When to wait for such a node | Result |
+| --- | --- |
+| Never: an override declares it lost | It is read only if it starts within about 10 s of the override. |
+| Whenever recovery waits for workers | One restarted router would make the most common override wait for nodes that are dead. |
+| When a site has lost the records of a router and of all its workers, or a router is removed | Chosen. Otherwise each site has reported what it served. It misses a fleet whose routers and workers were all restored to older copies. |
+
 ## Knowing the TTL
 
 | Option | Result |

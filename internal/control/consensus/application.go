@@ -70,6 +70,11 @@ type Application interface {
 	ListControlMembers() []core.Member
 	// RecordBinary reports the binary of a control node that has just answered a poll.
 	RecordBinary(control core.NodeName, binary core.Binary)
+	// EncodeRecoveryRecord returns the part of the state that a recovery must not
+	// lose. A joining member reports it until a snapshot replaces its old log.
+	EncodeRecoveryRecord() []byte
+	// MergeRecoveryRecord follows each RecordBinary. record is empty unless control is joining.
+	MergeRecoveryRecord(control core.NodeName, record []byte)
 	// SetLeadership reports each change, before any entry of a later term applies.
 	SetLeadership(leadership Leadership)
 	// IsFailoverUrgent reports whether clients wait for the leader now. Followers

@@ -22,6 +22,8 @@ type listApplication struct {
 	Values    []string
 	Controls  []core.Member
 	lastEntry Entry
+	// recoveryRecords are those that other members have reported.
+	recoveryRecords []string
 }
 
 func (a *listApplication) Apply(entry Entry) error {
@@ -52,6 +54,12 @@ func (a *listApplication) IsFailoverUrgent() bool            { return slices.Con
 func (a *listApplication) Advance(Log)                       {}
 
 func (a *listApplication) RecordBinary(core.NodeName, core.Binary) {}
+
+func (a *listApplication) EncodeRecoveryRecord() []byte { return []byte(strings.Join(a.Values, ",")) }
+
+func (a *listApplication) MergeRecoveryRecord(_ core.NodeName, record []byte) {
+	a.recoveryRecords = append(a.recoveryRecords, string(record))
+}
 
 func (a *listApplication) EncodeFailoverEntry() ([]byte, error) { return []byte("failover"), nil }
 

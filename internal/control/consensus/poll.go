@@ -42,7 +42,7 @@ func getPollTime(report *consensusv1.Report) clock.Instant {
 
 func (r *Replica) buildReport(poll *consensusv1.Poll) *consensusv1.Report {
 	binary := core.GetBinary()
-	return &consensusv1.Report{
+	report := &consensusv1.Report{
 		Poll:           poll,
 		Incarnation:    r.incarnation,
 		RaftId:         r.raftID,
@@ -57,6 +57,10 @@ func (r *Replica) buildReport(poll *consensusv1.Poll) *consensusv1.Report {
 		BinaryVersion:  binary.Version,
 		ClusterVersion: binary.ClusterVersion,
 	}
+	if r.isJoining() {
+		report.RecoveryRecord = r.options.Application.EncodeRecoveryRecord()
+	}
+	return report
 }
 
 func (r *Replica) recordReport(sender core.NodeName, report *consensusv1.Report) error {
@@ -68,6 +72,7 @@ func (r *Replica) recordReport(sender core.NodeName, report *consensusv1.Report)
 	}
 	r.reports[sender] = report
 	r.options.Application.RecordBinary(sender, core.Binary{Version: report.GetBinaryVersion(), ClusterVersion: report.GetClusterVersion()})
+	r.options.Application.MergeRecoveryRecord(sender, report.GetRecoveryRecord())
 	if report.GetIncarnation() != r.controlIncarnations[sender] {
 		r.controlIncarnations[sender] = report.GetIncarnation()
 		r.earliestPollTime = max(r.earliestPollTime, r.readClock())

@@ -143,6 +143,24 @@ func TestOverrideKeepsNewestLog(t *testing.T) {
 	cluster.requireValues("x", recoveryValue)
 }
 
+func TestReturningControlReportsItsLogBeforeLosingIt(t *testing.T) {
+	cluster := startFiveNodes(t)
+	cluster.partition("d", "e")
+	cluster.commitValue("lost")
+	cluster.commitValue("lost")
+	cluster.killNodes("a", "b", "c")
+	cluster.partition()
+	cluster.runFor(15 * time.Second)
+	require.NoError(t, cluster.replicas["d"].Override(nil))
+	cluster.requireValues(recoveryValue)
+
+	cluster.startNodes("a")
+	record := string(getApplication(cluster.replicas["a"]).EncodeRecoveryRecord())
+	require.Contains(t, record, "lost")
+	cluster.requireValues(recoveryValue)
+	require.Contains(t, getApplication(cluster.findLeader()).recoveryRecords, record)
+}
+
 func TestOverrideIsAbandonedWhenControlStops(t *testing.T) {
 	cluster := startFiveNodes(t)
 	cluster.killNodes("a", "b", "c")

@@ -88,7 +88,7 @@ func newLeader(coordinator *Coordinator) *leader {
 		routers:               map[string]*routerView{},
 		assignedAt:            map[string]clock.Instant{},
 		persistedLimitIndexes: map[string]uint64{},
-		records:               recordCollection{isComplete: map[string]bool{}},
+		records:               newRecordCollection(),
 	}
 }
 

@@ -28,9 +28,21 @@ type recordCollection struct {
 	// registry is the newest one on any router's disk, and nil once its members are proposed.
 	registry      *controlv1.Registry
 	registryIndex uint64
-	// isComplete has the workers that have reported, and the routers that have
-	// held a lease since they started.
+	// isComplete has the workers and control nodes that have reported, and the
+	// routers that have held a lease since they started.
 	isComplete map[string]bool
+	// hasEpoch has the nodes whose record was not empty.
+	hasEpoch map[string]bool
+}
+
+func newRecordCollection() recordCollection {
+	return recordCollection{isComplete: map[string]bool{}, hasEpoch: map[string]bool{}}
+}
+
+func (c *recordCollection) addRecord(node string, record *controlv1.EpochRecord, isComplete bool) {
+	c.merged = state.MergeEpochRecords(c.merged, record)
+	c.isComplete[node] = c.isComplete[node] || isComplete
+	c.hasEpoch[node] = c.hasEpoch[node] || record.GetHighestEpoch() > 0
 }
 
 // collectSiteRecords ignores a request whose sender has not seen the recovery, because it may be older than the loss.
@@ -39,10 +51,7 @@ func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) {
 	if !l.state.IsRecovering() || renewal.GetEpochRecord() == nil || renewal.GetSeenIndex() < l.state.GetRecoveryIndex() {
 		return
 	}
-	l.records.merged = state.MergeEpochRecords(l.records.merged, renewal.GetEpochRecord())
-	if request.GetHasHeldLease() {
-		l.records.isComplete[renewal.GetRouter()] = true
-	}
+	l.records.addRecord(renewal.GetRouter(), renewal.GetEpochRecord(), request.GetHasHeldLease())
 	if registry := request.GetRecordedRegistry(); registry.GetLogIndex() > max(l.records.registryIndex, l.state.GetRecovery().GetRegistryIndex()) {
 		l.records.registry, l.records.registryIndex = registry, registry.GetLogIndex()
 	}
@@ -54,9 +63,28 @@ func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) {
 
 func (l *leader) collectWorkerRecord(worker string, record *controlv1.EpochRecord) {
 	if l.state.IsRecovering() {
-		l.records.merged = state.MergeEpochRecords(l.records.merged, record)
-		l.records.isComplete[worker] = true
+		l.records.addRecord(worker, record, true)
 	}
+}
+
+// EncodeRecoveryRecord implements consensus.Application.
+func (c *Coordinator) EncodeRecoveryRecord() []byte {
+	record := controlapi.AdvanceEpochRecord(c.state.GetRecovery().GetEpochRecord(), c.state.GetDesiredState())
+	encoded, _ := proto.Marshal(record) // Only invalid UTF-8 fails, and the strings come from the log.
+	return encoded
+}
+
+// MergeRecoveryRecord implements consensus.Application.
+func (c *Coordinator) MergeRecoveryRecord(control core.NodeName, encoded []byte) {
+	if c.leader == nil || !c.state.IsRecovering() {
+		return
+	}
+	var record controlv1.EpochRecord
+	if err := proto.Unmarshal(encoded, &record); err != nil {
+		c.options.Logger.Error("epoch record discarded", "control", control, "error", err)
+		return
+	}
+	c.leader.records.addRecord(string(control), &record, true)
 }
 
 func (s step) advanceRecovery() {
@@ -65,7 +93,7 @@ func (s step) advanceRecovery() {
 	logged := s.state.GetRecovery().GetEpochRecord()
 	if merged := state.MergeEpochRecords(logged, s.records.merged); !proto.Equal(merged, logged) {
 		s.proposeRecord(merged)
-	} else if isIdle && s.getLeaseWait(s.now) <= 0 && s.getCollectionWait(s.now) <= 0 && len(s.state.ListUnreportedRouters())+len(s.listUnreportedWorkers()) == 0 {
+	} else if isIdle && s.getLeaseWait(s.now) <= 0 && s.getCollectionWait(s.now) <= 0 && s.describeUnreportedNodes() == "" {
 		finish := &controlv1.FinishRecovery{RecoveryIndex: s.state.GetRecoveryIndex()}
 		s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_FinishRecovery{FinishRecovery: finish}}})
 	}
@@ -116,13 +144,44 @@ func (l *leader) listUnreportedWorkers() []string {
 	if !l.needsWorkerRecords() {
 		return nil
 	}
-	var workers []string
-	for _, worker := range controlapi.ListMembers(l.getRegistry(), core.RoleWorker) {
-		if name := string(worker.Name); !l.records.isComplete[name] && !l.state.IsSettled(name) {
-			workers = append(workers, name)
+	return l.listUnreportedMembers(core.RoleWorker)
+}
+
+// listUnreportedControls returns the control nodes that missed the override, if
+// every record of an epoch that some router served may be lost.
+func (l *leader) listUnreportedControls() []string {
+	hasEpoch := func(node string) bool { return l.records.hasEpoch[node] }
+	hasLostRecord := func(router string) bool { return !hasEpoch(router) && !l.records.isComplete[router] }
+	if !l.state.GetRecovery().GetHasRemovedRouter() && !slices.ContainsFunc(l.state.ListSites(), func(site state.Site) bool {
+		return slices.ContainsFunc(site.Routers, hasLostRecord) && !slices.ContainsFunc(site.Workers, hasEpoch)
+	}) {
+		return nil
+	}
+	return l.listUnreportedMembers(core.RoleControl)
+}
+
+func (l *leader) listUnreportedMembers(role core.Role) (names []string) {
+	for _, member := range controlapi.ListMembers(l.getRegistry(), role) {
+		if name := string(member.Name); member.Name != l.options.Name && !l.records.isComplete[name] && !l.state.IsSettled(name) {
+			names = append(names, name)
 		}
 	}
-	return workers
+	return names
+}
+
+// describeUnreportedNodes returns "" once recovery has every record that it needs.
+func (l *leader) describeUnreportedNodes() string {
+	const format = "waiting for the highest epoch of %s %s: start them, or run `gulmora node %s NAME` or `gulmora site drain SITE` for those that are lost"
+	if routers := l.state.ListUnreportedRouters(); len(routers) > 0 {
+		return fmt.Sprintf(format, "routers", joinFirst(routers, ", "), "drain")
+	}
+	if workers := l.listUnreportedWorkers(); len(workers) > 0 {
+		return fmt.Sprintf(format, "workers", joinFirst(workers, ", "), "drain")
+	}
+	if controls := l.listUnreportedControls(); len(controls) > 0 {
+		return fmt.Sprintf(format, "control nodes", joinFirst(controls, ", "), "remove")
+	}
+	return ""
 }
 
 func (l *leader) getCollectionWait(now clock.Instant) time.Duration {
@@ -141,15 +200,11 @@ func (l *leader) getLeaseWait(now clock.Instant) time.Duration {
 
 // describeRecovery returns what recovery waits for, or "" outside recovery.
 func (l *leader) describeRecovery(now clock.Instant) string {
-	const format = "waiting for the highest epoch of %s %s: start them, or run `gulmora node drain NAME` or `gulmora site drain SITE` for those that are lost"
 	if !l.state.IsRecovering() {
 		return ""
 	}
-	if routers := l.state.ListUnreportedRouters(); len(routers) > 0 {
-		return fmt.Sprintf(format, "routers", joinFirst(routers, ", "))
-	}
-	if workers := l.listUnreportedWorkers(); len(workers) > 0 {
-		return fmt.Sprintf(format, "workers", joinFirst(workers, ", "))
+	if description := l.describeUnreportedNodes(); description != "" {
+		return description
 	}
 	if wait := l.getCollectionWait(now); wait > max(l.getLeaseWait(now), 0) {
 		return fmt.Sprintf("waiting %v for the highest epoch of drained and unregistered nodes", wait.Round(time.Second))

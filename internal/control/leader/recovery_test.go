@@ -95,6 +95,59 @@ func TestRecoveryWaitsForWorkersAfterRoutersLoseTheirDisks(t *testing.T) {
 	require.Equal(t, "v2", f.getStatus().GetVersion())
 }
 
+// restoreWithErasedRouters loses epochs 2 to 4 from the log and the routers, and returns the
+// recovery record of a control node named "stopped", which misses the restore.
+func (f *fleet) restoreWithErasedRouters() []byte {
+	f.execute(`add_nodes {members {name: "stopped" role: "control" site: "remote" address: "host:2"}}`)
+	backup := f.takeBackup()
+	for _, version := range []string{"v2", "v1", "v2"} {
+		f.execute(`start_rollout {version: "` + version + `"}`)
+		f.runUntilState("active")
+	}
+	record := f.EncodeRecoveryRecord()
+	for _, s := range f.sites {
+		s.restartRouter(nil)
+	}
+	f.restoreBackup(backup)
+	return record
+}
+
+func TestRecoveryFindsEpochThatOnlyAStoppedControlNodeKnows(t *testing.T) {
+	f := newFleet(t, true)
+	record := f.restoreWithErasedRouters()
+	for _, s := range f.sites {
+		f.reportWorkerRecords(s, &controlv1.EpochRecord{})
+	}
+	f.runFor(30 * time.Second)
+	require.Contains(t, f.getStatus().GetRecovery(), "control nodes stopped:")
+
+	f.MergeRecoveryRecord("stopped", record)
+	requireAbout(t, 0, f.runUntilRecovered())
+	require.Greater(t, f.getStatus().GetEpoch(), uint64(4))
+	require.Equal(t, "v2", f.getStatus().GetVersion())
+}
+
+func TestOperatorEndsTheWaitForALostControlNode(t *testing.T) {
+	for _, command := range []string{`remove_node {name: "stopped"}`, `drain_site {name: "remote" drained: true}`} {
+		f := newFleet(t, true)
+		f.restoreWithErasedRouters()
+		for _, s := range f.sites {
+			f.reportWorkerRecords(s, &controlv1.EpochRecord{})
+		}
+		f.execute(command)
+		requireAbout(t, 10*time.Second, f.runUntilRecovered())
+	}
+}
+
+func TestRecoveryNeedsNoControlNodeIfEverySiteKeptARecord(t *testing.T) {
+	f := newFleet(t, true)
+	f.restoreWithErasedRouters()
+	for _, s := range f.sites {
+		f.reportWorkerRecords(s, &controlv1.EpochRecord{HighestEpoch: 5})
+	}
+	requireAbout(t, 10*time.Second, f.runUntilRecovered())
+}
+
 func TestRecoveryWaitsForWorkersOfRemovedRouter(t *testing.T) {
 	f := newFleet(t, true)
 	f.execute(`add_nodes {members {name: "lost-router" role: "router" site: "s0" address: "host:2"} members {name: "stopped" role: "worker" site: "s0" address: "host:3" slots: 1}}`)

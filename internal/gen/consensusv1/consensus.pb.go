@@ -471,6 +471,8 @@ type Report struct {
 	BinaryVersion string `protobuf:"bytes,12,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	// The highest cluster version that the binary supports, or 0 for version 2.
 	ClusterVersion uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// What the application must not lose with this node's log. Present only while joining.
+	RecoveryRecord []byte `protobuf:"bytes,14,opt,name=recovery_record,json=recoveryRecord,proto3" json:"recovery_record,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -594,6 +596,13 @@ func (x *Report) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Report) GetRecoveryRecord() []byte {
+	if x != nil {
+		return x.RecoveryRecord
+	}
+	return nil
 }
 
 // Envelope is one message between control nodes.
@@ -821,7 +830,7 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x11application_state\x18\x03 \x01(\fR\x10applicationState\"A\n" +
 	"\x04Poll\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
-	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xfd\x03\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xa6\x04\n" +
 	"\x06Report\x12.\n" +
 	"\x04poll\x18\x01 \x01(\v2\x1a.gulmora.consensus.v1.PollR\x04poll\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -840,7 +849,8 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	" \x01(\x04R\vincarnation\x12\"\n" +
 	"\rhas_slow_disk\x18\v \x01(\bR\vhasSlowDisk\x12%\n" +
 	"\x0ebinary_version\x18\f \x01(\tR\rbinaryVersion\x12'\n" +
-	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\"\xdc\x01\n" +
+	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12'\n" +
+	"\x0frecovery_record\x18\x0e \x01(\fR\x0erecoveryRecord\"\xdc\x01\n" +
 	"\bEnvelope\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +

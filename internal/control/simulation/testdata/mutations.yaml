@@ -518,8 +518,8 @@
   rule: If a router is lost or has restarted, recovery waits for every worker.
   edits:
     - file: control/leader/recovery.go
-      old: "+len(s.listUnreportedWorkers())"
-      new: ""
+      old: "return l.listUnreportedMembers(core.RoleWorker)"
+      new: "return nil"
 - name: restarted-router-trusted
   rule: Only a router that has held a lease since it started knows every epoch that it served.
   unit_test: {package: control/leader, name: TestRecoveryWaitsForWorkersAfterRoutersLoseTheirDisks}
