@@ -83,3 +83,12 @@ func TestAuditLogHasEachAppliedCommandOnceAndQuotesText(t *testing.T) {
 	}
 	require.Equal(t, []string{"alice start_rollout version=v1", `alice abort_rollout reason="a\n\x1b[2J"`, "alice undrain_site name=a"}, lines)
 }
+
+func TestAuditLogHasAHedgedJoinOnce(t *testing.T) {
+	m := newMachine(t)
+	initialCount := len(m.ListChanges())
+	for range 3 {
+		require.NoError(t, m.execute(`register_node {join: true member {name: "joined" role: "worker" site: "a" address: "joined:1" slots: 1}}`))
+	}
+	require.Len(t, m.ListChanges(), initialCount+1)
+}

@@ -28,6 +28,12 @@ func (s *State) RecordChange(change *controlv1.Change) {
 
 // executeAndRecord describes command first, because execute takes ownership of its messages.
 func (t transition) executeAndRecord(command *controlv1.Command) (*controlv1.Rollout, error) {
+	// A node's hedged calls each log its registration, under different idempotency keys.
+	if register := command.GetRegisterNode(); register != nil {
+		if isCurrent, _ := t.CheckRegistration(register); isCurrent {
+			return nil, nil
+		}
+	}
 	change := &controlv1.Change{LogIndex: t.index, Action: t.action}
 	change.Operation, change.Arguments = describeCommand(command)
 	rollout, err := t.execute(command)
