@@ -85,7 +85,9 @@ func (c fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 		if site.RunningSlots == nil {
 			continue // An unknown figure has no series.
 		}
-		sendGauge(servingDescription, float64(site.GetServingSlots()), site.GetName())
+		if status.GetEpoch() > 0 {
+			sendGauge(servingDescription, float64(site.GetServingSlots()), site.GetName())
+		}
 		sendGauge(runningDescription, float64(site.GetRunningSlots()), site.GetName())
 		sendGauge(verifiedDescription, float64(site.GetVerifiedSlots()), site.GetName())
 		sendGauge(activeStreamDescription, float64(site.GetActiveStreams()), site.GetName())

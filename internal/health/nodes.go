@@ -144,6 +144,9 @@ func (d *diagnosis) checkWorkers() {
 }
 
 func (d *diagnosis) checkCapacity() {
+	if d.status.GetEpoch() == 0 {
+		return // No slot can serve before the first rollout.
+	}
 	d.addSiteProblem(capacityLow, fmt.Sprintf("Under %d%% of the registered slots can serve", minServingPercent), func(site *controlv1.SiteStatus) (string, bool) {
 		isLow := site.ServingSlots != nil && 100*site.GetServingSlots() < minServingPercent*site.GetRegisteredSlots()
 		return fmt.Sprintf("%d of %d", site.GetServingSlots(), site.GetRegisteredSlots()), isLow && !site.GetDrained()

@@ -113,7 +113,8 @@ func (o *siteObservation) setWorkerFigures(status *controlv1.SiteStatus, desired
 			verifiedCount++
 		}
 		workerState, _ := o.getWorkerState(worker.report)
-		if (workerState == controlv1.NodeState_NODE_STATE_RUNNING || workerState == controlv1.NodeState_NODE_STATE_EJECTED) && !worker.member.GetDrained() {
+		isHealthy := workerState == controlv1.NodeState_NODE_STATE_RUNNING || workerState == controlv1.NodeState_NODE_STATE_EJECTED
+		if isHealthy && !worker.member.GetDrained() && desired.GetCurrent() != nil {
 			servingSlots += worker.member.GetSlots()
 		}
 	}

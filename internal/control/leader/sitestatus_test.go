@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/health"
@@ -113,4 +114,17 @@ func TestServingSlotsExcludeDeadAndStalledEngines(t *testing.T) {
 	status := f.requireHealth(map[string]int{"running": 16, "failed": 1, "stalled": 1, "ejected": 1, "unreachable": 1},
 		"worker_down", "worker_failed", "engine_stalled", "worker_slow", "capacity_low")
 	require.EqualValues(t, 2*slotsPerWorker, status.GetSites()[0].GetServingSlots())
+}
+
+func TestNoSlotServesBeforeTheFirstRollout(t *testing.T) {
+	f := newFleetWithTraffic(t)
+	initial, err := state.EncodeInitialSnapshot(controlapi.ListMembers(f.GetState().GetDesiredState().GetRegistry()))
+	require.NoError(t, err)
+	f.restartControl(10*time.Second, initial)
+	for _, s := range f.sites {
+		s.restartRouter(nil)
+	}
+	f.runFor(5 * time.Second)
+	site := f.requireHealth(map[string]int{"running": 20}, "no_version").GetSites()[0]
+	require.Equal(t, new(int64(0)), site.ServingSlots)
 }
