@@ -64,7 +64,7 @@ copies. A name never changes its content.`,
 	flags.StringVar((*string)(&request.Name), "name", "", "`name` of the version")
 	flags.Var((*units.Bytes)(&request.Manifest.ChunkSize), "chunk-size", "size of a chunk, rounded down to whole blocks (default 64MB)")
 	flags.Var((*units.Bytes)(&request.Manifest.BlockSize), "block-size", "size of a block, a power of two from 1KiB to 4MiB (default: by model size)")
-	flags.StringVar(&request.BaseDirectory, "base", "", "local `directory` of a registered version to code against (default: those pushed from this account)")
+	flags.StringVar(&request.BaseDirectory, "base", "", "`directory` or s3:// URL of a registered version to code against (default: those pushed from this account)")
 	flags.StringVar(&algorithmName, "hash", manifest.BLAKE3.String(), "block hash `algorithm`: blake3 or sha256")
 	flags.DurationVar(&request.StallTimeout, "stall-timeout", push.DefaultStallTimeout, "how long an origin may make no progress")
 	_ = command.MarkFlagRequired("name")

@@ -3,6 +3,7 @@ package objectstore_test
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
 )
 
 func newRandomBytes(length int) []byte {
@@ -108,6 +110,23 @@ func TestPush(t *testing.T) {
 		readCount.Store(0)
 		lab.Run(t, "model", "push", "s3://models/v3", "--name", "v3")
 		require.Less(t, readCount.Load()-fileCount, int64(fileCount/2), "reads after hashing")
+	})
+
+	t.Run("a fine-tune is coded against a base in the bucket", func(t *testing.T) {
+		t.Setenv("XDG_CACHE_HOME", t.TempDir())
+		const size = 6_000_000
+		baseDirectory := server.putSyntheticModel(t, "base", synthetic.Options{Size: size, Recipe: &synthetic.Recipe{}})
+		lab.Run(t, "model", "push", "s3://models/base", "--name", "base")
+		for index, flags := range [][]string{nil, {"--base", "s3://models/base"}} {
+			name := fmt.Sprint("tuned", index)
+			server.putSyntheticModel(t, name, synthetic.Options{From: baseDirectory, Seed: uint64(index + 1), Recipe: &synthetic.Recipe{Drift: 1e-3}})
+			output, err := lab.NewCommand(t.Context(), append([]string{"model", "push", "s3://models/" + name, "--name", name, "--json"}, flags...)...).Output()
+			require.NoError(t, err)
+			var result struct{ Base string }
+			require.NoError(t, json.Unmarshal(output, &result))
+			require.Equal(t, "base", result.Base)
+			t.Setenv("XDG_CACHE_HOME", t.TempDir())
+		}
 	})
 
 	t.Run("errors name their cause", func(t *testing.T) {

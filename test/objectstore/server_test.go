@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/loopback"
 	"github.com/gulmora/gulmora/internal/lab/process"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
 )
 
 const bucketName = "models"
@@ -77,4 +79,18 @@ func (s objectServer) interceptResponses(t *testing.T, modify func(*http.Respons
 	server := httptest.NewServer(proxy)
 	t.Cleanup(server.Close)
 	t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
+}
+
+// putSyntheticModel returns the local directory of the model that it has put under prefix.
+func (s objectServer) putSyntheticModel(t *testing.T, prefix string, options synthetic.Options) string {
+	directory := filepath.Join(t.TempDir(), prefix)
+	require.NoError(t, synthetic.Generate(t.Context(), directory, options))
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		content, err := os.ReadFile(filepath.Join(directory, entry.Name()))
+		require.NoError(t, err)
+		s.putObject(t, prefix+"/"+entry.Name(), content)
+	}
+	return directory
 }

@@ -18,6 +18,9 @@ import (
 // Scheme starts the URL of a model in a bucket: s3://BUCKET/PREFIX.
 const Scheme = "s3://"
 
+// IsURL reports whether location names a bucket, and not a local directory.
+func IsURL(location string) bool { return strings.HasPrefix(location, Scheme) }
+
 const (
 	readTimeout     = time.Minute
 	maxReadAttempts = 5

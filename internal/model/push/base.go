@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -19,11 +20,12 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
 	"github.com/gulmora/gulmora/internal/model/blockcoder"
 	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/objectstore"
 )
 
 const (
 	historyFormatVersion = 1
-	// comparedBlockCount blocks identify a local copy. A wrong match costs only a
+	// comparedBlockCount blocks identify a copy. A wrong match costs only a
 	// retry, because the origin verifies what it decodes.
 	comparedBlockCount = 32
 	// maxComparisonConcurrency bounds the manifests that are in memory at once.
@@ -43,53 +45,69 @@ func GetUserHistory() History {
 	return History(filepath.Join(directory, "gulmora", "pushes"))
 }
 
-func (h History) findDirectory(digest string) (directory string) {
+func (h History) findLocation(digest string) (location string) {
 	if h != "" {
-		directory, _ = statefile.Read[string](filepath.Join(string(h), digest), historyFormatVersion)
+		location, _ = statefile.Read[string](filepath.Join(string(h), digest), historyFormatVersion)
 	}
-	return directory
+	return location
 }
 
 // recordPush also drops the entries of deleted directories.
-func (h History) recordPush(digest core.Digest, directory string) {
-	directory, err := filepath.Abs(directory)
+func (h History) recordPush(digest core.Digest, location string) {
+	var err error
+	if !objectstore.IsURL(location) {
+		location, err = filepath.Abs(location)
+	}
 	if h == "" || err != nil || os.MkdirAll(string(h), 0o700) != nil {
 		return
 	}
-	_ = statefile.Write(filepath.Join(string(h), digest.String()), historyFormatVersion, directory)
+	_ = statefile.Write(filepath.Join(string(h), digest.String()), historyFormatVersion, location)
 	entries, _ := os.ReadDir(string(h))
 	for _, entry := range entries {
-		if _, err := os.Stat(h.findDirectory(entry.Name())); errors.Is(err, fs.ErrNotExist) {
+		recorded := h.findLocation(entry.Name())
+		if _, err := os.Stat(recorded); errors.Is(err, fs.ErrNotExist) && !objectstore.IsURL(recorded) {
 			_ = os.Remove(filepath.Join(string(h), entry.Name()))
 		}
 	}
 }
 
-// localBase is a registered version of which this machine has the files.
-type localBase struct {
+// readableBase is a registered version whose files this machine can read.
+type readableBase struct {
 	version *controlv1.Version
 	source  *manifest.Source
 }
 
-// findLocalBases returns the bases in the order in which workers prefer them.
-func findLocalBases(ctx context.Context, origin originv1connect.OriginServiceClient, request Request, state *controlv1.DesiredState, target core.Digest) (bases []localBase) {
-	var candidates []localBase
+// listBaseCandidates returns the versions whose location has files of the right total
+// size, in the order in which workers prefer them. Their sources last until ctx ends.
+func listBaseCandidates(ctx context.Context, request Request, state *controlv1.DesiredState, target core.Digest) (candidates []readableBase) {
+	// Sampling a base in a bucket downloads up to 256 MiB. The push of a local directory contacts no bucket unasked.
+	mayUseBucket := objectstore.IsURL(request.Directory)
+	sources := map[string]*manifest.Source{}
 	for _, version := range controlapi.ListVersionsByUrgency(state) {
-		digest, directory := controlapi.GetDigest(version), request.BaseDirectory
-		if directory == "" {
-			directory = request.History.findDirectory(digest.String())
-		}
-		if directory == "" || digest == target {
+		digest := controlapi.GetDigest(version)
+		location := cmp.Or(request.BaseDirectory, request.History.findLocation(digest.String()))
+		isRecordedBucket := request.BaseDirectory == "" && objectstore.IsURL(location)
+		if location == "" || digest == target || isRecordedBucket && !mayUseBucket {
 			continue
 		}
-		source, err := manifest.ScanDirectory(directory)
-		if err != nil || source.TotalBytes() != version.GetSizeBytes() {
+		source, isScanned := sources[location]
+		if !isScanned {
+			source, _ = scanSource(ctx, location) // Without a base, the push only sends more bytes.
+			sources[location] = source
+		}
+		if source == nil || source.TotalBytes() != version.GetSizeBytes() {
 			continue
 		}
-		if candidates = append(candidates, localBase{version: version, source: source}); len(candidates) == blockcoder.MaxBaseCount {
+		mayUseBucket = mayUseBucket && !isRecordedBucket
+		if candidates = append(candidates, readableBase{version: version, source: source}); len(candidates) == blockcoder.MaxBaseCount {
 			break
 		}
 	}
+	return candidates
+}
+
+// selectBases returns the candidates whose content matches the origin's manifest.
+func selectBases(ctx context.Context, origin originv1connect.OriginServiceClient, candidates []readableBase) (bases []readableBase) {
 	isCopy := make([]bool, len(candidates))
 	var comparisons errgroup.Group
 	comparisons.SetLimit(maxComparisonConcurrency)

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -50,8 +49,8 @@ type Request struct {
 	// ReportProgress, if set, is called for HashStep and for a step named
 	// after each origin. Calls for different steps are concurrent.
 	ReportProgress func(Progress)
-	// BaseDirectory is a local copy of a registered version, against which blocks may
-	// be coded. If it is empty, the directories in History are tried.
+	// BaseDirectory is the path or URL of a copy of a registered version, against which
+	// blocks may be coded. If it is empty, the locations in History are tried.
 	BaseDirectory string
 	History       History
 }
@@ -72,8 +71,8 @@ func (r Request) Validate() error {
 	if r.StallTimeout < 0 {
 		return fmt.Errorf("stall timeout %s is negative", r.StallTimeout)
 	}
-	if info, err := os.Stat(r.BaseDirectory); r.BaseDirectory != "" && (err != nil || !info.IsDir()) {
-		return fmt.Errorf("base %q is not a directory", r.BaseDirectory)
+	if info, err := os.Stat(r.BaseDirectory); r.BaseDirectory != "" && !objectstore.IsURL(r.BaseDirectory) && (err != nil || !info.IsDir()) {
+		return fmt.Errorf("base %q is neither a directory nor an %s URL", r.BaseDirectory, objectstore.Scheme)
 	}
 	return errors.Join(core.ValidateName(r.Name), r.Manifest.Validate())
 }
@@ -233,7 +232,7 @@ type model struct {
 }
 
 func scanSource(ctx context.Context, location string) (*manifest.Source, error) {
-	if strings.HasPrefix(location, objectstore.Scheme) {
+	if objectstore.IsURL(location) {
 		return objectstore.Scan(ctx, location)
 	}
 	return manifest.ScanDirectory(location)

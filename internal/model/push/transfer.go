@@ -42,9 +42,10 @@ func (t *transfer) listCodings(ctx context.Context, origin originv1connect.Origi
 		if !plan.HasTensors {
 			return
 		}
+		candidates := listBaseCandidates(ctx, t.request, t.state, t.manifest.Digest())
 		ctx, cancel := context.WithTimeout(ctx, t.request.StallTimeout/2)
 		defer cancel()
-		bases := findLocalBases(ctx, origin, t.request, t.state, t.manifest.Digest())
+		bases := selectBases(ctx, origin, candidates)
 		if len(bases) == 0 {
 			return
 		}
