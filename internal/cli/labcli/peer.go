@@ -27,12 +27,15 @@ type peerResult struct {
 func newPeerCommand() *cobra.Command {
 	options := peer.Options{PieceSize: 64 * units.KiB}
 	var selection runOptions
+	var directory string
 	command := &cobra.Command{
 		Use:   "peer SCENARIO.yaml...",
 		Short: "Time aria2 on a scenario's emulated links, for comparison",
 		Long: `Distribute the new bytes of each scenario's first rollout with aria2c, which must be
 installed, and report the time until 70% of every site has verified files.
-The scenario's traffic and faults are not applied.`,
+The scenario's traffic and faults are not applied.
+
+Without --files, aria2 gets random bytes of the rollout's size.`,
 		Example: "  gulmora lab peer scenarios/performance/site-cap.yaml --arrangement stripes --torrents 11",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -42,7 +45,7 @@ The scenario's traffic and faults are not applied.`,
 			cases, _, err := selection.loadCases(paths)
 			results := make([]peerResult, len(cases))
 			for i := 0; i < len(cases) && err == nil; i++ {
-				results[i], err = measurePeer(command.Context(), cases[i], options)
+				results[i], err = measurePeer(command.Context(), cases[i], directory, options)
 			}
 			if err != nil {
 				return err
@@ -56,16 +59,25 @@ The scenario's traffic and faults are not applied.`,
 	flags.Var(&options.PieceSize, "piece-size", "size of a torrent's pieces")
 	flags.StringArrayVar(&options.Aria2Options, "aria2-option", nil, "extra `option` for aria2c, such as --disk-cache=0; repeatable")
 	flags.StringVar(&selection.casePattern, "case", "", "run only the cases whose name matches this `regexp`")
+	flags.StringVar(&directory, "files", "", "`directory` whose files are distributed; the floor is then that of their size")
 	cliutil.AddJSONFlag(command)
 	return command
 }
 
-func measurePeer(ctx context.Context, plan scenario.Scenario, options peer.Options) (result peerResult, err error) {
+func selectPeerContent(plan scenario.Scenario, directory string) (peer.Content, error) {
+	if directory != "" {
+		return peer.NewDirectoryContent(directory)
+	}
+	size, err := peer.CountNewBytes(plan)
+	return peer.NewRandomContent(size), err
+}
+
+func measurePeer(ctx context.Context, plan scenario.Scenario, directory string, options peer.Options) (result peerResult, err error) {
 	options.Topology = plan.Topology
 	if options.Executable, err = os.Executable(); err != nil {
 		return result, err
 	}
-	if options.Size, err = peer.CountNewBytes(plan); err != nil {
+	if options.Content, err = selectPeerContent(plan, directory); err != nil {
 		return result, err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, plan.Timeout, fmt.Errorf("aria2 did not finish within the scenario's timeout of %s", plan.Timeout))
@@ -73,7 +85,7 @@ func measurePeer(ctx context.Context, plan scenario.Scenario, options peer.Optio
 	result = peerResult{Scenario: plan.Name, Arrangement: options.Arrangement}
 	result.Result, err = peer.Measure(ctx, options)
 	if minimumCut := runner.DescribeNetwork(plan.Topology).ComputeMinimumCut(plan.Topology.SiteNames()); minimumCut > 0 {
-		result.FloorSeconds = float64(options.Size) / float64(minimumCut)
+		result.FloorSeconds = float64(options.Content.Size) / float64(minimumCut)
 		result.FloorRatio = result.GateSeconds / result.FloorSeconds
 	}
 	return result, err

@@ -34,7 +34,7 @@ type Options struct {
 	// Executable is the gulmora binary, which runs the proxies.
 	Executable  string
 	Topology    topology.Topology
-	Size        units.Bytes
+	Content     Content
 	Arrangement Arrangement
 	// TorrentCount is the number of equal parts of the model.
 	TorrentCount int
@@ -74,7 +74,7 @@ type run struct {
 	links     *cluster.Links
 }
 
-// Measure distributes options.Size random bytes to every worker, in a temporary
+// Measure distributes options.Content to every worker, in a temporary
 // directory that it removes.
 func Measure(ctx context.Context, options Options) (_ Result, err error) {
 	if err := errors.Join(options.Validate(), options.Topology.Validate()); err != nil {
@@ -90,8 +90,8 @@ func Measure(ctx context.Context, options Options) (_ Result, err error) {
 	}
 	r.torrents = make([]torrent, options.TorrentCount)
 	for index := range r.torrents {
-		size := (int64(options.Size) + int64(index)) / int64(options.TorrentCount)
-		r.torrents[index], err = createTorrent(r.directory, planTorrent(r.fleet, options.Arrangement, index), size, int64(options.PieceSize))
+		size := (int64(options.Content.Size) + int64(index)) / int64(options.TorrentCount)
+		r.torrents[index], err = createTorrent(r.directory, planTorrent(r.fleet, options.Arrangement, index), options.Content, size, int64(options.PieceSize))
 		if err != nil {
 			return Result{}, err
 		}
@@ -158,7 +158,7 @@ func (r *run) collectResult(start time.Time) (result Result, isComplete bool) {
 	}
 	for _, link := range r.options.Topology.Links() {
 		if slices.Contains(r.fleet.remoteSites, link.To) {
-			result.WideAreaCopies += float64(r.links.GetLinkBytes(link.From, link.To)) / float64(r.options.Size) / float64(len(r.fleet.remoteSites))
+			result.WideAreaCopies += float64(r.links.GetLinkBytes(link.From, link.To)) / float64(r.options.Content.Size) / float64(len(r.fleet.remoteSites))
 		}
 	}
 	return result, true

@@ -2,9 +2,12 @@ package peer
 
 import (
 	"context"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,9 +71,24 @@ func TestAria2TransfersOverEmulatedLinks(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
 	defer cancel()
 	result, err := Measure(ctx, Options{
-		Executable: labtest.BuildExecutable(t), Topology: small, Size: 2 * units.MB, Arrangement: Stripes, TorrentCount: 2, PieceSize: 64 * units.KiB,
+		Executable: labtest.BuildExecutable(t), Topology: small, Content: NewRandomContent(2 * units.MB), Arrangement: Stripes, TorrentCount: 2, PieceSize: 64 * units.KiB,
 	})
 	require.NoError(t, err)
 	require.Greater(t, result.GateSeconds, 1.9, "the transfer was faster than the cap")
 	require.InDelta(t, 1, result.WideAreaCopies, 0.1)
+}
+
+func TestTorrentsHoldTheFilesOfADirectory(t *testing.T) {
+	modelDirectory, torrentDirectory := t.TempDir(), t.TempDir()
+	require.NoError(t, os.CopyFS(modelDirectory, fstest.MapFS{"a": {Data: []byte("12")}, "b": {}, "c/d": {Data: []byte("3456")}}))
+	content, err := NewDirectoryContent(modelDirectory)
+	require.NoError(t, err)
+	require.EqualValues(t, 6, content.Size)
+	for index, expected := range []string{"123", "456"} {
+		created, err := createTorrent(torrentDirectory, &torrentPlan{torrentIndex: index}, content, 3, 2)
+		require.NoError(t, err)
+		data, err := os.ReadFile(filepath.Join(torrentDirectory, created.name))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(data))
+	}
 }

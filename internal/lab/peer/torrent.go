@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"crypto/rand"
 	"crypto/sha1"
 	"errors"
 	"fmt"
@@ -24,10 +23,10 @@ func encodeString[Text string | []byte](text Text) string {
 	return fmt.Sprintf("%d:%s", len(text), text)
 }
 
-// createTorrent writes size random bytes and their metainfo (BEP 3) to directory.
-func createTorrent(directory string, plan *torrentPlan, size, pieceSize int64) (torrent, error) {
+// createTorrent writes the next size bytes of content and their metainfo (BEP 3) to directory.
+func createTorrent(directory string, plan *torrentPlan, content io.Reader, size, pieceSize int64) (torrent, error) {
 	name := fmt.Sprintf("part%d", plan.torrentIndex)
-	pieceHashes, err := writeRandomPieces(filepath.Join(directory, name), size, pieceSize)
+	pieceHashes, err := writePieces(filepath.Join(directory, name), content, size, pieceSize)
 	if err != nil {
 		return torrent{}, err
 	}
@@ -37,14 +36,14 @@ func createTorrent(directory string, plan *torrentPlan, size, pieceSize int64) (
 	return created, os.WriteFile(created.metainfoPath, fmt.Appendf(nil, "d4:info%se", info), 0o600)
 }
 
-func writeRandomPieces(path string, size, pieceSize int64) (pieceHashes []byte, err error) {
+func writePieces(path string, content io.Reader, size, pieceSize int64) (pieceHashes []byte, err error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
 	for offset := int64(0); offset < size && err == nil; offset += pieceSize {
 		hash := sha1.New()
-		_, err = io.CopyN(io.MultiWriter(file, hash), rand.Reader, min(pieceSize, size-offset))
+		_, err = io.CopyN(io.MultiWriter(file, hash), content, min(pieceSize, size-offset))
 		pieceHashes = hash.Sum(pieceHashes)
 	}
 	return pieceHashes, errors.Join(err, file.Close())
