@@ -520,6 +520,13 @@
     - file: control/leader/recovery.go
       old: "return l.listUnreportedMembers(core.RoleWorker)"
       new: "return nil"
+- name: stopped-controls-not-awaited
+  rule: If a site has lost its epoch records, recovery waits for every control node.
+  unit_test: {package: control/leader, name: TestRecoveryFindsEpochThatOnlyAStoppedControlNodeKnows}
+  edits:
+    - file: control/leader/recovery.go
+      old: "return l.listUnreportedMembers(core.RoleControl)"
+      new: "return nil"
 - name: restarted-router-trusted
   rule: Only a router that has held a lease since it started knows every epoch that it served.
   unit_test: {package: control/leader, name: TestRecoveryWaitsForWorkersAfterRoutersLoseTheirDisks}
