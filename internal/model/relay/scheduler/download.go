@@ -144,6 +144,7 @@ func (d *download) handleAnnouncement(source *peer, announcement Announcement, h
 	sub.status, sub.heldCount, sub.isAwaitingStatus = announcement.Status, int(announcement.HeldCount), false
 	for index, block := range announcement.Blocks {
 		sub.announced.add(block)
+		sub.unrequested.add(block)
 		if announcement.Sizes != nil && !d.replica.held.contains(block) {
 			d.replica.setWireSize(block, announcement.Sizes[index])
 		}

@@ -116,6 +116,7 @@ func (r *requester) sendRequest(sub *subscription) bool {
 		message = UnsentRequest{Version: r.replica.key, ID: next.id, Stripes: r.getUnsentStripes(sub), AcceptsBatch: !r.replica.isPlainOnly}
 	} else {
 		r.needed.remove(next.block)
+		sub.unrequested.remove(next.block)
 		if !r.replica.isPlainOnly {
 			next.byteCount = r.replica.getWireSize(next.block).countBytes(next.byteCount)
 		}
@@ -237,7 +238,7 @@ func (r *requester) handleUnavailable(source *peer, id RequestID) {
 	if refused, isPending := r.takeRequest(sub, id); isPending {
 		if refused.isUnsent {
 			sub.status.UnsentStripes = 0
-		} else {
+		} else if !sub.unrequested.contains(refused.block) {
 			sub.announced.remove(refused.block)
 		}
 		r.fillWindow(sub)

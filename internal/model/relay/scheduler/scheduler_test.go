@@ -121,6 +121,19 @@ func TestCorruptBlockIsRequestedAgainOnlyAfterANewAnnouncement(t *testing.T) {
 	require.Len(t, takeMessages[BlockRequest](s), 1)
 }
 
+func TestRefusalCancelsOnlyEarlierAnnouncements(t *testing.T) {
+	s := newStagedScheduler(worker, Inventory{})
+	announceBlocks(s, origin, 0, 3)
+	first := takeMessages[BlockRequest](s)[0]
+	announceBlocks(s, origin, 0, 3)
+	s.HandleSourceMessage(0, origin.Name, Unavailable{Version: testKey, ID: first.ID})
+	retries := takeMessages[BlockRequest](s)
+	require.Len(t, retries, 1)
+
+	s.HandleSourceMessage(0, origin.Name, Unavailable{Version: testKey, ID: retries[0].ID})
+	require.Empty(t, takeMessages[BlockRequest](s))
+}
+
 func TestPendingBlockIsRequestedOnlyIfItTurnsOutMissing(t *testing.T) {
 	s := newStagedScheduler(worker, Inventory{Pending: bitset.New(testBlockCount).Set(3), IsResumed: true})
 	announceBlocks(s, origin, AllStripes, 3, 4)

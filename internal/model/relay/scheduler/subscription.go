@@ -22,6 +22,9 @@ type subscription struct {
 	status    Status
 	heldCount int
 	announced blockSet
+	// unrequested holds the blocks that were announced after their latest request. A refusal
+	// does not cancel those: it can arrive on another connection, after the source has regained the block.
+	unrequested blockSet
 	// reported holds the blocks that the source knows this node to have.
 	reported   blockSet
 	reportedAt time.Duration
