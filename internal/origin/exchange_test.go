@@ -19,10 +19,9 @@ import (
 )
 
 const (
-	pushedMetric   = "gulmora_origin_pushed_bytes_total"
-	receivedMetric = "gulmora_relay_received_bytes_total"
-	// duplicateMetric counts blocks that were requested again because a response was late.
-	duplicateMetric = "gulmora_relay_duplicate_bytes_total"
+	pushedMetric = "gulmora_origin_pushed_bytes_total"
+	// fetchedMetric omits blocks that were requested again because a response was late.
+	fetchedMetric = "gulmora_relay_new_bytes_total"
 )
 
 // A push uploads to the first two sites, so the third origin fetches from them.
@@ -43,7 +42,7 @@ func (o *testOrigin) getMetricShare(t *testing.T, name string) (share float64) {
 }
 
 func (o *testOrigin) getFetchedShare(t *testing.T) float64 {
-	return o.getMetricShare(t, receivedMetric) - o.getMetricShare(t, duplicateMetric)
+	return o.getMetricShare(t, fetchedMetric)
 }
 
 // measurePush returns the wire bytes, divided by modelSize, of the push's mean

@@ -31,6 +31,7 @@ func (s *Service) GetTraffic() map[core.SiteName]Traffic {
 type metrics struct {
 	factory        promauto.Factory
 	connections    prometheus.Gauge
+	newBytes       prometheus.Counter
 	duplicateBytes prometheus.Counter
 	corruptBlocks  prometheus.Counter
 
@@ -49,6 +50,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		factory: factory,
 		connections: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "gulmora_relay_connections", Help: "Open relay connections, dialed and accepted.",
+		}),
+		newBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "gulmora_relay_new_bytes_total", Help: "Bytes of received blocks that the node lacked.",
 		}),
 		duplicateBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "gulmora_relay_duplicate_bytes_total", Help: "Bytes of received blocks that the node already had.",

@@ -166,13 +166,10 @@ func (r *receiver) receiveCodedBlock(message codedBlockData, size int) error {
 func (r *receiver) storeBlock(target *store.Version, message scheduler.BlockData, wireBytes int, write func() error) {
 	s, sender := r.source.service, r.source.member
 	receipt := scheduler.BlockReceipt{BlockData: message, ByteCount: wireBytes, Outcome: scheduler.BlockStored}
-	switch {
-	case target == nil:
+	if target == nil {
 		receipt.Outcome = scheduler.BlockWriteFailed
-	case target.HasBlock(int(message.Block)):
-		s.metrics.duplicateBytes.Add(float64(wireBytes))
-	default:
-		receipt.Outcome = r.classifyWriteError(write())
+	} else {
+		receipt.Outcome = r.classifyWriteError(s.writeIfMissing(storedBlock{target, int(message.Block)}, wireBytes, write))
 	}
 	r.source.updateIfOpen(r.connection, func(now time.Duration) {
 		if v := s.versions[message.Version]; v != nil && (sender.Site != s.site || sender.Role == core.RoleOrigin) {
@@ -184,6 +181,27 @@ func (r *receiver) storeBlock(target *store.Version, message scheduler.BlockData
 		r.source.completeRequest(now, r.connection, message.ID)
 		s.scheduler.HandleBlock(now, sender.Name, receipt)
 	})
+}
+
+type storedBlock struct {
+	version *store.Version
+	index   int
+}
+
+// writeIfMissing counts a received copy of block as new or duplicate, and calls write
+// unless the store has it. A concurrent copy is written too, because the first may be corrupt.
+func (s *Service) writeIfMissing(block storedBlock, wireBytes int, write func() error) error {
+	_, isConcurrent := s.blocksBeingWritten.LoadOrStore(block, nil)
+	defer s.blocksBeingWritten.Delete(block)
+	isStored, counter := block.version.HasBlock(block.index), s.metrics.newBytes
+	if isStored || isConcurrent {
+		counter = s.metrics.duplicateBytes
+	}
+	counter.Add(float64(wireBytes))
+	if isStored {
+		return nil
+	}
+	return write()
 }
 
 func (r *receiver) classifyWriteError(err error) scheduler.BlockOutcome {

@@ -59,6 +59,8 @@ type Service struct {
 	// decoderSlots has an element for each block that is being decoded.
 	decoderSlots chan struct{}
 	bases        atomic.Pointer[[]core.Digest]
+	// blocksBeingWritten is a set of storedBlock.
+	blocksBeingWritten sync.Map
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex     sync.Mutex
