@@ -23,8 +23,8 @@ type Exposure struct {
 	Time Seconds `json:"seconds"`
 	// ActiveClientCount counts the client IDs that sent a request in that time.
 	ActiveClientCount int `json:"active_clients"`
-	// ClientCount counts those that received the epoch or had a failed attempt,
-	// which may have no label.
+	// ClientCount counts those that received the epoch or had an attempt that failed
+	// or hung, which may have no label or that of the rollback.
 	ClientCount int     `json:"clients"`
 	ClientShare float64 `json:"client_share"`
 }

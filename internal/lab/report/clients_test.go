@@ -71,6 +71,29 @@ func TestExposureCountsUnlabelledFailuresAndSurvivesASummary(t *testing.T) {
 	require.Equal(t, 1, built.Traffic.UnservedCount)
 }
 
+func TestExposureCountsAHungRequestThatTheRollbackAnswered(t *testing.T) {
+	restarted := newRecord("east", 5*time.Second, 6*time.Second, 3)
+	restarted.Client = 50
+	rollout := Rollout{Epoch: 2, Outcome: OutcomeRolledBack, Start: runStart, CommittedAt: runStart.Add(4 * time.Second), RolledBackAt: runStart.Add(10 * time.Second)}
+	built := buildReport(t, newClientInput(t, rollout, func(_ history.ClientID, second int) core.Epoch { return core.Epoch(1 + second/10*2) }, restarted))
+	require.Equal(t, 1, built.Rollouts[0].Exposure.ClientCount)
+}
+
+func TestBaselineRatioComparesWithTheEarlierRollout(t *testing.T) {
+	earlier := []RolloutResult{{Version: "v2", Time: 100}, {Version: "v2", Time: 1, IsRollback: true}}
+	for _, test := range []struct {
+		baseline core.VersionName
+		time     Seconds
+		isMet    bool
+	}{{"v2", 125, true}, {"v2", 126, false}, {"v9", 1, false}} {
+		results := RolloutExpectation{Baseline: test.baseline, MaxBaselineRatio: 1.25}.evaluate(RolloutResult{Outcome: OutcomeActive, Time: test.time}, earlier)
+		require.Equal(t, "max_baseline_ratio", results[1].Key)
+		require.Equal(t, test.isMet, results[1].IsMet, "%+v", test)
+	}
+	require.Error(t, RolloutExpectation{Baseline: "v2"}.Validate())
+	require.Error(t, RolloutExpectation{MaxBaselineRatio: 1.25}.Validate())
+}
+
 func TestSendDelayExcludesConnecting(t *testing.T) {
 	record := newRecord("east", 4*time.Second, time.Millisecond, 1)
 	record.ScheduledAt = history.TimeOf(runStart)

@@ -106,8 +106,8 @@ func (r *Report) addRollouts(rollouts []Rollout) {
 	for _, rollout := range rollouts {
 		result := measureRollout(rollout, r.listSites(rollout.NetworkPhases), r.summary.Evidence)
 		result.Exposure, result.Return = r.summary.measureExposure(rollout), r.summary.measureReturn(rollout)
+		r.Expectations = append(r.Expectations, rollout.Expect.evaluate(result, r.Rollouts)...)
 		r.Rollouts = append(r.Rollouts, result)
-		r.Expectations = append(r.Expectations, rollout.Expect.evaluate(result)...)
 	}
 }
 

@@ -45,6 +45,9 @@ type RolloutExpectation struct {
 	// 0 is no limit.
 	Deadline      time.Duration `yaml:"deadline"`
 	MaxFloorRatio float64       `yaml:"max_floor_ratio"`
+	// MaxBaselineRatio limits the ratio of the rollout time to that of the latest earlier rollout of Baseline.
+	Baseline         core.VersionName `yaml:"baseline"`
+	MaxBaselineRatio float64          `yaml:"max_baseline_ratio"`
 	// MaxWireRatio limits the wire bytes as a share of the new bytes; 0 is no limit.
 	MaxWireRatio float64 `yaml:"max_wire_ratio"`
 	// MinWaveCount proves that a scenario exercises waves.
@@ -66,6 +69,9 @@ func (e RolloutExpectation) Validate() error {
 	}
 	if share := e.MaxClientShare; share != nil && !(*share >= 0 && *share <= 1) {
 		return fmt.Errorf("max_client_share is %v, expected 0 to 1", *share)
+	}
+	if (e.Baseline != "" || e.MaxBaselineRatio != 0) && (e.Baseline == "" || !(e.MaxBaselineRatio > 0)) {
+		return fmt.Errorf("baseline is %q and max_baseline_ratio is %v, expected a version and a positive ratio, or neither", e.Baseline, e.MaxBaselineRatio)
 	}
 	if e.Deadline < 0 || !(e.MaxFloorRatio >= 0) || !(e.MaxWireRatio >= 0) {
 		return fmt.Errorf("deadline (%v), max_floor_ratio (%v) and max_wire_ratio (%v) must not be negative", e.Deadline, e.MaxFloorRatio, e.MaxWireRatio)
@@ -184,7 +190,7 @@ func (r RolloutResult) describe() string {
 	return "rollout of " + string(r.Version)
 }
 
-func (e RolloutExpectation) evaluate(result RolloutResult) []Expectation {
+func (e RolloutExpectation) evaluate(result RolloutResult, earlier []RolloutResult) []Expectation {
 	checks := expectationList{subject: result.describe()}
 	expected := cmp.Or(e.Outcome, OutcomeActive)
 	isFinished := result.Outcome == OutcomeActive || result.Outcome == OutcomeAborted
@@ -219,5 +225,18 @@ func (e RolloutExpectation) evaluate(result RolloutResult) []Expectation {
 	if e.MaxFloorRatio > 0 {
 		checks.add("max_floor_ratio", e.MaxFloorRatio, result.FloorRatio, result.Floor > 0 && result.FloorRatio <= e.MaxFloorRatio)
 	}
+	if e.Baseline != "" {
+		e.evaluateBaseline(&checks, result, earlier)
+	}
 	return checks.results
+}
+
+func (e RolloutExpectation) evaluateBaseline(checks *expectationList, result RolloutResult, earlier []RolloutResult) {
+	for _, baseline := range slices.Backward(earlier) {
+		if baseline.Version == e.Baseline && !baseline.IsRollback && baseline.Time > 0 {
+			checks.addMaximum("max_baseline_ratio", &e.MaxBaselineRatio, float64(result.Time/baseline.Time))
+			return
+		}
+	}
+	checks.add("max_baseline_ratio", e.MaxBaselineRatio, fmt.Sprintf("no earlier rollout of %s finished", e.Baseline), false)
 }

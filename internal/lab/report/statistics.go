@@ -152,7 +152,8 @@ func (s *statistics) observeAttempt(record *history.Record) {
 func (s *statistics) observeClient(record *history.Record) {
 	second := ensureEntry(s.Seconds, record.ScheduledAt.Unix())
 	second.Clients = append(second.Clients, record.Client)
-	if record.Outcome.IsFailure() || isOverdue(record) {
+	// After a rollback, routers restart the requests that hung. Their responses have the rollback's epoch.
+	if record.Outcome.IsFailure() || isFirstTokenLate(record) {
 		second.FailedClients = append(second.FailedClients, record.Client)
 	}
 }
@@ -202,8 +203,12 @@ func (s *statistics) observeRequest(record *history.Record) {
 // isOverdue reports whether a stream had waited so long for its first token that
 // its cancellation by a short drain timeout would hide a failure.
 func isOverdue(record *history.Record) bool {
+	return record.FirstTokenAt == 0 && isFirstTokenLate(record)
+}
+
+func isFirstTokenLate(record *history.Record) bool {
 	const minWait = 5 * time.Second
-	return record.FirstTokenAt == 0 && !record.IsUnstreamed && record.EndedAt.Sub(record.ScheduledAt) >= minWait
+	return !record.IsUnstreamed && cmp.Or(record.FirstTokenAt, record.EndedAt).Sub(record.ScheduledAt) >= minWait
 }
 
 func (s *statistics) observeStream(record *history.Record) {
