@@ -132,7 +132,7 @@ func BenchmarkCompare(b *testing.B) {
 	fleet.runBake(0)
 	routers := slices.Repeat(fleet.listSamples()[:1], 60)
 	for b.Loop() {
-		Compare(routers, 2)
+		Compare(routers, 2, 1)
 	}
 	b.ReportMetric(float64(proto.Size(&controlv1.SiteReport{EpochSamples: routers[0].Epochs})), "B/report")
 }
@@ -142,7 +142,7 @@ func TestARetiredEpochKeepsItsShareOfQuickErrors(t *testing.T) {
 	// At a high rate, every bucket is following a long answer when its epoch's traffic stops.
 	fillBuckets := func(epoch core.Epoch) (open []*Attempt) {
 		for range 20 * identifiedBucketCount {
-			if attempt := recorder.StartAttempt(epoch, random.Uint64()); random.Float64() < 0.2 {
+			if attempt := recorder.StartAttempt(epoch, core.Digest{byte(epoch)}, random.Uint64()); random.Float64() < 0.2 {
 				attempt.End(rejected)
 			} else {
 				open = append(open, attempt)
@@ -154,7 +154,26 @@ func TestARetiredEpochKeepsItsShareOfQuickErrors(t *testing.T) {
 		attempt.End(served)
 	}
 	fillBuckets(2)
-	rejections := Compare([]RouterSamples{{Epochs: recorder.ListSamples()}}, 2).GetComparisons()[0]
+	rejections := Compare([]RouterSamples{{Epochs: recorder.ListSamples()}}, 2, 1).GetComparisons()[0]
 	require.InDeltaSlice(t, []float64{0.2, 0.2}, []float64{rejections.GetBaselineShare(), rejections.GetShare()}, 0.05)
 	require.False(t, rejections.GetRegression())
+}
+
+func TestBaselineSurvivesANewEpochOfTheBakingVersion(t *testing.T) {
+	newRouter := func(epochs ...core.Epoch) RouterSamples {
+		recorder := NewRecorder(func() clock.Instant { return 0 })
+		for _, epoch := range epochs {
+			digest, outcome := core.Digest{2}, controlv1.AttemptOutcome_ATTEMPT_OUTCOME_FAILED
+			if epoch == 1 {
+				digest, outcome = core.Digest{1}, controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED
+			}
+			for clientIndex := range uint64(20) {
+				recorder.StartAttempt(epoch, digest, clientIndex+1).End(outcome)
+			}
+		}
+		return RouterSamples{Epochs: recorder.ListSamples()}
+	}
+	comparison := Compare([]RouterSamples{newRouter(1, 2, 4, 2), newRouter(1, 2)}, 4, 1).GetComparisons()[1]
+	require.Equal(t, controlv1.BakeSignal_BAKE_SIGNAL_ERRORS, comparison.GetSignal())
+	require.True(t, comparison.GetRegression())
 }

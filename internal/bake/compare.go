@@ -47,13 +47,13 @@ var signals = []signal{
 	{name: controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL, getLatencies: (*controlv1.SampleTable).GetTokenIntervalMilliseconds, minIncrease: 10},
 }
 
-// Compare tests each signal of epoch against the highest lower epoch that has samples.
+// Compare tests each signal of epoch against the highest epoch up to previousEpoch that has samples.
 // It compares requests with and without client IDs separately.
-func Compare(routers []RouterSamples, epoch core.Epoch) *controlv1.BakeEvidence {
+func Compare(routers []RouterSamples, epoch, previousEpoch core.Epoch) *controlv1.BakeEvidence {
 	evidence := &controlv1.BakeEvidence{}
 	for _, isAnonymous := range []bool{false, true} {
 		candidate := selectGroup(routers, epoch, isAnonymous)
-		baseline := selectGroup(routers, findBaselineEpoch(routers, epoch), isAnonymous)
+		baseline := selectGroup(routers, findBaselineEpoch(routers, previousEpoch), isAnonymous)
 		for _, tested := range signals {
 			if comparison := tested.compareGroups(candidate, baseline); comparison.GetSampleCount() > 0 {
 				evidence.Comparisons = append(evidence.Comparisons, comparison)
@@ -63,10 +63,10 @@ func Compare(routers []RouterSamples, epoch core.Epoch) *controlv1.BakeEvidence 
 	return evidence
 }
 
-func findBaselineEpoch(routers []RouterSamples, epoch core.Epoch) (baseline core.Epoch) {
+func findBaselineEpoch(routers []RouterSamples, previousEpoch core.Epoch) (baseline core.Epoch) {
 	for _, router := range routers {
 		for _, samples := range router.Epochs {
-			if sampled := core.Epoch(samples.GetEpoch()); sampled < epoch {
+			if sampled := core.Epoch(samples.GetEpoch()); sampled <= previousEpoch {
 				baseline = max(baseline, sampled)
 			}
 		}

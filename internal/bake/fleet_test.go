@@ -73,7 +73,7 @@ func (f *modelFleet) runBake(seed uint64) *controlv1.SignalComparison {
 			recorder.Sweep()
 		}
 		if f.tick > cutoverTick && f.tick%ticksPerSecond == 0 {
-			if verdict := judge.ReviewEvidence(Compare(f.listSamples(), 2), f.readClock()); verdict.Regression != nil {
+			if verdict := judge.ReviewEvidence(Compare(f.listSamples(), 2, 1), f.readClock()); verdict.Regression != nil {
 				return verdict.Regression
 			}
 		}
@@ -108,7 +108,7 @@ func (f *modelFleet) startRequests() {
 			next.clientHash = 0
 		}
 		f.modify(&next, f.random)
-		f.scheduleOutput(f.recorders[next.siteIndex].StartAttempt(next.getEpoch(), next.clientHash), next, next.firstTokenTicks)
+		f.scheduleOutput(f.recorders[next.siteIndex].StartAttempt(next.getEpoch(), core.Digest{byte(next.getEpoch())}, next.clientHash), next, next.firstTokenTicks)
 	}
 }
 

@@ -40,6 +40,7 @@ type Recorder struct {
 
 type epochRecord struct {
 	epoch          core.Epoch
+	digest         core.Digest
 	identified     [identifiedBucketCount]bucket
 	anonymous      [anonymousBucketCount]bucket
 	anonymousCount uint64
@@ -63,10 +64,10 @@ func NewRecorder(readClock func() clock.Instant) *Recorder { return &Recorder{re
 
 // StartAttempt records that an engine was sent a new request. clientHash is 0
 // without a client ID. The result is nil if the attempt is not sampled.
-func (r *Recorder) StartAttempt(epoch core.Epoch, clientHash uint64) *Attempt {
+func (r *Recorder) StartAttempt(epoch core.Epoch, digest core.Digest, clientHash uint64) *Attempt {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	record, now := r.ensureEpoch(epoch), r.readClock()
+	record, now := r.ensureEpoch(epoch, digest), r.readClock()
 	selected := &record.identified[clientHash%identifiedBucketCount]
 	var acceptedRate *rateMeter
 	if clientHash == 0 {
@@ -88,13 +89,17 @@ func (r *Recorder) StartAttempt(epoch core.Epoch, clientHash uint64) *Attempt {
 }
 
 // ensureEpoch returns a record that is not retained if epoch is too old.
-func (r *Recorder) ensureEpoch(epoch core.Epoch) *epochRecord {
+func (r *Recorder) ensureEpoch(epoch core.Epoch, digest core.Digest) *epochRecord {
 	index, exists := slices.BinarySearchFunc(r.epochs, epoch, func(record *epochRecord, epoch core.Epoch) int { return cmp.Compare(record.epoch, epoch) })
 	if exists {
 		return r.epochs[index]
 	}
-	record := &epochRecord{epoch: epoch}
+	record := &epochRecord{epoch: epoch, digest: digest}
 	r.epochs = slices.Insert(r.epochs, index, record)
+	// A recovery gives a baking version another epoch, which must not displace the baseline.
+	slices.Reverse(r.epochs)
+	r.epochs = slices.CompactFunc(r.epochs, func(first, second *epochRecord) bool { return first.digest == second.digest })
+	slices.Reverse(r.epochs)
 	r.epochs = slices.Delete(r.epochs, 0, max(len(r.epochs)-retainedEpochCount, 0))
 	return record
 }

@@ -39,7 +39,8 @@ func (s step) advanceBake() {
 	if s.now.Sub(review.reviewedAt) < bakeReviewInterval || isPending(s.leader, (*controlv1.Entry).GetEndBake) {
 		return
 	}
-	review.reviewedAt, review.evidence = s.now, bake.Compare(s.listRouterSamples(), core.Epoch(rollout.GetEpoch()))
+	previousEpoch := core.Epoch(s.state.GetDesiredState().GetPreviousEpoch())
+	review.reviewedAt, review.evidence = s.now, bake.Compare(s.listRouterSamples(), core.Epoch(rollout.GetEpoch()), previousEpoch)
 	ending := &controlv1.EndBake{RolloutId: rollout.GetId(), Evidence: review.evidence}
 	switch verdict := review.judge.ReviewEvidence(review.evidence, s.now); {
 	case verdict.Regression != nil:

@@ -148,8 +148,11 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 	interrupted := t.GetLatestRollout()
 	rollout := t.appendRollout(version.GetName())
 	rollout.Kind = controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY
+	if unfinished := t.GetUnfinishedRollout(); t.awaitsVerdict(unfinished) {
+		rollout.Options = &controlv1.RolloutOptions{Bake: unfinished.GetOptions().GetBake()}
+	}
 	if controlapi.AreCohortsSplit(t.desired) {
-		t.resumeWaves(rollout)
+		t.resumeWaves()
 	}
 	t.commitVersion(rollout, version)
 	t.endWave(false)
@@ -157,10 +160,10 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 }
 
 // resumeRollback stages interrupted again if it is a rollback that recovery aborted
-// between waves. Those waves would otherwise give every client the rejected version.
+// between waves or during a bake. Every client could otherwise end with the rejected version.
 func (t transition) resumeRollback(interrupted *controlv1.Rollout, recoveryIndex uint64) error {
 	if !IsRollback(interrupted) || interrupted.GetReason() != recoveryAbortReason ||
-		!controlapi.AreCohortsSplit(t.desired) || interrupted.GetVersion() != t.desired.GetPrevious().GetName() {
+		t.GetUnfinishedRollout() == nil || interrupted.GetVersion() != t.desired.GetPrevious().GetName() {
 		return nil
 	}
 	// This entry starts two rollouts, whose IDs must differ.

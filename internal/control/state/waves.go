@@ -120,11 +120,8 @@ func (t transition) finishRollout(rollout *controlv1.Rollout) {
 
 // resumeWaves ends a recovery whose surviving state is in mid-rollout. Both
 // versions keep their cohorts and workers, under two new epochs.
-func (t transition) resumeWaves(rollout *controlv1.Rollout) {
-	interrupted, lagging := t.GetUnfinishedRollout(), controlapi.GetLaggingCohorts(t.desired)
-	if t.awaitsVerdict(interrupted) {
-		rollout.Options = &controlv1.RolloutOptions{Bake: interrupted.GetOptions().GetBake()}
-	}
+func (t transition) resumeWaves() {
+	lagging := controlapi.GetLaggingCohorts(t.desired)
 	t.snapshot.HighestEpoch++
 	t.desired.PreviousEpoch = t.snapshot.GetHighestEpoch()
 	t.desired.LaggingGroups = []*controlv1.CohortGroup{{Epoch: t.desired.GetPreviousEpoch(), Version: t.desired.GetPrevious(), Cohorts: lagging.Encode()}}

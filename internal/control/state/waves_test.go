@@ -125,6 +125,27 @@ func TestRecoveryBetweenWavesKeepsEachCohortsVersion(t *testing.T) {
 	require.True(t, m.IsBakePending())
 }
 
+func TestRecoveryRestartsABakeOfAllCohorts(t *testing.T) {
+	for _, hasFailed := range []bool{false, true} {
+		m := newMachine(t)
+		m.rollOut("v1")
+		require.NoError(t, m.execute(`start_rollout {version: "v2" options {bake {seconds: 60}}}`))
+		m.runWave()
+		if hasFailed {
+			require.NoError(t, m.apply(`end_bake {rollout_id: %d reason: "errors"}`, m.GetBakingRollout().GetId()))
+		}
+		m.recoverInPlace()
+		if !hasFailed {
+			require.True(t, m.IsBakePending())
+			require.EqualValues(t, 1, m.GetDesiredState().GetPreviousEpoch())
+			require.NoError(t, m.apply(`end_bake {rollout_id: %d reason: "errors"}`, m.GetBakingRollout().GetId()))
+		}
+		require.Equal(t, "v1", m.GetStagingRollout().GetVersion())
+		m.runWave()
+		m.requireCurrent(5, "v1")
+	}
+}
+
 func TestAssignmentsOfAnAbortedRolloutDoNotApplyToTheNext(t *testing.T) {
 	m := newMachine(t)
 	m.rollOut("v1")
