@@ -70,8 +70,11 @@ type Capacity struct {
 	ResumableVersions []*VersionCapacity `protobuf:"bytes,3,rep,name=resumable_versions,json=resumableVersions,proto3" json:"resumable_versions,omitempty"`
 	// False for a router that carries only the text of responses.
 	HasPassThrough bool `protobuf:"varint,4,opt,name=has_pass_through,json=hasPassThrough,proto3" json:"has_pass_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Streams of this link whose worker drains, and for which the site has no other
+	// slot. The receiver should migrate them. Only in an answer to a Probe.
+	EvictedStreamIds []uint64 `protobuf:"varint,5,rep,packed,name=evicted_stream_ids,json=evictedStreamIds,proto3" json:"evicted_stream_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Capacity) Reset() {
@@ -132,6 +135,13 @@ func (x *Capacity) GetHasPassThrough() bool {
 	return false
 }
 
+func (x *Capacity) GetEvictedStreamIds() []uint64 {
+	if x != nil {
+		return x.EvictedStreamIds
+	}
+	return nil
+}
+
 // VersionCapacity is the free stream slots of the workers that have one version ready.
 type VersionCapacity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -190,12 +200,13 @@ var File_gulmora_router_v1_spill_proto protoreflect.FileDescriptor
 const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\n" +
 	"\x1dgulmora/router/v1/spill.proto\x12\x11gulmora.router.v1\"\r\n" +
-	"\x05ProbeJ\x04\b\x01\x10\x02\"\xec\x01\n" +
+	"\x05ProbeJ\x04\b\x01\x10\x02\"\x9a\x02\n" +
 	"\bCapacity\x12#\n" +
 	"\ranswers_probe\x18\x01 \x01(\bR\fanswersProbe\x12>\n" +
 	"\bversions\x18\x02 \x03(\v2\".gulmora.router.v1.VersionCapacityR\bversions\x12Q\n" +
 	"\x12resumable_versions\x18\x03 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11resumableVersions\x12(\n" +
-	"\x10has_pass_through\x18\x04 \x01(\bR\x0ehasPassThrough\"J\n" +
+	"\x10has_pass_through\x18\x04 \x01(\bR\x0ehasPassThrough\x12,\n" +
+	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\"J\n" +
 	"\x0fVersionCapacity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vspare_slots\x18\x02 \x01(\x03R\n" +
