@@ -37,13 +37,16 @@ type fixture struct {
 }
 
 func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, attempts: make(chan *testAttempt, 64), visible: make(chan struct{})}
-		f.Dispatcher = newDispatcher(DefaultConfig(), "east", f, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
-		go f.retryQueuedStreams(t.Context())
-		go f.runMonitor(t.Context())
-		test(t, f)
-	})
+	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t, "east")) })
+}
+
+// newFixture requires a synctest bubble.
+func newFixture(t *testing.T, site core.SiteName) *fixture {
+	f := &fixture{t: t, attempts: make(chan *testAttempt, 64), visible: make(chan struct{})}
+	f.Dispatcher = newDispatcher(DefaultConfig(), site, f, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	go f.retryQueuedStreams(t.Context())
+	go f.runMonitor(t.Context())
+	return f
 }
 
 func (f *fixture) Admit(cohort core.Cohort) (lease.Admission, error) {

@@ -15,6 +15,9 @@ const (
 	// token. It waits minMigrationWait even if the tokens are further apart.
 	maxMigrationGap  = 420 * time.Millisecond
 	minMigrationWait = 300 * time.Millisecond
+	// rolledBackMigrationGap applies to a rolled-back version after a timeout. A version that is
+	// too slow for maxMigrationGap also has long streams, which would delay the release that fixes it.
+	rolledBackMigrationGap = 2 * time.Second
 	// migrationsPerPass bounds the prefills that a router starts every upstreamCheckInterval for one worker's streams.
 	migrationsPerPass = 32
 	// All drains together start migrations for this percentage of the router's streams in one pass, or for the
@@ -23,8 +26,8 @@ const (
 	// remoteMigrationDelay is how long a drain uses only this site's slots. Other sites start to drain the same
 	// version at the same time, and until their reports show that, they appear to have room for every stream.
 	remoteMigrationDelay = 500 * time.Millisecond
-	// The delays before the next migration of a stream, after a target that had no
-	// slot, and after one that was too slow or failed.
+	// The delays before the next migration of a stream, after a target that had no slot, and after
+	// one that failed. After a target that was too slow, the delay doubles from the first to the second.
 	refusedMigrationDelay = 200 * time.Millisecond
 	failedMigrationDelay  = 3 * time.Second
 )
@@ -41,16 +44,27 @@ type migration struct {
 	withheld []openaiwire.Output
 	// isRepetition means that target follows an obsolete one.
 	isRepetition bool
+	// timeoutCount counts the repetitions that were too slow.
+	timeoutCount uint8
 	notBefore    time.Time
 }
 
-// evacuation is a worker whose streams should leave.
+// evacuation is an upstream whose streams should leave.
 type evacuation struct {
 	source *upstream
 	// digests is the versions whose streams should leave, or nil for all.
-	digests     []core.Digest
+	digests []core.Digest
+	// evictedIDs is the only streams that should leave a peer.
+	evictedIDs  []uint64
 	streamCount int
 	mayUsePeer  bool
+}
+
+func (e evacuation) includesStream(stream *Stream) bool {
+	if e.source.isPeer() {
+		return slices.Contains(e.evictedIDs, uint64(stream.attempt.id))
+	}
+	return e.digests == nil || slices.Contains(e.digests, stream.label.Digest)
 }
 
 // listEvacuations puts the workers with the fewest streams first. If free slots
@@ -68,7 +82,12 @@ func (d *Dispatcher) listEvacuations(now time.Time) (evacuations []evacuation) {
 		}
 		connected.evacuationStartedAt = cmp.Or(connected.evacuationStartedAt, now)
 		mayUsePeer := digests == nil || now.Sub(connected.evacuationStartedAt) >= remoteMigrationDelay
-		evacuations = append(evacuations, evacuation{connected.upstream, digests, connected.getLoad(), mayUsePeer})
+		evacuations = append(evacuations, evacuation{source: connected.upstream, digests: digests, streamCount: connected.getLoad(), mayUsePeer: mayUsePeer})
+	}
+	for _, connected := range d.peers {
+		if evictedIDs := connected.capacity.GetEvictedStreamIds(); len(evictedIDs) > 0 {
+			evacuations = append(evacuations, evacuation{source: connected.upstream, evictedIDs: evictedIDs, streamCount: len(evictedIDs), mayUsePeer: true})
+		}
 	}
 	slices.SortFunc(evacuations, func(a, b evacuation) int {
 		return cmp.Or(cmp.Compare(a.streamCount, b.streamCount), cmp.Compare(a.source.member.Name, b.source.member.Name))
@@ -93,15 +112,19 @@ func (d *Dispatcher) migrateStreams() {
 		}
 		next.source.visitStreams(func(stream *Stream) {
 			class := streamClass{stream.label.Digest, next.mayUsePeer && !stream.isFromPeer}
-			isAffected := next.digests == nil || slices.Contains(next.digests, class.digest)
-			if !isAffected || startedCount >= limit || lacksSlots[class] || !stream.canMigrate(now) {
+			if startedCount >= limit || !next.includesStream(stream) || !stream.canMigrate(now) {
 				return
 			}
-			if target := d.assignMigrationTarget(stream, now, class.mayUsePeer); target.upstream != nil {
+			var target attempt
+			if !lacksSlots[class] {
+				target = d.assignMigrationTarget(stream, now, class.mayUsePeer)
+			}
+			lacksSlots[class] = target.upstream == nil
+			if target.upstream != nil {
 				startedCount++
 				stream.startMigration(target, false)
-			} else {
-				lacksSlots[class] = true
+			} else if sink, isSpilled := stream.sink.(*spillSink); isSpilled && next.mayUsePeer {
+				sink.requestMigration()
 			}
 		})
 		drainBudget -= startedCount
@@ -135,8 +158,12 @@ func (s *Stream) startMigration(target attempt, isRepetition bool) {
 	if err != nil {
 		return
 	}
-	s.state, s.migration = stateMigrating, migration{target: target, isRepetition: isRepetition}
-	time.AfterFunc(max(maxMigrationGap-time.Since(s.lastProgressAt), minMigrationWait), func() { s.handleMigrationTimeout(target) })
+	s.state, s.migration.target, s.migration.isRepetition = stateMigrating, target, isRepetition
+	maxGap := maxMigrationGap
+	if s.migration.timeoutCount > 0 && s.label.Digest == s.dispatcher.getRolledBackDigest() {
+		maxGap = rolledBackMigrationGap
+	}
+	time.AfterFunc(max(maxGap-time.Since(s.lastProgressAt), minMigrationWait), func() { s.handleMigrationTimeout(target) })
 }
 
 // handleMigrationTimeout locks the stream.
@@ -146,7 +173,11 @@ func (s *Stream) handleMigrationTimeout(target attempt) {
 	switch {
 	case s.migration.target.id != target.id:
 	case s.migration.isRepetition:
-		s.postponeMigration(failedMigrationDelay)
+		delay := refusedMigrationDelay << s.migration.timeoutCount
+		if delay < failedMigrationDelay {
+			s.migration.timeoutCount++
+		}
+		s.postponeMigration(min(delay, failedMigrationDelay))
 	default:
 		s.releaseWithheldOutput()
 		s.flush(false)

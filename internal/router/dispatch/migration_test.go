@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"net"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
 
 // beginMigration returns a stream in stateMigrating, whose source has sent "b" after the checkpoint "a".
@@ -161,4 +163,53 @@ func TestDrainsSpreadTheirMigrationsOverSeveralPasses(t *testing.T) {
 			f.requireNoAttempt(upstreamCheckInterval / 2)
 		}
 	})
+}
+
+// connectPeer lets f spill to remote.
+func (f *fixture) connectPeer(remote *fixture) {
+	clientEnd, serverEnd := net.Pipe()
+	member := core.Member{Name: "router", Role: core.RoleRouter, Site: remote.site}
+	session := &spillSession{dispatcher: remote.Dispatcher, link: streamlink.NewSession(serverEnd), streams: map[streamlink.StreamID]*Stream{}}
+	go func() { _ = session.link.Run(f.t.Context(), session) }()
+	go func() { _ = f.runPeerLink(f.t.Context(), member, streamlink.NewClient(clientEnd, peerSilenceTimeout)) }()
+	f.advanceTime(time.Second)
+}
+
+func TestSpilledStreamLeavesASiteThatHasNoOtherSlot(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		remote := newFixture(t, "west")
+		remote.addWorker(8, digest1)
+		f.connectPeer(remote)
+		client := f.startRequest(&workerv1.Request{})
+		spilled := remote.receiveAttempt(time.Second)
+		spilled.sendOutput(openaiwire.OutputPrelude, nil)
+		spilled.sendTokens("a")
+
+		f.addWorker(8, digest1)
+		spilled.worker.drainVersion()
+		target := f.receiveAttempt(time.Second)
+		require.Equal(t, "a", target.getCheckpointText())
+		target.sendTokens("B")
+		client.requireReceived("epoch1 a B")
+		remote.advanceTime(upstreamCheckInterval)
+		require.True(t, spilled.isCanceled())
+	})
+}
+
+func TestOnlyARolledBackVersionGetsALongerGapAfterATimeout(t *testing.T) {
+	for rolledBackDigest, expected := range map[core.Digest]string{digest1: "epoch1 a b C", digest2: "epoch1 a b"} {
+		runWithFixture(t, func(_ *testing.T, f *fixture) {
+			f.mutex.Lock()
+			f.rolledBackDigest = rolledBackDigest
+			f.mutex.Unlock()
+			client, _, target := f.beginMigration()
+			f.advanceTime(time.Second)
+			target.sendTokens("obsolete")
+			f.receiveAttempt(0)
+			retried := f.receiveAttempt(time.Second)
+			f.advanceTime(maxMigrationGap + upstreamCheckInterval)
+			retried.sendTokens("C")
+			client.requireReceived(expected)
+		})
+	}
 }

@@ -25,6 +25,9 @@ const SpillProtocol = "gulmora-spill/1"
 // last stream ended, so that the last frame crosses the wide-area link.
 const spillLinger = 500 * time.Millisecond
 
+// maxEvictedStreamCount bounds the stream IDs in one answer to a probe.
+const maxEvictedStreamCount = 128
+
 // spillSession serves the streams of one router of another site.
 type spillSession struct {
 	dispatcher *Dispatcher
@@ -33,6 +36,8 @@ type spillSession struct {
 	mutex     sync.Mutex
 	streams   map[streamlink.StreamID]*Stream
 	lastEndAt time.Time
+	// evictedIDs is sent with the next answer to a probe.
+	evictedIDs []uint64
 }
 
 func (d *Dispatcher) serveSpill(ctx context.Context, conn *transport.Conn) {
@@ -107,7 +112,11 @@ func (s *spillSession) HandleState(encoded []byte) error {
 	if err := proto.Unmarshal(encoded, &routerv1.Probe{}); err != nil {
 		return fmt.Errorf("decode probe: %w", err)
 	}
-	s.link.SendState(s.dispatcher.sampleCapacity().encodeMessage(true))
+	capacity := s.dispatcher.sampleCapacity().encodeMessage(true)
+	s.mutex.Lock()
+	capacity.EvictedStreamIds, s.evictedIDs = s.evictedIDs, nil
+	s.mutex.Unlock()
+	s.link.SendState(capacity)
 	return nil
 }
 
@@ -121,6 +130,15 @@ func (s *spillSession) HandleSuspects(updates *workerv1.SuspectUpdates) {
 type spillSink struct {
 	session  *spillSession
 	streamID streamlink.StreamID
+}
+
+// requestMigration asks the ingress router to move the stream.
+func (s *spillSink) requestMigration() {
+	s.session.mutex.Lock()
+	defer s.session.mutex.Unlock()
+	if evictedIDs := s.session.evictedIDs; len(evictedIDs) < maxEvictedStreamCount && !slices.Contains(evictedIDs, uint64(s.streamID)) {
+		s.session.evictedIDs = append(evictedIDs, uint64(s.streamID))
+	}
 }
 
 func (s *spillSink) Begin(label Label) {
