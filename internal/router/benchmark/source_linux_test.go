@@ -54,8 +54,9 @@ type decoder struct {
 type sourceStream struct {
 	sendToken func(token []byte)
 	// endStep follows the step's last sendToken.
-	endStep        func(isFinished bool)
-	remainingCount int
+	endStep func(isFinished bool)
+	// resumedCount is the tokens that an earlier worker produced.
+	resumedCount, remainingCount int
 }
 
 func startSource(b *testing.B, shape workload, recorder *recorder) *source {
@@ -112,15 +113,16 @@ func (d *decoder) publishLoad(streamCount int) {
 func (s *source) addStream(workerIndex int, requestID string, stream *sourceStream) {
 	sentAt, _ := parseTimestamp([]byte(requestID))
 	s.recorder.Load().requestLatency.recordSince(sentAt)
-	stream.remainingCount = s.shape.outputTokenCount
+	stream.remainingCount = s.shape.outputTokenCount - stream.resumedCount
 	decoder := &s.decoders[workerIndex]
 	decoder.mutex.Lock()
 	defer decoder.mutex.Unlock()
+	if decoder.isStopped || stream.remainingCount == 0 {
+		stream.endStep(true)
+		return
+	}
 	decoder.streams = append(decoder.streams, stream)
 	decoder.publishLoad(len(decoder.streams))
-	if decoder.isStopped {
-		stream.endStep(true)
-	}
 }
 
 // vllmResponse encodes a chat as vLLM 0.10.2 does.
@@ -183,7 +185,8 @@ func (s *source) serveRouter(workerIndex int, stream *routertest.Stream) {
 			stream.End(end)
 		}
 	}}
-	s.addStream(workerIndex, stream.Request.GetRequestId(), &sourceStream{sendToken: response.sendToken, endStep: func(isFinished bool) {
+	resumedCount := int(stream.Request.GetResumeTokenCount())
+	s.addStream(workerIndex, stream.Request.GetRequestId(), &sourceStream{resumedCount: resumedCount, sendToken: response.sendToken, endStep: func(isFinished bool) {
 		if !isFinished {
 			stream.Flush()
 		} else if body := response.finish(); body != "" {
