@@ -5,8 +5,6 @@ package clock
 import (
 	"fmt"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Instant is nanoseconds since one machine's boot. Instants of different
@@ -36,8 +34,8 @@ type System struct{}
 
 // Now implements Clock.
 func (System) Now() Reading {
-	var boot unix.Timespec
-	if err := unix.ClockGettime(bootClockID, &boot); err != nil {
+	boot, err := readBootClock()
+	if err != nil {
 		panic(fmt.Errorf("read boot clock: %w", err))
 	}
 	return Reading{Boot: Instant(boot.Nano()), Wall: time.Now().Round(0)}

@@ -3,4 +3,7 @@ package clock
 import "golang.org/x/sys/unix"
 
 // On macOS, CLOCK_MONOTONIC includes the time spent asleep.
-const bootClockID = unix.CLOCK_MONOTONIC
+func readBootClock() (boot unix.Timespec, err error) {
+	err = unix.ClockGettime(unix.CLOCK_MONOTONIC, &boot)
+	return boot, err
+}

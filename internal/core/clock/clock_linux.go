@@ -1,5 +1,16 @@
 package clock
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
 
-const bootClockID = unix.CLOCK_BOOTTIME
+	"golang.org/x/sys/unix"
+)
+
+// readBootClock makes a raw system call, because unix.ClockGettime would wake the
+// runtime's monitor thread for each admitted request (journal/router-cpu.md).
+func readBootClock() (boot unix.Timespec, err error) {
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&boot)), 0); errno != 0 {
+		err = errno
+	}
+	return boot, err
+}
