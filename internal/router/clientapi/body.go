@@ -18,9 +18,7 @@ const (
 	requestOverhead = 16 * units.KiB
 	// initialBodyCapacity is the first buffer for a body of unknown length.
 	initialBodyCapacity = 4 * units.KiB
-	// maxImplicitDiscard is how much of an unread body net/http discards by itself.
-	maxImplicitDiscard = 256 << 10
-	byteOrderMark      = "\uFEFF"
+	byteOrderMark       = "\uFEFF"
 )
 
 var (
@@ -54,7 +52,6 @@ func (s *Server) readBody(request *http.Request, sink *response) ([]byte, *apiEr
 	case err != nil:
 		return nil, newInvalidRequestError("the body is truncated, or its framing or Content-Encoding is invalid")
 	}
-	sink.call.hasReadBody = true
 	return bytes.TrimPrefix(body, []byte(byteOrderMark)), nil
 }
 
@@ -86,22 +83,4 @@ func readWithinLimits(reader io.Reader, size, sizeLimit units.Bytes, sink *respo
 		return body, nil
 	}
 	return nil, err
-}
-
-// writeRefusal sends a response that may precede the end of the request. Over
-// HTTP/1, closing a connection with unread input resets it, and a client that is
-// still sending loses the response. So the input is discarded until Limits.ReadTimeout.
-func writeRefusal(writer http.ResponseWriter, request *http.Request, status int, body []byte, hasReadBody bool) {
-	mustDiscard := !hasReadBody && request.ProtoMajor == 1 && (request.ContentLength < 0 || request.ContentLength >= maxImplicitDiscard)
-	controller := http.NewResponseController(writer)
-	if mustDiscard {
-		writer.Header().Set("Connection", "close")
-		_ = controller.EnableFullDuplex()
-	}
-	writer.WriteHeader(status)
-	_, _ = writer.Write(body)
-	if mustDiscard {
-		_ = controller.Flush()
-		_, _ = io.Copy(io.Discard, request.Body)
-	}
 }

@@ -34,9 +34,8 @@ type call struct {
 	traceParent           string
 	keyName               string
 	// clientHash is 0 unless the key has client IDs.
-	clientHash  uint64
-	receivedAt  time.Time
-	hasReadBody bool
+	clientHash uint64
+	receivedAt time.Time
 	// firstTokenAt is zero until output is streamed.
 	firstTokenAt time.Time
 	label        dispatch.Label

@@ -7,7 +7,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/router/dispatch"
+	"github.com/gulmora/gulmora/internal/router/http1server"
 	"github.com/gulmora/gulmora/internal/router/http2server"
 )
 
@@ -23,13 +23,12 @@ func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandle
 		}
 		sink := &response{server: s, call: call, endpoint: endpoint}
 		upstreamRequest, refusal := s.readCompletionRequest(request, sink)
-		if refusal == nil {
-			refusal = s.startStream(writer, request, upstreamRequest, sink)
-		}
 		if refusal != nil {
 			sink.reserveMemory(0)
+			return refusal
 		}
-		return refusal
+		s.startStream(writer, request, upstreamRequest, sink)
+		return nil
 	}
 }
 
@@ -74,22 +73,18 @@ func (s *Server) readCompletionRequest(request *http.Request, sink *response) (*
 }
 
 // startStream takes over the response from writer, and dispatches the request.
-func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, upstreamRequest *workerv1.Request, sink *response) *apiError {
+func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, upstreamRequest *workerv1.Request, sink *response) {
 	dispatchTo := func(writer responseWriter) (cancelStream func()) {
 		sink.writer = writer
 		if s.options.IsWithdrawn() {
-			writer.preventReuse()
+			writer.PreventReuse()
 		}
 		return s.options.Dispatcher.Start(upstreamRequest, sink).Cancel
 	}
-	if writer, isHTTP2 := writer.(*http2server.ResponseWriter); isHTTP2 {
+	switch writer := writer.(type) {
+	case *http1server.ResponseWriter:
+		writer.Detach(func(stream *http1server.Stream) func() { return dispatchTo(stream) })
+	case *http2server.ResponseWriter:
 		context.AfterFunc(request.Context(), dispatchTo(http2Writer{writer.Detach()}))
-		return nil
 	}
-	hijacked, err := s.hijackConnection(writer, request)
-	if err != nil {
-		return newAPIError(http.StatusBadRequest, string(dispatch.CodeCanceled), "the connection failed")
-	}
-	go hijacked.run(dispatchTo(hijacked))
-	return nil
 }

@@ -23,7 +23,7 @@ func (s *Server) newHandler() http.Handler {
 	mux.Handle("/v1/models", s.wrapEndpoint(http.MethodGet, s.handleModels))
 	mux.Handle("/v1/models/{model...}", s.wrapEndpoint(http.MethodGet, s.handleModels))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		s.refuseCall(writer, request, newCall(request), newAPIError(http.StatusNotFound, "unknown_url", "no endpoint has the path %.128q", request.URL.Path))
+		s.refuseCall(writer, newCall(request), newAPIError(http.StatusNotFound, "unknown_url", "no endpoint has the path %.128q", request.URL.Path))
 	})
 	return mux
 }
@@ -50,7 +50,7 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 			refusal = handle(writer, request, call, key)
 		}
 		if refusal != nil {
-			s.refuseCall(writer, request, call, refusal)
+			s.refuseCall(writer, call, refusal)
 		}
 	}
 }
@@ -63,10 +63,12 @@ func (s *Server) authenticateClient(request *http.Request) (apikey.Key, bool) {
 	return s.options.Keys.Authenticate(strings.TrimSpace(secret))
 }
 
-func (s *Server) refuseCall(writer http.ResponseWriter, request *http.Request, call *call, refusal *apiError) {
+func (s *Server) refuseCall(writer http.ResponseWriter, call *call, refusal *apiError) {
 	s.recordOutcome(call, refusal)
 	writer.Header().Set(headerRequestID, call.requestID)
-	writeRefusal(writer, request, refusal.status, refusal.encodeResponse(writer.Header()), call.hasReadBody)
+	body := refusal.encodeResponse(writer.Header())
+	writer.WriteHeader(refusal.status)
+	_, _ = writer.Write(body)
 }
 
 func (s *Server) handleModels(writer http.ResponseWriter, request *http.Request, call *call, _ apikey.Key) *apiError {

@@ -8,20 +8,21 @@ import (
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/router/bufferpool"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 )
 
 // responseWriter sends an HTTP response. No method blocks.
 type responseWriter interface {
-	// writeHeader takes ownership of header, and sends it with the first writeBody.
-	writeHeader(status int, header http.Header)
-	// writeBody does not retain body. It is not called again after isEnd.
-	writeBody(body []byte, isEnd bool)
-	// getBacklogSize returns the written bytes that the client is not ready for.
+	// WriteHeader takes ownership of header, and sends it with the first WriteBody.
+	WriteHeader(status int, header http.Header)
+	// WriteBody does not retain body. It is not called again after isEnd.
+	WriteBody(body []byte, isEnd bool)
+	// GetBacklogSize returns the written bytes that the client is not ready for.
 	// It may be called concurrently with the other methods, and after the end.
-	getBacklogSize() int
-	// preventReuse makes the client open a new connection for its later requests. It precedes writeHeader.
-	preventReuse()
+	GetBacklogSize() int
+	// PreventReuse makes the client open a new connection for its later requests. It precedes WriteHeader.
+	PreventReuse()
 }
 
 // response is the dispatch.Sink of a client's completion.
@@ -29,7 +30,7 @@ type response struct {
 	// The fields that each write touches come first, to share cache lines.
 	writer        responseWriter
 	expander      openaiwire.Expander
-	unsent        *pooledBuffer // Nil while nothing is buffered.
+	unsent        *bufferpool.Buffer // Nil while nothing is buffered.
 	server        *Server
 	hasSentHeader bool
 
@@ -59,7 +60,7 @@ func (r *response) beginEvents() {
 	r.server.options.Usage.RecordFirstToken(r.call.label.Version, r.call.receivedAt, r.call.firstTokenAt)
 	header := r.newHeader()
 	header["Content-Type"], header["Cache-Control"], header["X-Accel-Buffering"] = []string{"text/event-stream"}, []string{"no-cache"}, []string{"no"}
-	r.writer.writeHeader(http.StatusOK, header)
+	r.writer.WriteHeader(http.StatusOK, header)
 	r.hasSentHeader = true
 }
 
@@ -76,16 +77,16 @@ func (r *response) newHeader() http.Header {
 	}
 }
 
-func (r *response) getUnsent() *pooledBuffer {
+func (r *response) getUnsent() *bufferpool.Buffer {
 	if r.unsent == nil {
-		r.unsent = acquireBuffer()
+		r.unsent = bufferpool.Acquire()
 	}
 	return r.unsent
 }
 
 func (r *response) writeUnsent(isEnd bool) {
-	r.writer.writeBody(r.unsent.data, isEnd)
-	releaseBuffer(r.unsent)
+	r.writer.WriteBody(r.unsent.Data, isEnd)
+	r.unsent.Release()
 	r.unsent = nil
 }
 
@@ -94,18 +95,18 @@ func (r *response) AppendOutput(output openaiwire.Output, mayMerge bool) {
 		r.beginEvents()
 	}
 	unsent := r.getUnsent()
-	unsent.data = r.expander.AppendEvents(unsent.data, output, mayMerge)
+	unsent.Data = r.expander.AppendEvents(unsent.Data, output, mayMerge)
 }
 
 func (r *response) AppendKeepAlive() {
 	unsent := r.getUnsent()
-	unsent.data = append(unsent.data, openaiwire.KeepAlive...)
+	unsent.Data = append(unsent.Data, openaiwire.KeepAlive...)
 }
 
 // Flush judges the backlog of earlier writes, so that one large write after a
 // pause of the router does not count against the client.
 func (r *response) Flush() bool {
-	if r.writer.getBacklogSize() > int(r.server.options.Limits.BacklogSize) {
+	if r.writer.GetBacklogSize() > int(r.server.options.Limits.BacklogSize) {
 		return false
 	}
 	if r.unsent != nil {
@@ -133,16 +134,16 @@ func (r *response) End(result dispatch.Result) {
 	case failure == nil:
 		header := r.newHeader()
 		setJSONHeaders(header, result.End.GetBody())
-		r.writer.writeHeader(http.StatusOK, header)
-		r.writer.writeBody(result.End.GetBody(), true)
+		r.writer.WriteHeader(http.StatusOK, header)
+		r.writer.WriteBody(result.End.GetBody(), true)
 	case r.hasSentHeader:
 		unsent := r.getUnsent()
-		unsent.data = openaiwire.AppendErrorEvent(unsent.data, r.endpoint, failure.encodeBody())
+		unsent.Data = openaiwire.AppendErrorEvent(unsent.Data, r.endpoint, failure.encodeBody())
 		r.writeUnsent(true)
 	default:
 		header := r.newHeader()
 		body := failure.encodeResponse(header)
-		r.writer.writeHeader(failure.status, header)
-		r.writer.writeBody(body, true)
+		r.writer.WriteHeader(failure.status, header)
+		r.writer.WriteBody(body, true)
 	}
 }

@@ -2,9 +2,7 @@
 //
 // One handler serves both versions. For a completion it takes over the response
 // and returns, so that tokens go straight to the socket and an open stream holds
-// no HTTP buffers. Over HTTP/2 it detaches the stream from package http2server.
-// Over HTTP/1.1 it hijacks the connection from net/http, and gives it back when the
-// client's next request begins.
+// no HTTP buffers. Packages http1server and http2server run the connections.
 package clientapi
 
 import (
@@ -13,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +20,8 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
-	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
+	"github.com/gulmora/gulmora/internal/router/http1server"
 	"github.com/gulmora/gulmora/internal/router/http2server"
 	"github.com/gulmora/gulmora/internal/router/keyring"
 	"github.com/gulmora/gulmora/internal/router/usage"
@@ -70,9 +67,8 @@ type Server struct {
 	parser        requestParser
 
 	sockets *socketSet
-	// httpListener passes new connections, and returns hijacked ones, to net/http.
-	httpListener *transport.HandoffListener
 
+	http1Server          *http1server.Server
 	http2Server          *http2server.Server
 	http2ConnectionCount atomic.Int64
 }
@@ -98,37 +94,32 @@ func NewServer(options Options) (*Server, error) {
 // Serve accepts connections until ctx ends, then closes listener and every
 // connection. The caller drains the dispatcher before it ends ctx.
 func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) {
-	s.httpListener = transport.NewHandoffListener(ctx, listener.Addr())
 	handler := s.newHandler()
-	s.http2Server = s.newHTTP2Server(handler)
-	httpServer := s.newHTTP1Server(s.interceptHTTP2Preface(ctx, handler))
-	var serving sync.WaitGroup
-	serving.Go(func() { _ = httpServer.Serve(s.httpListener) })
+	s.http1Server, s.http2Server = s.newHTTP1Server(ctx, handler), s.newHTTP2Server(handler)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	s.acceptConnections(ctx, listener)
-	serving.Wait()
 
 	closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
-	_ = httpServer.Shutdown(closeContext)
-	for (s.http2ConnectionCount.Load() > 0 || s.sockets.hasBacklog()) && closeContext.Err() == nil {
+	for (s.http1Server.CountRequests() > 0 || s.http2ConnectionCount.Load() > 0 || s.sockets.hasBacklog()) && closeContext.Err() == nil {
 		_ = backoff.Sleep(closeContext, closePollInterval)
 	}
 	s.sockets.closeAll()
 }
 
-func (s *Server) newHTTP1Server(handler http.Handler) *http.Server {
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	return &http.Server{
-		Handler:           handler,
-		Protocols:         &protocols,
-		MaxHeaderBytes:    maxHeaderSize,
-		ReadHeaderTimeout: s.options.Limits.getHeaderTimeout(),
-		ReadTimeout:       s.options.Limits.ReadTimeout,
-		IdleTimeout:       s.options.Limits.IdleTimeout,
-		ErrorLog:          slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelInfo),
+func (s *Server) newHTTP1Server(ctx context.Context, handler http.Handler) *http1server.Server {
+	options := http1server.Options{
+		Handler:       handler,
+		MaxHeaderSize: maxHeaderSize,
+		HeaderTimeout: s.options.Limits.getHeaderTimeout(),
+		ReadTimeout:   s.options.Limits.ReadTimeout,
+		IdleTimeout:   s.options.Limits.IdleTimeout,
+		Logger:        s.options.Logger,
 	}
+	if s.options.TLS == nil {
+		options.ServeHTTP2 = func(conn http1server.Conn) { s.serveHTTP2(ctx, conn) }
+	}
+	return http1server.NewServer(ctx, options)
 }
 
 func (s *Server) newHTTP2Server(handler http.Handler) *http2server.Server {
@@ -156,9 +147,9 @@ func (s *Server) acceptConnections(ctx context.Context, listener *net.TCPListene
 			_ = retry.Wait(ctx)
 			continue
 		case s.options.TLS != nil:
-			go s.negotiateProtocol(ctx, tls.Server(accepted, s.options.TLS))
+			go s.negotiateProtocol(ctx, accepted)
 		default:
-			s.httpListener.Deliver(accepted)
+			go s.http1Server.ServeConn(accepted)
 		}
 		retry.Reset()
 	}

@@ -1,6 +1,7 @@
 package clientapi
 
 import (
+	"crypto/tls"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -9,12 +10,13 @@ import (
 	"github.com/gulmora/gulmora/internal/net/rawsocket"
 )
 
-// socket is a client's TCP connection. It has a mode in which Write never blocks:
+// socket is a client's TCP connection. Write never blocks:
 // what the kernel does not accept goes to a backlog, which a goroutine sends.
-// The mode is beneath TLS, so it makes tls.Conn.Write non-blocking too.
+// It is beneath TLS, so it makes tls.Conn.Write non-blocking too.
 type socket struct {
-	isNonBlocking atomic.Bool
-	isClosed      atomic.Bool
+	// tlsConn is the TLS layer above the socket, or nil.
+	tlsConn  *tls.Conn
+	isClosed atomic.Bool
 	// backlogSize is len(backlog) plus the bytes that sendBacklog is writing.
 	// sendBacklog runs exactly while it is positive.
 	backlogSize atomic.Int64
@@ -29,12 +31,9 @@ type socket struct {
 	backlogSent chan struct{}
 }
 
-// Write reports no error in non-blocking mode. A failure then closes the socket,
+// Write reports no error. A failure closes the socket,
 // which the connection's reader sees.
 func (s *socket) Write(data []byte) (int, error) {
-	if !s.isNonBlocking.Load() {
-		return s.writeWithTimeout(data)
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	writtenCount, isSenderRunning := 0, s.backlogSize.Load() > 0
@@ -74,8 +73,8 @@ func (s *socket) writeWithTimeout(data []byte) (int, error) {
 	return s.Conn.Write(data)
 }
 
-// waitForBacklog returns once the current backlog is sent or has failed.
-func (s *socket) waitForBacklog() {
+// WaitForBacklog returns once the current backlog is sent or has failed.
+func (s *socket) WaitForBacklog() {
 	if s.backlogSize.Load() > 0 {
 		s.mutex.Lock()
 		sent := s.backlogSent
@@ -84,14 +83,8 @@ func (s *socket) waitForBacklog() {
 	}
 }
 
-// restoreBlocking waits until the backlog is sent, and ends non-blocking mode.
-func (s *socket) restoreBlocking() {
-	s.waitForBacklog()
-	s.isNonBlocking.Store(false)
-}
-
-// getBacklogSize is unbounded after a failure, because no byte will be accepted again.
-func (s *socket) getBacklogSize() int {
+// GetBacklogSize is unbounded after a failure, because no byte will be accepted again.
+func (s *socket) GetBacklogSize() int {
 	if s.isClosed.Load() {
 		return math.MaxInt
 	}

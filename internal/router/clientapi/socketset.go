@@ -79,7 +79,7 @@ func (s *socketSet) listSockets() []*socket {
 }
 
 func (s *socketSet) hasBacklog() bool {
-	return slices.ContainsFunc(s.listSockets(), func(open *socket) bool { return open.getBacklogSize() > 0 })
+	return slices.ContainsFunc(s.listSockets(), func(open *socket) bool { return open.GetBacklogSize() > 0 })
 }
 
 func (s *socketSet) closeAll() {

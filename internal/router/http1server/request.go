@@ -1,0 +1,145 @@
+package http1server
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// maxDiscardedBodySize is the size from which a body that the handler has not read closes its connection.
+const maxDiscardedBodySize = 256 << 10
+
+// handleRequest reads one request through reader, which it does not retain, and runs the handler.
+func (c *connection) handleRequest(reader *bufio.Reader) (next outcome) {
+	options, startedAt := &c.server.options, time.Now()
+	source := &io.LimitedReader{R: c, N: int64(options.MaxHeaderSize)}
+	reader.Reset(source)
+	defer func() {
+		if value := recover(); value != nil {
+			options.Logger.Error("HTTP/1 handler panicked", "panic", value, "stack", string(debug.Stack()))
+			next = outcomeClose
+		}
+		if buffered, _ := reader.Peek(reader.Buffered()); len(buffered) > 0 {
+			c.unread = slices.Concat(buffered, c.unread)
+		}
+		reader.Reset(nil)
+	}()
+
+	_ = c.SetReadDeadline(startedAt.Add(options.HeaderTimeout))
+	request, err := http.ReadRequest(reader)
+	switch {
+	case err != nil && source.N == 0:
+		return c.refuseRequest(http.StatusRequestHeaderFieldsTooLarge, "the headers exceed the size limit")
+	case err != nil:
+		return c.refuseRequest(http.StatusBadRequest, "the request line or headers are malformed or incomplete")
+	case options.ServeHTTP2 != nil && isHTTP2Preface(request):
+		return outcomeHTTP2
+	}
+	if status, reason := validateRequest(request); status != http.StatusOK {
+		return c.refuseRequest(status, reason)
+	}
+	source.N = math.MaxInt64
+	_ = c.SetReadDeadline(startedAt.Add(options.ReadTimeout))
+	return c.callHandler(request)
+}
+
+func isHTTP2Preface(request *http.Request) bool {
+	return request.Method == "PRI" && request.RequestURI == "*" && request.Proto == "HTTP/2.0" && len(request.Header) == 0
+}
+
+// validateRequest makes the checks that http.ReadRequest leaves to a server. That
+// function has checked the headers' values, and the framing of the body.
+func validateRequest(request *http.Request) (status int, reason string) {
+	switch {
+	case request.ProtoMajor != 1:
+		return http.StatusHTTPVersionNotSupported, "the request line must name HTTP/1.0 or HTTP/1.1"
+	case request.Host == "" && request.ProtoAtLeast(1, 1), !httpguts.ValidHostHeader(request.Host):
+		return http.StatusBadRequest, "the Host header is missing or malformed"
+	case request.Header.Get("Expect") != "" && !expectsContinue(request):
+		return http.StatusExpectationFailed, "the Expect header must be 100-continue"
+	}
+	for name := range request.Header {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return http.StatusBadRequest, "a header's name is invalid"
+		}
+	}
+	return http.StatusOK, ""
+}
+
+func expectsContinue(request *http.Request) bool {
+	return httpguts.HeaderValuesContainsToken(request.Header["Expect"], "100-continue")
+}
+
+func (c *connection) callHandler(request *http.Request) outcome {
+	isHTTP11 := request.ProtoAtLeast(1, 1)
+	writer := &ResponseWriter{
+		stream: c.newStream(isHTTP11, request.Close || !isHTTP11),
+		isHead: request.Method == http.MethodHead,
+	}
+	body := &requestBody{source: request.Body}
+	if request.ContentLength == 0 {
+		body.err = io.EOF
+	} else if isHTTP11 && expectsContinue(request) {
+		body.continueWriter = c.Conn
+	}
+	request.Body = body
+	// Some load balancers check health with "OPTIONS *", which names no resource.
+	if request.Method != http.MethodOptions || request.RequestURI != "*" {
+		c.server.options.Handler.ServeHTTP(writer, request)
+	}
+	if writer.isDetached {
+		c.stream = writer.stream
+		return outcomeDetached
+	}
+
+	if request.ContentLength > 0 && request.ContentLength < maxDiscardedBodySize {
+		body.discardRest()
+	}
+	if !errors.Is(body.err, io.EOF) {
+		writer.stream.PreventReuse()
+	}
+	writer.sendResponse()
+	if !writer.stream.isLast {
+		return outcomeReuse
+	}
+	body.discardRest() // Many clients read nothing until they have sent the whole body.
+	return outcomeClose
+}
+
+// requestBody records how a body ended, and asks for one that the client withholds.
+type requestBody struct {
+	source io.Reader
+	// continueWriter is non-nil while the client waits for status 100.
+	continueWriter io.Writer
+	// err is source's first error: io.EOF if the next request follows.
+	err error
+}
+
+// Read implements io.Reader.
+func (b *requestBody) Read(buffer []byte) (byteCount int, err error) {
+	if b.continueWriter != nil {
+		_, _ = io.WriteString(b.continueWriter, "HTTP/1.1 100 Continue"+lineEnd+lineEnd)
+		b.continueWriter = nil
+	}
+	if b.err == nil {
+		byteCount, b.err = b.source.Read(buffer)
+	}
+	return byteCount, b.err
+}
+
+// Close implements io.Closer.
+func (b *requestBody) Close() error { return nil }
+
+// discardRest does not ask for a body that the client withholds.
+func (b *requestBody) discardRest() {
+	if b.continueWriter == nil {
+		_, _ = io.Copy(io.Discard, b)
+	}
+}
