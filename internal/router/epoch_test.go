@@ -80,8 +80,9 @@ func TestQueuedRequestIsCheckedAgainstLeaseAgain(t *testing.T) {
 	queued := east.startChat(streamedChat)
 	east.waitForMetric("queued_requests", 1)
 	fleet.expireLease(east)
-	finishStream(stream, response)
 	receiveValue(t, queued).requireRefusal(http.StatusServiceUnavailable, "no_lease")
+	finishStream(stream, response)
+	require.Equal(t, 1, east.readMetric("attempts_total"))
 }
 
 func TestSiteWithoutLeaseServesNoSpilledRequest(t *testing.T) {
