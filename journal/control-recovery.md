@@ -66,9 +66,19 @@ already grants that every router answers and that Y has stopped. Making it safe 
 every commit, which puts routers into the quorum. The dead node's site usually takes its routers with it, too.
 
 After a power loss no rule can be safe: the same run with an intact disk, in which the entry was never sent, leaves X, Z
-and every router in the same state. After a clean reboot one exists, since X could leave its marker with Z as it stops.
-That is not built. Z's copy has to become invalid whenever X runs again, also while Z is cut off, and a stopped machine
-is exactly when snapshots are taken.
+and every router in the same state.
+
+**A clean reboot** looked solvable, since X could leave its marker with Z as it stops. The model lets Z discard that marker at the next
+message between the two.
+
+| Rule | 3 members | 5 members |
+| --- | --- | --- |
+| X keeps its own marker too (`BROKEN_MARKER_COPIED_TO_PEER`) | Unsafe | Unsafe |
+| X erases its own (`BROKEN_MARKER_MOVED_TO_PEER`) | Verified, in 6.6 million states | Unsafe |
+
+In each failure X starts while Z is cut off, takes part in an election, and is restored to a snapshot of the stopped machine, for which Z then vouches.
+The one safe cell is not built. A stopping process cannot know that a reboot follows, so it would give up its marker at a plain restart too. If Y then
+returned and Z died, a running majority would need an operator after a process restart, which it does not today. The model also has no growth from three members to five.
 
 Each write stores a random ID. The marker holds the old and the new ID during the write, so a crash at any point still
 matches. A counter would not do: a copy from an abandoned history can have a higher one. The model rejects two

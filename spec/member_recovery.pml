@@ -55,6 +55,18 @@ bool is_disk_verified;
 byte witnessed_entry_term;
 #endif
 
+#define ARE_DISKS_EQUAL(a, b) (a.term == b.term && a.has_voted == b.has_voted && a.entry_term == b.entry_term)
+
+#if defined(BROKEN_MARKER_COPIED_TO_PEER) || defined(BROKEN_MARKER_MOVED_TO_PEER)
+#define PEER_STORES_MARKER
+/* The marker of member 0's clean stop. Member 1 keeps it until the two next exchange a message. */
+Disk peer_marker;
+bool has_peer_marker;
+#define EXPIRE_PEER_MARKER(peer) has_peer_marker = has_peer_marker && (BIT(peer) | BIT(_pid)) != (BIT(0) | BIT(1))
+#else
+#define EXPIRE_PEER_MARKER(peer) skip
+#endif
+
 byte terms_with_leader;
 byte committed_version;
 hidden byte cursor;
@@ -90,12 +102,14 @@ inline receive_from(peer) {
 		peer != _pid && roles[peer] == CANDIDATE && roles[_pid] != POLLING &&
 		(disks[peer].term > disks[_pid].term || disks[peer].term == disks[_pid].term && !disks[_pid].has_voted) &&
 		disks[peer].entry_term >= disks[_pid].entry_term && IS_TERM_ABOVE_FLOOR(disks[peer]) && REACHES_FLOOR(disks[peer]) ->
+		EXPIRE_PEER_MARKER(peer);
 		follow_term(disks[peer].term);
 		disks[_pid].has_voted = true;
 		supporters[peer] = supporters[peer] | BIT(_pid)
 	}
 	:: d_step {
 		peer != _pid && roles[peer] == LEADER && roles[_pid] != POLLING && disks[peer].term >= disks[_pid].term ->
+		EXPIRE_PEER_MARKER(peer);
 		follow_term(disks[peer].term);
 		disks[_pid].entry_term = disks[peer].entry_term;
 		disks[_pid].version = disks[peer].version;
@@ -143,6 +157,10 @@ active [MEMBER_COUNT] proctype Member() {
 	/* Answer member 0's poll. */
 	:: d_step {
 		_pid != 0 && roles[0] == POLLING && !(answered & BIT(_pid)) ->
+#ifdef PEER_STORES_MARKER
+		is_disk_verified = is_disk_verified || _pid == 1 && has_peer_marker && ARE_DISKS_EQUAL(peer_marker, disks[0]);
+		EXPIRE_PEER_MARKER(0);
+#endif
 		answered = answered | BIT(_pid);
 		has_leader_answered = has_leader_answered && disks[_pid].term <= floor_term || roles[_pid] == LEADER && disks[_pid].term >= floor_term;
 		floor_term = MAX(floor_term, disks[_pid].term);
@@ -175,34 +193,47 @@ active [MEMBER_COUNT] proctype Member() {
 #ifdef BROKEN_MARKER_NOT_COMPARED
 #define IS_BACKUP_CURRENT true
 #else
-#define IS_BACKUP_CURRENT (backup.term == disks[0].term && backup.has_voted == disks[0].has_voted && backup.entry_term == disks[0].entry_term)
+#define IS_BACKUP_CURRENT ARE_DISKS_EQUAL(backup, disks[0])
 #endif
+
+inline restart_member() {
+	is_disk_verified = HAS_MARKER && IS_BACKUP_CURRENT;
+	copy_disk(disks[0], backup);
+	roles[0] = POLLING;
+	supporters[0] = 0;
+	answered = 0;
+	has_leader_answered = false;
+	floor_term = backup.term;
+	floor_entry_term = 0;
+#ifndef BROKEN_UNLIMITED_VOTE_LIFETIME
+	/* The poll starts after every election that was open at the restart has closed. */
+	for (cursor : 1 .. MEMBER_COUNT - 1) {
+		if
+		:: roles[cursor] == CANDIDATE -> roles[cursor] = FOLLOWER; supporters[cursor] = 0
+		:: else
+		fi
+	}
+	skip
+#endif
+}
 
 active proctype Restore() {
 	do
 	:: d_step { copy_disk(backup, disks[0]) }
 	/* The machine restarts. */
 	:: d_step { roles[0] == POLLING && answered == 0 -> is_disk_verified = false }
+	:: d_step { restart_member() }
+#ifdef PEER_STORES_MARKER
 	:: d_step {
-		is_disk_verified = HAS_MARKER && IS_BACKUP_CURRENT;
-		copy_disk(disks[0], backup);
-		roles[0] = POLLING;
-		supporters[0] = 0;
-		answered = 0;
-		has_leader_answered = false;
-		floor_term = backup.term;
-		floor_entry_term = 0;
-#ifndef BROKEN_UNLIMITED_VOTE_LIFETIME
-		/* The poll starts after every election that was open at the restart has closed. */
-		for (cursor : 1 .. MEMBER_COUNT - 1) {
-			if
-			:: roles[cursor] == CANDIDATE -> roles[cursor] = FOLLOWER; supporters[cursor] = 0
-			:: else
-			fi
-		}
-		skip
+		HAS_MARKER ->
+		copy_disk(peer_marker, disks[0]);
+		has_peer_marker = true;
+		restart_member();
+#ifdef BROKEN_MARKER_MOVED_TO_PEER
+		is_disk_verified = false
 #endif
 	}
+#endif
 	:: d_step {
 		roles[0] == POLLING && IS_POLL_COMPLETE ->
 #ifndef BROKEN_POLLED_TERM_NOT_ADOPTED
