@@ -200,15 +200,21 @@ func (s *statistics) observeRequest(record *history.Record) {
 	}
 }
 
-// isOverdue reports whether a stream had waited so long for its first token that
+// maxTokenWait is the silence from which a stream counts as failed.
+const maxTokenWait = 5 * time.Second
+
+// isOverdue reports whether a stream had waited so long for its next token that
 // its cancellation by a short drain timeout would hide a failure.
 func isOverdue(record *history.Record) bool {
-	return record.FirstTokenAt == 0 && isFirstTokenLate(record)
+	if record.FirstTokenAt == 0 {
+		return isFirstTokenLate(record)
+	}
+	isLastGap := record.EndedAt.Sub(record.MaxTokenGapAt) < time.Second
+	return record.Detail == history.DetailDrainTimeout && record.MaxTokenGap >= maxTokenWait && isLastGap
 }
 
 func isFirstTokenLate(record *history.Record) bool {
-	const minWait = 5 * time.Second
-	return !record.IsUnstreamed && cmp.Or(record.FirstTokenAt, record.EndedAt).Sub(record.ScheduledAt) >= minWait
+	return !record.IsUnstreamed && cmp.Or(record.FirstTokenAt, record.EndedAt).Sub(record.ScheduledAt) >= maxTokenWait
 }
 
 func (s *statistics) observeStream(record *history.Record) {
