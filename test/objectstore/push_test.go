@@ -132,6 +132,9 @@ func TestPush(t *testing.T) {
 	t.Run("errors name their cause", func(t *testing.T) {
 		requireFailedPush(t, "s3://absent/v2", "bucket does not exist")
 		requireFailedPush(t, "s3://models/absent", "s3://models/absent/")
+		output, err := lab.NewCommand(t.Context(), "model", "push", "s3://models/v2", "--name", "failed", "--base", "s3://absent/v1").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "base: scan s3://absent/v1/")
 		t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
 		requireFailedPush(t, "s3://models/v2", "signature")
 	})

@@ -115,6 +115,11 @@ func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifes
 	if err := controlapi.CheckVersionLimit(before.GetRegistry(), string(request.Name)); err != nil {
 		return nil, err
 	}
+	if request.BaseDirectory != "" {
+		if _, err := scanSource(ctx, request.BaseDirectory); err != nil {
+			return nil, fmt.Errorf("base: %w", err)
+		}
+	}
 	model, err := hashModel(ctx, request)
 	if err != nil {
 		return nil, err
