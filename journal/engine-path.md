@@ -45,6 +45,14 @@ the announcement, so the answer waits one round trip. On three vLLM workers, thr
 `stop_token_ids` cost two engines. In that run an innocent request got 503, with 8 requests left for 4 slots and 750 ms to
 find one; restarts now have the timeout and priority of resumptions.
 
+Copies that are sent before the first crash is known can still cost more than two engines. These options were considered, and none was measured:
+
+| Option | Why it is not built |
+| --- | --- |
+| Ask the other routers before running a new body | Only this bounds the whole fleet, since three sites cannot otherwise tell a copy from a first request. It adds 250 ms to nearly every request. |
+| Hold a router's copies until the first has a token | It still costs one engine in each site, and delays legitimate bursts, such as parallel samples of one prompt, by a prefill. |
+| Keep copies on their affinity worker past its load limit | The same bound until that worker is full. Every stream there decodes more slowly meanwhile. |
+
 ## The adapter's CPU
 
 `BenchmarkWorkerAdapter` on an 8-core VM, in µs a token, one run each unless noted. nginx took 21-27 in the same runs, and one build

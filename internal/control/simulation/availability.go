@@ -49,7 +49,7 @@ func (w *world) listWorkers() []*worker {
 }
 
 // listResidentVersions returns the version that each of listWorkers should hold. It has
-// "" for one that holds two, or that the leader has not heard from during a cutover.
+// "" for one that holds two, or that has not reported to the leader during a cutover.
 func (w *world) listResidentVersions(desired *controlv1.DesiredState) []string {
 	var names []string
 	for _, listed := range w.listWorkers() {
