@@ -151,6 +151,11 @@ func newCertificateRevokeCommand() *cobra.Command {
 			}
 			name := arguments[0]
 			isUnlisted := controlapi.FindCredential(access, name) == nil
+			if isUnlisted {
+				if err := checkNotNode(command.Context(), control, name); err != nil {
+					return err
+				}
+			}
 			revoke := &controlv1.RevokeCredential{Name: name}
 			if err := executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RevokeCredential{RevokeCredential: revoke}}); err != nil {
 				return err
@@ -161,4 +166,13 @@ func newCertificateRevokeCommand() *cobra.Command {
 			return printMessage(command, map[string]string{"revoked": name}, "Revoked %s.", name)
 		}),
 	}
+}
+
+// checkNotNode refuses a revocation that would succeed, and leave the node's certificate valid.
+func checkNotNode(ctx context.Context, control *client.Client, name string) error {
+	desired, err := control.GetDesiredState(ctx)
+	if member := controlapi.FindMember(desired.GetRegistry(), name); member != nil {
+		return fmt.Errorf("%s is a %s, and a node's certificate cannot be revoked alone: run `gulmora node remove %[1]s`, and `gulmora certificate rotate-ca` if its key has leaked", name, member.GetRole())
+	}
+	return err
 }

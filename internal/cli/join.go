@@ -93,15 +93,17 @@ command only runs it, and reads no token.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			configPath := filepath.Join(directory, provision.ConfigFile)
 			config, err := launch.LoadConfig(configPath)
+			outcome := "The worker has joined."
 			if errors.Is(err, fs.ErrNotExist) {
 				err = joinFleet(command, tokenPath, entry, directory)
 			} else if err == nil {
+				outcome = "The worker joined earlier; if it was removed since, join with an empty --dir."
 				err = checkSameWorker(command, entry.Member, config.GetMember(), configPath)
 			}
 			if err != nil {
 				return err
 			}
-			command.PrintErrf("The worker has joined. Its configuration is %s.\n", configPath)
+			command.PrintErrf("%s Its configuration is %s.\n", outcome, configPath)
 			if skipStart {
 				return nil
 			}
@@ -134,6 +136,9 @@ func checkSameWorker(command *cobra.Command, requested, existing core.Member, co
 }
 
 func joinFleet(command *cobra.Command, tokenPath string, entry provision.Node, directory string) error {
+	if host, _, err := net.SplitHostPort(entry.Address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return cliutil.NewUsageError("--address is %q, expected a host that other nodes can dial; --listen takes a wildcard address", entry.Address)
+	}
 	text, err := readToken(command, tokenPath)
 	if err != nil {
 		return err

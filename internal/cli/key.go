@@ -45,6 +45,12 @@ func newKeyCreateCommand() *cobra.Command {
 		Short:   "Create an API key and print its secret, which is not stored",
 		Example: "  gulmora key create mobile-app --rate 500 --client-ids",
 		Args:    cobra.ExactArgs(1),
+		PreRunE: func(*cobra.Command, []string) error {
+			if options.Burst > 0 && options.RequestsPerSecond == 0 {
+				return cliutil.NewUsageError("--burst %d limits nothing without --rate", options.Burst)
+			}
+			return nil
+		},
 		RunE: withControlClient(func(command *cobra.Command, control *client.Client, arguments []string) error {
 			secret, key := apikey.Generate(arguments[0])
 			key.RequestsPerSecond, key.Burst, key.ClientIDs = options.RequestsPerSecond, options.Burst, options.ClientIDs

@@ -39,6 +39,9 @@ func (f *rolloutFlags) bind(command *cobra.Command, submit func(context.Context,
 			return cliutil.NewUsageError("--deadline is %v, expected a positive duration", f.deadline)
 		}
 		rollout, err := submit(command.Context(), client, arguments)
+		if isBaking(rollout) && rollout.GetEnded() == nil && !f.urgent {
+			command.PrintErrf("The bake of %s continues unchanged. `gulmora rollout promote --urgent` ends it.\n", rollout.GetVersion())
+		}
 		if err == nil && !f.detach {
 			rollout, err = followRollout(command, client, rollout)
 		}
@@ -77,7 +80,8 @@ compares the version with the current one, and rolls it back if it is worse.
 The exit status is 0 once the epoch is active for every client and the bake has
 passed, and 1 if the rollout aborts or rolls back.
 Interrupting the command leaves the rollout running. Running it again follows
-the same rollout and replaces its options, except --urgent and --accept-shedding.`,
+the same rollout. Before the first wave, that also replaces its options, except
+--urgent and --accept-shedding.`,
 		Example:           "  gulmora rollout start v2\n  gulmora rollout start v2 --canary 1% --bake 2m\n  gulmora rollout start v2 --stage-only --bandwidth-limit 2Gbit",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeNames((*controlv1.Status).GetVersions),

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -61,7 +62,7 @@ func printHistory(output io.Writer, rollouts []*controlv1.Rollout) {
 
 // printBakeEvidence omits the outcomes that neither version had.
 func printBakeEvidence(output io.Writer, evidence *controlv1.BakeEvidence) {
-	if evidence != nil && bake.IsInconclusive(evidence) {
+	if evidence != nil && bake.IsInconclusive(evidence) && !slices.ContainsFunc(evidence.Comparisons, (*controlv1.SignalComparison).GetRegression) {
 		fmt.Fprintf(output, "  %-10s too few clients were sampled for a conclusive comparison\n", "evidence")
 	}
 	for _, comparison := range evidence.GetComparisons() {

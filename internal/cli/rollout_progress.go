@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,7 +40,7 @@ func showProgress(command *cobra.Command, client *client.Client, rollout *contro
 	defer follower.display.Close()
 	ended, err := client.WaitForRollout(command.Context(), rollout.Id, follower.showStatus)
 	if err != nil {
-		return nil, fmt.Errorf("stopped following the rollout of %s, which continues (see `gulmora rollout status --watch`): %w", rollout.Version, err)
+		return nil, fmt.Errorf("stopped following the rollout of %s, which continues (see `gulmora rollout status --watch`): %w", rollout.Version, cmp.Or(context.Cause(command.Context()), err))
 	}
 	return ended, nil
 }

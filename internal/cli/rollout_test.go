@@ -52,3 +52,10 @@ The rollback to v1 is active as epoch 3. (current)
 The rollout to v3 is aborted: wrong checkpoint
 `, output.String())
 }
+
+func TestRegressionOfFewClientsIsConclusive(t *testing.T) {
+	var output strings.Builder
+	printBakeEvidence(&output, parseRollout(t, `bake_evidence {
+		comparisons {signal: BAKE_SIGNAL_ERRORS sample_count: 3 share: 1 baseline_sample_count: 61 p_value: 8e-6 regression: true}}`).BakeEvidence)
+	require.Regexp(t, `^  regression .*\n$`, output.String())
+}

@@ -22,6 +22,8 @@ func TestExitStatusSeparatesUsageErrorsFromFailures(t *testing.T) {
 		"rollout starx v2":                      {exitUsage, `did you mean "start"`},
 		"rollout start":                         {exitUsage, "accepts 1 arg"},
 		"rollout start v2 --bandwidth-limit 10": {exitUsage, "invalid bandwidth"},
+		"join --dir absent --address :7400":     {exitUsage, "other nodes can dial"},
+		"key create web --burst 5":              {exitUsage, "without --rate"},
 		"worker":                                {exitUsage, `"config" not set`},
 		"status":                                {exitUsage, "GULMORA_CLUSTER"},
 		"status --cluster absent.json":          {exitFailure, "absent.json"},

@@ -68,6 +68,7 @@ func TestRevokedCredentialIsRefusedByEveryNode(t *testing.T) {
 	f := startFleet(t, 3)
 	revoked := f.issueCredential("alice", "admin")
 	f.requireFailure("another admin credential", "certificate revoke alice --cluster %s", revoked)
+	f.requireFailure("cannot be revoked alone", "certificate revoke site1-worker1")
 	f.run("certificate revoke alice")
 	f.requireFailure("is revoked", "key create web --cluster %s", revoked)
 	require.Regexp(t, `alice +\(revoked\)`, f.run("certificate list"))
