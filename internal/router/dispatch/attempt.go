@@ -127,13 +127,17 @@ func (s *Stream) retryAfterFailure(source *upstream, reason retryReason) {
 	// When a rack or a site fails, a stream can try each of its nodes before the
 	// router notices. Such losses say nothing about the request, and count as one.
 	isLoss := reason == retryConnectionLost || reason == retryPeerSilent || reason == retryEngineCrashed
-	if !isLoss {
+	switch {
+	case reason == retryPeerBacklog:
+		// The client has waited for backlogTimeout, so one more attempt is the last.
+		s.search.failureCount = max(s.search.failureCount+1, maxFailureCount-1)
+	case !isLoss:
 		s.search.failureCount++
-	} else if time.Since(s.search.countedLossAt) > s.dispatcher.config.ResumeTimeout {
+	case time.Since(s.search.countedLossAt) > s.dispatcher.config.ResumeTimeout:
 		s.search.failureCount, s.search.countedLossAt = s.search.failureCount+1, time.Now()
 	}
 	if s.search.failureCount == maxFailureCount {
-		s.fail(newFailure(CodeWorkerFailed, "%d consecutive attempts failed, the last with %s", maxFailureCount, reason))
+		s.fail(newFailure(CodeWorkerFailed, "consecutive attempts failed without a token, the last with %s", reason))
 		return
 	}
 	s.search.deadline = time.Time{}

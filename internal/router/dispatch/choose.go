@@ -61,26 +61,30 @@ func (d *Dispatcher) choosePeerLocked(stream *Stream, now time.Time, mayUseDrain
 		return nil
 	}
 	hasWaited := stream.queueEntry != nil || len(stream.search.excluded) > 0
-	d.peerCandidates = d.peerCandidates[:0]
+	isEligible := func(candidate *peerLink) bool {
+		// A refusal must come back before the deadline, except from the first attempt.
+		isTooFar := !stream.isPinned() && hasWaited && candidate.roundTrip > time.Until(stream.search.deadline)
+		// A slow resumption is better than none. A migration can wait.
+		isResumption := stream.isPinned() && stream.state == stateRouting
+		return candidate.canServe(stream.request, now) && !isTooFar && (isResumption || !candidate.isCongested())
+	}
+	d.peerCandidates, d.linkCandidates = d.peerCandidates[:0], d.linkCandidates[:0]
 	for _, candidate := range d.peers {
 		spareSlotCount, _ := candidate.getSpareSlots(stream.label.Digest, mayUseDraining)
 		// The routers of a site share their workers, and usually fail together.
 		isExcluded := slices.ContainsFunc(stream.search.excluded, func(tried *upstream) bool { return tried.member.Site == candidate.member.Site })
-		// A refusal must come back before the deadline, except from the first attempt.
-		isTooFar := hasWaited && candidate.roundTrip > time.Until(stream.search.deadline)
-		// A slow resumption is better than none.
-		if isExcluded || !candidate.canServe(stream.request, now) || !stream.isPinned() && (isTooFar || candidate.isCongested()) {
-			spareSlotCount = 0
+		if isExcluded || spareSlotCount <= 0 {
+			continue
 		}
-		d.peerCandidates = append(d.peerCandidates, balance.Peer{SpareSlotCount: spareSlotCount, RoundTrip: candidate.roundTrip})
+		if eligible := candidate.chooseLink(isEligible); eligible != nil {
+			d.linkCandidates = append(d.linkCandidates, eligible)
+			d.peerCandidates = append(d.peerCandidates, balance.Peer{SpareSlotCount: spareSlotCount, RoundTrip: eligible.roundTrip})
+		}
 	}
 	index, ok := balance.ChoosePeer(d.peerCandidates)
 	if !ok {
 		return nil
 	}
-	chosen := d.peers[index]
-	if chosen.streamCount.Load() == 0 {
-		chosen.sendProbe()
-	}
-	return chosen.upstream
+	d.linkCandidates[index].recordRequest(now, len(stream.request.GetBody()))
+	return d.linkCandidates[index].upstream
 }

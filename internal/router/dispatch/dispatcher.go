@@ -76,9 +76,9 @@ type Dispatcher struct {
 	// stalledStreamCount is as of the latest sweep.
 	stalledStreamCount atomic.Int64
 
-	streamQueued    wakeup.Signal
-	registryChanged wakeup.Signal
-	isDraining      atomic.Bool
+	streamQueued wakeup.Signal
+	linksChanged wakeup.Signal
+	isDraining   atomic.Bool
 	// areWorkersAssigned means that a rollout divides the workers between versions.
 	areWorkersAssigned atomic.Bool
 
@@ -98,6 +98,7 @@ type Dispatcher struct {
 	candidates       []*upstream
 	workerCandidates []balance.Worker
 	peerCandidates   []balance.Peer
+	linkCandidates   []*peerLink
 }
 
 // New returns a Dispatcher, and registers its metrics and the spill protocol on router.
@@ -110,20 +111,20 @@ func New(router *node.Node, config Config, lease Lease) *Dispatcher {
 
 func newDispatcher(config Config, site core.SiteName, lease Lease, logger *slog.Logger, registry prometheus.Registerer) *Dispatcher {
 	dispatcher := &Dispatcher{
-		config:          config,
-		site:            site,
-		lease:           lease,
-		logger:          logger,
-		recorder:        newRecorder(),
-		suspects:        suspect.NewTable(),
-		receivedBytes:   map[string]int64{},
-		flusherCount:    runtime.GOMAXPROCS(0),
-		flushQueue:      make(chan *flushList, flushQueueCapacity),
-		streamQueued:    wakeup.NewSignal(),
-		registryChanged: wakeup.NewSignal(),
-		sessions:        map[*spillSession]struct{}{},
-		streams:         map[*Stream]struct{}{},
-		queues:          map[queueKey]*list.List{},
+		config:        config,
+		site:          site,
+		lease:         lease,
+		logger:        logger,
+		recorder:      newRecorder(),
+		suspects:      suspect.NewTable(),
+		receivedBytes: map[string]int64{},
+		flusherCount:  runtime.GOMAXPROCS(0),
+		flushQueue:    make(chan *flushList, flushQueueCapacity),
+		streamQueued:  wakeup.NewSignal(),
+		linksChanged:  wakeup.NewSignal(),
+		sessions:      map[*spillSession]struct{}{},
+		streams:       map[*Stream]struct{}{},
+		queues:        map[queueKey]*list.List{},
 	}
 	dispatcher.metrics = newMetrics(registry, dispatcher)
 	return dispatcher

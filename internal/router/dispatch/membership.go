@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"net"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 		update = proto.CloneOf(desired)
 		update.Registry = nil
 	} else {
-		d.registryChanged.Notify()
+		d.linksChanged.Notify()
 	}
 	d.recordRollbackLocked(desired)
 	d.desired = desired
@@ -44,53 +45,81 @@ func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 	}
 }
 
-// listUpstreamMembers returns this site's workers and the other sites' routers.
-func (d *Dispatcher) listUpstreamMembers() map[core.Member]bool {
+// linkKey identifies one of the connections to an upstream member. A worker has only index 0.
+type linkKey struct {
+	member core.Member
+	index  int
+}
+
+// listNeededLinks returns the connections to this site's workers and to the other sites' routers.
+func (d *Dispatcher) listNeededLinks() map[linkKey]bool {
 	d.mutex.Lock()
 	registry := d.desired.GetRegistry()
 	d.mutex.Unlock()
-	members := map[core.Member]bool{}
+	keys := map[linkKey]bool{}
 	for _, member := range controlapi.ListMembers(registry, core.RoleWorker, core.RoleRouter) {
 		if isLocal := member.Site == d.site; isLocal == (member.Role == core.RoleWorker) {
 			member.SlotCount = 0 // A change of registered slots must not close the link.
-			members[member] = true
+			keys[linkKey{member: member}] = true
 		}
 	}
-	return members
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, listed := range d.peers {
+		if !keys[linkKey{member: listed.member}] {
+			continue
+		}
+		for index := range listed.demand.CountLinks() {
+			keys[linkKey{listed.member, index}] = true
+		}
+		for _, connected := range listed.links {
+			if !connected.isUnused() {
+				keys[linkKey{listed.member, connected.index}] = true
+			}
+		}
+	}
+	return keys
 }
 
-// maintainConnections runs one maintainConnection for each upstream member.
+// maintainConnections runs one maintainConnection for each needed link.
 func (d *Dispatcher) maintainConnections(ctx context.Context) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	cancels := map[core.Member]context.CancelFunc{}
+	cancels := map[linkKey]context.CancelFunc{}
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-d.registryChanged:
+		case <-d.linksChanged:
 		}
-		members := d.listUpstreamMembers()
-		for member, cancel := range cancels {
-			if !members[member] {
+		keys := d.listNeededLinks()
+		for key, cancel := range cancels {
+			if !keys[key] {
 				cancel()
-				delete(cancels, member)
+				delete(cancels, key)
 			}
 		}
-		for member := range members {
-			if cancels[member] == nil {
-				memberContext, cancel := context.WithCancel(ctx)
-				cancels[member] = cancel
-				connections.Go(func() { d.maintainConnection(memberContext, member) })
+		for key := range keys {
+			if cancels[key] == nil {
+				linkContext, cancel := context.WithCancel(ctx)
+				cancels[key] = cancel
+				connections.Go(func() { d.maintainConnection(linkContext, key) })
 			}
 		}
 	}
 }
 
-func (d *Dispatcher) maintainConnection(ctx context.Context, member core.Member) {
-	protocol, silenceTimeout, runLink := streamlink.Protocol, streamlink.DefaultSilenceTimeout, d.runWorkerLink
+func (d *Dispatcher) runLink(ctx context.Context, key linkKey, conn net.Conn) error {
+	if key.member.Role == core.RoleRouter {
+		return d.runPeerLink(ctx, key, streamlink.NewClient(conn, peerSilenceTimeout))
+	}
+	return d.runWorkerLink(ctx, key.member, streamlink.NewClient(conn, streamlink.DefaultSilenceTimeout))
+}
+
+func (d *Dispatcher) maintainConnection(ctx context.Context, key linkKey) {
+	member, protocol := key.member, streamlink.Protocol
 	if member.Role == core.RoleRouter {
-		protocol, silenceTimeout, runLink = SpillProtocol, peerSilenceTimeout, d.runPeerLink
+		protocol = SpillProtocol
 	}
 	logger := d.logger.With("upstream", member.Name)
 	retry := backoff.Backoff{Min: minReconnectDelay, Max: maxReconnectDelay}
@@ -101,7 +130,7 @@ func (d *Dispatcher) maintainConnection(ctx context.Context, member core.Member)
 		if err == nil {
 			connectedAt := time.Now()
 			logger.Info("upstream connected")
-			err = runLink(ctx, member, streamlink.NewClient(conn, silenceTimeout))
+			err = d.runLink(ctx, key, conn)
 			if time.Since(connectedAt) > maxReconnectDelay {
 				retry.Reset()
 			}

@@ -18,6 +18,7 @@ const (
 	retryEngineCrashed  retryReason = "engine_crashed"
 	retryConnectionLost retryReason = "connection_lost"
 	retryPeerSilent     retryReason = "peer_silent"
+	retryPeerBacklog    retryReason = "peer_backlog"
 	retryTokenTimeout   retryReason = "token_timeout"
 	retryRolledBack     retryReason = "rolled_back"
 )

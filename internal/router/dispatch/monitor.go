@@ -39,15 +39,20 @@ func (d *Dispatcher) runMonitor(ctx context.Context) {
 	}
 }
 
-// probePeers sends the probes that are due, and returns the peers that are silent.
-func (d *Dispatcher) probePeers() (silent []*peer) {
+// probePeers checks the probes, closes unused links, and returns the links that are silent.
+func (d *Dispatcher) probePeers() (silent []*peerLink) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, connected := range d.peers {
-		if connected.isSilent() {
-			silent = append(silent, connected)
-		} else if connected.isProbeDue() {
-			connected.sendProbe()
+	for _, listed := range d.peers {
+		listed.demand.ReleaseLinks(time.Now())
+		for _, connected := range listed.links {
+			connected.checkProbe()
+			if connected.isSilent() {
+				silent = append(silent, connected)
+			}
+			if connected.isUnused() {
+				d.linksChanged.Notify()
+			}
 		}
 	}
 	return silent

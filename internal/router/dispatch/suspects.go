@@ -124,7 +124,7 @@ func (s *Stream) failAfterAnnouncement(failure *Failure) {
 	defer s.dispatcher.mutex.Unlock()
 	var longestRoundTrip time.Duration
 	for _, connected := range s.dispatcher.peers {
-		longestRoundTrip = max(longestRoundTrip, connected.roundTrip)
+		longestRoundTrip = max(longestRoundTrip, connected.links[0].roundTrip)
 	}
 	time.AfterFunc(longestRoundTrip+announcementMargin, func() { s.abort(failure) })
 }
@@ -167,8 +167,8 @@ func (d *Dispatcher) publishSuspect(kind workerv1.SuspectUpdate_Kind, fingerprin
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.applySuspects(updates)
-	for _, connected := range d.peers {
-		if connected.hasPassThrough.Load() {
+	for _, listed := range d.peers {
+		if connected := listed.links[0]; connected.hasPassThrough.Load() {
 			connected.client.SendSuspects(updates)
 		}
 	}

@@ -112,10 +112,10 @@ func (u *upstream) visitStreams(visit func(*Stream)) {
 }
 
 // resumeStreams moves the streams of a closed link, which the dispatcher no longer lists.
-func (u *upstream) resumeStreams() {
+func (u *upstream) resumeStreams(reason retryReason) {
 	u.visitStreams(func(stream *Stream) {
 		if stream.attempt.upstream == u {
-			stream.abandonAttempt(retryConnectionLost)
+			stream.abandonAttempt(reason)
 		} else {
 			stream.postponeMigration(refusedMigrationDelay)
 		}

@@ -1,0 +1,84 @@
+package dispatch
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/routerv1"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+)
+
+// addPeerLink connects to the router of site, which answers only the first probe but is never silent.
+func (f *fixture) addPeerLink(site core.SiteName, index int, spareSlotCount int64) *testWorker {
+	added := &testWorker{fixture: f}
+	key := linkKey{core.Member{Name: core.NodeName(site), Role: core.RoleRouter, Site: site}, index}
+	go func() { _ = f.runPeerLink(f.t.Context(), key, added) }()
+	synctest.Wait()
+	added.answerProbe(spareSlotCount)
+	return added
+}
+
+func (w *testWorker) answerProbe(spareSlotCount int64) {
+	versions := []*routerv1.VersionCapacity{{Digest: digest1[:], SpareSlots: spareSlotCount}}
+	encoded, err := proto.Marshal(&routerv1.Capacity{AnswersProbe: true, HasPassThrough: true, Versions: versions, ResumableVersions: versions})
+	require.NoError(w.fixture.t, err)
+	require.NoError(w.fixture.t, w.receiver.HandleState(encoded))
+}
+
+func TestStreamFailsAfterTwoBackloggedLinks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		local := f.addWorker(1, digest1)
+		client, _ := f.openStream()
+		for _, site := range []core.SiteName{"north", "south", "west"} {
+			f.addPeerLink(site, 0, 1)
+		}
+		local.disconnect()
+		first := f.receiveAttempt(0)
+		second := f.receiveAttempt(backlogTimeout + upstreamCheckInterval)
+		require.NotSame(t, first.worker, second.worker)
+		f.requireNoAttempt(backlogTimeout)
+		client.requireReceived("epoch1 a worker_failed")
+	})
+}
+
+func TestLinksOfOnePeerAlternateAndShareItsSlots(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const spareSlotCount = 4
+		links := []*testWorker{f.addPeerLink("west", 0, spareSlotCount), f.addPeerLink("west", 1, spareSlotCount)}
+		// Link 1 is surplus until link 0 has delivered enough.
+		for range 2 {
+			f.startRequest(&workerv1.Request{Body: make([]byte, 64<<10)})
+			started := f.receiveAttempt(0)
+			require.Same(t, links[0], started.worker)
+			started.finish()
+			links[0].answerProbe(spareSlotCount)
+		}
+		for _, expectedIndex := range [spareSlotCount]int{1, 0, 1, 0} {
+			f.advanceTime(time.Millisecond)
+			f.startRequest(&workerv1.Request{})
+			require.Same(t, links[expectedIndex], f.receiveAttempt(0).worker)
+		}
+		f.startRequest(&workerv1.Request{})
+		f.requireNoAttempt(time.Second)
+	})
+}
+
+func TestStreamDoesNotMigrateOverACongestedLink(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		local := f.addWorker(1, digest1)
+		f.openStream()
+		f.addPeerLink("west", 0, 2)
+		f.startRequest(&workerv1.Request{})
+		f.receiveAttempt(0)
+		f.advanceTime(2 * maxQueueingDelay)
+		local.drainVersion()
+		f.requireNoAttempt(remoteMigrationDelay + time.Second)
+		idle := f.addPeerLink("north", 0, 1)
+		require.Same(t, idle, f.receiveAttempt(time.Second).worker)
+	})
+}

@@ -1,0 +1,170 @@
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/gen/routerv1"
+)
+
+const (
+	// peerSilenceTimeout allows for one retransmission at a round trip of 250 ms.
+	peerSilenceTimeout = 1250 * time.Millisecond
+	// roundTripSmoothing is the divisor of the round trip's moving average.
+	roundTripSmoothing = 4
+	// idleProbeInterval applies while a link has no streams.
+	// Otherwise each answered probe is followed by another.
+	idleProbeInterval = 4 * time.Second
+	// maxQueueingDelay is the excess over a link's shortest round trip at which it
+	// gets no new streams. Probes queue behind prompts and tokens, so this bounds
+	// what spill adds to the queue of a saturated link.
+	maxQueueingDelay = 300 * time.Millisecond
+	// backlogTimeout is the delay of a probe at which its link is closed. A burst can queue minutes
+	// of prompts before any probe is late, and only closing the link discards them.
+	backlogTimeout = 10 * time.Second
+)
+
+var errBacklog = fmt.Errorf("the link's queue has delayed a probe for %v", backlogTimeout)
+
+// peerLink is one connection to a peer.
+type peerLink struct {
+	*upstream
+	peer  *peer
+	index int
+	close context.CancelCauseFunc
+
+	// Dispatcher.mutex guards the remaining fields, and the methods that read them.
+	assignedAt time.Time
+	// probedBytes of requests precede the latest probe, and unprobedBytes follow it.
+	probedBytes, unprobedBytes int
+	// roundTripBytes is the requests' rate of delivery before answeredAt, times minRoundTrip.
+	roundTripBytes int
+	answeredAt     time.Time
+	// probeSentAt is the time of the latest probe. At most one is pending.
+	probeSentAt    time.Time
+	isProbePending bool
+	// probeWait is the pending probe's age, counted in checks, so that a pause of this process adds one at most.
+	probeWait                              time.Duration
+	roundTrip, lastRoundTrip, minRoundTrip time.Duration
+}
+
+func (d *Dispatcher) runPeerLink(ctx context.Context, key linkKey, client link) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	connected := &peerLink{upstream: d.newUpstream(key.member, client), index: key.index, close: cancel}
+	d.addPeerLink(connected)
+	err := client.Run(ctx, connected)
+	d.removePeerLink(connected)
+	if errors.Is(context.Cause(ctx), errBacklog) {
+		connected.resumeStreams(retryPeerBacklog)
+	} else {
+		connected.resumeStreams(retryConnectionLost)
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (d *Dispatcher) addPeerLink(added *peerLink) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if added.peer = d.findPeerLocked(added.member); added.peer == nil {
+		added.peer = &peer{member: added.member}
+		added.peer.applyRegistry(d.desired.GetRegistry())
+		d.peers = append(d.peers, added.peer)
+	}
+	added.peer.links = append(added.peer.links, added)
+	added.sendProbe()
+}
+
+func (d *Dispatcher) removePeerLink(removed *peerLink) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	removed.peer.links = slices.DeleteFunc(removed.peer.links, func(listed *peerLink) bool { return listed == removed })
+	d.peers = slices.DeleteFunc(d.peers, func(listed *peer) bool { return len(listed.links) == 0 })
+	d.linksChanged.Notify()
+}
+
+func (l *peerLink) isSurplus() bool { return l.index >= l.peer.demand.CountLinks() }
+
+func (l *peerLink) isUnused() bool { return l.isSurplus() && l.streamCount.Load() == 0 }
+
+// recordRequest accounts for a request of byteCount bytes that l is about to carry.
+func (l *peerLink) recordRequest(now time.Time, byteCount int) {
+	if l.streamCount.Load() == 0 {
+		l.sendProbe()
+	}
+	l.assignedAt, l.unprobedBytes = now, l.unprobedBytes+byteCount
+}
+
+func (l *peerLink) sendProbe() {
+	if !l.isProbePending {
+		l.probeSentAt, l.probeWait, l.isProbePending = time.Now(), 0, true
+		l.probedBytes, l.unprobedBytes = l.unprobedBytes, 0
+		l.client.SendState(&routerv1.Probe{})
+	}
+}
+
+// checkProbe runs every upstreamCheckInterval. It sends a probe that is due, and applies backlogTimeout.
+func (l *peerLink) checkProbe() {
+	if l.isProbePending {
+		if l.probeWait += upstreamCheckInterval; l.probeWait >= backlogTimeout {
+			l.close(errBacklog)
+		}
+	} else if l.streamCount.Load() > 0 || time.Since(l.probeSentAt) > idleProbeInterval {
+		l.sendProbe()
+	}
+}
+
+// getProbeAge returns the time for which a probe has been pending, or 0.
+func (l *peerLink) getProbeAge() time.Duration {
+	if !l.isProbePending {
+		return 0
+	}
+	return time.Since(l.probeSentAt)
+}
+
+// isCongested is false without streams, so that a route that has become longer stays usable.
+// An answered probe counts half: its delay may be one retransmission, after which the link is idle.
+func (l *peerLink) isCongested() bool {
+	return l.streamCount.Load() > 0 && max(l.lastRoundTrip/2, l.getProbeAge()) > l.minRoundTrip+maxQueueingDelay
+}
+
+// isSilent reports whether no probe was answered yet, or a reply is overdue and nothing else has arrived either.
+func (l *peerLink) isSilent() bool {
+	return l.roundTrip == 0 || min(l.getProbeAge(), l.client.SinceLastReceive()) > max(suspicionTimeout, 2*l.minRoundTrip)
+}
+
+func (l *peerLink) recordProbeReply() {
+	l.lastRoundTrip, l.isProbePending = max(time.Since(l.probeSentAt), time.Nanosecond), false
+	if l.roundTrip == 0 {
+		l.roundTrip, l.minRoundTrip = l.lastRoundTrip, l.lastRoundTrip
+	}
+	l.roundTrip += (l.lastRoundTrip - l.roundTrip) / roundTripSmoothing
+	l.minRoundTrip = min(l.minRoundTrip, l.lastRoundTrip)
+	deliveryDuration := max(time.Since(l.answeredAt), l.lastRoundTrip)
+	l.roundTripBytes, l.answeredAt = int(float64(l.probedBytes)*l.minRoundTrip.Seconds()/deliveryDuration.Seconds()), time.Now()
+	if hasGrown := l.peer.demand.RecordDelivery(l.answeredAt, l.peer.sumRoundTripBytes()); hasGrown {
+		l.dispatcher.linksChanged.Notify()
+	}
+}
+
+// HandleState implements streamlink.Receiver.
+func (l *peerLink) HandleState(encoded []byte) error {
+	capacity := &routerv1.Capacity{}
+	if err := proto.Unmarshal(encoded, capacity); err != nil {
+		return fmt.Errorf("decode peer capacity: %w", err)
+	}
+	l.setPassThrough(capacity.GetHasPassThrough())
+	l.dispatcher.mutex.Lock()
+	defer l.dispatcher.mutex.Unlock()
+	l.peer.capacity, l.peer.reportedStreamCount = capacity, l.peer.countStreams()
+	if capacity.GetAnswersProbe() {
+		l.recordProbeReply()
+	}
+	return nil
+}
