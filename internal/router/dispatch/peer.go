@@ -75,10 +75,3 @@ func (p *peer) chooseLink(isEligible func(*peerLink) bool) (chosen *peerLink) {
 func (p *peer) isCongested() bool {
 	return p.chooseLink(func(candidate *peerLink) bool { return !candidate.isCongested() }) == nil
 }
-
-func (p *peer) sumRoundTripBytes() (byteCount int) {
-	for _, connected := range p.links {
-		byteCount += connected.roundTripBytes
-	}
-	return byteCount
-}

@@ -50,13 +50,12 @@ func TestLinksOfOnePeerAlternateAndShareItsSlots(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const spareSlotCount = 4
 		links := []*testWorker{f.addPeerLink("west", 0, spareSlotCount), f.addPeerLink("west", 1, spareSlotCount)}
-		// Link 1 is surplus until link 0 has delivered enough.
+		// Link 1 is surplus until link 0 has carried enough.
 		for range 2 {
 			f.startRequest(&workerv1.Request{Body: make([]byte, 64<<10)})
 			started := f.receiveAttempt(0)
 			require.Same(t, links[0], started.worker)
 			started.finish()
-			links[0].answerProbe(spareSlotCount)
 		}
 		for _, expectedIndex := range [spareSlotCount]int{1, 0, 1, 0} {
 			f.advanceTime(time.Millisecond)

@@ -41,11 +41,6 @@ type peerLink struct {
 
 	// Dispatcher.mutex guards the remaining fields, and the methods that read them.
 	assignedAt time.Time
-	// probedBytes of requests precede the latest probe, and unprobedBytes follow it.
-	probedBytes, unprobedBytes int
-	// roundTripBytes is the requests' rate of delivery before answeredAt, times minRoundTrip.
-	roundTripBytes int
-	answeredAt     time.Time
 	// probeSentAt is the time of the latest probe. At most one is pending.
 	probeSentAt    time.Time
 	isProbePending bool
@@ -98,13 +93,15 @@ func (l *peerLink) recordRequest(now time.Time, byteCount int) {
 	if l.streamCount.Load() == 0 {
 		l.sendProbe()
 	}
-	l.assignedAt, l.unprobedBytes = now, l.unprobedBytes+byteCount
+	l.assignedAt = now
+	if hasGrown := l.peer.demand.RecordRequest(now, byteCount, l.minRoundTrip); hasGrown {
+		l.dispatcher.linksChanged.Notify()
+	}
 }
 
 func (l *peerLink) sendProbe() {
 	if !l.isProbePending {
 		l.probeSentAt, l.probeWait, l.isProbePending = time.Now(), 0, true
-		l.probedBytes, l.unprobedBytes = l.unprobedBytes, 0
 		l.client.SendState(&routerv1.Probe{})
 	}
 }
@@ -146,11 +143,6 @@ func (l *peerLink) recordProbeReply() {
 	}
 	l.roundTrip += (l.lastRoundTrip - l.roundTrip) / roundTripSmoothing
 	l.minRoundTrip = min(l.minRoundTrip, l.lastRoundTrip)
-	deliveryDuration := max(time.Since(l.answeredAt), l.lastRoundTrip)
-	l.roundTripBytes, l.answeredAt = int(float64(l.probedBytes)*l.minRoundTrip.Seconds()/deliveryDuration.Seconds()), time.Now()
-	if hasGrown := l.peer.demand.RecordDelivery(l.answeredAt, l.peer.sumRoundTripBytes()); hasGrown {
-		l.dispatcher.linksChanged.Notify()
-	}
 }
 
 // HandleState implements streamlink.Receiver.
