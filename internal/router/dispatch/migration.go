@@ -84,9 +84,11 @@ func (d *Dispatcher) listEvacuations(now time.Time) (evacuations []evacuation) {
 		mayUsePeer := digests == nil || now.Sub(connected.evacuationStartedAt) >= remoteMigrationDelay
 		evacuations = append(evacuations, evacuation{source: connected.upstream, digests: digests, streamCount: connected.getLoad(), mayUsePeer: mayUsePeer})
 	}
-	for _, connected := range d.peers {
-		if evictedIDs := connected.capacity.GetEvictedStreamIds(); len(evictedIDs) > 0 {
-			evacuations = append(evacuations, evacuation{source: connected.upstream, evictedIDs: evictedIDs, streamCount: len(evictedIDs), mayUsePeer: true})
+	for _, listed := range d.peers {
+		for _, connected := range listed.links {
+			if evictedIDs := connected.evictedStreamIDs; len(evictedIDs) > 0 {
+				evacuations = append(evacuations, evacuation{source: connected.upstream, evictedIDs: evictedIDs, streamCount: len(evictedIDs), mayUsePeer: true})
+			}
 		}
 	}
 	slices.SortFunc(evacuations, func(a, b evacuation) int {

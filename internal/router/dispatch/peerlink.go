@@ -41,6 +41,8 @@ type peerLink struct {
 
 	// Dispatcher.mutex guards the remaining fields, and the methods that read them.
 	assignedAt time.Time
+	// evictedStreamIDs is the streams that the peer's latest report asks to migrate.
+	evictedStreamIDs []uint64
 	// probeSentAt is the time of the latest probe. At most one is pending.
 	probeSentAt    time.Time
 	isProbePending bool
@@ -155,6 +157,7 @@ func (l *peerLink) HandleState(encoded []byte) error {
 	l.dispatcher.mutex.Lock()
 	defer l.dispatcher.mutex.Unlock()
 	l.peer.capacity, l.peer.reportedStreamCount = capacity, l.peer.countStreams()
+	l.evictedStreamIDs = capacity.GetEvictedStreamIds()
 	if capacity.GetAnswersProbe() {
 		l.recordProbeReply()
 	}
