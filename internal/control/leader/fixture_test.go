@@ -64,10 +64,18 @@ type site struct {
 
 // newFleet returns a fleet that serves v1 at epoch 1, and has v2 and v3 registered.
 func newFleet(t *testing.T, hasEarlyRelease bool) *fleet {
-	return newFleetWithLayout(t, hasEarlyRelease, slices.Repeat([]int{workersPerSite}, siteCount), slotsPerWorker)
+	return newFleetWithLayout(t, hasEarlyRelease, slices.Repeat([]int{workersPerSite}, siteCount), slices.Repeat([]int{slotsPerWorker}, siteCount))
 }
 
-func newFleetWithLayout(t testing.TB, hasEarlyRelease bool, workerCounts []int, slotCount int) *fleet {
+func newFleetWithLayout(t testing.TB, hasEarlyRelease bool, workerCounts, slotCounts []int) *fleet {
+	f := newFleetWithoutEpoch(t, hasEarlyRelease, workerCounts, slotCounts)
+	f.execute(`start_rollout {version: "v1"}`)
+	f.runUntilState("active")
+	f.runFor(3 * time.Second)
+	return f
+}
+
+func newFleetWithoutEpoch(t testing.TB, hasEarlyRelease bool, workerCounts, slotCounts []int) *fleet {
 	f := &fleet{t: t, now: clock.Reading{Boot: 1e12, Wall: time.Unix(1e9, 0)}, position: consensus.Position{Index: 1}, hasQuorum: true, stepInterval: stepInterval, waitTimeout: 2 * time.Minute}
 	config := leader.DefaultConfig()
 	config.EarlyRelease = hasEarlyRelease
@@ -81,7 +89,7 @@ func newFleetWithLayout(t testing.TB, hasEarlyRelease bool, workerCounts []int, 
 		s.sampleReport = func() *controlv1.SiteReport { return s.newStaticReport(workerCount) }
 		f.sites, members = append(f.sites, s), append(members, router)
 		for index := range workerCount {
-			members = append(members, core.Member{Name: core.NodeName(s.getWorkerName(index)), Role: core.RoleWorker, Site: s.name, Address: "host:1", SlotCount: slotCount})
+			members = append(members, core.Member{Name: core.NodeName(s.getWorkerName(index)), Role: core.RoleWorker, Site: s.name, Address: "host:1", SlotCount: slotCounts[siteIndex]})
 		}
 	}
 	snapshot, err := state.EncodeInitialSnapshot(members)
@@ -91,9 +99,6 @@ func newFleetWithLayout(t testing.TB, hasEarlyRelease bool, workerCounts []int, 
 	for _, version := range []string{"v1", "v2", "v3"} {
 		f.execute(fmt.Sprintf(`register_version {version {name: %q digest: "%.16x" size_bytes: 1000}}`, version, sha256.Sum256([]byte(version))))
 	}
-	f.execute(`start_rollout {version: "v1"}`)
-	f.runUntilState("active")
-	f.runFor(3 * time.Second)
 	return f
 }
 

@@ -12,8 +12,12 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// assignmentDelay is the typical time from a change of load until a worker has the assignment that it causes.
-const assignmentDelay = 600 * time.Millisecond
+const (
+	// assignmentDelay is the typical time from a change of load until a worker has the assignment that it causes.
+	assignmentDelay = 600 * time.Millisecond
+	// arrivalTolerance is how much later than expected a loading worker may become ready.
+	arrivalTolerance = 2 * time.Second
+)
 
 // measuredFleet is the planner's input, with the names that its indexes refer to.
 type measuredFleet struct {
@@ -30,7 +34,7 @@ type measuredFleet struct {
 func (a assessment) measureFleet() *measuredFleet {
 	desired := a.state.GetDesiredState()
 	a.sampleDemand(a.now)
-	fleet := &measuredFleet{Fleet: planner.Fleet{Demands: a.demand.cohorts, Ages: a.demand.ages}}
+	fleet := &measuredFleet{Fleet: planner.Fleet{Demands: a.demand.cohorts, Ages: a.demand.ages, RegisteredSlots: float64(a.gate.FleetSlots)}}
 	fleet.assignRoles(desired)
 	for _, site := range a.gate.Sites {
 		workers := a.listSiteWorkers(site.Site, a.now)
@@ -60,7 +64,7 @@ func (a assessment) estimateArrivals(fleet *measuredFleet) {
 		if assignedAt, isKnown := a.assignedAt[name]; isKnown {
 			worker := &fleet.Workers[index]
 			worker.TimeUntilReady = fleet.ReloadDuration - a.now.Sub(assignedAt)
-			if worker.IsLoading() && worker.TimeUntilReady < -planner.ArrivalTolerance {
+			if worker.IsLoading() && worker.TimeUntilReady < -arrivalTolerance {
 				overdueCount++
 			}
 		}

@@ -34,14 +34,18 @@ const (
 type loadOptions struct {
 	workerCounts []int
 	slotCount    int
-	utilization  float64
-	loadTime     time.Duration
+	// siteSlotCounts overrides slotCount for the sites with these indexes.
+	siteSlotCounts map[int]int
+	utilization    float64
+	loadTime       time.Duration
 	// The shares of the requests that have no client ID, and that come from one client.
 	anonymousShare, busyClientShare float64
 	// dualResidentCount is how many workers of each site hold two versions.
 	dualResidentCount int
 	cannotResume      bool
-	seed              uint64
+	// slowVersion's streams take 5 times as long.
+	slowVersion string
+	seed        uint64
 }
 
 // loadedFleet adds a queueing model to a fleet: Poisson arrivals from Zipf-distributed
@@ -56,14 +60,21 @@ type loadedFleet struct {
 	reports []*controlv1.SiteReport
 	streams []*modelStream
 
-	nextArrival  clock.Instant
-	refusalCount int
-	cohortEpochs [core.CohortCount]core.Epoch
+	// stagedAt is when each site has the files of the target version.
+	stagedAt []clock.Instant
+
+	totalSlotCount int
+	nextArrival    clock.Instant
+	refusalCount   int
+	cohortEpochs   [core.CohortCount]core.Epoch
 }
 
 type modelWorker struct {
-	name             string
-	siteIndex        int
+	name      string
+	siteIndex int
+	slotCount int
+	// restartsAt is when a crashed worker runs again.
+	restartsAt       clock.Instant
 	holdsTwoVersions bool
 	extraLoadTime    time.Duration
 	// failingVersion never loads.
@@ -94,7 +105,12 @@ type modelStream struct {
 
 // newLoadedFleet returns a fleet that serves v1 at a steady load.
 func newLoadedFleet(t testing.TB, options loadOptions) *loadedFleet {
-	f := &loadedFleet{fleet: newFleetWithLayout(t, true, options.workerCounts, options.slotCount), loadOptions: options}
+	slotCounts := make([]int, len(options.workerCounts))
+	for siteIndex := range slotCounts {
+		slotCounts[siteIndex] = cmp.Or(options.siteSlotCounts[siteIndex], options.slotCount)
+	}
+	f := &loadedFleet{fleet: newFleetWithLayout(t, true, options.workerCounts, slotCounts), loadOptions: options}
+	f.stagedAt = make([]clock.Instant, len(f.sites))
 	f.random = rand.New(rand.NewPCG(options.seed, 1))
 	f.clients = rand.NewZipf(f.random, 1.01, 10, 100_000)
 	f.meters, f.reports = make([]loadmeter.Meter, len(f.sites)), make([]*controlv1.SiteReport, len(f.sites))
@@ -104,7 +120,8 @@ func newLoadedFleet(t testing.TB, options loadOptions) *loadedFleet {
 			worker := &modelWorker{name: s.getWorkerName(index), siteIndex: siteIndex, holdsTwoVersions: index < options.dualResidentCount, plannedAt: map[string]clock.Instant{}}
 			worker.instances = []*modelInstance{{worker: worker, version: "v1", isLoaded: true}}
 			worker.reloadDurations = map[string]*durationpb.Duration{"v1": durationpb.New(options.loadTime)}
-			f.workers = append(f.workers, worker)
+			worker.slotCount = slotCounts[siteIndex]
+			f.workers, f.totalSlotCount = append(f.workers, worker), f.totalSlotCount+worker.slotCount
 		}
 		f.sampleSite(siteIndex)
 	}
@@ -116,7 +133,9 @@ func newLoadedFleet(t testing.TB, options loadOptions) *loadedFleet {
 
 func (f *loadedFleet) advanceModel() {
 	for _, worker := range f.workers {
-		f.reconcileWorker(worker)
+		if f.now.Boot >= worker.restartsAt {
+			f.reconcileWorker(worker)
+		}
 	}
 	for f.nextArrival <= f.now.Boot {
 		f.addArrival()
@@ -137,7 +156,7 @@ func (f *loadedFleet) advanceModel() {
 }
 
 func (f *loadedFleet) addArrival() {
-	meanInterval := float64(meanStreamDuration) / (f.utilization * float64(len(f.workers)*f.slotCount))
+	meanInterval := float64(meanStreamDuration) / (f.utilization * float64(f.totalSlotCount))
 	f.nextArrival = f.nextArrival.Add(time.Duration(min(f.random.ExpFloat64()*meanInterval, float64(time.Hour))))
 	stream := &modelStream{siteIndex: f.workers[f.random.IntN(len(f.workers))].siteIndex}
 	for f.sites[stream.siteIndex].isPartitioned {
@@ -180,6 +199,9 @@ func (f *loadedFleet) admitStream(stream *modelStream) (isOpen bool) {
 	}
 	f.cohortEpochs[stream.cohort] = admission.Epoch
 	stream.entry.SetVersion(admission.Digest)
+	if string(admission.Version) == f.slowVersion {
+		stream.endsAt = f.now.Boot.Add(5 * stream.endsAt.Sub(f.now.Boot))
+	}
 	return true
 }
 
@@ -192,7 +214,7 @@ func (f *loadedFleet) findFreeInstance(version string, siteIndex int) *modelInst
 		if worker.siteIndex != siteIndex {
 			cost += f.slotCount
 		}
-		if cost >= lowestCost || worker.streamCount == f.slotCount || f.sites[worker.siteIndex].isPartitioned {
+		if cost >= lowestCost || worker.streamCount == worker.slotCount || f.sites[worker.siteIndex].isPartitioned {
 			continue
 		}
 		if instance := worker.findInstance(version); instance != nil && instance.isLoaded && instance.drainStart == 0 {
@@ -259,11 +281,21 @@ func (f *loadedFleet) reconcileWorker(worker *modelWorker) {
 	}
 }
 
+// crashWorker leaves the worker's streams to resume elsewhere.
+func (f *loadedFleet) crashWorker(worker *modelWorker, downtime time.Duration) {
+	for _, instance := range worker.instances {
+		instance.drainStart = f.now.Boot
+	}
+	worker.instances, worker.restartsAt = nil, f.now.Boot.Add(downtime)
+	clear(worker.plannedAt)
+	clear(worker.reloadDurations)
+}
+
 func (f *loadedFleet) sampleSite(siteIndex int) {
 	desired := f.sites[siteIndex].holder.GetDesiredState()
 	report := &controlv1.SiteReport{Load: f.meters[siteIndex].SampleReport(f.now.Wall)}
 	for _, worker := range f.workers {
-		if worker.siteIndex != siteIndex {
+		if worker.siteIndex != siteIndex || f.now.Boot < worker.restartsAt {
 			continue
 		}
 		reported := &controlv1.WorkerReport{Name: worker.name, SingleResident: !worker.holdsTwoVersions, Binary: &controlv1.Binary{ClusterVersion: core.LatestClusterVersion}}
@@ -283,6 +315,9 @@ func (f *loadedFleet) describeVersion(worker *modelWorker, version *controlv1.Ve
 	described := &controlv1.WorkerVersion{Digest: version.GetDigest(), State: verified, ReloadDuration: worker.reloadDurations[version.GetName()]}
 	switch instance := worker.findInstance(version.GetName()); {
 	case instance == nil:
+		if version.GetName() != "v1" && f.now.Boot < f.stagedAt[worker.siteIndex] {
+			described.State, described.StagedBytes = fetching, int64(f.now.Boot)
+		}
 	case instance.fails && f.now.Boot >= instance.readyAt:
 		described.State, described.Error = failed, "the probe failed"
 	case !instance.isLoaded:

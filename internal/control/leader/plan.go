@@ -67,8 +67,11 @@ func (a assessment) newPolicy() planner.Policy {
 
 // selectWave returns the cohorts that the next wave leaves behind. It requires that a commit is permitted.
 func (a assessment) selectWave() (deferred core.CohortSet, isDue bool) {
-	if a.rollout.GetOptions().GetUrgent() || a.state.GetDesiredState().GetEpoch() == 0 {
+	if a.rollout.GetOptions().GetUrgent() {
 		return deferred, a.hasPassedChecks()
+	}
+	if a.state.GetDesiredState().GetEpoch() == 0 {
+		return deferred, !slices.ContainsFunc(a.gate.Sites, lacksLoadedSlots)
 	}
 	plan := a.getPlan()
 	deferred = plan.fleet.Cohorts[planner.Outgoing].Subtract(plan.Wave)
@@ -81,6 +84,11 @@ func (a assessment) selectWave() (deferred core.CohortSet, isDue bool) {
 	default:
 		return deferred, deferred.IsEmpty() || !plan.Wave.IsEmpty() && a.now.Sub(a.fenceAppendedAt) >= minWaveInterval
 	}
+}
+
+// lacksLoadedSlots applies the gate to loaded workers only. Before the first epoch, no measured load shows how many are needed.
+func lacksLoadedSlots(site state.SiteGate) bool {
+	return !controlapi.MeetsGate(site.Capacity.GetReadySlots(), site.RegisteredSlots)
 }
 
 // hasPassedChecks reports whether the rollout's version has served before, or is ready on

@@ -49,6 +49,25 @@ func TestWavesRefuseNothing(t *testing.T) {
 	}
 }
 
+func TestFirstEpochWaitsForTheSingleResidentWorkersOfEverySite(t *testing.T) {
+	f := newFleetWithoutEpoch(t, true, []int{2, 2}, []int{10, 10})
+	for _, s := range f.sites {
+		s.sampleReport = func() *controlv1.SiteReport {
+			report := s.newStaticReport(2)
+			for _, worker := range report.GetWorkers() {
+				worker.SingleResident = true
+			}
+			return report
+		}
+	}
+	f.sites[1].getTargetState = func(int) controlv1.VersionState { return controlv1.VersionState_VERSION_STATE_LOADING }
+	f.execute(`start_rollout {version: "v1"}`)
+	f.runFor(30 * time.Second)
+	require.Equal(t, "staging", f.getRolloutState())
+	f.sites[1].setReadyWorkerCount(2)
+	require.Less(t, f.runUntilState("active"), time.Second)
+}
+
 func TestOneWaveIsUsedWhenOneFits(t *testing.T) {
 	f := newLoadedFleet(t, newLoadOptions(0.4, 0))
 	f.execute(startV2)
@@ -215,6 +234,15 @@ func TestThirdVersionDoesNotWaitForTheFirstOnesStreams(t *testing.T) {
 	f := newLoadedFleet(t, options)
 	f.runRollout(startV2)
 	require.Less(t, f.runRollout(`start_rollout {version: "v3"}`), modelLoadTime+5*time.Second)
+	f.requireSettled("v3")
+}
+
+func TestReleaseAfterARollbackDoesNotWaitForTheSlowVersionsStreams(t *testing.T) {
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{2, 2, 2}, slotCount: 64, utilization: 0.22, loadTime: 3 * time.Second, dualResidentCount: 2, slowVersion: "v2"})
+	f.runRollout(startV2)
+	f.runFor(20 * time.Second)
+	f.runRollout(undo)
+	require.Less(t, f.runRollout(`start_rollout {version: "v3"}`), 10*time.Second)
 	f.requireSettled("v3")
 }
 

@@ -76,8 +76,10 @@ type margin struct {
 
 // newPreferredMargin has slack for the loss of a site. Reloading uses the slots that are neither
 // occupied nor slack, so it covers only the sites whose loss takes at most half of the idle ones.
+// Registered slots that are not running consume that slack, instead of the slots that reload.
 func newPreferredMargin(fleet *Fleet, streamCount, configuredShare float64) margin {
-	totalSlots := fleet.sumSlots(matchAll)
+	runningSlots := fleet.sumSlots(matchAll)
+	totalSlots := max(fleet.RegisteredSlots, runningSlots)
 	idleShare := (totalSlots - streamCount) / max(streamCount, 1)
 	share := max(minSlackShare, min(configuredShare, idleShare/4))
 	for _, siteSlots := range fleet.sumSlotsBySite(matchAll) {
@@ -85,7 +87,12 @@ func newPreferredMargin(fleet *Fleet, streamCount, configuredShare float64) marg
 			share = max(share, lossShare)
 		}
 	}
-	return margin{deviationCount: preferredDeviationCount, minShare: share, maxShare: preferredDeviationCount}
+	unusedShare := max(1-(totalSlots-runningSlots)/(share*max(streamCount, 1)), 0)
+	return margin{
+		deviationCount: requiredDeviationCount + unusedShare*(preferredDeviationCount-requiredDeviationCount),
+		minShare:       max(unusedShare*share, minSlackShare),
+		maxShare:       preferredDeviationCount,
+	}
 }
 
 // newRequiredMargin applies if no cohort can move with the preferred one.

@@ -37,6 +37,8 @@ type Fleet struct {
 	// Workers are the running, undrained workers of the live sites.
 	Workers []Worker
 	Sites   []Site
+	// RegisteredSlots is the slots of all undrained workers, including those that are not running.
+	RegisteredSlots float64
 	// Cohorts has the cohorts that each version admits. Those of a pending wave are in two sets.
 	Cohorts [RoleCount]core.CohortSet
 	Demands Demands
@@ -88,6 +90,9 @@ func (w *Worker) isPlanned(role Role) bool {
 
 // IsLoading reports whether the worker is expected to become ready for Incoming.
 func (w *Worker) IsLoading() bool { return w.isPlanned(Incoming) && !w.isReady(Incoming) }
+
+// isArriving reports whether the worker is loading, and is not overdue.
+func (w *Worker) isArriving() bool { return w.IsLoading() && w.TimeUntilReady > 0 }
 
 func (f *Fleet) sumSlots(matches func(*Worker) bool) float64 {
 	var slots float64

@@ -9,12 +9,8 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 )
 
-const (
-	// ArrivalTolerance is how much later than expected a loading worker may become ready.
-	ArrivalTolerance = 2 * time.Second
-	// dependableShare is the part of the loading slots on which a wave may depend for its required margin.
-	dependableShare = 0.5
-)
+// dependableShare is the part of the loading slots on which a wave may depend for its required margin.
+const dependableShare = 0.85
 
 // forecast is the result of planning all remaining waves at the present load.
 type forecast struct {
@@ -67,6 +63,11 @@ func matchEventuallyReady(worker *Worker) bool {
 	return !worker.IsSingleResident && worker.States[Incoming] != StateFailed
 }
 
+// matchUsable matches the workers that serve Incoming, or load it once another version's streams have left.
+func matchUsable(worker *Worker) bool {
+	return worker.isReady(Incoming) || (worker.IsSingleResident || worker.Assignment == Retired) && worker.States[Incoming] >= StateVerified
+}
+
 // isMoveFree reports whether moving all cohorts loses no capacity, given the workers that have Incoming.
 func (p *planner) isMoveFree(hasIncoming func(*Worker) bool) bool {
 	isLost := func(worker *Worker) bool {
@@ -82,9 +83,7 @@ func (p *planner) canReloadKeepUp(margin margin, readySlots, streamCount float64
 	if p.MedianReloadDuration == 0 {
 		return false
 	}
-	usableSlots := p.sumSlots(func(worker *Worker) bool {
-		return worker.isReady(Incoming) || worker.IsSingleResident && worker.States[Incoming] >= StateVerified
-	})
+	usableSlots := p.sumSlots(matchUsable)
 	// A worker is freed only when a whole worker's streams have ended.
 	slots := min(readySlots, usableSlots-p.getLargestWorkerSlots(matchAll)-(p.totalStreams-streamCount))
 	peakStreamCount := streamCount + max(p.totalStreams-streamCount, 0)*p.Ages.getTurnover(p.MedianReloadDuration)
@@ -98,7 +97,7 @@ func (p *planner) canReloadKeepUp(margin margin, readySlots, streamCount float64
 func (p *planner) getStreamLimit() float64 {
 	var arrivals []Worker
 	for _, worker := range p.Workers {
-		if p.IsReloadMeasured && worker.IsLoading() && worker.TimeUntilReady > 0 {
+		if p.IsReloadMeasured && worker.isArriving() {
 			arrivals = append(arrivals, worker)
 		}
 	}
@@ -111,7 +110,7 @@ func (p *planner) getStreamLimit() float64 {
 	}
 	limit, slots, transientLimit := p.margin.getStreamLimit(readySlots), readySlots, math.Inf(1)
 	for _, worker := range arrivals {
-		transientLimit = min(transientLimit, getDemandLimit(p.margin.getStreamLimit(slots), worker.TimeUntilReady+ArrivalTolerance))
+		transientLimit = min(transientLimit, getDemandLimit(p.margin.getStreamLimit(slots), worker.TimeUntilReady))
 		dependableSlots := readySlots + dependableShare*(slots-readySlots)
 		dependableLimit := getDemandLimit(newRequiredMargin(p.SlackShare).getStreamLimit(dependableSlots), p.ReloadDuration)
 		slots += worker.Slots

@@ -18,7 +18,10 @@ const (
 	minWaveShare = 0.02
 	// lastWaveAllowance is the share of the demand for which the last wave uses slack instead of waiting for another load.
 	lastWaveAllowance = 0.04
-	spillHorizon      = 3 * time.Second
+	// lastWaveShare is the size of the last wave, as a share of the most that can be deferred to it.
+	// The remainder frees the last necessary workers before all of the moved streams have ended.
+	lastWaveShare = 0.8
+	spillHorizon  = 3 * time.Second
 )
 
 // cohortOrder lists cohorts in the order in which they move.
@@ -96,6 +99,7 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 	case canMoveAll:
 		wave = p.remaining
 	case forecast.roundCount > 1 || !p.isFirstWave() || p.IsRollback:
+		streamLimit = min(streamLimit, p.getPartialWaveLimit())
 		if selected := p.selectCohorts(p.remaining, p.SumDemand(p.Cohorts[Incoming]), streamLimit); !p.isNegligible(selected) {
 			wave = selected
 		}
@@ -104,6 +108,16 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 		return core.CohortSet{}
 	}
 	return wave
+}
+
+// getPartialWaveLimit returns the demand that must move to free the workers for all of it. Moving more
+// would fill Incoming's ready slots, which the last wave needs while the last of those workers load.
+func (p *planner) getPartialWaveLimit() float64 {
+	if p.IsRollback || !p.IsReloadMeasured || p.sumSlots((*Worker).isArriving) == 0 {
+		return math.Inf(1)
+	}
+	outgoingSlots := p.sumSlots(matchUsable) - p.margin.getSlots(p.totalStreams) - p.getLargestWorkerSlots(matchAll)
+	return p.totalStreams - lastWaveShare*p.margin.getStreamLimit(outgoingSlots)
 }
 
 // hasFullyRetainedSite reports whether a site of workers that hold two versions has none ready. It passes

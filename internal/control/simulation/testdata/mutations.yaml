@@ -379,8 +379,8 @@
   rule: A rollback sheds load only if the operator accepts that.
   edits:
     - file: control/leader/plan.go
-      old: "if a.rollout.GetOptions().GetUrgent() ||"
-      new: "if state.IsRollback(a.rollout) || a.rollout.GetOptions().GetUrgent() ||"
+      old: "if a.rollout.GetOptions().GetUrgent() {"
+      new: "if state.IsRollback(a.rollout) || a.rollout.GetOptions().GetUrgent() {"
 - name: outgoing-version-keeps-no-workers
   rule: A version keeps the workers that its cohorts need.
   edits:
