@@ -34,11 +34,11 @@ traffic:
 timeline:
   - {name: healthy, at: 40s, rollout: {version: v2}, expect: {deadline: 195s, min_waves: 2}}
 
-  # The workers that the last wave frees need one more load. The deadline is 1.25 x 195 s.
+  # The workers that the last wave frees need one more load.
   - name: faulty
     at: healthy.end + 45s
     rollout: {version: v3}
-    expect: {excluded_sites: [site8], deadline: 243s, min_waves: 2}
+    expect: {excluded_sites: [site8], baseline: v2, max_baseline_ratio: 1.25, min_waves: 2}
   - name: restarts
     at: faulty.start
     until: faulty.end

@@ -13,7 +13,7 @@ import (
 const (
 	// A migration withholds a stream's output until maxMigrationGap after its last
 	// token. It waits minMigrationWait even if the tokens are further apart.
-	maxMigrationGap  = 420 * time.Millisecond
+	maxMigrationGap  = 400 * time.Millisecond
 	minMigrationWait = 300 * time.Millisecond
 	// rolledBackMigrationGap applies to a rolled-back version after a timeout. A version that is
 	// too slow for maxMigrationGap also has long streams, which would delay the release that fixes it.
