@@ -62,13 +62,10 @@ type position struct {
 // before the first gap. Only a greedy engine repeats the text after them, so for
 // any other that text is tokenized.
 func (c *call) findPosition(ctx context.Context, engineDialect *dialect, saved checkpoint, isGreedy bool) (found position, failure *workerv1.End) {
-	// The space before the first word depends on the prompt, which is not decoded.
-	clientText := strings.TrimLeftFunc(saved.text, unicode.IsSpace)
+	clientText := trimLeadingSpace(saved.text)
 	found.repeatedText = saved.text
 	tryCount := func(count int) bool {
-		tokens := openaiwire.Member{Name: "tokens", Value: formatTokenIDs(saved.tokenIDs[:count])}
-		response, fetchFailure := c.fetchObject(ctx, "/detokenize", "{}", tokens)
-		text := strings.TrimLeftFunc(response.Get(engineDialect.textName).Str, unicode.IsSpace)
+		text, fetchFailure := c.fetchText(ctx, engineDialect, saved.tokenIDs[:count])
 		commonSize := min(len(text), len(clientText))
 		failure = cmp.Or(failure, fetchFailure)
 		isValidExcess := len(text) == commonSize || !engineDialect.dropsWithheldText && !strings.HasSuffix(text, "\uFFFD")
@@ -90,6 +87,15 @@ func (c *call) findPosition(ctx context.Context, engineDialect *dialect, saved c
 	found.tokenIDs, found.repeatedText = append(found.tokenIDs, listTokenIDs(response.Get("tokens"))...), ""
 	return found, failure
 }
+
+// fetchText returns the text of tokenIDs, without its leading space.
+func (c *call) fetchText(ctx context.Context, engineDialect *dialect, tokenIDs []string) (string, *workerv1.End) {
+	response, failure := c.fetchObject(ctx, "/detokenize", "{}", openaiwire.Member{Name: "tokens", Value: formatTokenIDs(tokenIDs)})
+	return trimLeadingSpace(response.Get(engineDialect.textName).Str), failure
+}
+
+// trimLeadingSpace makes decoded texts comparable: the space before the first word depends on earlier tokens.
+func trimLeadingSpace(text string) string { return strings.TrimLeftFunc(text, unicode.IsSpace) }
 
 func listTokenIDs(array gjson.Result) (tokenIDs []string) {
 	for _, tokenID := range array.Array() {

@@ -54,7 +54,16 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 		changes = append(changes, openaiwire.Member{Name: name, Value: body.members[name].Raw})
 	}
 	request := openaiwire.AppendEditedObject(nil, `{"stream":true,"stream_options":{"include_usage":true}}`, changes...)
-	return c.streamEvents(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), request, rest.handleEvent)
+	end := c.streamEvents(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), request, rest.handleEvent)
+	if end != rest.end || rest.stoppingEvent == nil {
+		return end
+	}
+	text, excessCount := rest.stoppingEvent.cutAtStop(func(tokenIDs []string) string {
+		text, _ := c.fetchText(ctx, engineDialect, tokenIDs) // After a failure the whole event counts.
+		return text
+	})
+	rest.end.CompletionTokenCount -= uint32(excessCount)
+	return rest.finish("stop", text)
 }
 
 // getMaxTokens returns the limit that applied to the uninterrupted response.
@@ -86,6 +95,8 @@ type continuation struct {
 	// stops replaces the engine's own search, which would miss a stop sequence
 	// that began before the interruption.
 	stops *stopMatcher
+	// stoppingEvent is nil until stops has found a sequence.
+	stoppingEvent *stoppingEvent
 	// repeatedText is the client's text that the engine has yet to generate.
 	repeatedText string
 	// tokenIDs go with the next record.
@@ -117,17 +128,20 @@ func (c *continuation) handleEvent(_ string, data []byte) *workerv1.End {
 	if count := chunk.Get("usage.completion_tokens"); count.Exists() {
 		c.end.CompletionTokenCount = c.startCount + uint32(count.Uint())
 	}
-	return c.handleText(chunk.Get("choices.0.text").Str)
+	return c.handleText(chunk.Get("choices.0.text").Str, c.tokenIDs[previousSize:])
 }
 
-func (c *continuation) handleText(text string) *workerv1.End {
-	repeatedSize := min(len(text), len(c.repeatedText))
-	if text[:repeatedSize] != c.repeatedText[:repeatedSize] {
+func (c *continuation) handleText(eventText string, eventTokenIDs []byte) *workerv1.End {
+	repeatedSize := min(len(eventText), len(c.repeatedText))
+	if eventText[:repeatedSize] != c.repeatedText[:repeatedSize] {
 		return newResumptionFailure("the engine did not repeat the text that the client has")
 	}
 	c.repeatedText = c.repeatedText[repeatedSize:]
-	text, isStopped := c.stops.addText(text[repeatedSize:])
+	previousStops := *c.stops
+	text, isStopped := c.stops.addText(eventText[repeatedSize:])
 	if isStopped {
+		tokenIDs := strings.Split(strings.TrimSuffix(string(eventTokenIDs), ","), ",")
+		c.stoppingEvent = &stoppingEvent{tokenIDs: tokenIDs, text: eventText, repeatedSize: repeatedSize, previousStops: previousStops}
 		return c.finish("stop", text)
 	}
 	if text == "" {

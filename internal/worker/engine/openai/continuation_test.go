@@ -2,12 +2,15 @@ package openai
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -36,6 +39,32 @@ func TestOnlyExactContinuationsAreAttempted(t *testing.T) {
 	outputs, end := runStream(t, newMockClient(t, newFixedResponse(200, wholeStream)), request)
 	require.Empty(t, outputs)
 	require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, end.ErrorCode, "an unknown engine")
+}
+
+func TestContinuationStopsInsideAnEventOfSeveralTokens(t *testing.T) {
+	words := []string{" one", " two", " three", " four"}
+	mock := newMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
+		encoded, _ := io.ReadAll(request.Body)
+		switch body := gjson.ParseBytes(encoded); {
+		case request.URL.Path == "/detokenize":
+			fmt.Fprintf(writer, `{"prompt":%q}`, strings.Join(words[:body.Get("tokens.#").Int()], ""))
+		case body.Get("stream").Bool():
+			event := fmt.Sprintf(`{"choices":[{"text":%q,"token_ids":[0,1,2,3]}]}`, strings.Join(words, ""))
+			fmt.Fprintf(writer, "data: %s\n\n", event)
+		default:
+			fmt.Fprint(writer, `{"choices":[{"prompt_token_ids":[9]}]}`)
+		}
+	})
+	mock.model.Owner = "vllm"
+	for stop, expected := range map[string]string{
+		`"ne"`:                    `" o" stop 1+1`,
+		`"two t"`:                 `" one " stop 1+3`,
+		`"four"`:                  `" one two three " stop 1+4`,
+		`["one two three","two"]`: `" one " stop 1+2`,
+	} {
+		request := &workerv1.Request{Endpoint: textEndpoint, Body: []byte(`{"prompt":"a","stop":` + stop + `}`), IsStreamed: true, IsResumption: true, MaxTokens: 8}
+		require.Equal(t, expected, describeResponse(runStream(t, mock, request)), stop)
+	}
 }
 
 // cutOutputs returns the outputs that precede the text record at index.

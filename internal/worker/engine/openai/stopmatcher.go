@@ -2,6 +2,7 @@ package openai
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -56,4 +57,32 @@ func (m *stopMatcher) getFinalText(finishReason string) string {
 
 func (m *stopMatcher) isSequencePrefix(text string) bool {
 	return slices.ContainsFunc(m.sequences, func(sequence string) bool { return strings.HasPrefix(sequence, text) })
+}
+
+// stoppingEvent is the event that completed a stop sequence. vLLM joins tokens
+// into one event whenever its reader lags, so some of them may follow the sequence.
+type stoppingEvent struct {
+	tokenIDs []string
+	// text is that of tokenIDs. The client already had its first repeatedSize bytes.
+	text          string
+	repeatedSize  int
+	previousStops stopMatcher
+}
+
+// cutAtStop finds the first token that completes a stop sequence. It returns the
+// rest of the response's text, and the number of tokens after that one.
+func (e *stoppingEvent) cutAtStop(decode func(tokenIDs []string) string) (text string, excessCount int) {
+	matchTokens := func(count int) (released string, isStopped bool) {
+		stops, excessText := e.previousStops, ""
+		if count < len(e.tokenIDs) {
+			excessText = strings.TrimPrefix(trimLeadingSpace(e.text), strings.TrimRight(decode(e.tokenIDs[:count]), "\uFFFD"))
+		}
+		return stops.addText(e.text[e.repeatedSize:max(e.repeatedSize, len(e.text)-len(excessText))])
+	}
+	count := 1 + sort.Search(len(e.tokenIDs)-1, func(index int) bool {
+		_, isStopped := matchTokens(index + 1)
+		return isStopped
+	})
+	text, _ = matchTokens(count)
+	return text, len(e.tokenIDs) - count
 }
