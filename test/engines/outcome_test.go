@@ -31,6 +31,7 @@ type outcome struct {
 // because vLLM joins events whenever its reader lags.
 func (o outcome) formatComparable(isExact bool) string {
 	merged := jsonObject{}
+	var lastDelta any
 	for _, object := range o.Objects {
 		nested, _ := object["response"].(jsonObject)
 		for _, name := range labelFields {
@@ -40,11 +41,20 @@ func (o outcome) formatComparable(isExact bool) string {
 		if isExact {
 			continue
 		}
-		// In these events vLLM 0.10.2 repeats only the last delta. response.completed has the whole.
-		if strings.HasSuffix(fmt.Sprint(object["type"]), ".done") {
+		// In a response's final events, vLLM 0.10.2 repeats only the last delta, whose length varies.
+		switch eventType := fmt.Sprint(object["type"]); {
+		case eventType == "response.output_text.delta":
+			lastDelta = object["delta"]
+		case eventType == "response.completed":
+			visitMembers(object, func(parent jsonObject, name string) {
+				if name == "text" && lastDelta != nil && parent[name] == lastDelta {
+					parent[name] = "the last delta"
+				}
+			})
+		case strings.HasSuffix(eventType, ".done"):
 			object = jsonObject{"type": object["type"]}
 		}
-		maskVariableFields(object)
+		visitMembers(object, maskVariableField)
 		choices, _ := object["choices"].([]any)
 		delete(object, "choices")
 		for _, choice := range choices {
@@ -61,17 +71,23 @@ func (o outcome) formatComparable(isExact bool) string {
 	return string(encoded)
 }
 
-func maskVariableFields(value any) {
+func maskVariableField(parent jsonObject, name string) {
+	if slices.Contains(variableFields, name) {
+		parent[name] = fmt.Sprintf("%T", parent[name])
+	}
+}
+
+// visitMembers calls visit for each member of each object in value, at any depth.
+func visitMembers(value any, visit func(parent jsonObject, name string)) {
 	switch typed := value.(type) {
 	case []any:
 		for _, element := range typed {
-			maskVariableFields(element)
+			visitMembers(element, visit)
 		}
 	case jsonObject:
 		for name, member := range typed {
-			if maskVariableFields(member); slices.Contains(variableFields, name) {
-				typed[name] = fmt.Sprintf("%T", member)
-			}
+			visitMembers(member, visit)
+			visit(typed, name)
 		}
 	}
 }
