@@ -181,8 +181,13 @@ func TestDeploymentGuide(t *testing.T) {
 	checks := map[string]func(){
 		"export GULMORA_CLUSTER=$PWD/fleet/cluster.json": func() {
 			w.environment = append(w.environment, "GULMORA_CLUSTER="+w.getPath("fleet/cluster.json"))
+			w.runScript("cp -r fleet fleet-backup")
 		},
 		"rollout start v1": func() {
+			// The backup still has the founding state, which must not replace the node's log.
+			w.runScript(`ln data/east-control/raft.db linked.db
+				deploy/install-node fleet-backup east-control
+				test data/east-control/raft.db -ef linked.db`)
 			apiKey = w.loadCluster().APIKey
 			stopTraffic = w.startTraffic(apiKey)
 		},
