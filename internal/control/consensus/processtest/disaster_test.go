@@ -1,15 +1,19 @@
 package processtest
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 	"github.com/gulmora/gulmora/internal/provision"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
@@ -55,6 +59,37 @@ func TestOverrideFindsEpochThatOnlyWorkersKnow(t *testing.T) {
 		fleet.Run(t, "site", "drain", "site2")
 		fleet.requireHigherEpoch("site3")
 		startLostSites()
+	})
+}
+
+func TestRestoreFindsEpochThatOnlyAStoppedControlNodeKnows(t *testing.T) {
+	t.Parallel()
+	runFleetOfSize(t, 1, 3, func(fleet *testFleet) {
+		backupPath := filepath.Join(t.TempDir(), "backup")
+		fleet.Run(t, "quorum", "backup", backupPath)
+		fleet.rollOutNewVersion()
+		fleet.rollOutNewVersion()
+		statuses, leaderIndex := fleet.waitForVoters(3)
+		fleet.waitForStatuses(func(later []consensus.NodeStatus) bool {
+			// The next entry's write also stores the commit index.
+			return later[2].AppliedIndex > statuses[leaderIndex].LastPosition.Index
+		})
+		startControl := fleet.injectFault(crash, fleet.controls[2])
+		fleet.restartNodes(erasedDisk, fleet.findNodes("control1", "control2", "site1-router1", "site1-worker1")...)
+		fleet.waitForStatuses(func(statuses []consensus.NodeStatus) bool {
+			return statuses[0].Phase == consensus.PhaseJoining && statuses[1].Phase == consensus.PhaseJoining
+		})
+
+		fleet.Run(t, "quorum", "restore", backupPath)
+		require.NoError(t, cluster.WaitUntil(fleet.newContext(), func() error {
+			status, err := fleet.Operator.GetStatus(t.Context(), &controlv1.GetStatusRequest{})
+			if err == nil && !strings.Contains(status.GetRecovery(), "control nodes control3:") {
+				return fmt.Errorf("epoch is %d and recovery is %q", status.GetEpoch(), status.GetRecovery())
+			}
+			return err
+		}))
+		startControl()
+		fleet.requireHigherEpoch()
 	})
 }
 
