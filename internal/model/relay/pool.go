@@ -121,6 +121,16 @@ func (p *connectionPool) enqueueRequest(now time.Duration, request blockRequest,
 	p.dispatchRequests(now)
 }
 
+// sendBeforeRequests sends message on the first connection. If no request is in flight,
+// it also does on the others, so that the requests that start a download cannot overtake it.
+func (p *connectionPool) sendBeforeRequests(message scheduler.Message) {
+	for index, connection := range p.connections {
+		if index == 0 || p.requestedBytes == 0 {
+			connection.queue.enqueueMessage(message)
+		}
+	}
+}
+
 // completeRequest ignores an id that connection did not carry, such as scheduler.BatchRequestID.
 func (p *connectionPool) completeRequest(now time.Duration, connection *sourceConnection, id scheduler.RequestID) {
 	index := slices.IndexFunc(connection.requests, func(request blockRequest) bool { return request.id == id })

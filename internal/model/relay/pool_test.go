@@ -97,3 +97,14 @@ func TestLossProbeFindsTheConnectionsThatFillAPath(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldingsPrecedeTheFirstRequestsOnEveryConnection(t *testing.T) {
+	pool := newRemotePool(&connectionBudget{config: DefaultConfig()})
+	openConnections(pool, 1)
+	holdings := scheduler.Holdings{Blocks: []scheduler.BlockIndex{1}}
+	pool.sendBeforeRequests(holdings)
+	enqueueRequests(pool, 1, 1<<20)
+	pool.sendBeforeRequests(holdings)
+	require.Equal(t, appendMessage(appendMessage(nil, holdings, 0), holdings, 0), pool.connections[0].queue.encoded)
+	require.Equal(t, appendMessage(appendMessage(nil, holdings, 0), scheduler.BlockRequest{}, 0), pool.connections[1].queue.encoded)
+}

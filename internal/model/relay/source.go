@@ -127,6 +127,9 @@ func (src *source) sendMessage(now time.Duration, effect scheduler.Effect) {
 		request.version, request.id = message.Version, message.ID
 	case scheduler.UnsentRequest:
 		request.version, request.id = message.Version, message.ID
+	case scheduler.Holdings:
+		src.sendBeforeRequests(message)
+		return
 	default:
 		src.connections[0].queue.enqueueMessage(message)
 		if effect.ResponseBytes > 0 {

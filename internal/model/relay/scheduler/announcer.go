@@ -196,7 +196,7 @@ func (a *announcer) flushDueFeeds(v *version) {
 func (a *announcer) flushFeed(f *feed) {
 	announcement, v := Announcement{Version: f.key}, f.version
 	if v != nil {
-		announcement.Status, announcement.HeldCount = f.adaptStatus(v.getStatus()), uint32(v.held.countBlocks())
+		announcement.Status, announcement.HeldCount = f.adaptStatus(v.getStatus()), uint32(v.countSecuredBlocks())
 	}
 	f.announcedStatus = announcement.Status
 	if len(f.unannounced) == 0 {

@@ -37,7 +37,7 @@ func (d *download) markPeersUsed() {
 }
 
 func (d *download) tick(health Health) {
-	d.progress.setCount(d.now, d.replica.held.countBlocks())
+	d.progress.setCount(d.now, d.replica.countSecuredBlocks())
 	d.pacer.observeSites(d.now, &d.progress, d.subscriptions.findMedianHeldCount(distanceRemote))
 	d.expireRequests()
 	d.updatePlan(health)

@@ -73,7 +73,7 @@ func (m *healthMonitor) observeDownload(d *download) {
 	case m.isRecovering:
 		// The timeout lets the neighbors report their block counts.
 		m.isRecovering = !d.replica.isStaged() || d.now-d.startedAt < localResponseTimeout || d.progress.isFarBehind(m.neighbors.count)
-	case d.progress.isFarBehind(m.neighbors.count - m.neighbors.countWithin(rateTimeConstant)):
+	case (d.replica.isStaged() || d.replica.isStalled(d.now)) && d.progress.isFarBehind(m.neighbors.count-m.neighbors.countWithin(rateTimeConstant)):
 		m.isRecovering = true
 	}
 	for stripe := range StripeCount {

@@ -123,3 +123,12 @@ func TestSubscriberThatPrecedesTheMembershipGetsOffers(t *testing.T) {
 	fixture.announcer.offerBlock(fixture.findVersion(testKey), 0)
 	require.Len(t, takeMessages[Announcement](fixture.Scheduler), 1)
 }
+
+func TestOwnerKeepsItsStripesWhileItCopiesMoreSlowlyThanItsNeighbors(t *testing.T) {
+	const reusedCount = 90
+	fixture := newOwnerFixture(4)
+	fixture.setVersions(testKey)
+	fixture.SetInventory(fixture.now, testKey, Inventory{BlockCount: testBlockCount, Pending: bitset.New(testBlockCount).FlipRange(0, reusedCount)})
+	fixture.runFor(stallTimeout, reusedCount)
+	fixture.requireState(t, HealthGood, evenStripes)
+}

@@ -133,8 +133,9 @@ type Pong struct {
 
 // Announcement carries a source's status and its new blocks, in ascending order.
 type Announcement struct {
-	Version   VersionKey
-	Status    Status
+	Version VersionKey
+	Status  Status
+	// HeldCount includes the blocks that the source is copying from another version.
 	HeldCount uint32
 	Blocks    []BlockIndex
 	// Sizes has an entry for each of Blocks, or is nil if all of them travel plain.

@@ -47,6 +47,15 @@ func (r *replica) isStaged() bool { return r.blockCount > 0 }
 
 func (r *replica) isComplete() bool { return r.isStaged() && r.held.countBlocks() == r.blockCount }
 
+// countSecuredBlocks returns the blocks that need no transfer. Progress is compared by this
+// count, so that the speed of copying from another version does not pass for that of the network.
+func (r *replica) countSecuredBlocks() int {
+	if r.isResumed {
+		return r.held.countBlocks()
+	}
+	return r.held.countBlocks() + r.pending.countBlocks()
+}
+
 func (r *replica) isStalled(now time.Duration) bool { return now-r.progressAt >= stallTimeout }
 
 func (r *replica) isRehashing() bool { return r.isResumed && r.pending.getStripes() != 0 }

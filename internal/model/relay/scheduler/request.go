@@ -50,6 +50,7 @@ type requester struct {
 }
 
 func (r *requester) addMissingBlocks() {
+	r.progress.count = r.replica.countSecuredBlocks()
 	for block := range BlockIndex(r.replica.blockCount) {
 		r.updateNeeded(block)
 	}

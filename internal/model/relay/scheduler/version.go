@@ -107,6 +107,7 @@ func (v *version) addHeldBlock(block BlockIndex, from distance) {
 		return
 	}
 	v.held.add(block)
+	v.pending.remove(block)
 	v.progressAt = v.now
 	v.exporter.addBlock(block, from)
 	v.announcer.announceBlock(v, block)
