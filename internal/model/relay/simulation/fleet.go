@@ -179,5 +179,9 @@ func (f *Fleet) RunUntilComplete(nodes []*Node, timeout time.Duration) (time.Dur
 		}
 		elapsed = max(elapsed, node.CompletedAt)
 	}
+	// An earlier call may have run past the timeout.
+	if len(nodes) == 0 || elapsed > timeout {
+		return 0, fmt.Errorf("%d nodes completed after %s, expected at least 1 node and at most %s", len(nodes), elapsed, timeout)
+	}
 	return elapsed, nil
 }
