@@ -65,3 +65,15 @@ CI runs the simulations apart from them.
 
 That was not enough. While the hypervisor took 26-33% of the CPU time, up to seven router tests failed with 32 threads, and the process
 spent six times as long in the kernel as outside it. With 2 or 4 threads, six of six runs passed, although it then took only 11-13%. CI uses 4.
+
+## Races in the tests themselves
+
+A model that did not write these changes checked each.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Refused requests change nothing. | It takes its baseline after the first leader has logged the TTL limit. | As strict: no request caused that entry. |
+| A queued request is checked against the lease again. | It awaits the refusal before it frees the slot, and counts the attempts. | As strict: every retry checks the lease before it looks for a slot. The request that failed the test was admitted under a valid lease. |
+| The coded size between origins. | It reads the new bytes, not the received bytes less the duplicates. | The same limits. The metric was wrong, and was fixed. Neither version limits duplicates. |
+| vLLM's `response.completed`, direct and through a router. | Its text is masked if it equals that stream's last delta. | As strict: any other text still differs, and the deltas are compared whole. |
+| The main job with faults. | A ratio of 1.25 to the same run's rollout without faults replaced a deadline of 243 s. | Stricter, while that rollout takes under 194 s. |
