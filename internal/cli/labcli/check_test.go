@@ -78,3 +78,13 @@ func TestCheckEvaluatesTheHistoryOfLoad(t *testing.T) {
 		require.ErrorAs(t, runCheck(line), new(cliutil.UsageError), line)
 	}
 }
+
+func TestIsolationOfAnUnknownSiteIsNotReportedAsChecked(t *testing.T) {
+	recordConstantAnswers(t)
+	const interval = "from: 2020-01-01T00:00:00Z, to: 2020-01-01T00:01:00Z"
+	run := fmt.Sprintf("{lease_ttl: 10s, isolations: [{site: east, %s}, {site: west, %[1]s}]}", interval)
+	require.NoError(t, os.WriteFile("run.yaml", []byte(run), 0o644))
+	output, err := executeCommandLine(t.Context(), newCheckCommand(), "history.jsonl --skip-token-check --run run.yaml")
+	require.NoError(t, err)
+	require.Contains(t, output, "site isolations 1")
+}

@@ -60,6 +60,16 @@ func (i SiteInterval) endsAfter(t history.Time) bool {
 	return i.To.IsZero() || history.TimeOf(i.To) > t
 }
 
+// CountObservedIntervals omits the intervals of sites that received no attempt, whose checks cannot fail.
+func (e *Evidence) CountObservedIntervals(intervals []SiteInterval) (count int) {
+	for _, interval := range intervals {
+		if len(e.Seconds[interval.Site]) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // Check returns all violations: those of single responses, and those that span
 // responses and facts.
 func Check(evidence *Evidence, facts Facts) Violations {

@@ -81,7 +81,7 @@ func Build(ctx context.Context, input Input) (*Report, error) {
 		End:           cmp.Or(input.End, merged.Statistics.LastArrivalAt.UTC()),
 		Checked: Coverage{
 			HistoryCount: len(merged.HistoryIDs), ResponseCount: merged.Evidence.ResponseCount, TokenCount: merged.Evidence.TokenCount,
-			CommitCount: len(input.Facts.Commits), IsolationCount: len(input.Facts.Isolations),
+			CommitCount: len(input.Facts.Commits), IsolationCount: merged.Evidence.CountObservedIntervals(input.Facts.Isolations),
 			ClockUncertainty: toSeconds(input.Facts.ClockUncertainty),
 		},
 		Violations:      checker.Check(merged.Evidence, input.Facts),
