@@ -2,6 +2,7 @@
 package units
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -67,6 +68,11 @@ const (
 	Mbit Bandwidth = 1e6 / 8
 	Gbit Bandwidth = 1e9 / 8
 )
+
+// SelectLowerCap treats 0 as no cap.
+func SelectLowerCap(first, second Bandwidth) Bandwidth {
+	return cmp.Or(min(first, second), first, second)
+}
 
 var (
 	bitRatePattern  = regexp.MustCompile(`^([0-9.]+ *(?i:[kmgt]i?)?)(?:(?i:bits?(?:/s)?)|b(?i:ps|/s))$`)

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -34,7 +33,7 @@ func (c *Cluster) applyNetworkConditions() {
 		bandwidth, isBlocked := node.Bandwidth, false
 		for _, injection := range c.injections {
 			if injection.Spec.Kind == fault.SlowMachine && injection.HasNode(node.Name) {
-				bandwidth = selectLowerCap(bandwidth, injection.Spec.Bandwidth)
+				bandwidth = units.SelectLowerCap(bandwidth, injection.Spec.Bandwidth)
 			}
 			isBlocked = isBlocked || injection.Spec.Kind == fault.Disconnect && injection.HasNode(node.Name)
 		}
@@ -48,7 +47,7 @@ func computeLinkConditions(link topology.Link, injections []*Injection) linkCond
 	for _, injection := range injections {
 		if injection.AffectsLink(link.From, link.To) {
 			conditions.delay += injection.Spec.Delay
-			conditions.bandwidth = selectLowerCap(conditions.bandwidth, injection.Spec.Bandwidth)
+			conditions.bandwidth = units.SelectLowerCap(conditions.bandwidth, injection.Spec.Bandwidth)
 			conditions.isBlocked = conditions.isBlocked || injection.Spec.Kind == fault.Partition
 		}
 	}
@@ -68,11 +67,6 @@ func (i *Injection) AffectsLink(from, to core.SiteName) bool {
 		return slices.Contains(i.Sites, target) && !slices.Contains(i.Sites, peer)
 	}
 	return i.Spec.Direction != fault.Inbound && connects(from, to) || i.Spec.Direction != fault.Outbound && connects(to, from)
-}
-
-// selectLowerCap treats 0 as no cap.
-func selectLowerCap(first, second units.Bandwidth) units.Bandwidth {
-	return cmp.Or(min(first, second), first, second)
 }
 
 // GetLinkBytes returns the bytes sent from one site to another since Start.

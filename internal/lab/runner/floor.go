@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -73,12 +72,12 @@ func (s faultSet) describeNetwork(fleet topology.Topology) mincut.Network {
 	return network
 }
 
-// getBandwidth returns the cap of node's machine, which the latest slow_machine fault replaces.
+// getBandwidth returns the cap of node's machine, which slow_machine faults can lower.
 func (s faultSet) getBandwidth(node topology.Node) units.Bandwidth {
 	bandwidth := node.Bandwidth
 	for _, injection := range s {
 		if injection.Spec.Kind == fault.SlowMachine && injection.HasNode(node.Name) {
-			bandwidth = cmp.Or(injection.Spec.Bandwidth, bandwidth)
+			bandwidth = units.SelectLowerCap(bandwidth, injection.Spec.Bandwidth)
 		}
 	}
 	return bandwidth

@@ -26,8 +26,9 @@ func TestFloorFollowsTheFaultsOfOrigins(t *testing.T) {
 	faults := []*faultRecord{
 		newFault("origin2", fault.Spec{Kind: fault.SlowMachine, Bandwidth: 10 * units.Mbit}, -3*time.Second),
 		newFault("origin1", fault.Spec{Kind: fault.Crash}, 18*time.Second),
+		newFault("origin2", fault.Spec{Kind: fault.SlowMachine, Bandwidth: units.Gbit}, 19*time.Second),
 	}
-	for faultCount, expected := range []time.Duration{16 * time.Second, 24 * time.Second, 42 * time.Second} {
+	for faultCount, expected := range []time.Duration{16 * time.Second, 24 * time.Second, 42 * time.Second, 42 * time.Second} {
 		phases := listNetworkPhases(fleet, faults[:faultCount], start)
 		require.Equal(t, expected, mincut.ComputeTransferTime(phases, 120*units.MB, fleet.SiteNames()))
 	}
