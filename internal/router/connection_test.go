@@ -41,7 +41,7 @@ func TestPipelinedAndFragmentedRequests(t *testing.T) {
 	fleet.serveStreams(sendGreeting)
 	east := fleet.addRouter("east")
 	connection := east.openConnection()
-	const pipelineLength = 40 // Longer than net/http's read buffer.
+	const pipelineLength = 40 // Longer than the server's read buffer.
 	pipeline := ""
 	for range pipelineLength {
 		pipeline += east.formatChat("1.1", "") + "\r\n"

@@ -11,7 +11,6 @@ import (
 	"github.com/gulmora/gulmora/internal/router"
 )
 
-// A hijacked connection returns to http.Server for its next request.
 func TestReusedConnectionAnswersAsANewOne(t *testing.T) {
 	fleet := newFleet(t)
 	fleet.addWorker("east", 1)

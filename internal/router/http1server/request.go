@@ -99,7 +99,7 @@ func (c *connection) callHandler(request *http.Request) outcome {
 		return outcomeDetached
 	}
 
-	if request.ContentLength > 0 && request.ContentLength < maxDiscardedBodySize {
+	if body.continueWriter == nil && request.ContentLength > 0 && request.ContentLength < maxDiscardedBodySize {
 		body.discardRest()
 	}
 	if !errors.Is(body.err, io.EOF) {
@@ -139,7 +139,6 @@ func (b *requestBody) Close() error { return nil }
 
 // discardRest does not ask for a body that the client withholds.
 func (b *requestBody) discardRest() {
-	if b.continueWriter == nil {
-		_, _ = io.Copy(io.Discard, b)
-	}
+	b.continueWriter = nil
+	_, _ = io.Copy(io.Discard, b)
 }

@@ -290,6 +290,8 @@ func TestOnlyAHandlerThatReadsRequestsAWithheldBody(t *testing.T) {
 		client.requireResponses("100")
 		client.sendText("body" + formatHead("/refuse"))
 		client.requireResponses("200 body", "401 close refused")
+		time.Sleep(time.Second)
+		client.sendText("body") // A client may send it without status 100.
 		client.requireClosedAfter(lingerTimeout)
 	})
 }
