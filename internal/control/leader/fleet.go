@@ -108,6 +108,21 @@ func (f *measuredFleet) findRole(version *controlv1.Version) (_ planner.Role, ha
 	return planner.Retired, false
 }
 
+// reassignAbsentWorkers returns the current version for each worker that f lacks, if no cohort
+// has or will get its assigned one. A lost site would otherwise load that version on its return.
+func (f *measuredFleet) reassignAbsentWorkers(desired *controlv1.DesiredState) map[string]string {
+	changes := map[string]string{}
+	for name := range desired.GetAssignments() {
+		if role, hasRole := f.findRole(controlapi.FindAssignment(desired, name)); hasRole && !f.lacksReport && role != planner.Incoming && f.Cohorts[role].IsEmpty() {
+			changes[name] = desired.GetCurrent().GetName()
+		}
+	}
+	for _, name := range f.workerNames {
+		delete(changes, name)
+	}
+	return changes
+}
+
 // addWorker adds a worker of the site that is appended to f.Sites next.
 func (f *measuredFleet) addWorker(reported siteWorker, desired *controlv1.DesiredState) {
 	name := reported.member.GetName()

@@ -110,7 +110,7 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 		s.proposePreload(plan)
 		return
 	}
-	changes, isSettled := map[string]string{}, s.state.GetIncomingRollout() == nil
+	changes, isSettled := fleet.reassignAbsentWorkers(desired), s.state.GetIncomingRollout() == nil
 	var reassigned []string
 	for index, worker := range plan.Workers {
 		name, version := fleet.workerNames[index], fleet.versions[worker.Assignment]

@@ -165,6 +165,32 @@ func TestWavesSurviveTheLossOfASiteAndTheLeader(t *testing.T) {
 	require.Zero(t, f.refusalCount)
 }
 
+func TestLostSiteReturnsToTheActiveVersion(t *testing.T) {
+	f := newLoadedFleet(t, newLoadOptions(0.3, 0))
+	f.execute(startV2)
+	f.runFor(5 * time.Second)
+	require.Len(t, f.sites[3].holder.GetDesiredState().GetAssignments(), 5)
+	f.sites[3].isPartitioned = true
+	f.runUntilState("active")
+	f.runFor(time.Second)
+	desired := f.GetState().GetDesiredState()
+	require.NotEmpty(t, desired.GetAssignments())
+	for index := range 5 {
+		require.Equal(t, "v2", controlapi.GetResidentVersion(desired, f.sites[3].getWorkerName(index)).GetName())
+	}
+}
+
+func TestSiteThatStillLoadsTheCurrentVersionGivesUpOnlyItsShare(t *testing.T) {
+	f := newLoadedFleet(t, newLoadOptions(0.55, 0))
+	for _, worker := range f.workers[15:] {
+		f.crashWorker(worker, 0)
+	}
+	f.runFor(2 * time.Second)
+	f.execute(`start_rollout {version: "v2" options {canary_share: 0.01 bake {seconds: 600}}}`)
+	f.runFor(5 * time.Second)
+	require.Len(t, f.sites[3].holder.GetDesiredState().GetPreloadWorkers(), 2)
+}
+
 func TestLoadThatFitsNoPlanStallsWithAdvice(t *testing.T) {
 	f := newLoadedFleet(t, newLoadOptions(0.6, 1))
 	f.execute(startV2)

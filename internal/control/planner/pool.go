@@ -67,7 +67,7 @@ func (p *pool) releaseWorkers(yield func(*Worker) bool) {
 		}
 		if !p.isSiteAtNeededShare(worker.SiteIndex) {
 			isBalanceRequired = true
-		} else if isBalanceRequired && isReady {
+		} else if isBalanceRequired && isPlanned {
 			continue
 		}
 		if !yield(worker) {
@@ -107,6 +107,12 @@ func (p *pool) takeCandidate() *Worker {
 // bounds the loss when a site fails. Otherwise it prefers the site with the most free
 // slots, where the worker's streams can move without leaving the site.
 func (p *pool) compareCandidates(first, second *Worker) int {
+	if isFirstAtShare := p.isSiteAtNeededShare(first.SiteIndex); isFirstAtShare != p.isSiteAtNeededShare(second.SiteIndex) {
+		if isFirstAtShare {
+			return 1
+		}
+		return -1
+	}
 	return cmp.Or(
 		cmp.Compare(p.getReleaseCost(first), p.getReleaseCost(second)),
 		cmp.Compare(p.getSiteShare(second.SiteIndex), p.getSiteShare(first.SiteIndex)),

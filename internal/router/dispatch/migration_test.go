@@ -171,7 +171,9 @@ func (f *fixture) connectPeer(remote *fixture) {
 	member := core.Member{Name: "router", Role: core.RoleRouter, Site: remote.site}
 	session := &spillSession{dispatcher: remote.Dispatcher, link: streamlink.NewSession(serverEnd), streams: map[streamlink.StreamID]*Stream{}}
 	go func() { _ = session.link.Run(f.t.Context(), session) }()
-	go func() { _ = f.runPeerLink(f.t.Context(), linkKey{member: member}, streamlink.NewClient(clientEnd, peerSilenceTimeout)) }()
+	go func() {
+		_ = f.runPeerLink(f.t.Context(), linkKey{member: member}, streamlink.NewClient(clientEnd, peerSilenceTimeout))
+	}()
 	f.advanceTime(time.Second)
 }
 
