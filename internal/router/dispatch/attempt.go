@@ -136,7 +136,10 @@ func (s *Stream) retryAfterFailure(source *upstream, reason retryReason) {
 	case time.Since(s.search.countedLossAt) > s.dispatcher.config.ResumeTimeout:
 		s.search.failureCount, s.search.countedLossAt = s.search.failureCount+1, time.Now()
 	}
-	if s.search.failureCount == maxFailureCount {
+	if source.isPeer() {
+		s.startSpillDeadline()
+	}
+	if s.search.failureCount == maxFailureCount || source.isPeer() && s.search.isPastSpillDeadline(time.Now()) {
 		s.fail(newFailure(CodeWorkerFailed, "consecutive attempts failed without a token, the last with %s", reason))
 		return
 	}

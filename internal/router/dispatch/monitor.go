@@ -109,6 +109,8 @@ func (s *Stream) checkTimeouts(now time.Time) {
 	case s.state == stateDone:
 	case now.Sub(s.startedAt) > config.StreamTimeout:
 		s.fail(newFailure(CodeStreamTimeout, "the response took longer than the limit of %v", config.StreamTimeout))
+	case s.search.isPastSpillDeadline(now) && s.isDelayedBySpill():
+		s.failSearch()
 	case s.state == stateStreaming && s.phase == phaseResumable && idleDuration > config.TokenTimeout:
 		s.abandonAttempt(retryTokenTimeout)
 	case s.isPinned() && min(idleDuration, now.Sub(s.lastKeepAliveAt)) > keepAliveInterval:

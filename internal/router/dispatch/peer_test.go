@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,9 +16,10 @@ import (
 
 // addPeerLink connects to the router of site, which answers only the first probe but is never silent.
 func (f *fixture) addPeerLink(site core.SiteName, index int, spareSlotCount int64) *testWorker {
-	added := &testWorker{fixture: f}
+	ctx, cancel := context.WithCancel(f.t.Context())
+	added := &testWorker{fixture: f, disconnect: cancel}
 	key := linkKey{core.Member{Name: core.NodeName(site), Role: core.RoleRouter, Site: site}, index}
-	go func() { _ = f.runPeerLink(f.t.Context(), key, added) }()
+	go func() { _ = f.runPeerLink(ctx, key, added) }()
 	synctest.Wait()
 	added.answerProbe(spareSlotCount)
 	return added

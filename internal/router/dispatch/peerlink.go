@@ -46,6 +46,8 @@ type peerLink struct {
 	// probeSentAt is the time of the latest probe. At most one is pending.
 	probeSentAt    time.Time
 	isProbePending bool
+	// The peer has received every request that was sent before answeredProbeSentAt.
+	answeredProbeSentAt time.Time
 	// probeWait is the pending probe's age, counted in checks, so that a pause of this process adds one at most.
 	probeWait                              time.Duration
 	roundTrip, lastRoundTrip, minRoundTrip time.Duration
@@ -140,6 +142,7 @@ func (l *peerLink) isSilent() bool {
 
 func (l *peerLink) recordProbeReply() {
 	l.lastRoundTrip, l.isProbePending = max(time.Since(l.probeSentAt), time.Nanosecond), false
+	l.answeredProbeSentAt = l.probeSentAt
 	if l.roundTrip == 0 {
 		l.roundTrip, l.minRoundTrip = l.lastRoundTrip, l.lastRoundTrip
 	}

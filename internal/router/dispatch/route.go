@@ -18,6 +18,8 @@ type search struct {
 	excluded      []*upstream
 	failureCount  int
 	countedLossAt time.Time
+	// spillDeadline is zero until an attempt at a peer has failed.
+	spillDeadline time.Time
 	// engineError is the End of an attempt that a running engine failed, or nil.
 	engineError *workerv1.End
 }

@@ -1,0 +1,38 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// spillTimeout bounds a client's wait for a token while overloaded links fail its attempts.
+// Each attempt and each queue has its own timeout, but those add up to a minute.
+const spillTimeout = 20 * time.Second
+
+// startSpillDeadline runs after each failed attempt at a peer, and acts on the first of a search.
+// It leaves at least ResumeTimeout, because the attempt may have been a long prefill.
+func (s *Stream) startSpillDeadline() {
+	if s.search.spillDeadline.IsZero() {
+		waitDuration := time.Since(cmp.Or(s.search.startedAt, s.lastProgressAt))
+		s.search.spillDeadline = time.Now().Add(max(spillTimeout-waitDuration, s.dispatcher.config.ResumeTimeout))
+	}
+}
+
+func (s *search) isPastSpillDeadline(now time.Time) bool {
+	return !s.spillDeadline.IsZero() && now.After(s.spillDeadline)
+}
+
+// isDelayedBySpill reports whether the stream is in a queue, or no probe has confirmed that a peer
+// has its request. A prefill does not count, because it can take minutes.
+func (s *Stream) isDelayedBySpill() bool {
+	if s.state != stateStarting {
+		return s.state == stateRouting
+	}
+	s.dispatcher.mutex.Lock()
+	defer s.dispatcher.mutex.Unlock()
+	target := s.dispatcher.findPeerLocked(s.attempt.upstream.member)
+	return target != nil && slices.ContainsFunc(target.links, func(connected *peerLink) bool {
+		return connected.upstream == s.attempt.upstream && !connected.answeredProbeSentAt.After(s.lastProgressAt)
+	})
+}
