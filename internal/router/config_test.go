@@ -21,6 +21,7 @@ func TestConfigValidation(t *testing.T) {
 		`limits: {request_size: 1GB}`:                                   "limits: request_size",
 		`limits: {request_memory: 1MB}`:                                 "limits: request_memory",
 		`routing: {ejection_factor: .nan}`:                              "routing: ejection_factor",
+		`routing: {silence_margin: -1s}`:                                "routing: silence_margin",
 		`routing: {queue_timeout: 0s}`:                                  "routing: queue_timeout",
 	} {
 		config := router.DefaultConfig()

@@ -125,8 +125,7 @@ func TestShutdownFinishesOpenStreamsThenReleasesLease(t *testing.T) {
 		}
 		stream, response := fleet.openStream(east)
 		require.Equal(t, http.StatusOK, east.getStatus("/readyz"))
-		go east.stop()
-		waitUntil(t, "/readyz fails", func() bool { return east.getStatus("/readyz") == http.StatusServiceUnavailable })
+		east.startShutdown()
 		require.Equal(t, http.StatusOK, east.getStatus("/healthz"))
 		east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "shutting_down")
 		require.False(t, isRelinquished())

@@ -14,14 +14,19 @@ import (
 	"github.com/gulmora/gulmora/internal/router"
 )
 
+// startShutdown returns once the router refuses requests, which is after its readiness fails.
+func (r *testRouter) startShutdown() {
+	go r.stop()
+	waitUntil(r.test, "the router refuses requests", func() bool { return strings.Contains(fmt.Sprint(r.node.CheckReadiness()), "shutting down") })
+	require.Equal(r.test, http.StatusServiceUnavailable, r.getStatus("/readyz"))
+}
+
 // A retry on a new connection lets a load balancer select another router.
 func TestRetryAfterShutdownRefusalUsesNewConnection(t *testing.T) {
 	allowDrain := func(config *router.Config) { config.ShutdownTimeout = testTimeout }
 	runForEachProtocol(t, allowDrain, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		stream, response := fleet.openStream(east)
-		go east.stop()
-		waitUntil(t, "the router refuses requests", func() bool { return strings.Contains(fmt.Sprint(east.node.CheckReadiness()), "shutting down") })
-		require.Equal(t, http.StatusServiceUnavailable, east.getStatus("/readyz"))
+		east.startShutdown()
 		var isReused atomic.Bool
 		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused.Store(info.Reused) }})
 		for range 2 {

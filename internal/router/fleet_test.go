@@ -134,6 +134,8 @@ func (f *testFleet) startRouter(site core.SiteName, options ...func(*router.Conf
 	started.config.APIKeysFile = filepath.Join(f.test.TempDir(), "keys.yaml")
 	started.config.WithdrawalDelay, started.config.ShutdownTimeout = 0, 0
 	started.config.Routing.QueueTimeout, started.config.Routing.ResumeTimeout = 4*testTimeout, testTimeout
+	// Routers and workers share this process, so another test's CPU use can delay their heartbeats.
+	started.config.Routing.SilenceMargin = 4 * testTimeout
 	for _, option := range options {
 		option(&started.config)
 	}
@@ -147,6 +149,9 @@ func (f *testFleet) startRouter(site core.SiteName, options ...func(*router.Conf
 	})
 	return started
 }
+
+// removeSilenceMargin is the option for a test with a silent worker or peer.
+func removeSilenceMargin(config *router.Config) { config.Routing.SilenceMargin = 0 }
 
 // readMetric returns the sum of the series of gulmora_router_<name>.
 func (r *testRouter) readMetric(name string) int {

@@ -60,7 +60,7 @@ func (p *unresponsivePeer) HandleState([]byte) error {
 func TestRequestLeavesSilentSiteWithoutTryingItsOtherRouter(t *testing.T) {
 	fleet := newFleet(t)
 	first, second := fleet.addUnresponsivePeer("north", false), fleet.addUnresponsivePeer("north", false)
-	east := fleet.addRouter("east")
+	east := fleet.addRouter("east", removeSilenceMargin)
 	fleet.addWorker("west", 1)
 	fleet.addRouter("west")
 	east.waitForMetric("connected_peers", 3)

@@ -55,7 +55,7 @@ func TestStreamResumesAfterWorkerFault(t *testing.T) {
 			t.Run(fmt.Sprintf("%s in %s, resumed in %s", name, sites[0], sites[1]), func(t *testing.T) {
 				fleet := newFleet(t)
 				first := fleet.addWorker(sites[0], 1)
-				routers := map[core.SiteName]*testRouter{"west": fleet.startRouter("west"), "east": fleet.addRouter("east")}
+				routers := map[core.SiteName]*testRouter{"west": fleet.startRouter("west", removeSilenceMargin), "east": fleet.addRouter("east", removeSilenceMargin)}
 				stream, response := fleet.openStream(routers["east"])
 				first.SetVersions(stateReady)
 				second := fleet.addWorker(sites[1], 2)

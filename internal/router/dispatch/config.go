@@ -21,6 +21,8 @@ type Config struct {
 	TokenTimeout time.Duration `yaml:"token_timeout"`
 	// StreamTimeout bounds the duration of a response.
 	StreamTimeout time.Duration `yaml:"stream_timeout"`
+	// SilenceMargin is added to each timeout after which a silent worker or peer is avoided or disconnected.
+	SilenceMargin time.Duration `yaml:"silence_margin"`
 	// AffinityLoadFactor is the multiple of the site's mean utilization up to
 	// which a conversation stays on its worker. 0 turns prefix affinity off.
 	AffinityLoadFactor float64 `yaml:"affinity_load_factor"`
@@ -58,6 +60,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("token_timeout %v must be positive", c.TokenTimeout)
 	case c.StreamTimeout <= 0:
 		return fmt.Errorf("stream_timeout %v must be positive", c.StreamTimeout)
+	case c.SilenceMargin < 0:
+		return fmt.Errorf("silence_margin %v must not be negative", c.SilenceMargin)
 	case c.AffinityLoadFactor != 0 && !(c.AffinityLoadFactor >= 1):
 		return fmt.Errorf("affinity_load_factor %v must be 0, or at least 1", c.AffinityLoadFactor)
 	case !(c.EjectionFactor > 1):

@@ -111,9 +111,9 @@ func (d *Dispatcher) maintainConnections(ctx context.Context) {
 
 func (d *Dispatcher) runLink(ctx context.Context, key linkKey, conn net.Conn) error {
 	if key.member.Role == core.RoleRouter {
-		return d.runPeerLink(ctx, key, streamlink.NewClient(conn, peerSilenceTimeout))
+		return d.runPeerLink(ctx, key, streamlink.NewClient(conn, peerSilenceTimeout+d.config.SilenceMargin))
 	}
-	return d.runWorkerLink(ctx, key.member, streamlink.NewClient(conn, streamlink.DefaultSilenceTimeout))
+	return d.runWorkerLink(ctx, key.member, streamlink.NewClient(conn, streamlink.DefaultSilenceTimeout+d.config.SilenceMargin))
 }
 
 func (d *Dispatcher) maintainConnection(ctx context.Context, key linkKey) {

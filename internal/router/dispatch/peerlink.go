@@ -137,7 +137,7 @@ func (l *peerLink) isCongested() bool {
 
 // isSilent reports whether no probe was answered yet, or a reply is overdue and nothing else has arrived either.
 func (l *peerLink) isSilent() bool {
-	return l.roundTrip == 0 || min(l.getProbeAge(), l.client.SinceLastReceive()) > max(suspicionTimeout, 2*l.minRoundTrip)
+	return l.roundTrip == 0 || min(l.getProbeAge(), l.client.SinceLastReceive()) > max(l.getSuspicionTimeout(), 2*l.minRoundTrip)
 }
 
 func (l *peerLink) recordProbeReply() {

@@ -174,7 +174,7 @@ func (d *Dispatcher) publishSuspect(kind workerv1.SuspectUpdate_Kind, fingerprin
 	}
 	now, relayCount := time.Now(), 0
 	for _, connected := range d.workers {
-		if relayCount < relayWorkerCount && connected.hasPassThrough.Load() && !connected.client.IsSilent(now, suspicionTimeout) {
+		if relayCount < relayWorkerCount && connected.hasPassThrough.Load() && !connected.client.IsSilent(now, connected.getSuspicionTimeout()) {
 			relayCount++
 			connected.client.SendSuspects(updates)
 		}

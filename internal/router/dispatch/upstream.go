@@ -59,6 +59,10 @@ func (d *Dispatcher) newUpstream(member core.Member, client link) *upstream {
 	return &upstream{dispatcher: d, member: member, client: client, streams: map[streamlink.StreamID]*Stream{}}
 }
 
+func (u *upstream) getSuspicionTimeout() time.Duration {
+	return suspicionTimeout + u.dispatcher.config.SilenceMargin
+}
+
 func (u *upstream) isPeer() bool { return u.member.Role == core.RoleRouter }
 
 // canServe requires Dispatcher.mutex.

@@ -76,7 +76,7 @@ func (w *worker) isDrainingVersion(digest core.Digest) bool {
 }
 
 func (w *worker) isHealthy(now time.Time) bool {
-	return !w.health.IsEjected(now) && !w.status.GetEngineStalled() && !w.client.IsSilent(now, suspicionTimeout)
+	return !w.health.IsEjected(now) && !w.status.GetEngineStalled() && !w.client.IsSilent(now, w.getSuspicionTimeout())
 }
 
 // HandleState implements streamlink.Receiver.
