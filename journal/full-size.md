@@ -102,43 +102,50 @@ cut off was not repeated.
 ## The plan under production conditions
 
 The runs above had two resident versions, instant loads, origins in one site and no packet loss. Their fault order and one site's
-outputs were also made easier after failures. This plan was written before any run of it.
+outputs were also made easier after failures. This plan was revised after the rehearsals below, and committed before the full-size run.
 
 | Part | Plan |
 | --- | --- |
-| Sites | Sites 1-6 have 105 workers and 7 routers each. Site 7, which fails, has 90 and 6. The network's eighth site holds site 7's clients. |
-| VMs | 720 workers of 1 core; 42 routers of 8 cores, each with its generator; 6 routers and 6 generators of 4 cores for site 7; 5 control nodes of 2 cores in sites 1-5; 2 origins of 4 cores in sites 1 and 2; an operator of 8 |
+| Sites | Sites 1-6 have 105 workers and 8 routers each. Site 7, which fails, has 90 and 10. The network's eighth site holds site 7's clients and the operator. |
+| VMs | 720 workers of 1 core; 48 routers of 8 cores, each with its generator; 10 routers and 10 generators of 3 cores for site 7; 5 control nodes of 2 cores in sites 1-5; 2 origins of 4 cores in sites 1 and 2; an operator of 8 |
 | Network | Round trips of 80-250 ms, and 0.1% loss each way. CUBIC is the default, and BBR is permitted as in the deployment guide. The MTU is 60,000, because at 1,500 a VM's tunnel needs most of a core. |
-| Caps | 23.8 Mbit/s on each directed pair of sites 1-7. A site without an origin can take in 6 x 23.8 = 142.8 Mbit/s, which is the minimum cut: the origins' sites can send 10 x 23.8 to the others. So 2 GB takes 112 s, and only if all six links are full. No cap changes during the run. |
-| Model | 2 GB of BF16. Each release is a fine-tune with `--drift 1e-3`. One version is resident, and a load takes 30 s after the last block. |
+| Caps | 23.8 Mbit/s on each directed pair of sites 1-7. A site without an origin can take in 6 x 23.8 = 142.8 Mbit/s, which is the minimum cut: the origins' sites can send 10 x 23.8 to the others. So 2 GB takes 112 s, and only if all six links are full. No cap changes under load. |
+| Model | 2 GB of BF16. The two timed releases are fine-tunes with `--drift 1e-3`. The bad release adds one file, and the last has `--drift 1.6e-5 --checkpoint`. One version is resident, and a load takes 30 s after the last block. |
 | Load | 55.6 requests/s for each worker, all with client IDs. Sites 1-6 have mean outputs of 240 tokens and 1,026 slots a worker; site 7 has 28 tokens and 120 slots. Each is at 65%. Site 1's clients use TLS and HTTP/2. |
 | Retries | Clients of sites 1-6 never retry. Those of site 7 check health, and retry twice at other sites. Their first-token timeout is 15 s, not the earlier 3 s, because a request may queue for 12 s during waves. |
+| Staged | When the last worker that was not restarted logs `verified` |
 
-| Step | Faults, from its `rollout start` | Minutes | Core-hours |
+| Step | Faults, from its `rollout start` | Seconds | Core-hours |
 | --- | --- | --- | --- |
-| Control nodes, origins, links and five pushes | | 5 | 3 |
-| Starting the other VMs | | 3-8 | 110-200 |
-| First version, and load until steady | | 3 | 57 |
-| Healthy rollout | | 3.7 | 70 |
-| Rollout with faults | Every 30 s, 8 workers are killed for 10 s, so at least 1% are always down or loading. Site 7 loses power at 10 s, the link between sites 3 and 5 is cut from 20 s to 50 s, and an origin loses power at 30 s. The leader is killed 0.3 s after it proposes the second wave. | 4 | 75 |
-| Site 7 returns | | 1.5 | 28 |
-| Bad release | Every request to it gets a 500. | 2 | 38 |
-| Site cut off | Site 7 is cut off from about 80 s to 150 s. Two control nodes and 15 workers lose power as soon as it is. | 3.7 | 70 |
-| Checks, with the workers already released | | 3 | 25 |
+| Start all VMs but the routers and generators | | 460 | 95 |
+| Links, five pushes and the first version | | 130 | 27 |
+| Routers, and load until steady | | 125 | 45 |
+| Healthy rollout, and the last loads | | 210 | 69 |
+| Rollout with faults | Every 30 s, 8 workers are killed for 10 s, so at least 1% are always down or loading. Site 7 loses power at 10 s, the link between sites 3 and 5 is cut from 20 s to 50 s, and an origin loses power at 30 s. The leader is killed 0.3 s after it proposes the second wave. | 210 | 69 |
+| Site 7 returns | | 90 | 30 |
+| Bad release | Every request to it gets a 500. | 55 | 18 |
+| Site cut off | Site 7 is cut off for 70 s from about 55 s. Two control nodes and 15 workers lose power as soon as it is. | 160 | 53 |
+| Logs, and checks without the workers | | 110 | 28 |
 
 Limits of this plan:
 
+- The budget is about 460 core-hours, for one run. If it runs short, the last rollout is stopped once the partition has healed.
+- A worker's one core also runs its tunnel, and staging nearly fills it. The slowest of 720 VMs sets the staging time.
+- Site 7 has 13% of the requests but under 2% of the slots, so its loss is far easier for the waves than the loss of an equal site.
+  `scenarios/main-job.yaml` measures that case.
 - Bandwidth is scaled down 70 times, and requests are not. A site's prompts are 215 Mbit/s, so a spill of 10% takes 15% of its links,
   where the target's would take 0.2%. Spilled and migrated requests still share the capped links, and their failures count.
 - Failed-over requests come from the clients' site, whose links have delay and loss but no cap, as on the public network.
 - When site 7 returns, its routers start after its workers have loaded. Otherwise they would spill more than its links carry.
 - A lost site and a cut link each remove a sixth of a site's minimum cut, which they would not under site caps.
 - At an MTU of 60,000, 0.1% of packets is up to 40 times fewer losses for each byte than at 1,500.
-- Versions are pushed before the link between the origins is capped.
+- Versions are pushed before the link between the origins is capped. The first version is staged while the links are being set, and
+  the workers and origins then restart, so that none keeps a round trip from before.
+- The origin's power loss drops no writes, because its files do not fit on the volume that can drop them. It is not writing then.
 
-## Rehearsals of that plan
+## The first rehearsals
 
-**The full-size run has not been made.** The rehearsals used about 130 core-hours, and none met the limit of 1.25x with faults.
+They used about 130 core-hours, and none met the limit of 1.25x with faults.
 
 | Rehearsal | Layout |
 | --- | --- |
@@ -164,8 +171,8 @@ To save VM time, the site of 90 was removed before the last two steps, and the c
 step had one link at 250 Mbit/s, a cut of 35 s, and power loss on 2 workers instead of 15. The five pushes took 17-31 s each.
 
 The stalled requests all came from the failing site's clients, and those sampled fell in the 100 s between that removal and their site's
-return. There was no clients' site, so their failover lost one of its three capped links. The likely cause is that it overloaded the
-other two: the same routers' local clients had no stall. It was not reproduced, so that run counts as failed.
+return. There was no clients' site, so their failover lost one of its three capped links. The same routers' local clients had
+no stall. [The next rehearsal](#two-causes-of-stalls) tested the causes.
 
 | Symptom on VMs | Cause | Result |
 | --- | --- | --- |
@@ -191,13 +198,37 @@ takes 15 s longer. So most of the extra time is waves, and the faster the health
 The last option was not adopted: it gives up the slack for a second lost site, and still does not reliably meet the limit. The runs of the
 last two rows were stopped after that rollout, so their requests were not checked.
 
-### What to change in the plan
+## The rehearsal with one-core workers
 
-- **Give workers two cores.** While staging, a worker's VM used 1.0-1.2 cores (at most 1.65), of which the worker took 0.5-0.6 (0.98).
-  One core at an MTU of 60,000 was not tried. Two allow an MTU of 1,500, and raise the cost from about 550 to 850 core-hours.
-- Eight cores suffice for a router and its generator: 6.3 (7.1) with HTTP/1.1, and 5.5 (6.1) with TLS and HTTP/2.
-- Expect about 185 s for the healthy rollout and 205-235 s with faults, by the formula above. Site 7 has 13% of the requests but under 2%
-  of the slots, so its loss is far easier for the waves than the target's. Publish the 12-site scenario's ratio beside this run's.
+90 VMs ran all four steps with the plan's links, MTU, model and load for each worker, 3,950 requests/s in all, for 42 core-hours. Site 2
+had 48 one-core workers and site 7 had 8. The others had 3 of two cores, because in so small a site every worker crosses the wide area.
+
+| Measure | Result |
+| --- | --- |
+| Healthy | Staged in 51.5 s; every client moved in 153 s; 0 of 726,028 failed |
+| With faults | Staged in 64.9 s; **200 s, 1.31x**; no new request failed |
+| Bad release | Gone after 3.8 s; 0.64% of the clients |
+| Site cut off | It refused, and no request failed |
+| Violations | 0 in 2.7 million responses |
+
+| VM | Cores in use: median (highest) |
+| --- | --- |
+| Worker, serving | 0.16 (0.27) |
+| Worker, also staging | 0.74 (0.81), and the hypervisor took 0.18 (0.23) |
+| Router and generator at 889 requests/s | 6.9 (7.5), so the plan now has 8 in a site instead of 7. Socket writes are 72% of the router. |
+
+It showed two planner faults. Site 7's workers stayed assigned to the old version while they were down, so they loaded that one when they
+returned. The bad release then took all 8, because none had the current version loaded. The site spilled every request for 75 s, and
+refused 785 attempts. Both are fixed.
+
+### Two causes of stalls
+
+The same VMs then ran two overloads, each for 75 s at 445 requests/s.
+
+| Overload | Result | Conclusion |
+| --- | --- | --- |
+| The clients' own link, capped at 14 Mbit/s | At least 2,000 stalls, after the first token. All but one of those streams had a local worker. | The router cannot deliver any byte, an error included. The earlier rehearsal's clients had such links, and only they stalled. Its histories are gone, so this is the likely cause, not a proven one. |
+| A site without workers, whose five links had 1.5 Mbit/s each | 1,292 stalls, with and without a token | A fault in the router. Each failed attempt restarted the queue timeout, and lost links counted as one failure in 5 s. A request now has 20 s in all. `scenarios/traffic/spill-overload.yaml` checks it. |
 
 ## Running the plan
 
@@ -206,13 +237,13 @@ The files are in [full-size/](full-size/).
 | Order | Where | Action |
 | --- | --- | --- |
 | 1 | Operator | `describe-fleet > fleet.yaml` and `gulmora init fleet.yaml`. Give site 1's routers a certificate for their names. |
-| 2 | Network | Set every link's delay, loss and cap, except the cap between sites 1 and 2. Do so before any node connects, and while few machines exist. |
+| 2 | Network | Set every link's delay, loss and cap, except between sites 1 and 2 and to the clients' site. Restart any node that connected before. |
 | 3 | Each machine | `sysctl -w net.ipv4.tcp_congestion_control=cubic net.ipv4.tcp_allowed_congestion_control='reno cubic bbr'`, and `ulimit -n 20000` |
-| 4 | Operator | With only the control nodes and origins running, generate and push v1 (`--size 2GB --safetensors`), and v2 to v5 (`--from BASE --drift 1e-3 --seed N`; push with `--base`). Their bases are v1, v2, v3 and v3. v4 also has `echo error > gulmora-fake-defect`. Keep each `lab digest`. |
-| 5 | Operator | `key create load --client-ids`, whose secret is `client_id_api_key` in the generators' cluster files. Set the last cap. |
+| 4 | Operator | Generate and push v1 (`--size 2GB --safetensors`), and v2, v3 and v5 (`--from BASE --drift D --seed N`; push with `--base`). Their bases are v1, v2 and v3. v4 is v3 with `echo error > gulmora-fake-defect`. Keep each `lab digest`. |
+| 5 | Operator | `key create load --client-ids`, whose secret is `client_id_api_key` in the generators' cluster files. Set the remaining links. |
 | 6 | All | Start the workers and routers, and run `rollout start v1`. |
-| 7 | Generators | `lab load --site SITE --traffic FILE --ca client.crt --duration 0`, with `--http2` in site 1. Wait 45 s. |
-| 8 | Operator | `rollout start` v2; 45 s later v3; after site 7's return `v4 --canary 1% --bake 2m`; 35 s later v5. Inject the plan's faults. |
+| 7 | Generators | `lab load --site SITE --traffic FILE --ca client.crt --duration 0`, with `--http2` in site 1. Wait 35 s. |
+| 8 | Operator | `rollout start` v2; 35 s later v3; after site 7's return `v4 --canary 1% --bake 2m`; then v5. Inject the plan's faults. |
 | 9 | Generators | Interrupt `lab load`, and run `lab check --summary`, which takes about 10 s. |
 | 10 | Operator | `lab check *.summary --clock-uncertainty 50ms --run run.yaml --worker-logs logs` |
 
@@ -222,4 +253,4 @@ The files are in [full-size/](full-size/).
 - Take the isolation's times from connection attempts on site 7's routers, because a partition takes seconds to apply. Keep its clients
   connected to both sides, and no control node in it.
 - Search every log for `panic`. Outside the lab, the checker does not notice a node that crashed by itself.
-- A summary with client IDs is about 3 MB for three epochs, and an origin needs over 10 GB.
+- A summary with client IDs is about 3.6 MB for six epochs, and an origin needs over 10 GB.

@@ -1,10 +1,10 @@
 # The run file of `lab check`, with the planned times. Replace each time and wave count with the
-# observed one, and v3's deadline with 1.25 times v2's time.
+# observed one.
 rollouts:
   - {version: v2, epoch: 2, outcome: active, waves: 13, start: 2027-01-08T10:00:00Z, replicated_at: 2027-01-08T10:00:56Z,
      new_bytes: 2GB, minimum_cut: 142.8Mbit, load_time: 30s, expect: {deadline: 195s, min_waves: 2}}
   - {version: v3, epoch: 3, outcome: active, waves: 13, start: 2027-01-08T10:04:00Z,
-     expect: {excluded_sites: [site7], deadline: 243s, min_waves: 2}}
+     expect: {excluded_sites: [site7], baseline: v2, max_baseline_ratio: 1.25, min_waves: 2}}
   - {version: v4, epoch: 4, outcome: rolled_back, start: 2027-01-08T10:10:00Z,
      committed_at: 2027-01-08T10:11:25Z, rolled_back_at: 2027-01-08T10:11:30Z,
      expect: {outcome: rolled_back, max_client_share: 0.02, max_exposure: 30s}}
