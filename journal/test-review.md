@@ -77,3 +77,5 @@ A model that did not write these changes checked each.
 | The coded size between origins. | It reads the new bytes, not the received bytes less the duplicates. | The same limits. The metric was wrong, and was fixed. Neither version limits duplicates. |
 | vLLM's `response.completed`, direct and through a router. | Its text is masked if it equals that stream's last delta. | As strict: any other text still differs, and the deltas are compared whole. |
 | The main job with faults. | A ratio of 1.25 to the same run's rollout without faults replaced a deadline of 243 s. | Stricter, while that rollout takes under 194 s. |
+| A shutdown finishes open streams. | It waits for the start of refusals, not for the failure of `/readyz`, which it still requires. | As strict: readiness fails first by design. |
+| The router's tests over sockets. | All but three have a large `silence_margin`, because their workers share the test's CPU. | Their assertions remain, but they no longer showed that a healthy link is never taken as silent. `TestOnlyAPauseBeyondTheMarginIsSilence` now does, on a virtual clock. |

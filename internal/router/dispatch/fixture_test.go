@@ -42,8 +42,12 @@ func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 
 // newFixture requires a synctest bubble.
 func newFixture(t *testing.T, site core.SiteName) *fixture {
+	return newConfiguredFixture(t, site, DefaultConfig())
+}
+
+func newConfiguredFixture(t *testing.T, site core.SiteName, config Config) *fixture {
 	f := &fixture{t: t, attempts: make(chan *testAttempt, 64), visible: make(chan struct{})}
-	f.Dispatcher = newDispatcher(DefaultConfig(), site, f, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	f.Dispatcher = newDispatcher(config, site, f, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 	go f.retryQueuedStreams(t.Context())
 	go f.runMonitor(t.Context())
 	return f

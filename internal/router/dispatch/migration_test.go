@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"net"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
-	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
 
 // beginMigration returns a stream in stateMigrating, whose source has sent "b" after the checkpoint "a".
@@ -165,23 +163,11 @@ func TestDrainsSpreadTheirMigrationsOverSeveralPasses(t *testing.T) {
 	})
 }
 
-// connectPeer lets f spill to remote.
-func (f *fixture) connectPeer(remote *fixture) {
-	clientEnd, serverEnd := net.Pipe()
-	member := core.Member{Name: "router", Role: core.RoleRouter, Site: remote.site}
-	session := &spillSession{dispatcher: remote.Dispatcher, link: streamlink.NewSession(serverEnd), streams: map[streamlink.StreamID]*Stream{}}
-	go func() { _ = session.link.Run(f.t.Context(), session) }()
-	go func() {
-		_ = f.runPeerLink(f.t.Context(), linkKey{member: member}, streamlink.NewClient(clientEnd, peerSilenceTimeout))
-	}()
-	f.advanceTime(time.Second)
-}
-
 func TestSpilledStreamLeavesASiteThatHasNoOtherSlot(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		remote := newFixture(t, "west")
 		remote.addWorker(8, digest1)
-		f.connectPeer(remote)
+		f.connectUpstream(core.RoleRouter, remote)
 		client := f.startRequest(&workerv1.Request{})
 		spilled := remote.receiveAttempt(time.Second)
 		spilled.sendOutput(openaiwire.OutputPrelude, nil)
