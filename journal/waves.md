@@ -25,8 +25,9 @@ complete plan, and a rollback accepted shedding implicitly. Each caused an outag
 
 `go test ./internal/control/leader -v -run TestMeasureWaves -model-seeds 5` runs the real leader and leases against a queueing
 model of 12 x 10 workers with 40 slots and no queue. Seconds until the last wave, with 30 s loads unless stated. No run refused a request.
+These figures precede the changes in the next section, after which the first row is 87-92 and 205-222.
 
-| Change from the chosen planner | 65% | 80% |
+| Change from the first planner | 65% | 80% |
 | --- | --- | --- |
 | None | 97-99 | 230-249 |
 | Waves count only ready workers | 112-117 | 288-298 |
@@ -40,6 +41,69 @@ model of 12 x 10 workers with 40 slots and no queue. Seconds until the last wave
 Workers that are neither serving nor slack are the only ones that can load. At 65% with 15% slack that is a quarter of the fleet,
 so three loads, 90 s, is the limit for that margin. The last wave's allowance shows no gain here; it was added after a lab run
 waited 11 s for its last 4% of the traffic. Packing ahead by 0.8 s showed no gain in the model, whose migration is instant.
+
+## The main job with faults
+
+It took 1.31-1.40 times the healthy time, against a limit of 1.25.
+
+### Floor
+
+With S slots, D streams and a margin m, L = S - D(1 + m) slots can load at once, and the new version needs n = D(1 + m) / L
+rounds of one load. Staggering the reloads gains nothing: no worker can start before clients have left it, and none can leave before the first load
+ends. If the last round is needed only for a share r, the last wave can precede its end by about τ ln(1 / r), where τ = 8.6 s is the mean remaining
+time of an open stream.
+
+| Seconds, in one run of `main-job.yaml` | Healthy | With faults |
+| --- | --- | --- |
+| Rounds: n | 2.8, at a margin of 13.5% | 3.2, at 5%; 4.0 at the earlier 10% |
+| Transfer. The lost site's leases expire during it. | 51 | 53 |
+| First round: a drain of 0.6 s, the load, and the report | 31 | 31 |
+| Second round, whose workers are freed over 10 s. The leader's loss delays some by 1.5 s. | 33 | 35 |
+| Third round | 33 | 34 |
+| Fourth round | | 23 |
+| Total | 148 | 175 |
+| Floor for that transfer and margin | 139 | 160 |
+
+The rest of the faulty run's excess is granularity: whole workers of 100 slots, and a demand estimate that follows peaks.
+
+### What each change gains
+
+`go test ./internal/control/leader -v -run TestMeasureMainJob -model-seeds 8` adds the transfer and the faults to the queueing model. It reproduced the lab's
+times within about 5% before any change. Seconds, on 12 x 5 workers:
+
+| Planner | Healthy | With faults |
+| --- | --- | --- |
+| Before | 151-155 | 193-219 |
+| Chosen | 147-149 | 174-178 |
+| Without: lost slots consume the slack that was kept for them | 147-149 | 187-200 |
+| Without: earlier waves leave the last one 80% of a round | 147-150 | 186-189 |
+| A wave depends on half of the loading slots, not 85% | 147-153 | 190-192 |
+| It expects them 2 s after the 90th percentile of the reloads, not at it | 149-151 | 178-191 |
+| Rejected: only the consumed slack | 151-155 | 191-193 |
+| Rejected: a last wave of 95% of a round, whose last worker is freed too late | 146-157 | 174-195 |
+| Rejected: a restarted worker loads the new version | 147-149 | 174-178 |
+| Rejected: 30% less margin while workers arrive. Up to 71 requests a run found no slot, against 31. | 145-148 | 161-173 |
+
+| Other layouts, three seeds: healthy; with faults | Before | Chosen |
+| --- | --- | --- |
+| 12 x 60 | 150-151; 189-192 | 146; 158-160 |
+| Six sites of 105, and 90 small workers that fail; transfers of 55 and 70 s | 181-183; 200-207 | 171-172; 186-189 |
+| 7 x 12; transfers of 51 and 65 s | 151-174; 261-287 | 148-163; 229-249 |
+
+Seven equal sites still miss the ratio. Their survivors are 77% full, so even a margin of 5% needs 4.3 rounds: a floor of about 205 s.
+
+### What the consumed slack costs
+
+A second site was lost between waves. The model has no queue: up to 275 requests found no free slot, in four of eight seeds, against up to 33 in two
+before. In one lab run of each planner, with a quarter of the tokens and the same stream times, neither refused a request. The other sites' p99 first token
+was 1.41 s against 1.16 s, on three saturated cores each, and the rollout took 160 s against 189 s.
+
+### Spilled streams kept their workers
+
+The model migrates any stream to any site. The product could not move a stream that another site had spilled to it, except within its own site. In `peak.yaml`
+such streams were 44% of all that waited on draining workers. After the rollback of a version that was 5 times slower, they kept the next rollout
+on 3 x 2 workers staging for over 190 s. With their ingress routers moving them, and a longer pause for a rolled-back version, it took 77 s. The rest
+is capacity: the slow streams held half of the slots, and they count as demand.
 
 ## What failed
 
@@ -63,6 +127,11 @@ waited 11 s for its last 4% of the traffic. Packing ahead by 0.8 s showed no gai
   take 97-132 s.
 - **Pacing the first drain's migrations** was meant to end token gaps above 500 ms in `peak.yaml`, seen in one of three runs (`third-version.yaml` had 1.4 s). With it, four
   of eight runs had them, so it shows no gain on one 8-core VM. It remains because it bounds a real engine's burst of prefills.
+  The guess was wrong. In a run with gaps of 900 ms, all of them began before the first assignment, during the transfer to 120 workers, which
+  saturated a host that was already 88% busy. The first drain's longest gap was 269 ms.
+- **Exempting loading workers from each site's share.** A site that had just returned gave all of its workers to the next rollout, spilled every
+  request, and refused 680. It had also returned to the previous version, because only workers that reported were reassigned.
+- **Committing the first epoch at the gate**, which counts single-resident workers once they have the files. Ten of 12 sites loaded 28 s later.
 - **Counting a worker that keeps an older version toward the gate** let a site of one worker commit with none ready.
 - **One Spin model with cohorts and two release attempts** had used 2.5 GB when it was stopped. Each is now checked without the other.
 
@@ -75,4 +144,5 @@ overloaded fleet to move to equal capacity.
 
 - Few large workers are slow, because a worker is freed only when almost all of the moved streams have ended. Six workers at 65% took
   119 s with 10 s loads, and twelve took 57 s, against about 45 s for 48.
-- A version that is so slow that its streams cannot migrate within the gap limit drains at the pace of its longest stream.
+- A version that is so slow that its streams cannot migrate within the gap limit drains at the pace of its longest stream, unless it was rolled back.
+- Workers preload only once every site has staged. The origins' sites could start a load earlier, but the first wave would then spill to them.
