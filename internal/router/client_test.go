@@ -38,7 +38,8 @@ func newTestClient(t *testing.T, address, secret string) testClient {
 }
 
 func (c *testClient) getHTTPClient() *http.Client {
-	return &http.Client{Transport: c.transport, Timeout: testTimeout}
+	// The timeout covers a whole response, and 20 MB are slow under the race detector.
+	return &http.Client{Transport: c.transport, Timeout: 3 * testTimeout}
 }
 
 // newRequest takes headers as alternating names and values.
@@ -158,6 +159,9 @@ func (r *testResponse) readEvent() (text, ending string) {
 	require.NoError(r.test, err, line)
 	_, err = r.reader.Discard(1)
 	require.NoError(r.test, err, line)
+	if strings.HasPrefix(line, ":") { // A keep-alive comment, in a test that ran slowly.
+		return r.readEvent()
+	}
 	data := strings.TrimSpace(strings.TrimPrefix(line, "data: "))
 	if data == "[DONE]" {
 		return "", data
