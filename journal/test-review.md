@@ -79,3 +79,7 @@ A model that did not write these changes checked each.
 | The main job with faults. | A ratio of 1.25 to the same run's rollout without faults replaced a deadline of 243 s. | Stricter, while that rollout takes under 194 s. |
 | A shutdown finishes open streams. | It waits for the start of refusals, not for the failure of `/readyz`, which it still requires. | As strict: readiness fails first by design. |
 | The router's tests over sockets. | All but three have a large `silence_margin`, because their workers share the test's CPU. | Their assertions remain, but they no longer showed that a healthy link is never taken as silent. `TestOnlyAPauseBeyondTheMarginIsSilence` now does, on a virtual clock. |
+| The router's test client. | It skips keep-alive comments, and allows a response 90 s, not 30 s. | As strict on content: the comment is valid after 15 s and has its own test. The timeout only ends a hung test. |
+
+An interrupted push from a bucket reported `EOF` in place of the denied object in 4 of 20 runs. That was the product's fault, and the
+test is unchanged: the sender took the origin's reply to its own closure for a rejection.

@@ -123,8 +123,10 @@ func (s blockSender) sendBatches(ctx context.Context, batches <-chan []int) erro
 	if sendErr == nil {
 		return <-result
 	}
+	// A later result only reports that this end closed the stream.
+	hasResult := len(result) > 0
 	s.close()
-	if rejection, isRejection := errors.AsType[rejectionError](<-result); isRejection {
+	if rejection, isRejection := errors.AsType[rejectionError](<-result); isRejection && hasResult {
 		return rejection
 	}
 	return sendErr

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
 	"github.com/gulmora/gulmora/internal/net/frame"
 )
@@ -37,6 +39,32 @@ func TestStreamReturnsRejectionToSender(t *testing.T) {
 	require.EqualError(t, sender.sendBatches(t.Context(), batches), "disk is full")
 	require.EqualError(t, <-served, "disk is full")
 	require.Equal(t, []int{1, 3}, received)
+}
+
+// halfClosingConnection can still read after Close, as a TLS connection can between its alert and its socket's closure.
+type halfClosingConnection struct {
+	net.Conn
+	output net.Conn
+}
+
+func (c halfClosingConnection) Write(data []byte) (int, error) { return c.output.Write(data) }
+func (c halfClosingConnection) Close() error                   { return c.output.Close() }
+
+func TestSourceErrorIsNotReplacedByTheOriginsReply(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, synthetic.Generate(t.Context(), directory, synthetic.Options{Size: 100_000}))
+	model, err := hashModel(t.Context(), Request{Directory: directory, ReportProgress: func(Progress) {}})
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(directory))
+	clientOutput, serverInput := net.Pipe()
+	serverOutput, clientInput := net.Pipe()
+	go func() {
+		_ = ServeStream(halfClosingConnection{serverInput, serverOutput}, func(Block) error { return nil })
+	}()
+	sender := blockSender{connection: halfClosingConnection{clientInput, clientOutput}, model: model, takeBlock: func(int) bool { return true }}
+	batches := make(chan []int, 1)
+	batches <- []int{0}
+	require.ErrorIs(t, sender.sendBatches(t.Context(), batches), manifest.ErrSourceChanged)
 }
 
 // bufferConnection reads from input and writes to output.
