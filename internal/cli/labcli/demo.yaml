@@ -1,4 +1,4 @@
-# The main job, sized for 2 cores: workers hold one version. The traffic fills about half of the
+# The main job, sized for 2 cores: workers hold one version. The traffic fills about 60% of the
 # slots that remain after the site failure.
 format_version: 1
 name: demo
@@ -6,7 +6,7 @@ topology:
   sites: [{name: virginia}, {name: frankfurt}, {name: mumbai}, {name: tokyo}, {name: oregon}]
   workers: 3
   routers: 1
-  slots: 14
+  slots: 11
   network: {site_bandwidth: 10Mbit}
 model:
   bf16: true
