@@ -63,8 +63,10 @@ func (s *Stream) WriteHeader(status int, header http.Header) {
 // WriteBody sends the next part of the response, and does not retain body. It must
 // follow WriteHeader, and must not be called again after isEnd.
 func (s *Stream) WriteBody(body []byte, isEnd bool) {
-	if s.sendBody(body, isEnd); isEnd {
-		s.endResponse()
+	if isEnd {
+		s.endResponse(body)
+	} else {
+		s.sendBody(body, false)
 	}
 }
 
@@ -93,9 +95,11 @@ func (s *Stream) sendBody(body []byte, isEnd bool) {
 }
 
 // endResponse wakes the connection's goroutine only if it has work before the next request.
-func (s *Stream) endResponse() {
+// It sends under the mutex, so that the client's next request never counts as pipelined.
+func (s *Stream) endResponse(body []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.sendBody(body, true)
 	deadline := time.Now()
 	if !s.isLast && !s.interruptsRead {
 		deadline = deadline.Add(s.idleTimeout)
