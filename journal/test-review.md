@@ -11,8 +11,8 @@ on a shared 26-core host, at a load average of 80 to 550.
 | Change | Evidence | Verdict |
 | --- | --- | --- |
 | The faults in waves got 4 times fewer and slower tokens. | The host was overloaded; the test was not wrong. Fewer tokens check less of each resumption. Results are below. | Not justified. Restored. |
-| The one-resident cases of `good.yaml` went from 40 to 100 slots. | At 40, nothing committed in 8 minutes. Bursts exceed the fleet, so a stall is right, and no bake was tested. At 70, both canary cases passed two bakes and began a third before the run was stopped. | The original was wrong, but 100 is lighter than those two cases need. Kept: 50 of 50 holds for bursts of 58% of the slots. Only the two-resident cases bake under overload. |
-| The demo went from 69% to about 50% utilization. | With 10 slots (about 66%) it passed in 111 s, and with 12 (55%) in 95 s, not limited to 2 cores. | Kept: the demo is not a test of capacity. Its 80 s holds only at about 50%. |
+| The one-resident cases of `good.yaml` went from 40 to 100 slots. | At 40, nothing committed in 8 minutes. Bursts exceed the fleet, so a stall is right, and no bake was tested. At 70, both canary cases passed two bakes and began a third before the run was stopped. | The original was wrong, but 100 was lighter than necessary. Now 70, which the bursts fill while a site is lost. Three of the five cases were rerun, and passed 15 of 15 rollouts. Only the two-resident cases bake under overload. |
+| The demo went from 69% to about 50% utilization. | With 10 slots (about 66%) it passed in 111 s, and with 12 (55%) in 95 s, not limited to 2 cores. | Now 11 slots (60%). With 10 it passed three times on 2 cores, but in 98-110 s of its 120. |
 | The availability invariant ignores the load of a router that has relinquished its lease. | That router admits no request. | Justified. |
 | It lets an overloaded fleet without assignments move to at least as many slots. | Such a commit removes no capacity, and forbidding it would block a fix during an overload. Five mutations still violate the invariant within 7 seeds. | Justified, but it also admitted a move from 0 slots to 0. That is a violation again. |
 | The simulation finds a commit's rollout by its epoch, and not as the latest. | A recovery can commit one rollout and stage another. Every check remains, and a commit without a rollout is a new violation. | Justified. |

@@ -41,5 +41,5 @@ matrix:
     - {name: mixed-keys, traffic: {client_ids: {fraction: 0.8}}}
     - {name: no-ids, traffic: {rate: 130, client_ids: {fraction: 0}}}
   - - {name: two-resident, model: {resident_version_limit: 2}}
-    # The bursts reach 145% of 40 slots a worker, at which no wave fits and so no bake starts.
-    - {name: one-resident, model: {resident_version_limit: 1}, topology: {slots: 100}}
+    # The bursts fill all of these slots while a site is lost. Under a higher load no wave fits, and so no bake starts.
+    - {name: one-resident, model: {resident_version_limit: 1}, topology: {slots: 70}}
