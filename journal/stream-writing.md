@@ -12,7 +12,7 @@ cannot afford thousands of TLS handshakes a second.
 
 | Question | Choice | Not chosen |
 | --- | --- | --- |
-| Parsing HTTP | `net/http` parses, the handler hijacks, and the connection returns to `net/http` through a listener (later only for unusual requests, see below) | An own parser or fasthttp: more exposed code, and a second server for HTTP/2 |
+| Parsing HTTP | `net/http` parses, the handler hijacks, and the connection returns to `net/http` through a listener (since replaced by [an own loop](router-cpu.md)) | An own parser or fasthttp: more exposed code, and a second server for HTTP/2 |
 | Writing | Link readers buffer tokens and queue the streams. One flusher for each core writes. | A goroutine for each stream, woken for each token |
 | Coalescing | Tokens that arrive while a stream is queued share its write | A timer, which delays tokens on an idle router too |
 | Slow clients | A non-blocking socket with a backlog, beneath TLS | Write deadlines: a timeout breaks a `tls.Conn` permanently |
