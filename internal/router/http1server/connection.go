@@ -73,7 +73,9 @@ func (c *connection) serveRequests() {
 			c.setReadTimeout(options.IdleTimeout)
 			hasRequest = c.waitForRequest()
 		case outcomeDetached:
-			hasRequest = c.watchStream()
+			if hasRequest = c.watchStream(); !hasRequest {
+				c.discardInput()
+			}
 		case outcomeHTTP2:
 			c.unread = slices.Concat([]byte(prefaceRequest), c.unread)
 			_ = c.SetReadDeadline(time.Time{})

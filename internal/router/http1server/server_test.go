@@ -243,7 +243,7 @@ func TestStreamHasNoTimeoutUntilItsEnd(t *testing.T) {
 			time.Sleep(time.Hour)
 			(<-client.streams).WriteBody([]byte("text"), true)
 			require.Regexp(t, "^200 (close )?text$", client.takeResponses()[0])
-			client.requireClosedAfter(expectedTimeout)
+			client.requireClosedAfter(expectedTimeout + lingerTimeout)
 			require.Empty(t, client.canceled)
 		})
 	}
@@ -266,7 +266,7 @@ func TestExcessPipelinedInputClosesTheConnectionAfterTheResponse(t *testing.T) {
 		client.sendText(formatPost("/stream", "", "a") + strings.Repeat(getRequest, maxPipelinedSize/len(getRequest)+1))
 		(<-client.streams).WriteBody([]byte("text"), true)
 		client.requireResponses("200 text")
-		client.requireClosedAfter(0)
+		client.requireClosedAfter(lingerTimeout)
 		require.Empty(t, client.canceled)
 	})
 }
