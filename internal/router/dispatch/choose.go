@@ -85,6 +85,6 @@ func (d *Dispatcher) choosePeerLocked(stream *Stream, now time.Time, mayUseDrain
 	if !ok {
 		return nil
 	}
-	d.linkCandidates[index].recordRequest(now, len(stream.request.GetBody()))
+	d.linkCandidates[index].recordRequest(now, stream)
 	return d.linkCandidates[index].upstream
 }

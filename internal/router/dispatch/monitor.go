@@ -39,17 +39,17 @@ func (d *Dispatcher) runMonitor(ctx context.Context) {
 	}
 }
 
-// probePeers checks the probes, closes unused links, and returns the links that are silent.
+// probePeers checks the probes, closes unused links, and returns the links of silent peers.
 func (d *Dispatcher) probePeers() (silent []*peerLink) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, listed := range d.peers {
+		if listed.isSilent() {
+			silent = append(silent, listed.links...)
+		}
 		listed.demand.ReleaseLinks(time.Now())
 		for _, connected := range listed.links {
 			connected.checkProbe()
-			if connected.isSilent() {
-				silent = append(silent, connected)
-			}
 			if connected.isUnused() {
 				d.linksChanged.Notify()
 			}

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -20,6 +21,8 @@ type peer struct {
 	capacity  *routerv1.Capacity
 	// reportedStreamCount is countStreams at the arrival of capacity.
 	reportedStreamCount int64
+	// minRoundTrip covers all links, because one that opens into a full queue never measures less than that queue.
+	minRoundTrip time.Duration
 }
 
 func (d *Dispatcher) findPeerLocked(member core.Member) *peer {
@@ -45,7 +48,7 @@ func (p *peer) countStreams() (streamCount int64) {
 // getSpareSlots returns the peer's last report for digest, less the streams that
 // this router has added since. isReady is false if the peer cannot serve digest.
 func (p *peer) getSpareSlots(digest core.Digest, mayUseDraining bool) (slotCount int, isReady bool) {
-	if p.isDrained || !slices.ContainsFunc(p.links, func(connected *peerLink) bool { return !connected.isSilent() }) {
+	if p.isDrained || p.isSilent() {
 		return 0, false
 	}
 	versions := p.capacity.GetVersions()
@@ -70,6 +73,11 @@ func (p *peer) chooseLink(isEligible func(*peerLink) bool) (chosen *peerLink) {
 		}
 	}
 	return chosen
+}
+
+// isSilent is false while any link responds. Another link may only have a small share of a saturated path.
+func (p *peer) isSilent() bool {
+	return !slices.ContainsFunc(p.links, func(connected *peerLink) bool { return !connected.isSilent() })
 }
 
 func (p *peer) isCongested() bool {

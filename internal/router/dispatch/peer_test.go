@@ -16,12 +16,17 @@ import (
 
 // addPeerLink connects to the router of site, which answers only the first probe but is never silent.
 func (f *fixture) addPeerLink(site core.SiteName, index int, spareSlotCount int64) *testWorker {
+	added := f.openPeerLink(site, index)
+	added.answerProbe(spareSlotCount)
+	return added
+}
+
+func (f *fixture) openPeerLink(site core.SiteName, index int) *testWorker {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	added := &testWorker{fixture: f, disconnect: cancel}
 	key := linkKey{core.Member{Name: core.NodeName(site), Role: core.RoleRouter, Site: site}, index}
 	go func() { _ = f.runPeerLink(ctx, key, added) }()
 	synctest.Wait()
-	added.answerProbe(spareSlotCount)
 	return added
 }
 
@@ -81,5 +86,40 @@ func TestStreamDoesNotMigrateOverACongestedLink(t *testing.T) {
 		f.requireNoAttempt(remoteMigrationDelay + time.Second)
 		idle := f.addPeerLink("north", 0, 1)
 		require.Same(t, idle, f.receiveAttempt(time.Second).worker)
+	})
+}
+
+func TestLinkThatOpensIntoAQueueIsCongested(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.addPeerLink("west", 0, 8)
+		f.startRequest(&workerv1.Request{})
+		f.receiveAttempt(0)
+		queued := f.openPeerLink("west", 1)
+		f.advanceTime(time.Second)
+		queued.answerProbe(8)
+		// A link without streams takes one request.
+		f.startRequest(&workerv1.Request{})
+		f.receiveAttempt(0)
+		f.startRequest(&workerv1.Request{})
+		f.requireNoAttempt(time.Second)
+	})
+}
+
+func TestRetriesOpenNoLinks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const requestCount = 4
+		lost := f.addPeerLink("north", 0, requestCount)
+		for range requestCount {
+			f.startRequest(&workerv1.Request{Body: make([]byte, 64<<10)})
+			f.receiveAttempt(0)
+		}
+		remaining := f.addPeerLink("west", 0, requestCount)
+		lost.disconnect()
+		for range requestCount {
+			require.Same(t, remaining, f.receiveAttempt(0).worker)
+		}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		require.Equal(t, 1, f.peers[0].demand.CountLinks())
 	})
 }

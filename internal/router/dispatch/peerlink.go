@@ -92,13 +92,17 @@ func (l *peerLink) isSurplus() bool { return l.index >= l.peer.demand.CountLinks
 
 func (l *peerLink) isUnused() bool { return l.isSurplus() && l.streamCount.Load() == 0 }
 
-// recordRequest accounts for a request of byteCount bytes that l is about to carry.
-func (l *peerLink) recordRequest(now time.Time, byteCount int) {
+// recordRequest accounts for an attempt of stream that l is about to carry.
+func (l *peerLink) recordRequest(now time.Time, stream *Stream) {
 	if l.streamCount.Load() == 0 {
 		l.sendProbe()
 	}
 	l.assignedAt = now
-	if hasGrown := l.peer.demand.RecordRequest(now, byteCount, l.minRoundTrip); hasGrown {
+	if stream.search.failureCount > 0 {
+		// On an overloaded path, retries and links would increase each other.
+		return
+	}
+	if hasGrown := l.peer.demand.RecordRequest(now, len(stream.request.GetBody()), l.peer.minRoundTrip); hasGrown {
 		l.dispatcher.linksChanged.Notify()
 	}
 }
@@ -132,7 +136,7 @@ func (l *peerLink) getProbeAge() time.Duration {
 // isCongested is false without streams, so that a route that has become longer stays usable.
 // An answered probe counts half: its delay may be one retransmission, after which the link is idle.
 func (l *peerLink) isCongested() bool {
-	return l.streamCount.Load() > 0 && max(l.lastRoundTrip/2, l.getProbeAge()) > l.minRoundTrip+maxQueueingDelay
+	return l.streamCount.Load() > 0 && max(l.lastRoundTrip/2, l.getProbeAge()) > l.peer.minRoundTrip+maxQueueingDelay
 }
 
 // isSilent reports whether no probe was answered yet, or a reply is overdue and nothing else has arrived either.
@@ -148,6 +152,7 @@ func (l *peerLink) recordProbeReply() {
 	}
 	l.roundTrip += (l.lastRoundTrip - l.roundTrip) / roundTripSmoothing
 	l.minRoundTrip = min(l.minRoundTrip, l.lastRoundTrip)
+	l.peer.minRoundTrip = min(cmp.Or(l.peer.minRoundTrip, l.lastRoundTrip), l.lastRoundTrip)
 }
 
 // HandleState implements streamlink.Receiver.
