@@ -180,8 +180,8 @@ no stall. [The next rehearsal](#two-causes-of-stalls) tested the causes.
 | Two sites reloaded 67% and 75% of their workers, 405 requests were refused, and the first round moved 7% of the traffic. | The gate passed before the planner saw the slowest site's workers as verified, so the others supplied every reload. | The same rule, checked by a unit test and not on VMs |
 | A worker crashed. | The relay ran a connection that it had rejected after the dial, with no outbox. | Fixed |
 | The healthy rollout took five rounds of 21%. | Half of the idle slots were slack for a site whose loss they could not cover. | Slack is kept only for sites that it covers. Not measured on VMs. |
-| A link carried no blocks for about 10 s after a cut of 30 s. | Not diagnosed | Open |
-| Links out of the origins' sites were 15-50% used for 12 s. | Not diagnosed. Those sites were fetching from the others meanwhile. | Open |
+| A link carried no blocks for about 10 s after a cut of 30 s. | Probably TCP's backoff | [The relay redials](congestion-control.md#after-a-partition) |
+| Links out of the origins' sites were 15-50% used for 12 s. | Requests waited for blocks that had already left. | [Fixed](origin-sites.md#idle-links-out-of-the-origins-sites) |
 
 ### Why faults cost more than 1.25x
 

@@ -55,9 +55,42 @@ With real processes, 250 ms of requests at a local origin instead of 50 ms took 
 - Announcing to other sites every 50 ms, and closing the window when a source has no unsent block left: no gain.
 - Batches of an eighth of a block: 1.3 s slower for blocks of 7%.
 
+## Idle links out of the origins' sites
+
+On about 140 VMs with two origin sites, links out of those sites ran at 15-50% for 13 s of a 55 s transfer. The simulation showed it only
+with workers and origins capped at under twice the minimum cut, as busy VMs are. Such a site is barely ahead when the last block
+leaves, and still reads the rest from its origin. Its owners deferred every request for an unsent block during any such read, and those
+requests filled the other sites' windows.
+
+| Simulated; the floor is 44.6 s | 4 sites | 7 sites |
+| --- | --- | --- |
+| Before | 48.3 s | 48.5 s |
+| The first guess: read first the blocks that another site lacks | 48.2 s | 48.5 s |
+| **Defer only while a block that has not left is being read** | **45.9 s** | **46.3 s** |
+| Both, and counting announced blocks as having left | 45.9 s | 46.2 s |
+
+With 7 sites and workers capped at 1.26 times the cut, the change cost up to 1.1 s.
+
+## Blocks fetched twice
+
+`changed-chunks` was slower than 23dfd9f on few cores. A profile pointed at space reservation, but the links showed the cause: at half
+size on 4 cores, sites took in 15.4-20.7 MB for 14 MB of changes, against 14.4-14.6. Workers copied the unchanged 90% at different speeds,
+so owners seemed far behind and yielded, and their backups fetched the blocks in flight again. Progress now includes blocks that await
+copying. The list of reused blocks also goes on every connection, because the first requests could overtake it. Together, not measured apart, these
+gave 14.5-15.4 MB and 19.7 s instead of 23.4; 23dfd9f took 19.5 s. Each is one run.
+
+## The scheduler's processor time
+
+The large simulations seemed not to end, which suggested superlinear work. They are only long: one thread delivers every block to
+every worker. The scheduler is about half of a profile.
+
+| Fleet | Blocks delivered | Processor time | For each | Over the floor |
+| --- | --- | --- | --- | --- |
+| 3 x 105, 5 GB | 1.6 million | 23 s | 15 µs | |
+| 12 x 60, 140 GB | 96 million | 28 min | 17 µs | 1.014 |
+| 30 x 200, 40 GB | 57 million | 28 min | 30 µs | 1.078 |
+
 ## Limits
 
 - The worst random fleet loses its fast origin while that site is paced. The floor assumes that the site had read ahead.
 - Four `origin-sites` labs at once on 8 cores took 1.08 to 1.24 times the floor, against 1.04 to 1.06 alone.
-- On about 140 VMs with two origin sites, links out of those sites ran at 15-50% for 13 s of a 55 s transfer, while the
-  sites fetched from others. After a 30 s cut, one link needed 10 s to carry blocks again. Neither is explained.
