@@ -42,6 +42,9 @@ type File interface {
 	// Reserve allocates the space of a range inside the file, where the file system
 	// supports that. It preserves the content.
 	Reserve(Range) error
+	// Evict advises the system to drop a range from the page cache. Pages that are
+	// dirty or mapped stay, and the content never changes.
+	Evict(Range)
 	// IsHole reports whether the range is known never to have been written.
 	IsHole(offset, length int64) bool
 	// CloneRange makes the bytes at offset share their storage with a range of

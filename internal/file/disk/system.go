@@ -73,6 +73,8 @@ func (f *systemFile) Reserve(reserved Range) error {
 	return reserveSpace(f.File, reserved)
 }
 
+func (f *systemFile) Evict(evicted Range) { evictRange(f.File, evicted) }
+
 func (f *systemFile) IsHole(offset, length int64) bool {
 	dataOffset, err := f.Seek(offset, unix.SEEK_DATA)
 	return errors.Is(err, unix.ENXIO) || err == nil && dataOffset >= offset+length

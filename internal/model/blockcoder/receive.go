@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/codec"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -22,7 +23,7 @@ func (c *Coder) StoreBlock(target *store.Version, index int, base *store.Version
 	defer c.buffers.PutBuffer(data)
 	var baseReader manifest.ModelReader
 	if base != nil {
-		baseReader = base
+		baseReader = base.NewBaseReader(disk.GetMemoryBytes())
 	}
 	err := codec.DecodeBlock(data, coded, baseReader)
 	if err == nil {
