@@ -12,8 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"sync"
 
 	"github.com/stretchr/testify/require"
@@ -25,22 +23,24 @@ import (
 // balancer is a load balancer without retries or health checks, so it hides no failure.
 type balancer struct {
 	url string
-	// admissions is read-locked from the choice of a router until its response begins.
-	admissions sync.RWMutex
-	withdrawn  string
+	// admissions has a lock for each router. A request holds it for reading until its response begins.
+	admissions map[string]*sync.RWMutex
 }
 
 func startBalancer(w *workstation) *balancer {
-	b, routers := &balancer{}, w.loadCluster().NodesWithRole(core.RoleRouter)
+	b, routers := &balancer{admissions: map[string]*sync.RWMutex{}}, w.loadCluster().NodesWithRole(core.RoleRouter)
 	for _, router := range routers {
 		w.waitUntilServing(string(router.Name), w.loadCluster().APIKey)
+		b.admissions[string(router.Name)] = &sync.RWMutex{}
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		b.admissions.RLock()
-		endAdmission := sync.OnceFunc(b.admissions.RUnlock)
+		router := routers[rand.IntN(len(routers))]
+		for !b.admissions[string(router.Name)].TryRLock() {
+			router = routers[rand.IntN(len(routers))]
+		}
+		endAdmission := sync.OnceFunc(b.admissions[string(router.Name)].RUnlock)
 		defer endAdmission()
-		candidates := slices.DeleteFunc(slices.Clone(routers), func(router clusterfile.Node) bool { return string(router.Name) == b.withdrawn })
-		target, _ := url.Parse(candidates[rand.IntN(len(candidates))].URL)
+		target, _ := url.Parse(router.URL)
 		proxy := httputil.NewSingleHostReverseProxy(target)
 		proxy.Transport = w.client.Transport
 		proxy.ModifyResponse = func(*http.Response) error { endAdmission(); return nil }
@@ -53,11 +53,13 @@ func startBalancer(w *workstation) *balancer {
 	return b
 }
 
-// withdrawRouter returns once no new request can reach name. It returns the previously withdrawn router to service.
-func (b *balancer) withdrawRouter(name string) {
-	b.admissions.Lock()
-	defer b.admissions.Unlock()
-	b.withdrawn = name
+// withdrawDuring calls update while no new request can reach node. It delays no request to another router.
+func (b *balancer) withdrawDuring(node string, update func()) {
+	if admissions := b.admissions[node]; admissions != nil {
+		admissions.Lock()
+		defer admissions.Unlock()
+	}
+	update()
 }
 
 const upgradeTraffic = `
@@ -68,10 +70,6 @@ mix:
   - {weight: 1, prompt_tokens: {mean: 100}, output_tokens: {mean: 20}, completions_api: true}
   - {weight: 1, prompt_tokens: {mean: 100}, output_tokens: {mean: 10}, unstreamed: true}
 `
-
-// onlyProbeTimeouts matches a report's table of failed attempts if it has no other cause. A probe
-// cancels its request after a fixed 2 s, which measures the host's load and is no failure of the fleet.
-var onlyProbeTimeouts = regexp.MustCompile(`Failed attempts\n +CAUSE +COUNT\n +probe:timed_out +\d+\n\n`)
 
 // startCheckedTraffic runs the earlier release's load generator. The returned function
 // stops it, and requires that no request failed and that its checker finds no violation.
@@ -95,9 +93,7 @@ func (f *upgradedFleet) startCheckedTraffic(b *balancer) (check func()) {
 		for number := 1; number <= f.versionCount; number++ {
 			script += fmt.Sprintf(" --weights v%d=v%[1]d", number)
 		}
-		f.writeFile("run.yaml", []byte("windows: [{name: upgrade, max_failed: 0}]"))
-		report := f.runWithRelease(script)
-		f.t.Log(report)
-		require.NotContains(f.t, onlyProbeTimeouts.ReplaceAllString(report, ""), "Failed attempts")
+		f.writeFile("run.yaml", []byte("windows: [{name: upgrade, max_failed: 0, max_failed_attempts: 0}]"))
+		f.t.Log(f.runWithRelease(script))
 	}
 }

@@ -148,9 +148,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 				for index, node := range f.listNodes(role) {
 					t.Logf("upgrading %s", node)
 					files := f.listWeightFiles(node)
-					balancer.withdrawRouter(node)
-					f.runScript("deploy/update-node fleet " + node)
-					balancer.withdrawRouter("")
+					balancer.withdrawDuring(node, func() { f.runScript("deploy/update-node fleet " + node) })
 					if role == core.RoleOrigin {
 						require.NotEmpty(t, files)
 						require.Equal(t, files, f.listWeightFiles(node), "weight files of %s", node)
