@@ -165,7 +165,8 @@ They used about 130 core-hours, and none met the limit of 1.25x with faults.
 | Site cut off, with power losses | nothing lost; it refuses | met | | met |
 | Violations | 0 | 0 | 0 | **12,715 stalled requests** |
 
-The scenario's own limit is 1.25 x 195 s, because it cannot compare two rollouts. It therefore passes while missing that ratio.
+The scenario's own limit was then 1.25 x 195 s, so it passed while missing that ratio. It now checks the ratio, which
+[later planner changes](waves.md#the-main-job-with-faults) meet on 12 sites.
 
 To save VM time, the site of 90 was removed before the last two steps, and the control nodes got the planner fixes below. The last
 step had one link at 250 Mbit/s, a cut of 35 s, and power loss on 2 workers instead of 15. The five pushes took 17-31 s each.

@@ -92,6 +92,12 @@ times within about 5% before any change. Seconds, on 12 x 5 workers:
 
 Seven equal sites still miss the ratio. Their survivors are 77% full, so even a margin of 5% needs 4.3 rounds: a floor of about 205 s.
 
+| Lab, side by side on 8 cores each: healthy; with faults | Before (eeea90f) | Chosen (d305696) |
+| --- | --- | --- |
+| A quiet host | 150; 222: 1.48x | 144; 173: 1.21x |
+| The hypervisor withheld 12% of the CPU time | 150; 219: 1.45x | 147; 183: 1.24x |
+| It withheld 8% | 158; 199: 1.27x | Unfinished. A worker exited with `fatal error: fault`, and its log was lost. |
+
 ### What the consumed slack costs
 
 A second site was lost between waves. The model has no queue: up to 275 requests found no free slot, in four of eight seeds, against up to 33 in two
@@ -102,8 +108,9 @@ was 1.41 s against 1.16 s, on three saturated cores each, and the rollout took 1
 
 The model migrates any stream to any site. The product could not move a stream that another site had spilled to it, except within its own site. In `peak.yaml`
 such streams were 44% of all that waited on draining workers. After the rollback of a version that was 5 times slower, they kept the next rollout
-on 3 x 2 workers staging for over 190 s. With their ingress routers moving them, and a longer pause for a rolled-back version, it took 77 s. The rest
-is capacity: the slow streams held half of the slots, and they count as demand.
+on 3 x 2 workers staging for over 190 s. With their ingress routers moving them, and a longer pause for a rolled-back version, it took 77 and 93 s. The rest
+is capacity: the slow streams held half of the slots, and they count as demand. With two resident versions it went from 45 s to 41 s, and to 4.8 s once
+the planner counted the workers that those streams would free.
 
 ## What failed
 
