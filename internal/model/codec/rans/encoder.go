@@ -32,8 +32,9 @@ func (e *Encoder) AppendPlane(output []byte, plane *Plane) (result []byte, isCod
 	vectorCount := countVectorWords(wordCount)
 	e.keys = slices.Grow(e.keys[:0], wordCount)[:wordCount]
 	alphabet := plane.getAlphabet()
-	classifyVectors(e, plane, &alphabet, vectorCount)
-	e.classifyWords(plane, alphabet, vectorCount)
+	classifiedCount := vectorCount - vectorCount%vectorWordCount
+	classifyVectors(e, plane, &alphabet, classifiedCount)
+	e.classifyWords(plane, alphabet, classifiedCount)
 	result, isCoded = e.appendTables(output, plane)
 	if !isCoded {
 		return output, false

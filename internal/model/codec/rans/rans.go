@@ -36,6 +36,8 @@ const (
 	maxLaneCount    = 128
 	minWordsPerLane = 256
 
+	// vectorWordCount is the number of words that fit in a vector of states.
+	vectorWordCount = vectorLaneCount * stateSize / WordSize
 	// vectorPadding is how far a vector kernel may access beyond the coded words.
 	vectorPadding = maxLaneCount * WordSize
 )

@@ -35,6 +35,8 @@ func init() {
 // Each kernel does the work of its portable counterpart for the first wordCount
 // words. wordCount is a multiple of the lane count. If it is 0, no vector instruction runs.
 
+// classifyVectors needs a multiple of vectorWordCount instead.
+//
 //go:noescape
 func classifyVectors(e *Encoder, plane *Plane, alphabet *alphabet, wordCount int)
 
