@@ -7,6 +7,7 @@ Python's `http.client`, python-hyper's `h2` and curl.
 
 Neither audit found a violation of the five promises. The first found seven smaller defects, and the second four.
 A [third audit](#third-audit) covers waves, canaries, migration, coded transfer, a real engine and upgrades.
+A [fourth](#fourth-audit) adds the HTTP/1.1 server, spill over several connections and a site's loss between waves.
 
 ## Promises and checks
 
@@ -183,8 +184,57 @@ and one that does not hold the first byte gave 10.
 - llama-server sends usage in a streamed text completion without being asked. The bare server does too.
 - The first runs starved the recorder, whose bursts then caused 503s. The first upgrade used SIGKILL, and cut one stream.
 
-### Still open
+### Open after the third audit
 
 - An override ends a bake without a verdict if every client already has the version.
 - With one resident version, a request just after a fleet's first rollout can get `no_capacity`.
 - Not covered: HTTP/2, vLLM, stop sequences, `/v1/responses`, release checks, previews, clock faults and power loss.
+
+## Fourth audit
+
+Another model that had written none of the code extended the third audit's recorder and checker. It found no violation of the
+five promises, no panic, and no response that reached the wrong request. It wrote no fix.
+
+That recorder had used a new connection for each request, and most of the checker's rules had never been shown to fail. Traffic now mixes
+new, reused and pipelined HTTP/1.1 connections, HTTP/1.0, HTTP/2, chunked and compressed bodies, and cancellations. In every run,
+each of the 28 rules must reject a mutated record. The checks also caught a binary that ignores lease expiry, commits at 50%,
+recovers without the control nodes' records and reuses a connection with an unread body.
+
+| New scenario (runs) | Events |
+| --- | --- |
+| `wire` (2) | 4,842 random pipelines of valid, refused and malformed requests, with and without TLS; half-closed, stalled and slow clients |
+| `spill` (2) | A site with 8 slots takes all the load during waves and faults; bursts of 60 MB on 8 Mbit/s links |
+| `siteloss` (2) | The largest of four uneven sites and the leader fail after the first wave. The site returns during the rollback. |
+| `fullbake` (2), `lastrecord` | An override during a bake of all clients; only a control node that missed the override has the last epoch |
+| `gate` | 69% of a site stalls, and 70% commits |
+
+| Count, in those 10 runs and 13 of the earlier scenarios, at e6e1046 | |
+| --- | --- |
+| Requests; completed | 189,398; 165,498 |
+| Canceled or half-closed by the client | 3,461 |
+| 503 `no_lease`; `no_capacity`; `worker_failed` | 13,672; 212; 82 |
+| 401, all for revoked keys | 3,893 |
+| Errors of bad releases; error events | 840; 12 |
+| Reset or refused by a killed router | 1,728 |
+| Tokens checked | 2,912,267 |
+| Epochs; waves | 108; 219 |
+| Kills, pauses and partitions; damaged data directories | 233; 93 |
+| Failed requests during the upgrade from 23dfd9f | 0 of 19,731 |
+| Violations of the five promises | 0 |
+
+22 runs passed. `gate` failed because the recorder stopped without waiting for its own last request. The host was overloaded during
+`upgrade`: the recorder lagged by up to 14 s, and no rollout needed a second wave. With the corrected recorder, both and `coding` (2)
+passed at f04287c, where the upgrade had 18 waves and 0 failures in 27,273 requests. One `wire` and one `spill` run at ea4efea had the
+race detector, which reported nothing.
+
+| Finding | State |
+| --- | --- |
+| A connection closed right after its last stream, so later input reset it. Of about 3,500 pipelines, two saw that, and one lost its response. | Fixed in c414b54 |
+| Closing a spill connection for its backlog of prompts also interrupts the streams whose tokens it still delivers. Their resumptions queue behind the same burst. | Open: 3, 11 and 3 streams got the error event in three runs, of 3,000 to 5,900 spilled requests each |
+
+Three earlier failures were the audit's own: it pipelined past the documented 256 KiB, closed connections under its last requests, and expected
+leases in the first 0.2 s after a recovery.
+
+Not covered: vLLM, stop sequences, `/v1/responses`, packet loss, clock faults, power loss, and a base that is large enough to be
+evicted from the page cache. A race in the HTTP/1.1 server that ea4efea fixed did not occur in 1,760 large requests before that fix,
+so errors with such short windows can be missed.
