@@ -229,7 +229,74 @@ The same VMs then ran two overloads, each for 75 s at 445 requests/s.
 | Overload | Result | Conclusion |
 | --- | --- | --- |
 | The clients' own link, capped at 14 Mbit/s | At least 2,000 stalls, after the first token. All but one of those streams had a local worker. | The router cannot deliver any byte, an error included. The earlier rehearsal's clients had such links, and only they stalled. Its histories are gone, so this is the likely cause, not a proven one. |
-| A site without workers, whose five links had 1.5 Mbit/s each | 1,292 stalls, with and without a token | A fault in the router. Each failed attempt restarted the queue timeout, and lost links counted as one failure in 5 s. A request now has 20 s in all. `scenarios/traffic/spill-overload.yaml` checks it. |
+| A site without workers, whose five links had 1.5 Mbit/s each | 1,292 stalls, with and without a token | A fault in the router. Each failed attempt restarted the queue timeout, and lost links counted as one failure in 5 s. A request now has 20 s in all: a repeat on 26 VMs had no stall, and a longest wait of 25 s. Its router also lost its lease, and refused 7,147 requests for that, before [overloaded paths stopped gaining connections](congestion-control.md). `scenarios/traffic/spill-overload.yaml` checks it. |
+
+### The page cache
+
+In a profile of a staging worker's VM, the worker's own code was 22% of the core and its system calls 52%. Allocating pages alone was 23-31%:
+each block allocates them for the base, the target and the coded copy. Twenty one-core VMs then staged two 1 GB fine-tunes without requests,
+in four groups of five that changed options between the two.
+
+| Reading the base | Median seconds of a core, with the hypervisor's: first; second |
+| --- | --- |
+| `pread` | 20.2; 14.4 |
+| `RWF_DONTCACHE` | 14.7; 15.9 |
+| `pread`, then `POSIX_FADV_DONTNEED`: chosen | 12.4; 10.2 |
+| Both | 12.4; 12.0 |
+
+Compared on the same VMs, eviction saves about 30%. That is two runs on VMs that differ by a factor of two, so it is a rough figure. A rollback
+then reads the base from disk, so workers evict only a version above a third of their memory.
+
+## The full-size run, at 9376e9e
+
+One run on 796 VMs, for 450 core-hours: 40,031 requests/s, 433,000 open streams and 8.5 million tokens/s for 12 minutes. The checker
+had all 58 histories and every worker's gate records, and recomputed 6.1 billion tokens. No node exited by itself.
+
+| Step | Measure | Target | Result |
+| --- | --- | --- | --- |
+| Healthy | Staged: 70% of every site; 99% of the workers; the last | 56 s | **63.2 s; 74.4 s; 108.8 s** |
+| | Every client moved | 195 s | 181.8 s, in 11 waves from 94 s |
+| | Failed requests | 0 | 0 of 8,326,235 |
+| | p99 first token, against 112 ms before; longest token gap | | 180 ms; 766 ms |
+| With faults | Staged: 70% of every live site; the last worker that was not restarted | | 66.2 s; 74.0 s |
+| | Every client moved | 1.25x | 186.7 s, 1.03x, in 8 waves from 97 s |
+| | New requests that failed | 0.1% | 0 of 7,485,452 |
+| | Streams cut | | 6,758, all open at site 7's routers when they lost power |
+| Bad release | Gone after; clients reached | 30 s; 2% | 4.5 s; 0.69%. 951 requests failed. |
+| Site cut off | Requests that it admitted; epochs lost | 0; 0 | 0; 0, across 9 waves |
+| | New requests that failed; streams cut | | 0; **1,980**, all at site 7, with an error event |
+| All | Violations | 0 | 0 in 28.8 million responses |
+
+Of the healthy 182 s, 63 s are transfer and 119 s are waves: four rounds of 30 s loads. The pushes of the two timed releases took 12.5 and 22.3 s.
+
+### Why staging missed
+
+The workers had no CPU to spare. While staging, the median VM was 4% idle: it used 75% of its core, and the hypervisor took 19%.
+
+- Links into the sites without an origin were over 88% used from 8 s to 32 s, and then as little as 34%. Stripes moved from their saturated owners
+  to equally saturated backups: eight workers each fetched for sites 3 and 6, instead of four. In the rehearsal, the only large site had an origin, so this path was not tested.
+- The six slowest workers had no idle time. The last needed twice the median's CPU even to serve requests. Waves did not wait for them.
+
+The eviction above shows no gain here: the VMs were as busy as in the rehearsal without it, and the origins' sites took 52 s instead of 42.
+They were twice as large, and there was no control group. Two-core workers staged in 54.7 s on 142 VMs, but have not run at this size.
+
+The slow healthy transfer also flatters the ratio. With 52 s of transfer, the healthy rollout would take about 171 s, and the ratio be 1.09.
+
+### Differences from the plan
+
+The request rate, the lengths and the order of the faults were as planned. Starting the routers and an idle wait cost about three minutes more than
+planned, so the last two steps were compressed.
+
+| Part | Difference |
+| --- | --- |
+| Links | They were set before any node started, so none restarted. That between the origins' sites got its delay after the first version. |
+| Rollout with faults | It started 26 s after the healthy one. The link was cut from 28 s to 61 s, not 20 s to 50 s, because faults apply slowly. |
+| Bad release | It ran while site 7's workers were restarting, so it reached six sites, which also served site 7's clients. A mistake in the restart schedule killed six more workers as it ended. |
+| Site cut off | Site 7's routers returned 59 s into the rollout, between two waves, and the partition took effect about 13 s later. |
+| | No worker there had loaded the new version yet, and 41 were reloading, so it was spilling. All sampled streams of the 1,980 were spilled. Refused requests succeeded at other sites. |
+| | The check of refusals starts one lease after the partition was confirmed on all VMs, at 83 s. It does not show how soon refusals began. The routers logged their lapses at 81-82 s. |
+| | Two control nodes, one of them the leader, and 15 workers lost power at 83-89 s, and returned 25 s later. The rollout ended at 146 s. |
+| | **The partition never healed**, so the site's return from it was checked only in the rehearsal. |
 
 ## Running the plan
 
@@ -253,5 +320,6 @@ The files are in [full-size/](full-size/).
 - A version is staged at the workers' last gate record with `"event":"verified"`.
 - Take the isolation's times from connection attempts on site 7's routers, because a partition takes seconds to apply. Keep its clients
   connected to both sides, and no control node in it.
-- Search every log for `panic`. Outside the lab, the checker does not notice a node that crashed by itself.
+- Starting 728 VMs took 450 s, copying files to them 105 s, adding 68 more 127 s, and fetching 615 logs 36 s.
+- Search every log for `panic` and `fatal error`. Outside the lab, the checker does not notice a node that crashed by itself.
 - A summary with client IDs is about 3.6 MB for six epochs, and an origin needs over 10 GB.
