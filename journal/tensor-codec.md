@@ -55,3 +55,12 @@ plane also cut 16 KiB blocks from 40.9% to 40.4%.
 - The list of changed bytes is not entropy-coded. That costs under one percentage point, and it decodes at 6-12 GB/s.
 - One-byte types code twice as many words for each byte, and are widened in portable Go: 0.3-0.6 GB/s to decode.
 - Tables are rebuilt for each block. At 32 KiB, the block size of a 256 MB model, that more than halves the speed.
+
+## A buffer overrun
+
+A worker once exited with `fatal error: fault` during the emulated main job, and its log was lost. The codec has the project's only
+assembly, so it was read again. `classifyVectors` processes 16 words at a time, but planes of up to 4,096 words have 8 lanes, and
+passed it a multiple of 8. It then read 16 bytes past its inputs, and wrote 16 past its keys.
+
+The fuzzers compare outputs, which were right, and the race detector does not see assembly. `TestKernelsStayInsideTheirBuffers` puts the
+planes between inaccessible pages, and faulted on the old code at 8 words. That this caused the worker's crash is probable, not proven.

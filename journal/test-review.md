@@ -81,7 +81,14 @@ A model that did not write these changes checked each.
 | The router's tests over sockets. | All but three have a large `silence_margin`, because their workers share the test's CPU. | Their assertions remain, but they no longer showed that a healthy link is never taken as silent. `TestOnlyAPauseBeyondTheMarginIsSilence` now does, on a virtual clock. |
 | The router's test client. | It skips keep-alive comments, and allows a response 90 s, not 30 s. | As strict on content: the comment is valid after 15 s and has its own test. The timeout only ends a hung test. |
 | Two tests of when the HTTP/1.1 server closes. | They expect 500 ms more. | As strict: the server now discards input for that long, and the times are exact. |
-| The upgrade under load. | A probe that has no token after 2 s no longer fails it. | Less strict: a pause of several seconds would now pass. Kept, because that limit measured the host; every refusal and failed request still fails it. In one run at a load average of 180, the slowest of 3,522 first tokens took 0.6 s. |
+| The upgrade under load. | A probe that has no token after 2 s no longer failed it. | Less strict, because a pause of several seconds would pass. Reverted. |
+| The same. | Its balancer withdraws a router without delaying the requests to the others. | The limits are the original ones. It still fails on cores that are many times oversubscribed. |
 
 An interrupted push from a bucket reported `EOF` in place of the denied object in 4 of 20 runs. That was the product's fault, and the
 test is unchanged: the sender took the origin's reply to its own closure for a rejection.
+
+Two more intermittent failures were not the tests' fault. A continuation on vLLM counted the tokens that followed its stop sequence in the same
+event. And two aria2 processes raced to create one directory, which hung 1 run in 240.
+
+One run of the router's tests reported a data race, while the disk was stalled for a minute and several tests timed out. The report was not kept,
+and about 30 more runs, with starved and paused processes, did not repeat it.
