@@ -58,3 +58,9 @@ The whole suite at commit 2954a0e, 16 cases at a time: 215 of 216 cases passed, 
 responses, 430 commits and 121 site isolations. The miss was the last of those 17, with 3 refused requests. In 4 of the
 180 phased cases the fault arrived after its phase had ended, because a commit or a cutover lasts only a few hundred
 milliseconds.
+
+## The suite on too few cores
+
+At deb5ecb, eight cases at once on 8 cores of a saturated host made 13 of the first 58 miss a limit, with no violation. With three at once, 11 of those
+passed. The two `early-release/released` cases delayed a first token by 1.51 and 1.57 s, against 1.5, and passed on a quieter host. They have little margin.
+The other 261 cases passed on their first run, at deb5ecb or df395d3, with two to four on 8 cores.

@@ -238,3 +238,5 @@ leases in the first 0.2 s after a recovery.
 Not covered: vLLM, stop sequences, `/v1/responses`, packet loss, clock faults, power loss, and a base that is large enough to be
 evicted from the page cache. A race in the HTTP/1.1 server that ea4efea fixed did not occur in 1,760 large requests before that fix,
 so errors with such short windows can be missed.
+
+All 23 runs were repeated at df395d3, after the last fix. They passed, with 194,050 requests, 121 epochs and 240 waves.

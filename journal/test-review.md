@@ -82,7 +82,7 @@ A model that did not write these changes checked each.
 | The router's test client. | It skips keep-alive comments, and allows a response 90 s, not 30 s. | As strict on content: the comment is valid after 15 s and has its own test. The timeout only ends a hung test. |
 | Two tests of when the HTTP/1.1 server closes. | They expect 500 ms more. | As strict: the server now discards input for that long, and the times are exact. |
 | The upgrade under load. | A probe that has no token after 2 s no longer failed it. | Less strict, because a pause of several seconds would pass. Reverted. |
-| The same. | Its balancer withdraws a router without delaying the requests to the others. | The limits are the original ones. It still fails on cores that are many times oversubscribed. |
+| The same. | Its balancer withdraws a router without delaying the requests to the others. | As strict: the limits are the original ones. It still fails on cores that are many times oversubscribed. |
 
 An interrupted push from a bucket reported `EOF` in place of the denied object in 4 of 20 runs. That was the product's fault, and the
 test is unchanged: the sender took the origin's reply to its own closure for a rejection.
