@@ -22,7 +22,6 @@ func TestRevocationOutlastsAFailedWriteAndARestart(t *testing.T) {
 	worker.ApplyRegistry(registry)
 	worker.Close()
 
-	worker.Config.Listen = "127.0.0.1:0"
 	restarted, err := node.New(worker.Config, core.RoleWorker, t.Output())
 	require.NoError(t, err)
 	defer restarted.Close()

@@ -20,7 +20,6 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
-	"github.com/gulmora/gulmora/internal/lab/loopback"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
@@ -84,16 +83,6 @@ func (f fleet) waitUntil(check func(*assert.CollectT)) {
 func (f fleet) waitForNode(pattern string) {
 	f.t.Helper()
 	f.waitUntil(func(collect *assert.CollectT) { assert.Regexp(collect, pattern, f.run("node list")) })
-}
-
-func (f fleet) reserveAddresses(count int) (addresses []string) {
-	reservation, err := loopback.Reserve(count, 1, true)
-	require.NoError(f.t, err)
-	f.t.Cleanup(reservation.Release)
-	for index := range count {
-		addresses = append(addresses, reservation.Address(index, 0).String())
-	}
-	return addresses
 }
 
 func openStream(url, secret string, tokenCount int) (*http.Response, error) {

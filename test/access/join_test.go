@@ -67,7 +67,7 @@ func TestFiftyWorkersJoinDuringARollout(t *testing.T) {
 	require.NoError(t, err)
 	start := time.Now()
 	var names []string
-	for index, address := range f.reserveAddresses(workerCount) {
+	for index, address := range nodetest.ReserveAddresses(t, workerCount) {
 		names = append(names, fmt.Sprint("joined-", index))
 		f.start("join --token-file %s --name %s --address %s --dir %s", token.path, names[index], address, t.TempDir())
 	}
@@ -96,7 +96,7 @@ func TestFiftyWorkersJoinDuringARollout(t *testing.T) {
 func TestJoinTokenIsLimitedToItsSiteRoleAndLifetime(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1)
-	expiring, token, address := f.createToken("1s"), f.createToken("1h"), f.reserveAddresses(1)[0]
+	expiring, token, address := f.createToken("1s"), f.createToken("1h"), nodetest.ReserveAddresses(t, 1)[0]
 	const join = "join --no-start --token-file %s --name %s --address %s --dir %s"
 	f.requireFailure("belongs to another machine", join, token.path, "site1-worker1", address, t.TempDir())
 	f.requireFailure("has the address", join, token.path, "new", f.File.Nodes[0].Address, t.TempDir())
@@ -135,7 +135,7 @@ func TestJoinTokenIsLimitedToItsSiteRoleAndLifetime(t *testing.T) {
 func TestJoinedWorkerRenewsItsCertificateUntilItIsRemoved(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1, withSetting(core.RoleControl, "worker_certificate_lifetime", "30s"))
-	token, directory, address := f.createToken("1h"), t.TempDir(), f.reserveAddresses(1)[0]
+	token, directory, address := f.createToken("1h"), t.TempDir(), nodetest.ReserveAddresses(t, 1)[0]
 	const join = "join --token-file %s --name joined --address %s --slots 8 --dir %s"
 	stop := f.start(join, token.path, address, directory)
 	f.waitForNode(`joined .* 8 .*initial ready`)

@@ -10,13 +10,14 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/provision"
 )
 
 func TestRegistryFollowsAnEditedDescription(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1)
-	addresses, directory := f.reserveAddresses(3), f.File.FleetDirectory
+	addresses, directory := nodetest.ReserveAddresses(t, 3), f.File.FleetDirectory
 	description, err := provision.LoadDescription(directory)
 	require.NoError(t, err)
 	findNode := func(name core.NodeName) *provision.Node {

@@ -24,7 +24,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
-	"github.com/gulmora/gulmora/internal/lab/loopback"
+	"github.com/gulmora/gulmora/internal/net/loopback"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )

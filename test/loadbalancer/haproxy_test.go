@@ -28,8 +28,8 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
-	"github.com/gulmora/gulmora/internal/lab/loopback"
 	"github.com/gulmora/gulmora/internal/lab/process"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
 
 // balancedFleet has HAProxy in front of site1, with the routers of site2 as backups.
@@ -63,10 +63,7 @@ func startBalancedFleet(t *testing.T) balancedFleet {
 	topology.RouterCount = 2
 	require.NoError(t, yaml.Unmarshal(fmt.Appendf(nil, "router: {client_tls: {certificate: %[1]q, key: %[1]q}}", certificatePath), &topology.Settings))
 	lab := labtest.Start(t, labtest.Options{Topology: topology})
-	reservation, err := loopback.Reserve(1, 1, true)
-	require.NoError(t, err)
-	t.Cleanup(reservation.Release)
-	address := reservation.Address(0, 0).String()
+	address := nodetest.ReserveAddresses(t, 1)[0]
 
 	replacements := []string{"bind :443", "bind " + address, "/etc/haproxy/api.pem", certificatePath, "/etc/ssl/certs/ca-certificates.crt", certificatePath}
 	for i, name := range []string{"east-router-1", "east-router-2", "west-router-1", "west-router-2"} {

@@ -3,7 +3,6 @@ package monitoring_test
 import (
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
 
 const (
@@ -51,13 +51,11 @@ global: {scrape_interval: 2s, evaluation_interval: 1s}
 rule_files: [%q]
 scrape_configs: [{job_name: gulmora, static_configs: [{targets: [%s]}]}]
 `, rulePath, strings.Join(targets, ", ")), 0o600))
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	command := exec.CommandContext(t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+listener.Addr().String())
+	address := nodetest.ReserveAddresses(t, 1)[0]
+	command := exec.CommandContext(t.Context(), "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
 	command.Dir, command.Stderr = directory, t.Output()
 	startProcess(t, command)
-	return listener.Addr().String()
+	return address
 }
 
 // waitForResult waits until expression has at least one series, and only finite values.

@@ -19,9 +19,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/lab/labtest"
-	"github.com/gulmora/gulmora/internal/lab/loopback"
 	"github.com/gulmora/gulmora/internal/lab/process"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
+	"github.com/gulmora/gulmora/internal/net/loopback"
 )
 
 const bucketName = "models"

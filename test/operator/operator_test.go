@@ -16,7 +16,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
-	"github.com/gulmora/gulmora/internal/lab/loopback"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/provision"
 )
 
@@ -135,11 +135,9 @@ func TestDashboardServesTheClustersState(t *testing.T) {
 
 func TestWorkerAddedToALabFetchesTheCurrentVersion(t *testing.T) {
 	lab := startLab(t)
-	addresses, err := loopback.Reserve(1, 1, true)
-	require.NoError(t, err)
-	defer addresses.Release()
+	address := nodetest.ReserveAddresses(t, 1)[0]
 	for range 2 {
-		lab.Run(t, "node", "add", "extra", "--role", "worker", "--site", "site1", "--slots", "8", "--address", addresses.Address(0, 0).String())
+		lab.Run(t, "node", "add", "extra", "--role", "worker", "--site", "site1", "--slots", "8", "--address", address)
 	}
 	worker := lab.NewCommand(t.Context(), "worker", "--config", provision.GetConfigPath(lab.File.FleetDirectory, "extra"))
 	require.NoError(t, worker.Start())

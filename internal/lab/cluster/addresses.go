@@ -2,9 +2,9 @@ package cluster
 
 import (
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/lab/loopback"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/lab/wan"
+	"github.com/gulmora/gulmora/internal/net/loopback"
 )
 
 // The ports of a machine. From firstProxyPort on there is one for each site:

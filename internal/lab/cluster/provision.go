@@ -10,8 +10,8 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
-	"github.com/gulmora/gulmora/internal/lab/loopback"
 	"github.com/gulmora/gulmora/internal/lab/topology"
+	"github.com/gulmora/gulmora/internal/net/loopback"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/provision"
 )

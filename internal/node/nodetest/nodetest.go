@@ -3,20 +3,26 @@ package nodetest
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/net/loopback"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
 )
 
+const maxNodeCount = 250
+
 // Fleet creates nodes and dialers that share one certificate authority.
 type Fleet struct {
 	test      testing.TB
 	authority *pki.Authority
+	addresses []string
+	nodeCount atomic.Int32
 }
 
 // NewFleet returns a Fleet whose resources are released when the test ends.
@@ -24,7 +30,26 @@ func NewFleet(test testing.TB) *Fleet {
 	test.Helper()
 	authority, err := pki.CreateAuthority(test.TempDir())
 	require.NoError(test, err)
-	return &Fleet{test: test, authority: authority}
+	return &Fleet{test: test, authority: authority, addresses: reserveAddresses(test, maxNodeCount, !loopback.HasSubnets())}
+}
+
+// ReserveAddresses returns count addresses on 127.0.0.1. Unlike an ephemeral port, none
+// is assigned to another socket while it is unbound, until the test ends.
+func ReserveAddresses(test testing.TB, count int) []string {
+	test.Helper()
+	return reserveAddresses(test, count, true)
+}
+
+func reserveAddresses(test testing.TB, count int, shareIP bool) []string {
+	test.Helper()
+	reservation, err := loopback.Reserve(count, 1, shareIP)
+	require.NoError(test, err)
+	test.Cleanup(reservation.Release)
+	addresses := make([]string, count)
+	for index := range addresses {
+		addresses[index] = reservation.Address(index, 0).String()
+	}
+	return addresses
 }
 
 // Issue writes credentials for identity to a temporary directory.
@@ -35,17 +60,15 @@ func (f *Fleet) Issue(identity pki.Identity) pki.Files {
 	return files
 }
 
-// NewNode returns a node that is bound to a free port, and its registry entry.
+// NewNode returns a node that is bound to a reserved address, and its registry entry.
 // To restart it, pass its Config to node.New.
 func (f *Fleet) NewNode(name core.NodeName, role core.Role, site core.SiteName) (*node.Node, core.Member) {
 	f.test.Helper()
-	member := core.Member{Name: name, Role: role, Site: site}
-	config := node.Config{Name: name, Site: site, DataDir: f.test.TempDir(), Listen: "127.0.0.1:0", TLS: f.Issue(pki.IdentityOf(member))}
+	member := core.Member{Name: name, Role: role, Site: site, Address: f.addresses[f.nodeCount.Add(1)-1]}
+	config := node.Config{Name: name, Site: site, DataDir: f.test.TempDir(), Listen: member.Address, TLS: f.Issue(pki.IdentityOf(member))}
 	created, err := node.New(config, role, f.test.Output())
 	require.NoError(f.test, err)
 	f.test.Cleanup(created.Close)
-	member.Address = created.Address()
-	created.Config.Listen = member.Address
 	return created, member
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -54,7 +53,7 @@ func connectDirectly(b *testing.B, tokens *source) proxy {
 }
 
 func startNginx(b *testing.B, tokens *source) proxy {
-	directory, address := b.TempDir(), findFreeAddress(b)
+	directory, address := b.TempDir(), nodetest.ReserveAddresses(b, 1)[0]
 	config, err := os.Create(filepath.Join(directory, "nginx.conf"))
 	require.NoError(b, err)
 	defer config.Close()
@@ -85,7 +84,7 @@ func startRouter(b *testing.B, tokens *source) proxy {
 	config := launch.DefaultConfig()
 	config.Role, config.Node = core.RoleRouter, self.Config
 	config.Node.Controls, config.Node.LogLevel = []core.Member{control.Member}, slog.LevelError
-	config.Router.ClientListen, config.Router.APIKeysFile = findFreeAddress(b), filepath.Join(directory, "keys.yaml")
+	config.Router.ClientListen, config.Router.APIKeysFile = nodetest.ReserveAddresses(b, 1)[0], filepath.Join(directory, "keys.yaml")
 	if tokens.shape.isTLS {
 		config.Router.ClientTLS = router.ClientTLS{Certificate: self.Config.TLS.Certificate, Key: self.Config.TLS.Key}
 	}
@@ -96,13 +95,6 @@ func startRouter(b *testing.B, tokens *source) proxy {
 	started := startProcess(b, tokens.shape, config.Router.ClientListen, labtest.BuildExecutable(b), "router", "--config", configPath)
 	started.secret = secret
 	return started
-}
-
-func findFreeAddress(b *testing.B) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(b, err)
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 // startProcess runs a proxy on the reserved cores, and waits until it is ready.

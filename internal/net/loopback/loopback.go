@@ -1,7 +1,7 @@
-// Package loopback reserves loopback addresses for one lab among the labs that
-// share a host.
+// Package loopback reserves loopback addresses for one fleet among the labs and
+// tests that share a host.
 //
-// Addresses come in blocks. A lab owns a block while it listens on the block's
+// Addresses come in blocks. A fleet owns a block while it listens on the block's
 // lock address, so the reservation outlasts node restarts and ends with the
 // process. All ports are below the ephemeral ranges of Linux and macOS, so no
 // outgoing connection takes the port of a stopped node.
@@ -117,7 +117,7 @@ func ReserveLayout(layout Layout) (*Reservation, error) {
 	return reservation, nil
 }
 
-// Release frees the addresses for other labs.
+// Release frees the addresses for other fleets.
 func (r *Reservation) Release() {
 	for _, listener := range r.listeners {
 		_ = listener.Close()
