@@ -21,6 +21,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/bufferpool"
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/store"
 )
 
@@ -60,6 +61,7 @@ type Coder struct {
 	blockMutexes  [251]sync.Mutex
 	uncachedBytes *semaphore.Weighted
 	buffers       bufferpool.Pool
+	memoryBytes   int64
 
 	encodedBytes prometheus.Counter
 	decodedBytes prometheus.Counter
@@ -76,7 +78,7 @@ func New(versions *store.Store, options Options) *Coder {
 	factory := promauto.With(options.Metrics)
 	return &Coder{
 		options: options, store: versions, cache: &cache{store: versions, maxBytes: options.CacheBytes},
-		planners: planners, rejected: rejected,
+		planners: planners, rejected: rejected, memoryBytes: disk.GetMemoryBytes(),
 		encoderSlots: make(chan struct{}, GetConcurrency()), uncachedBytes: semaphore.NewWeighted(maxUncachedBytes),
 		encodedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "gulmora_codec_encoded_bytes_total", Help: "Raw bytes of the blocks that this node has encoded."}),
 		decodedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "gulmora_codec_decoded_bytes_total", Help: "Raw bytes of the blocks that this node has decoded and stored."}),

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/codec"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -23,7 +22,7 @@ func (c *Coder) StoreBlock(target *store.Version, index int, base *store.Version
 	defer c.buffers.PutBuffer(data)
 	var baseReader manifest.ModelReader
 	if base != nil {
-		baseReader = base.NewBaseReader(disk.GetMemoryBytes())
+		baseReader = base.NewBaseReader(c.memoryBytes)
 	}
 	err := codec.DecodeBlock(data, coded, baseReader)
 	if err == nil {
