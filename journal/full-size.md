@@ -282,6 +282,25 @@ They were twice as large, and there was no control group. Two-core workers stage
 
 The slow healthy transfer also flatters the ratio. With 52 s of transfer, the healthy rollout would take about 171 s, and the ratio be 1.09.
 
+### Is the scheduler at fault?
+
+The guess was that handovers among saturated workers starve the links. A simulation does not support it. It had 5 x 48 workers, origins in two
+sites, pair caps with a wire floor of 45 s, and log-normal processor speeds. Storing a byte cost as much as moving four. Two seeds each:
+
+| Median worker's load at the links' rate | Deviation of log speed | 70% of every site | Last worker |
+| --- | --- | --- | --- |
+| 30%, 60% or 75% | 0.15 | 46.5-46.8 s | 46.6-46.9 s |
+| 90% | 0.15 | 47.3-47.5 s | 52-54 s |
+| 95% | 0.25 | 50.5-51.8 s | 72-75 s |
+| 110% | 0.25 | 56-59 s | 83-87 s |
+
+Slow workers stop forwarding. In the one run that was traced, the last uploaded 0.01 copies, and its processor was busy for 74.7 of its 74.9 s.
+`TestSaturatedWorkersDelayOnlyThemselves` keeps that property; its worst worker takes 1.11 times its own floor. The model has no memory pressure or tunnel.
+
+On one machine, with one thread and its files in memory, a worker spent 10-13 CPU-s/GB on a 600 MB fine-tune. The kernel's first touch of each page was 32%,
+the fake engine's read 14%, decoding 12%, writing the coded copy 7%, and receiving and sending 12%. No change to the relay would halve that, so
+the figure needs workers with a second core.
+
 ### Differences from the plan
 
 The request rate, the lengths and the order of the faults were as planned. Starting the routers and an idle wait cost about three minutes more than

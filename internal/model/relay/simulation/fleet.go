@@ -75,6 +75,8 @@ type Fleet struct {
 	SiteBandwidthLimit units.Bandwidth
 	// WideAreaByteCost is the number of local bytes that load a Processor as much as one wide-area byte.
 	WideAreaByteCost int
+	// StoredByteCost is the same for decoding and storing one received byte.
+	StoredByteCost int
 	// SendsWholeLocalBlocks makes a large simulation several times faster. It is off
 	// by default because local connections then get 8 times the share of a machine's
 	// cap that wide-area ones get. See journal/relay-distribution.md.

@@ -81,7 +81,8 @@ func (s *stream) reserveBytes(byteCount int) time.Duration {
 		doneAt = max(doneAt, s.getLink().reserveBytes(now, byteCount),
 			s.from.site.Egress.reserveBytes(now, byteCount), s.to.site.Ingress.reserveBytes(now, byteCount))
 	}
-	return max(doneAt, s.from.Processor.reserveBytes(now, processorCost), s.to.Processor.reserveBytes(now, processorCost))
+	receiverCost := processorCost + byteCount*s.from.fleet.StoredByteCost
+	return max(doneAt, s.from.Processor.reserveBytes(now, processorCost), s.to.Processor.reserveBytes(now, receiverCost))
 }
 
 func (s *stream) transmitQuantum() {

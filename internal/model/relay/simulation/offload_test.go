@@ -2,9 +2,11 @@ package simulation_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
 	"github.com/gulmora/gulmora/internal/model/relay/simulation"
 )
@@ -41,4 +43,23 @@ func TestOwnerStopsOfferingBlocksToFrozenSubscribers(t *testing.T) {
 	workers[32].IsFrozen, workers[48].IsFrozen = true, true
 	requireCompletion(t, fleet, fleet.ListRunningWorkers(), healthyDuration)
 	require.Less(t, float64(workers[0].Egress.ByteCount), 1.3*restartModel.GetTotalBytes()/scheduler.StripeCount)
+}
+
+// The median worker needs 90% of its processor to store and forward one copy at the link's rate.
+func TestSaturatedWorkersDelayOnlyThemselves(t *testing.T) {
+	t.Parallel()
+	fleet := simulation.NewFleet([]simulation.SiteSize{{OriginCount: 1}, {WorkerCount: 48}}, restartModel, 1)
+	fleet.WideAreaByteCost, fleet.StoredByteCost = 3, 4
+	capSites(fleet, floorBandwidth)
+	const receivedByteCost, medianProcessorRatio = 5, 6 / 0.9
+	workers, speeds := fleet.Sites[1].Workers, []float64{0.5, 1, 1.25, 0.75, 1.5}
+	for rank, worker := range workers {
+		worker.Processor.Bandwidth = floorBandwidth * units.Bandwidth(medianProcessorRatio*speeds[rank%len(speeds)])
+	}
+	fleet.StartRollout()
+	for _, worker := range workers {
+		floorRatio := max(1, float64(receivedByteCost*floorBandwidth/worker.Processor.Bandwidth))
+		_, err := fleet.RunUntilComplete([]*simulation.Node{worker}, time.Duration(1.15*floorRatio*float64(floor)))
+		require.NoError(t, err)
+	}
 }
