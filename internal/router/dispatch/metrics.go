@@ -64,6 +64,10 @@ func (d *Dispatcher) registerGauges(factory promauto.Factory) {
 			return float64(sampleLocked())
 		})
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "gulmora_router_quarantined_requests",
+		Help: "Distinct requests that are refused because they crashed two engines.",
+	}, func() float64 { return float64(d.suspects.CountQuarantined(time.Now())) })
 	addGauge("gulmora_router_epoch", "The highest committed epoch that the router knows.", func() int { return int(d.desired.GetEpoch()) })
 	addGauge("gulmora_router_open_streams", "Open requests, including queued ones and those of other sites.", func() int { return len(d.streams) })
 	addGauge("gulmora_router_connected_workers", "Workers of the site with an open link.", func() int { return len(d.workers) })

@@ -182,7 +182,9 @@ func TestOnlyASuspectOfTwoCrashesIsQuarantinedAndOnlyForItsVersion(t *testing.T)
 		f.receiveAttempt(0).crashEngine(1)
 		f.receiveAttempt(0).crashEngine(0) // Another request was in isolation.
 		f.receiveAttempt(0).crashEngine(2)
-		f.requireNoAttempt(announcementMargin)
+		f.requireNoAttempt(announcementMargin - time.Nanosecond)
+		client.requireReceived("")
+		f.requireNoAttempt(time.Nanosecond)
 		client.requireReceived("request_quarantined")
 		f.startRequest(&workerv1.Request{Body: []byte("crash")}).requireReceived("request_quarantined")
 

@@ -135,6 +135,18 @@ func (t *Table) Apply(update *workerv1.SuspectUpdate, now time.Time) {
 	}
 }
 
+// CountQuarantined returns the number of requests that Admit refuses.
+func (t *Table) CountQuarantined(now time.Time) (requestCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, found := range t.records.Values() {
+		if found.crashIDs[1] != 0 && !now.After(found.expiresAt) {
+			requestCount++
+		}
+	}
+	return requestCount
+}
+
 // ListQuarantined returns the updates that give another Table this one's quarantined requests.
 func (t *Table) ListQuarantined(now time.Time) (updates []*workerv1.SuspectUpdate) {
 	t.mutex.Lock()

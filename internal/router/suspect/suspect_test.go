@@ -29,11 +29,14 @@ func TestQuarantineReachesANewTableAndExpires(t *testing.T) {
 	source, restarted, now := NewTable(), NewTable(), time.Now()
 	source.Apply(newCrash(1), now)
 	require.Empty(t, source.ListQuarantined(now))
+	require.Zero(t, source.CountQuarantined(now))
 	source.Apply(newCrash(2), now)
 	now = now.Add(RecordLifetime / 2)
 	for _, update := range source.ListQuarantined(now) {
 		restarted.Apply(update, now)
 	}
 	require.Equal(t, Quarantined, restarted.Admit(testFingerprint, true, now))
+	require.Equal(t, 1, restarted.CountQuarantined(now))
+	require.Zero(t, restarted.CountQuarantined(now.Add(RecordLifetime)))
 	require.Equal(t, Unsuspected, restarted.Admit(testFingerprint, false, now.Add(RecordLifetime/2+time.Second)))
 }
