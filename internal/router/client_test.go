@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/router"
 )
@@ -90,6 +91,9 @@ type rawConnection struct {
 func (c *testClient) openConnection() *rawConnection {
 	conn, err := net.Dial("tcp", c.address)
 	require.NoError(c.test, err)
+	if c.scheme == "https" {
+		conn = tls.Client(conn, c.transport.TLSClientConfig)
+	}
 	require.NoError(c.test, conn.SetDeadline(time.Now().Add(testTimeout)))
 	c.test.Cleanup(func() { _ = conn.Close() })
 	return &rawConnection{Conn: conn, test: c.test, reader: bufio.NewReader(conn)}
@@ -157,11 +161,11 @@ func (r *testResponse) readEvent() (text, ending string) {
 	r.test.Helper()
 	line, err := r.reader.ReadString('\n')
 	require.NoError(r.test, err, line)
-	_, err = r.reader.Discard(1)
-	require.NoError(r.test, err, line)
-	if strings.HasPrefix(line, ":") { // A keep-alive comment, in a test that ran slowly.
+	if line == openaiwire.KeepAlive { // No empty line follows it.
 		return r.readEvent()
 	}
+	_, err = r.reader.Discard(1)
+	require.NoError(r.test, err, line)
 	data := strings.TrimSpace(strings.TrimPrefix(line, "data: "))
 	if data == "[DONE]" {
 		return "", data

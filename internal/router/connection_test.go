@@ -1,13 +1,13 @@
 package router_test
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"net/http"
-	"net/http/httptrace"
 	"os"
-	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,14 +16,35 @@ import (
 	"github.com/gulmora/gulmora/internal/router"
 )
 
+// openSingleConnection returns a function that sends every request on one connection. An http.Transport
+// would itself close an HTTP/1.1 connection whose writing goroutine is 50 ms late.
+func (c *testClient) openSingleConnection() func(*http.Request) *testResponse {
+	if c.transport.Protocols.HTTP1() {
+		connection := c.openConnection()
+		return func(request *http.Request) *testResponse {
+			require.NoError(c.test, connection.SetDeadline(time.Now().Add(testTimeout)))
+			require.NoError(c.test, request.Write(connection))
+			response := connection.readResponse()
+			require.False(c.test, response.Close)
+			return response
+		}
+	}
+	connection, err := c.transport.NewClientConn(c.test.Context(), c.scheme, c.address)
+	require.NoError(c.test, err)
+	c.test.Cleanup(func() { _ = connection.Close() })
+	return func(request *http.Request) *testResponse {
+		response, err := connection.RoundTrip(request)
+		require.NoError(c.test, err)
+		return &testResponse{Response: response, test: c.test, reader: bufio.NewReader(response.Body)}
+	}
+}
+
 func TestConnectionIsReusedAfterEveryKindOfResponse(t *testing.T) {
 	runForEachProtocol(t, nil, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		fleet.serveStreams(sendGreeting)
-		east.transport.MaxConnsPerHost = 1
-		var dialCount atomic.Int64
-		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{ConnectStart: func(_, _ string) { dialCount.Add(1) }})
+		sendRequest := east.openSingleConnection()
 		sendChat := func(body string, headers ...string) *testResponse {
-			return receiveValue(t, east.startRequest(east.newRequest(http.MethodPost, chatPath, body, headers...).WithContext(ctx)))
+			return sendRequest(east.newRequest(http.MethodPost, chatPath, body, headers...))
 		}
 		for range 20 {
 			sendChat(streamedChat).requireGreeting()
@@ -31,7 +52,6 @@ func TestConnectionIsReusedAfterEveryKindOfResponse(t *testing.T) {
 			sendChat("{").requireRefusal(http.StatusBadRequest, "invalid_request")
 			sendChat(streamedChat, "Gulmora-Min-Epoch", "2").requireRefusal(http.StatusServiceUnavailable, "epoch_not_reached")
 		}
-		require.EqualValues(t, 1, dialCount.Load())
 	})
 }
 

@@ -182,7 +182,7 @@ func TestSiteReportCountsOnlyResponsiveWorkers(t *testing.T) {
 	fleet := newFleet(t)
 	fleet.addWorker("east", 1)
 	frozen, crashed := fleet.addWorker("east", 10), fleet.addWorker("east", 100)
-	east := fleet.addRouter("east", removeSilenceMargin)
+	east := fleet.addRouter("east", shortenSilenceMargin)
 	waitForReport := func(verifiedSlots, activeStreams int64) {
 		t.Helper()
 		waitUntil(t, "the report has the expected counts", func() bool {

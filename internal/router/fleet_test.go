@@ -29,6 +29,9 @@ const (
 	pollInterval = 5 * time.Millisecond
 	// quietPeriod is how long a test watches for something that must not happen.
 	quietPeriod = 300 * time.Millisecond
+	// shortTimeout is for a router's timeout that must expire in one step of a test and not in
+	// the others. It exceeds the time for which a busy machine can deschedule a thread.
+	shortTimeout = 5 * time.Second
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -150,8 +153,8 @@ func (f *testFleet) startRouter(site core.SiteName, options ...func(*router.Conf
 	return started
 }
 
-// removeSilenceMargin is the option for a test with a silent worker or peer.
-func removeSilenceMargin(config *router.Config) { config.Routing.SilenceMargin = 0 }
+// shortenSilenceMargin is the option for a test with a silent worker or peer.
+func shortenSilenceMargin(config *router.Config) { config.Routing.SilenceMargin = shortTimeout }
 
 // readMetric returns the sum of the series of gulmora_router_<name>.
 func (r *testRouter) readMetric(name string) int {

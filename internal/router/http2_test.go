@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,7 +20,7 @@ func TestTLSHandshakeSelectsProtocolOrFails(t *testing.T) {
 	fleet := newFleet(t)
 	files := fleet.nodes.Issue(pki.Identity{Name: "api", Role: core.RoleRouter, Site: "east"})
 	east := fleet.startRouter("east", func(config *router.Config) {
-		config.ClientTLS, config.Limits.ReadTimeout = router.ClientTLS{Certificate: files.Certificate, Key: files.Key}, 3*time.Second
+		config.ClientTLS, config.Limits.ReadTimeout = router.ClientTLS{Certificate: files.Certificate, Key: files.Key}, shortTimeout
 	})
 	silent, plaintext := east.openConnection(), east.openConnection()
 	plaintext.sendText(east.formatChat("1.1", ""))
@@ -71,7 +70,8 @@ func TestCurlOverEachProtocol(t *testing.T) {
 		}
 		postChat := func(secret, body string, flags ...string) string {
 			command := exec.CommandContext(t.Context(), "curl", append(flags, versionFlag, "--insecure", "--silent", "--show-error", "--include",
-				"--noproxy", "*", "--oauth2-bearer", secret, "--data-binary", "@-", east.scheme+"://"+east.address+chatPath)...)
+				"--expect100-timeout", fmt.Sprint(testTimeout.Seconds()), "--noproxy", "*",
+				"--oauth2-bearer", secret, "--data-binary", "@-", east.scheme+"://"+east.address+chatPath)...)
 			command.Stdin = strings.NewReader(body)
 			output, err := command.CombinedOutput()
 			require.NoError(t, err, "%s", output)

@@ -46,7 +46,7 @@ func TestInvalidRequestsReachNoWorker(t *testing.T) {
 func TestSlowAndOversizedHeadersAndBodies(t *testing.T) {
 	fleet := newFleet(t)
 	fleet.addWorker("east", 1)
-	east := fleet.addRouter("east", func(config *router.Config) { config.Limits.ReadTimeout = 2 * time.Second })
+	east := fleet.addRouter("east", func(config *router.Config) { config.Limits.ReadTimeout = shortTimeout })
 	request := east.formatChat("1.1", "")
 	silent, slowBody, largeHeader := east.openConnection(), east.openConnection(), east.openConnection()
 	slowBody.sendText(request[:len(request)-1])
@@ -58,13 +58,12 @@ func TestSlowAndOversizedHeadersAndBodies(t *testing.T) {
 }
 
 func TestStreamOutlivesConnectionTimeouts(t *testing.T) {
-	const timeout = time.Second
 	shortenTimeouts := func(config *router.Config) {
-		config.Limits.ReadTimeout, config.Limits.WriteTimeout, config.Limits.IdleTimeout = timeout, timeout, timeout
+		config.Limits.ReadTimeout, config.Limits.WriteTimeout, config.Limits.IdleTimeout = shortTimeout, shortTimeout, shortTimeout
 	}
 	runForEachProtocol(t, shortenTimeouts, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		stream, response := fleet.openStream(east)
-		time.Sleep(timeout + quietPeriod)
+		time.Sleep(shortTimeout + quietPeriod)
 		require.False(t, stream.IsCanceled.Load())
 		finishStream(stream, response)
 	})

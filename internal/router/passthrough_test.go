@@ -154,8 +154,14 @@ func TestRequestThatCrashesEnginesCostsTheFleetTwo(t *testing.T) {
 	for _, site := range []core.SiteName{"east", "east", "east", "west", "west"} {
 		fleet.addWorker(site, 4)
 	}
+	northWorker := fleet.addWorker("north", 4)
 	routers := []*testRouter{fleet.addRouter("east"), fleet.addRouter("east"), fleet.addRouter("west"), fleet.addRouter("north")}
-	routers[3].waitForMetric("spill_targets", 3)
+	// A link carries no updates before its first report, which only a peer with a worker makes visible.
+	for index, peerCount := range []int{2, 2, 3, 3} {
+		routers[index].waitForMetric("spill_targets", peerCount)
+	}
+	northWorker.Stop()
+	routers[3].waitForMetric("connected_workers", 0)
 	var crashCount atomic.Uint64
 	fleet.serveStreams(func(stream *routertest.Stream) {
 		if stream.Request.GetIsStreamed() {
@@ -164,11 +170,16 @@ func TestRequestThatCrashesEnginesCostsTheFleetTwo(t *testing.T) {
 			sendGreeting(stream)
 		}
 	})
+	quarantinedCount := 0
 	// The first body spills from a site without workers. The second needs a worker's relay.
 	for body, indexes := range map[string][]int{streamedChat: {3, 3, 2, 1, 0}, streamedChat + " ": {0, 1, 2, 3}} {
 		previousCount := crashCount.Load()
+		quarantinedCount++
 		for _, index := range indexes {
 			routers[index].sendChat(body).requireRefusal(http.StatusBadRequest, "request_quarantined")
+			for _, receiver := range routers {
+				receiver.waitForMetric("quarantined_requests", quarantinedCount)
+			}
 			routers[index].sendChat(unstreamedChat).requireGreeting()
 		}
 		require.EqualValues(t, 2, crashCount.Load()-previousCount)

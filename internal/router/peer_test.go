@@ -26,6 +26,7 @@ type unresponsivePeer struct {
 	sendsHeartbeats bool
 	session         atomic.Pointer[streamlink.Session]
 	requestCount    atomic.Int64
+	hasIgnoredProbe atomic.Bool
 }
 
 func (f *testFleet) addUnresponsivePeer(site core.SiteName, sendsHeartbeats bool) *unresponsivePeer {
@@ -53,6 +54,8 @@ func (p *unresponsivePeer) HandleState([]byte) error {
 	if p.requestCount.Load() == 0 {
 		offer := &routerv1.VersionCapacity{Digest: routertest.NewVersion("v1").GetDigest(), SpareSlots: 1 << 40}
 		p.session.Load().SendState(&routerv1.Capacity{AnswersProbe: true, Versions: []*routerv1.VersionCapacity{offer}})
+	} else {
+		p.hasIgnoredProbe.Store(true)
 	}
 	return nil
 }
@@ -60,7 +63,7 @@ func (p *unresponsivePeer) HandleState([]byte) error {
 func TestRequestLeavesSilentSiteWithoutTryingItsOtherRouter(t *testing.T) {
 	fleet := newFleet(t)
 	first, second := fleet.addUnresponsivePeer("north", false), fleet.addUnresponsivePeer("north", false)
-	east := fleet.addRouter("east", removeSilenceMargin)
+	east := fleet.addRouter("east", shortenSilenceMargin)
 	fleet.addWorker("west", 1)
 	fleet.addRouter("west")
 	east.waitForMetric("connected_peers", 3)
@@ -77,6 +80,7 @@ func TestCongestedLinkGetsNoMoreRequests(t *testing.T) {
 	congested := fleet.addUnresponsivePeer("north", true)
 	east := fleet.addRouter("east")
 	east.startChat(streamedChat)
+	waitUntil(t, "the peer has ignored a probe", congested.hasIgnoredProbe.Load)
 	east.waitForMetric("spill_targets", 0)
 	east.startChat(streamedChat)
 	east.waitForMetric("queued_requests", 1)

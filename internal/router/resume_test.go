@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,7 +54,7 @@ func TestStreamResumesAfterWorkerFault(t *testing.T) {
 			t.Run(fmt.Sprintf("%s in %s, resumed in %s", name, sites[0], sites[1]), func(t *testing.T) {
 				fleet := newFleet(t)
 				first := fleet.addWorker(sites[0], 1)
-				routers := map[core.SiteName]*testRouter{"west": fleet.startRouter("west", removeSilenceMargin), "east": fleet.addRouter("east", removeSilenceMargin)}
+				routers := map[core.SiteName]*testRouter{"west": fleet.startRouter("west", shortenSilenceMargin), "east": fleet.addRouter("east", shortenSilenceMargin)}
 				stream, response := fleet.openStream(routers["east"])
 				first.SetVersions(stateReady)
 				second := fleet.addWorker(sites[1], 2)
@@ -119,7 +118,7 @@ func TestStalledStreamMovesToAnotherWorker(t *testing.T) {
 	fleet := newFleet(t)
 	fleet.addWorker("east", 1)
 	fleet.addWorker("east", 1)
-	stalled, response := fleet.openStream(fleet.addRouter("east", func(config *router.Config) { config.Routing.TokenTimeout = 2 * time.Second }))
+	stalled, response := fleet.openStream(fleet.addRouter("east", func(config *router.Config) { config.Routing.TokenTimeout = shortTimeout }))
 	resumed := fleet.receiveStream()
 	require.NotSame(t, stalled.Worker, resumed.Worker)
 	stalled.SendTokens("late ")
@@ -130,7 +129,7 @@ func TestStalledStreamMovesToAnotherWorker(t *testing.T) {
 func TestStreamTimeout(t *testing.T) {
 	fleet := newFleet(t)
 	fleet.addWorker("east", 1)
-	stream, response := fleet.openStream(fleet.addRouter("east", func(config *router.Config) { config.Routing.StreamTimeout = 2 * time.Second }))
+	stream, response := fleet.openStream(fleet.addRouter("east", func(config *router.Config) { config.Routing.StreamTimeout = shortTimeout }))
 	response.requireStream("", "stream_timeout")
 	waitUntil(t, "the worker's stream is canceled", stream.IsCanceled.Load)
 }

@@ -62,7 +62,7 @@ func TestReadTimeoutAppliesOnAReusedConnection(t *testing.T) {
 	fleet := newFleet(t)
 	fleet.addWorker("east", 1)
 	fleet.serveStreams(sendGreeting)
-	east := fleet.addRouter("east", func(config *router.Config) { config.Limits.ReadTimeout = 10 * quietPeriod })
+	east := fleet.addRouter("east", func(config *router.Config) { config.Limits.ReadTimeout = shortTimeout })
 	chat := east.formatChat("1.1", "")
 	stalledHeader, stalledBody := east.openConnection(), east.openConnection()
 	stalledHeader.sendText(chat + chat[:1])

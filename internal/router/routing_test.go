@@ -197,7 +197,7 @@ func TestQueueIsOrderedAndBounded(t *testing.T) {
 func TestSlowQueueRefusesNewRequestsBeforeQueuedOneTimesOut(t *testing.T) {
 	fleet := newFleet(t)
 	fleet.addWorker("east", 1)
-	east := fleet.addRouter("east", func(config *router.Config) { config.Routing.QueueTimeout = 4 * time.Second })
+	east := fleet.addRouter("east", func(config *router.Config) { config.Routing.QueueTimeout = 2 * shortTimeout })
 	fleet.openStream(east)
 	queued := east.startChat(streamedChat)
 	east.waitForMetric("queued_requests", 1)

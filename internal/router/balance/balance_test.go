@@ -64,7 +64,8 @@ func TestLosingWorkerMovesOnlyItsConversations(t *testing.T) {
 
 func TestAffinityKeepsNoIndex(t *testing.T) {
 	workers := newWorkers(256, 256)
-	require.Zero(t, testing.AllocsPerRun(1, func() {
+	// The mean of several runs omits the runtime's own allocations. An index would grow in each.
+	require.Zero(t, testing.AllocsPerRun(20, func() {
 		for range 100_000 {
 			ChooseByAffinity(workers, rand.Uint64(), 1.25)
 		}
