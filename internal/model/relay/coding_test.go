@@ -49,6 +49,7 @@ func (f *testFleet) getWireShare(workers ...*testNode) (share float64) {
 func TestFineTuneIsEncodedOnceAgainstTheBestBase(t *testing.T) {
 	fleet, origin := newCodingFleet(t)
 	first := fleet.storeBases(fleet.addWorkers("b", 1)...)
+	slowClocks(fleet.nodes...)
 	fleet.startRollout()
 	fleet.requireModel(first...)
 	require.InDelta(t, 0.40, fleet.getWireShare(first...), 0.03)
@@ -56,6 +57,7 @@ func TestFineTuneIsEncodedOnceAgainstTheBestBase(t *testing.T) {
 
 	origin.stop()
 	late := fleet.storeBases(fleet.addWorkers("c", 4)...)
+	slowClocks(late...)
 	fleet.startRollout()
 	fleet.requireModel(late...)
 	for _, worker := range append(late, first...) {
@@ -67,12 +69,14 @@ func TestFineTuneIsEncodedOnceAgainstTheBestBase(t *testing.T) {
 func TestSiteWithoutTheBaseGetsBlocksThatNeedNone(t *testing.T) {
 	fleet, origin := newCodingFleet(t)
 	first := fleet.storeBases(fleet.addWorkers("b", 1)...)
+	slowClocks(fleet.nodes...)
 	fleet.startRollout()
 	fleet.requireModel(first...)
 	origin.stop()
 
 	fleet.bases = nil
 	remote := fleet.addWorkers("c", 1)[0]
+	slowClocks(remote)
 	fleet.startRollout()
 	fleet.requireModel(remote)
 	require.InDelta(t, 0.67, fleet.getWireShare(remote), 0.03)
@@ -128,6 +132,7 @@ func TestCodingScopeLimitsWhoDecodes(t *testing.T) {
 				worker.coding = scope
 				worker.restartService()
 			}
+			slowClocks(fleet.nodes...)
 			fleet.startRollout()
 			fleet.requireModel(workers...)
 			var copyCount float64

@@ -108,6 +108,14 @@ func (f *testFleet) startRollout() {
 	}
 }
 
+// slowClocks is for tests that count the bytes of a transfer without faults. At the real
+// rate, a source that is descheduled for 400 ms has failed, and its blocks are requested again.
+func slowClocks(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.service.DivideClockRate(20)
+	}
+}
+
 func (f *testFleet) waitForProgress(n *testNode, isExpected func(relay.Progress) bool) {
 	f.t.Helper()
 	require.Eventually(f.t, func() bool { return isExpected(n.service.GetProgress(f.model.manifest.Digest())) },

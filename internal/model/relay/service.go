@@ -44,15 +44,16 @@ type DesiredState struct {
 // Service fetches the desired versions into a store, and serves them to peers.
 // Its methods are safe for concurrent use.
 type Service struct {
-	config    Config
-	site      core.SiteName
-	role      core.Role
-	store     *store.Store
-	coder     *blockcoder.Coder
-	dialer    *transport.Dialer
-	logger    *slog.Logger
-	metrics   *metrics
-	startTime time.Time
+	config  Config
+	site    core.SiteName
+	role    core.Role
+	store   *store.Store
+	coder   *blockcoder.Coder
+	dialer  *transport.Dialer
+	logger  *slog.Logger
+	metrics *metrics
+	// readClock returns the time since NewService. It requires mutex.
+	readClock func() time.Duration
 	// tickRequested makes Run tick at once.
 	tickRequested wakeup.Signal
 	tasks         sync.WaitGroup
@@ -81,6 +82,7 @@ type Service struct {
 // called before n.Serve.
 func NewService(n *node.Node, versionStore *store.Store, config Config) *Service {
 	self := core.Member{Name: n.Identity.Name, Role: n.Identity.Role, Site: n.Identity.Site}
+	startTime := time.Now()
 	s := &Service{
 		config:        config,
 		budget:        connectionBudget{config: config},
@@ -91,7 +93,7 @@ func NewService(n *node.Node, versionStore *store.Store, config Config) *Service
 		dialer:        n.Dialer,
 		logger:        n.Logger.With("component", "relay"),
 		metrics:       newMetrics(n.Metrics),
-		startTime:     time.Now(),
+		readClock:     func() time.Duration { return time.Since(startTime) },
 		tickRequested: wakeup.NewSignal(),
 		scheduler:     scheduler.New(self, scheduler.Options{Seed: uint64(n.Incarnation), PipelineDuration: config.PipelineDuration}),
 		versions:      map[scheduler.VersionKey]*version{},
@@ -173,7 +175,7 @@ func (s *Service) tick(now time.Duration) time.Duration {
 func (s *Service) update(change func(now time.Duration)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Since(s.startTime)
+	now := s.readClock()
 	change(now)
 	for _, effect := range s.scheduler.TakeEffects() {
 		switch effect.Kind {

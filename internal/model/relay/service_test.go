@@ -53,6 +53,7 @@ func TestUnchangedBlocksAreNotTransferred(t *testing.T) {
 	worker.storeModel(previous)
 	fleet.model = generateModel(t, synthetic.Options{From: previous.directory, Seed: 2, ChangedFraction: 0.25, ChunkSize: 1 << 18}, 0)
 	origin.storeModel(fleet.model)
+	slowClocks(fleet.nodes...)
 	fleet.startRollout()
 	fleet.requireModel(worker)
 	require.InEpsilon(t, fleet.model.manifest.CountNewBytes(previous.manifest), worker.countReceivedBytes(), 0.05)
@@ -67,6 +68,7 @@ func TestRestartedWorkerResumes(t *testing.T) {
 
 	worker.restartService()
 	fleet.bandwidthLimit = 0
+	slowClocks(fleet.nodes...)
 	fleet.startRollout()
 	fleet.requireModel(worker)
 	require.Less(t, worker.countReceivedBytes(), int64(modelBytes*8/10))
