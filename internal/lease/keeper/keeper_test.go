@@ -187,6 +187,7 @@ func TestKeeperPausesAdmissionBeforeItAcknowledgesAnEarlyRelease(t *testing.T) {
 func TestKeeperEndsAdmissionBeforeItRelinquishesTheLease(t *testing.T) {
 	f := newFixture(t)
 	f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE), 0)
+	f.relinquishTimeout = testTimeout
 	go f.stop()
 	call := f.receiveRenewal((*controlv1.Renewal).GetRelinquished)
 	require.ErrorIs(t, f.checkAdmission(), lease.ErrNoLease)
