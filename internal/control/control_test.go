@@ -86,6 +86,8 @@ func TestRouterFollowsReplacementOfEveryControlNode(t *testing.T) {
 	require.NoError(t, c.operator.AddNodes(t.Context(), []core.Member{replacement}))
 	c.startControl(replacement.Name)
 	c.waitUntil("the new control node votes", func() bool { return c.nodes[replacement.Name].CheckReadiness() == nil })
+	// control-0 can leave before it answers, and the retry must then reach its successor.
+	c.operator = client.New(c.fleet.NewOperatorDialer(), []core.Member{c.controls[0], replacement})
 	require.NoError(t, c.operator.RemoveNode(t.Context(), "control-0"))
 	c.operator = client.New(c.fleet.NewOperatorDialer(), []core.Member{replacement})
 	c.waitUntil("the removed control node leaves", func() bool {

@@ -151,9 +151,14 @@ func (f *fixture) getVersionReport(version *controlv1.Version) *controlv1.Worker
 	return controlapi.FindWorkerVersion(f.status.Load().GetReport(), version.Digest)
 }
 
-func (f *fixture) waitForState(version *controlv1.Version, state controlv1.VersionState) {
+// waitForState returns the report that has state, which a retry may already have replaced.
+func (f *fixture) waitForState(version *controlv1.Version, state controlv1.VersionState) (report *controlv1.WorkerVersion) {
 	f.test.Helper()
-	f.waitUntil(func() bool { return f.getVersionReport(version).GetState() == state })
+	f.waitUntil(func() bool {
+		report = f.getVersionReport(version)
+		return report.GetState() == state
+	})
+	return report
 }
 
 func (f *fixture) isOnDisk(version *controlv1.Version) bool {

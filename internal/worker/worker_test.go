@@ -154,8 +154,7 @@ func TestSpareVersionYieldsDiskSpaceButRequiredOnesDoNot(t *testing.T) {
 
 	v4 := f.pushVersion("v4")
 	f.setTarget(v4)
-	f.waitForState(v4, stateFailed)
-	require.Contains(t, f.getVersionReport(v4).Error, "disk quota")
+	require.Contains(t, f.waitForState(v4, stateFailed).Error, "disk quota")
 	require.True(t, f.isOnDisk(f.desired.Current) && f.isOnDisk(f.desired.Previous))
 }
 
@@ -182,8 +181,7 @@ func TestFailedProbeKeepsAVersionOutOfService(t *testing.T) {
 	})
 	v1 := f.pushVersion("v1")
 	f.setTarget(v1)
-	f.waitForState(v1, stateFailed)
-	require.Contains(t, f.getVersionReport(v1).Error, "probe")
+	require.Contains(t, f.waitForState(v1, stateFailed).Error, "probe")
 	require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NOT_LOADED, f.runRequest(v1, 1).getErrorCode())
 }
 

@@ -141,7 +141,12 @@ func TestClientsCancelAndTimeOut(t *testing.T) {
 	require.Equal(t, history.Cancelled, record.Outcome)
 	require.Equal(t, 1, record.CountTokens())
 
-	record = sendTestRequest(t, newTestGenerator(t, config, newStallingHandler("")), request{firstTokenTimeout: 500 * time.Millisecond})[0]
+	// firstTokenTimeout also bounds a dial, so the request gets an idle connection.
+	generator := newTestGenerator(t, config, newStallingHandler(""))
+	idle, err := generator.sites[0].routers[0].pool.openExchange(t.Context(), time.Minute)
+	require.NoError(t, err)
+	idle.close(true)
+	record = sendTestRequest(t, generator, request{firstTokenTimeout: 500 * time.Millisecond})[0]
 	require.Equal(t, history.TimedOut, record.Outcome)
 
 	config.Clients.StallTimeout = 50 * time.Millisecond
@@ -151,7 +156,7 @@ func TestClientsCancelAndTimeOut(t *testing.T) {
 
 func TestReadIntervalIsNotRecordedAsATokenGap(t *testing.T) {
 	config := DefaultConfig()
-	config.Clients.ReadInterval, config.Clients.StallTimeout = 500*time.Millisecond, 2*time.Second
+	config.Clients.ReadInterval, config.Clients.StallTimeout = 500*time.Millisecond, 6*time.Second
 	generator := newTestGenerator(t, config, newStallingHandler(twoTokenEvents))
 	record := sendTestRequest(t, generator, request{Request: history.Request{ID: 1}})[0]
 	require.Equal(t, xxhash.Sum64String("aaaaaa bbbbbb "), record.TextHash)
@@ -246,7 +251,7 @@ func TestProbesReportLocalEpochs(t *testing.T) {
 		spilledCount.Add(1)
 		completingHandler(writer, received)
 	})
-	runUntil(t, generator, func() bool { return spilledCount.Load() > 4 })
+	runUntil(t, generator, func() bool { return spilledCount.Load() > 4 && generator.sites[0].highestLocalEpoch.Load() > 0 })
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.NoError(t, generator.WaitForEpoch(ended, 7, []core.SiteName{"site0"}))

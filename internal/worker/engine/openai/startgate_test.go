@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,9 +44,11 @@ func TestLoadWaitsForTheEnginesOfAKilledWorker(t *testing.T) {
 	require.NoError(t, killed.gate.lockFile.Close())
 
 	restarted := New(killed.config, filepath.Dir(killed.gate.lockPath), slog.New(slog.DiscardHandler))
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	require.ErrorContains(t, restarted.gate.beginStart(ctx), lockFileName)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		require.ErrorContains(t, restarted.gate.beginStart(ctx), lockFileName)
+	})
 	orphan.Close()
 	loadInstance(t, restarted, stageMockModel(t, "b"))
 }
