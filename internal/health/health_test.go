@@ -37,6 +37,7 @@ func TestDiagnoseFleet(t *testing.T) {
 			`control_node_down: The next failure loses the quorum. 2 of 5 .*\norigin_down: .*2 of 2 .*origin0, origin1\.`,
 		},
 		{`sites {name: "a" live: true traffic {reporting_router_count: 1}}` + formatNodes("router", "RUNNING", "UNREACHABLE"), `router_down: .*router1\.`},
+		{`sites {name: "a" live: true traffic {reporting_router_count: 2}}` + formatNodes("router", "RUNNING", "NOT_READY"), `control_state_lost: .*router1\.`},
 		{`sites {name: "a" traffic {reporting_router_count: 1}}` + formatNodes("router", "RUNNING"), `site_lost: .*a \(no lease\)\.`},
 		{`recovery: "waiting" sites {name: "a" traffic {reporting_router_count: 1}}` + formatNodes("router", "RUNNING"), `recovering: .*waiting`},
 		{`sites {name: "a" worker_count: 1}`, `site_lost: .*no undrained router.*`},

@@ -82,6 +82,7 @@ func (d *diagnosis) checkControlGroup() {
 	if recovery := d.status.GetRecovery(); recovery != "" {
 		d.addProblem(recovering, "No lease is granted until the recovery ends: %s", recovery)
 	}
+	d.addNodeProblem(controlStateLost, "These routers refuse requests", d.listNodes(core.RoleRouter).selectStates(stateNotReady))
 	if limit := d.status.GetLeaseTtlWarning(); limit != "" {
 		d.addProblem(leaseTTLLimited, "%s", limit)
 	}

@@ -151,6 +151,8 @@ func (l *leader) getNodeState(member *controlv1.Member, report *controlv1.Worker
 	switch {
 	case report != nil:
 		return site.getWorkerState(report)
+	case l.isAheadOfLog(member.GetName(), now):
+		return controlv1.NodeState_NODE_STATE_NOT_READY, aheadOfLogReason
 	case member.GetName() == string(l.options.Name) || l.findRunningView(member.GetName(), now) != nil:
 		return controlv1.NodeState_NODE_STATE_RUNNING, ""
 	case isWorker && site.knowsWorkers && member.GetJoining():

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
 )
 
 func TestStatusOrdersNamesByTheirNumbers(t *testing.T) {
@@ -40,4 +41,25 @@ func TestStatusOfANewerRolloutIsRetryable(t *testing.T) {
 	require.NotErrorAs(t, err, &leader.RejectionError{})
 	_, err = f.GetStatus(&controlv1.GetStatusRequest{RolloutId: latestID - 1})
 	require.ErrorAs(t, err, &leader.RejectionError{})
+}
+
+func TestStatusNamesARouterThatOutlivedTheLog(t *testing.T) {
+	erased, f := newFleet(t, true), newFleet(t, true)
+	erased.runFor(10 * time.Second)
+	erased.execute(`start_rollout {version: "v3"}`)
+	erased.runUntilState("active")
+	f.sites[1].holder = erased.sites[1].holder
+	f.sites[1].holder.RequestRenewal()
+	f.execute(startV2)
+	f.runUntilState("stalled")
+
+	status, err := f.GetStatus(&controlv1.GetStatusRequest{IncludeNodes: true})
+	require.NoError(t, err)
+	require.Contains(t, status.GetRollout().GetReason(), "router s1-router has a newer state than the control group")
+	for _, node := range status.GetNodes() {
+		require.Equal(t, node.GetName() == "s1-router", node.GetState() == controlv1.NodeState_NODE_STATE_NOT_READY, node.GetName())
+	}
+
+	f.sites[1].holder = lease.NewHolder("s1-router", "s1", 2, f.sites[1].holder.GetEpochRecord())
+	f.runUntilState("active")
 }

@@ -81,7 +81,7 @@ const (
 	NodeState_NODE_STATE_UNKNOWN     NodeState = 1
 	NodeState_NODE_STATE_RUNNING     NodeState = 2
 	NodeState_NODE_STATE_UNREACHABLE NodeState = 3
-	// A control node or an origin whose /readyz fails.
+	// A control node or an origin whose /readyz fails, or a router whose state is newer than the log.
 	NodeState_NODE_STATE_NOT_READY NodeState = 4
 	// The remaining states are of workers. This one has never served, and is not connected.
 	NodeState_NODE_STATE_JOINING NodeState = 5
