@@ -68,9 +68,29 @@ func (c *Client) Start(streamID StreamID, request *workerv1.Request) error {
 }
 
 // Cancel ends a stream and frees its slot. The peer does not acknowledge it.
+// A backlogged request is removed from the queue, and never sent.
 func (c *Client) Cancel(streamID StreamID) {
-	c.enqueue(event{kind: eventCancel, streamID: streamID})
-	c.Flush()
+	c.mutex.Lock()
+	isRemoved := c.queue.removeStart(streamID)
+	c.mutex.Unlock()
+	if !isRemoved {
+		c.enqueue(event{kind: eventCancel, streamID: streamID})
+		c.Flush()
+	}
+}
+
+// IsBacklogged reports whether the request of streamID is waiting for the connection to accept earlier ones.
+func (c *Client) IsBacklogged(streamID StreamID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queue.starts[streamID] != nil
+}
+
+// HasBacklog reports whether IsBacklogged is true for any stream.
+func (c *Client) HasBacklog() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.queue.starts) > 0
 }
 
 // PeerLoad returns the value of the peer's SetLoad as of its latest frame: for

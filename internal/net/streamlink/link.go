@@ -58,17 +58,10 @@ type link struct {
 	closed      chan struct{}
 
 	mutex sync.Mutex
-	// sealed is the frames that precede pending, and sealedSize is their size in bytes.
-	sealed     []sealedFrame
-	sealedSize int64
-	// pending is the last frame: batchHeaderSize reserved bytes, then events.
-	pending []byte
+	queue sendQueue
 	// closeCause is set once, before closed is closed.
 	closeCause error
 }
-
-// sealedFrame is a frame whose last event ends with attachment.
-type sealedFrame struct{ batch, attachment []byte }
 
 func newLink(conn net.Conn, liveness liveness) *link {
 	return &link{
@@ -77,7 +70,7 @@ func newLink(conn net.Conn, liveness liveness) *link {
 		source:      activityReader{reader: conn, createdAt: time.Now()},
 		flushSignal: wakeup.NewSignal(),
 		closed:      make(chan struct{}),
-		pending:     make([]byte, batchHeaderSize),
+		queue:       newSendQueue(),
 	}
 }
 
@@ -118,25 +111,13 @@ func (l *link) enqueue(e event) {
 }
 
 func (l *link) tryEnqueue(e event, byteLimit int) error {
-	const eventHeaderLimit = 1 + 3*binary.MaxVarintLen64
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.closeCause != nil {
 		return l.closeCause
 	}
-	if size := len(l.pending) + eventHeaderLimit + len(e.payload); size > byteLimit {
-		return fmt.Errorf("%w: %d bytes of events, limit %d", ErrQueueFull, size, byteLimit)
-	}
-	if size := l.sealedSize + int64(len(e.body)); size > attachmentLimit && len(e.body) >= minAttachmentSize {
-		return fmt.Errorf("%w: %d bytes of bodies, limit %d", ErrQueueFull, size, int64(attachmentLimit))
-	}
-	l.pending = appendEvent(l.pending, e)
-	if len(e.body) < minAttachmentSize {
-		l.pending = append(l.pending, e.body...)
-	} else {
-		l.sealed = append(l.sealed, sealedFrame{l.pending, e.body})
-		l.sealedSize += int64(len(l.pending) + len(e.body))
-		l.pending = make([]byte, batchHeaderSize)
+	if err := l.queue.pushEvent(e, byteLimit); err != nil {
+		return err
 	}
 	if !l.needsFlush.Load() {
 		l.needsFlush.Store(true)
@@ -197,20 +178,13 @@ func (l *link) writeFrames() {
 			}
 		}
 		l.startCount.Store(0)
-		l.mutex.Lock()
-		batch, l.pending = l.pending, batch[:batchHeaderSize]
-		sealed := l.sealed
-		l.sealed, l.sealedSize = nil, 0
-		l.mutex.Unlock()
+		var hasWrittenSealed bool
+		batch, hasWrittenSealed = l.writeSealedFrames(batch)
 		load := l.localLoad.Load()
 		loadChanged := l.sentLoad.Swap(load) != load
 		isHeartbeatDue := l.heartbeatDue.Swap(false)
-		if !isHeartbeatDue && !loadChanged && len(batch) == batchHeaderSize && len(sealed) == 0 {
+		if !isHeartbeatDue && !loadChanged && len(batch) == batchHeaderSize && !hasWrittenSealed {
 			continue
-		}
-		for index, next := range sealed {
-			sealed[index] = sealedFrame{}
-			l.writeFrame(next.batch, next.attachment, load)
 		}
 		l.writeFrame(batch, nil, load)
 		l.hasWritten.Store(true)
@@ -221,6 +195,20 @@ func (l *link) writeFrames() {
 			batch = make([]byte, batchHeaderSize)
 		}
 	}
+}
+
+// writeSealedFrames dequeues one frame at a time, so that Cancel can still remove the
+// others. It returns the frame that follows them, in exchange for spareBuffer.
+func (l *link) writeSealedFrames(spareBuffer []byte) (lastBatch []byte, hasWritten bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for next := l.queue.popSealedFrame(); next != nil; next = l.queue.popSealedFrame() {
+		l.mutex.Unlock()
+		l.writeFrame(next.batch, next.attachment, l.localLoad.Load())
+		hasWritten = true
+		l.mutex.Lock()
+	}
+	return l.queue.swapPendingFrame(spareBuffer), hasWritten
 }
 
 // writeFrame closes the link if it fails.

@@ -6,12 +6,24 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/gulmora/gulmora/internal/net/pki"
 )
 
 // lossTolerantAlgorithm keeps its rate under random packet loss. At 0.1% loss and
 // 250 ms, CUBIC carries about 3 Mbit/s on one connection.
 const lossTolerantAlgorithm = "bbr"
+
+// maxUnsentBytes does not count the bytes in flight, so it does not limit the rate.
+const maxUnsentBytes = 64 << 10
+
+func limitUnsentBytes(socket net.Conn) {
+	controlSocket(socket, func(descriptor int) {
+		// The option fails only on a closed socket, which the next read reports.
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
+}
 
 // selectCongestionControl makes a connection to another site use BBR, if the
 // kernel permits that. Inside a site, the system's default stays.

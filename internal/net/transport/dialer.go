@@ -98,9 +98,15 @@ func (d *Dialer) Dial(ctx context.Context, member core.Member, protocols ...stri
 	return d.dialMember(ctx, member, protocols, wrapSocket)
 }
 
-// DialStreaming is Dial for a protocol whose messages are small and frequent.
+// DialStreaming is Dial for a protocol whose messages are small and frequent. To another
+// site, a write waits while maxUnsentBytes are unsent, so the caller can still discard a backlog.
 func (d *Dialer) DialStreaming(ctx context.Context, member core.Member, protocol string) (*Conn, error) {
-	return d.dialMember(ctx, member, []string{protocol}, func(socket net.Conn) net.Conn { return rawsocket.Wrap(socket.(*net.TCPConn)) })
+	return d.dialMember(ctx, member, []string{protocol}, func(socket net.Conn) net.Conn {
+		if member.Site != d.credentials.Identity().Site {
+			limitUnsentBytes(socket)
+		}
+		return rawsocket.Wrap(socket.(*net.TCPConn))
+	})
 }
 
 func (d *Dialer) dialMember(ctx context.Context, member core.Member, protocols []string, wrap func(net.Conn) net.Conn) (*Conn, error) {
