@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/file/statefile"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/provision"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
@@ -28,6 +30,16 @@ func (f fleet) requireNeverServed(router clusterfile.Node, revokedSecret, validS
 		}
 		_, err = requestCompletion(router.URL, revokedSecret)
 		assert.Error(f.t, err, "%s served a revoked key", router.Name)
+	})
+}
+
+// waitUntilKeyIsStored returns once secret is on router's disk. A router accepts a key before that.
+func (f fleet) waitUntilKeyIsStored(router clusterfile.Node, secret string) {
+	digest := sha256.Sum256([]byte(strings.TrimSpace(secret)))
+	f.waitUntil(func(collect *assert.CollectT) {
+		stored, err := statefile.Read[[]byte](filepath.Join(router.DataDir, "access.json"), 1)
+		require.NoError(collect, err)
+		assert.Contains(collect, string(stored), string(digest[:]))
 	})
 }
 
@@ -78,6 +90,7 @@ func TestRestoreKeepsLaterKeysAndRevocations(t *testing.T) {
 	f.waitForKey(secret, true)
 
 	routers := f.File.NodesWithRole(core.RoleRouter)
+	f.waitUntilKeyIsStored(routers[1], secret)
 	erased := append(f.File.NodesWithRole(core.RoleControl), routers[0])
 	for _, node := range erased {
 		f.killAndErase(node)

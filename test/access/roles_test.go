@@ -83,6 +83,9 @@ func TestRevokedCredentialIsRefusedByEveryNode(t *testing.T) {
 
 	// A control node that restarts without a quorum knows only its own disk.
 	controls := f.File.NodesWithRole(core.RoleControl)
+	f.waitUntil(func(collect *assert.CollectT) {
+		assert.FileExists(collect, filepath.Join(controls[0].DataDir, "revocations.json"))
+	})
 	for _, control := range controls {
 		f.run("lab fault kill %s", control.Name)
 	}

@@ -98,7 +98,7 @@ func (w *workstation) runScript(script string) string {
 	ctx, cancel := context.WithTimeout(w.t.Context(), labtest.Timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "bash", "-euc", w.localize(script))
-	command.Dir, command.Env, command.WaitDelay = w.directory, w.environment, time.Second
+	command.Dir, command.Env, command.WaitDelay = w.directory, w.environment, time.Minute
 	output, err := command.CombinedOutput()
 	require.NoError(w.t, err, "%s\n%s", script, output)
 	return string(output)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -21,8 +22,8 @@ import (
 func TestStreamSurvivesTheLossOfItsWorkerOnRealServers(t *testing.T) {
 	enginetest.RunOnRealServers(t, func(t *testing.T, server enginetest.Server) {
 		lab := startFleet(t, fleetOptions{server: server, sites: []topology.Site{{Name: "site1", WorkerCount: 1}, {Name: "site2", WorkerCount: 1}}})
-		// llama-server is ten times faster, and the response must outlast the fault's command.
-		chat := newChat(map[bool]int64{true: 1500, false: 500}[strings.HasSuffix(t.Name(), "llama")])
+		// The response must outlast the injection of the fault. These lengths take either server about 3 s.
+		chat := newChat(map[bool]int64{true: 4000, false: 500}[strings.HasSuffix(t.Name(), "llama")])
 		chat.StreamOptions.IncludeUsage = openai.Bool(true)
 		readResponse := func(interrupt func(site string)) string {
 			var response *http.Response
@@ -39,7 +40,7 @@ func TestStreamSurvivesTheLossOfItsWorkerOnRealServers(t *testing.T) {
 			return fmt.Sprintln(whole.Usage.PromptTokens, whole.Usage.CompletionTokens, whole.Choices[0].FinishReason, whole.Choices[0].Message.Content)
 		}
 		expected := readResponse(func(string) {})
-		require.Equal(t, expected, readResponse(func(site string) { lab.Run(t, "lab", "fault", "kill", site+"-worker1") }))
+		require.Equal(t, expected, readResponse(func(site string) { require.NoError(t, lab.ApplyAction(cluster.ActionKill, site+"-worker1")) }))
 		require.NotZero(t, labtest.ReadMetric(t, lab.routers[0], "gulmora_router_resumptions_total"))
 	})
 }

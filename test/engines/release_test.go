@@ -136,6 +136,10 @@ func TestPreviewServesOnlyTheOperatorAndHasNoEpoch(t *testing.T) {
 			require.Equal(t, " m1w0", text)
 
 			lab.Run(t, "rollout", "promote")
+			// The router sends the commit to its workers before this request.
+			text, err = sendChat(t, lab.clients[0], "Hi")
+			require.NoError(t, err)
+			require.Equal(t, " m2w0", text)
 			_, err = sendChat(t, operator, "Hi")
 			require.ErrorContains(t, err, "503")
 		})

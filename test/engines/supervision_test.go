@@ -2,7 +2,9 @@ package engines
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"syscall"
 	"testing"
@@ -59,16 +61,38 @@ func TestRestartedWorkerLoadsTheCurrentVersionFirstAndAlone(t *testing.T) {
 	const worker, loadDelay = "site1-worker1", 1500 * time.Millisecond
 	lab := startFleet(t, fleetOptions{server: enginetest.GetMockServer("--load-delay", loadDelay.String()), residentVersionLimit: 2, sites: newSites(1)})
 	lab.Run(t, "rollout", "start", "v2")
+	var killedEngines []*os.Process
+	for _, start := range lab.listEngineStarts(t, worker) {
+		killedEngines = append(killedEngines, findProcess(t, start.ProcessID))
+	}
+	require.Len(t, killedEngines, 2)
 	lab.Run(t, "lab", "fault", "kill", worker)
 	lab.Run(t, "lab", "fault", "start", worker)
 	lab.waitForEngineStarts(t, 4)
 	starts := lab.listEngineStarts(t, worker)
-	for _, killed := range starts[:2] {
-		require.ErrorIs(t, syscall.Kill(killed.ProcessID, 0), syscall.ESRCH)
-	}
+	requireExited(t, killedEngines...)
 	require.Equal(t, starts[1].Digest, starts[2].Digest)
-	require.Greater(t, starts[3].Time.Sub(starts[2].Time), loadDelay*9/10)
+	// An engine's start is logged after its load delay has begun, so only the worker's start is a lower bound.
+	var workerStart struct{ Time time.Time }
+	require.NoError(t, json.Unmarshal(lab.listLogLines(t, worker, `gate record".*"event":"started`)[1], &workerStart))
+	require.Greater(t, starts[3].Time.Sub(workerStart.Time), loadDelay)
 
+	lastEngine := findProcess(t, starts[3].ProcessID)
 	require.NoError(t, lab.Close())
-	require.ErrorIs(t, syscall.Kill(starts[3].ProcessID, 0), syscall.ESRCH)
+	requireExited(t, lastEngine)
+}
+
+// findProcess returns a handle of a running process. Unlike processID, the handle is never reused.
+func findProcess(t *testing.T, processID int) *os.Process {
+	process, err := os.FindProcess(processID)
+	require.NoError(t, err)
+	require.NoError(t, process.Signal(syscall.Signal(0)))
+	return process
+}
+
+func requireExited(t *testing.T, processes ...*os.Process) {
+	t.Helper()
+	for _, process := range processes {
+		require.ErrorIs(t, process.Signal(syscall.Signal(0)), os.ErrProcessDone, "process %d", process.Pid)
+	}
 }

@@ -2,6 +2,7 @@ package monitoring_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"os"
 	"strconv"
@@ -48,6 +49,17 @@ func openDashboard(t *testing.T, lab *labtest.Lab, page *browsertest.Page) *os.P
 	require.NoError(t, json.NewDecoder(output).Decode(&announced))
 	page.Do(chromedp.Navigate(announced.URL))
 	return command.Process
+}
+
+// waitForRefusals returns once router has refused more requests for lack of a lease than a healthy site may.
+func waitForRefusals(t *testing.T, lab *labtest.Lab, router string) {
+	nodes, err := lab.FindNodes(router)
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		metrics, err := cluster.ReadEndpoint(t.Context(), nodes[0], "/metrics")
+		require.NoError(attempt, err)
+		assert.Regexp(attempt, `gulmora_router_requests_total\{code="no_lease".*\} \d\d`, string(metrics))
+	}, labtest.Timeout, pollInterval)
 }
 
 // computeRateRange returns the lowest and highest rates of selected responses in the windows that a page at shownAt can cover.
@@ -138,8 +150,12 @@ func TestDashboardAndStatusAgreeWithTheGeneratorThroughIncidents(t *testing.T) {
 	page.WaitForText("#problems", "site_lost.*site3")
 	page.WaitForText("#sites tbody:last-child", "^site3none-(unknown){9}$")
 	page.WaitUntil(`document.getElementById("unknown-area").isPointInFill(new DOMPoint(119.5, 50))`)
-	require.Regexp(t, `(?s)^CRITICAL +site_lost.*site3 +0/2( +unknown){5}\nall sites +\d/6 +>=`, lab.Run(t, "status"))
+	// The page's figures for site3 do not imply that the other sites' reports are current.
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		assert.Regexp(attempt, `(?s)^CRITICAL +site_lost.*site3 +0/2( +unknown){5}\nall sites +\d/6 +>=`, lab.Run(t, "status"))
+	}, labtest.Timeout, pollInterval)
 	page.SaveScreenshot("partition")
+	waitForRefusals(t, lab, "site3-router1")
 	applyAction(t, lab, cluster.ActionHeal, "")
 	page.WaitForText("#problems", "error_rate_high.*site3.*no_lease")
 	waitForCompleteFigures()
@@ -153,10 +169,13 @@ func TestDashboardAndStatusAgreeWithTheGeneratorThroughIncidents(t *testing.T) {
 	require.Contains(t, lab.Run(t, "status"), "origin_down")
 	require.Regexp(t, `origin2 .* unreachable`, lab.Run(t, "node", "list"))
 
-	applyAction(t, lab, cluster.ActionKill, "control1", "control2")
+	// A leader that survived would answer for another election timeout.
+	killedControls := []string{"control1", max("control2", getLeader())}
+	applyAction(t, lab, cluster.ActionKill, killedControls...)
 	output, err := lab.NewCommand(t.Context(), "status", "--json").Output()
 	require.EqualError(t, err, "exit status 1")
-	require.JSONEq(t, `[null,null,"quorum_lost",["control1","control2"]]`, gjson.GetBytes(output, "[epoch,sites,health.problems.0.code,health.problems.0.nodes]").Raw)
+	require.JSONEq(t, fmt.Sprintf(`[null,null,"quorum_lost",[%q,%q]]`, killedControls[0], killedControls[1]),
+		gjson.GetBytes(output, "[epoch,sites,health.problems.0.code,health.problems.0.nodes]").Raw)
 	page.WaitForText("#problems", "^critical quorum_lost")
 	page.WaitForCount(".stale #summary", 1)
 	page.SaveScreenshot("quorum")

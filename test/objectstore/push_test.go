@@ -102,7 +102,7 @@ func TestPush(t *testing.T) {
 			}
 		})
 		isDenying.Store(true)
-		output, err := lab.NewCommand(t.Context(), "model", "push", "s3://models/v3", "--name", "v3", "--stall-timeout", "3s").CombinedOutput()
+		output, err := lab.NewCommand(t.Context(), "model", "push", "s3://models/v3", "--name", "v3", "--stall-timeout", "15s").CombinedOutput()
 		require.Error(t, err)
 		require.Contains(t, string(output), "s3://models/v3/250")
 

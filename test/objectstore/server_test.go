@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,7 +60,10 @@ func startObjectServer(t *testing.T) objectServer {
 	client, err := minio.New(reservation.Address(0, 0).String(), &minio.Options{Creds: credentials.NewEnvAWS(), MaxRetries: 1})
 	require.NoError(t, err)
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		require.NoError(c, client.MakeBucket(t.Context(), bucketName, minio.MakeBucketOptions{}))
+		// The bucket can exist before the volume server has registered with the master.
+		bucketError := client.MakeBucket(t.Context(), bucketName, minio.MakeBucketOptions{})
+		_, err := client.PutObject(t.Context(), bucketName, "probe", strings.NewReader("x"), 1, minio.PutObjectOptions{})
+		require.NoError(c, err, "MakeBucket returned %v", bucketError)
 	}, labtest.Timeout, 200*time.Millisecond)
 	return objectServer{client}
 }
