@@ -32,4 +32,4 @@ timeline:
   - {name: recovery, at: outage.end, targets: [tokyo], catch_up: {deadline: 60s}}
   - {name: bad-release, at: recovery.end, rollout: {version: v3, canary: 10%, bake: 1m}, expect: {outcome: rolled_back}}
 cooldown: 1s
-timeout: 100s
+timeout: 5m
