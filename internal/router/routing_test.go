@@ -223,7 +223,12 @@ func TestRequestWaitsLongerWhileARolloutDividesTheWorkers(t *testing.T) {
 	queued := east.startChat(streamedChat)
 	time.Sleep(3 * quietPeriod)
 	require.Empty(t, queued)
+
+	fleet.updateControl(func(state routertest.ControlState) { state.Desired.Assignments = nil }, east)
+	east.startChat(streamedChat)
+	east.waitForMetric("queued_requests", 2)
 	open.Finish()
+	fleet.receiveStream().Finish()
 	fleet.receiveStream().Finish()
 }
 

@@ -81,6 +81,8 @@ type Dispatcher struct {
 	isDraining   atomic.Bool
 	// areWorkersAssigned means that a rollout divides the workers between versions.
 	areWorkersAssigned atomic.Bool
+	// assignmentsEndedAt is when areWorkersAssigned last became false, or nil.
+	assignmentsEndedAt atomic.Pointer[time.Time]
 
 	mutex        sync.Mutex
 	desired      *controlv1.DesiredState

@@ -35,7 +35,7 @@ func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 	}
 	d.recordRollbackLocked(desired)
 	d.desired = desired
-	d.areWorkersAssigned.Store(len(desired.GetAssignments()) > 0)
+	d.setWorkersAssignedLocked(len(desired.GetAssignments()) > 0)
 	for _, connected := range d.workers {
 		connected.applyRegistry(desired.GetRegistry())
 		connected.client.SendState(update)

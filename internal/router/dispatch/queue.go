@@ -126,8 +126,25 @@ func (d *Dispatcher) isSlotAwaitedLocked(digest core.Digest) bool {
 	return d.queues[queueKey{reason: waitForCapacity, digest: digest}] != nil || d.queues[queueKey{reason: waitForResumption, digest: digest}] != nil
 }
 
-func (d *Dispatcher) getQueueTimeout() time.Duration {
+func (d *Dispatcher) setWorkersAssignedLocked(areAssigned bool) {
+	if !areAssigned && d.areWorkersAssigned.Load() {
+		d.assignmentsEndedAt.Store(new(time.Now()))
+	}
+	d.areWorkersAssigned.Store(areAssigned)
+}
+
+// isRolloutLimitingCapacity outlasts the assignments. They end when the last workers
+// begin to reload, and requests that were queued by then may still be waiting.
+func (d *Dispatcher) isRolloutLimitingCapacity() bool {
 	if d.areWorkersAssigned.Load() {
+		return true
+	}
+	endedAt := d.assignmentsEndedAt.Load()
+	return endedAt != nil && time.Since(*endedAt) < d.config.RolloutQueueTimeout
+}
+
+func (d *Dispatcher) getQueueTimeout() time.Duration {
+	if d.isRolloutLimitingCapacity() {
 		return max(d.config.QueueTimeout, d.config.RolloutQueueTimeout)
 	}
 	return d.config.QueueTimeout
