@@ -23,7 +23,7 @@ import (
 const (
 	// Timeout bounds the start of a cluster and each command. It is generous, so
 	// that a busy machine fails no test.
-	Timeout = 3 * time.Minute
+	Timeout = 6 * time.Minute
 
 	logTailLineCount = 15
 )
