@@ -12,18 +12,19 @@ const (
 	// maxCountedRequestBytes limits what one request adds, because it cannot use several links.
 	maxCountedRequestBytes = 2 * linkRoundTripBytes
 	maxLinkCount           = 32
-	// linkHoldDuration is how long the links outlive the traffic that needed half of them.
-	linkHoldDuration = 15 * time.Second
+	// minRoundTripBytes is the least that each additional link must carry in a round trip, averaged over
+	// deliveryTimeConstant. CUBIC carries twice as much at 1% loss, so links that carry less only divide a saturated path.
+	minRoundTripBytes    = 8 << 10
+	deliveryTimeConstant = 4 * time.Second
 )
 
 // LinkDemand derives the number of connections to a peer from the requests sent to it. On a single
 // one, each lost packet delays every stream, and one congestion window limits them all.
 type LinkDemand struct {
-	// recentBytes decays with the round trip as its time constant, as of updatedAt.
-	recentBytes    float64
-	updatedAt      time.Time
-	extraLinkCount int
-	heldUntil      time.Time
+	// At a steady rate, each is the data of one round trip. The time constant of requestedBytes
+	// is the round trip, and that of deliveredBytes is deliveryTimeConstant.
+	requestedBytes, deliveredBytes decayingSum
+	extraLinkCount                 int
 }
 
 // CountLinks returns the number of connections that should take requests, at least 1.
@@ -31,20 +32,39 @@ func (d *LinkDemand) CountLinks() int { return 1 + d.extraLinkCount }
 
 // RecordRequest adds a request of byteCount bytes, and reports whether CountLinks has risen.
 func (d *LinkDemand) RecordRequest(now time.Time, byteCount int, roundTrip time.Duration) (hasGrown bool) {
-	d.recentBytes *= math.Exp(-max(now.Sub(d.updatedAt), 0).Seconds() / max(roundTrip, minRoundTrip).Seconds())
-	neededCount := min(int(d.recentBytes/linkRoundTripBytes), maxLinkCount-1)
-	d.recentBytes, d.updatedAt = d.recentBytes+float64(min(byteCount, maxCountedRequestBytes)), now
-	if 2*neededCount > d.extraLinkCount {
-		d.heldUntil = now.Add(linkHoldDuration)
-	}
+	earlierBytes := d.requestedBytes.applyDecay(now, max(roundTrip, minRoundTrip))
+	d.requestedBytes.value += float64(min(byteCount, maxCountedRequestBytes))
+	neededCount := int(min(earlierBytes/linkRoundTripBytes, d.computeExtraLinkLimit(now), maxLinkCount-1))
 	hasGrown = neededCount > d.extraLinkCount
 	d.extraLinkCount = max(d.extraLinkCount, neededCount)
 	return hasGrown
 }
 
-// ReleaseLinks halves the additional links if they have been mostly idle for linkHoldDuration.
+// RecordDelivery adds byteCount bytes of requests that the path has delivered, or is expected to deliver promptly.
+func (d *LinkDemand) RecordDelivery(now time.Time, byteCount int, roundTrip time.Duration) {
+	d.deliveredBytes.applyDecay(now, deliveryTimeConstant)
+	d.deliveredBytes.value += float64(byteCount) * max(roundTrip, minRoundTrip).Seconds() / deliveryTimeConstant.Seconds()
+}
+
+// ReleaseLinks removes the additional links that the deliveries do not justify. It rounds
+// to the nearest count, and RecordRequest down, so that a steady rate keeps its links.
 func (d *LinkDemand) ReleaseLinks(now time.Time) {
-	if now.After(d.heldUntil) {
-		d.extraLinkCount, d.heldUntil = d.extraLinkCount/2, now.Add(linkHoldDuration)
-	}
+	d.extraLinkCount = int(min(float64(d.extraLinkCount), math.Round(d.computeExtraLinkLimit(now))))
+}
+
+func (d *LinkDemand) computeExtraLinkLimit(now time.Time) float64 {
+	return d.deliveredBytes.applyDecay(now, deliveryTimeConstant) / minRoundTripBytes
+}
+
+// decayingSum is a sum whose terms decay exponentially.
+type decayingSum struct {
+	value     float64
+	updatedAt time.Time
+}
+
+// applyDecay advances the sum to now, and returns its value.
+func (s *decayingSum) applyDecay(now time.Time, timeConstant time.Duration) float64 {
+	s.value *= math.Exp(-max(now.Sub(s.updatedAt), 0).Seconds() / timeConstant.Seconds())
+	s.updatedAt = now
+	return s.value
 }

@@ -24,6 +24,7 @@ func TestLinkDemandFollowsTheBytesOfARoundTrip(t *testing.T) {
 				now = now.Add(traffic.interval)
 				previousCount := demand.CountLinks()
 				hasGrown := demand.RecordRequest(now, traffic.byteCount, 200*time.Millisecond)
+				demand.RecordDelivery(now, traffic.byteCount, 200*time.Millisecond)
 				demand.ReleaseLinks(now)
 				require.GreaterOrEqual(t, demand.CountLinks(), previousCount)
 				require.Equal(t, demand.CountLinks() > previousCount, hasGrown)
@@ -34,6 +35,36 @@ func TestLinkDemandFollowsTheBytesOfARoundTrip(t *testing.T) {
 				demand.ReleaseLinks(now)
 			}
 			require.Equal(t, 1, demand.CountLinks())
+		})
+	}
+}
+
+// On a saturated path, queued requests fill all links at once whenever those become free.
+func TestLinkDemandConvergesToWhatThePathCarries(t *testing.T) {
+	const requestBytes, roundTrip = 64 << 10, 200 * time.Millisecond
+	for name, path := range map[string]struct{ pathBytes, linkBytes, minCount, maxCount int }{
+		"1.5 Mbit/s":         {37_500, 1 << 20, 1, 6},
+		"CUBIC at 0.1% loss": {2_500_000, 56_000, maxLinkCount, maxLinkCount},
+		"CUBIC at 1% loss":   {2_500_000, 17_000, maxLinkCount, maxLinkCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var demand LinkDemand
+			now, queuedBytes := time.Unix(0, 0), 0
+			for range 300 {
+				if queuedBytes <= 0 {
+					for range max(demand.CountLinks(), 2) {
+						demand.RecordRequest(now, requestBytes, roundTrip)
+						queuedBytes += requestBytes
+					}
+				}
+				now = now.Add(roundTrip)
+				deliveredBytes := min(path.pathBytes, path.linkBytes*demand.CountLinks())
+				queuedBytes -= deliveredBytes
+				demand.RecordDelivery(now, deliveredBytes, roundTrip)
+				demand.ReleaseLinks(now)
+			}
+			require.GreaterOrEqual(t, demand.CountLinks(), path.minCount)
+			require.LessOrEqual(t, demand.CountLinks(), path.maxCount)
 		})
 	}
 }

@@ -126,11 +126,8 @@ func (s *Stream) abandonAttempt(reason retryReason) {
 func (s *Stream) retryAfterFailure(source *upstream, reason retryReason) {
 	// When a rack or a site fails, a stream can try each of its nodes before the
 	// router notices. Such losses say nothing about the request, and count as one.
-	isLoss := reason == retryConnectionLost || reason == retryPeerSilent || reason == retryEngineCrashed
+	isLoss := reason == retryConnectionLost || reason == retryPeerSilent || reason == retryPeerBacklog || reason == retryEngineCrashed
 	switch {
-	case reason == retryPeerBacklog:
-		// The client has waited for backlogTimeout, so one more attempt is the last.
-		s.search.failureCount = max(s.search.failureCount+1, maxFailureCount-1)
 	case !isLoss:
 		s.search.failureCount++
 	case time.Since(s.search.countedLossAt) > s.dispatcher.config.ResumeTimeout:
@@ -144,6 +141,10 @@ func (s *Stream) retryAfterFailure(source *upstream, reason retryReason) {
 		return
 	}
 	s.search.deadline = time.Time{}
+	if reason == retryPeerBacklog {
+		// A peer has a slot, and the request waits only for bandwidth.
+		s.search.deadline = s.search.spillDeadline
+	}
 	s.retry(source, reason)
 }
 

@@ -64,9 +64,10 @@ func (d *Dispatcher) choosePeerLocked(stream *Stream, now time.Time, mayUseDrain
 	isEligible := func(candidate *peerLink) bool {
 		// A refusal must come back before the deadline, except from the first attempt.
 		isTooFar := !stream.isPinned() && hasWaited && candidate.roundTrip > time.Until(stream.search.deadline)
-		// A slow resumption is better than none. A migration can wait.
+		// A slow resumption is better than none, but only its first attempt joins a backlog. A migration can wait.
 		isResumption := stream.isPinned() && stream.state == stateRouting
-		return candidate.canServe(stream.request, now) && !isTooFar && (isResumption || !candidate.isCongested())
+		ignoresCongestion := isResumption && (stream.search.spillDeadline.IsZero() || !candidate.isFull())
+		return candidate.canServe(stream.request, now) && !isTooFar && (ignoresCongestion || !candidate.isCongested())
 	}
 	d.peerCandidates, d.linkCandidates = d.peerCandidates[:0], d.linkCandidates[:0]
 	for _, candidate := range d.peers {

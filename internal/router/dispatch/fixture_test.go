@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,6 +93,8 @@ type testWorker struct {
 	status     *workerv1.Status
 	disconnect context.CancelFunc
 	canceled   sync.Map // Of streamlink.StreamID.
+	// hasBacklog applies to every request without output.
+	hasBacklog atomic.Bool
 }
 
 func (w *testWorker) Start(streamID streamlink.StreamID, request *workerv1.Request) error {
@@ -104,6 +107,9 @@ func (*testWorker) SendSuspects(*workerv1.SuspectUpdates)  {}
 func (*testWorker) PeerLoad() int                          { return 0 }
 func (*testWorker) SinceLastReceive() time.Duration        { return 0 }
 func (*testWorker) IsSilent(time.Time, time.Duration) bool { return false }
+
+func (w *testWorker) HasBacklog() bool                      { return w.hasBacklog.Load() }
+func (w *testWorker) IsBacklogged(streamlink.StreamID) bool { return w.HasBacklog() }
 
 func (w *testWorker) Run(ctx context.Context, receiver streamlink.Receiver) error {
 	w.receiver = receiver

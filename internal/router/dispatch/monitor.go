@@ -39,17 +39,19 @@ func (d *Dispatcher) runMonitor(ctx context.Context) {
 	}
 }
 
-// probePeers checks the probes, closes unused links, and returns the links of silent peers.
+// probePeers sends the probes that are due, closes unused links, and returns the links of silent peers.
 func (d *Dispatcher) probePeers() (silent []*peerLink) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, listed := range d.peers {
 		if listed.isSilent() {
 			silent = append(silent, listed.links...)
+		} else if listed.isCongested() {
+			listed.congestedAt = time.Now()
 		}
 		listed.demand.ReleaseLinks(time.Now())
 		for _, connected := range listed.links {
-			connected.checkProbe()
+			connected.sendDueProbe()
 			if connected.isUnused() {
 				d.linksChanged.Notify()
 			}
@@ -109,8 +111,10 @@ func (s *Stream) checkTimeouts(now time.Time) {
 	case s.state == stateDone:
 	case now.Sub(s.startedAt) > config.StreamTimeout:
 		s.fail(newFailure(CodeStreamTimeout, "the response took longer than the limit of %v", config.StreamTimeout))
-	case s.search.isPastSpillDeadline(now) && s.isDelayedBySpill():
+	case (s.search.isPastSpillDeadline(now) || s.isStartingAtPeer() && idleDuration > spillTimeout) && s.isDelayedBySpill():
 		s.failSearch()
+	case s.isStartingAtPeer() && idleDuration > backlogTimeout && s.attempt.upstream.client.IsBacklogged(s.attempt.id):
+		s.abandonAttempt(retryPeerBacklog)
 	case s.state == stateStreaming && s.phase == phaseResumable && idleDuration > config.TokenTimeout:
 		s.abandonAttempt(retryTokenTimeout)
 	case s.isPinned() && min(idleDuration, now.Sub(s.lastKeepAliveAt)) > keepAliveInterval:

@@ -11,6 +11,9 @@ import (
 	"github.com/gulmora/gulmora/internal/router/balance"
 )
 
+// saturationHoldDuration is how long a path counts as saturated after all of its links were congested.
+const saturationHoldDuration = 4 * time.Second
+
 // peer is a router of another site, to which this router spills. Dispatcher.mutex guards it.
 type peer struct {
 	member core.Member
@@ -23,6 +26,8 @@ type peer struct {
 	reportedStreamCount int64
 	// minRoundTrip covers all links, because one that opens into a full queue never measures less than that queue.
 	minRoundTrip time.Duration
+	// congestedAt is the last check at which isCongested was true.
+	congestedAt time.Time
 }
 
 func (d *Dispatcher) findPeerLocked(member core.Member) *peer {
@@ -64,11 +69,12 @@ func (p *peer) getSpareSlots(digest core.Digest, mayUseDraining bool) (slotCount
 }
 
 // chooseLink returns the eligible link whose last request is oldest, or nil. A link
-// beyond the demand is the last choice, so that its streams end and it can close.
+// beyond the demand is used only if all others are silent, so that its streams end and it can close.
 func (p *peer) chooseLink(isEligible func(*peerLink) bool) (chosen *peerLink) {
+	mayUseSurplus := !slices.ContainsFunc(p.links, func(connected *peerLink) bool { return !connected.isSurplus() && !connected.isSilent() })
 	for _, candidate := range p.links {
-		isBetter := chosen == nil || !candidate.isSurplus() && (chosen.isSurplus() || candidate.assignedAt.Before(chosen.assignedAt))
-		if isBetter && !candidate.isSilent() && isEligible(candidate) {
+		isBetter := chosen == nil || candidate.assignedAt.Before(chosen.assignedAt)
+		if isBetter && (mayUseSurplus || !candidate.isSurplus()) && !candidate.isSilent() && isEligible(candidate) {
 			chosen = candidate
 		}
 	}
@@ -83,3 +89,7 @@ func (p *peer) isSilent() bool {
 func (p *peer) isCongested() bool {
 	return p.chooseLink(func(candidate *peerLink) bool { return !candidate.isCongested() }) == nil
 }
+
+// isSaturated reports whether the path limits the rate. Otherwise a burst is queued, and opens
+// links, before any of it is delivered.
+func (p *peer) isSaturated() bool { return time.Since(p.congestedAt) < saturationHoldDuration }

@@ -37,19 +37,25 @@ func (w *testWorker) answerProbe(spareSlotCount int64) {
 	require.NoError(w.fixture.t, w.receiver.HandleState(encoded))
 }
 
-func TestStreamFailsAfterTwoBackloggedLinks(t *testing.T) {
+// raiseLinkDemand sends enough on first, a peer's link 0, that link 1 is no longer surplus.
+func (f *fixture) raiseLinkDemand(first *testWorker) {
+	for range 2 {
+		f.startRequest(&workerv1.Request{Body: make([]byte, 2<<20)})
+		started := f.receiveAttempt(0)
+		require.Same(f.t, first, started.worker)
+		started.finish()
+	}
+}
+
+func TestSurplusLinkTakesNoRequestFromACongestedOne(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		local := f.addWorker(1, digest1)
-		client, _ := f.openStream()
-		for _, site := range []core.SiteName{"north", "south", "west"} {
-			f.addPeerLink(site, 0, 1)
-		}
-		local.disconnect()
-		first := f.receiveAttempt(0)
-		second := f.receiveAttempt(backlogTimeout + upstreamCheckInterval)
-		require.NotSame(t, first.worker, second.worker)
-		f.requireNoAttempt(backlogTimeout)
-		client.requireReceived("epoch1 a worker_failed")
+		first := f.addPeerLink("west", 0, 8)
+		f.addPeerLink("west", 1, 8)
+		f.startRequest(&workerv1.Request{})
+		require.Same(t, first, f.receiveAttempt(0).worker)
+		f.advanceTime(2 * maxQueueingDelay)
+		f.startRequest(&workerv1.Request{})
+		f.requireNoAttempt(time.Second)
 	})
 }
 
@@ -57,13 +63,7 @@ func TestLinksOfOnePeerAlternateAndShareItsSlots(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const spareSlotCount = 4
 		links := []*testWorker{f.addPeerLink("west", 0, spareSlotCount), f.addPeerLink("west", 1, spareSlotCount)}
-		// Link 1 is surplus until link 0 has carried enough.
-		for range 2 {
-			f.startRequest(&workerv1.Request{Body: make([]byte, 64<<10)})
-			started := f.receiveAttempt(0)
-			require.Same(t, links[0], started.worker)
-			started.finish()
-		}
+		f.raiseLinkDemand(links[0])
 		for _, expectedIndex := range [spareSlotCount]int{1, 0, 1, 0} {
 			f.advanceTime(time.Millisecond)
 			f.startRequest(&workerv1.Request{})
@@ -91,7 +91,7 @@ func TestStreamDoesNotMigrateOverACongestedLink(t *testing.T) {
 
 func TestLinkThatOpensIntoAQueueIsCongested(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
-		f.addPeerLink("west", 0, 8)
+		f.raiseLinkDemand(f.addPeerLink("west", 0, 8))
 		f.startRequest(&workerv1.Request{})
 		f.receiveAttempt(0)
 		queued := f.openPeerLink("west", 1)
@@ -110,7 +110,7 @@ func TestRetriesOpenNoLinks(t *testing.T) {
 		const requestCount = 4
 		lost := f.addPeerLink("north", 0, requestCount)
 		for range requestCount {
-			f.startRequest(&workerv1.Request{Body: make([]byte, 64<<10)})
+			f.startRequest(&workerv1.Request{Body: make([]byte, 2<<20)})
 			f.receiveAttempt(0)
 		}
 		remaining := f.addPeerLink("west", 0, requestCount)
@@ -118,8 +118,29 @@ func TestRetriesOpenNoLinks(t *testing.T) {
 		for range requestCount {
 			require.Same(t, remaining, f.receiveAttempt(0).worker)
 		}
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		require.Equal(t, 1, f.peers[0].demand.CountLinks())
+		require.Equal(t, 1, f.countDemandedLinks())
 	})
+}
+
+func TestSaturatedPathGainsLinksOnlyForConfirmedRequests(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first := f.addPeerLink("west", 0, 8)
+		f.startRequest(&workerv1.Request{})
+		f.receiveAttempt(0)
+		f.advanceTime(maxQueueingDelay + 2*upstreamCheckInterval)
+		first.answerProbe(8)
+		f.raiseLinkDemand(first)
+		require.Equal(t, 1, f.countDemandedLinks())
+
+		f.advanceTime(upstreamCheckInterval)
+		first.answerProbe(8)
+		f.raiseLinkDemand(first)
+		require.Equal(t, 3, f.countDemandedLinks())
+	})
+}
+
+func (f *fixture) countDemandedLinks() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.peers[0].demand.CountLinks()
 }

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -25,19 +24,13 @@ const (
 	// gets no new streams. Probes queue behind prompts and tokens, so this bounds
 	// what spill adds to the queue of a saturated link.
 	maxQueueingDelay = 300 * time.Millisecond
-	// backlogTimeout is the delay of a probe at which its link is closed. A burst can queue minutes
-	// of prompts before any probe is late, and only closing the link discards them.
-	backlogTimeout = 10 * time.Second
 )
-
-var errBacklog = fmt.Errorf("the link's queue has delayed a probe for %v", backlogTimeout)
 
 // peerLink is one connection to a peer.
 type peerLink struct {
 	*upstream
 	peer  *peer
 	index int
-	close context.CancelCauseFunc
 
 	// Dispatcher.mutex guards the remaining fields, and the methods that read them.
 	assignedAt time.Time
@@ -47,25 +40,19 @@ type peerLink struct {
 	probeSentAt    time.Time
 	isProbePending bool
 	// The peer has received every request that was sent before answeredProbeSentAt.
-	answeredProbeSentAt time.Time
-	// probeWait is the pending probe's age, counted in checks, so that a pause of this process adds one at most.
-	probeWait                              time.Duration
+	answeredProbeSentAt                    time.Time
 	roundTrip, lastRoundTrip, minRoundTrip time.Duration
+	// The bytes of requests that the peer's demand lacks until the pending probe, and the next one, is answered.
+	probedBytes, unprobedBytes int
 }
 
 func (d *Dispatcher) runPeerLink(ctx context.Context, key linkKey, client link) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	connected := &peerLink{upstream: d.newUpstream(key.member, client), index: key.index, close: cancel}
+	connected := &peerLink{upstream: d.newUpstream(key.member, client), index: key.index}
 	d.addPeerLink(connected)
 	err := client.Run(ctx, connected)
 	d.removePeerLink(connected)
-	if errors.Is(context.Cause(ctx), errBacklog) {
-		connected.resumeStreams(retryPeerBacklog)
-	} else {
-		connected.resumeStreams(retryConnectionLost)
-	}
-	return cmp.Or(context.Cause(ctx), err)
+	connected.resumeStreams()
+	return err
 }
 
 func (d *Dispatcher) addPeerLink(added *peerLink) {
@@ -98,29 +85,30 @@ func (l *peerLink) recordRequest(now time.Time, stream *Stream) {
 		l.sendProbe()
 	}
 	l.assignedAt = now
-	if stream.search.failureCount > 0 {
-		// On an overloaded path, retries and links would increase each other.
-		return
+	// On an overloaded path, retries and links would increase each other.
+	byteCount, isRetry := len(stream.request.GetBody()), stream.search.failureCount > 0
+	if !isRetry {
+		if hasGrown := l.peer.demand.RecordRequest(now, byteCount, l.peer.minRoundTrip); hasGrown {
+			l.dispatcher.linksChanged.Notify()
+		}
 	}
-	if hasGrown := l.peer.demand.RecordRequest(now, len(stream.request.GetBody()), l.peer.minRoundTrip); hasGrown {
-		l.dispatcher.linksChanged.Notify()
+	if isRetry || l.peer.isSaturated() {
+		l.unprobedBytes += byteCount
+	} else {
+		l.peer.demand.RecordDelivery(now, byteCount, l.peer.minRoundTrip)
 	}
 }
 
 func (l *peerLink) sendProbe() {
 	if !l.isProbePending {
-		l.probeSentAt, l.probeWait, l.isProbePending = time.Now(), 0, true
+		l.probeSentAt, l.isProbePending = time.Now(), true
+		l.probedBytes, l.unprobedBytes = l.unprobedBytes, 0
 		l.client.SendState(&routerv1.Probe{})
 	}
 }
 
-// checkProbe runs every upstreamCheckInterval. It sends a probe that is due, and applies backlogTimeout.
-func (l *peerLink) checkProbe() {
-	if l.isProbePending {
-		if l.probeWait += upstreamCheckInterval; l.probeWait >= backlogTimeout {
-			l.close(errBacklog)
-		}
-	} else if l.streamCount.Load() > 0 || time.Since(l.probeSentAt) > idleProbeInterval {
+func (l *peerLink) sendDueProbe() {
+	if l.streamCount.Load() > 0 || time.Since(l.probeSentAt) > idleProbeInterval {
 		l.sendProbe()
 	}
 }
@@ -136,8 +124,11 @@ func (l *peerLink) getProbeAge() time.Duration {
 // isCongested is false without streams, so that a route that has become longer stays usable.
 // An answered probe counts half: its delay may be one retransmission, after which the link is idle.
 func (l *peerLink) isCongested() bool {
-	return l.streamCount.Load() > 0 && max(l.lastRoundTrip/2, l.getProbeAge()) > l.peer.minRoundTrip+maxQueueingDelay
+	return l.isFull() || l.streamCount.Load() > 0 && max(l.lastRoundTrip/2, l.getProbeAge()) > l.peer.minRoundTrip+maxQueueingDelay
 }
+
+// isFull bounds the bytes that a link of a saturated path takes before its probe is late.
+func (l *peerLink) isFull() bool { return l.peer.isSaturated() && l.client.HasBacklog() }
 
 // isSilent reports whether no probe was answered yet, or a reply is overdue and nothing else has arrived either.
 func (l *peerLink) isSilent() bool {
@@ -153,6 +144,7 @@ func (l *peerLink) recordProbeReply() {
 	l.roundTrip += (l.lastRoundTrip - l.roundTrip) / roundTripSmoothing
 	l.minRoundTrip = min(l.minRoundTrip, l.lastRoundTrip)
 	l.peer.minRoundTrip = min(cmp.Or(l.peer.minRoundTrip, l.lastRoundTrip), l.lastRoundTrip)
+	l.peer.demand.RecordDelivery(time.Now(), l.probedBytes, l.peer.minRoundTrip)
 }
 
 // HandleState implements streamlink.Receiver.

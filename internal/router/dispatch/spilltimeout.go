@@ -6,9 +6,18 @@ import (
 	"time"
 )
 
-// spillTimeout bounds a client's wait for a token while overloaded links fail its attempts.
-// Each attempt and each queue has its own timeout, but those add up to a minute.
-const spillTimeout = 20 * time.Second
+const (
+	// spillTimeout bounds a client's wait for a token while overloaded links delay or fail its attempts.
+	// Each attempt and each queue has its own timeout, but those add up to a minute.
+	spillTimeout = 20 * time.Second
+	// backlogTimeout is the time in a link's send queue after which a request waits for any upstream
+	// instead. A burst can queue minutes of prompts before any probe is late.
+	backlogTimeout = 2 * time.Second
+)
+
+func (s *Stream) isStartingAtPeer() bool {
+	return s.state == stateStarting && s.attempt.upstream.isPeer()
+}
 
 // startSpillDeadline runs after each failed attempt at a peer, and acts on the first of a search.
 // It leaves at least ResumeTimeout, because the attempt may have been a long prefill.

@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
 
-// linkLifetime is short enough that backlogTimeout closes no link.
-const linkLifetime = backlogTimeout - time.Second
+// linkLifetime lets a third attempt start before spillTimeout.
+const linkLifetime = spillTimeout/2 - time.Second
 
 // loseTwoLinks disconnects the link of each of two attempts after linkLifetime, and returns the third attempt.
 func (f *fixture) loseTwoLinks() *testAttempt {
@@ -60,5 +62,70 @@ func TestSpillTimeoutExcludesPrefillAtPeer(t *testing.T) {
 		last.sendTokens("a")
 		last.finish()
 		client.requireReceived("epoch1 a ok")
+	})
+}
+
+func TestBackloggedRequestLeavesItsLinkToTheOtherStreams(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		overloaded := f.addPeerLink("west", 0, 2)
+		streamingClient, streaming := f.openStream()
+		waitingClient := f.startRequest(&workerv1.Request{})
+		waiting := f.receiveAttempt(0)
+		overloaded.hasBacklog.Store(true)
+		idle := f.addPeerLink("north", 0, 2)
+
+		f.requireNoAttempt(backlogTimeout)
+		retried := f.receiveAttempt(sweepInterval)
+		require.Same(t, idle, retried.worker)
+		require.True(t, waiting.isCanceled())
+		retried.sendTokens("a")
+		waitingClient.requireReceived("epoch1 a")
+
+		f.requireNoAttempt(spillTimeout)
+		streaming.sendTokens("b")
+		streaming.finish()
+		streamingClient.requireReceived("epoch1 a b ok")
+	})
+}
+
+// backlogResumption returns a stream whose resumption has left the backlog of the only link.
+func (f *fixture) backlogResumption() (*testClient, *testWorker) {
+	local := f.addWorker(1, digest1)
+	client, _ := f.openStream()
+	full := f.addPeerLink("west", 0, 1)
+	full.hasBacklog.Store(true)
+	local.disconnect()
+	withdrawn := f.receiveAttempt(0)
+	f.requireNoAttempt(spillTimeout - time.Second)
+	require.True(f.t, withdrawn.isCanceled())
+	client.requireReceived("epoch1 a")
+	return client, full
+}
+
+func TestResumptionWaitsForALinkWithoutBacklog(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		client, full := f.backlogResumption()
+		full.hasBacklog.Store(false)
+		f.receiveAttempt(2 * queuePollInterval).sendTokens("b")
+		client.requireReceived("epoch1 a b")
+	})
+}
+
+func TestBackloggedResumptionFailsAtSpillTimeout(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		client, _ := f.backlogResumption()
+		f.requireNoAttempt(time.Second + sweepInterval)
+		client.requireReceived("epoch1 a worker_failed")
+	})
+}
+
+func TestRequestThatNoProbeConfirmsFailsAtSpillTimeout(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.addPeerLink("west", 0, 1)
+		client := f.startRequest(&workerv1.Request{})
+		f.advanceTime(spillTimeout)
+		client.requireReceived("")
+		f.advanceTime(sweepInterval)
+		client.requireReceived("no_capacity")
 	})
 }

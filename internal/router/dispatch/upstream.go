@@ -24,6 +24,8 @@ const suspicionTimeout = 600 * time.Millisecond
 type link interface {
 	Start(streamID streamlink.StreamID, request *workerv1.Request) error
 	Cancel(streamID streamlink.StreamID)
+	IsBacklogged(streamID streamlink.StreamID) bool
+	HasBacklog() bool
 	SendState(message proto.Message)
 	SendSuspects(updates *workerv1.SuspectUpdates)
 	PeerLoad() int
@@ -116,10 +118,10 @@ func (u *upstream) visitStreams(visit func(*Stream)) {
 }
 
 // resumeStreams moves the streams of a closed link, which the dispatcher no longer lists.
-func (u *upstream) resumeStreams(reason retryReason) {
+func (u *upstream) resumeStreams() {
 	u.visitStreams(func(stream *Stream) {
 		if stream.attempt.upstream == u {
-			stream.abandonAttempt(reason)
+			stream.abandonAttempt(retryConnectionLost)
 		} else {
 			stream.postponeMigration(refusedMigrationDelay)
 		}

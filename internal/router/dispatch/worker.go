@@ -52,7 +52,7 @@ func (d *Dispatcher) runWorkerLink(ctx context.Context, member core.Member, clie
 	d.workers = slices.DeleteFunc(d.workers, func(listed *worker) bool { return listed == connected })
 	d.mutex.Unlock()
 	d.lease.NotifyReportChanged()
-	connected.resumeStreams(retryConnectionLost)
+	connected.resumeStreams()
 	return err
 }
 
