@@ -85,6 +85,8 @@ func startFixture(t *testing.T, server *stubServer) *fixture {
 		f.firstStallDelay.CompareAndSwap(0, int64(time.Since(server.startTime)))
 	}})
 	t.Cleanup(f.Close)
+	// Otherwise requests start at the instants of the monitor's samples, and in either order with them.
+	time.Sleep(time.Millisecond)
 	return f
 }
 
