@@ -129,7 +129,11 @@ func (s *stager) removeOldVersions(order *stagingOrder) error {
 			retained = append(retained, digest)
 		}
 	}
-	if slices.Equal(retained, s.retained) {
+	// The relay stages a deleted version again if its new digests arrive late.
+	hasSurplus := slices.ContainsFunc(s.versions.List(), func(version *store.Version) bool {
+		return !slices.Contains(retained, version.Manifest().Digest())
+	})
+	if slices.Equal(retained, s.retained) && !hasSurplus {
 		return nil
 	}
 	if err := s.versions.RemoveExcept(retained...); err != nil {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,5 +52,16 @@ func TestOldestVersionIsDeletedAfterTheDownloadIfSpaceAllows(t *testing.T) {
 			f.waitForState(f.pushFiles("v4", files), stateReady)
 			f.waitUntil(func() bool { return !f.isOnDisk(oldest) })
 		})
+	}
+}
+
+func TestVersionThatIsStagedAgainIsDeletedAgain(t *testing.T) {
+	epochs, err := openEpochFile(t.TempDir(), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	s := &stager{versions: enginetest.OpenStore(t), epochs: epochs}
+	for range 2 {
+		enginetest.Files{"weights": {1}}.StageEmpty(t, s.versions)
+		require.NoError(t, s.removeOldVersions(&stagingOrder{desired: &controlv1.DesiredState{}}))
+		require.Empty(t, s.versions.List())
 	}
 }
