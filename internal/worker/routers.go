@@ -97,6 +97,16 @@ func (r *routerSet) relaySuspects(source *streamlink.Session, updates *workerv1.
 	}
 }
 
+// waitUntilWritten returns once every session's queued events are in its socket, or ctx ends.
+func (r *routerSet) waitUntilWritten(ctx context.Context) {
+	r.mutex.Lock()
+	sessions := slices.Clone(r.sessions)
+	r.mutex.Unlock()
+	for _, session := range sessions {
+		session.WaitUntilWritten(ctx)
+	}
+}
+
 func (r *routerSet) getStatus() *workerv1.Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

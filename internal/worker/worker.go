@@ -25,7 +25,11 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine/openai"
 )
 
-const shutdownPollInterval = 50 * time.Millisecond
+const (
+	shutdownPollInterval = 50 * time.Millisecond
+	// finalWriteTimeout keeps a router that does not read from delaying a shutdown for long.
+	finalWriteTimeout = 5 * time.Second
+)
 
 // Run serves until ctx ends. It then refuses new streams, and waits up to
 // config.ShutdownTimeout for the open ones.
@@ -64,7 +68,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	case <-ctx.Done():
 		parts.streams.beginShutdown()
 		self.Logger.Info("shutting down", "open_streams", parts.streams.countOpen())
-		waitForStreams(serveCtx, parts.streams, config.ShutdownTimeout)
+		parts.waitForStreams(serveCtx, config.ShutdownTimeout)
 	}
 	stopServing()
 	return group.Wait()
@@ -117,15 +121,16 @@ func newEngine(self *node.Node, config EngineConfig, dependencies Dependencies) 
 	return fake.New(config.Fake, dependencies.EngineSlowdown)
 }
 
-// waitForStreams returns one poll interval after the last stream ends, which
-// lets its final frame reach the router.
-func waitForStreams(ctx context.Context, streams *streamTable, timeout time.Duration) {
+// waitForStreams returns one poll interval after the last stream's final frame is
+// written, which lets that frame reach the router.
+func (c components) waitForStreams(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for {
-		openCount := streams.countOpen()
-		if backoff.Sleep(ctx, shutdownPollInterval) != nil || openCount == 0 {
-			return
-		}
+	for c.streams.countOpen() > 0 && ctx.Err() == nil {
+		_ = backoff.Sleep(ctx, shutdownPollInterval)
 	}
+	ctx, cancel = context.WithTimeout(ctx, finalWriteTimeout)
+	defer cancel()
+	c.routers.waitUntilWritten(ctx)
+	_ = backoff.Sleep(ctx, shutdownPollInterval)
 }

@@ -55,7 +55,9 @@ type link struct {
 	// needsFlush is set by each event, and cleared by Flush.
 	needsFlush  atomic.Bool
 	flushSignal wakeup.Signal
-	closed      chan struct{}
+	// flushRequests is unbuffered, and otherwise acts as flushSignal.
+	flushRequests chan struct{}
+	closed        chan struct{}
 
 	mutex sync.Mutex
 	queue sendQueue
@@ -65,12 +67,13 @@ type link struct {
 
 func newLink(conn net.Conn, liveness liveness) *link {
 	return &link{
-		conn:        conn,
-		liveness:    liveness,
-		source:      activityReader{reader: conn, createdAt: time.Now()},
-		flushSignal: wakeup.NewSignal(),
-		closed:      make(chan struct{}),
-		queue:       newSendQueue(),
+		conn:          conn,
+		liveness:      liveness,
+		source:        activityReader{reader: conn, createdAt: time.Now()},
+		flushSignal:   wakeup.NewSignal(),
+		flushRequests: make(chan struct{}),
+		closed:        make(chan struct{}),
+		queue:         newSendQueue(),
 	}
 }
 
@@ -91,6 +94,18 @@ func (l *link) SendSuspects(updates *workerv1.SuspectUpdates) {
 func (l *link) Flush() {
 	if l.needsFlush.Load() && l.needsFlush.Swap(false) {
 		l.flushSignal.Notify()
+	}
+}
+
+// WaitUntilWritten returns once the socket has every queued event, the link is closed, or ctx ends.
+func (l *link) WaitUntilWritten(ctx context.Context) {
+	// The writer receives the second request only after it has completed the first.
+	for range 2 {
+		select {
+		case l.flushRequests <- struct{}{}:
+		case <-l.closed:
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -169,6 +184,7 @@ func (l *link) writeFrames() {
 		case <-heartbeatTimer.C:
 			l.heartbeatDue.Store(true)
 		case <-l.flushSignal:
+		case <-l.flushRequests:
 		}
 		if delay := l.frameInterval - time.Since(writtenAt); delay > 0 {
 			select {

@@ -201,6 +201,24 @@ func TestIdleSessionIsNotSilentWhileALargeRequestArrives(t *testing.T) {
 	})
 }
 
+func TestLinkThatClosesAfterWaitUntilWrittenLosesNoEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clientConn, sessionConn := net.Pipe()
+		session := NewSession(sessionConn)
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _ = session.Run(ctx, &recorder{}) }()
+		go func() {
+			defer cancel()
+			session.SendEnd(1, &workerv1.End{Body: make([]byte, 1e6)})
+			session.WaitUntilWritten(ctx)
+		}()
+
+		var receiver recorder
+		require.Error(t, NewClient(slowConn{clientConn}, DefaultSilenceTimeout).Run(t.Context(), &receiver))
+		require.Contains(t, receiver.calls, "[end 1 ]")
+	})
+}
+
 func TestFullQueueRefusesStartsButClosesASession(t *testing.T) {
 	conn, peer := net.Pipe()
 	large := make([]byte, batchLimit/3)
