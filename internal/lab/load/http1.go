@@ -60,7 +60,7 @@ func (p *http1Pool) openExchange(ctx context.Context, timeout time.Duration) (ex
 	if err != nil {
 		return nil, err
 	}
-	socket := &pacedSocket{TCPConn: raw.(*net.TCPConn)}
+	socket := newPacedSocket(raw.(*net.TCPConn))
 	dialed := &connection{Conn: socket, socket: socket, pool: p}
 	if p.tlsConfig != nil {
 		secured := tls.Client(socket, p.tlsConfig)

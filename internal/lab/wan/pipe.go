@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
 )
 
 // queueDelayLimit is the buffer of a saturated resource. A connection that
@@ -42,6 +43,7 @@ func (p *proxy) newPipe(source, destination *net.TCPConn, forward, reverse *path
 // connection has one quantum in the buckets' schedules at a time, which shares
 // every cap max-min fairly between connections.
 func (p *pipe) send(ctx context.Context) {
+	source := rawsocket.Wrap(p.source)
 	var (
 		buffer                        = make([]byte, minQuantumSize)
 		inFlightSize, quantumLeftSize int
@@ -56,7 +58,7 @@ func (p *pipe) send(ctx context.Context) {
 			inFlightSize -= size
 		}
 		quantumSize := p.path.getQuantumSize()
-		size, err := p.source.Read(buffer[:min(len(buffer), quantumSize)])
+		size, err := source.Read(buffer[:min(len(buffer), quantumSize)])
 		// A sender that gets no acknowledgements stops using its other resources.
 		if p.proxy.waitUntilOpen(ctx, p.path) != nil {
 			return
@@ -95,6 +97,7 @@ func (p *pipe) send(ctx context.Context) {
 // deliver writes segments to destination as they arrive. An error means that
 // the whole connection must be reset.
 func (p *pipe) deliver(ctx context.Context) error {
+	destination := rawsocket.Wrap(p.destination)
 	for {
 		next, err := p.segments.pop(ctx)
 		if err != nil {
@@ -111,7 +114,7 @@ func (p *pipe) deliver(ctx context.Context) error {
 		if next.readErr != nil {
 			return next.readErr
 		}
-		if _, err := p.destination.Write(next.data); err != nil {
+		if _, err := destination.Write(next.data); err != nil {
 			return nil
 		}
 		p.acknowledgements.push(len(next.data), readClock().Add(p.reversePath.sampleDelay()))
