@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -15,9 +16,8 @@ const (
 	// token. It waits minMigrationWait even if the tokens are further apart.
 	maxMigrationGap  = 400 * time.Millisecond
 	minMigrationWait = 300 * time.Millisecond
-	// rolledBackMigrationGap applies to a rolled-back version after a timeout. A version that is
-	// too slow for maxMigrationGap also has long streams, which would delay the release that fixes it.
-	rolledBackMigrationGap = 2 * time.Second
+	// urgentMigrationGap applies to a stream that is too slow for maxMigrationGap, if its drain is urgent.
+	urgentMigrationGap = 2 * time.Second
 	// migrationsPerPass bounds the prefills that a router starts every upstreamCheckInterval for one worker's streams.
 	migrationsPerPass = 32
 	// All drains together start migrations for this percentage of the router's streams in one pass, or for the
@@ -161,11 +161,25 @@ func (s *Stream) startMigration(target attempt, isRepetition bool) {
 		return
 	}
 	s.state, s.migration.target, s.migration.isRepetition = stateMigrating, target, isRepetition
-	maxGap := maxMigrationGap
-	if s.migration.timeoutCount > 0 && s.label.Digest == s.dispatcher.getRolledBackDigest() {
-		maxGap = rolledBackMigrationGap
+	time.AfterFunc(max(s.getMaxMigrationGap()-time.Since(s.lastProgressAt), minMigrationWait), func() { s.handleMigrationTimeout(target) })
+}
+
+func (s *Stream) getMaxMigrationGap() time.Duration {
+	// A gap is up to one token interval at the source, and at least one at the target.
+	meanTokenInterval := s.lastProgressAt.Sub(s.startedAt) / time.Duration(max(s.tokenCount, 1))
+	if isTooSlow := s.migration.timeoutCount > 0 || 2*meanTokenInterval > maxMigrationGap; isTooSlow && s.dispatcher.isDrainUrgent(s.label.Digest) {
+		return urgentMigrationGap
 	}
-	time.AfterFunc(max(maxGap-time.Since(s.lastProgressAt), minMigrationWait), func() { s.handleMigrationTimeout(target) })
+	return maxMigrationGap
+}
+
+// isDrainUrgent reports whether requests for another version are queued for lack of workers, or digest was
+// rolled back. If it was too slow, its long streams would delay the release that fixes it.
+func (d *Dispatcher) isDrainUrgent(digest core.Digest) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	currentDigest := controlapi.GetDigest(d.desired.GetCurrent())
+	return digest == d.rolledBackDigest || digest != currentDigest && d.isSlotAwaitedLocked(currentDigest)
 }
 
 // handleMigrationTimeout locks the stream.

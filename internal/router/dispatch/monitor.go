@@ -1,9 +1,11 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/traffic"
 )
@@ -68,11 +70,24 @@ func (s *Stream) withdrawFromSilentPeer() {
 	}
 }
 
+// ejectSlowWorkers compares only workers of the same version, because versions differ in speed.
 func (d *Dispatcher) ejectSlowWorkers(now time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	healths := make([]*balance.Health, len(d.workers))
-	for index, connected := range d.workers {
+	versionWorkers := map[core.Digest][]*worker{}
+	for _, connected := range d.workers {
+		// A worker that has two versions reports the current one first.
+		digest := cmp.Or(cmp.Or(connected.readyDigests...), cmp.Or(connected.drainingDigests...))
+		versionWorkers[digest] = append(versionWorkers[digest], connected)
+	}
+	for _, workers := range versionWorkers {
+		d.ejectOutliersLocked(workers, now)
+	}
+}
+
+func (d *Dispatcher) ejectOutliersLocked(workers []*worker, now time.Time) {
+	healths := make([]*balance.Health, len(workers))
+	for index, connected := range workers {
 		connected.mutex.Lock()
 		connected.observations.MoveTo(&connected.health.Observations)
 		connected.mutex.Unlock()
@@ -80,7 +95,7 @@ func (d *Dispatcher) ejectSlowWorkers(now time.Time) {
 	}
 	for _, index := range balance.EjectOutliers(now, healths, d.config.EjectionFactor) {
 		d.metrics.ejections.Inc()
-		d.logger.Warn("slow worker ejected", "upstream", d.workers[index].member.Name)
+		d.logger.Warn("slow worker ejected", "upstream", workers[index].member.Name)
 	}
 }
 
