@@ -120,6 +120,10 @@ func matchReady(role Role) func(*Worker) bool {
 	return func(worker *Worker) bool { return worker.isReady(role) }
 }
 
+func matchReadyOrArriving(worker *Worker) bool {
+	return worker.isReady(Incoming) || worker.isArriving()
+}
+
 func matchPlanned(role Role) func(*Worker) bool {
 	return func(worker *Worker) bool { return worker.isPlanned(role) }
 }

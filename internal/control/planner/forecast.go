@@ -109,6 +109,10 @@ func (p *planner) getStreamLimit() float64 {
 		return streamCount + (streamLimit-streamCount)/p.Ages.getTurnover(duration)
 	}
 	limit, slots, transientLimit := p.margin.getStreamLimit(readySlots), readySlots, math.Inf(1)
+	if p.IsRollback {
+		// The clients that stay behind have a bad version, so they get half of the optional slack.
+		limit = (limit + newRequiredMargin(p.SlackShare).getStreamLimit(readySlots)) / 2
+	}
 	for _, worker := range arrivals {
 		transientLimit = min(transientLimit, getDemandLimit(p.margin.getStreamLimit(slots), worker.TimeUntilReady))
 		dependableSlots := readySlots + dependableShare*(slots-readySlots)

@@ -14,6 +14,8 @@ type pool struct {
 	// The slots above the version's need.
 	spareReadySlots, sparePlannedSlots float64
 	siteSlots, sitePlannedSlots        []float64
+	// siteIncomingSlots has the slots that are ready for Incoming, or expected to be.
+	siteIncomingSlots []float64
 	// siteCandidates has the workers that each site can give up, in order of preference.
 	siteCandidates [][]*Worker
 }
@@ -27,6 +29,7 @@ func (a allocator) newPool(role Role, neededSlots float64, isEligible func(*Work
 		sparePlannedSlots: a.sumSlots(matchPlanned(role)) - neededSlots,
 		siteSlots:         a.sumSlotsBySite(matchAll),
 		sitePlannedSlots:  a.sumSlotsBySite(matchPlanned(role)),
+		siteIncomingSlots: a.sumSlotsBySite(matchReadyOrArriving),
 		siteCandidates:    make([][]*Worker, len(a.Sites)),
 	}
 	candidates := a.listWorkers(func(worker *Worker) bool {
@@ -73,6 +76,9 @@ func (p *pool) releaseWorkers(yield func(*Worker) bool) {
 		if !yield(worker) {
 			return
 		}
+		if worker.Assignment == Incoming {
+			p.siteIncomingSlots[worker.SiteIndex] += worker.Slots
+		}
 		if isReady {
 			p.spareReadySlots -= worker.Slots
 		}
@@ -104,8 +110,8 @@ func (p *pool) takeCandidate() *Worker {
 }
 
 // compareCandidates gives a version with cohorts the same share of every site, which
-// bounds the loss when a site fails. Otherwise it prefers the site with the most free
-// slots, where the worker's streams can move without leaving the site.
+// bounds the loss when a site fails. Otherwise it prefers a site that must spill all new
+// requests, and then the one with the most free slots, where the worker's streams can move within the site.
 func (p *pool) compareCandidates(first, second *Worker) int {
 	if isFirstAtShare := p.isSiteAtNeededShare(first.SiteIndex); isFirstAtShare != p.isSiteAtNeededShare(second.SiteIndex) {
 		if isFirstAtShare {
@@ -116,6 +122,7 @@ func (p *pool) compareCandidates(first, second *Worker) int {
 	return cmp.Or(
 		cmp.Compare(p.getReleaseCost(first), p.getReleaseCost(second)),
 		cmp.Compare(p.getSiteShare(second.SiteIndex), p.getSiteShare(first.SiteIndex)),
+		cmp.Compare(min(p.siteIncomingSlots[first.SiteIndex], 1), min(p.siteIncomingSlots[second.SiteIndex], 1)),
 		cmp.Compare(p.getFreeSlots(second.SiteIndex), p.getFreeSlots(first.SiteIndex)),
 	)
 }

@@ -14,14 +14,18 @@ func (a allocator) keepReserve(role Role) {
 		return
 	}
 	spareSlots := a.sumSlots(matchPlanned(Incoming)) - a.margin.getSlots(a.totalStreams)
+	totalSlots := a.sumSlotsBySite(matchAll)
 	for {
 		plannedSlots, siteSlots := a.sumSlots(matchPlanned(role)), a.sumSlotsBySite(matchPlanned(role))
 		largestSiteIndex := slices.Index(siteSlots, slices.Max(siteSlots))
 		survivesSiteLoss := plannedSlots-siteSlots[largestSiteIndex] >= streamCount
 		survivesWorkerLoss := plannedSlots-a.getLargestWorkerSlots(matchPlanned(role)) >= streamCount
+		incomingSlots := a.sumSlotsBySite(matchReadyOrArriving)
 		candidates := a.listWorkers(func(worker *Worker) bool {
 			isUseful := !survivesWorkerLoss || !survivesSiteLoss && worker.SiteIndex != largestSiteIndex
-			return isUseful && worker.Slots <= spareSlots && worker.canRetain(role)
+			// A site of several workers would spill all of its new requests without this one.
+			isNeeded := incomingSlots[worker.SiteIndex] == worker.Slots && worker.isArriving() && totalSlots[worker.SiteIndex] > worker.Slots
+			return isUseful && !isNeeded && worker.Slots <= spareSlots && worker.canRetain(role)
 		})
 		if len(candidates) == 0 {
 			return

@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 )
@@ -38,6 +39,32 @@ func TestPackedStreamsSurviveTheLossOfASiteOrAWorker(t *testing.T) {
 			siteSlots := fleet.sumSlotsBySite(matchReady(packedRole))
 			if slices.Sort(siteSlots); !slices.Equal(siteSlots, test.expectedSiteSlots) {
 				t.Errorf("%s, role %d: the sites keep %v slots, expected %v", name, packedRole, siteSlots, test.expectedSiteSlots)
+			}
+		}
+	}
+}
+
+func TestPackingGivesEverySiteAWorkerOfTheNewVersion(t *testing.T) {
+	for _, streamCount := range []float64{10, 60, 100} {
+		for overdueSiteIndex := range 3 {
+			fleet := &Fleet{Sites: make([]Site, 3), ReloadDuration: time.Second}
+			fleet.Cohorts[Incoming] = core.GetAllCohorts()
+			fleet.Demands[core.DefaultCohort].Current = streamCount
+			fleet.Sites[overdueSiteIndex].StreamCounts[Outgoing] = streamCount
+			for siteIndex := range fleet.Sites {
+				for _, role := range []Role{Incoming, Outgoing} {
+					worker := Worker{SiteIndex: siteIndex, Slots: 64, IsSingleResident: true, Assignment: role}
+					if worker.States[Incoming] = StateVerified; role == Outgoing || siteIndex != overdueSiteIndex {
+						worker.States[role] = StateReady
+					}
+					fleet.Workers = append(fleet.Workers, worker)
+				}
+			}
+
+			fleet.Workers = ComputePlan(fleet, Policy{SlackShare: 0.15}).Workers
+
+			if siteSlots := fleet.sumSlotsBySite(matchReadyOrArriving); slices.Contains(siteSlots, 0) {
+				t.Errorf("%v streams, and an overdue reload in site %d: the sites get %v slots", streamCount, overdueSiteIndex, siteSlots)
 			}
 		}
 	}
