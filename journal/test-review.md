@@ -92,3 +92,30 @@ event. And two aria2 processes raced to create one directory, which hung 1 run i
 
 One run of the router's tests reported a data race, while the disk was stalled for a minute and several tests timed out. The report was not kept,
 and about 30 more runs, with starved and paused processes, did not repeat it.
+
+## Delaying single goroutines
+
+Repeating tests did not find the failures that CI met, and pausing whole test processes for 0.3-2 s found none under `internal/`:
+a pause keeps the order of events. Reading found most. The rest came from a `go test -overlay` of the runtime that delays one goroutine for
+1 ms to 2 s at a lock, a channel or a socket, equally often for each call site, and from repeating virtual-time tests with `-race`,
+which reorders timers of one instant.
+
+| Failure | Cause | Fixed in |
+| --- | --- | --- |
+| A stopping worker lost the end of a finished stream. | It closed its links 50 ms after queueing that frame. | The worker |
+| An old version stayed on disk. | After a deletion of over 1 s, the relay fetched it again. | The worker |
+| A health test failed 4 of 300 runs with `-race`. | Its requests and the monitor's samples shared instants. | The test |
+| The affinity test counted 1 allocation. | It measured a single run, which included one of the runtime's. | The test |
+| A site decoded 1.52 copies, not 1. | A source that is 400 ms late has failed. | The test |
+
+A model that did not write the changes under `test/` checked each:
+
+| Change | Verdict |
+| --- | --- |
+| Two tests wait until a key or a revocation is on a node's disk before they kill it. | As strict: both are about what that disk restores. |
+| A real engine's interrupted stream is longer, and exits are checked by process handle. | Stricter. |
+| The dashboard test waits for current reports and for refusals, and kills the leader. | As strict: the expected texts are unchanged. |
+| A preview must be refused once a client has seen the new version, not once `promote` returns. | Justified: workers learn of a commit from routers. |
+| Sequential loads are timed from the worker's start, not from the first engine's. | Less strict with a load of 1.5 s, which a slow reconnection could hide. |
+| Longer timeouts for commands, scripts and a denied push. | As strict: they only end a hung test. |
+| The demo's timeout is 5 minutes, not 100 s. | It no longer bounds the demo's 2 minutes, which are only measured. |

@@ -34,9 +34,12 @@ func TestNoDescendantOutlivesTheTree(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			tree, daemonID := startDaemonTree(t)
+			daemon, err := os.FindProcess(daemonID) // Unlike daemonID, the handle is never reused.
+			require.NoError(t, err)
+			require.NoError(t, daemon.Signal(syscall.Signal(0)))
 			end(tree)
 			require.Contains(t, tree.WaitForExit(), "signal: ")
-			require.ErrorIs(t, syscall.Kill(daemonID, 0), syscall.ESRCH)
+			require.ErrorIs(t, daemon.Signal(syscall.Signal(0)), os.ErrProcessDone)
 		})
 	}
 }
