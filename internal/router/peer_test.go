@@ -24,13 +24,14 @@ import (
 type unresponsivePeer struct {
 	// sendsHeartbeats makes it look like a peer behind a long queue, not a dead one.
 	sendsHeartbeats bool
+	testEnded       <-chan struct{}
 	session         atomic.Pointer[streamlink.Session]
 	requestCount    atomic.Int64
 	hasIgnoredProbe atomic.Bool
 }
 
 func (f *testFleet) addUnresponsivePeer(site core.SiteName, sendsHeartbeats bool) *unresponsivePeer {
-	peer := &unresponsivePeer{sendsHeartbeats: sendsHeartbeats}
+	peer := &unresponsivePeer{sendsHeartbeats: sendsHeartbeats, testEnded: f.test.Context().Done()}
 	self, member := f.nodes.NewNode(f.newNodeName(site, core.RoleRouter), core.RoleRouter, site)
 	self.Server.HandleProtocol(dispatch.SpillProtocol, []core.Role{core.RoleRouter}, func(ctx context.Context, conn *transport.Conn) {
 		session := streamlink.NewSession(conn)
@@ -45,6 +46,8 @@ func (f *testFleet) addUnresponsivePeer(site core.SiteName, sendsHeartbeats bool
 func (p *unresponsivePeer) HandleStart(streamlink.StreamID, *workerv1.Request) {
 	if p.requestCount.Add(1); p.sendsHeartbeats {
 		p.session.Load().SetLoad(1)
+	} else {
+		<-p.testEnded // A session that reads would answer pings.
 	}
 }
 

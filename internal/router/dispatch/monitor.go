@@ -128,7 +128,7 @@ func (s *Stream) checkTimeouts(now time.Time) {
 		s.fail(newFailure(CodeStreamTimeout, "the response took longer than the limit of %v", config.StreamTimeout))
 	case (s.search.isPastSpillDeadline(now) || s.isStartingAtPeer() && idleDuration > spillTimeout) && s.isDelayedBySpill():
 		s.failSearch()
-	case s.isStartingAtPeer() && idleDuration > backlogTimeout && s.attempt.upstream.client.IsBacklogged(s.attempt.id):
+	case s.isStartingAtPeer() && s.shouldLeavePeer(idleDuration):
 		s.abandonAttempt(retryPeerBacklog)
 	case s.state == stateStreaming && s.phase == phaseResumable && idleDuration > config.TokenTimeout:
 		s.abandonAttempt(retryTokenTimeout)

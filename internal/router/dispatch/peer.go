@@ -28,6 +28,8 @@ type peer struct {
 	minRoundTrip time.Duration
 	// congestedAt is the last check at which isCongested was true.
 	congestedAt time.Time
+	// answeredAt is the arrival of the last answer to a probe of any link.
+	answeredAt time.Time
 }
 
 func (d *Dispatcher) findPeerLocked(member core.Member) *peer {

@@ -137,7 +137,7 @@ func (l *peerLink) isSilent() bool {
 
 func (l *peerLink) recordProbeReply() {
 	l.lastRoundTrip, l.isProbePending = max(time.Since(l.probeSentAt), time.Nanosecond), false
-	l.answeredProbeSentAt = l.probeSentAt
+	l.answeredProbeSentAt, l.peer.answeredAt = l.probeSentAt, time.Now()
 	if l.roundTrip == 0 {
 		l.roundTrip, l.minRoundTrip = l.lastRoundTrip, l.lastRoundTrip
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
 )
 
 const (
@@ -13,10 +15,28 @@ const (
 	// backlogTimeout is the time in a link's send queue after which a request waits for any upstream
 	// instead. A burst can queue minutes of prompts before any probe is late.
 	backlogTimeout = 2 * time.Second
+	// answerTimeout detects a peer that sends heartbeats, but receives nothing.
+	answerTimeout = spillTimeout / 2
 )
 
 func (s *Stream) isStartingAtPeer() bool {
 	return s.state == stateStarting && s.attempt.upstream.isPeer()
+}
+
+// shouldLeavePeer reports whether an attempt of age attemptAge has exceeded backlogTimeout or answerTimeout.
+func (s *Stream) shouldLeavePeer(attemptAge time.Duration) bool {
+	target := s.attempt.upstream
+	if attemptAge > backlogTimeout && target.client.IsBacklogged(s.attempt.id) {
+		return true
+	}
+	return attemptAge > answerTimeout && s.isDelayedBySpill() && !s.dispatcher.hasPeerAnswered(target.member)
+}
+
+func (d *Dispatcher) hasPeerAnswered(member core.Member) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	target := d.findPeerLocked(member)
+	return target != nil && time.Since(target.answeredAt) <= answerTimeout
 }
 
 // startSpillDeadline runs after each failed attempt at a peer, and acts on the first of a search.

@@ -119,11 +119,27 @@ func TestBackloggedResumptionFailsAtSpillTimeout(t *testing.T) {
 	})
 }
 
-func TestRequestThatNoProbeConfirmsFailsAtSpillTimeout(t *testing.T) {
+func TestRequestLeavesAPeerThatAnswersNoProbe(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addPeerLink("west", 0, 1)
+		f.startRequest(&workerv1.Request{})
+		f.receiveAttempt(0)
+		idle := f.addPeerLink("north", 0, 1)
+		f.requireNoAttempt(answerTimeout)
+		require.Same(t, idle, f.receiveAttempt(sweepInterval).worker)
+	})
+}
+
+func TestRequestOnASlowLinkOfAResponsivePeerFailsAtSpillTimeout(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.addPeerLink("west", 0, 1)
 		client := f.startRequest(&workerv1.Request{})
-		f.advanceTime(spillTimeout)
+		f.receiveAttempt(0)
+		responsive := f.addPeerLink("west", 1, 1)
+		for range spillTimeout / time.Second {
+			f.requireNoAttempt(time.Second)
+			responsive.answerProbe(1)
+		}
 		client.requireReceived("")
 		f.advanceTime(sweepInterval)
 		client.requireReceived("no_capacity")
