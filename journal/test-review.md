@@ -116,6 +116,33 @@ A model that did not write the changes under `test/` checked each:
 | A real engine's interrupted stream is longer, and exits are checked by process handle. | Stricter. |
 | The dashboard test waits for current reports and for refusals, and kills the leader. | As strict: the expected texts are unchanged. |
 | A preview must be refused once a client has seen the new version, not once `promote` returns. | Justified: workers learn of a commit from routers. |
-| Sequential loads are timed from the worker's start, not from the first engine's. | Less strict with a load of 1.5 s, which a slow reconnection could hide. |
+| Sequential loads are timed from the worker's start, not from the first engine's. | Less strict with a load of 1.5 s, which a slow reconnection could hide. The load now takes 5 s, and the two starts must also be 2.5 s apart. |
 | Longer timeouts for commands, scripts and a denied push. | As strict: they only end a hung test. |
 | The demo's timeout is 5 minutes, not 100 s. | It no longer bounds the demo's 2 minutes, which are only measured. |
+
+Another checked those under `internal/`:
+
+| Change | Verdict |
+| --- | --- |
+| Test nodes bind reserved addresses below the ephemeral range. | As strict: no assertion changed, and one restart now reuses its address. |
+| Router timeouts that a test lets expire are 5 s, and so is the margin in the tests of silence. | As strict: none asserted a duration, and the default margin has a test on a virtual clock. |
+| The quarantine test waits until every router has the update. | As strict with the new exact test of the refusal's delay. No test over sockets still shows that 100 ms suffices. |
+| Reuse is checked on one connection, not by counting dials. | Stricter. |
+| The affinity test averages 20 runs. | As strict: an index would allocate in each. |
+| Tests that count transferred bytes slow the scheduler's clock 20 times. | The same limits. They no longer show that a healthy source meets the real timeouts. |
+| A report is read once, and other tests wait longer or start between samples. | As strict: the assertions are unchanged. |
+
+## Pausing whole clusters
+
+The tests under `test/` ran once with all of their processes paused for 1.2 s about every 5 s, and twice with delayed goroutines and fsyncs.
+The pauses found the first two rows, and the delays nothing. The rest came from reading and from busy cores.
+
+| Failure | Cause | Fixed in |
+| --- | --- | --- |
+| One `no_capacity` after the last wave | Assignments end when the last workers begin to reload. The queue's timeout then fell to 750 ms, with that wave's backlog still queued. | The router |
+| `status` had no figures for healthy sites. | Their reports were older than those on the dashboard. | The test |
+| vLLM exited with `EADDRINUSE`. | It closes its rendezvous port seconds before PyTorch binds it. | The tests' build of vLLM |
+| The rollout at the open-loop peak took 290 s, not about 50 s. | The pacer added llama-server's own time to each stream, so 65% utilization became 72-84%. Paced from its arrival, three runs took 52-56 s, with a newer planner and less contention. | The test |
+
+llama-server generated the 1,500 tokens of the interrupted response in 0.43 s, which raced the command that killed its worker. It now has 4,000.
+Their closest tie is 9.5e-6 in log probability, and four resumptions changed no such difference by more than 1.9e-6.

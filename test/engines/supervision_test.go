@@ -58,7 +58,7 @@ func TestOnlyAFaultyEngineIsRestarted(t *testing.T) {
 
 func TestRestartedWorkerLoadsTheCurrentVersionFirstAndAlone(t *testing.T) {
 	t.Parallel()
-	const worker, loadDelay = "site1-worker1", 1500 * time.Millisecond
+	const worker, loadDelay = "site1-worker1", 5 * time.Second
 	lab := startFleet(t, fleetOptions{server: enginetest.GetMockServer("--load-delay", loadDelay.String()), residentVersionLimit: 2, sites: newSites(1)})
 	lab.Run(t, "rollout", "start", "v2")
 	var killedEngines []*os.Process
@@ -76,6 +76,7 @@ func TestRestartedWorkerLoadsTheCurrentVersionFirstAndAlone(t *testing.T) {
 	var workerStart struct{ Time time.Time }
 	require.NoError(t, json.Unmarshal(lab.listLogLines(t, worker, `gate record".*"event":"started`)[1], &workerStart))
 	require.Greater(t, starts[3].Time.Sub(workerStart.Time), loadDelay)
+	require.Greater(t, starts[3].Time.Sub(starts[2].Time), loadDelay/2)
 
 	lastEngine := findProcess(t, starts[3].ProcessID)
 	require.NoError(t, lab.Close())
