@@ -118,6 +118,8 @@ A model that did not write the changes under `test/` checked each:
 | A preview must be refused once a client has seen the new version, not once `promote` returns. | Justified: workers learn of a commit from routers. |
 | Sequential loads are timed from the worker's start, not from the first engine's. | Less strict with a load of 1.5 s, which a slow reconnection could hide. The load now takes 5 s, and the two starts must also be 2.5 s apart. |
 | Longer timeouts for commands, scripts and a denied push. | As strict: they only end a hung test. |
+| The peak's streams are paced from their arrival. | Justified: the load is lighter on a busy machine, but is now the 65% that the test declares. |
+| The crash test waits until the second router has the quarantine. | The same counts. It no longer shows that the update arrives before a client's retry. |
 | The demo's timeout is 5 minutes, not 100 s. | It no longer bounds the demo's 2 minutes, which are only measured. |
 
 Another checked those under `internal/`:
