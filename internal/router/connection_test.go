@@ -40,7 +40,7 @@ func (c *testClient) openSingleConnection() func(*http.Request) *testResponse {
 }
 
 func TestConnectionIsReusedAfterEveryKindOfResponse(t *testing.T) {
-	runForEachProtocol(t, nil, func(t *testing.T, fleet *testFleet, east *testRouter) {
+	runForEachProtocol(t, nil, func(_ *testing.T, fleet *testFleet, east *testRouter) {
 		fleet.serveStreams(sendGreeting)
 		sendRequest := east.openSingleConnection()
 		sendChat := func(body string, headers ...string) *testResponse {
