@@ -148,3 +148,7 @@ The pauses found the first two rows, and the delays nothing. The rest came from 
 
 llama-server generated the 1,500 tokens of the interrupted response in 0.43 s, which raced the command that killed its worker. It now has 4,000.
 Their closest tie is 9.5e-6 in log probability, and four resumptions changed no such difference by more than 1.9e-6.
+
+With the race detector on 10 cores that vLLM and the fault suite saturated, the upgrade test failed: first tokens took up to 19 s, and its balancer
+returned 10 responses with status 502. The probable cause is that the balancer lacked CPU. TLS handshakes, the first guess, are only 8% of its time in
+a passing run. The test is unchanged.
