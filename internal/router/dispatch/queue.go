@@ -29,6 +29,8 @@ type waitReason int
 
 const (
 	waitForResumption waitReason = iota
+	// waitForRetry follows a failed attempt of which the client has nothing.
+	waitForRetry
 	waitForIsolation
 	waitForTrial
 	waitForCapacity
@@ -114,7 +116,8 @@ func (d *Dispatcher) peekQueueLocked(key queueKey) *queueEntry {
 
 // hasPrecedingStreamLocked reports whether a queued stream gets the next slot before stream, whose queue is key.
 func (d *Dispatcher) hasPrecedingStreamLocked(stream *Stream, key queueKey) bool {
-	if key.reason == waitForCapacity && d.queues[queueKey{reason: waitForResumption, digest: key.digest}] != nil {
+	if key.reason == waitForCapacity && d.hasQueueLocked(key.digest, waitForResumption, waitForRetry) ||
+		key.reason == waitForRetry && d.hasQueueLocked(key.digest, waitForResumption) {
 		return true
 	}
 	first := d.peekQueueLocked(key)
@@ -123,7 +126,11 @@ func (d *Dispatcher) hasPrecedingStreamLocked(stream *Stream, key queueKey) bool
 
 // isSlotAwaitedLocked reports whether any stream waits for a free slot for digest.
 func (d *Dispatcher) isSlotAwaitedLocked(digest core.Digest) bool {
-	return d.queues[queueKey{reason: waitForCapacity, digest: digest}] != nil || d.queues[queueKey{reason: waitForResumption, digest: digest}] != nil
+	return d.hasQueueLocked(digest, waitForResumption, waitForRetry, waitForCapacity)
+}
+
+func (d *Dispatcher) hasQueueLocked(digest core.Digest, reasons ...waitReason) bool {
+	return slices.ContainsFunc(reasons, func(reason waitReason) bool { return d.queues[queueKey{reason: reason, digest: digest}] != nil })
 }
 
 func (d *Dispatcher) setWorkersAssignedLocked(areAssigned bool) {

@@ -79,8 +79,10 @@ func (s *Stream) getSlotQueue() queueKey {
 	switch {
 	case s.request.GetNeedsIsolation():
 		return queueKey{reason: waitForIsolation, digest: s.label.Digest}
-	case s.isPinned() || s.search.failureCount > 0:
+	case s.isPinned():
 		return queueKey{reason: waitForResumption, digest: s.label.Digest}
+	case s.search.failureCount > 0:
+		return queueKey{reason: waitForRetry, digest: s.label.Digest}
 	default:
 		return queueKey{reason: waitForCapacity, digest: s.label.Digest}
 	}
