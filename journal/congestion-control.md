@@ -77,7 +77,50 @@ More connections then made sustained overload worse. Each got so small a share t
 | **So does silence, and retries open no link** | **3,172, and 186 cut** | **3,979** |
 | No request while most links are congested (not kept: it refused 5% at 77% of the rate) | 3,271, and 163 cut | |
 
-So on links of 1.5 Mbit/s, one connection is still better. There, a TLS record on one of several connections can outlast the silence timeout.
+So on links of 1.5 Mbit/s, one connection was still better. The logs showed a feedback loop. Each new link took requests for half a second before
+its probe was late, and those bytes opened more links. A TLS record then outlasted the silence timeout, and each reconnected link took another burst.
+
+| Each adds to the one above; one run unless a range of three | Completed | Spilled and served | Cut | Links closed as silent | `overloaded-spill`, completed |
+| --- | --- | --- | --- | --- | --- |
+| The last design above | 58% | 528 | 250 | 465 | 142, 193 |
+| An unsent request leaves its link after 10 s, and the link stays open | 60% | 1,006 | 79 | 5 | |
+| At most one link for each 8 KiB sent in a round trip, averaged over 4 s | 73% | 983 | 38 | 175 | 243, 261 |
+| **A saturated path counts only confirmed bytes and takes no backlog; unsent requests leave after 2 s** | **67-69%** | **1,293-1,333** | **0** | **0** | **288-302** |
+| 23dfd9f, with one connection | 63-65% | 1,053-1,131 | 0-69, stalled | 3-7 | 233-253, and 694-779 stalled |
+
+The 73% was no gain on the links: more requests were served by the site's own worker. The median spilled first token is now 4.1-4.5 s, against 2.8 s
+on one connection, probably because each connection has its own buffers. In `overloaded-spill`, 665-772 streams still end with an error: their prompts cannot cross in 20 s.
+
+Closing a backlogged link had also moved requests from a path that was cut in one direction. A request now leaves a peer that has answered no probe for 10 s.
+
+Real TCP was not measured again. Instead, `wan.DefaultWindow` was lowered to stand for loss, under the load of 154 Mbit/s above, with one run each:
+
+| Window | Refused: before; after | p99 first token: before; after |
+| --- | --- | --- |
+| 300 kB | 0; 0 | 4.6; 2.9 s |
+| 56 kB, as CUBIC at 0.1% | 0; 0 | 11.0; 4.0 s |
+| 17 kB, as CUBIC at 1%, which carries a third of the load | 1,438; 2,652 | 19.6; 8.6 s |
+
+In the last case both use 32 links. The earlier design queued more, and was still sending 20 s after the load had ended.
+
+## Spill beside a transfer
+
+`traffic/spill-during-transfer` delays spilled requests more than 23dfd9f did. Spill's connections were the wrong guess. There are two causes.
+
+The fleet saturates 8 cores, which delays local requests and the load generator too. A profile of a smaller fleet had workers using 5% more
+processor time than 23dfd9f, with no single source. With 16% of the processor time withheld by the hypervisor, the rise was 557 ms against 237 ms.
+With 34-40% withheld it was 3.2 s, with 36 failed attempts, against 235 and 954 ms.
+
+The other cause shows in a fleet that leaves cores idle: 2 workers and one router a site, and 20-token outputs.
+
+| Three runs; one with the limit | Median delay: prompts under 300 tokens; over 3,000 | Rise of the p99 | Last worker staged |
+| --- | --- | --- | --- |
+| 23dfd9f | 25-27; 77-96 ms | 67-123 ms | 15.2 s |
+| Now | 40-42; 116-126 ms | 106-131 ms | 14.5 s |
+| Now, limited to 90% of the cap | 6; 19 ms | 20 ms | 15.9 s |
+
+The emulator gives each busy connection 1 ms in turn, and a site receives blocks on 22 in both releases. So 44 ms for a round trip is what a
+full link costs, and the faster scheduler comes closer to it. The default stays, and `--bandwidth-limit` trades a tenth of the speed for that delay.
 
 ## After a partition
 
@@ -93,5 +136,5 @@ TCP doubles the interval between retransmissions. The relay now sets `TCP_USER_T
 
 The test script restarted all nodes on empty disks without a barrier. At 1% loss, one run lacked a site's workers and timed
 out, and in another (74.1 s) a site had started early; neither is counted. In several runs the first rollout stalled for 90 s on
-a site with "no fresh report". Erasing every node but one router reproduces that. The router keeps the earlier control group's
-newer state, as it must, so that epochs never go back. With a barrier, no start stalled.
+a site with "no fresh report". Erasing every node but one router reproduces that. The router ignores states with a lower log index
+than the earlier control group's, and `gulmora status` now reports that as `control_state_lost`. With a barrier, no start stalled.

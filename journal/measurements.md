@@ -9,6 +9,9 @@ Later findings:
 - Twelve runs of `releases.yaml` on 8-core VMs were void or missed. Nine filled the 16 GB memory file system. The three without a
   base took 0.79-0.85 of the floor and 68.2-68.8% on the wire, probably for lack of CPU.
 - On those VMs `spill-during-transfer.yaml` added 218-471 ms to the p99 of spilled requests, and 33-351 ms at half of the cap.
+- `unscaled` on 8 cores took 43 s, against 63 s for 23dfd9f, in one run each. Half of the cores were idle, probably waiting for the VM's first use of 60 GB of memory.
+- `site-size/5-workers` on 4 cores, beside 23dfd9f on 4 others, took 66.9 s against 66.5 s. With 4-6% of the processor time withheld by the hypervisor it took
+  83.9 s against 68.3 s, and refused 112 requests for lapsed leases. With 32% withheld, both took 124 s, and failed 19,689 and 11,038 requests.
 
 ## Full size: 720 workers at 40,000 requests/s
 
