@@ -557,6 +557,35 @@ migrates 1,000 streams, and all 151 nodes share the 8 cores. Other files also ha
 | Queueing model of 12 x 60 workers at 65%, 5 seeds | 96-98 s, 0 refused, 286 kB of log | `go test ./internal/control/leader -v -run TestMeasureWaves -model-seeds 5` |
 | One plan and status at 720 workers; at 6,000. One run on a busy host. | 2.1 ms; 21 ms | `go test ./internal/control/leader -run '^$' -bench Plan -benchtime 30x` |
 
+### Waves on 8 cores
+
+These runs followed those above, and preceded the changes to [undo and ejection](waves.md#the-time-of-an-undo).
+
+`waves/FILE`, on 8 cores: 10 workers of 50 slots a site, one resident version, 30 s loads, and 65% utilization with client IDs, unless
+stated. Times include 3 s of transfer. No run broke a promise. In the *starved* runs, the hypervisor withheld 8-12% of the CPU time
+from fleets that need about 90%, or other work shared the host. No new request failed unless stated.
+
+| File | Case | Target | Each run | Starved runs |
+| --- | --- | --- | --- | --- |
+| `peak` | | 135 s | 96.9 s; 95.7 s on 28 cores | 98.3 s |
+| | Rise of the p99 first token | 300 ms | 148 ms; 117 ms on 28 cores | **480 ms** |
+| | Longest token gap: during migrations; overall | 500 ms | 360; 441 ms, and 360; 360 ms on 28 cores | **607 ms; 1.55 s** |
+| `high-utilization` | 80% | 330 s | 250, 272 s | 281 s; 304 s with **366 failed** |
+| `not-resumable` | Streams cannot migrate | | 208 s | 235 s; 248 s with **47 cut** |
+| `failures` | Restarts; a site and the leader lost in a wave | | 120, 124, 136 s; 302-320 streams cut | |
+| `no-ids-short-load` | No client IDs, 3.5 s loads | 10 s | 8.7 s; 7.4 s on 28 cores | **11.0 s**; 9.0 s with **6,011 failed**; **60 s with 12,663** |
+| `no-ids-long-load` | No client IDs, 40% | 36 s | 33.9 s | 35.3 s; **40.5 s**; **58.8 s with 22 failed** |
+| `third-version` | Two resident versions, a third straight after | 35 s | 33.8, 34.5, 34.96 s | |
+| `undo-canary` | | 2 s | 0.98 s | 0.97, 1.10 s |
+| `undo` | As many clients back as the loaded workers carry | 2 s | 1.50, 1.61, 1.64, 1.93, **2.03 s** | |
+| | All back: from the second wave; after the last | | 31-32 s; 79-83 s | |
+
+The transfer to 120 workers can saturate 8 cores, which delays every stream. Files without faults had gaps of up to **2.0 s**, and **15 s** when starved.
+
+`main-job` staged in 51-53 s, moved every client in 144-147 s, and took 1.19-1.24 times as long with faults. Its bad release was gone after 5.5-6.7 s,
+and reached 0.3-0.6% of the clients. A fourth run, on a starved host, did not finish, and one of its workers crashed, probably from
+[a buffer overrun](tensor-codec.md#a-buffer-overrun) that the encoder no longer has.
+
 ### Cost of a worker
 
 | Figure | Measured | Command |

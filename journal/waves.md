@@ -112,6 +112,63 @@ on 3 x 2 workers staging for over 190 s. With their ingress routers moving them,
 is capacity: the slow streams held half of the slots, and they count as demand. With two resident versions it went from 45 s to 41 s, and to 4.8 s once
 the planner counted the workers that those streams would free.
 
+### A slow version's workers were ejected
+
+Capacity was only half of the explanation above. In `releases/after-slow.yaml`, a drain of the slow version took 21-32 s. Routers compared each worker
+with its whole site, so they ejected the slow version's workers as outliers, and an ejected worker is no migration target and offers no slots to other sites.
+Any two versions whose speeds differ by more than `ejection_factor` had that effect.
+
+| Seconds, one run each: without; with client IDs | Rollback | The next rollout |
+| --- | --- | --- |
+| Before | 38; 13 | 43; 79 |
+| The 2 s pause at a slow stream's first try, and packing prefers a site that has no worker of the new version | 11; 12 | 43; 58, and one request refused |
+| Also: workers are compared within a version. Drains take 2-3 s. | 15; 20 | 111; 43 |
+| Also: the reserve leaves each site of several workers one for the new version | 15; 15 | 47; 47 |
+
+The first guess, that migrations timed out, gained nothing for the next rollout. In the runs of 79 and 111 s, the clients had moved after
+just over 40 s, and one site then spilled all requests: one of its workers had the slow version's last streams, and the other was the reserve.
+
+The remaining 47 s are the planner's estimate. About 200 slow streams count as demand, although their clients need 85 at the normal speed. Leaving a
+rolled-back version's streams out would underestimate the demand after every other rollback. An age distribution for each version could tell
+the cases apart, and was not built.
+
+## The time of an undo
+
+It seemed to have risen from 1.07 s to 1.50-2.03 s, but the measure had changed: from the first client's return, to the first second of requests in which the share
+that the loaded workers carry with 15% slack has returned. The first wave still takes about 0.9 s:
+
+| Step | Seconds |
+| --- | --- |
+| The command commits | 0.12 |
+| Every site reports capacity for it | 0.26 |
+| The wave commits | 0.12 |
+| Every router releases the epoch, and the activation commits | 0.38 |
+
+The preferred margin is also about 15%, so that wave moved at most the measure's share: 0.87 for 0.88 in one run. A second has 370 requests, so the
+measure waited for a favorable sample. A rollback now uses half of the slack between the two margins. Just after the last wave, the share is still close to the
+limit, 0.26 for 0.27, because the lab also counts workers that were reassigned in the preceding half second. The full required margin was not tried: it leaves no slack for a site's loss.
+
+## Saturated processors
+
+A profile of `no-ids-short-load.yaml` on 14 cores, of which the hypervisor withheld 16%:
+
+| Part | Cores |
+| --- | --- |
+| The load generator | 3.5 |
+| 24 routers | 3.5 |
+| 120 workers | 2.0 |
+| The link emulator | 1.2 |
+| Control nodes | 0.4 |
+
+The transfer of 2 MB to 120 workers adds about 5 CPU-seconds within 1.5 s, or 40 ms for each worker. About a tenth is TLS handshakes, and most is the blocks' own
+encryption, system calls, hashing and writes. It causes token gaps only because the steady load leaves no idle core, so the relay was not changed. The generator and
+the emulator now use `rawsocket`; that gain was not measured alone.
+
+With the whole fleet on 5 cores, one run before the changes to the planner and the routers above took 37.7 s and had two leader changes, and one after them took 10.1 s. Neither failed a request or
+is a controlled comparison, and their token gaps reached 3.7 and 2.5 s. The first ejected no worker. The thousands of refusals in
+[earlier runs](measurements.md#waves-on-8-cores) were therefore not reproduced. Two possible causes are removed: the queue timeout fell to 750 ms while the last workers still reloaded, and a
+stream whose migrations timed out kept its worker although requests for the new version were queued.
+
 ## What failed
 
 - **Counting loading workers, with an engine that cannot resume.** The first reloads to finish are the shortest, so their 90th
@@ -150,6 +207,6 @@ overloaded fleet to move to equal capacity.
 ## Limits
 
 - Few large workers are slow, because a worker is freed only when almost all of the moved streams have ended. Six workers at 65% took
-  119 s with 10 s loads, and twelve took 57 s, against about 45 s for 48.
-- A version that is so slow that its streams cannot migrate within the gap limit drains at the pace of its longest stream, unless it was rolled back.
+  84 s with 10 s loads, and twelve took 53 s, against 39-49 s for 48.
+- A version that is so slow that its streams cannot migrate within the gap limit drains at the pace of its longest stream, unless it was rolled back or requests are queued for its successor.
 - Workers preload only once every site has staged. The origins' sites could start a load earlier, but the first wave would then spill to them.
