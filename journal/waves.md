@@ -165,9 +165,12 @@ encryption, system calls, hashing and writes. It causes token gaps only because 
 the emulator now use `rawsocket`; that gain was not measured alone.
 
 With the whole fleet on 5 cores, one run before the changes to the planner and the routers above took 37.7 s and had two leader changes, and one after them took 10.1 s. Neither failed a request or
-is a controlled comparison, and their token gaps reached 3.7 and 2.5 s. The first ejected no worker. The thousands of refusals in
+is a controlled comparison, and their token gaps reached 3.7 and 2.5 s. The thousands of refusals in
 [earlier runs](measurements.md#waves-on-8-cores) were therefore not reproduced. Two possible causes are removed: the queue timeout fell to 750 ms while the last workers still reloaded, and a
 stream whose migrations timed out kept its worker although requests for the new version were queued.
+
+A third cause remains. When the hypervisor later withheld up to 40% of the CPU time from two 7-core fleets, their generators ran over 4 s late and leases lapsed.
+Of their 16,289 failed requests, 11,221 got `no_lease`, 4,722 could not connect, and only 101 got `no_capacity`.
 
 ## What failed
 
