@@ -8,6 +8,7 @@ Python's `http.client`, python-hyper's `h2` and curl.
 Neither audit found a violation of the five promises. The first found seven smaller defects, and the second four.
 A [third audit](#third-audit) covers waves, canaries, migration, coded transfer, a real engine and upgrades.
 A [fourth](#fourth-audit) adds the HTTP/1.1 server, spill over several connections and a site's loss between waves.
+A [fifth](#fifth-audit) repeats it after changes to spill, migration and the planner.
 
 ## Promises and checks
 
@@ -230,7 +231,7 @@ race detector, which reported nothing.
 | Finding | State |
 | --- | --- |
 | A connection closed right after its last stream, so later input reset it. Of about 3,500 pipelines, two saw that, and one lost its response. | Fixed in c414b54 |
-| Closing a spill connection for its backlog of prompts also interrupts the streams whose tokens it still delivers. Their resumptions queue behind the same burst. | Open: 3, 11 and 3 streams got the error event in three runs, of 3,000 to 5,900 spilled requests each |
+| Closing a spill connection for its backlog of prompts also interrupts the streams whose tokens it still delivers. Their resumptions queue behind the same burst. | Fixed in 453c9d2. Before, 3, 11 and 3 streams got the error event in three runs, of 3,000 to 5,900 spilled requests each. |
 
 Three earlier failures were the audit's own: it pipelined past the documented 256 KiB, closed connections under its last requests, and expected
 leases in the first 0.2 s after a recovery.
@@ -240,3 +241,38 @@ evicted from the page cache. A race in the HTTP/1.1 server that ea4efea fixed di
 so errors with such short windows can be missed.
 
 All 23 runs were repeated at df395d3, after the last fix. They passed, with 194,050 requests, 121 epochs and 240 waves.
+
+## Fifth audit
+
+Another model read the product's changes since 1567484, and repeated the 23 runs unchanged at 1a07e29. It found no violation of
+the five promises. It wrote the fix in 1a07e29, so it is not independent of that commit.
+
+| Count | |
+| --- | --- |
+| Requests; completed | 181,276; 157,635 |
+| Canceled or half-closed by the client | 3,364 |
+| 503 `no_lease`; `no_capacity` | 13,138; 795 |
+| 401, all for revoked keys | 3,828 |
+| Errors of bad releases; error events | 879; 11 |
+| Reset or refused by a killed router | 1,626 |
+| Tokens checked | 2,836,374 |
+| Epochs; waves | 111; 218 |
+| Kills, pauses and partitions; damaged data directories | 224; 93 |
+| Failed requests during the upgrade from 23dfd9f | 0 of 17,337 |
+| Violations of the five promises | 0 |
+
+Eight error events followed a site's partition, and three went to deliberately slow clients.
+
+22 runs passed. `llama` failed, and was not repeated: token 2,449 of one stream differed from its replay at a log-probability
+gap of 0.031, and the check allows 0.02. A bare llama-server that prefills the same prefix picks the token that the client got, so the
+cause is the engine's rounding with its default cache types.
+
+The host was overloaded during `upgrade`, whose recorder lagged by up to 72 s. At 85d4e5f, just before the fix, it lagged by 0.9 s, and
+had 15 waves and 0 failures in 27,043 requests. Seven other runs there also passed, `llama` among them.
+
+| Finding | State |
+| --- | --- |
+| Closing a backlogged spill connection cut healthy streams. | No longer so: the connection stays open, and no stream got the error event in two runs with bursts. |
+| The router that takes those bursts now refuses more requests, most of them small. | Open: 552 and 726 responses with status 503, against 96 in one run at e6e1046 |
+| Requests that had left a backlog waited for up to 20 s in the queue of resumptions. A stream whose worker then failed timed out behind them, although a slot became free. | Found by reading, reproduced in a test, and fixed in 1a07e29 |
+| A slow worker that is alone on its version in its site is never ejected. | Open; found by reading |

@@ -152,3 +152,7 @@ Their closest tie is 9.5e-6 in log probability, and four resumptions changed no 
 With the race detector on 10 cores that vLLM and the fault suite saturated, the upgrade test failed: first tokens took up to 19 s, and its balancer
 returned 10 responses with status 502. The probable cause is that the balancer lacked CPU. TLS handshakes, the first guess, are only 8% of its time in
 a passing run. The test is unchanged.
+
+The fifth audit's model read three changes that it had not written. 025d4d9 only adds assertions, and a113fa4 also requires that the descendant ran,
+so both are stricter. 6383b3c keeps every assertion, but is less strict: it restores the declared 65% load on a busy machine, and its crash test
+no longer bounds the quarantine's delay.
