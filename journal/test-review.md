@@ -144,7 +144,7 @@ The pauses found the first two rows, and the delays nothing. The rest came from 
 | One `no_capacity` after the last wave | Assignments end when the last workers begin to reload. The queue's timeout then fell to 750 ms, with that wave's backlog still queued. | The router |
 | `status` had no figures for healthy sites. | Their reports were older than those on the dashboard. | The test |
 | vLLM exited with `EADDRINUSE`. | It closes its rendezvous port seconds before PyTorch binds it. | The tests' build of vLLM |
-| The rollout at the open-loop peak took 290 s, not about 50 s. | The pacer added llama-server's own time to each stream, so 65% utilization became 72-84%. Paced from its arrival, three runs took 52-56 s, with a newer planner and less contention. | The test |
+| The rollout at the open-loop peak took 290 s, not about 50 s. | The pacer added llama-server's own time to each stream, so 65% utilization became 72-84%. Paced from its arrival, three runs took 52-56 s, with a newer planner and less contention. | Reverted: see below |
 
 llama-server generated the 1,500 tokens of the interrupted response in 0.43 s, which raced the command that killed its worker. It now has 4,000.
 Their closest tie is 9.5e-6 in log probability, and four resumptions changed no such difference by more than 1.9e-6.
@@ -155,4 +155,5 @@ a passing run. The test is unchanged.
 
 The fifth audit's model read three changes that it had not written. 025d4d9 only adds assertions, and a113fa4 also requires that the descendant ran,
 so both are stricter. 6383b3c keeps every assertion, but is less strict: it restores the declared 65% load on a busy machine, and its crash test
-no longer bounds the quarantine's delay.
+no longer bounds the quarantine's delay. Its change to the pacer was therefore reverted, and the peak test needs free cores. The wait for the
+quarantine stays, because a test on a virtual clock checks the refusal's delay.

@@ -64,17 +64,11 @@ func runPacer(port, socketDirectory string, command []string) error {
 		}
 		defer response.Body.Close()
 		events, err := io.ReadAll(response.Body)
-		response.Body = io.NopCloser(&pacedReader{events, response.Request.Context().Value(arrivalTimeKey{}).(time.Time)})
+		response.Body = io.NopCloser(&pacedReader{events, time.Now()})
 		return err
 	}
-	return http.ListenAndServe("127.0.0.1:"+port, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		proxy.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), arrivalTimeKey{}, time.Now())))
-	}))
+	return http.ListenAndServe("127.0.0.1:"+port, proxy)
 }
-
-// arrivalTimeKey is the context key of the time from which a response is paced. The
-// server's own time would otherwise lengthen each stream, and so raise the utilization.
-type arrivalTimeKey struct{}
 
 // pacedReader yields one event in each pacedTokenInterval.
 type pacedReader struct {
