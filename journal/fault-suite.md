@@ -64,3 +64,15 @@ milliseconds.
 At deb5ecb, eight cases at once on 8 cores of a saturated host made 13 of the first 58 miss a limit, with no violation. With three at once, 11 of those
 passed. The two `early-release/released` cases delayed a first token by 1.51 and 1.57 s, against 1.5, and passed on a quieter host. They have little margin.
 The other 261 cases passed on their first run, at deb5ecb or df395d3, with two to four on 8 cores.
+
+## A starved host
+
+All 319 cases ran once, 143 at 29e4912 and 176 at 1a07e29, with about two cores each. None had a violation, and 314 passed.
+
+| Case | Miss | Cause |
+| --- | --- | --- |
+| `early-release/released/silent-crash` | A first token was delayed by 1.56 s, against 1.5. | Routers had paused for 0.29 s when the leader died. Detection took 0.38 s, the election 0.63 s, and committing the cancellation 0.30 s. That leaves no margin, and is not fixed. |
+| `random/seed-2`, `random/seed-3` | The rollout took 78 and 83 s, against 60. | Their cores were saturated, and the hypervisor withheld up to 45% of other cores' time. |
+| `random/seed-1`, `random/waves-1` | The control group lost its quorum. | The same host. In the first, Raft writes took up to 1.6 s, so three disks were erased before any of their nodes could vote again. The second was not traced. |
+
+The four `random` cases were repeated once, unchanged, on 15 free cores, and passed. The first case was not repeated.
