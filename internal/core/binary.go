@@ -12,16 +12,18 @@ import (
 const (
 	// ClusterVersion2 also applies the entries and snapshots of version 1, which are a subset of its own.
 	ClusterVersion2 uint32 = 2
-	// ClusterVersion3 is the first version that nodes report.
+	// ClusterVersion3 is the oldest version whose nodes this binary works with. It only reads the stored data of older ones.
 	ClusterVersion3 uint32 = 3
+	// ClusterVersion4 adds swaps, the one-step cutover, pauses and priorities.
+	ClusterVersion4 uint32 = 4
 	// LatestClusterVersion is the highest version that this binary supports.
-	LatestClusterVersion = ClusterVersion3
+	LatestClusterVersion = ClusterVersion4
 )
 
 // binaryVersion is set by the linker in release archives.
 var binaryVersion string
 
-// Binary describes the program that a node runs. It is zero for one that supports only ClusterVersion2.
+// Binary describes the program that a node runs.
 type Binary struct {
 	Version string
 	// ClusterVersion is the highest cluster version that the program supports.

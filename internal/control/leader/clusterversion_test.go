@@ -51,19 +51,19 @@ func (f *fleet) requireWrittenVersion(expected uint32) {
 func TestClusterVersionRisesOnlyWhenEveryControlNodeSupportsIt(t *testing.T) {
 	f := newFleet(t, true)
 	f.execute(`add_nodes {members {name: "second" role: "control" site: "s1" address: "host:2"} members {name: "third" role: "control" site: "s2" address: "host:3"}}`)
-	f.setClusterVersion(core.ClusterVersion2)
-	f.requireWrittenVersion(core.ClusterVersion2)
+	f.setClusterVersion(core.ClusterVersion3)
+	f.requireWrittenVersion(core.ClusterVersion3)
 
 	f.RecordBinary("second", core.GetBinary())
-	f.RecordBinary("third", core.Binary{})
-	f.requireWrittenVersion(core.ClusterVersion2)
+	f.RecordBinary("third", core.Binary{ClusterVersion: core.ClusterVersion3})
+	f.requireWrittenVersion(core.ClusterVersion3)
 
 	f.runFor(2 * time.Second) // The report of second expires.
 	f.RecordBinary("third", core.GetBinary())
-	f.requireWrittenVersion(core.ClusterVersion2)
+	f.requireWrittenVersion(core.ClusterVersion3)
 
 	f.RecordBinary("second", core.GetBinary())
 	f.runStep()
-	f.requireWrittenVersion(core.ClusterVersion3)
-	require.Equal(t, core.ClusterVersion3, f.sites[0].holder.GetDesiredState().GetClusterVersion())
+	f.requireWrittenVersion(core.ClusterVersion4)
+	require.Equal(t, core.ClusterVersion4, f.sites[0].holder.GetDesiredState().GetClusterVersion())
 }

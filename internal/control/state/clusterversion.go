@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/gulmora/gulmora/internal/core"
 )
@@ -15,10 +16,18 @@ func (s *State) GetClusterVersion() uint32 { return s.snapshot.GetStateMachineVe
 // RequireClusterVersion returns an error for the operator if feature needs a higher cluster version.
 func (s *State) RequireClusterVersion(version uint32, feature string) error {
 	if s.GetClusterVersion() < version {
-		return fmt.Errorf("%s requires cluster version %d, and the fleet has version %d: upgrade every control node that `gulmora node list` shows without a binary version",
+		return fmt.Errorf("%s requires cluster version %d, and the fleet has version %d: upgrade every control node that `gulmora node list` shows with an older binary",
 			feature, version, s.GetClusterVersion())
 	}
 	return nil
+}
+
+// RequireRouterVersion is RequireClusterVersion for a feature that every serving router must also support.
+func (s *State) RequireRouterVersion(version uint32, feature string) error {
+	if routers := s.ListOutdatedHolders(version); len(routers) > 0 {
+		return fmt.Errorf("%s requires cluster version %d on every router that holds a lease: upgrade %s", feature, version, strings.Join(routers, ", "))
+	}
+	return s.RequireClusterVersion(version, feature)
 }
 
 // ListOutdatedHolders returns the routers that hold a lease and do not support version, sorted by name.

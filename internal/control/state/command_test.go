@@ -170,9 +170,9 @@ func TestOtherStateMachineVersionIsAnError(t *testing.T) {
 	encoded, err := proto.Marshal(&controlv1.Entry{StateMachineVersion: core.LatestClusterVersion + 1})
 	require.NoError(t, err)
 	_, err = state.DecodeEntry(encoded)
-	require.ErrorContains(t, err, "the cluster version is 4")
+	require.ErrorContains(t, err, "the cluster version is 5")
 	_, err = state.DecodeSnapshot(encoded)
-	require.ErrorContains(t, err, "the cluster version is 4")
+	require.ErrorContains(t, err, "the cluster version is 5")
 }
 
 func TestVersion1SnapshotIsUpgraded(t *testing.T) {
