@@ -115,6 +115,9 @@ type DesiredState struct {
 	Baking bool `protobuf:"varint,17,opt,name=baking,proto3" json:"baking,omitempty"`
 	// `target` equals `previous`, but waits for the rollout of `epoch` to end instead of reversing it.
 	PreviousQueued bool `protobuf:"varint,22,opt,name=previous_queued,json=previousQueued,proto3" json:"previous_queued,omitempty"`
+	// The versions that the latest committed rollbacks replaced, unless they were committed again. It is
+	// derived from the history for each receiver, and not stored.
+	RolledBackDigests [][]byte `protobuf:"bytes,50,rep,name=rolled_back_digests,json=rolledBackDigests,proto3" json:"rolled_back_digests,omitempty"`
 	// The latest attempt at early release in the latest wave, counted from 0.
 	ReleaseAttempt uint32 `protobuf:"varint,11,opt,name=release_attempt,json=releaseAttempt,proto3" json:"release_attempt,omitempty"`
 	// Cap on wide-area bytes per second into each site, or 0 for none.
@@ -245,6 +248,13 @@ func (x *DesiredState) GetPreviousQueued() bool {
 		return x.PreviousQueued
 	}
 	return false
+}
+
+func (x *DesiredState) GetRolledBackDigests() [][]byte {
+	if x != nil {
+		return x.RolledBackDigests
+	}
+	return nil
 }
 
 func (x *DesiredState) GetReleaseAttempt() uint32 {
@@ -726,7 +736,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\"\xcb\a\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\"\xfb\a\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -740,7 +750,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x0elagging_groups\x18\r \x03(\v2\x1f.gulmora.control.v1.CohortGroupR\rlaggingGroups\x12%\n" +
 	"\x0emoving_cohorts\x18\x0e \x01(\fR\rmovingCohorts\x12\x16\n" +
 	"\x06baking\x18\x11 \x01(\bR\x06baking\x12'\n" +
-	"\x0fprevious_queued\x18\x16 \x01(\bR\x0epreviousQueued\x12'\n" +
+	"\x0fprevious_queued\x18\x16 \x01(\bR\x0epreviousQueued\x12.\n" +
+	"\x13rolled_back_digests\x182 \x03(\fR\x11rolledBackDigests\x12'\n" +
 	"\x0frelease_attempt\x18\v \x01(\rR\x0ereleaseAttempt\x120\n" +
 	"\x14site_bandwidth_limit\x18\b \x01(\x03R\x12siteBandwidthLimit\x12S\n" +
 	"\vassignments\x18\x10 \x03(\v21.gulmora.control.v1.DesiredState.AssignmentsEntryR\vassignments\x12'\n" +

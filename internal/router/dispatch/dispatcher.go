@@ -92,8 +92,6 @@ type Dispatcher struct {
 	streams      map[*Stream]struct{}
 	queues       map[queueKey]*list.List // Of *queueEntry. No list is empty.
 	lastStreamID streamlink.StreamID
-	// rolledBackDigest is the version that the latest rollback left, or zero.
-	rolledBackDigest core.Digest
 	// receivedBytes is SiteReport.ReceivedBytes. It never decreases.
 	receivedBytes map[string]int64
 	// The buffers of chooseWorker and choosePeer.

@@ -33,7 +33,6 @@ func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 	} else {
 		d.linksChanged.Notify()
 	}
-	d.recordRollbackLocked(desired)
 	d.desired = desired
 	d.setWorkersAssignedLocked(len(desired.GetAssignments()) > 0)
 	for _, connected := range d.workers {

@@ -179,7 +179,7 @@ func (d *Dispatcher) isDrainUrgent(digest core.Digest) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	currentDigest := controlapi.GetDigest(d.desired.GetCurrent())
-	return digest == d.rolledBackDigest || digest != currentDigest && d.isSlotAwaitedLocked(currentDigest)
+	return isRolledBack(d.desired, digest) || digest != currentDigest && d.isSlotAwaitedLocked(currentDigest)
 }
 
 // handleMigrationTimeout locks the stream.

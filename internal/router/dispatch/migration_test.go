@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -188,7 +189,7 @@ func TestOnlyARolledBackVersionGetsALongerGapAfterATimeout(t *testing.T) {
 	for rolledBackDigest, expected := range map[core.Digest]string{digest1: "epoch1 a b C", digest2: "epoch1 a b"} {
 		runWithFixture(t, func(_ *testing.T, f *fixture) {
 			f.mutex.Lock()
-			f.rolledBackDigest = rolledBackDigest
+			f.desired = &controlv1.DesiredState{RolledBackDigests: [][]byte{rolledBackDigest[:]}}
 			f.mutex.Unlock()
 			client, _, target := f.beginMigration()
 			f.advanceTime(time.Second)

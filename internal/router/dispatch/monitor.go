@@ -101,11 +101,11 @@ func (d *Dispatcher) ejectOutliersLocked(workers []*worker, now time.Time) {
 
 func (d *Dispatcher) sweepStreams(now time.Time) {
 	var stalledCount int64
-	rolledBackDigest := d.getRolledBackDigest()
+	desired := d.getDesiredState()
 	for _, stream := range d.listStreams() {
 		stream.mutex.Lock()
 		stream.checkTimeouts(now)
-		stream.restartAfterRollback(rolledBackDigest, now)
+		stream.restartAfterRollback(desired, now)
 		if stream.isStalled(now) {
 			stalledCount++
 		}

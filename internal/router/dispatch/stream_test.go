@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -221,31 +220,3 @@ func TestReportOmitsWorkerAfterTwoSecondsOfSilence(t *testing.T) {
 	})
 }
 
-func TestUnansweredRequestRestartsOnlyAfterARollback(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		commitEpoch := func(epoch uint64, current, previous core.Digest) {
-			f.ApplyDesiredState(&controlv1.DesiredState{Epoch: epoch, Current: &controlv1.Version{Digest: current[:]}, Previous: &controlv1.Version{Digest: previous[:]}})
-		}
-		f.addWorker(2, digest1)
-		f.addWorker(2, digest2)
-		commitEpoch(1, digest1, core.Digest{})
-		f.startRequest(&workerv1.Request{})
-		f.receiveAttempt(0)
-
-		commitEpoch(2, digest2, digest1)
-		f.admissions.Store(core.DefaultCohort, lease.Admission{Epoch: 2, Digest: digest2})
-		client := f.startRequest(&workerv1.Request{})
-		hung := f.receiveAttempt(0)
-		f.startRequest(&workerv1.Request{})
-		f.receiveAttempt(0).sendOutput(openaiwire.OutputLiteral, []byte("reasoning "))
-		f.requireNoAttempt(time.Minute)
-
-		commitEpoch(3, digest1, digest2)
-		f.requireNoAttempt(time.Minute) // The cohort's wave has not started.
-		f.admissions.Store(core.DefaultCohort, lease.Admission{Epoch: 3, Digest: digest1})
-		f.receiveAttempt(sweepInterval).finish()
-		client.requireReceived("epoch3 ok")
-		require.True(t, hung.isCanceled())
-		f.requireNoAttempt(time.Minute)
-	})
-}

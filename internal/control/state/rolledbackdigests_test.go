@@ -1,0 +1,50 @@
+package state_test
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (m *machine) requireRolledBackDigests(versions ...string) {
+	m.t.Helper()
+	var expected, actual []string
+	for _, version := range versions {
+		expected = append(expected, formatDigest(version))
+	}
+	for _, digest := range m.NewDesiredState("a", 0).GetRolledBackDigests() {
+		actual = append(actual, strconv.Quote(string(digest)))
+	}
+	require.Equal(m.t, expected, actual)
+}
+
+func (m *machine) rollBackTo(version string) {
+	require.NoError(m.t, m.execute("undo_rollout {version: %q}", version))
+	m.reportAllSites()
+	m.commitAndActivate()
+}
+
+func TestDesiredStateNamesTheVersionsThatRollbacksReplaced(t *testing.T) {
+	m := newMachine(t)
+	for _, version := range []string{"v1", "v2", "v3"} {
+		m.rollOut(version)
+		m.requireRolledBackDigests()
+	}
+	m.rollBackTo("v1")
+	m.requireRolledBackDigests("v3")
+	m.rollOut("v2")
+	m.requireRolledBackDigests("v3")
+	m.rollBackTo("v1")
+	m.requireRolledBackDigests("v2", "v3")
+	m.rollBackTo("v3")
+	m.requireRolledBackDigests("v1", "v2")
+}
+
+func TestRolloutOfThePreviousVersionIsNoRollback(t *testing.T) {
+	m := newMachine(t)
+	for _, version := range []string{"v1", "v2", "v1"} {
+		m.rollOut(version)
+	}
+	m.requireRolledBackDigests()
+}
