@@ -108,28 +108,6 @@ func TestUnstreamedRequestRestartsAfterItsWorkerDies(t *testing.T) {
 	})
 }
 
-func TestWorkerWithoutPassThroughServesOnlyPlainText(t *testing.T) {
-	fleet := newFleet(t)
-	old := fleet.addWorker("east", 4)
-	old.UpdateStatus(func(status *workerv1.Status) { status.HasPassThrough = false })
-	east := fleet.addRouter("east")
-	for _, body := range []string{streamedChat, unstreamedChat} {
-		pending := east.startChat(body)
-		stream := fleet.receiveStream()
-		require.Empty(t, stream.Request.GetResponseId())
-		sendGreeting(stream)
-		receiveValue(t, pending).requireGreeting()
-	}
-	_, response := fleet.openStream(east)
-	east.startChat(`{"tools":[{}],` + streamedChat[1:])
-	requireNoValue(t, fleet.streams)
-
-	fleet.addWorker("east", 4)
-	sendGreeting(fleet.receiveStream())
-	old.Stop()
-	finishStream(fleet.receiveStream(), response)
-}
-
 func TestStreamResumesAtASiteWhereItsVersionIsDraining(t *testing.T) {
 	fleet := newFleet(t)
 	first := fleet.addWorker("east", 1)

@@ -60,7 +60,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		Report:         report,
 		SlotCount:      uint32(r.streams.slotCount),
 		ShuttingDown:   r.streams.isShuttingDown(),
-		HasPassThrough: true,
+		ClusterVersion: core.LatestClusterVersion,
 		ReceivedBytes:  map[string]int64{},
 	}
 	for site, traffic := range r.transfers.GetTraffic() {

@@ -98,16 +98,14 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &stream{streamKey: key, table: t, instance: instance, requestID: request.RequestId, cancel: cancel}
+	started := &stream{streamKey: key, table: t, instance: instance, requestID: request.RequestId, cancel: cancel, isStreamed: request.IsStreamed}
 	if request.NeedsIsolation {
 		instance.isolated, instance.isolatedAt = started, time.Now()
 	}
 	t.open[key] = started
 	instance.streamCount++
 	t.publishLoadLocked()
-	sink := adaptToLegacyRouter(request, started)
-	started.isStreamed = request.IsStreamed
-	instance.StartStream(ctx, request, sink)
+	instance.StartStream(ctx, request, started)
 }
 
 // selectInstanceLocked returns the instance for request, or the refusal.

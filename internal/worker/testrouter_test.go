@@ -27,8 +27,8 @@ type testStream struct {
 	streamID   streamlink.StreamID
 	tokenCount atomic.Int64
 	end        atomic.Pointer[workerv1.End]
-	// The texts may be read once end is set.
-	text, legacyText []byte
+	// text may be read once end is set.
+	text []byte
 }
 
 func (s *testStream) hasEnded() bool { return s.end.Load() != nil }
@@ -66,9 +66,6 @@ func (r *testRouter) HandleOutput(streamID streamlink.StreamID, output openaiwir
 	if output.Kind == openaiwire.OutputText {
 		text, _, _ := openaiwire.CutRecord(output.Data)
 		open.text = append(open.text, text...)
-	}
-	if output.Kind == openaiwire.OutputLegacyText {
-		open.legacyText = append(open.legacyText, output.Data...)
 	}
 	open.tokenCount.Add(int64(output.CountNewTokens()))
 }

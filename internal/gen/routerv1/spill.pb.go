@@ -68,8 +68,8 @@ type Capacity struct {
 	Versions []*VersionCapacity `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
 	// The slots for resumptions, which may also use versions that are draining.
 	ResumableVersions []*VersionCapacity `protobuf:"bytes,3,rep,name=resumable_versions,json=resumableVersions,proto3" json:"resumable_versions,omitempty"`
-	// False for a router that carries only the text of responses.
-	HasPassThrough bool `protobuf:"varint,4,opt,name=has_pass_through,json=hasPassThrough,proto3" json:"has_pass_through,omitempty"`
+	// The highest cluster version that the router supports. A node of version 3 sends 1, and requires a value above 0.
+	ClusterVersion uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Streams of this link whose worker drains, and for which the site has no other
 	// slot. The receiver should migrate them. Only in an answer to a Probe.
 	EvictedStreamIds []uint64 `protobuf:"varint,5,rep,packed,name=evicted_stream_ids,json=evictedStreamIds,proto3" json:"evicted_stream_ids,omitempty"`
@@ -128,11 +128,11 @@ func (x *Capacity) GetResumableVersions() []*VersionCapacity {
 	return nil
 }
 
-func (x *Capacity) GetHasPassThrough() bool {
+func (x *Capacity) GetClusterVersion() uint32 {
 	if x != nil {
-		return x.HasPassThrough
+		return x.ClusterVersion
 	}
-	return false
+	return 0
 }
 
 func (x *Capacity) GetEvictedStreamIds() []uint64 {
@@ -200,12 +200,12 @@ var File_gulmora_router_v1_spill_proto protoreflect.FileDescriptor
 const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\n" +
 	"\x1dgulmora/router/v1/spill.proto\x12\x11gulmora.router.v1\"\r\n" +
-	"\x05ProbeJ\x04\b\x01\x10\x02\"\x9a\x02\n" +
+	"\x05ProbeJ\x04\b\x01\x10\x02\"\x99\x02\n" +
 	"\bCapacity\x12#\n" +
 	"\ranswers_probe\x18\x01 \x01(\bR\fanswersProbe\x12>\n" +
 	"\bversions\x18\x02 \x03(\v2\".gulmora.router.v1.VersionCapacityR\bversions\x12Q\n" +
-	"\x12resumable_versions\x18\x03 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11resumableVersions\x12(\n" +
-	"\x10has_pass_through\x18\x04 \x01(\bR\x0ehasPassThrough\x12,\n" +
+	"\x12resumable_versions\x18\x03 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11resumableVersions\x12'\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12,\n" +
 	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\"J\n" +
 	"\x0fVersionCapacity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +

@@ -39,8 +39,8 @@ type Status struct {
 	DrainingDigests [][]byte `protobuf:"bytes,5,rep,name=draining_digests,json=drainingDigests,proto3" json:"draining_digests,omitempty"`
 	// Wide-area bytes that this incarnation has received, by sending site.
 	ReceivedBytes map[string]int64 `protobuf:"bytes,6,rep,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// False for a worker that carries only the text of responses.
-	HasPassThrough bool `protobuf:"varint,12,opt,name=has_pass_through,json=hasPassThrough,proto3" json:"has_pass_through,omitempty"`
+	// The highest cluster version that the worker supports. A node of version 3 sends 1, and requires a value above 0.
+	ClusterVersion uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// An engine produces no output, which a long prefill also causes. Routers use
 	// the worker only as a last resort, and leave its open streams in place.
 	EngineStalled bool `protobuf:"varint,20,opt,name=engine_stalled,json=engineStalled,proto3" json:"engine_stalled,omitempty"`
@@ -120,11 +120,11 @@ func (x *Status) GetReceivedBytes() map[string]int64 {
 	return nil
 }
 
-func (x *Status) GetHasPassThrough() bool {
+func (x *Status) GetClusterVersion() uint32 {
 	if x != nil {
-		return x.HasPassThrough
+		return x.ClusterVersion
 	}
-	return false
+	return 0
 }
 
 func (x *Status) GetEngineStalled() bool {
@@ -138,7 +138,7 @@ var File_gulmora_worker_v1_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dgulmora/worker/v1/state.proto\x12\x11gulmora.worker.v1\x1a\x1fgulmora/control/v1/report.proto\"\xbb\x03\n" +
+	"\x1dgulmora/worker/v1/state.proto\x12\x11gulmora.worker.v1\x1a\x1fgulmora/control/v1/report.proto\"\xba\x03\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x128\n" +
 	"\x06report\x18\x02 \x01(\v2 .gulmora.control.v1.WorkerReportR\x06report\x12\x1d\n" +
@@ -146,8 +146,8 @@ const file_gulmora_worker_v1_state_proto_rawDesc = "" +
 	"slot_count\x18\x03 \x01(\rR\tslotCount\x12#\n" +
 	"\rshutting_down\x18\x04 \x01(\bR\fshuttingDown\x12)\n" +
 	"\x10draining_digests\x18\x05 \x03(\fR\x0fdrainingDigests\x12S\n" +
-	"\x0ereceived_bytes\x18\x06 \x03(\v2,.gulmora.worker.v1.Status.ReceivedBytesEntryR\rreceivedBytes\x12(\n" +
-	"\x10has_pass_through\x18\f \x01(\bR\x0ehasPassThrough\x12%\n" +
+	"\x0ereceived_bytes\x18\x06 \x03(\v2,.gulmora.worker.v1.Status.ReceivedBytesEntryR\rreceivedBytes\x12'\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0eengine_stalled\x18\x14 \x01(\bR\rengineStalled\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

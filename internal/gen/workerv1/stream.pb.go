@@ -229,8 +229,7 @@ type Request struct {
 	MinEpoch uint64 `protobuf:"varint,10,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
 	// Between routers only: the hash of the conversation prefix.
 	AffinityKey uint64 `protobuf:"varint,11,opt,name=affinity_key,json=affinityKey,proto3" json:"affinity_key,omitempty"`
-	// The labels that replace the engine's own ID and model name. A request
-	// without response_id is from, or for, a node that carries only text.
+	// The labels that replace the engine's own ID and model name.
 	ResponseId string `protobuf:"bytes,13,opt,name=response_id,json=responseId,proto3" json:"response_id,omitempty"`
 	ModelName  string `protobuf:"bytes,14,opt,name=model_name,json=modelName,proto3" json:"model_name,omitempty"`
 	// Unix seconds.
@@ -248,8 +247,6 @@ type Request struct {
 	ClientHash uint64 `protobuf:"fixed64,21,opt,name=client_hash,json=clientHash,proto3" json:"client_hash,omitempty"`
 	// The request may have crashed an engine. A worker starts one such request at a time.
 	NeedsIsolation bool `protobuf:"varint,22,opt,name=needs_isolation,json=needsIsolation,proto3" json:"needs_isolation,omitempty"`
-	// The response can hold more than one choice of text.
-	NeedsPassThrough bool `protobuf:"varint,23,opt,name=needs_pass_through,json=needsPassThrough,proto3" json:"needs_pass_through,omitempty"`
 	// Between routers only: another attempt still serves the stream, so a draining worker must not take it.
 	IsMigration   bool `protobuf:"varint,30,opt,name=is_migration,json=isMigration,proto3" json:"is_migration,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -429,13 +426,6 @@ func (x *Request) GetClientHash() uint64 {
 func (x *Request) GetNeedsIsolation() bool {
 	if x != nil {
 		return x.NeedsIsolation
-	}
-	return false
-}
-
-func (x *Request) GetNeedsPassThrough() bool {
-	if x != nil {
-		return x.NeedsPassThrough
 	}
 	return false
 }
@@ -762,7 +752,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xa2\x06\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xfa\x05\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -796,9 +786,8 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"checkpoint\x12\x1f\n" +
 	"\vclient_hash\x18\x15 \x01(\x06R\n" +
 	"clientHash\x12'\n" +
-	"\x0fneeds_isolation\x18\x16 \x01(\bR\x0eneedsIsolation\x12,\n" +
-	"\x12needs_pass_through\x18\x17 \x01(\bR\x10needsPassThrough\x12!\n" +
-	"\fis_migration\x18\x1e \x01(\bR\visMigrationJ\x04\b\f\x10\r\"d\n" +
+	"\x0fneeds_isolation\x18\x16 \x01(\bR\x0eneedsIsolation\x12!\n" +
+	"\fis_migration\x18\x1e \x01(\bR\visMigrationJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"d\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +

@@ -10,12 +10,10 @@ import (
 type OutputKind byte
 
 const (
-	// OutputLegacyText is unescaped text, which only nodes without pass-through send or expect.
-	OutputLegacyText OutputKind = iota
 	// OutputPrelude is the encoded events, if any, that precede the first text. It
 	// starts a response that another worker can continue. Its TokenCount is the
 	// prompt's, or 0 if that is unknown.
-	OutputPrelude
+	OutputPrelude OutputKind = iota + 1
 	// OutputTemplate is an encoded event without its text. It applies to each later OutputText.
 	OutputTemplate
 	// OutputText is records, each of which stands for one event. All of a

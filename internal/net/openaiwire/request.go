@@ -33,8 +33,6 @@ type Request struct {
 	MaxTokens int
 	// AffinityKey is equal for all turns of a conversation.
 	AffinityKey uint64
-	// NeedsPassThrough means that the request asks for more than one choice of text.
-	NeedsPassThrough bool
 }
 
 // RequestError reports an invalid body.
@@ -61,9 +59,6 @@ type requestBody struct {
 	MaxOutputTokens     *integer  `json:"max_output_tokens"`
 	ChoiceCount         *integer  `json:"n"`
 	Echo                isSet     `json:"echo"`
-	Tools               isSet     `json:"tools"`
-	Functions           isSet     `json:"functions"`
-	LogProbabilities    isSet     `json:"logprobs"`
 	Messages            []message `json:"messages"`
 	Prompt              prompt    `json:"prompt"`
 	Input               input     `json:"input"`
@@ -161,15 +156,9 @@ func ParseRequest(endpoint workerv1.Endpoint, encoded []byte, tokenLimit int) (R
 	if err != nil {
 		return Request{}, err
 	}
-	request := Request{
-		Model: body.Model, IsStreamed: body.Stream, IncludeUsage: body.StreamOptions.IncludeUsage,
-		NeedsPassThrough: bool(body.Tools || body.Functions || body.LogProbabilities),
-	}
-	if count := body.ChoiceCount; count != nil && *count != 1 {
-		if *count < 1 || *count > maxChoiceCount {
-			return Request{}, newParameterError("n", "is %d, expected 1 to %d", *count, maxChoiceCount)
-		}
-		request.NeedsPassThrough = true
+	request := Request{Model: body.Model, IsStreamed: body.Stream, IncludeUsage: body.StreamOptions.IncludeUsage}
+	if count := body.ChoiceCount; count != nil && (*count < 1 || *count > maxChoiceCount) {
+		return Request{}, newParameterError("n", "is %d, expected 1 to %d", *count, maxChoiceCount)
 	}
 	if request.MaxTokens, err = body.getMaxTokens(endpoint, tokenLimit); err != nil {
 		return Request{}, err
@@ -183,7 +172,7 @@ func ParseRequest(endpoint workerv1.Endpoint, encoded []byte, tokenLimit int) (R
 			err = newParameterError("prompt", "must be a string, an array of token IDs, or an array of either")
 		}
 	default:
-		request.AffinityKey, request.NeedsPassThrough = body.Input.hash, true
+		request.AffinityKey = body.Input.hash
 		request.IsStreamed = body.Stream && endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES
 		err = body.checkStatelessInput()
 	}

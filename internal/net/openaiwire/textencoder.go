@@ -7,8 +7,7 @@ import (
 )
 
 // TextEncoder encodes a labelled completion of one choice of plain text, where no
-// engine event of the right shape exists: in the continuation of a response, and
-// for a node that carries only text.
+// engine event of the right shape exists: in the continuation of a response.
 type TextEncoder struct {
 	request *workerv1.Request
 	isChat  bool

@@ -108,9 +108,6 @@ func deliverToReceiver(e event, receiver Receiver) error {
 		return nil
 	}
 	switch e.kind {
-	case eventLegacyText:
-		receiver.HandleOutput(e.streamID, openaiwire.Output{Kind: openaiwire.OutputLegacyText, TokenCount: e.tokenCount, Data: e.payload})
-		return nil
 	case eventSuspects:
 		return deliverMessage(e, &workerv1.SuspectUpdates{}, func(_ StreamID, updates *workerv1.SuspectUpdates) { receiver.HandleSuspects(updates) })
 	case eventAccept:

@@ -83,8 +83,7 @@ func (l *link) SendState(message proto.Message) {
 	l.Flush()
 }
 
-// SendSuspects sends updates to the peer's HandleSuspects. A peer without
-// pass-through would close the link.
+// SendSuspects sends updates to the peer's HandleSuspects.
 func (l *link) SendSuspects(updates *workerv1.SuspectUpdates) {
 	l.enqueueMessage(eventSuspects, 0, updates)
 	l.Flush()

@@ -144,7 +144,7 @@ func TestSlowFrameIsNotSilence(t *testing.T) {
 		conn, peer := net.Pipe()
 		go func() {
 			defer peer.Close()
-			for _, value := range frame.Append(nil, frameBatch, appendEvent(make([]byte, loadSize), event{kind: eventLegacyText, streamID: 1, tokenCount: 1, payload: []byte("a")})) {
+			for _, value := range frame.Append(nil, frameBatch, appendEvent(make([]byte, loadSize), event{kind: eventOutput + eventKind(openaiwire.OutputText), streamID: 1, tokenCount: 1, payload: []byte("a")})) {
 				time.Sleep(DefaultSilenceTimeout / 2)
 				_, _ = peer.Write([]byte{value})
 			}

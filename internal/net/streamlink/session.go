@@ -77,11 +77,7 @@ func (s *Session) SendAccept(streamID StreamID, accept *workerv1.Accept) {
 
 // SendOutput queues a copy of the next part of a streamed response.
 func (s *Session) SendOutput(streamID StreamID, output openaiwire.Output) {
-	kind := eventOutput + eventKind(output.Kind)
-	if output.Kind == openaiwire.OutputLegacyText {
-		kind = eventLegacyText
-	}
-	s.enqueue(event{kind: kind, streamID: streamID, tokenCount: output.TokenCount, payload: output.Data})
+	s.enqueue(event{kind: eventOutput + eventKind(output.Kind), streamID: streamID, tokenCount: output.TokenCount, payload: output.Data})
 }
 
 // SendEnd queues a stream's last event. It retains only end.Body, whose bytes must not change.

@@ -38,14 +38,14 @@ const loadSize = 4
 type eventKind byte
 
 const (
-	eventState      eventKind = iota + 1 // either end; payload is the caller's message
-	eventStart                           // Client; payload is a workerv1.Request
-	eventCancel                          // Client; no payload
-	eventAccept                          // Session; payload is a workerv1.Accept
-	eventLegacyText                      // Session; an openaiwire.OutputLegacyText
-	eventEnd                             // Session; payload is a workerv1.End
-	eventSuspects                        // either end; payload is a workerv1.SuspectUpdates
-	// eventOutput plus any other openaiwire.OutputKind is a Session's Output of that kind.
+	eventState    eventKind = iota + 1 // either end; payload is the caller's message
+	eventStart                         // Client; payload is a workerv1.Request
+	eventCancel                        // Client; no payload
+	eventAccept                        // Session; payload is a workerv1.Accept
+	_                                  // Reserved
+	eventEnd                           // Session; payload is a workerv1.End
+	eventSuspects                      // either end; payload is a workerv1.SuspectUpdates
+	// eventOutput plus an openaiwire.OutputKind is a Session's Output of that kind.
 	eventOutput
 	lastEventKind = eventOutput + eventKind(openaiwire.OutputLiteral)
 )

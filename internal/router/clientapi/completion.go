@@ -53,22 +53,21 @@ func (s *Server) readCompletionRequest(request *http.Request, sink *response) (*
 	}
 	sink.isStreamed = parsed.IsStreamed
 	return &workerv1.Request{
-		Endpoint:         sink.endpoint,
-		Body:             body,
-		MaxTokens:        uint32(parsed.MaxTokens),
-		RequestId:        sink.call.requestID,
-		TraceParent:      sink.call.traceParent,
-		TraceState:       sink.call.readTraceState(request),
-		MinEpoch:         minEpoch,
-		AffinityKey:      parsed.AffinityKey,
-		ResponseId:       sink.call.responseID,
-		ModelName:        s.options.ModelName,
-		CreatedAt:        sink.call.receivedAt.Unix(),
-		IsStreamed:       parsed.IsStreamed,
-		IncludesUsage:    parsed.IncludeUsage,
-		TokenLimit:       uint32(s.options.Limits.MaxTokens),
-		ClientHash:       sink.call.clientHash,
-		NeedsPassThrough: parsed.NeedsPassThrough,
+		Endpoint:      sink.endpoint,
+		Body:          body,
+		MaxTokens:     uint32(parsed.MaxTokens),
+		RequestId:     sink.call.requestID,
+		TraceParent:   sink.call.traceParent,
+		TraceState:    sink.call.readTraceState(request),
+		MinEpoch:      minEpoch,
+		AffinityKey:   parsed.AffinityKey,
+		ResponseId:    sink.call.responseID,
+		ModelName:     s.options.ModelName,
+		CreatedAt:     sink.call.receivedAt.Unix(),
+		IsStreamed:    parsed.IsStreamed,
+		IncludesUsage: parsed.IncludeUsage,
+		TokenLimit:    uint32(s.options.Limits.MaxTokens),
+		ClientHash:    sink.call.clientHash,
 	}, s.checkModel(parsed.Model)
 }
 

@@ -33,7 +33,7 @@ func (s *Stream) sendRequest(assigned attempt) error {
 	s.movePendingToSink(false)
 	request.IsResumption, request.ResumeTokenCount, request.Checkpoint = s.isPinned(), s.tokenCount, s.checkpoint.joinRecords()
 	s.dispatcher.metrics.countAttempt(target.isPeer(), s.isPinned())
-	err := target.client.Start(assigned.id, target.adaptRequest(request))
+	err := target.client.Start(assigned.id, request)
 	if request.Checkpoint = nil; err != nil {
 		assigned.release()
 	}
@@ -63,7 +63,6 @@ func (s *Stream) cancelAttempt() {
 // handleEnd applies the last event of the current attempt.
 func (s *Stream) handleEnd(end *workerv1.End) {
 	s.cancelMigration()
-	s.convertLegacyEnd(end)
 	source, hadTokens := s.attempt.upstream, s.state == stateStreaming
 	s.attempt.sample.End(classifyEnd(end))
 	s.attempt.release()

@@ -61,7 +61,7 @@ func (d *Dispatcher) sampleSpareSlots(reservedShare float64, listDigests func(*w
 }
 
 func (c siteCapacity) encodeMessage(answersProbe bool) *routerv1.Capacity {
-	return &routerv1.Capacity{AnswersProbe: answersProbe, Versions: c.ready.encodeVersions(), ResumableVersions: c.resumable.encodeVersions(), HasPassThrough: true}
+	return &routerv1.Capacity{AnswersProbe: answersProbe, Versions: c.ready.encodeVersions(), ResumableVersions: c.resumable.encodeVersions(), ClusterVersion: core.LatestClusterVersion}
 }
 
 // isSimilar reports whether both have the same versions, with counts within a factor of 2.

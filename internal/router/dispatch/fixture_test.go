@@ -123,7 +123,7 @@ func (f *fixture) addWorker(slotCount uint32, digest core.Digest) *testWorker {
 	versions := []*controlv1.WorkerVersion{{Digest: digest[:], State: controlv1.VersionState_VERSION_STATE_READY}}
 	ctx, cancel := context.WithCancel(f.t.Context())
 	added := &testWorker{fixture: f, disconnect: cancel}
-	added.status = &workerv1.Status{HasPassThrough: true, SlotCount: slotCount, Report: &controlv1.WorkerReport{Name: name, Versions: versions}}
+	added.status = &workerv1.Status{ClusterVersion: core.LatestClusterVersion, SlotCount: slotCount, Report: &controlv1.WorkerReport{Name: name, Versions: versions}}
 	go func() { _ = f.runWorkerLink(ctx, core.Member{Name: core.NodeName(name), Role: core.RoleWorker}, added) }()
 	synctest.Wait()
 	added.sendStatus()

@@ -146,10 +146,6 @@ func cloneOutput(output openaiwire.Output) openaiwire.Output {
 
 // forwardOutput passes output to the hold or toward the sink, and sets the phase that follows it.
 func (s *Stream) forwardOutput(output openaiwire.Output) {
-	if s.needsConversion(output) {
-		s.forwardLegacyText(output)
-		return
-	}
 	if s.phase == phaseEmpty {
 		s.beginResponse()
 	}
@@ -159,8 +155,6 @@ func (s *Stream) forwardOutput(output openaiwire.Output) {
 		return
 	case output.Kind == openaiwire.OutputPrelude:
 		s.phase, s.promptTokenCount = phaseResumable, max(s.promptTokenCount, uint32(output.TokenCount))
-	case output.Kind == openaiwire.OutputLegacyText:
-		s.phase = phaseResumable
 	case output.Kind == openaiwire.OutputLiteral:
 		s.phase = phaseUnresumable
 		s.checkpoint.release()

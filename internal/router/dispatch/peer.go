@@ -59,7 +59,7 @@ func (p *peer) getSpareSlots(digest core.Digest, mayUseDraining bool) (slotCount
 		return 0, false
 	}
 	versions := p.capacity.GetVersions()
-	if mayUseDraining && p.capacity.GetHasPassThrough() {
+	if mayUseDraining {
 		versions = p.capacity.GetResumableVersions()
 	}
 	for _, version := range versions {

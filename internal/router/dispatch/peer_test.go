@@ -32,7 +32,7 @@ func (f *fixture) openPeerLink(site core.SiteName, index int) *testWorker {
 
 func (w *testWorker) answerProbe(spareSlotCount int64) {
 	versions := []*routerv1.VersionCapacity{{Digest: digest1[:], SpareSlots: spareSlotCount}}
-	encoded, err := proto.Marshal(&routerv1.Capacity{AnswersProbe: true, HasPassThrough: true, Versions: versions, ResumableVersions: versions})
+	encoded, err := proto.Marshal(&routerv1.Capacity{AnswersProbe: true, ClusterVersion: core.LatestClusterVersion, Versions: versions, ResumableVersions: versions})
 	require.NoError(w.fixture.t, err)
 	require.NoError(w.fixture.t, w.receiver.HandleState(encoded))
 }

@@ -64,6 +64,7 @@ func (d *Dispatcher) addPeerLink(added *peerLink) {
 		d.peers = append(d.peers, added.peer)
 	}
 	added.peer.links = append(added.peer.links, added)
+	added.sendQuarantined()
 	added.sendProbe()
 }
 
@@ -153,7 +154,6 @@ func (l *peerLink) HandleState(encoded []byte) error {
 	if err := proto.Unmarshal(encoded, capacity); err != nil {
 		return fmt.Errorf("decode peer capacity: %w", err)
 	}
-	l.setPassThrough(capacity.GetHasPassThrough())
 	l.dispatcher.mutex.Lock()
 	defer l.dispatcher.mutex.Unlock()
 	l.peer.capacity, l.peer.reportedStreamCount = capacity, l.peer.countStreams()

@@ -77,8 +77,6 @@ type Stream struct {
 	hold             *hold
 	promptTokenCount uint32
 	lastKeepAliveAt  time.Time
-	// legacyText is an unstreamed response's text from an upstream without pass-through.
-	legacyText []byte
 
 	search    search
 	migration migration
@@ -162,7 +160,7 @@ func (s *Stream) releaseHold(ctx context.Context, cohort core.Cohort, label Labe
 
 // discardUnsentResponse returns a stream that is not pinned to phaseEmpty.
 func (s *Stream) discardUnsentResponse() {
-	if s.legacyText = nil; s.phase == phaseHeld {
+	if s.phase == phaseHeld {
 		s.hold.cancel()
 		s.phase, s.hold = phaseEmpty, nil
 	}

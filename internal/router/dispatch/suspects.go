@@ -168,13 +168,11 @@ func (d *Dispatcher) publishSuspect(kind workerv1.SuspectUpdate_Kind, fingerprin
 	defer d.mutex.Unlock()
 	d.applySuspects(updates)
 	for _, listed := range d.peers {
-		if connected := listed.links[0]; connected.hasPassThrough.Load() {
-			connected.client.SendSuspects(updates)
-		}
+		listed.links[0].client.SendSuspects(updates)
 	}
 	now, relayCount := time.Now(), 0
 	for _, connected := range d.workers {
-		if relayCount < relayWorkerCount && connected.hasPassThrough.Load() && !connected.client.IsSilent(now, connected.getSuspicionTimeout()) {
+		if relayCount < relayWorkerCount && !connected.client.IsSilent(now, connected.getSuspicionTimeout()) {
 			relayCount++
 			connected.client.SendSuspects(updates)
 		}
@@ -192,10 +190,7 @@ func (u *upstream) HandleSuspects(updates *workerv1.SuspectUpdates) {
 	u.dispatcher.applySuspects(updates)
 }
 
-// setPassThrough records what the upstream has reported. The first update on a link
-// informs a router that has restarted, and subscribes to a worker's relay.
-func (u *upstream) setPassThrough(hasPassThrough bool) {
-	if hadPassThrough := u.hasPassThrough.Swap(hasPassThrough); hasPassThrough && !hadPassThrough {
-		u.client.SendSuspects(&workerv1.SuspectUpdates{Updates: u.dispatcher.suspects.ListQuarantined(time.Now())})
-	}
+// sendQuarantined is the first update on a link. It informs a router that has restarted, and subscribes to a worker's relay.
+func (u *upstream) sendQuarantined() {
+	u.client.SendSuspects(&workerv1.SuspectUpdates{Updates: u.dispatcher.suspects.ListQuarantined(time.Now())})
 }

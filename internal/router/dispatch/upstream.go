@@ -45,7 +45,6 @@ type upstream struct {
 	nextIsolationAt time.Time
 	// evacuationStartedAt is zero unless streams should leave this worker.
 	evacuationStartedAt time.Time
-	hasPassThrough      atomic.Bool
 	// streamCount is len(streams).
 	streamCount atomic.Int64
 
@@ -69,7 +68,7 @@ func (u *upstream) isPeer() bool { return u.member.Role == core.RoleRouter }
 
 // canServe requires Dispatcher.mutex.
 func (u *upstream) canServe(request *workerv1.Request, now time.Time) bool {
-	return (!request.GetNeedsPassThrough() || u.hasPassThrough.Load()) && (!request.GetNeedsIsolation() || !now.Before(u.nextIsolationAt))
+	return !request.GetNeedsIsolation() || !now.Before(u.nextIsolationAt)
 }
 
 func (u *upstream) addStream(streamID streamlink.StreamID, stream *Stream) {

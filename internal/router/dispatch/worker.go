@@ -44,6 +44,7 @@ func (d *Dispatcher) runWorkerLink(ctx context.Context, member core.Member, clie
 	d.workers = append(d.workers, connected)
 	connected.applyRegistry(d.desired.GetRegistry())
 	connected.client.SendState(d.desired)
+	connected.sendQuarantined()
 	d.mutex.Unlock()
 
 	err := connected.client.Run(ctx, connected)
@@ -106,7 +107,6 @@ func (w *worker) HandleState(encoded []byte) error {
 			readyDigests = append(readyDigests, digest)
 		}
 	}
-	w.setPassThrough(status.GetHasPassThrough())
 	w.sampleLoad() // Before the status makes the worker eligible.
 	w.dispatcher.mutex.Lock()
 	if len(w.readyDigests) == 0 {

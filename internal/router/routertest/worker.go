@@ -43,7 +43,7 @@ func StartWorker(test testing.TB, nodes *nodetest.Fleet, member core.Member, han
 	worker := &Worker{handleStream: handleStream, sessions: map[*streamlink.Session]struct{}{}}
 	self, bound := nodes.NewNode(member.Name, core.RoleWorker, member.Site)
 	worker.Member, worker.Member.SlotCount = bound, member.SlotCount
-	worker.status = &workerv1.Status{HasPassThrough: true, SlotCount: uint32(member.SlotCount), Report: &controlv1.WorkerReport{Name: string(member.Name)}}
+	worker.status = &workerv1.Status{ClusterVersion: core.LatestClusterVersion, SlotCount: uint32(member.SlotCount), Report: &controlv1.WorkerReport{Name: string(member.Name)}}
 	worker.SetVersions(controlv1.VersionState_VERSION_STATE_READY, "v1")
 	self.Server.HandleProtocol(streamlink.Protocol, []core.Role{core.RoleRouter}, worker.serveRouter)
 	worker.Stop = nodetest.Start(test, self.Serve)
@@ -139,8 +139,7 @@ func (h *sessionHandler) HandleState(encoded []byte) error {
 	return err
 }
 
-// Stream is a request that a Worker has received. Like a real worker, it sends
-// only text if the request has no response_id.
+// Stream is a request that a Worker has received.
 type Stream struct {
 	Worker     *Worker
 	Request    *workerv1.Request
@@ -168,13 +167,10 @@ func (s *Stream) End(end *workerv1.End) {
 // SendTokens adds texts, as one token each, to a resumable response.
 func (s *Stream) SendTokens(texts ...string) {
 	for _, text := range texts {
-		switch {
-		case s.Request.GetResponseId() == "":
-			s.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLegacyText, TokenCount: 1, Data: []byte(text)})
-		case s.Request.GetIsStreamed():
+		if s.Request.GetIsStreamed() {
 			s.writeTemplate()
 			s.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: 1, Data: openaiwire.AppendRecord(nil, []byte(openaiwire.EscapeString(text)), nil)})
-		default:
+		} else {
 			s.unsentText += text
 		}
 	}
@@ -194,9 +190,7 @@ func (s *Stream) writeTemplate() {
 // Finish ends the stream with success, 3 prompt tokens and the request's max_tokens.
 func (s *Stream) Finish() {
 	end := &workerv1.End{FinishReason: "length", PromptTokenCount: 3, CompletionTokenCount: s.Request.GetMaxTokens()}
-	if s.Request.GetResponseId() != "" {
-		end.Body = s.encoder.EncodeEnd(s.unsentText, end)
-	}
+	end.Body = s.encoder.EncodeEnd(s.unsentText, end)
 	s.End(end)
 }
 

@@ -81,6 +81,6 @@ func NewLocalRequest(endpoint workerv1.Endpoint, body []byte) (*workerv1.Request
 	parsed, err := openaiwire.ParseRequest(endpoint, body, math.MaxInt32)
 	return &workerv1.Request{
 		Endpoint: endpoint, Body: body, MaxTokens: uint32(parsed.MaxTokens), IsStreamed: parsed.IsStreamed, IncludesUsage: parsed.IncludeUsage,
-		NeedsPassThrough: parsed.NeedsPassThrough, ResponseId: rand.Text(), ModelName: parsed.Model, CreatedAt: time.Now().Unix(),
+		ResponseId: rand.Text(), ModelName: parsed.Model, CreatedAt: time.Now().Unix(),
 	}, err
 }
