@@ -35,6 +35,8 @@ const (
 	AttemptOutcome_ATTEMPT_OUTCOME_CRASHED AttemptOutcome = 4
 	// A started stream had no output for 5 s.
 	AttemptOutcome_ATTEMPT_OUTCOME_HUNG AttemptOutcome = 5
+	// The client left, or the response timed out, after at least 1 s without any output.
+	AttemptOutcome_ATTEMPT_OUTCOME_UNANSWERED AttemptOutcome = 6
 )
 
 // Enum value maps for AttemptOutcome.
@@ -46,6 +48,7 @@ var (
 		3: "ATTEMPT_OUTCOME_FAILED",
 		4: "ATTEMPT_OUTCOME_CRASHED",
 		5: "ATTEMPT_OUTCOME_HUNG",
+		6: "ATTEMPT_OUTCOME_UNANSWERED",
 	}
 	AttemptOutcome_value = map[string]int32{
 		"ATTEMPT_OUTCOME_UNSPECIFIED": 0,
@@ -54,6 +57,7 @@ var (
 		"ATTEMPT_OUTCOME_FAILED":      3,
 		"ATTEMPT_OUTCOME_CRASHED":     4,
 		"ATTEMPT_OUTCOME_HUNG":        5,
+		"ATTEMPT_OUTCOME_UNANSWERED":  6,
 	}
 )
 
@@ -94,6 +98,8 @@ const (
 	BakeSignal_BAKE_SIGNAL_HANGS          BakeSignal = 4
 	BakeSignal_BAKE_SIGNAL_FIRST_TOKEN    BakeSignal = 5
 	BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL BakeSignal = 6
+	BakeSignal_BAKE_SIGNAL_UNANSWERED     BakeSignal = 7
+	BakeSignal_BAKE_SIGNAL_RESPONSE_TIME  BakeSignal = 8
 )
 
 // Enum value maps for BakeSignal.
@@ -106,6 +112,8 @@ var (
 		4: "BAKE_SIGNAL_HANGS",
 		5: "BAKE_SIGNAL_FIRST_TOKEN",
 		6: "BAKE_SIGNAL_TOKEN_INTERVAL",
+		7: "BAKE_SIGNAL_UNANSWERED",
+		8: "BAKE_SIGNAL_RESPONSE_TIME",
 	}
 	BakeSignal_value = map[string]int32{
 		"BAKE_SIGNAL_UNSPECIFIED":    0,
@@ -115,6 +123,8 @@ var (
 		"BAKE_SIGNAL_HANGS":          4,
 		"BAKE_SIGNAL_FIRST_TOKEN":    5,
 		"BAKE_SIGNAL_TOKEN_INTERVAL": 6,
+		"BAKE_SIGNAL_UNANSWERED":     7,
+		"BAKE_SIGNAL_RESPONSE_TIME":  8,
 	}
 )
 
@@ -220,12 +230,20 @@ func (x *EpochSamples) GetAnonymousAcceptedRate() float64 {
 // SampleTable holds the latest observations of each bucket. The lists have equal
 // lengths, and 0 means that the bucket has no observation.
 type SampleTable struct {
-	state                     protoimpl.MessageState `protogen:"open.v1"`
-	Outcomes                  []AttemptOutcome       `protobuf:"varint,1,rep,packed,name=outcomes,proto3,enum=gulmora.control.v1.AttemptOutcome" json:"outcomes,omitempty"`
-	FirstTokenMilliseconds    []uint32               `protobuf:"varint,2,rep,packed,name=first_token_milliseconds,json=firstTokenMilliseconds,proto3" json:"first_token_milliseconds,omitempty"`
-	TokenIntervalMilliseconds []uint32               `protobuf:"varint,3,rep,packed,name=token_interval_milliseconds,json=tokenIntervalMilliseconds,proto3" json:"token_interval_milliseconds,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Outcomes []AttemptOutcome       `protobuf:"varint,1,rep,packed,name=outcomes,proto3,enum=gulmora.control.v1.AttemptOutcome" json:"outcomes,omitempty"`
+	// Of streamed requests.
+	FirstTokenMilliseconds    []uint32 `protobuf:"varint,2,rep,packed,name=first_token_milliseconds,json=firstTokenMilliseconds,proto3" json:"first_token_milliseconds,omitempty"`
+	TokenIntervalMilliseconds []uint32 `protobuf:"varint,3,rep,packed,name=token_interval_milliseconds,json=tokenIntervalMilliseconds,proto3" json:"token_interval_milliseconds,omitempty"`
+	// The latency of a whole unstreamed response.
+	ResponseMilliseconds []uint32 `protobuf:"varint,4,rep,packed,name=response_milliseconds,json=responseMilliseconds,proto3" json:"response_milliseconds,omitempty"`
+	// The age of the bucket's open request, streamed or unstreamed, while it has no output.
+	StreamWaitMilliseconds   []uint32 `protobuf:"varint,5,rep,packed,name=stream_wait_milliseconds,json=streamWaitMilliseconds,proto3" json:"stream_wait_milliseconds,omitempty"`
+	ResponseWaitMilliseconds []uint32 `protobuf:"varint,6,rep,packed,name=response_wait_milliseconds,json=responseWaitMilliseconds,proto3" json:"response_wait_milliseconds,omitempty"`
+	// An engine has completed an answer for the bucket.
+	Answered      []bool `protobuf:"varint,7,rep,packed,name=answered,proto3" json:"answered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SampleTable) Reset() {
@@ -279,10 +297,43 @@ func (x *SampleTable) GetTokenIntervalMilliseconds() []uint32 {
 	return nil
 }
 
+func (x *SampleTable) GetResponseMilliseconds() []uint32 {
+	if x != nil {
+		return x.ResponseMilliseconds
+	}
+	return nil
+}
+
+func (x *SampleTable) GetStreamWaitMilliseconds() []uint32 {
+	if x != nil {
+		return x.StreamWaitMilliseconds
+	}
+	return nil
+}
+
+func (x *SampleTable) GetResponseWaitMilliseconds() []uint32 {
+	if x != nil {
+		return x.ResponseWaitMilliseconds
+	}
+	return nil
+}
+
+func (x *SampleTable) GetAnswered() []bool {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
 // BakeEvidence compares a rollout's version with the one that it replaces.
 type BakeEvidence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Comparisons   []*SignalComparison    `protobuf:"bytes,1,rep,name=comparisons,proto3" json:"comparisons,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Comparisons []*SignalComparison    `protobuf:"bytes,1,rep,name=comparisons,proto3" json:"comparisons,omitempty"`
+	// Buckets for which the new version has completed an answer, and other buckets whose request is open.
+	AnsweredCount int64 `protobuf:"varint,2,opt,name=answered_count,json=answeredCount,proto3" json:"answered_count,omitempty"`
+	PendingCount  int64 `protobuf:"varint,3,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	// Why this evidence cannot pass a bake, or empty if it can.
+	Deficiency    string `protobuf:"bytes,4,opt,name=deficiency,proto3" json:"deficiency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +375,27 @@ func (x *BakeEvidence) GetComparisons() []*SignalComparison {
 	return nil
 }
 
+func (x *BakeEvidence) GetAnsweredCount() int64 {
+	if x != nil {
+		return x.AnsweredCount
+	}
+	return 0
+}
+
+func (x *BakeEvidence) GetPendingCount() int64 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
+func (x *BakeEvidence) GetDeficiency() string {
+	if x != nil {
+		return x.Deficiency
+	}
+	return ""
+}
+
 // SignalComparison is one statistical test. Each share is the mean over buckets.
 type SignalComparison struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -344,8 +416,10 @@ type SignalComparison struct {
 	LimitMilliseconds          uint32 `protobuf:"varint,10,opt,name=limit_milliseconds,json=limitMilliseconds,proto3" json:"limit_milliseconds,omitempty"`
 	MedianMilliseconds         uint32 `protobuf:"varint,11,opt,name=median_milliseconds,json=medianMilliseconds,proto3" json:"median_milliseconds,omitempty"`
 	BaselineMedianMilliseconds uint32 `protobuf:"varint,12,opt,name=baseline_median_milliseconds,json=baselineMedianMilliseconds,proto3" json:"baseline_median_milliseconds,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// The version is probably worse, but the samples are too few for a regression.
+	Suspected     bool `protobuf:"varint,13,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignalComparison) Reset() {
@@ -462,6 +536,13 @@ func (x *SignalComparison) GetBaselineMedianMilliseconds() uint32 {
 	return 0
 }
 
+func (x *SignalComparison) GetSuspected() bool {
+	if x != nil {
+		return x.Suspected
+	}
+	return false
+}
+
 var File_gulmora_control_v1_bake_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_bake_proto_rawDesc = "" +
@@ -473,13 +554,22 @@ const file_gulmora_control_v1_bake_proto_rawDesc = "" +
 	"identified\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SampleTableR\n" +
 	"identified\x12=\n" +
 	"\tanonymous\x18\x03 \x01(\v2\x1f.gulmora.control.v1.SampleTableR\tanonymous\x126\n" +
-	"\x17anonymous_accepted_rate\x18\x04 \x01(\x01R\x15anonymousAcceptedRate\"\xc7\x01\n" +
+	"\x17anonymous_accepted_rate\x18\x04 \x01(\x01R\x15anonymousAcceptedRate\"\x90\x03\n" +
 	"\vSampleTable\x12>\n" +
 	"\boutcomes\x18\x01 \x03(\x0e2\".gulmora.control.v1.AttemptOutcomeR\boutcomes\x128\n" +
 	"\x18first_token_milliseconds\x18\x02 \x03(\rR\x16firstTokenMilliseconds\x12>\n" +
-	"\x1btoken_interval_milliseconds\x18\x03 \x03(\rR\x19tokenIntervalMilliseconds\"V\n" +
+	"\x1btoken_interval_milliseconds\x18\x03 \x03(\rR\x19tokenIntervalMilliseconds\x123\n" +
+	"\x15response_milliseconds\x18\x04 \x03(\rR\x14responseMilliseconds\x128\n" +
+	"\x18stream_wait_milliseconds\x18\x05 \x03(\rR\x16streamWaitMilliseconds\x12<\n" +
+	"\x1aresponse_wait_milliseconds\x18\x06 \x03(\rR\x18responseWaitMilliseconds\x12\x1a\n" +
+	"\banswered\x18\a \x03(\bR\banswered\"\xc2\x01\n" +
 	"\fBakeEvidence\x12F\n" +
-	"\vcomparisons\x18\x01 \x03(\v2$.gulmora.control.v1.SignalComparisonR\vcomparisons\"\x80\x04\n" +
+	"\vcomparisons\x18\x01 \x03(\v2$.gulmora.control.v1.SignalComparisonR\vcomparisons\x12%\n" +
+	"\x0eanswered_count\x18\x02 \x01(\x03R\ransweredCount\x12#\n" +
+	"\rpending_count\x18\x03 \x01(\x03R\fpendingCount\x12\x1e\n" +
+	"\n" +
+	"deficiency\x18\x04 \x01(\tR\n" +
+	"deficiency\"\x9e\x04\n" +
 	"\x10SignalComparison\x126\n" +
 	"\x06signal\x18\x01 \x01(\x0e2\x1e.gulmora.control.v1.BakeSignalR\x06signal\x12\x1c\n" +
 	"\tanonymous\x18\x02 \x01(\bR\tanonymous\x12!\n" +
@@ -495,14 +585,16 @@ const file_gulmora_control_v1_bake_proto_rawDesc = "" +
 	"\x12limit_milliseconds\x18\n" +
 	" \x01(\rR\x11limitMilliseconds\x12/\n" +
 	"\x13median_milliseconds\x18\v \x01(\rR\x12medianMilliseconds\x12@\n" +
-	"\x1cbaseline_median_milliseconds\x18\f \x01(\rR\x1abaselineMedianMilliseconds*\xbe\x01\n" +
+	"\x1cbaseline_median_milliseconds\x18\f \x01(\rR\x1abaselineMedianMilliseconds\x12\x1c\n" +
+	"\tsuspected\x18\r \x01(\bR\tsuspected*\xde\x01\n" +
 	"\x0eAttemptOutcome\x12\x1f\n" +
 	"\x1bATTEMPT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ATTEMPT_OUTCOME_SERVED\x10\x01\x12\x1c\n" +
 	"\x18ATTEMPT_OUTCOME_REJECTED\x10\x02\x12\x1a\n" +
 	"\x16ATTEMPT_OUTCOME_FAILED\x10\x03\x12\x1b\n" +
 	"\x17ATTEMPT_OUTCOME_CRASHED\x10\x04\x12\x18\n" +
-	"\x14ATTEMPT_OUTCOME_HUNG\x10\x05*\xca\x01\n" +
+	"\x14ATTEMPT_OUTCOME_HUNG\x10\x05\x12\x1e\n" +
+	"\x1aATTEMPT_OUTCOME_UNANSWERED\x10\x06*\x85\x02\n" +
 	"\n" +
 	"BakeSignal\x12\x1b\n" +
 	"\x17BAKE_SIGNAL_UNSPECIFIED\x10\x00\x12\x1a\n" +
@@ -511,7 +603,9 @@ const file_gulmora_control_v1_bake_proto_rawDesc = "" +
 	"\x13BAKE_SIGNAL_CRASHES\x10\x03\x12\x15\n" +
 	"\x11BAKE_SIGNAL_HANGS\x10\x04\x12\x1b\n" +
 	"\x17BAKE_SIGNAL_FIRST_TOKEN\x10\x05\x12\x1e\n" +
-	"\x1aBAKE_SIGNAL_TOKEN_INTERVAL\x10\x06B3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x1aBAKE_SIGNAL_TOKEN_INTERVAL\x10\x06\x12\x1a\n" +
+	"\x16BAKE_SIGNAL_UNANSWERED\x10\a\x12\x1d\n" +
+	"\x19BAKE_SIGNAL_RESPONSE_TIME\x10\bB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_bake_proto_rawDescOnce sync.Once

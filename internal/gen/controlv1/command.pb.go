@@ -48,6 +48,8 @@ type Command struct {
 	//	*Command_IssueCredential
 	//	*Command_RevokeCredential
 	//	*Command_RestoreAccess
+	//	*Command_PauseRollout
+	//	*Command_ResumeRollout
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// The operator accepts that the command takes the last serving capacity out of service.
 	AcceptOutage  bool `protobuf:"varint,49,opt,name=accept_outage,json=acceptOutage,proto3" json:"accept_outage,omitempty"`
@@ -279,6 +281,24 @@ func (x *Command) GetRestoreAccess() *Access {
 	return nil
 }
 
+func (x *Command) GetPauseRollout() *PauseRollout {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_PauseRollout); ok {
+			return x.PauseRollout
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetResumeRollout() *ResumeRollout {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ResumeRollout); ok {
+			return x.ResumeRollout
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAcceptOutage() bool {
 	if x != nil {
 		return x.AcceptOutage
@@ -371,6 +391,14 @@ type Command_RestoreAccess struct {
 	RestoreAccess *Access `protobuf:"bytes,48,opt,name=restore_access,json=restoreAccess,proto3,oneof"`
 }
 
+type Command_PauseRollout struct {
+	PauseRollout *PauseRollout `protobuf:"bytes,70,opt,name=pause_rollout,json=pauseRollout,proto3,oneof"`
+}
+
+type Command_ResumeRollout struct {
+	ResumeRollout *ResumeRollout `protobuf:"bytes,71,opt,name=resume_rollout,json=resumeRollout,proto3,oneof"`
+}
+
 func (*Command_RegisterVersion) isCommand_Operation() {}
 
 func (*Command_RemoveVersion) isCommand_Operation() {}
@@ -410,6 +438,10 @@ func (*Command_IssueCredential) isCommand_Operation() {}
 func (*Command_RevokeCredential) isCommand_Operation() {}
 
 func (*Command_RestoreAccess) isCommand_Operation() {}
+
+func (*Command_PauseRollout) isCommand_Operation() {}
+
+func (*Command_ResumeRollout) isCommand_Operation() {}
 
 // RegisterVersion publishes a version that the origins have stored.
 type RegisterVersion struct {
@@ -614,8 +646,10 @@ type PromoteRollout struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Urgent         bool                   `protobuf:"varint,1,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	AcceptShedding bool                   `protobuf:"varint,2,opt,name=accept_shedding,json=acceptShedding,proto3" json:"accept_shedding,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The leader sets it to the ID of a rollout whose bake has outlasted its time. The command ends that bake.
+	OverdueBakeRolloutId uint64 `protobuf:"varint,10,opt,name=overdue_bake_rollout_id,json=overdueBakeRolloutId,proto3" json:"overdue_bake_rollout_id,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PromoteRollout) Reset() {
@@ -662,6 +696,86 @@ func (x *PromoteRollout) GetAcceptShedding() bool {
 	return false
 }
 
+func (x *PromoteRollout) GetOverdueBakeRolloutId() uint64 {
+	if x != nil {
+		return x.OverdueBakeRolloutId
+	}
+	return 0
+}
+
+// PauseRollout lets no further wave of the rollout in progress commit, and no bake pass.
+type PauseRollout struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseRollout) Reset() {
+	*x = PauseRollout{}
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseRollout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseRollout) ProtoMessage() {}
+
+func (x *PauseRollout) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseRollout.ProtoReflect.Descriptor instead.
+func (*PauseRollout) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{6}
+}
+
+type ResumeRollout struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeRollout) Reset() {
+	*x = ResumeRollout{}
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeRollout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeRollout) ProtoMessage() {}
+
+func (x *ResumeRollout) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeRollout.ProtoReflect.Descriptor instead.
+func (*ResumeRollout) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{7}
+}
+
 // AbortRollout ends the staging rollout. It fails after the commit.
 type AbortRollout struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -674,7 +788,7 @@ type AbortRollout struct {
 
 func (x *AbortRollout) Reset() {
 	*x = AbortRollout{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +800,7 @@ func (x *AbortRollout) String() string {
 func (*AbortRollout) ProtoMessage() {}
 
 func (x *AbortRollout) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +813,7 @@ func (x *AbortRollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRollout.ProtoReflect.Descriptor instead.
 func (*AbortRollout) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AbortRollout) GetRolloutId() uint64 {
@@ -726,7 +840,7 @@ type AddNodes struct {
 
 func (x *AddNodes) Reset() {
 	*x = AddNodes{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +852,7 @@ func (x *AddNodes) String() string {
 func (*AddNodes) ProtoMessage() {}
 
 func (x *AddNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +865,7 @@ func (x *AddNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodes.ProtoReflect.Descriptor instead.
 func (*AddNodes) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddNodes) GetMembers() []*Member {
@@ -770,7 +884,7 @@ type RemoveNode struct {
 
 func (x *RemoveNode) Reset() {
 	*x = RemoveNode{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +896,7 @@ func (x *RemoveNode) String() string {
 func (*RemoveNode) ProtoMessage() {}
 
 func (x *RemoveNode) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +909,7 @@ func (x *RemoveNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNode.ProtoReflect.Descriptor instead.
 func (*RemoveNode) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveNode) GetName() string {
@@ -816,7 +930,7 @@ type DrainNode struct {
 
 func (x *DrainNode) Reset() {
 	*x = DrainNode{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +942,7 @@ func (x *DrainNode) String() string {
 func (*DrainNode) ProtoMessage() {}
 
 func (x *DrainNode) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +955,7 @@ func (x *DrainNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNode.ProtoReflect.Descriptor instead.
 func (*DrainNode) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainNode) GetName() string {
@@ -869,7 +983,7 @@ type DrainSite struct {
 
 func (x *DrainSite) Reset() {
 	*x = DrainSite{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +995,7 @@ func (x *DrainSite) String() string {
 func (*DrainSite) ProtoMessage() {}
 
 func (x *DrainSite) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1008,7 @@ func (x *DrainSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSite.ProtoReflect.Descriptor instead.
 func (*DrainSite) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainSite) GetName() string {
@@ -921,7 +1035,7 @@ type RemoveSite struct {
 
 func (x *RemoveSite) Reset() {
 	*x = RemoveSite{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1047,7 @@ func (x *RemoveSite) String() string {
 func (*RemoveSite) ProtoMessage() {}
 
 func (x *RemoveSite) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1060,7 @@ func (x *RemoveSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveSite.ProtoReflect.Descriptor instead.
 func (*RemoveSite) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveSite) GetName() string {
@@ -968,7 +1082,7 @@ type RegisterNode struct {
 
 func (x *RegisterNode) Reset() {
 	*x = RegisterNode{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1094,7 @@ func (x *RegisterNode) String() string {
 func (*RegisterNode) ProtoMessage() {}
 
 func (x *RegisterNode) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1107,7 @@ func (x *RegisterNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNode.ProtoReflect.Descriptor instead.
 func (*RegisterNode) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegisterNode) GetMember() *Member {
@@ -1020,7 +1134,7 @@ type RemoveNodes struct {
 
 func (x *RemoveNodes) Reset() {
 	*x = RemoveNodes{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1146,7 @@ func (x *RemoveNodes) String() string {
 func (*RemoveNodes) ProtoMessage() {}
 
 func (x *RemoveNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1159,7 @@ func (x *RemoveNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodes.ProtoReflect.Descriptor instead.
 func (*RemoveNodes) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveNodes) GetNames() []string {
@@ -1067,7 +1181,7 @@ type DrainNodes struct {
 
 func (x *DrainNodes) Reset() {
 	*x = DrainNodes{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[14]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1193,7 @@ func (x *DrainNodes) String() string {
 func (*DrainNodes) ProtoMessage() {}
 
 func (x *DrainNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[14]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1206,7 @@ func (x *DrainNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodes.ProtoReflect.Descriptor instead.
 func (*DrainNodes) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainNodes) GetNames() []string {
@@ -1118,7 +1232,7 @@ type RevokeKey struct {
 
 func (x *RevokeKey) Reset() {
 	*x = RevokeKey{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1244,7 @@ func (x *RevokeKey) String() string {
 func (*RevokeKey) ProtoMessage() {}
 
 func (x *RevokeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1257,7 @@ func (x *RevokeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKey.ProtoReflect.Descriptor instead.
 func (*RevokeKey) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokeKey) GetName() string {
@@ -1163,7 +1277,7 @@ type ImportKeys struct {
 
 func (x *ImportKeys) Reset() {
 	*x = ImportKeys{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1289,7 @@ func (x *ImportKeys) String() string {
 func (*ImportKeys) ProtoMessage() {}
 
 func (x *ImportKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1302,7 @@ func (x *ImportKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKeys.ProtoReflect.Descriptor instead.
 func (*ImportKeys) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ImportKeys) GetKeys() []*ApiKey {
@@ -1208,7 +1322,7 @@ type RevokeCredential struct {
 
 func (x *RevokeCredential) Reset() {
 	*x = RevokeCredential{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[17]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1334,7 @@ func (x *RevokeCredential) String() string {
 func (*RevokeCredential) ProtoMessage() {}
 
 func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[17]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1347,7 @@ func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredential.ProtoReflect.Descriptor instead.
 func (*RevokeCredential) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokeCredential) GetName() string {
@@ -1256,7 +1370,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[18]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1382,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_command_proto_msgTypes[18]
+	mi := &file_gulmora_control_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1395,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_gulmora_control_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Change) GetLogIndex() uint64 {
@@ -1316,7 +1430,7 @@ var File_gulmora_control_v1_command_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\n" +
-	" gulmora/control/v1/command.proto\x12\x12gulmora.control.v1\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a gulmora/control/v1/rollout.proto\"\xe5\v\n" +
+	" gulmora/control/v1/command.proto\x12\x12gulmora.control.v1\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a gulmora/control/v1/rollout.proto\"\xfa\f\n" +
 	"\aCommand\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12P\n" +
 	"\x10register_version\x18\x02 \x01(\v2#.gulmora.control.v1.RegisterVersionH\x00R\x0fregisterVersion\x12J\n" +
@@ -1347,7 +1461,9 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"importKeys\x12K\n" +
 	"\x10issue_credential\x18. \x01(\v2\x1e.gulmora.control.v1.CredentialH\x00R\x0fissueCredential\x12S\n" +
 	"\x11revoke_credential\x18/ \x01(\v2$.gulmora.control.v1.RevokeCredentialH\x00R\x10revokeCredential\x12C\n" +
-	"\x0erestore_access\x180 \x01(\v2\x1a.gulmora.control.v1.AccessH\x00R\rrestoreAccess\x12#\n" +
+	"\x0erestore_access\x180 \x01(\v2\x1a.gulmora.control.v1.AccessH\x00R\rrestoreAccess\x12G\n" +
+	"\rpause_rollout\x18F \x01(\v2 .gulmora.control.v1.PauseRolloutH\x00R\fpauseRollout\x12J\n" +
+	"\x0eresume_rollout\x18G \x01(\v2!.gulmora.control.v1.ResumeRolloutH\x00R\rresumeRollout\x12#\n" +
 	"\raccept_outage\x181 \x01(\bR\facceptOutageB\v\n" +
 	"\toperation\"H\n" +
 	"\x0fRegisterVersion\x125\n" +
@@ -1359,10 +1475,14 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\aoptions\x18\x02 \x01(\v2\".gulmora.control.v1.RolloutOptionsR\aoptions\"e\n" +
 	"\vUndoRollout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12<\n" +
-	"\aoptions\x18\x02 \x01(\v2\".gulmora.control.v1.RolloutOptionsR\aoptions\"Q\n" +
+	"\aoptions\x18\x02 \x01(\v2\".gulmora.control.v1.RolloutOptionsR\aoptions\"\x88\x01\n" +
 	"\x0ePromoteRollout\x12\x16\n" +
 	"\x06urgent\x18\x01 \x01(\bR\x06urgent\x12'\n" +
-	"\x0faccept_shedding\x18\x02 \x01(\bR\x0eacceptShedding\"E\n" +
+	"\x0faccept_shedding\x18\x02 \x01(\bR\x0eacceptShedding\x125\n" +
+	"\x17overdue_bake_rollout_id\x18\n" +
+	" \x01(\x04R\x14overdueBakeRolloutId\"\x0e\n" +
+	"\fPauseRollout\"\x0f\n" +
+	"\rResumeRollout\"E\n" +
 	"\fAbortRollout\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x16\n" +
@@ -1415,7 +1535,7 @@ func file_gulmora_control_v1_command_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_command_proto_rawDescData
 }
 
-var file_gulmora_control_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_gulmora_control_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_gulmora_control_v1_command_proto_goTypes = []any{
 	(*Command)(nil),          // 0: gulmora.control.v1.Command
 	(*RegisterVersion)(nil),  // 1: gulmora.control.v1.RegisterVersion
@@ -1423,26 +1543,28 @@ var file_gulmora_control_v1_command_proto_goTypes = []any{
 	(*StartRollout)(nil),     // 3: gulmora.control.v1.StartRollout
 	(*UndoRollout)(nil),      // 4: gulmora.control.v1.UndoRollout
 	(*PromoteRollout)(nil),   // 5: gulmora.control.v1.PromoteRollout
-	(*AbortRollout)(nil),     // 6: gulmora.control.v1.AbortRollout
-	(*AddNodes)(nil),         // 7: gulmora.control.v1.AddNodes
-	(*RemoveNode)(nil),       // 8: gulmora.control.v1.RemoveNode
-	(*DrainNode)(nil),        // 9: gulmora.control.v1.DrainNode
-	(*DrainSite)(nil),        // 10: gulmora.control.v1.DrainSite
-	(*RemoveSite)(nil),       // 11: gulmora.control.v1.RemoveSite
-	(*RegisterNode)(nil),     // 12: gulmora.control.v1.RegisterNode
-	(*RemoveNodes)(nil),      // 13: gulmora.control.v1.RemoveNodes
-	(*DrainNodes)(nil),       // 14: gulmora.control.v1.DrainNodes
-	(*RevokeKey)(nil),        // 15: gulmora.control.v1.RevokeKey
-	(*ImportKeys)(nil),       // 16: gulmora.control.v1.ImportKeys
-	(*RevokeCredential)(nil), // 17: gulmora.control.v1.RevokeCredential
-	(*Change)(nil),           // 18: gulmora.control.v1.Change
-	(*ApiKey)(nil),           // 19: gulmora.control.v1.ApiKey
-	(*Credential)(nil),       // 20: gulmora.control.v1.Credential
-	(*Access)(nil),           // 21: gulmora.control.v1.Access
-	(*Version)(nil),          // 22: gulmora.control.v1.Version
-	(*RolloutOptions)(nil),   // 23: gulmora.control.v1.RolloutOptions
-	(*Member)(nil),           // 24: gulmora.control.v1.Member
-	(*Action)(nil),           // 25: gulmora.control.v1.Action
+	(*PauseRollout)(nil),     // 6: gulmora.control.v1.PauseRollout
+	(*ResumeRollout)(nil),    // 7: gulmora.control.v1.ResumeRollout
+	(*AbortRollout)(nil),     // 8: gulmora.control.v1.AbortRollout
+	(*AddNodes)(nil),         // 9: gulmora.control.v1.AddNodes
+	(*RemoveNode)(nil),       // 10: gulmora.control.v1.RemoveNode
+	(*DrainNode)(nil),        // 11: gulmora.control.v1.DrainNode
+	(*DrainSite)(nil),        // 12: gulmora.control.v1.DrainSite
+	(*RemoveSite)(nil),       // 13: gulmora.control.v1.RemoveSite
+	(*RegisterNode)(nil),     // 14: gulmora.control.v1.RegisterNode
+	(*RemoveNodes)(nil),      // 15: gulmora.control.v1.RemoveNodes
+	(*DrainNodes)(nil),       // 16: gulmora.control.v1.DrainNodes
+	(*RevokeKey)(nil),        // 17: gulmora.control.v1.RevokeKey
+	(*ImportKeys)(nil),       // 18: gulmora.control.v1.ImportKeys
+	(*RevokeCredential)(nil), // 19: gulmora.control.v1.RevokeCredential
+	(*Change)(nil),           // 20: gulmora.control.v1.Change
+	(*ApiKey)(nil),           // 21: gulmora.control.v1.ApiKey
+	(*Credential)(nil),       // 22: gulmora.control.v1.Credential
+	(*Access)(nil),           // 23: gulmora.control.v1.Access
+	(*Version)(nil),          // 24: gulmora.control.v1.Version
+	(*RolloutOptions)(nil),   // 25: gulmora.control.v1.RolloutOptions
+	(*Member)(nil),           // 26: gulmora.control.v1.Member
+	(*Action)(nil),           // 27: gulmora.control.v1.Action
 }
 var file_gulmora_control_v1_command_proto_depIdxs = []int32{
 	1,  // 0: gulmora.control.v1.Command.register_version:type_name -> gulmora.control.v1.RegisterVersion
@@ -1450,33 +1572,35 @@ var file_gulmora_control_v1_command_proto_depIdxs = []int32{
 	3,  // 2: gulmora.control.v1.Command.start_rollout:type_name -> gulmora.control.v1.StartRollout
 	4,  // 3: gulmora.control.v1.Command.undo_rollout:type_name -> gulmora.control.v1.UndoRollout
 	5,  // 4: gulmora.control.v1.Command.promote_rollout:type_name -> gulmora.control.v1.PromoteRollout
-	6,  // 5: gulmora.control.v1.Command.abort_rollout:type_name -> gulmora.control.v1.AbortRollout
-	7,  // 6: gulmora.control.v1.Command.add_nodes:type_name -> gulmora.control.v1.AddNodes
-	8,  // 7: gulmora.control.v1.Command.remove_node:type_name -> gulmora.control.v1.RemoveNode
-	9,  // 8: gulmora.control.v1.Command.drain_node:type_name -> gulmora.control.v1.DrainNode
-	10, // 9: gulmora.control.v1.Command.drain_site:type_name -> gulmora.control.v1.DrainSite
-	11, // 10: gulmora.control.v1.Command.remove_site:type_name -> gulmora.control.v1.RemoveSite
-	12, // 11: gulmora.control.v1.Command.register_node:type_name -> gulmora.control.v1.RegisterNode
-	13, // 12: gulmora.control.v1.Command.remove_nodes:type_name -> gulmora.control.v1.RemoveNodes
-	14, // 13: gulmora.control.v1.Command.drain_nodes:type_name -> gulmora.control.v1.DrainNodes
-	19, // 14: gulmora.control.v1.Command.create_key:type_name -> gulmora.control.v1.ApiKey
-	15, // 15: gulmora.control.v1.Command.revoke_key:type_name -> gulmora.control.v1.RevokeKey
-	16, // 16: gulmora.control.v1.Command.import_keys:type_name -> gulmora.control.v1.ImportKeys
-	20, // 17: gulmora.control.v1.Command.issue_credential:type_name -> gulmora.control.v1.Credential
-	17, // 18: gulmora.control.v1.Command.revoke_credential:type_name -> gulmora.control.v1.RevokeCredential
-	21, // 19: gulmora.control.v1.Command.restore_access:type_name -> gulmora.control.v1.Access
-	22, // 20: gulmora.control.v1.RegisterVersion.version:type_name -> gulmora.control.v1.Version
-	23, // 21: gulmora.control.v1.StartRollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	23, // 22: gulmora.control.v1.UndoRollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	24, // 23: gulmora.control.v1.AddNodes.members:type_name -> gulmora.control.v1.Member
-	24, // 24: gulmora.control.v1.RegisterNode.member:type_name -> gulmora.control.v1.Member
-	19, // 25: gulmora.control.v1.ImportKeys.keys:type_name -> gulmora.control.v1.ApiKey
-	25, // 26: gulmora.control.v1.Change.action:type_name -> gulmora.control.v1.Action
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 5: gulmora.control.v1.Command.abort_rollout:type_name -> gulmora.control.v1.AbortRollout
+	9,  // 6: gulmora.control.v1.Command.add_nodes:type_name -> gulmora.control.v1.AddNodes
+	10, // 7: gulmora.control.v1.Command.remove_node:type_name -> gulmora.control.v1.RemoveNode
+	11, // 8: gulmora.control.v1.Command.drain_node:type_name -> gulmora.control.v1.DrainNode
+	12, // 9: gulmora.control.v1.Command.drain_site:type_name -> gulmora.control.v1.DrainSite
+	13, // 10: gulmora.control.v1.Command.remove_site:type_name -> gulmora.control.v1.RemoveSite
+	14, // 11: gulmora.control.v1.Command.register_node:type_name -> gulmora.control.v1.RegisterNode
+	15, // 12: gulmora.control.v1.Command.remove_nodes:type_name -> gulmora.control.v1.RemoveNodes
+	16, // 13: gulmora.control.v1.Command.drain_nodes:type_name -> gulmora.control.v1.DrainNodes
+	21, // 14: gulmora.control.v1.Command.create_key:type_name -> gulmora.control.v1.ApiKey
+	17, // 15: gulmora.control.v1.Command.revoke_key:type_name -> gulmora.control.v1.RevokeKey
+	18, // 16: gulmora.control.v1.Command.import_keys:type_name -> gulmora.control.v1.ImportKeys
+	22, // 17: gulmora.control.v1.Command.issue_credential:type_name -> gulmora.control.v1.Credential
+	19, // 18: gulmora.control.v1.Command.revoke_credential:type_name -> gulmora.control.v1.RevokeCredential
+	23, // 19: gulmora.control.v1.Command.restore_access:type_name -> gulmora.control.v1.Access
+	6,  // 20: gulmora.control.v1.Command.pause_rollout:type_name -> gulmora.control.v1.PauseRollout
+	7,  // 21: gulmora.control.v1.Command.resume_rollout:type_name -> gulmora.control.v1.ResumeRollout
+	24, // 22: gulmora.control.v1.RegisterVersion.version:type_name -> gulmora.control.v1.Version
+	25, // 23: gulmora.control.v1.StartRollout.options:type_name -> gulmora.control.v1.RolloutOptions
+	25, // 24: gulmora.control.v1.UndoRollout.options:type_name -> gulmora.control.v1.RolloutOptions
+	26, // 25: gulmora.control.v1.AddNodes.members:type_name -> gulmora.control.v1.Member
+	26, // 26: gulmora.control.v1.RegisterNode.member:type_name -> gulmora.control.v1.Member
+	21, // 27: gulmora.control.v1.ImportKeys.keys:type_name -> gulmora.control.v1.ApiKey
+	27, // 28: gulmora.control.v1.Change.action:type_name -> gulmora.control.v1.Action
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_command_proto_init() }
@@ -1508,6 +1632,8 @@ func file_gulmora_control_v1_command_proto_init() {
 		(*Command_IssueCredential)(nil),
 		(*Command_RevokeCredential)(nil),
 		(*Command_RestoreAccess)(nil),
+		(*Command_PauseRollout)(nil),
+		(*Command_ResumeRollout)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1515,7 +1641,7 @@ func file_gulmora_control_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_command_proto_rawDesc), len(file_gulmora_control_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -339,7 +339,9 @@ type Status struct {
 	LeaseTtlWarning string   `protobuf:"bytes,21,opt,name=lease_ttl_warning,json=leaseTtlWarning,proto3" json:"lease_ttl_warning,omitempty"`
 	Traffic         *Traffic `protobuf:"bytes,12,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Only with include_nodes.
-	Health        *Health `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
+	Health *Health `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
+	// The versions that clients get, by descending epoch.
+	VersionShares []*VersionShare `protobuf:"bytes,50,rep,name=version_shares,json=versionShares,proto3" json:"version_shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +481,93 @@ func (x *Status) GetHealth() *Health {
 	return nil
 }
 
+func (x *Status) GetVersionShares() []*VersionShare {
+	if x != nil {
+		return x.VersionShares
+	}
+	return nil
+}
+
+// VersionShare is the part of the clients that is admitted at one epoch. Shares are from 0 to 1.
+type VersionShare struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The share of the cohorts of client IDs.
+	ClientIdShare float64 `protobuf:"fixed64,3,opt,name=client_id_share,json=clientIdShare,proto3" json:"client_id_share,omitempty"`
+	// Requests without a client ID get this version.
+	IncludesAnonymous bool `protobuf:"varint,4,opt,name=includes_anonymous,json=includesAnonymous,proto3" json:"includes_anonymous,omitempty"`
+	// The share of the recent open streams. Absent without traffic.
+	TrafficShare  *float64 `protobuf:"fixed64,5,opt,name=traffic_share,json=trafficShare,proto3,oneof" json:"traffic_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionShare) Reset() {
+	*x = VersionShare{}
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionShare) ProtoMessage() {}
+
+func (x *VersionShare) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionShare.ProtoReflect.Descriptor instead.
+func (*VersionShare) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *VersionShare) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *VersionShare) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *VersionShare) GetClientIdShare() float64 {
+	if x != nil {
+		return x.ClientIdShare
+	}
+	return 0
+}
+
+func (x *VersionShare) GetIncludesAnonymous() bool {
+	if x != nil {
+		return x.IncludesAnonymous
+	}
+	return false
+}
+
+func (x *VersionShare) GetTrafficShare() float64 {
+	if x != nil && x.TrafficShare != nil {
+		return *x.TrafficShare
+	}
+	return 0
+}
+
 // SiteStatus describes a site. Slots and bytes refer to the target version, or
 // to the current one if no rollout is staging. The optional fields are absent
 // while no router of the site reports them.
@@ -522,7 +611,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +623,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +636,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -724,7 +813,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +825,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +838,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{8}
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VersionStatus) GetName() string {
@@ -803,7 +892,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +904,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +917,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{9}
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -916,7 +1005,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1017,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1030,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{10}
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{11}
 }
 
 type GetAccessResponse struct {
@@ -953,7 +1042,7 @@ type GetAccessResponse struct {
 
 func (x *GetAccessResponse) Reset() {
 	*x = GetAccessResponse{}
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1054,7 @@ func (x *GetAccessResponse) String() string {
 func (*GetAccessResponse) ProtoMessage() {}
 
 func (x *GetAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1067,7 @@ func (x *GetAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessResponse.ProtoReflect.Descriptor instead.
 func (*GetAccessResponse) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{11}
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetAccessResponse) GetAccess() *Access {
@@ -996,7 +1085,7 @@ type GetChangesRequest struct {
 
 func (x *GetChangesRequest) Reset() {
 	*x = GetChangesRequest{}
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1097,7 @@ func (x *GetChangesRequest) String() string {
 func (*GetChangesRequest) ProtoMessage() {}
 
 func (x *GetChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1110,7 @@ func (x *GetChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangesRequest.ProtoReflect.Descriptor instead.
 func (*GetChangesRequest) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{12}
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{13}
 }
 
 type GetChangesResponse struct {
@@ -1034,7 +1123,7 @@ type GetChangesResponse struct {
 
 func (x *GetChangesResponse) Reset() {
 	*x = GetChangesResponse{}
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1135,7 @@ func (x *GetChangesResponse) String() string {
 func (*GetChangesResponse) ProtoMessage() {}
 
 func (x *GetChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1148,7 @@ func (x *GetChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangesResponse.ProtoReflect.Descriptor instead.
 func (*GetChangesResponse) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{13}
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetChangesResponse) GetChanges() []*Change {
@@ -1089,7 +1178,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\x94\x05\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xdd\x05\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -1106,7 +1195,15 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x12*\n" +
 	"\x11lease_ttl_warning\x18\x15 \x01(\tR\x0fleaseTtlWarning\x125\n" +
 	"\atraffic\x18\f \x01(\v2\x1b.gulmora.control.v1.TrafficR\atraffic\x122\n" +
-	"\x06health\x18\r \x01(\v2\x1a.gulmora.control.v1.HealthR\x06health\"\xe0\n" +
+	"\x06health\x18\r \x01(\v2\x1a.gulmora.control.v1.HealthR\x06health\x12G\n" +
+	"\x0eversion_shares\x182 \x03(\v2 .gulmora.control.v1.VersionShareR\rversionShares\"\xd1\x01\n" +
+	"\fVersionShare\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
+	"\x0fclient_id_share\x18\x03 \x01(\x01R\rclientIdShare\x12-\n" +
+	"\x12includes_anonymous\x18\x04 \x01(\bR\x11includesAnonymous\x12(\n" +
+	"\rtraffic_share\x18\x05 \x01(\x01H\x00R\ftrafficShare\x88\x01\x01B\x10\n" +
+	"\x0e_traffic_share\"\xe0\n" +
 	"\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
@@ -1207,7 +1304,7 @@ func file_gulmora_control_v1_operator_service_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_operator_service_proto_rawDescData
 }
 
-var file_gulmora_control_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_gulmora_control_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
 	(*ExecuteRequest)(nil),      // 0: gulmora.control.v1.ExecuteRequest
 	(*ExecuteResponse)(nil),     // 1: gulmora.control.v1.ExecuteResponse
@@ -1216,63 +1313,65 @@ var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
 	(*GetHistoryRequest)(nil),   // 4: gulmora.control.v1.GetHistoryRequest
 	(*GetHistoryResponse)(nil),  // 5: gulmora.control.v1.GetHistoryResponse
 	(*Status)(nil),              // 6: gulmora.control.v1.Status
-	(*SiteStatus)(nil),          // 7: gulmora.control.v1.SiteStatus
-	(*VersionStatus)(nil),       // 8: gulmora.control.v1.VersionStatus
-	(*NodeStatus)(nil),          // 9: gulmora.control.v1.NodeStatus
-	(*GetAccessRequest)(nil),    // 10: gulmora.control.v1.GetAccessRequest
-	(*GetAccessResponse)(nil),   // 11: gulmora.control.v1.GetAccessResponse
-	(*GetChangesRequest)(nil),   // 12: gulmora.control.v1.GetChangesRequest
-	(*GetChangesResponse)(nil),  // 13: gulmora.control.v1.GetChangesResponse
-	nil,                         // 14: gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	nil,                         // 15: gulmora.control.v1.SiteStatus.TransferRatesEntry
-	(*Command)(nil),             // 16: gulmora.control.v1.Command
-	(*Rollout)(nil),             // 17: gulmora.control.v1.Rollout
-	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
-	(CutoverPhase)(0),           // 19: gulmora.control.v1.CutoverPhase
-	(*Traffic)(nil),             // 20: gulmora.control.v1.Traffic
-	(*Health)(nil),              // 21: gulmora.control.v1.Health
-	(*WorkerVersion)(nil),       // 22: gulmora.control.v1.WorkerVersion
-	(*Binary)(nil),              // 23: gulmora.control.v1.Binary
-	(NodeState)(0),              // 24: gulmora.control.v1.NodeState
-	(*Access)(nil),              // 25: gulmora.control.v1.Access
-	(*Change)(nil),              // 26: gulmora.control.v1.Change
+	(*VersionShare)(nil),        // 7: gulmora.control.v1.VersionShare
+	(*SiteStatus)(nil),          // 8: gulmora.control.v1.SiteStatus
+	(*VersionStatus)(nil),       // 9: gulmora.control.v1.VersionStatus
+	(*NodeStatus)(nil),          // 10: gulmora.control.v1.NodeStatus
+	(*GetAccessRequest)(nil),    // 11: gulmora.control.v1.GetAccessRequest
+	(*GetAccessResponse)(nil),   // 12: gulmora.control.v1.GetAccessResponse
+	(*GetChangesRequest)(nil),   // 13: gulmora.control.v1.GetChangesRequest
+	(*GetChangesResponse)(nil),  // 14: gulmora.control.v1.GetChangesResponse
+	nil,                         // 15: gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	nil,                         // 16: gulmora.control.v1.SiteStatus.TransferRatesEntry
+	(*Command)(nil),             // 17: gulmora.control.v1.Command
+	(*Rollout)(nil),             // 18: gulmora.control.v1.Rollout
+	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
+	(CutoverPhase)(0),           // 20: gulmora.control.v1.CutoverPhase
+	(*Traffic)(nil),             // 21: gulmora.control.v1.Traffic
+	(*Health)(nil),              // 22: gulmora.control.v1.Health
+	(*WorkerVersion)(nil),       // 23: gulmora.control.v1.WorkerVersion
+	(*Binary)(nil),              // 24: gulmora.control.v1.Binary
+	(NodeState)(0),              // 25: gulmora.control.v1.NodeState
+	(*Access)(nil),              // 26: gulmora.control.v1.Access
+	(*Change)(nil),              // 27: gulmora.control.v1.Change
 }
 var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
-	16, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
-	17, // 1: gulmora.control.v1.ExecuteResponse.rollout:type_name -> gulmora.control.v1.Rollout
-	18, // 2: gulmora.control.v1.GetStatusRequest.wait:type_name -> google.protobuf.Duration
+	17, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
+	18, // 1: gulmora.control.v1.ExecuteResponse.rollout:type_name -> gulmora.control.v1.Rollout
+	19, // 2: gulmora.control.v1.GetStatusRequest.wait:type_name -> google.protobuf.Duration
 	6,  // 3: gulmora.control.v1.GetStatusResponse.status:type_name -> gulmora.control.v1.Status
-	17, // 4: gulmora.control.v1.GetHistoryResponse.rollouts:type_name -> gulmora.control.v1.Rollout
-	19, // 5: gulmora.control.v1.Status.phase:type_name -> gulmora.control.v1.CutoverPhase
-	17, // 6: gulmora.control.v1.Status.rollout:type_name -> gulmora.control.v1.Rollout
-	7,  // 7: gulmora.control.v1.Status.sites:type_name -> gulmora.control.v1.SiteStatus
-	8,  // 8: gulmora.control.v1.Status.versions:type_name -> gulmora.control.v1.VersionStatus
-	9,  // 9: gulmora.control.v1.Status.nodes:type_name -> gulmora.control.v1.NodeStatus
-	20, // 10: gulmora.control.v1.Status.traffic:type_name -> gulmora.control.v1.Traffic
-	21, // 11: gulmora.control.v1.Status.health:type_name -> gulmora.control.v1.Health
-	14, // 12: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	20, // 13: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
-	15, // 14: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
-	22, // 15: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
-	23, // 16: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
-	24, // 17: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
-	25, // 18: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
-	26, // 19: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
-	0,  // 20: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
-	2,  // 21: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
-	4,  // 22: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
-	10, // 23: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
-	12, // 24: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
-	1,  // 25: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	3,  // 26: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	5,  // 27: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	11, // 28: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
-	13, // 29: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 4: gulmora.control.v1.GetHistoryResponse.rollouts:type_name -> gulmora.control.v1.Rollout
+	20, // 5: gulmora.control.v1.Status.phase:type_name -> gulmora.control.v1.CutoverPhase
+	18, // 6: gulmora.control.v1.Status.rollout:type_name -> gulmora.control.v1.Rollout
+	8,  // 7: gulmora.control.v1.Status.sites:type_name -> gulmora.control.v1.SiteStatus
+	9,  // 8: gulmora.control.v1.Status.versions:type_name -> gulmora.control.v1.VersionStatus
+	10, // 9: gulmora.control.v1.Status.nodes:type_name -> gulmora.control.v1.NodeStatus
+	21, // 10: gulmora.control.v1.Status.traffic:type_name -> gulmora.control.v1.Traffic
+	22, // 11: gulmora.control.v1.Status.health:type_name -> gulmora.control.v1.Health
+	7,  // 12: gulmora.control.v1.Status.version_shares:type_name -> gulmora.control.v1.VersionShare
+	15, // 13: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	21, // 14: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
+	16, // 15: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
+	23, // 16: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
+	24, // 17: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
+	25, // 18: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
+	26, // 19: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
+	27, // 20: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
+	0,  // 21: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
+	2,  // 22: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
+	4,  // 23: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
+	11, // 24: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
+	13, // 25: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
+	1,  // 26: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	3,  // 27: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	5,  // 28: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	12, // 29: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
+	14, // 30: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
+	26, // [26:31] is the sub-list for method output_type
+	21, // [21:26] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_operator_service_proto_init() }
@@ -1287,14 +1386,15 @@ func file_gulmora_control_v1_operator_service_proto_init() {
 	file_gulmora_control_v1_report_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()
 	file_gulmora_control_v1_operator_service_proto_msgTypes[7].OneofWrappers = []any{}
-	file_gulmora_control_v1_operator_service_proto_msgTypes[9].OneofWrappers = []any{}
+	file_gulmora_control_v1_operator_service_proto_msgTypes[8].OneofWrappers = []any{}
+	file_gulmora_control_v1_operator_service_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_operator_service_proto_rawDesc), len(file_gulmora_control_v1_operator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -171,10 +171,18 @@ type Rollout struct {
 	BakePassed  *Action `protobuf:"bytes,19,opt,name=bake_passed,json=bakePassed,proto3" json:"bake_passed,omitempty"`
 	// The evidence of the verdict, or the leader's latest while there is none.
 	BakeEvidence *BakeEvidence `protobuf:"bytes,30,opt,name=bake_evidence,json=bakeEvidence,proto3" json:"bake_evidence,omitempty"`
-	// The canary had too few clients for a verdict, so the bake runs again after the last wave.
+	// The bake runs again after the last wave. Only a leader below cluster version 4 sets it, for a canary with too few clients.
 	RepeatsBake bool `protobuf:"varint,31,opt,name=repeats_bake,json=repeatsBake,proto3" json:"repeats_bake,omitempty"`
 	// Present while a live site has not passed the gate. It is not logged.
-	Staging       *StagingProgress `protobuf:"bytes,32,opt,name=staging,proto3" json:"staging,omitempty"`
+	Staging *StagingProgress `protobuf:"bytes,32,opt,name=staging,proto3" json:"staging,omitempty"`
+	// An operator ended a bake that lacked evidence, with the action in `bake_passed`.
+	BakeWaived bool `protobuf:"varint,50,opt,name=bake_waived,json=bakeWaived,proto3" json:"bake_waived,omitempty"`
+	// Present from PauseRollout until ResumeRollout.
+	Paused *Action `protobuf:"bytes,51,opt,name=paused,proto3" json:"paused,omitempty"`
+	// The committed waves, oldest first. It lacks those below cluster version 4.
+	Waves []*Wave `protobuf:"bytes,52,rep,name=waves,proto3" json:"waves,omitempty"`
+	// The rest of the bake's time, while it has no verdict. It is not logged.
+	BakeTimeLeft  *durationpb.Duration `protobuf:"bytes,53,opt,name=bake_time_left,json=bakeTimeLeft,proto3" json:"bake_time_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +371,159 @@ func (x *Rollout) GetStaging() *StagingProgress {
 	return nil
 }
 
+func (x *Rollout) GetBakeWaived() bool {
+	if x != nil {
+		return x.BakeWaived
+	}
+	return false
+}
+
+func (x *Rollout) GetPaused() *Action {
+	if x != nil {
+		return x.Paused
+	}
+	return nil
+}
+
+func (x *Rollout) GetWaves() []*Wave {
+	if x != nil {
+		return x.Waves
+	}
+	return nil
+}
+
+func (x *Rollout) GetBakeTimeLeft() *durationpb.Duration {
+	if x != nil {
+		return x.BakeTimeLeft
+	}
+	return nil
+}
+
+// Wave records which epoch each cohort got from one commit on. Times are the leader's wall clock.
+type Wave struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Routers moved the wave's cohorts between these two times.
+	CommittedAt *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
+	// Absent while the wave is pending.
+	ActivatedAt *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=activated_at,json=activatedAt,proto3" json:"activated_at,omitempty"`
+	// The cohorts that do not have the rollout's epoch after the wave.
+	Lagging       []*LaggingCohorts `protobuf:"bytes,3,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wave) Reset() {
+	*x = Wave{}
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wave) ProtoMessage() {}
+
+func (x *Wave) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wave.ProtoReflect.Descriptor instead.
+func (*Wave) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Wave) GetCommittedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CommittedAt
+	}
+	return nil
+}
+
+func (x *Wave) GetActivatedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ActivatedAt
+	}
+	return nil
+}
+
+func (x *Wave) GetLagging() []*LaggingCohorts {
+	if x != nil {
+		return x.Lagging
+	}
+	return nil
+}
+
+type LaggingCohorts struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Version string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	// A bitmap.
+	Cohorts       []byte `protobuf:"bytes,3,opt,name=cohorts,proto3" json:"cohorts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaggingCohorts) Reset() {
+	*x = LaggingCohorts{}
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaggingCohorts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaggingCohorts) ProtoMessage() {}
+
+func (x *LaggingCohorts) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaggingCohorts.ProtoReflect.Descriptor instead.
+func (*LaggingCohorts) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LaggingCohorts) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LaggingCohorts) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *LaggingCohorts) GetCohorts() []byte {
+	if x != nil {
+		return x.Cohorts
+	}
+	return nil
+}
+
 // StagingProgress describes the transfer to the running workers of live sites. Shares are from 0 to 1.
 type StagingProgress struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -380,7 +541,7 @@ type StagingProgress struct {
 
 func (x *StagingProgress) Reset() {
 	*x = StagingProgress{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +553,7 @@ func (x *StagingProgress) String() string {
 func (*StagingProgress) ProtoMessage() {}
 
 func (x *StagingProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +566,7 @@ func (x *StagingProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagingProgress.ProtoReflect.Descriptor instead.
 func (*StagingProgress) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{1}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StagingProgress) GetStagedShare() float64 {
@@ -458,7 +619,7 @@ type WaveProgress struct {
 
 func (x *WaveProgress) Reset() {
 	*x = WaveProgress{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +631,7 @@ func (x *WaveProgress) String() string {
 func (*WaveProgress) ProtoMessage() {}
 
 func (x *WaveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +644,7 @@ func (x *WaveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaveProgress.ProtoReflect.Descriptor instead.
 func (*WaveProgress) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{2}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WaveProgress) GetMovedShare() float64 {
@@ -529,7 +690,7 @@ type RolloutOptions struct {
 
 func (x *RolloutOptions) Reset() {
 	*x = RolloutOptions{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +702,7 @@ func (x *RolloutOptions) String() string {
 func (*RolloutOptions) ProtoMessage() {}
 
 func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +715,7 @@ func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutOptions.ProtoReflect.Descriptor instead.
 func (*RolloutOptions) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RolloutOptions) GetStageOnly() bool {
@@ -617,7 +778,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +790,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +803,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Action) GetActor() string {
@@ -671,7 +832,7 @@ type SiteShare struct {
 
 func (x *SiteShare) Reset() {
 	*x = SiteShare{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +844,7 @@ func (x *SiteShare) String() string {
 func (*SiteShare) ProtoMessage() {}
 
 func (x *SiteShare) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +857,7 @@ func (x *SiteShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteShare.ProtoReflect.Descriptor instead.
 func (*SiteShare) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{5}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiteShare) GetSite() string {
@@ -724,7 +885,7 @@ var File_gulmora_control_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\x85\b\n" +
+	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\xcb\t\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.gulmora.control.v1.RolloutKindR\x04kind\x126\n" +
@@ -750,7 +911,20 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"bakePassed\x12E\n" +
 	"\rbake_evidence\x18\x1e \x01(\v2 .gulmora.control.v1.BakeEvidenceR\fbakeEvidence\x12!\n" +
 	"\frepeats_bake\x18\x1f \x01(\bR\vrepeatsBake\x12=\n" +
-	"\astaging\x18  \x01(\v2#.gulmora.control.v1.StagingProgressR\astaging\"\xdc\x01\n" +
+	"\astaging\x18  \x01(\v2#.gulmora.control.v1.StagingProgressR\astaging\x12\x1f\n" +
+	"\vbake_waived\x182 \x01(\bR\n" +
+	"bakeWaived\x122\n" +
+	"\x06paused\x183 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06paused\x12.\n" +
+	"\x05waves\x184 \x03(\v2\x18.gulmora.control.v1.WaveR\x05waves\x12?\n" +
+	"\x0ebake_time_left\x185 \x01(\v2\x19.google.protobuf.DurationR\fbakeTimeLeft\"\xc2\x01\n" +
+	"\x04Wave\x12=\n" +
+	"\fcommitted_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vcommittedAt\x12=\n" +
+	"\factivated_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vactivatedAt\x12<\n" +
+	"\alagging\x18\x03 \x03(\v2\".gulmora.control.v1.LaggingCohortsR\alagging\"Z\n" +
+	"\x0eLaggingCohorts\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\x12\x18\n" +
+	"\acohorts\x18\x03 \x01(\fR\acohorts\"\xdc\x01\n" +
 	"\x0fStagingProgress\x12!\n" +
 	"\fstaged_share\x18\x01 \x01(\x01R\vstagedShare\x12!\n" +
 	"\fslowest_site\x18\x02 \x01(\tR\vslowestSite\x12,\n" +
@@ -806,44 +980,52 @@ func file_gulmora_control_v1_rollout_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_rollout_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_gulmora_control_v1_rollout_proto_goTypes = []any{
 	(RolloutKind)(0),              // 0: gulmora.control.v1.RolloutKind
 	(RolloutState)(0),             // 1: gulmora.control.v1.RolloutState
 	(*Rollout)(nil),               // 2: gulmora.control.v1.Rollout
-	(*StagingProgress)(nil),       // 3: gulmora.control.v1.StagingProgress
-	(*WaveProgress)(nil),          // 4: gulmora.control.v1.WaveProgress
-	(*RolloutOptions)(nil),        // 5: gulmora.control.v1.RolloutOptions
-	(*Action)(nil),                // 6: gulmora.control.v1.Action
-	(*SiteShare)(nil),             // 7: gulmora.control.v1.SiteShare
-	(*BakeEvidence)(nil),          // 8: gulmora.control.v1.BakeEvidence
-	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(*Wave)(nil),                  // 3: gulmora.control.v1.Wave
+	(*LaggingCohorts)(nil),        // 4: gulmora.control.v1.LaggingCohorts
+	(*StagingProgress)(nil),       // 5: gulmora.control.v1.StagingProgress
+	(*WaveProgress)(nil),          // 6: gulmora.control.v1.WaveProgress
+	(*RolloutOptions)(nil),        // 7: gulmora.control.v1.RolloutOptions
+	(*Action)(nil),                // 8: gulmora.control.v1.Action
+	(*SiteShare)(nil),             // 9: gulmora.control.v1.SiteShare
+	(*BakeEvidence)(nil),          // 10: gulmora.control.v1.BakeEvidence
+	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
 }
 var file_gulmora_control_v1_rollout_proto_depIdxs = []int32{
 	0,  // 0: gulmora.control.v1.Rollout.kind:type_name -> gulmora.control.v1.RolloutKind
 	1,  // 1: gulmora.control.v1.Rollout.state:type_name -> gulmora.control.v1.RolloutState
-	5,  // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	6,  // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
-	6,  // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
-	6,  // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
-	6,  // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
-	7,  // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
-	4,  // 8: gulmora.control.v1.Rollout.progress:type_name -> gulmora.control.v1.WaveProgress
-	6,  // 9: gulmora.control.v1.Rollout.bake_started:type_name -> gulmora.control.v1.Action
-	6,  // 10: gulmora.control.v1.Rollout.bake_passed:type_name -> gulmora.control.v1.Action
-	8,  // 11: gulmora.control.v1.Rollout.bake_evidence:type_name -> gulmora.control.v1.BakeEvidence
-	3,  // 12: gulmora.control.v1.Rollout.staging:type_name -> gulmora.control.v1.StagingProgress
-	9,  // 13: gulmora.control.v1.StagingProgress.time_left:type_name -> google.protobuf.Duration
-	9,  // 14: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
-	9,  // 15: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
-	9,  // 16: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
-	10, // 17: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
+	8,  // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
+	8,  // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
+	8,  // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
+	8,  // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
+	9,  // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
+	6,  // 8: gulmora.control.v1.Rollout.progress:type_name -> gulmora.control.v1.WaveProgress
+	8,  // 9: gulmora.control.v1.Rollout.bake_started:type_name -> gulmora.control.v1.Action
+	8,  // 10: gulmora.control.v1.Rollout.bake_passed:type_name -> gulmora.control.v1.Action
+	10, // 11: gulmora.control.v1.Rollout.bake_evidence:type_name -> gulmora.control.v1.BakeEvidence
+	5,  // 12: gulmora.control.v1.Rollout.staging:type_name -> gulmora.control.v1.StagingProgress
+	8,  // 13: gulmora.control.v1.Rollout.paused:type_name -> gulmora.control.v1.Action
+	3,  // 14: gulmora.control.v1.Rollout.waves:type_name -> gulmora.control.v1.Wave
+	11, // 15: gulmora.control.v1.Rollout.bake_time_left:type_name -> google.protobuf.Duration
+	12, // 16: gulmora.control.v1.Wave.committed_at:type_name -> google.protobuf.Timestamp
+	12, // 17: gulmora.control.v1.Wave.activated_at:type_name -> google.protobuf.Timestamp
+	4,  // 18: gulmora.control.v1.Wave.lagging:type_name -> gulmora.control.v1.LaggingCohorts
+	11, // 19: gulmora.control.v1.StagingProgress.time_left:type_name -> google.protobuf.Duration
+	11, // 20: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
+	11, // 21: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
+	11, // 22: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
+	12, // 23: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_rollout_proto_init() }
@@ -852,14 +1034,14 @@ func file_gulmora_control_v1_rollout_proto_init() {
 		return
 	}
 	file_gulmora_control_v1_bake_proto_init()
-	file_gulmora_control_v1_rollout_proto_msgTypes[3].OneofWrappers = []any{}
+	file_gulmora_control_v1_rollout_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_rollout_proto_rawDesc), len(file_gulmora_control_v1_rollout_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
