@@ -24,9 +24,9 @@ func newRolloutCommand() *cobra.Command {
 
 // rolloutFlags are the flags of the commands that lead to a commit.
 type rolloutFlags struct {
-	detach, stageOnly, urgent, acceptShedding bool
-	bandwidthLimit                            units.Bandwidth
-	deadline                                  time.Duration
+	detach, stageOnly, urgent, acceptShedding, force bool
+	bandwidthLimit                                   units.Bandwidth
+	deadline                                         time.Duration
 }
 
 // bind adds the common flags to command, and makes command call submit and follow the rollout.
@@ -59,7 +59,7 @@ func (f *rolloutFlags) bindStagingLimits(command *cobra.Command) {
 
 func (f *rolloutFlags) buildOptions() *controlv1.RolloutOptions {
 	options := &controlv1.RolloutOptions{
-		StageOnly: f.stageOnly, Urgent: f.urgent, AcceptShedding: f.acceptShedding, SiteBandwidthLimit: int64(f.bandwidthLimit),
+		StageOnly: f.stageOnly, Urgent: f.urgent, AcceptShedding: f.acceptShedding, Force: f.force, SiteBandwidthLimit: int64(f.bandwidthLimit),
 	}
 	if f.deadline > 0 {
 		options.Deadline = durationpb.New(f.deadline)
@@ -106,6 +106,7 @@ the same rollout. Before the first wave, that also replaces its options, except
 		return client.StartRollout(ctx, core.VersionName(arguments[0]), options)
 	})
 	flags.bindStagingLimits(command)
+	command.Flags().BoolVar(&flags.force, "force", false, "start the version even if it was rolled back")
 	command.Flags().BoolVar(&flags.stageOnly, "stage-only", false, "stage the version, and commit only after gulmora rollout promote")
 	return command
 }

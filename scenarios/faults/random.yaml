@@ -9,10 +9,10 @@ traffic:
   clients: {retries: 2, hop_fraction: 0.3, first_token_timeout: 3s}
 timeline:
   - {name: second, at: upgrade.active, rollback: {}}
-  - {name: third, at: second.active, rollout: {version: v2}}
+  - {name: third, at: second.active, rollout: {version: v2, force: true}}
   - {name: fourth, at: third.active, rollout: {version: v3}}
   - {name: fifth, at: fourth.active, rollback: {}}
-  - {name: sixth, at: fifth.active, rollout: {version: v3}}
+  - {name: sixth, at: fifth.active, rollout: {version: v3, force: true}}
   - {name: faults, at: 45s, until: sixth.active}
 
   - {name: worker-loss, until: faults.end, every: 7s, for: 1s, role: worker, count: 1, fault: {kind: silent_crash, disk: erased}}

@@ -20,7 +20,7 @@ matrix:
       timeline:
         - {name: upgrade, expect: {outcome: active}}
         - {name: undo, at: upgrade.end + 15s, rollback: {}, expect: {outcome: rolled_back}}
-        - {name: again, at: undo.moved(20%), rollout: {version: v2}}
+        - {name: again, at: undo.moved(20%), rollout: {version: v2, force: true}}
     - name: drained-workers
       timeline:
         - {name: drain, at: upgrade.moved(20%), command: [node, drain, site2-worker1, site3-worker1, site4-worker6]}

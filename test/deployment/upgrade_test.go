@@ -222,6 +222,6 @@ func TestStateOfClusterVersion1Opens(t *testing.T) {
 		done
 		for node in east-control north-control west-control; do deploy/install-node fleet "$node"; done
 		until gulmora quorum restore control.backup; do sleep 0.1; done
-		until gulmora rollout start v2; do sleep 0.1; done`)
+		until gulmora rollout start v2 --force; do sleep 0.1; done`)
 	require.Greater(t, f.getStatus().Epoch, 4)
 }

@@ -108,7 +108,7 @@ func TestCommandsAtAnyInstantRefuseNothing(t *testing.T) {
 		"undo after one step":      {newLoadOptions(0.28, 1), 1, 5 * time.Second, []string{undo}, "v1"},
 		"undo in mid-wave":         {newLoadOptions(0.62, 0), 0.5, 0, []string{undo}, "v1"},
 		"undo after the last wave": {newLoadOptions(0.62, 0), 1, time.Second, []string{undo}, "v1"},
-		"undo of an undo":          {newLoadOptions(0.62, 0), 0.5, 0, []string{undo, undo, startV2}, "v2"},
+		"undo of an undo":          {newLoadOptions(0.62, 0), 0.5, 0, []string{undo, undo, `start_rollout {version: "v2" options {force: true}}`}, "v2"},
 		"third version":            {newLoadOptions(0.62, 0), 0.5, 0, []string{stageV3, "promote_rollout {}"}, "v3"},
 		"third version at the end": {newLoadOptions(0.62, 0), 1, 0, []string{stageV3, "promote_rollout {}"}, "v3"},
 		"aborted third version":    {newLoadOptions(0.62, 0), 0.5, 0, []string{stageV3, "abort_rollout {}"}, "v2"},

@@ -73,7 +73,7 @@ func (o *operator) drawCommand() *controlv1.Command {
 	switch draw := w.random.Float64(); {
 	case draw < 0.45:
 		return newStartCommand(version, &controlv1.RolloutOptions{
-			StageOnly: w.drawBoolean(0.25), Urgent: w.drawBoolean(0.25), AcceptShedding: w.drawBoolean(0.1),
+			StageOnly: w.drawBoolean(0.25), Urgent: w.drawBoolean(0.25), AcceptShedding: w.drawBoolean(0.1), Force: true,
 			CanaryShare: new(chooseOne(w.random, 0, 0.01)), Bake: durationpb.New(chooseOne(w.random, 0, 0, 3*time.Second)),
 		})
 	case draw < 0.7:

@@ -52,6 +52,9 @@ func (t transition) startRollout(start *controlv1.StartRollout) (*controlv1.Roll
 	if staging := t.GetStagingRollout(); staging != nil && staging.GetVersion() != start.GetVersion() {
 		return nil, fmt.Errorf("the rollout of %s is still staging: wait for it, or run `gulmora rollout abort`", staging.GetVersion())
 	}
+	if err := t.checkNotRolledBack(start.GetVersion()); err != nil && !start.GetOptions().GetForce() {
+		return nil, err
+	}
 	return t.stageVersion(controlv1.RolloutKind_ROLLOUT_KIND_ROLLOUT, start.GetVersion(), start.GetOptions())
 }
 
@@ -126,7 +129,7 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 		return nil, fmt.Errorf("%s and %s both admit requests, and a third version cannot: run `gulmora rollout undo --to %[1]s`, and then repeat this command", previous, current)
 	}
 	if staging := t.GetStagingRollout(); staging != nil && staging.GetVersion() != name {
-		t.abortStaging("superseded by a rollback to " + name)
+		t.abortStaging(describeSupersession(name))
 	}
 	if committed := t.findCommittedRollout(); committed != nil && name == current {
 		if t.hasWorkLeft() {

@@ -168,7 +168,7 @@ func newRollbackMachine(t *testing.T) *machine {
 
 func TestUndoLeavesAVersionThatWasStartedDuringItsRollback(t *testing.T) {
 	m := newRollbackMachine(t)
-	require.NoError(t, m.execute(`start_rollout {version: "v2"}`))
+	require.NoError(t, m.execute(`start_rollout {version: "v2" options {force: true}}`))
 	m.runWave()
 	m.requireCurrent(4, "v2")
 	require.NoError(t, m.execute("undo_rollout {}"))
@@ -177,7 +177,7 @@ func TestUndoLeavesAVersionThatWasStartedDuringItsRollback(t *testing.T) {
 
 func TestStartDuringARollbackKeepsItsBake(t *testing.T) {
 	m := newRollbackMachine(t)
-	require.NoError(t, m.execute(`start_rollout {version: "v2" options {bake {seconds: 60}}}`))
+	require.NoError(t, m.execute(`start_rollout {version: "v2" options {force: true bake {seconds: 60}}}`))
 	require.Equal(t, "v1", controlapi.GetIncomingVersion(m.NewDesiredState("a", 0)).GetName())
 	m.runWave()
 	m.requireCurrent(3, "v1")
@@ -188,7 +188,7 @@ func TestStartDuringARollbackKeepsItsBake(t *testing.T) {
 func TestStagingThePreviousVersionDoesNotReverseTheWaves(t *testing.T) {
 	for _, m := range []*machine{newSplitMachine(t, ""), newRollbackMachine(t)} {
 		epoch, current, previous := m.GetDesiredState().GetEpoch(), m.GetDesiredState().GetCurrent().GetName(), m.GetDesiredState().GetPrevious().GetName()
-		require.NoError(t, m.execute("start_rollout {version: %q options {stage_only: true}}", previous))
+		require.NoError(t, m.execute("start_rollout {version: %q options {force: true stage_only: true}}", previous))
 		m.runWave()
 		m.requireCurrent(epoch, current)
 		require.ErrorContains(t, m.CheckWave(), "is not promoted")
@@ -197,7 +197,7 @@ func TestStagingThePreviousVersionDoesNotReverseTheWaves(t *testing.T) {
 
 func TestPromotionOfThePreviousVersionReversesARollback(t *testing.T) {
 	m := newRollbackMachine(t)
-	require.NoError(t, m.execute(`start_rollout {version: "v2" options {stage_only: true}}`))
+	require.NoError(t, m.execute(`start_rollout {version: "v2" options {force: true stage_only: true}}`))
 	require.NoError(t, m.execute("promote_rollout {}"))
 	m.runWave()
 	m.requireCurrent(4, "v2")

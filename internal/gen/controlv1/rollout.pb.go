@@ -683,7 +683,9 @@ type RolloutOptions struct {
 	// The share of the clients in the first wave, or 0 for no canary. Absent means the leader's default.
 	CanaryShare *float64 `protobuf:"fixed64,6,opt,name=canary_share,json=canaryShare,proto3,oneof" json:"canary_share,omitempty"`
 	// How long the first wave is compared with the previous version. Absent means the leader's default.
-	Bake          *durationpb.Duration `protobuf:"bytes,7,opt,name=bake,proto3" json:"bake,omitempty"`
+	Bake *durationpb.Duration `protobuf:"bytes,7,opt,name=bake,proto3" json:"bake,omitempty"`
+	// Start the version even if it was rolled back.
+	Force         bool `protobuf:"varint,8,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +767,13 @@ func (x *RolloutOptions) GetBake() *durationpb.Duration {
 		return x.Bake
 	}
 	return nil
+}
+
+func (x *RolloutOptions) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 // Action records who did something, and when by the leader's wall clock.
@@ -936,7 +945,7 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\vmoved_share\x18\x01 \x01(\x01R\n" +
 	"movedShare\x120\n" +
 	"\x14estimated_wave_count\x18\x02 \x01(\rR\x12estimatedWaveCount\x126\n" +
-	"\ttime_left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\xc1\x02\n" +
+	"\ttime_left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\xd7\x02\n" +
 	"\x0eRolloutOptions\x12\x1d\n" +
 	"\n" +
 	"stage_only\x18\x01 \x01(\bR\tstageOnly\x12\x16\n" +
@@ -945,7 +954,8 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\x14site_bandwidth_limit\x18\x04 \x01(\x03R\x12siteBandwidthLimit\x125\n" +
 	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12&\n" +
 	"\fcanary_share\x18\x06 \x01(\x01H\x00R\vcanaryShare\x88\x01\x01\x12-\n" +
-	"\x04bake\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04bakeB\x0f\n" +
+	"\x04bake\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04bake\x12\x14\n" +
+	"\x05force\x18\b \x01(\bR\x05forceB\x0f\n" +
 	"\r_canary_share\"N\n" +
 	"\x06Action\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12.\n" +

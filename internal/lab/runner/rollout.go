@@ -92,6 +92,7 @@ func (r *run) submitRollout(ctx context.Context, step scenario.Step) (*controlv1
 	arguments := step.GetRollout()
 	options := &controlv1.RolloutOptions{
 		Urgent:             arguments.Urgent,
+		Force:              arguments.Force,
 		StageOnly:          arguments.StageOnly,
 		AcceptShedding:     arguments.AcceptShedding,
 		SiteBandwidthLimit: int64(arguments.Bandwidth),

@@ -116,6 +116,8 @@ type Rollout struct {
 	// Version is optional for a rollback.
 	Version core.VersionName `yaml:"version"`
 	Urgent  bool             `yaml:"urgent"`
+	// Force starts a version that was rolled back.
+	Force bool `yaml:"force"`
 	// StageOnly waits for a step with the command `rollout promote`.
 	StageOnly bool `yaml:"stage_only"`
 	// AcceptShedding commits even if the verified capacity is below the load.
