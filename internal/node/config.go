@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
@@ -28,6 +29,8 @@ type Config struct {
 	LogLevel    slog.Level              `yaml:"log_level,omitempty"`
 	// Controls are the control nodes to contact first.
 	Controls []core.Member `yaml:"controls"`
+	// Clock replaces the machine's clock, unless it is nil.
+	Clock clock.Clock `yaml:"-"`
 }
 
 // Validate reports the first invalid key.

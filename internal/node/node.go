@@ -6,6 +6,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ type Node struct {
 	Logger      *slog.Logger
 	Metrics     *prometheus.Registry
 	Clock       clock.Clock
+	Network     transport.Network
 	Dialer      *transport.Dialer
 	Server      *transport.Server
 
@@ -60,6 +62,10 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 	if actual := credentials.Identity(); actual != identity {
 		return nil, fmt.Errorf("%s is for %s in site %q, expected %s in site %q", config.TLS.Certificate, actual, actual.Site, identity, identity.Site)
 	}
+	network, err := transport.NewNetwork(config.Network)
+	if err != nil {
+		return nil, err
+	}
 	dialer, err := transport.NewDialer(credentials, config.Network)
 	if err != nil {
 		return nil, err
@@ -75,7 +81,8 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 		Incarnation: core.NewIncarnation(),
 		Logger:      logger,
 		Metrics:     newRegistry(credentials),
-		Clock:       clock.System{},
+		Clock:       cmp.Or[clock.Clock](config.Clock, clock.System{}),
+		Network:     network,
 		Dialer:      dialer,
 		Server:      transport.NewServer(credentials, logger),
 	}
@@ -84,11 +91,11 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 	if err := node.loadRevocations(); err != nil {
 		return nil, err
 	}
-	if node.listener, err = net.Listen("tcp", config.Listen); err != nil {
+	if node.listener, err = network.Listen(config.Listen); err != nil {
 		return nil, err
 	}
 	if config.AdminListen != "" {
-		if node.adminListener, err = net.Listen("tcp", config.AdminListen); err != nil {
+		if node.adminListener, err = network.Listen(config.AdminListen); err != nil {
 			node.Close()
 			return nil, fmt.Errorf("admin_listen: %w", err)
 		}

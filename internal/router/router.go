@@ -5,7 +5,6 @@ package router
 import (
 	"context"
 	"fmt"
-	"net"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -44,7 +43,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	}
 	listener := dependencies.ClientListener
 	if listener == nil {
-		if listener, err = net.Listen("tcp", config.ClientListen); err != nil {
+		if listener, err = self.Network.Listen(config.ClientListen); err != nil {
 			return fmt.Errorf("client_listen: %w", err)
 		}
 	}
@@ -59,7 +58,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	group.Go(func() error { return role.keys.Run(serveContext) })
 	group.Go(func() error { return role.dispatcher.Run(serveContext) })
 	group.Go(func() error {
-		role.api.Serve(serveContext, listener.(*net.TCPListener))
+		role.api.Serve(serveContext, listener)
 		return nil
 	})
 	select {

@@ -40,3 +40,13 @@ func (System) Now() Reading {
 	}
 	return Reading{Boot: Instant(boot.Nano()), Wall: time.Now().Round(0)}
 }
+
+// Virtual is the Clock of a testing/synctest bubble, where the boot clock would not advance
+// with timers. It derives both readings from package time, so it cannot bound a real lease.
+type Virtual struct{}
+
+// Now implements Clock.
+func (Virtual) Now() Reading {
+	now := time.Now().Round(0)
+	return Reading{Boot: Instant(now.UnixNano()), Wall: now}
+}

@@ -2,6 +2,7 @@ package clock_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -53,4 +54,14 @@ func TestSystemClockMeasuresElapsedTime(t *testing.T) {
 	require.LessOrEqual(t, second.Boot.Sub(first.Boot), time.Since(outerStart)+time.Millisecond)
 	require.WithinDuration(t, time.Now(), second.Wall, time.Minute)
 	require.NotContains(t, second.Wall.String(), "m=", "a monotonic component would hide steps of the wall clock")
+}
+
+func TestVirtualClockFollowsTheBubble(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := clock.Virtual{}.Now()
+		time.Sleep(time.Hour)
+		second := clock.Virtual{}.Now()
+		require.Equal(t, time.Hour, second.Boot.Sub(first.Boot))
+		require.Equal(t, time.Hour, second.Wall.Sub(first.Wall))
+	})
 }

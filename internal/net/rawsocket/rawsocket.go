@@ -11,12 +11,19 @@ import (
 	"syscall"
 )
 
-// Conn is a net.Conn. Deadlines apply as usual.
+// nonblockingWriter is what a wrapped connection without a descriptor must implement.
+type nonblockingWriter interface {
+	TryWrite(data []byte) (int, error)
+}
+
+// Conn is a net.Conn. Deadlines apply as usual. It passes each call to a connection
+// that has no descriptor, such as one of package memnet.
 type Conn struct {
 	// closeMutex keeps descriptor open during TryWrite.
-	closeMutex sync.Mutex
-	isClosed   bool
-	descriptor uintptr
+	closeMutex    sync.Mutex
+	isClosed      bool
+	hasDescriptor bool
+	descriptor    uintptr
 
 	net.Conn
 	raw            syscall.RawConn
@@ -36,16 +43,21 @@ type operation struct {
 }
 
 // Wrap takes ownership of conn.
-func Wrap(conn *net.TCPConn) *Conn {
+func Wrap(conn net.Conn) *Conn {
 	wrapped := &Conn{}
 	wrapped.Init(conn)
 	return wrapped
 }
 
 // Init is Wrap for a Conn that is embedded in another struct.
-func (c *Conn) Init(conn *net.TCPConn) {
+func (c *Conn) Init(conn net.Conn) {
 	c.Conn = conn
-	c.raw, _ = conn.SyscallConn() // Fails only for a nil conn.
+	systemConn, hasDescriptor := conn.(syscall.Conn)
+	if !hasDescriptor {
+		return
+	}
+	c.hasDescriptor = true
+	c.raw, _ = systemConn.SyscallConn() // Fails only for a nil conn.
 	c.isClosed = c.raw.Control(func(descriptor uintptr) { c.descriptor = descriptor }) != nil
 	c.reader.bindSystemCall("read", receiveBytes)
 	c.writer.bindSystemCall("write", sendBytes)
@@ -85,8 +97,8 @@ func convertResult(operationName string, byteCount int, errno syscall.Errno) (in
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
-	if len(buffer) == 0 {
-		return 0, nil
+	if !c.hasDescriptor || len(buffer) == 0 {
+		return c.Conn.Read(buffer)
 	}
 	c.reader.mutex.Lock()
 	defer c.reader.mutex.Unlock()
@@ -99,6 +111,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 
 // Write implements net.Conn.
 func (c *Conn) Write(data []byte) (writtenCount int, err error) {
+	if !c.hasDescriptor {
+		return c.Conn.Write(data)
+	}
 	c.writer.mutex.Lock()
 	defer c.writer.mutex.Unlock()
 	for writtenCount < len(data) && err == nil {
@@ -113,6 +128,9 @@ func (c *Conn) Write(data []byte) (writtenCount int, err error) {
 // nothing. It ignores deadlines, and must not overlap a Write. It bypasses
 // syscall.RawConn, whose objects cost several cache misses on a seldom used Conn.
 func (c *Conn) TryWrite(data []byte) (int, error) {
+	if !c.hasDescriptor {
+		return c.Conn.(nonblockingWriter).TryWrite(data)
+	}
 	c.closeMutex.Lock()
 	defer c.closeMutex.Unlock()
 	if c.isClosed {
@@ -131,4 +149,4 @@ func (c *Conn) Close() error {
 }
 
 // CloseWrite shuts down the sending direction.
-func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+func (c *Conn) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }

@@ -44,7 +44,7 @@ func TestOnlyConnectionsBetweenSitesSwitchToBBR(t *testing.T) {
 	for site, expected := range map[core.SiteName]bool{"east": false, "west": true} {
 		dialer, err := NewDialer(issueCredentials(site), NetworkConfig{})
 		require.NoError(t, err)
-		dialer.tcp.Control = selectReno
+		dialer.network.(*tcpNetwork).dialer.Control = selectReno
 		conn, err := dialer.Dial(t.Context(), core.Member{Name: "worker", Role: core.RoleWorker, Address: listener.Addr().String()}, "test/1")
 		require.NoError(t, err)
 		require.Equal(t, []bool{expected, expected}, []bool{conn.IsLossTolerant(), <-serverResults}, site)

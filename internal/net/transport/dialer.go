@@ -42,19 +42,10 @@ type Conn struct {
 	Protocol string
 }
 
-// NetworkConfig adapts dialing to NAT and to machines with several addresses.
-type NetworkConfig struct {
-	// AddressMapFile is a YAML map from an advertised host:port to the
-	// host:port that this node dials instead. Changes apply without a restart.
-	AddressMapFile string `yaml:"address_map_file,omitempty"`
-	// SourceIP is the local address of outgoing connections.
-	SourceIP string `yaml:"source_ip,omitempty"`
-}
-
 // Dialer opens connections to members. It is safe for concurrent use.
 type Dialer struct {
 	credentials *pki.Credentials
-	tcp         net.Dialer
+	network     Network
 	addressMap  *reload.Value[map[string]string] // Nil without an AddressMapFile.
 
 	mutex       sync.Mutex
@@ -62,28 +53,18 @@ type Dialer struct {
 }
 
 // NewDialer returns a Dialer that authenticates with credentials.
-func NewDialer(credentials *pki.Credentials, network NetworkConfig) (*Dialer, error) {
-	dialer := &Dialer{credentials: credentials, httpClients: map[core.Member]*http.Client{}}
-	if network.SourceIP != "" {
-		sourceIP := net.ParseIP(network.SourceIP)
-		if sourceIP == nil {
-			return nil, fmt.Errorf("network.source_ip %q is not an IP address", network.SourceIP)
-		}
-		dialer.tcp = NewTCPDialer(sourceIP)
+func NewDialer(credentials *pki.Credentials, config NetworkConfig) (*Dialer, error) {
+	network, err := NewNetwork(config)
+	if err != nil {
+		return nil, err
 	}
-	dialer.tcp.Timeout = connectTimeout
-	if network.AddressMapFile != "" {
-		var err error
-		if dialer.addressMap, err = reload.Open(parseAddressMap, network.AddressMapFile); err != nil {
+	dialer := &Dialer{credentials: credentials, network: network, httpClients: map[core.Member]*http.Client{}}
+	if config.AddressMapFile != "" {
+		if dialer.addressMap, err = reload.Open(parseAddressMap, config.AddressMapFile); err != nil {
 			return nil, fmt.Errorf("network.address_map_file: %w", err)
 		}
 	}
 	return dialer, nil
-}
-
-// NewTCPDialer returns a plain TCP dialer whose connections come from sourceIP.
-func NewTCPDialer(sourceIP net.IP) net.Dialer {
-	return net.Dialer{LocalAddr: &net.TCPAddr{IP: sourceIP}, Control: deferPortSelection}
 }
 
 func parseAddressMap(contents [][]byte) (map[string]string, error) {
@@ -105,7 +86,7 @@ func (d *Dialer) DialStreaming(ctx context.Context, member core.Member, protocol
 		if member.Site != d.credentials.Identity().Site {
 			limitUnsentBytes(socket)
 		}
-		return rawsocket.Wrap(socket.(*net.TCPConn))
+		return rawsocket.Wrap(socket)
 	})
 }
 
@@ -132,7 +113,9 @@ func (d *Dialer) dialMember(ctx context.Context, member core.Member, protocols [
 }
 
 func (d *Dialer) dialTLS(ctx context.Context, address string, config *tls.Config, wrap func(net.Conn) net.Conn) (*tls.Conn, net.Conn, error) {
-	socket, err := d.tcp.DialContext(ctx, "tcp", address)
+	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	socket, err := d.network.Dial(connectContext, address)
 	if err != nil {
 		return nil, nil, err
 	}

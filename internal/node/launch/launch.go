@@ -37,15 +37,13 @@ func Run(ctx context.Context, role core.Role, configPath string, dependencies De
 	if config.Role != role {
 		return fmt.Errorf("%s: role is %q, but the command is `gulmora %s`", configPath, config.Role, role)
 	}
+	config.Node.Clock = dependencies.Clock
 	self, err := node.New(config.Node, role, os.Stderr)
 	if err != nil {
 		return err
 	}
 	defer self.Close()
 	slog.SetDefault(self.Logger)
-	if dependencies.Clock != nil {
-		self.Clock = dependencies.Clock
-	}
 	if config.Node.Address != "" {
 		var registering sync.WaitGroup
 		defer registering.Wait()

@@ -1,4 +1,5 @@
-// Package nodetest creates in-process nodes on loopback for tests.
+// Package nodetest creates in-process nodes for tests: in memory and in virtual time
+// (RunInMemory), or on loopback sockets and in real time (NewFleet).
 package nodetest
 
 import (
@@ -9,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/net/loopback"
+	"github.com/gulmora/gulmora/internal/net/memnet"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
@@ -19,18 +22,32 @@ const maxNodeCount = 250
 
 // Fleet creates nodes and dialers that share one certificate authority.
 type Fleet struct {
+	// Network is nil for a fleet on loopback sockets.
+	Network *memnet.Network
+
 	test      testing.TB
 	authority *pki.Authority
-	addresses []string
-	nodeCount atomic.Int32
+	// clock is nil for the machine's clock.
+	clock clock.Clock
+	// addMachine returns a free address, and the network that can listen on it.
+	addMachine func(core.SiteName) (address string, network transport.NetworkConfig)
 }
 
-// NewFleet returns a Fleet whose resources are released when the test ends.
+// NewFleet returns a Fleet on loopback sockets, whose resources are released when the test ends.
+// It is for benchmarks, and for tests that need a kernel's socket or another process.
 func NewFleet(test testing.TB) *Fleet {
 	test.Helper()
+	addresses := reserveAddresses(test, maxNodeCount, !loopback.HasSubnets())
+	var usedCount atomic.Int32
+	return &Fleet{test: test, authority: createAuthority(test), addMachine: func(core.SiteName) (string, transport.NetworkConfig) {
+		return addresses[usedCount.Add(1)-1], transport.NetworkConfig{}
+	}}
+}
+
+func createAuthority(test testing.TB) *pki.Authority {
 	authority, err := pki.CreateAuthority(test.TempDir())
 	require.NoError(test, err)
-	return &Fleet{test: test, authority: authority, addresses: reserveAddresses(test, maxNodeCount, !loopback.HasSubnets())}
+	return authority
 }
 
 // ReserveAddresses returns count addresses on 127.0.0.1. Unlike an ephemeral port, none
@@ -64,8 +81,9 @@ func (f *Fleet) Issue(identity pki.Identity) pki.Files {
 // To restart it, pass its Config to node.New.
 func (f *Fleet) NewNode(name core.NodeName, role core.Role, site core.SiteName) (*node.Node, core.Member) {
 	f.test.Helper()
-	member := core.Member{Name: name, Role: role, Site: site, Address: f.addresses[f.nodeCount.Add(1)-1]}
-	config := node.Config{Name: name, Site: site, DataDir: f.test.TempDir(), Listen: member.Address, TLS: f.Issue(pki.IdentityOf(member))}
+	address, network := f.addMachine(site)
+	member := core.Member{Name: name, Role: role, Site: site, Address: address}
+	config := node.Config{Name: name, Site: site, DataDir: f.test.TempDir(), Listen: address, TLS: f.Issue(pki.IdentityOf(member)), Network: network, Clock: f.clock}
 	created, err := node.New(config, role, f.test.Output())
 	require.NoError(f.test, err)
 	f.test.Cleanup(created.Close)
@@ -77,7 +95,8 @@ func (f *Fleet) NewOperatorDialer() *transport.Dialer {
 	f.test.Helper()
 	credentials, err := pki.Load(f.Issue(pki.Identity{Name: "operator", Role: core.RoleOperator}))
 	require.NoError(f.test, err)
-	dialer, err := transport.NewDialer(credentials, transport.NetworkConfig{})
+	_, network := f.addMachine(ClientSite)
+	dialer, err := transport.NewDialer(credentials, network)
 	require.NoError(f.test, err)
 	f.test.Cleanup(dialer.Close)
 	return dialer

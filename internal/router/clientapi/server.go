@@ -93,7 +93,7 @@ func NewServer(options Options) (*Server, error) {
 
 // Serve accepts connections until ctx ends, then closes listener and every
 // connection. The caller drains the dispatcher before it ends ctx.
-func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) {
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	handler := s.newHandler()
 	s.http1Server, s.http2Server = s.newHTTP1Server(ctx, handler), s.newHTTP2Server(handler)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
@@ -135,7 +135,7 @@ func (s *Server) newHTTP2Server(handler http.Handler) *http2server.Server {
 	}
 }
 
-func (s *Server) acceptConnections(ctx context.Context, listener *net.TCPListener) {
+func (s *Server) acceptConnections(ctx context.Context, listener net.Listener) {
 	retry := backoff.Backoff{Min: 5 * time.Millisecond, Max: time.Second}
 	for {
 		accepted, err := s.sockets.acceptSocket(listener)

@@ -43,11 +43,11 @@ func newSocketSet(limits Limits) (*socketSet, error) {
 }
 
 // acceptSocket returns the next connection. It closes those past the excess at once.
-func (s *socketSet) acceptSocket(listener *net.TCPListener) (*socket, error) {
-	conn, err := listener.AcceptTCP()
+func (s *socketSet) acceptSocket(listener net.Listener) (*socket, error) {
+	conn, err := listener.Accept()
 	for err == nil && s.countSockets() >= s.limit+excessConnectionCount {
 		_ = conn.Close()
-		conn, err = listener.AcceptTCP()
+		conn, err = listener.Accept()
 	}
 	if err != nil {
 		return nil, err
