@@ -131,9 +131,15 @@ type DesiredState struct {
 	// The rules that every control node applies. A control node that supports only version 2 omits it.
 	ClusterVersion uint32 `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Absent below cluster version 3.
-	TtlLimit      *TtlLimit `protobuf:"bytes,21,opt,name=ttl_limit,json=ttlLimit,proto3" json:"ttl_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TtlLimit *TtlLimit `protobuf:"bytes,21,opt,name=ttl_limit,json=ttlLimit,proto3" json:"ttl_limit,omitempty"`
+	// Absent below cluster version 4.
+	Lineage *Lineage `protobuf:"bytes,70,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The rollout of `epoch` until it ends, and a rollback until it commits, without their
+	// progress. They are derived for each receiver, whose epoch record keeps them.
+	UnfinishedRollout *Rollout `protobuf:"bytes,71,opt,name=unfinished_rollout,json=unfinishedRollout,proto3" json:"unfinished_rollout,omitempty"`
+	StagingRollback   *Rollout `protobuf:"bytes,72,opt,name=staging_rollback,json=stagingRollback,proto3" json:"staging_rollback,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DesiredState) Reset() {
@@ -302,6 +308,27 @@ func (x *DesiredState) GetClusterVersion() uint32 {
 func (x *DesiredState) GetTtlLimit() *TtlLimit {
 	if x != nil {
 		return x.TtlLimit
+	}
+	return nil
+}
+
+func (x *DesiredState) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *DesiredState) GetUnfinishedRollout() *Rollout {
+	if x != nil {
+		return x.UnfinishedRollout
+	}
+	return nil
+}
+
+func (x *DesiredState) GetStagingRollback() *Rollout {
+	if x != nil {
+		return x.StagingRollback
 	}
 	return nil
 }
@@ -736,7 +763,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\"\xfb\a\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\"\xc6\t\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -759,7 +786,10 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\bregistry\x18\n" +
 	" \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12'\n" +
 	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x129\n" +
-	"\tttl_limit\x18\x15 \x01(\v2\x1c.gulmora.control.v1.TtlLimitR\bttlLimit\x1a>\n" +
+	"\tttl_limit\x18\x15 \x01(\v2\x1c.gulmora.control.v1.TtlLimitR\bttlLimit\x125\n" +
+	"\alineage\x18F \x01(\v2\x1b.gulmora.control.v1.LineageR\alineage\x12J\n" +
+	"\x12unfinished_rollout\x18G \x01(\v2\x1b.gulmora.control.v1.RolloutR\x11unfinishedRollout\x12F\n" +
+	"\x10staging_rollback\x18H \x01(\v2\x1b.gulmora.control.v1.RolloutR\x0fstagingRollback\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"t\n" +
@@ -827,8 +857,10 @@ var file_gulmora_control_v1_desired_state_proto_goTypes = []any{
 	(*RemovedVersion)(nil),      // 6: gulmora.control.v1.RemovedVersion
 	(*TtlLimit)(nil),            // 7: gulmora.control.v1.TtlLimit
 	nil,                         // 8: gulmora.control.v1.DesiredState.AssignmentsEntry
-	(*Access)(nil),              // 9: gulmora.control.v1.Access
-	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
+	(*Lineage)(nil),             // 9: gulmora.control.v1.Lineage
+	(*Rollout)(nil),             // 10: gulmora.control.v1.Rollout
+	(*Access)(nil),              // 11: gulmora.control.v1.Access
+	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
 }
 var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	3,  // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
@@ -839,18 +871,21 @@ var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	8,  // 5: gulmora.control.v1.DesiredState.assignments:type_name -> gulmora.control.v1.DesiredState.AssignmentsEntry
 	4,  // 6: gulmora.control.v1.DesiredState.registry:type_name -> gulmora.control.v1.Registry
 	7,  // 7: gulmora.control.v1.DesiredState.ttl_limit:type_name -> gulmora.control.v1.TtlLimit
-	3,  // 8: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
-	5,  // 9: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
-	3,  // 10: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
-	6,  // 11: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
-	9,  // 12: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
-	3,  // 13: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
-	10, // 14: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 8: gulmora.control.v1.DesiredState.lineage:type_name -> gulmora.control.v1.Lineage
+	10, // 9: gulmora.control.v1.DesiredState.unfinished_rollout:type_name -> gulmora.control.v1.Rollout
+	10, // 10: gulmora.control.v1.DesiredState.staging_rollback:type_name -> gulmora.control.v1.Rollout
+	3,  // 11: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
+	5,  // 12: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
+	3,  // 13: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
+	6,  // 14: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
+	11, // 15: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
+	3,  // 16: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
+	12, // 17: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_desired_state_proto_init() }
@@ -859,6 +894,8 @@ func file_gulmora_control_v1_desired_state_proto_init() {
 		return
 	}
 	file_gulmora_control_v1_access_proto_init()
+	file_gulmora_control_v1_history_proto_init()
+	file_gulmora_control_v1_rollout_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

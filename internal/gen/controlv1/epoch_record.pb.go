@@ -27,12 +27,14 @@ type EpochRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Upper bound on the epochs that the node has served.
 	HighestEpoch uint64 `protobuf:"varint,1,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
-	// The highest committed epoch that the node knows, and its version.
+	// The highest epoch whose version is safe for every client, and that version. Recovery uses them if `serving` is absent or older.
 	Epoch    uint64    `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Version  *Version  `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	TtlLimit *TtlLimit `protobuf:"bytes,4,opt,name=ttl_limit,json=ttlLimit,proto3" json:"ttl_limit,omitempty"`
 	// Only on a router's disk: the log index, routers and workers of the newest registry.
-	Registry      *Registry `protobuf:"bytes,5,opt,name=registry,proto3" json:"registry,omitempty"`
+	Registry *Registry `protobuf:"bytes,5,opt,name=registry,proto3" json:"registry,omitempty"`
+	// Absent if a binary of cluster version 3 wrote the record.
+	Serving       *ServingState `protobuf:"bytes,6,opt,name=serving,proto3" json:"serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,17 +104,149 @@ func (x *EpochRecord) GetRegistry() *Registry {
 	return nil
 }
 
+func (x *EpochRecord) GetServing() *ServingState {
+	if x != nil {
+		return x.Serving
+	}
+	return nil
+}
+
+// ServingState is each cohort's version, and the rollouts that will change it. A
+// pending wave counts as active, because routers pass its fence on their own.
+type ServingState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first desired state with this content in its branch.
+	Position      *HistoryPosition `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Current       *Version         `protobuf:"bytes,2,opt,name=current,proto3" json:"current,omitempty"`
+	PreviousEpoch uint64           `protobuf:"varint,3,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
+	Previous      *Version         `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The cohorts at `previous`, as a bitmap. The others are at `current`.
+	LaggingCohorts    []byte   `protobuf:"bytes,5,opt,name=lagging_cohorts,json=laggingCohorts,proto3" json:"lagging_cohorts,omitempty"`
+	UnfinishedRollout *Rollout `protobuf:"bytes,6,opt,name=unfinished_rollout,json=unfinishedRollout,proto3" json:"unfinished_rollout,omitempty"`
+	StagingRollback   *Rollout `protobuf:"bytes,7,opt,name=staging_rollback,json=stagingRollback,proto3" json:"staging_rollback,omitempty"`
+	// The version of `staging_rollback`.
+	RollbackTarget *Version `protobuf:"bytes,8,opt,name=rollback_target,json=rollbackTarget,proto3" json:"rollback_target,omitempty"`
+	// Only on a worker's disk: the name of its version in DesiredState.assignments.
+	AssignedVersion string `protobuf:"bytes,9,opt,name=assigned_version,json=assignedVersion,proto3" json:"assigned_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ServingState) Reset() {
+	*x = ServingState{}
+	mi := &file_gulmora_control_v1_epoch_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServingState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServingState) ProtoMessage() {}
+
+func (x *ServingState) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_epoch_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServingState.ProtoReflect.Descriptor instead.
+func (*ServingState) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_epoch_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ServingState) GetPosition() *HistoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ServingState) GetCurrent() *Version {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *ServingState) GetPreviousEpoch() uint64 {
+	if x != nil {
+		return x.PreviousEpoch
+	}
+	return 0
+}
+
+func (x *ServingState) GetPrevious() *Version {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *ServingState) GetLaggingCohorts() []byte {
+	if x != nil {
+		return x.LaggingCohorts
+	}
+	return nil
+}
+
+func (x *ServingState) GetUnfinishedRollout() *Rollout {
+	if x != nil {
+		return x.UnfinishedRollout
+	}
+	return nil
+}
+
+func (x *ServingState) GetStagingRollback() *Rollout {
+	if x != nil {
+		return x.StagingRollback
+	}
+	return nil
+}
+
+func (x *ServingState) GetRollbackTarget() *Version {
+	if x != nil {
+		return x.RollbackTarget
+	}
+	return nil
+}
+
+func (x *ServingState) GetAssignedVersion() string {
+	if x != nil {
+		return x.AssignedVersion
+	}
+	return ""
+}
+
 var File_gulmora_control_v1_epoch_record_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_epoch_record_proto_rawDesc = "" +
 	"\n" +
-	"%gulmora/control/v1/epoch_record.proto\x12\x12gulmora.control.v1\x1a&gulmora/control/v1/desired_state.proto\"\xf4\x01\n" +
+	"%gulmora/control/v1/epoch_record.proto\x12\x12gulmora.control.v1\x1a&gulmora/control/v1/desired_state.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\"\xb0\x02\n" +
 	"\vEpochRecord\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
 	"\aversion\x18\x03 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x129\n" +
 	"\tttl_limit\x18\x04 \x01(\v2\x1c.gulmora.control.v1.TtlLimitR\bttlLimit\x128\n" +
-	"\bregistry\x18\x05 \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistryB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\bregistry\x18\x05 \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12:\n" +
+	"\aserving\x18\x06 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\"\x94\x04\n" +
+	"\fServingState\x12?\n" +
+	"\bposition\x18\x01 \x01(\v2#.gulmora.control.v1.HistoryPositionR\bposition\x125\n" +
+	"\acurrent\x18\x02 \x01(\v2\x1b.gulmora.control.v1.VersionR\acurrent\x12%\n" +
+	"\x0eprevious_epoch\x18\x03 \x01(\x04R\rpreviousEpoch\x127\n" +
+	"\bprevious\x18\x04 \x01(\v2\x1b.gulmora.control.v1.VersionR\bprevious\x12'\n" +
+	"\x0flagging_cohorts\x18\x05 \x01(\fR\x0elaggingCohorts\x12J\n" +
+	"\x12unfinished_rollout\x18\x06 \x01(\v2\x1b.gulmora.control.v1.RolloutR\x11unfinishedRollout\x12F\n" +
+	"\x10staging_rollback\x18\a \x01(\v2\x1b.gulmora.control.v1.RolloutR\x0fstagingRollback\x12D\n" +
+	"\x0frollback_target\x18\b \x01(\v2\x1b.gulmora.control.v1.VersionR\x0erollbackTarget\x12)\n" +
+	"\x10assigned_version\x18\t \x01(\tR\x0fassignedVersionB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_epoch_record_proto_rawDescOnce sync.Once
@@ -126,22 +260,32 @@ func file_gulmora_control_v1_epoch_record_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_epoch_record_proto_rawDescData
 }
 
-var file_gulmora_control_v1_epoch_record_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_gulmora_control_v1_epoch_record_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_gulmora_control_v1_epoch_record_proto_goTypes = []any{
-	(*EpochRecord)(nil), // 0: gulmora.control.v1.EpochRecord
-	(*Version)(nil),     // 1: gulmora.control.v1.Version
-	(*TtlLimit)(nil),    // 2: gulmora.control.v1.TtlLimit
-	(*Registry)(nil),    // 3: gulmora.control.v1.Registry
+	(*EpochRecord)(nil),     // 0: gulmora.control.v1.EpochRecord
+	(*ServingState)(nil),    // 1: gulmora.control.v1.ServingState
+	(*Version)(nil),         // 2: gulmora.control.v1.Version
+	(*TtlLimit)(nil),        // 3: gulmora.control.v1.TtlLimit
+	(*Registry)(nil),        // 4: gulmora.control.v1.Registry
+	(*HistoryPosition)(nil), // 5: gulmora.control.v1.HistoryPosition
+	(*Rollout)(nil),         // 6: gulmora.control.v1.Rollout
 }
 var file_gulmora_control_v1_epoch_record_proto_depIdxs = []int32{
-	1, // 0: gulmora.control.v1.EpochRecord.version:type_name -> gulmora.control.v1.Version
-	2, // 1: gulmora.control.v1.EpochRecord.ttl_limit:type_name -> gulmora.control.v1.TtlLimit
-	3, // 2: gulmora.control.v1.EpochRecord.registry:type_name -> gulmora.control.v1.Registry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2,  // 0: gulmora.control.v1.EpochRecord.version:type_name -> gulmora.control.v1.Version
+	3,  // 1: gulmora.control.v1.EpochRecord.ttl_limit:type_name -> gulmora.control.v1.TtlLimit
+	4,  // 2: gulmora.control.v1.EpochRecord.registry:type_name -> gulmora.control.v1.Registry
+	1,  // 3: gulmora.control.v1.EpochRecord.serving:type_name -> gulmora.control.v1.ServingState
+	5,  // 4: gulmora.control.v1.ServingState.position:type_name -> gulmora.control.v1.HistoryPosition
+	2,  // 5: gulmora.control.v1.ServingState.current:type_name -> gulmora.control.v1.Version
+	2,  // 6: gulmora.control.v1.ServingState.previous:type_name -> gulmora.control.v1.Version
+	6,  // 7: gulmora.control.v1.ServingState.unfinished_rollout:type_name -> gulmora.control.v1.Rollout
+	6,  // 8: gulmora.control.v1.ServingState.staging_rollback:type_name -> gulmora.control.v1.Rollout
+	2,  // 9: gulmora.control.v1.ServingState.rollback_target:type_name -> gulmora.control.v1.Version
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_epoch_record_proto_init() }
@@ -150,13 +294,15 @@ func file_gulmora_control_v1_epoch_record_proto_init() {
 		return
 	}
 	file_gulmora_control_v1_desired_state_proto_init()
+	file_gulmora_control_v1_history_proto_init()
+	file_gulmora_control_v1_rollout_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_epoch_record_proto_rawDesc), len(file_gulmora_control_v1_epoch_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

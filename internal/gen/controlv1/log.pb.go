@@ -29,6 +29,8 @@ type Entry struct {
 	StateMachineVersion uint32 `protobuf:"varint,1,opt,name=state_machine_version,json=stateMachineVersion,proto3" json:"state_machine_version,omitempty"`
 	// The operator of a command, otherwise the leader.
 	Action *Action `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	// Branch.leader_id of the proposer. It is ignored below cluster version 4.
+	LeaderId uint64 `protobuf:"fixed64,70,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Entry_Command
@@ -92,6 +94,13 @@ func (x *Entry) GetAction() *Action {
 		return x.Action
 	}
 	return nil
+}
+
+func (x *Entry) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
 }
 
 func (x *Entry) GetOperation() isEntry_Operation {
@@ -973,6 +982,10 @@ func (x *Preload) GetWorkers() []string {
 type FinishRecovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RecoveryIndex uint64                 `protobuf:"varint,1,opt,name=recovery_index,json=recoveryIndex,proto3" json:"recovery_index,omitempty"`
+	// The newest reported state. Absent below cluster version 4, or if only an older binary knows the last epoch.
+	Serving *ServingState `protobuf:"bytes,2,opt,name=serving,proto3" json:"serving,omitempty"`
+	// ServingState.assigned_version of each worker that has reported one. An empty name removes an assignment.
+	Assignments   map[string]string `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1025,20 @@ func (x *FinishRecovery) GetRecoveryIndex() uint64 {
 		return x.RecoveryIndex
 	}
 	return 0
+}
+
+func (x *FinishRecovery) GetServing() *ServingState {
+	if x != nil {
+		return x.Serving
+	}
+	return nil
+}
+
+func (x *FinishRecovery) GetAssignments() map[string]string {
+	if x != nil {
+		return x.Assignments
+	}
+	return nil
 }
 
 // RaiseClusterVersion selects the rules by which all later entries apply.
@@ -1429,10 +1456,11 @@ var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\"\xc5\b\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\"\xe2\b\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
-	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x127\n" +
+	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x12\x1b\n" +
+	"\tleader_id\x18F \x01(\x06R\bleaderId\x127\n" +
 	"\acommand\x18\x03 \x01(\v2\x1b.gulmora.control.v1.CommandH\x00R\acommand\x12D\n" +
 	"\frenew_leases\x18\x04 \x01(\v2\x1f.gulmora.control.v1.RenewLeasesH\x00R\vrenewLeases\x12D\n" +
 	"\fexpire_lease\x18\x05 \x01(\v2\x1f.gulmora.control.v1.ExpireLeaseH\x00R\vexpireLease\x124\n" +
@@ -1500,9 +1528,14 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\aPreload\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x18\n" +
-	"\aworkers\x18\x02 \x03(\tR\aworkers\"7\n" +
+	"\aworkers\x18\x02 \x03(\tR\aworkers\"\x8a\x02\n" +
 	"\x0eFinishRecovery\x12%\n" +
-	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\"/\n" +
+	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12:\n" +
+	"\aserving\x18\x02 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\x12U\n" +
+	"\vassignments\x18\x03 \x03(\v23.gulmora.control.v1.FinishRecovery.AssignmentsEntryR\vassignments\x1a>\n" +
+	"\x10AssignmentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"/\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\"\xf6\x04\n" +
 	"\bSnapshot\x122\n" +
@@ -1550,7 +1583,7 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_log_proto_rawDescData
 }
 
-var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Entry)(nil),               // 0: gulmora.control.v1.Entry
 	(*RenewLeases)(nil),         // 1: gulmora.control.v1.RenewLeases
@@ -1571,19 +1604,21 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*CommandResult)(nil),       // 16: gulmora.control.v1.CommandResult
 	(*Recovery)(nil),            // 17: gulmora.control.v1.Recovery
 	nil,                         // 18: gulmora.control.v1.AssignWorkers.ChangesEntry
-	(*Action)(nil),              // 19: gulmora.control.v1.Action
-	(*Command)(nil),             // 20: gulmora.control.v1.Command
-	(*Renewal)(nil),             // 21: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil), // 22: google.protobuf.Duration
-	(*BakeEvidence)(nil),        // 23: gulmora.control.v1.BakeEvidence
-	(*DesiredState)(nil),        // 24: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),             // 25: gulmora.control.v1.Rollout
-	(*Change)(nil),              // 26: gulmora.control.v1.Change
-	(*EpochRecord)(nil),         // 27: gulmora.control.v1.EpochRecord
+	nil,                         // 19: gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	(*Action)(nil),              // 20: gulmora.control.v1.Action
+	(*Command)(nil),             // 21: gulmora.control.v1.Command
+	(*Renewal)(nil),             // 22: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
+	(*BakeEvidence)(nil),        // 24: gulmora.control.v1.BakeEvidence
+	(*ServingState)(nil),        // 25: gulmora.control.v1.ServingState
+	(*DesiredState)(nil),        // 26: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),             // 27: gulmora.control.v1.Rollout
+	(*Change)(nil),              // 28: gulmora.control.v1.Change
+	(*EpochRecord)(nil),         // 29: gulmora.control.v1.EpochRecord
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
-	19, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
-	20, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
+	20, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
+	21, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
 	3,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
 	4,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
@@ -1597,28 +1632,30 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	10, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
 	13, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
 	2,  // 14: gulmora.control.v1.Entry.set_ttl_limit:type_name -> gulmora.control.v1.SetTtlLimit
-	21, // 15: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	22, // 16: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	22, // 17: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
-	22, // 18: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
+	22, // 15: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	23, // 16: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	23, // 17: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
+	23, // 18: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
 	18, // 19: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
-	23, // 20: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
-	24, // 21: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	15, // 22: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	25, // 23: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	16, // 24: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	22, // 25: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	17, // 26: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	22, // 27: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
-	26, // 28: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
-	21, // 29: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	22, // 30: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	27, // 31: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 20: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	25, // 21: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
+	19, // 22: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	26, // 23: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	15, // 24: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	27, // 25: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	16, // 26: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	23, // 27: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	17, // 28: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	23, // 29: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
+	28, // 30: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
+	22, // 31: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	23, // 32: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	29, // 33: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -1654,7 +1691,7 @@ func file_gulmora_control_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_log_proto_rawDesc), len(file_gulmora_control_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

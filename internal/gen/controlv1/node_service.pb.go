@@ -173,6 +173,10 @@ type RenewRequest struct {
 	// Set only while the control group is recovering: this incarnation has received
 	// a grant, so its record is complete even if its disk was erased or restored.
 	HasHeldLease bool `protobuf:"varint,22,opt,name=has_held_lease,json=hasHeldLease,proto3" json:"has_held_lease,omitempty"`
+	// Set only while the control group is recovering: EpochRecord.serving.
+	RecordedServing *ServingState `protobuf:"bytes,70,opt,name=recorded_serving,json=recordedServing,proto3" json:"recorded_serving,omitempty"`
+	// The leader grants no lease unless its state continues this position.
+	Position *HistoryPosition `protobuf:"bytes,71,opt,name=position,proto3" json:"position,omitempty"`
 	// The router's stored copy. Set only if the control group may have lost part of it.
 	Access        *Access `protobuf:"bytes,40,opt,name=access,proto3" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -270,6 +274,20 @@ func (x *RenewRequest) GetHasHeldLease() bool {
 		return x.HasHeldLease
 	}
 	return false
+}
+
+func (x *RenewRequest) GetRecordedServing() *ServingState {
+	if x != nil {
+		return x.RecordedServing
+	}
+	return nil
+}
+
+func (x *RenewRequest) GetPosition() *HistoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
 }
 
 func (x *RenewRequest) GetAccess() *Access {
@@ -723,7 +741,7 @@ var File_gulmora_control_v1_node_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\n" +
-	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/report.proto\"\xd8\x03\n" +
+	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a gulmora/control/v1/history.proto\x1a\x1fgulmora/control/v1/report.proto\"\xd8\x03\n" +
 	"\aRenewal\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -737,7 +755,7 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x0frelease_attempt\x18\t \x01(\rR\x0ereleaseAttempt\x12\"\n" +
 	"\frelinquished\x18\a \x01(\bR\frelinquished\x12B\n" +
 	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x82\x04\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x90\x05\n" +
 	"\fRenewRequest\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1e.gulmora.control.v1.SiteReportR\x06report\x12!\n" +
@@ -749,7 +767,9 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"round_trip\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x129\n" +
 	"\x19persisted_ttl_limit_index\x18\x14 \x01(\x04R\x16persistedTtlLimitIndex\x12I\n" +
 	"\x11recorded_registry\x18\x15 \x01(\v2\x1c.gulmora.control.v1.RegistryR\x10recordedRegistry\x12$\n" +
-	"\x0ehas_held_lease\x18\x16 \x01(\bR\fhasHeldLease\x122\n" +
+	"\x0ehas_held_lease\x18\x16 \x01(\bR\fhasHeldLease\x12K\n" +
+	"\x10recorded_serving\x18F \x01(\v2 .gulmora.control.v1.ServingStateR\x0frecordedServing\x12?\n" +
+	"\bposition\x18G \x01(\v2#.gulmora.control.v1.HistoryPositionR\bposition\x122\n" +
 	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\xac\x03\n" +
 	"\rRenewResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -816,10 +836,12 @@ var file_gulmora_control_v1_node_service_proto_goTypes = []any{
 	(*SiteReport)(nil),          // 10: gulmora.control.v1.SiteReport
 	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
 	(*Registry)(nil),            // 12: gulmora.control.v1.Registry
-	(*Access)(nil),              // 13: gulmora.control.v1.Access
-	(*DesiredState)(nil),        // 14: gulmora.control.v1.DesiredState
-	(*Binary)(nil),              // 15: gulmora.control.v1.Binary
-	(*Member)(nil),              // 16: gulmora.control.v1.Member
+	(*ServingState)(nil),        // 13: gulmora.control.v1.ServingState
+	(*HistoryPosition)(nil),     // 14: gulmora.control.v1.HistoryPosition
+	(*Access)(nil),              // 15: gulmora.control.v1.Access
+	(*DesiredState)(nil),        // 16: gulmora.control.v1.DesiredState
+	(*Binary)(nil),              // 17: gulmora.control.v1.Binary
+	(*Member)(nil),              // 18: gulmora.control.v1.Member
 }
 var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
 	8,  // 0: gulmora.control.v1.Renewal.capacity:type_name -> gulmora.control.v1.SiteCapacity
@@ -828,30 +850,32 @@ var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
 	10, // 3: gulmora.control.v1.RenewRequest.report:type_name -> gulmora.control.v1.SiteReport
 	11, // 4: gulmora.control.v1.RenewRequest.round_trip:type_name -> google.protobuf.Duration
 	12, // 5: gulmora.control.v1.RenewRequest.recorded_registry:type_name -> gulmora.control.v1.Registry
-	13, // 6: gulmora.control.v1.RenewRequest.access:type_name -> gulmora.control.v1.Access
-	14, // 7: gulmora.control.v1.RenewResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	3,  // 8: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
-	11, // 9: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
-	11, // 10: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
-	11, // 11: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
-	11, // 12: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
-	11, // 13: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
-	11, // 14: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
-	15, // 15: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
-	9,  // 16: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	14, // 17: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	16, // 18: gulmora.control.v1.RegisterRequest.member:type_name -> gulmora.control.v1.Member
-	1,  // 19: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
-	4,  // 20: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
-	6,  // 21: gulmora.control.v1.NodeService.Register:input_type -> gulmora.control.v1.RegisterRequest
-	2,  // 22: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
-	5,  // 23: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
-	7,  // 24: gulmora.control.v1.NodeService.Register:output_type -> gulmora.control.v1.RegisterResponse
-	22, // [22:25] is the sub-list for method output_type
-	19, // [19:22] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 6: gulmora.control.v1.RenewRequest.recorded_serving:type_name -> gulmora.control.v1.ServingState
+	14, // 7: gulmora.control.v1.RenewRequest.position:type_name -> gulmora.control.v1.HistoryPosition
+	15, // 8: gulmora.control.v1.RenewRequest.access:type_name -> gulmora.control.v1.Access
+	16, // 9: gulmora.control.v1.RenewResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	3,  // 10: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
+	11, // 11: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
+	11, // 12: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
+	11, // 13: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
+	11, // 14: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
+	11, // 15: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
+	11, // 16: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
+	17, // 17: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
+	9,  // 18: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	16, // 19: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	18, // 20: gulmora.control.v1.RegisterRequest.member:type_name -> gulmora.control.v1.Member
+	1,  // 21: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
+	4,  // 22: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
+	6,  // 23: gulmora.control.v1.NodeService.Register:input_type -> gulmora.control.v1.RegisterRequest
+	2,  // 24: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
+	5,  // 25: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
+	7,  // 26: gulmora.control.v1.NodeService.Register:output_type -> gulmora.control.v1.RegisterResponse
+	24, // [24:27] is the sub-list for method output_type
+	21, // [21:24] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_node_service_proto_init() }
@@ -862,6 +886,7 @@ func file_gulmora_control_v1_node_service_proto_init() {
 	file_gulmora_control_v1_access_proto_init()
 	file_gulmora_control_v1_desired_state_proto_init()
 	file_gulmora_control_v1_epoch_record_proto_init()
+	file_gulmora_control_v1_history_proto_init()
 	file_gulmora_control_v1_report_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
