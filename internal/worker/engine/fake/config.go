@@ -13,10 +13,15 @@ type Config struct {
 	LoadsAfterStaging bool `yaml:"load_after_staging"`
 	// IsResumable is false to model an engine that cannot continue another's response.
 	IsResumable bool `yaml:"resumable"`
+	// ResumableFraction is the share of streams that can resume or migrate. It is drawn for each stream.
+	ResumableFraction float64 `yaml:"resumable_fraction"`
 	// FirstTokenDelay is the part of prefill that does not depend on the prompt.
 	FirstTokenDelay time.Duration `yaml:"first_token_delay"`
 	// PrefillRate is in uncached prompt tokens per second. 0 is unlimited.
 	PrefillRate float64 `yaml:"prefill_rate"`
+	// PrefillConcurrency is the number of prompts that are prefilled at once, each
+	// at PrefillRate. The others queue in order of arrival. 0 is unlimited.
+	PrefillConcurrency int `yaml:"prefill_concurrency"`
 	// TokenInterval is the duration of a decode step.
 	TokenInterval time.Duration `yaml:"token_interval"`
 	// DefaultMaxTokens is the response length of a request without max_tokens.
@@ -30,7 +35,7 @@ type Config struct {
 
 // DefaultConfig returns 50 ms to the first token and 40 tokens per second.
 func DefaultConfig() Config {
-	return Config{IsResumable: true, FirstTokenDelay: 50 * time.Millisecond, TokenInterval: 25 * time.Millisecond, DefaultMaxTokens: 32}
+	return Config{IsResumable: true, ResumableFraction: 1, FirstTokenDelay: 50 * time.Millisecond, TokenInterval: 25 * time.Millisecond, DefaultMaxTokens: 32}
 }
 
 // Validate reports the first invalid key.
@@ -42,10 +47,21 @@ func (c Config) Validate() error {
 		return fmt.Errorf("first_token_delay %v must not be negative", c.FirstTokenDelay)
 	case !(c.PrefillRate >= 0):
 		return fmt.Errorf("prefill_rate %v must not be negative", c.PrefillRate)
+	case c.PrefillConcurrency < 0:
+		return fmt.Errorf("prefill_concurrency %d must not be negative", c.PrefillConcurrency)
+	case !(c.ResumableFraction >= 0 && c.ResumableFraction <= 1):
+		return fmt.Errorf("resumable_fraction %v must be from 0 to 1", c.ResumableFraction)
 	case c.TokenInterval <= 0:
 		return fmt.Errorf("token_interval %v must be positive", c.TokenInterval)
 	case c.DefaultMaxTokens == 0:
 		return fmt.Errorf("default_max_tokens %d must be positive", c.DefaultMaxTokens)
 	}
 	return nil
+}
+
+func (c Config) getResumableFraction() float64 {
+	if !c.IsResumable {
+		return 0
+	}
+	return c.ResumableFraction
 }

@@ -19,6 +19,8 @@ type sequence struct {
 	// The response ends once tokenIndex reaches usage.CompletionTokenCount.
 	usage      *workerv1.End
 	tokenIndex uint32
+	// cacheKeys has the prefix cache's keys for each prompt, until the prefill has ended.
+	cacheKeys [][]uint64
 	// notBefore is the earliest time of the sequence's first decode step.
 	notBefore time.Time
 }

@@ -11,8 +11,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -27,17 +30,18 @@ const (
 	finishReasonLength = "length"
 )
 
-// Engine implements engine.Engine. Its instances share one decode loop.
+// Engine implements engine.Engine. Its instances share one decode loop and one prefill queue.
 type Engine struct {
-	config      Config
-	getSlowdown func() float64
-	decoder     decoder
+	config       Config
+	getSlowdown  func() float64
+	decoder      decoder
+	prefillSlots *semaphore.Weighted
 }
 
 // New returns an Engine. getSlowdown, unless nil, returns the current
 // multiplier of prefill and decode times.
 func New(config Config, getSlowdown func() float64) *Engine {
-	e := &Engine{config: config, getSlowdown: getSlowdown}
+	e := &Engine{config: config, getSlowdown: getSlowdown, prefillSlots: newPrefillSlots(config.PrefillConcurrency)}
 	e.decoder.getInterval = func() time.Duration { return e.scaleDuration(config.TokenInterval) }
 	return e
 }
@@ -102,14 +106,6 @@ func (e *Engine) scaleDuration(duration time.Duration) time.Duration {
 	return time.Duration(float64(duration) * max(e.getSlowdown(), 1))
 }
 
-func (e *Engine) computePrefillTime(uncachedTokenCount uint32) time.Duration {
-	duration := e.config.FirstTokenDelay
-	if e.config.PrefillRate > 0 {
-		duration += time.Duration(float64(uncachedTokenCount) / e.config.PrefillRate * float64(time.Second))
-	}
-	return e.scaleDuration(duration)
-}
-
 type instance struct {
 	engine        *Engine
 	weightsDigest [sha256.Size]byte
@@ -140,8 +136,11 @@ func (i *instance) runPrefill(ctx context.Context, request *workerv1.Request, si
 	if isReplaced := i.applyDefect(request, sink); isReplaced {
 		return
 	}
-	prefillTime := i.defect.scaleDuration(i.engine.computePrefillTime(next.usage.PromptTokenCount - next.usage.CachedTokenCount + next.tokenIndex))
-	if backoff.Sleep(ctx, prefillTime-time.Since(startTime)) != nil {
+	remainingDelay := i.scaleDuration(i.engine.config.FirstTokenDelay) - time.Since(startTime)
+	if err := i.prefillSequence(ctx, next); err != nil {
+		return
+	}
+	if err := backoff.Sleep(ctx, remainingDelay); err != nil {
 		return
 	}
 	if request.IsStreamed && !request.IsResumption {
@@ -156,25 +155,26 @@ func (i *instance) runPrefill(ctx context.Context, request *workerv1.Request, si
 
 // newSequence returns the sequence of request, or the refusal.
 func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, sink engine.Sink) (*sequence, *workerv1.End) {
-	if request.IsResumption && !i.engine.config.IsResumable {
-		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, "the fake engine has resumable: false")
+	resumableFraction := i.engine.config.getResumableFraction()
+	if request.IsResumption && resumableFraction == 0 {
+		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, "the fake engine has resumable: false or resumable_fraction: 0")
 	}
 	body, prompts, err := parseRequest(request.Endpoint, request.Body)
 	if err := cmp.Or(err, i.defect.checkMessages(body.Messages)); err != nil {
 		return nil, engine.NewEngineError(http.StatusBadRequest, openaiwire.Error{Message: err.Error(), Type: "invalid_request_error", Code: "invalid_request"}.EncodeBody())
 	}
 	usage := &workerv1.End{}
-	seeds := make([]seed, len(prompts))
+	seeds, cacheKeys := make([]seed, len(prompts)), make([][]uint64, len(prompts))
 	for index, prompt := range prompts {
 		usage.PromptTokenCount += countTokens(len(prompt))
-		usage.CachedTokenCount += countTokens(i.cache.insertPrompt(prompt))
+		cacheKeys[index] = i.cache.listKeys(prompt)
 		hash := sha256.New()
 		hash.Write(i.weightsDigest[:])
 		hash.Write(prompt)
 		hash.Sum(seeds[index][:0])
 	}
 	usage.FinishReason, usage.CompletionTokenCount = i.engine.getResponseLength(request)
-	next := &sequence{ctx: ctx, sink: sink, isStreamed: request.IsStreamed, usage: usage, tokenIndex: request.ResumeTokenCount}
+	next := &sequence{ctx: ctx, sink: sink, isStreamed: request.IsStreamed, usage: usage, tokenIndex: request.ResumeTokenCount, cacheKeys: cacheKeys}
 	switch choiceCount := max(int(body.ChoiceCount), 1); request.Endpoint {
 	case workerv1.Endpoint_ENDPOINT_EMBEDDINGS:
 		usage.CompletionTokenCount = 0
@@ -182,7 +182,8 @@ func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, s
 	case workerv1.Endpoint_ENDPOINT_RESPONSES:
 		next.writer = &messageWriter{relay: engine.NewRelay(request, sink, nil), request: request, seed: seeds[0]}
 	default:
-		next.writer = newCompletionWriter(request, sink, seeds[0], choiceCount, i.engine.config.IsResumable && choiceCount == 1)
+		isResumable := choiceCount == 1 && (request.IsResumption || rand.Float64() < resumableFraction)
+		next.writer = newCompletionWriter(request, sink, seeds[0], choiceCount, isResumable)
 	}
 	return next, nil
 }

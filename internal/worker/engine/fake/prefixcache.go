@@ -31,24 +31,32 @@ func newPrefixCache(tokenCapacity int) (*prefixCache, error) {
 	return &prefixCache{blocks}, nil
 }
 
-// insertPrompt caches prompt and returns how many leading bytes were cached before.
-func (c *prefixCache) insertPrompt(prompt []byte) int {
+// listKeys returns the keys of prompt's whole blocks, in order.
+func (c *prefixCache) listKeys(prompt []byte) []uint64 {
 	if c.blocks == nil {
-		return 0
+		return nil
 	}
 	keys := make([]uint64, len(prompt)/cacheBlockSize)
 	hash := xxhash.New()
-	hitCount := 0
 	for index := range keys {
 		_, _ = hash.Write(prompt[index*cacheBlockSize:][:cacheBlockSize])
 		keys[index] = hash.Sum64()
-		if hitCount == index && c.blocks.Contains(keys[index]) {
-			hitCount++
-		}
 	}
+	return keys
+}
+
+// countCachedTokens returns the length of the cached prefix of the prompt that has keys.
+func (c *prefixCache) countCachedTokens(keys []uint64) uint32 {
+	hitCount := 0
+	for hitCount < len(keys) && c.blocks.Contains(keys[hitCount]) {
+		hitCount++
+	}
+	return uint32(hitCount * cacheBlockTokenCount)
+}
+
+func (c *prefixCache) insertBlocks(keys []uint64) {
 	// A block is useless without its predecessors, so they are evicted after it.
 	for _, key := range slices.Backward(keys) {
 		c.blocks.Add(key, struct{}{})
 	}
-	return hitCount * cacheBlockSize
 }
