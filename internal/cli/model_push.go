@@ -22,22 +22,26 @@ type pushResult struct {
 	Digest core.Digest      `json:"digest"`
 	Size   units.Bytes      `json:"size_bytes"`
 	// WireSize is the sum over the origins.
-	WireSize   units.Bytes      `json:"wire_bytes"`
-	Base       core.VersionName `json:"base,omitempty"`
-	FileCount  int              `json:"file_count"`
-	ChunkCount int              `json:"chunk_count"`
-	BlockCount int              `json:"block_count"`
+	WireSize      units.Bytes      `json:"wire_bytes"`
+	Base          core.VersionName `json:"base,omitempty"`
+	FileCount     int              `json:"file_count"`
+	ChunkCount    int              `json:"chunk_count"`
+	BlockCount    int              `json:"block_count"`
+	ExcludedPaths []string         `json:"excluded_paths,omitempty"`
 }
 
 func newModelPushCommand() *cobra.Command {
 	request := push.Request{History: push.GetUserHistory()}
 	var algorithmName string
 	command := &cobra.Command{
-		Use:   "push DIR|s3://BUCKET/PREFIX --name NAME",
+		Use:   "push DIR|FILE|s3://BUCKET/PREFIX --name NAME",
 		Short: "Publish a directory of files as a version",
 		Long: `Publish a directory of files as a version. Symbolic links are followed. Only
 blocks that an origin lacks are uploaded. The command succeeds once the version
 is fsynced on two origins, or on the fleet's only origin.
+
+Version-control and download-cache directories, such as .git and .cache, are
+left out. Git LFS pointers, truncated weights and missing shards are refused.
 
 An s3:// URL is read with no local copy. AWS_ENDPOINT_URL, AWS_REGION and the
 usual AWS credentials apply.
@@ -84,6 +88,11 @@ func runPush(command *cobra.Command, client push.Client, request push.Request) e
 		}
 		display.UpdateBar(current.Step, current.DoneBytes, current.TotalBytes, note)
 	}
+	var excludedPaths []string
+	request.ReportExcluded = func(paths []string) {
+		excludedPaths = paths
+		command.PrintErrf("Left out version-control and download-cache data: %q\n", paths)
+	}
 	m, err := client.Publish(command.Context(), request)
 	display.Close()
 	if err != nil {
@@ -91,7 +100,7 @@ func runPush(command *cobra.Command, client push.Client, request push.Request) e
 	}
 	result := pushResult{
 		Name: request.Name, Digest: m.Digest(), Size: units.Bytes(m.TotalBytes()),
-		FileCount: len(m.Files()), ChunkCount: m.ChunkCount(), BlockCount: m.BlockCount(),
+		FileCount: len(m.Files()), ChunkCount: m.ChunkCount(), BlockCount: m.BlockCount(), ExcludedPaths: excludedPaths,
 	}
 	for _, upload := range uploads {
 		result.WireSize += units.Bytes(upload.WireBytes)

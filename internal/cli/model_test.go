@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -49,7 +50,16 @@ func TestModelCommandsOnRealCluster(t *testing.T) {
 	}
 	snapshotDigest, unusedDigest := pushDirectory(snapshot, "snapshot"), pushDirectory(blobs, "unused")
 
-	_, err := lab.Operator.RollOutVersion(t.Context(), "snapshot")
+	require.NoError(t, os.CopyFS(snapshot, fstest.MapFS{".git/config": {Data: []byte("token")}}))
+	output, err := lab.NewCommand(t.Context(), "model", "push", snapshot, "--name", "snapshot").CombinedOutput()
+	require.NoError(t, err)
+	require.Contains(t, string(output), `Left out version-control and download-cache data: [".git"]`)
+	require.NoError(t, os.WriteFile(filepath.Join(snapshot, "truncated.gguf"), []byte("GGUF"), 0o600))
+	output, err = lab.NewCommand(t.Context(), "model", "push", snapshot, "--name", "truncated").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), `"truncated.gguf": it is truncated`)
+
+	_, err = lab.Operator.RollOutVersion(t.Context(), "snapshot")
 	require.NoError(t, err)
 	_, staged, err := store.InspectVersion(lab.File.NodesWithRole(core.RoleWorker)[0].DataDir, snapshotDigest)
 	require.NoError(t, err)
@@ -59,7 +69,7 @@ func TestModelCommandsOnRealCluster(t *testing.T) {
 	require.EqualValues(t, 3<<20, info.Size())
 	require.Regexp(t, `snapshot +`+snapshotDigest.Short()+` +3.14 MB +2/2 +4 +current`, lab.Run(t, "model", "list"))
 
-	output, err := lab.NewCommand(t.Context(), "model", "remove", "snapshot").CombinedOutput()
+	output, err = lab.NewCommand(t.Context(), "model", "remove", "snapshot").CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "current")
 

@@ -154,6 +154,8 @@ func TestEveryFormatIsCodedAfterResharding(t *testing.T) {
 		{elementType: tensor.F16, groupElementCount: 1, isGGUF: true, ggmlType: 1},
 		{elementType: "Q8_0", groupElementCount: 32, isGGUF: true, ggmlType: 8},
 		{elementType: "Q4_0", groupElementCount: 32, isGGUF: true, ggmlType: 2},
+		{elementType: "NVFP4", groupElementCount: 64, isGGUF: true, ggmlType: 40},
+		{elementType: "unknown", groupElementCount: 2, isGGUF: true, ggmlType: 200},
 	} {
 		t.Run(fmt.Sprintf("%s,isGGUF=%t", format.elementType, format.isGGUF), func(t *testing.T) {
 			f := startFleetInSites(t, threeSites, DefaultConfig())

@@ -38,6 +38,7 @@ func startObjectServer(t *testing.T) objectServer {
 	}
 	t.Setenv("AWS_ACCESS_KEY_ID", "test-access-key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key")
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 	services := []string{"s3", "filer", "volume", "master"}
 	reservation, err := loopback.Reserve(1, 2*len(services), true)
 	require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -102,4 +103,30 @@ func FuzzRoundTrip(f *testing.F) {
 	f.Fuzz(func(t *testing.T, target, base []byte, blockSize uint16) {
 		release{target: newMemoryModel(target), base: newMemoryModel(base)}.encodeAndVerify(t, int(blockSize)+64)
 	})
+}
+
+func TestRepeatedTensorNamesMatchTheirOwnRank(t *testing.T) {
+	baseRanks, targetRanks := make([][]byte, 4), make([][]byte, 4)
+	for rank := range baseRanks {
+		data := make([]byte, 1<<16)
+		_, _ = rand.Read(data)
+		baseRanks[rank] = newTensorFile(t, tensor.BF16, data)
+		data[rank]++
+		targetRanks[rank] = newTensorFile(t, tensor.BF16, data)
+	}
+	newModel := func(ranks [][]byte, paths string) *memoryModel {
+		model := newMemoryModel(ranks...)
+		for index, path := range strings.Fields(paths) {
+			model.files[index].Path = path
+		}
+		return model
+	}
+	for name, target := range map[string]*memoryModel{
+		"same paths":    newModel(targetRanks, "a b c d"),
+		"renamed files": newModel(targetRanks, "e f g h"),
+		"fewer files":   newModel(targetRanks[2:], "c d"),
+	} {
+		_, percent := release{target: target, base: newModel(baseRanks, "a b c d")}.encodeAndVerify(t, 1<<14)
+		require.Less(t, percent, 1.0, name)
+	}
 }

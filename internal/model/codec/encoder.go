@@ -41,17 +41,53 @@ type position struct {
 // base may be nil. A file whose header is unknown, malformed or unreadable has no
 // tensors, so it travels raw.
 func NewEncoder(target, base manifest.ModelReader) *Encoder {
-	positions := map[core.Digest]*position{}
-	if base != nil {
-		for fileIndex, t := range iterateTensors(base) {
-			positions[hashIdentity(t)] = &position{fileIndex, t.Offset}
-		}
-	}
+	counterparts := newCounterpartIndex(base)
 	e := &Encoder{base: base, regions: map[int][]region{}}
 	for fileIndex, t := range iterateTensors(target) {
-		e.regions[fileIndex] = append(e.regions[fileIndex], region{t.Offset, t.End(), getLayout(t.Type), positions[hashIdentity(t)]})
+		at := counterparts.takeNext(target.Files()[fileIndex].Path, t)
+		e.regions[fileIndex] = append(e.regions[fileIndex], region{t.Offset, t.End(), getLayout(t.Type), at})
 	}
 	return e
+}
+
+// counterpartIndex finds tensors in a base. A checkpoint with one file for
+// each tensor-parallel rank has several tensors of one identity.
+type counterpartIndex struct {
+	// positions has the tensors of each identity in the order of their files.
+	positions   map[core.Digest][]position
+	fileIndexes map[string]int
+	takenCounts map[core.Digest]int
+}
+
+func newCounterpartIndex(base manifest.ModelReader) counterpartIndex {
+	c := counterpartIndex{positions: map[core.Digest][]position{}, fileIndexes: map[string]int{}, takenCounts: map[core.Digest]int{}}
+	if base == nil {
+		return c
+	}
+	for fileIndex, t := range iterateTensors(base) {
+		identity := hashIdentity(t)
+		c.positions[identity] = append(c.positions[identity], position{fileIndex, t.Offset})
+		c.fileIndexes[base.Files()[fileIndex].Path] = fileIndex
+	}
+	return c
+}
+
+// takeNext returns the counterpart of t in the file of the same path. Otherwise the
+// Nth tensor of an identity gets the base's Nth. It returns nil if the base has none.
+func (c counterpartIndex) takeNext(path string, t tensor.Tensor) *position {
+	identity := hashIdentity(t)
+	positions := c.positions[identity]
+	if len(positions) == 0 {
+		return nil
+	}
+	occurrence := c.takenCounts[identity]
+	c.takenCounts[identity]++
+	fileIndex, hasPath := c.fileIndexes[path]
+	index, isInFile := sort.Find(len(positions), func(i int) int { return fileIndex - positions[i].fileIndex })
+	if hasPath && isInFile {
+		return &positions[index]
+	}
+	return &positions[occurrence%len(positions)]
 }
 
 // hashIdentity returns a key of constant size for the properties by which tensors match.

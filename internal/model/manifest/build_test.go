@@ -121,3 +121,27 @@ func BenchmarkBlockHash(b *testing.B) {
 		}
 	}
 }
+
+func TestScanLeavesOutVersionControlAndCaches(t *testing.T) {
+	files := map[string]string{"config.json": "{}", ".gitattributes": "*", "unet/weights": "tensors"}
+	expected := buildManifest(t, writeFiles(t, files), Options{})
+	for _, path := range []string{".git/config", ".git/lfs/objects/1", ".cache/huggingface/download/1", "unet/.git", "unet/.SVN/entries"} {
+		files[path] = "token"
+	}
+	directory := writeFiles(t, files)
+	require.NoError(t, syscall.Mkfifo(filepath.Join(directory, ".git", "monitor"), 0o600))
+	source, err := ScanDirectory(directory)
+	require.NoError(t, err)
+	require.Equal(t, []string{".cache", ".git", "unet/.SVN", "unet/.git"}, source.ExcludedPaths())
+	require.Equal(t, expected, buildManifest(t, directory, Options{}))
+
+	require.NoError(t, os.WriteFile(filepath.Join(directory, ".git", "index"), nil, 0o600))
+	require.NoError(t, source.CheckUnchanged())
+	// Only the paths inside the model count, because a Hugging Face snapshot is under ~/.cache.
+	require.Equal(t, []File{{"download/1", 5}}, buildManifest(t, filepath.Join(directory, ".cache", "huggingface"), Options{}).Files())
+}
+
+func TestOneFileIsAModel(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"model.gguf": "tensors", "other": "text"})
+	require.Equal(t, []File{{"model.gguf", 7}}, buildManifest(t, filepath.Join(directory, "model.gguf"), Options{}).Files())
+}

@@ -18,20 +18,30 @@ const maxDirectoryCount = 10 * MaxFileCount
 // ScanDirectory lists the regular files under directory. It follows symbolic
 // links, also to targets outside directory, because a Hugging Face snapshot
 // consists of such links. Empty directories and permissions are not recorded.
-func ScanDirectory(directory string) (*Source, error) { return Scan(localDirectory(directory)) }
-
-// localDirectory implements Storage.
-type localDirectory string
-
-func (d localDirectory) String() string { return "model directory " + string(d) }
-
-func (d localDirectory) resolvePath(relativePath string) string {
-	return filepath.Join(string(d), relativePath)
+// If directory is a regular file, the model is that one file.
+func ScanDirectory(directory string) (*Source, error) {
+	if info, err := os.Stat(directory); err == nil && info.Mode().IsRegular() {
+		return Scan(localDirectory{path: filepath.Dir(directory), entry: filepath.Base(directory)})
+	}
+	return Scan(localDirectory{path: directory, entry: "."})
 }
 
-func (d localDirectory) ListFiles() (map[string]Revision, error) {
-	s := directoryScan{root: d, revisions: map[string]Revision{}}
-	return s.revisions, s.scanPath(".", nil)
+// localDirectory implements Storage.
+type localDirectory struct {
+	path string
+	// entry is the name of the model's only file, or "." for all files.
+	entry string
+}
+
+func (d localDirectory) String() string { return "model directory " + d.resolvePath(d.entry) }
+
+func (d localDirectory) resolvePath(relativePath string) string {
+	return filepath.Join(d.path, relativePath)
+}
+
+func (d localDirectory) ListFiles(listing *Listing) error {
+	s := directoryScan{root: d, listing: listing}
+	return s.scanPath(d.entry, nil)
 }
 
 func (d localDirectory) ReadAt(filePath string, _ Revision, data []byte, offset int64) error {
@@ -49,10 +59,13 @@ func (d localDirectory) ReadAt(filePath string, _ Revision, data []byte, offset 
 type directoryScan struct {
 	root           localDirectory
 	directoryCount int
-	revisions      map[string]Revision
+	listing        *Listing
 }
 
 func (s *directoryScan) scanPath(relativePath string, ancestors []fs.FileInfo) error {
+	if findExcludedPrefix(relativePath) != "" {
+		return s.listing.AddFile(relativePath, Revision{})
+	}
 	info, err := os.Stat(s.root.resolvePath(relativePath))
 	switch {
 	case err != nil:
@@ -62,16 +75,11 @@ func (s *directoryScan) scanPath(relativePath string, ancestors []fs.FileInfo) e
 		return err
 	case info.IsDir():
 		return s.scanChildren(relativePath, info, ancestors)
-	case relativePath == ".":
-		return errors.New("not a directory")
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("%q has mode %s, expected a regular file or a directory", relativePath, info.Mode())
-	case len(s.revisions) == MaxFileCount:
-		return ErrFileCount
 	}
 	inode := info.Sys().(*syscall.Stat_t)
-	s.revisions[relativePath] = Revision{Size: info.Size(), Tag: fmt.Sprint(inode.Dev, inode.Ino, info.ModTime().UnixNano())}
-	return nil
+	return s.listing.AddFile(relativePath, Revision{Size: info.Size(), Tag: fmt.Sprint(inode.Dev, inode.Ino, info.ModTime().UnixNano())})
 }
 
 func (s *directoryScan) scanChildren(relativePath string, info fs.FileInfo, ancestors []fs.FileInfo) error {

@@ -22,6 +22,15 @@ func (r FileReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return len(buffer), nil
 }
 
+// ReadFile returns the content of one file of model.
+func ReadFile(model ModelReader, fileIndex int) ([]byte, error) {
+	buffer := make([]byte, model.Files()[fileIndex].Size)
+	if len(buffer) == 0 {
+		return nil, nil
+	}
+	return model.ReadExtent(Extent{FileIndex: fileIndex, Length: len(buffer)}, buffer)
+}
+
 // SumSizes returns the total size of files in bytes.
 func SumSizes(files []File) (totalBytes int64) {
 	for _, file := range files {

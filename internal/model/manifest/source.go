@@ -10,15 +10,12 @@ import (
 // ErrSourceChanged means that a model's files were modified after their scan.
 var ErrSourceChanged = errors.New("model directory changed while it was being read")
 
-// ErrFileCount means that a model has more than MaxFileCount files.
-var ErrFileCount = fmt.Errorf("file count exceeds the limit of %d", MaxFileCount)
-
 // Storage holds the files of a model that is not published yet. It is safe for concurrent use.
 type Storage interface {
 	// String names the storage in error messages.
 	fmt.Stringer
-	// ListFiles returns the current revision of each file by path, or ErrFileCount.
-	ListFiles() (map[string]Revision, error)
+	// ListFiles adds the current revision of each file to listing.
+	ListFiles(listing *Listing) error
 	// ReadAt fills data. It returns ErrSourceChanged if it finds that the file no longer has that revision.
 	ReadAt(path string, revision Revision, data []byte, offset int64) error
 }
@@ -35,15 +32,17 @@ type Source struct {
 	storage   Storage
 	files     []File
 	revisions map[string]Revision
+	excluded  []string
 }
 
 // Scan lists the files of storage.
 func Scan(storage Storage) (*Source, error) {
-	revisions, err := storage.ListFiles()
-	if err != nil {
+	revisions := map[string]Revision{}
+	listing := Listing{revisions: revisions, excluded: map[string]bool{}}
+	if err := storage.ListFiles(&listing); err != nil {
 		return nil, fmt.Errorf("scan %s: %w", storage, err)
 	}
-	s := &Source{storage: storage, revisions: revisions}
+	s := &Source{storage: storage, revisions: revisions, excluded: slices.Sorted(maps.Keys(listing.excluded))}
 	for _, path := range slices.Sorted(maps.Keys(revisions)) {
 		s.files = append(s.files, File{Path: path, Size: revisions[path].Size})
 	}
@@ -52,6 +51,9 @@ func Scan(storage Storage) (*Source, error) {
 
 // Files returns the files in bytewise order of their paths.
 func (s *Source) Files() []File { return s.files }
+
+// ExcludedPaths returns the version-control and download-cache paths that the scan left out.
+func (s *Source) ExcludedPaths() []string { return s.excluded }
 
 // TotalBytes returns the sum of the file sizes.
 func (s *Source) TotalBytes() int64 { return SumSizes(s.files) }

@@ -3,103 +3,111 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"io"
-	"net/http"
+	"path"
 	"strings"
 	"time"
 
-	"github.com/minio/minio-go/v7"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
-// Scheme starts the URL of a model in a bucket: s3://BUCKET/PREFIX.
+// Scheme starts the URL of a model in a bucket: s3://BUCKET/PREFIX or s3://BUCKET/KEY.
 const Scheme = "s3://"
 
 // IsURL reports whether location names a bucket, and not a local directory.
 func IsURL(location string) bool { return strings.HasPrefix(location, Scheme) }
 
-const (
-	readTimeout     = time.Minute
-	maxReadAttempts = 5
-)
+const requestTimeout = time.Minute
 
 // bucketPrefix implements manifest.Storage for the objects under one prefix.
 type bucketPrefix struct {
 	ctx    context.Context
-	client minio.Core
-	bucket string
+	client *bucketClient
 	prefix string // Empty, or ends with a slash.
+	// onlyName, if set, selects one object under prefix.
+	onlyName string
 }
 
-// Scan lists the objects under location, which starts with Scheme. The returned
-// Source can be read until ctx ends.
-func Scan(ctx context.Context, location string) (*manifest.Source, error) {
-	client, err := newClient()
+// Scan lists the objects under location, which starts with Scheme, or else the one
+// object that location names. The returned Source can be read until ctx ends.
+func Scan(ctx context.Context, location string, options ...func(*config.LoadOptions) error) (*manifest.Source, error) {
+	storage, err := resolveLocation(ctx, location, options)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("scan %s/: %w", strings.TrimSuffix(location, "/"), err)
 	}
-	bucket, prefix, _ := strings.Cut(strings.TrimSuffix(strings.TrimPrefix(location, Scheme), "/")+"/", "/")
-	return manifest.Scan(newPageCache(bucketPrefix{ctx: ctx, client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}))
+	return manifest.Scan(newPageCache(storage))
 }
 
-func (b bucketPrefix) String() string { return Scheme + b.bucket + "/" + b.prefix }
-
-func (b bucketPrefix) ListFiles() (map[string]manifest.Revision, error) {
-	revisions := map[string]manifest.Revision{}
-	for object := range b.client.ListObjectsIter(b.ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true}) {
-		switch {
-		case object.Err != nil:
-			return nil, object.Err
-		case strings.HasSuffix(object.Key, "/"):
-			continue // A directory marker.
-		case len(revisions) == manifest.MaxFileCount:
-			return nil, manifest.ErrFileCount
-		}
-		revisions[strings.TrimPrefix(object.Key, b.prefix)] = manifest.Revision{Size: object.Size, Tag: object.ETag}
+func resolveLocation(ctx context.Context, location string, options []func(*config.LoadOptions) error) (bucketPrefix, error) {
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(location, Scheme), "/")
+	if bucket == "" {
+		return bucketPrefix{}, errors.New("the URL names no bucket")
 	}
-	// The iterator ends without an error when the context does.
-	return revisions, b.ctx.Err()
+	client, err := newBucketClient(ctx, bucket, options...)
+	if err != nil {
+		return bucketPrefix{}, err
+	}
+	storage := bucketPrefix{ctx: ctx, client: client, prefix: key}
+	if key != "" && !strings.HasSuffix(key, "/") {
+		storage.prefix += "/"
+	}
+	firstKey, err := client.findFirstKey(ctx, storage.prefix)
+	if err != nil || firstKey != "" {
+		return storage, err
+	}
+	firstKey, err = client.findFirstKey(ctx, key)
+	if err == nil && (firstKey == "" || firstKey != key) {
+		err = errors.New("no object has this prefix or key")
+	}
+	storage.prefix, storage.onlyName = path.Split(key)
+	return storage, err
 }
 
-// ReadAt retries a response body that fails or stalls. The client library retries the request itself.
-func (b bucketPrefix) ReadAt(path string, revision manifest.Revision, data []byte, offset int64) error {
-	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
-	for attempt := 1; ; attempt++ {
-		isRetryable, err := b.readOnce(path, revision, data, offset)
+func (b bucketPrefix) String() string { return Scheme + b.client.bucket + "/" + b.prefix + b.onlyName }
+
+func (b bucketPrefix) ListFiles(listing *manifest.Listing) error {
+	input := &s3.ListObjectsV2Input{Bucket: &b.client.bucket, Prefix: aws.String(b.prefix + b.onlyName)}
+	if b.onlyName != "" {
+		input.MaxKeys = aws.Int32(1)
+	}
+	for {
+		ctx, cancel := context.WithTimeout(b.ctx, requestTimeout)
+		page, err := b.client.ListObjectsV2(ctx, input)
+		cancel()
 		if err == nil {
-			return nil
+			err = b.addPage(listing, page)
 		}
-		switch minio.ToErrorResponse(err).StatusCode {
-		case http.StatusPreconditionFailed, http.StatusNotFound, http.StatusRequestedRangeNotSatisfiable:
-			return fmt.Errorf("%w: %q was modified or removed", manifest.ErrSourceChanged, path)
+		if err != nil || b.onlyName != "" || !aws.ToBool(page.IsTruncated) {
+			return err
 		}
-		if !isRetryable || attempt == maxReadAttempts {
-			return fmt.Errorf("read %s%s at offset %d: %w", b, path, offset, err)
+		if token := aws.ToString(page.NextContinuationToken); token == "" || token == aws.ToString(input.ContinuationToken) {
+			return errors.New("the store truncated the listing, and sent no new continuation token")
 		}
-		if err := retry.Wait(b.ctx); err != nil {
+		input.ContinuationToken = page.NextContinuationToken
+	}
+}
+
+func (b bucketPrefix) addPage(listing *manifest.Listing, page *s3.ListObjectsV2Output) error {
+	for _, object := range page.Contents {
+		key := aws.ToString(object.Key)
+		name, hasPrefix := strings.CutPrefix(key, b.prefix)
+		isDirectoryMarker := strings.HasSuffix(key, "/")
+		switch {
+		case !hasPrefix:
+			return fmt.Errorf("the store listed %q, which lacks the prefix", key)
+		case isDirectoryMarker || b.onlyName != "" && name != b.onlyName:
+			continue
+		case object.Size == nil:
+			return fmt.Errorf("the store listed %q without a size", key)
+		}
+		if err := listing.AddFile(name, manifest.Revision{Size: *object.Size, Tag: aws.ToString(object.ETag)}); err != nil {
 			return err
 		}
 	}
-}
-
-func (b bucketPrefix) readOnce(path string, revision manifest.Revision, data []byte, offset int64) (isRetryable bool, err error) {
-	ctx, cancel := context.WithTimeout(b.ctx, readTimeout)
-	defer cancel()
-	var options minio.GetObjectOptions
-	if err := options.SetMatchETag(revision.Tag); err != nil {
-		return false, err
-	}
-	if err := options.SetRange(offset, offset+int64(len(data))-1); err != nil {
-		return false, err
-	}
-	body, _, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+path, options)
-	if err != nil {
-		return ctx.Err() != nil, err
-	}
-	defer body.Close()
-	_, err = io.ReadFull(body, data)
-	return true, err
+	return nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/model/integrity"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/objectstore"
 	"github.com/gulmora/gulmora/internal/model/release"
@@ -49,6 +50,8 @@ type Request struct {
 	// ReportProgress, if set, is called for HashStep and for a step named
 	// after each origin. Calls for different steps are concurrent.
 	ReportProgress func(Progress)
+	// ReportExcluded, if set, receives the paths that the version leaves out, if there are any.
+	ReportExcluded func(paths []string)
 	// BaseDirectory is the path or URL of a copy of a registered version, against which
 	// blocks may be coded. If it is empty, the locations in History are tried.
 	BaseDirectory string
@@ -71,8 +74,8 @@ func (r Request) Validate() error {
 	if r.StallTimeout < 0 {
 		return fmt.Errorf("stall timeout %s is negative", r.StallTimeout)
 	}
-	if info, err := os.Stat(r.BaseDirectory); r.BaseDirectory != "" && !objectstore.IsURL(r.BaseDirectory) && (err != nil || !info.IsDir()) {
-		return fmt.Errorf("base %q is neither a directory nor an %s URL", r.BaseDirectory, objectstore.Scheme)
+	if _, err := os.Stat(r.BaseDirectory); r.BaseDirectory != "" && !objectstore.IsURL(r.BaseDirectory) && err != nil {
+		return fmt.Errorf("base %q is neither an existing path nor an %s URL", r.BaseDirectory, objectstore.Scheme)
 	}
 	return errors.Join(core.ValidateName(r.Name), r.Manifest.Validate())
 }
@@ -248,7 +251,10 @@ func hashModel(ctx context.Context, request Request) (*model, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := release.ValidateSource(source); err != nil {
+	if excluded := source.ExcludedPaths(); len(excluded) > 0 && request.ReportExcluded != nil {
+		request.ReportExcluded(excluded)
+	}
+	if err := errors.Join(integrity.CheckModel(source), release.ValidateSource(source)); err != nil {
 		return nil, err
 	}
 	var mutex sync.Mutex

@@ -5,7 +5,9 @@ package release
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
@@ -94,12 +96,31 @@ func ValidateSource(source manifest.ModelReader) error {
 			return fmt.Errorf("workers would ignore %q: rename it to %s", file.Path, FileName)
 		}
 	}
-	_, err := Read(files, func(fileIndex int) ([]byte, error) {
-		buffer := make([]byte, files[fileIndex].Size)
-		if len(buffer) == 0 {
-			return nil, nil
-		}
-		return source.ReadExtent(manifest.Extent{FileIndex: fileIndex, Length: len(buffer)}, buffer)
+	var content []byte
+	decoded, err := Read(files, func(fileIndex int) (_ []byte, err error) {
+		content, err = manifest.ReadFile(source, fileIndex)
+		return content, err
 	})
-	return err
+	if err != nil || !decoded.HasFile() {
+		return err
+	}
+	return checkHasValues(content)
+}
+
+// checkHasValues refuses what a failed template or a truncated copy leaves, because the
+// version would roll out without its checks. Read accepts it, for versions that are already stored.
+func checkHasValues(content []byte) error {
+	var values map[string]any
+	if err := yamlfile.Decode(content, &values); err != nil {
+		return fmt.Errorf("%s: %w", FileName, err)
+	}
+	if len(values) == 0 {
+		return fmt.Errorf("%s is empty: add the version's settings and checks, or delete the file", FileName)
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if values[key] == nil {
+			return fmt.Errorf("%s: %s is empty: give it a value, or delete the key", FileName, key)
+		}
+	}
+	return nil
 }

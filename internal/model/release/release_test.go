@@ -111,3 +111,15 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestEmptyFileIsRefusedOnlyAtAPush(t *testing.T) {
+	for _, content := range []string{"", "\uFEFF\r\n", "# checks\n", "---\n", "null", "{}", "checks:\n"} {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, FileName), []byte(content), 0o600))
+		source, err := manifest.ScanDirectory(directory)
+		require.NoError(t, err)
+		require.ErrorContains(t, ValidateSource(source), "is empty", "%q", content)
+		_, err = decodeText(content)
+		require.NoError(t, err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 )
 
@@ -17,6 +18,8 @@ const (
 	// maxGGUFQuantity bounds offsets and element counts, so that no arithmetic on them overflows.
 	maxGGUFQuantity = 1 << 50
 	maxArrayDepth   = 4
+	// unknownLength sorts after an empty tensor at the same offset.
+	unknownLength = math.MaxInt64
 )
 
 // The types of metadata values.
@@ -35,8 +38,8 @@ type ggufParser struct {
 	err    error
 }
 
-// parseGGUF reads the header that follows one of ggufPrefixes. It omits tensors of unknown types.
-func parseGGUF(reader io.Reader) ([]Tensor, error) {
+// parseGGUF reads the header that follows one of ggufPrefixes.
+func parseGGUF(reader io.Reader, fileSize int64) (header, error) {
 	p := &ggufParser{reader: bufio.NewReaderSize(reader, 64<<10), offset: int64(len(ggufPrefixes[0]))}
 	tensorCount := p.readQuantity("tensor count", maxTensorCount)
 	alignment := p.readAlignment()
@@ -48,7 +51,33 @@ func parseGGUF(reader io.Reader) ([]Tensor, error) {
 	for i := range tensors {
 		tensors[i].Offset += dataOffset
 	}
-	return tensors, p.err
+	if p.err != nil {
+		return header{}, p.err
+	}
+	return header{tensors: tensors, dataOffset: dataOffset, allowsPadding: true}, inferLengths(tensors, fileSize, alignment)
+}
+
+// inferLengths extends each tensor of unknown type to the next tensor, or to the end of the file.
+func inferLengths(tensors []Tensor, fileSize, alignment int64) error {
+	sortByOffset(tensors)
+	end := fileSize
+	for index, t := range slices.Backward(tensors) {
+		if t.Length == unknownLength {
+			// A length of at least 1 makes a tensor past the end of the file an error.
+			tensors[index].Length = max(end-t.Offset, 1)
+		}
+		end = t.Offset
+	}
+	if len(tensors) == 0 {
+		return nil
+	}
+	last := tensors[len(tensors)-1]
+	for _, t := range tensors {
+		if t.Type == last.Type && slices.Equal(t.Shape, last.Shape) && t.Length >= last.Length+alignment {
+			return fmt.Errorf("the last tensor %q has %d bytes, but %q of the same type and shape has %d", last.Name, last.Length, t.Name, t.Length)
+		}
+	}
+	return nil
 }
 
 // readAlignment consumes the metadata, and returns the alignment of the tensor data.
@@ -81,7 +110,7 @@ func (p *ggufParser) skipValue(valueType uint32, depth int) {
 	}
 }
 
-// readTensor returns a tensor whose offset is relative to the tensor data. Its length is 0 if its type is unknown.
+// readTensor returns a tensor whose offset is relative to the tensor data. Its length is unknownLength if its type is unknown.
 func (p *ggufParser) readTensor() Tensor {
 	t := Tensor{Name: p.readName()}
 	rank := p.readUint32()
@@ -96,8 +125,12 @@ func (p *ggufParser) readTensor() Tensor {
 		elementCount *= dimension
 	}
 	slices.Reverse(t.Shape)
-	if info, isKnown := ggufTypes[p.readUint32()]; isKnown {
+	typeID := p.readUint32()
+	t.Type = Type(fmt.Sprint("GGML_TYPE_", typeID))
+	if info, isKnown := ggufTypes[typeID]; isKnown {
 		t.Type, t.Length = info.name, elementCount/info.elementCount*int64(info.groupSize)
+	} else if elementCount > 0 {
+		t.Length = unknownLength
 	}
 	t.Offset = p.readQuantity("tensor offset", maxGGUFQuantity)
 	return t

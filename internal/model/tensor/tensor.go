@@ -4,9 +4,11 @@ package tensor
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 )
 
@@ -19,7 +21,7 @@ const (
 )
 
 // ErrFormat means that a file is neither valid safetensors nor valid GGUF, or exceeds a limit.
-var ErrFormat = errors.New("unrecognized tensor file")
+var ErrFormat = errors.New("truncated or malformed tensor file")
 
 // Tensor is a named array and its position in a file.
 type Tensor struct {
@@ -38,36 +40,81 @@ func (t Tensor) End() int64 { return t.Offset + t.Length }
 // sorted by offset, disjoint, and inside the file. An error is ErrFormat unless
 // file returned it.
 func ReadHeader(file io.ReaderAt, size int64) ([]Tensor, error) {
+	h, err := readHeader(file, size)
+	return slices.DeleteFunc(h.tensors, func(t Tensor) bool { return t.Length == 0 }), err
+}
+
+// SignatureSize is the number of bytes that HasSignature needs.
+const SignatureSize = safetensorsPrefixSize + 1
+
+// HasSignature reports whether a file that starts with prefix is meant to be safetensors or GGUF.
+func HasSignature(prefix []byte) bool {
+	return len(prefix) >= SignatureSize && (slices.Contains(ggufPrefixes, string(prefix[:safetensorsPrefixSize])) ||
+		prefix[safetensorsPrefixSize] == '{' && binary.LittleEndian.Uint64(prefix) <= math.MaxUint32)
+}
+
+// CheckFile returns the names of all tensors of a file, or an error if its size contradicts its header.
+func CheckFile(file io.ReaderAt, size int64) (names []string, err error) {
+	h, err := readHeader(file, size)
+	if err != nil {
+		return nil, err
+	}
+	names, end := []string{}, h.dataOffset
+	for _, t := range h.tensors {
+		names, end = append(names, t.Name), max(end, t.End())
+	}
+	if !h.allowsPadding && end != size {
+		return nil, fmt.Errorf("%w: its header describes %d bytes, but it has %d", ErrFormat, end, size)
+	}
+	return names, nil
+}
+
+// header is the start of a tensor file.
+type header struct {
+	tensors    []Tensor
+	dataOffset int64
+	// allowsPadding is whether bytes may follow the last tensor.
+	allowsPadding bool
+}
+
+func readHeader(file io.ReaderAt, size int64) (header, error) {
 	source := &errorRecorder{reader: io.NewSectionReader(file, 0, min(size, maxHeaderSize))}
-	tensors, err := parseHeader(source)
+	h, err := parseHeader(source, size)
 	if err == nil {
-		tensors = slices.DeleteFunc(tensors, func(t Tensor) bool { return t.Length == 0 })
-		slices.SortFunc(tensors, func(a, b Tensor) int { return cmp.Compare(a.Offset, b.Offset) })
-		err = validateRanges(tensors, size)
+		sortByOffset(h.tensors)
+		err = validateRanges(h.tensors, size)
 	}
 	switch {
 	case source.err != nil:
-		return nil, source.err
+		return header{}, source.err
 	case err != nil:
-		return nil, fmt.Errorf("%w: %w", ErrFormat, err)
+		return header{}, fmt.Errorf("%w: %w", ErrFormat, err)
 	}
-	return tensors, nil
+	return h, nil
 }
 
-func parseHeader(reader io.Reader) ([]Tensor, error) {
+func sortByOffset(tensors []Tensor) {
+	slices.SortFunc(tensors, func(a, b Tensor) int { return cmp.Or(cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Length, b.Length)) })
+}
+
+func parseHeader(reader io.Reader, size int64) (header, error) {
 	var prefix [8]byte
 	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
-		return nil, err
+		return header{}, err
 	}
 	if slices.Contains(ggufPrefixes, string(prefix[:])) {
-		return parseGGUF(reader)
+		return parseGGUF(reader, size)
 	}
-	return parseSafetensors(prefix, reader)
+	tensors, err := parseSafetensors(prefix, reader)
+	return header{tensors: tensors, dataOffset: safetensorsPrefixSize + int64(binary.LittleEndian.Uint64(prefix[:]))}, err
 }
 
 func validateRanges(sorted []Tensor, size int64) error {
 	var previousEnd int64
 	for _, t := range sorted {
+		if t.Length == 0 {
+			continue
+		}
 		if t.Offset < previousEnd || t.Length < 0 || t.Length > size-t.Offset {
 			return fmt.Errorf("tensor %q of %d bytes at offset %d overlaps another or exceeds the file's %d bytes", t.Name, t.Length, t.Offset, size)
 		}

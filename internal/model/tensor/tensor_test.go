@@ -118,3 +118,18 @@ func FuzzReadHeader(f *testing.F) {
 		}
 	})
 }
+
+func TestGGUFTensorOfUnknownTypeEndsAtTheNext(t *testing.T) {
+	const unknownType = uint32(200)
+	content := newGGUF(uint64(2), uint64(0),
+		uint64(1), byte('a'), uint32(1), uint64(256), unknownType, uint64(0),
+		uint64(1), byte('b'), uint32(1), uint64(256), unknownType, uint64(128))
+	content = append(content, make([]byte, 96+256-len(content))...)
+	tensors, err := parseContent(content)
+	require.NoError(t, err)
+	require.Equal(t, []Tensor{{"a", "GGML_TYPE_200", []int64{256}, 96, 128}, {"b", "GGML_TYPE_200", []int64{256}, 224, 128}}, tensors)
+	for length := range len(content) - defaultAlignment {
+		_, err := parseContent(content[:length])
+		require.ErrorIs(t, err, ErrFormat, "truncated to %d bytes", length)
+	}
+}
