@@ -160,7 +160,7 @@ func (r *Relay) writeDelta(chunk, choice gjson.Result, labeled []byte) {
 	isRoleOnly := isOnlyText && choice.Get("delta.role").Str != "" && (textPath == "" || chunk.Get(textPath).Str == "")
 	if r.state == relayNew {
 		prelude := openaiwire.Output{Kind: openaiwire.OutputPrelude, TokenCount: countPromptTokens(chunk)}
-		if isRoleOnly {
+		if isRoleOnly && !r.request.GetIsResumption() {
 			prelude.Data = labeled
 		}
 		r.state = relayResumable

@@ -75,7 +75,8 @@ func (c *call) findPosition(ctx context.Context, engineDialect *dialect, saved c
 		found = position{tokenIDs: saved.tokenIDs[:count], retainedCount: count, unsentText: text[commonSize:], repeatedText: clientText[commonSize:]}
 		return true
 	}
-	if clientText != "" && !tryCount(len(saved.tokenIDs)) {
+	// Decoded texts lack their leading space, so a greedy engine repeats a response that has nothing else.
+	if (clientText != "" || saved.text != "" && !isGreedy) && !tryCount(len(saved.tokenIDs)) {
 		// The last count that the search accepts is its highest.
 		sort.Search(len(saved.tokenIDs)-1, func(index int) bool { return !tryCount(index + 1) })
 	}

@@ -41,6 +41,7 @@ type client struct {
 	baseURL    string
 	// model is the server's entry in /v1/models.
 	model       modelEntry
+	defaults    serverDefaults
 	healthPath  string
 	idleTimeout time.Duration
 }

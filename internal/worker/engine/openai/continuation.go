@@ -19,16 +19,12 @@ import (
 // continueResponse generates the rest of another engine's response, as the
 // completion of the token IDs of its prompt and of its checkpoint.
 func (c *call) continueResponse(ctx context.Context, body clientBody, engineDialect *dialect) *workerv1.End {
-	if engineDialect == nil || len(c.request.Checkpoint) == 0 && c.request.ResumeTokenCount > 0 {
-		return newResumptionFailure("the engine reports no token IDs for such a request")
-	}
 	prompt, failure := engineDialect.fetchPromptIDs(c, ctx, body)
 	promptIDs := listTokenIDs(prompt)
 	if failure != nil || len(promptIDs) == 0 {
 		return convertPreparationFailure(failure)
 	}
-	temperature := body.members["temperature"]
-	start, failure := c.findPosition(ctx, engineDialect, decodeCheckpoint(c.request.Checkpoint), temperature.Type == gjson.Number && temperature.Num == 0)
+	start, failure := c.findPosition(ctx, engineDialect, decodeCheckpoint(c.request.Checkpoint), c.isGreedy(body))
 	if failure != nil {
 		return convertPreparationFailure(failure)
 	}
@@ -55,6 +51,9 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 	}
 	request := openaiwire.AppendEditedObject(nil, `{"stream":true,"stream_options":{"include_usage":true}}`, changes...)
 	end := c.streamEvents(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), request, rest.handleEvent)
+	if end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST && !c.isDown(ctx) {
+		return newResumptionFailure("the engine rejected the continuation")
+	}
 	if end != rest.end || rest.stoppingEvent == nil {
 		return end
 	}
@@ -68,7 +67,7 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 
 // getMaxTokens returns the limit that applied to the uninterrupted response.
 func (c *call) getMaxTokens(body clientBody, promptTokenCount int) int {
-	limit := int(cmp.Or(c.request.MaxTokens, min(cmp.Or(c.request.TokenLimit, math.MaxInt32), cmp.Or(c.getEngineLimit(body), math.MaxInt32))))
+	limit := int(selectLowestLimit(cmp.Or(c.request.MaxTokens, selectLowestLimit(c.request.TokenLimit, c.getEngineLimit(body))), c.defaults.maxTokensCap, math.MaxInt32))
 	if c.model.ContextLength > 0 {
 		limit = min(limit, int(c.model.ContextLength)-promptTokenCount)
 	}

@@ -31,7 +31,7 @@ func TestOnlyExactContinuationsAreAttempted(t *testing.T) {
 		`{` + text + `,"response_format":{"type":"json_object"}}`: false,
 		`{"messages":[{"content":[{"type":"image_url"}]}]}`:       false,
 	} {
-		attempt := &call{client: &client{model: modelEntry{Owner: "vllm"}}, request: newStreamedChat(body)}
+		attempt := &call{client: &client{model: modelEntry{Owner: "vllm"}, defaults: serverDefaults{allowsContinuation: true}}, request: newStreamedChat(body)}
 		require.Equal(t, isResumable, attempt.selectDialect(parseClientBody([]byte(body))) != nil, body)
 	}
 	request := newStreamedChat("{}")
@@ -55,7 +55,7 @@ func TestContinuationStopsInsideAnEventOfSeveralTokens(t *testing.T) {
 			fmt.Fprint(writer, `{"choices":[{"prompt_token_ids":[9]}]}`)
 		}
 	})
-	mock.model.Owner = "vllm"
+	mock.model.Owner, mock.defaults.allowsContinuation = "vllm", true
 	for stop, expected := range map[string]string{
 		`"ne"`:                    `" o" stop 1+1`,
 		`"two t"`:                 `" one " stop 1+3`,
@@ -63,6 +63,7 @@ func TestContinuationStopsInsideAnEventOfSeveralTokens(t *testing.T) {
 		`["one two three","two"]`: `" one " stop 1+2`,
 	} {
 		request := &workerv1.Request{Endpoint: textEndpoint, Body: []byte(`{"prompt":"a","stop":` + stop + `}`), IsStreamed: true, IsResumption: true, MaxTokens: 8}
+		request.Checkpoint = openaiwire.AppendRecord(nil, nil, nil)
 		require.Equal(t, expected, describeResponse(runStream(t, mock, request)), stop)
 	}
 }

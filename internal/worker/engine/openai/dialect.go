@@ -17,6 +17,8 @@ type dialect struct {
 	// tokenIDMembers make the engine fill the endpoint's entry of tokenIDFields.
 	tokenIDMembers []openaiwire.Member
 	tokenIDFields  map[workerv1.Endpoint]*engine.TokenIDField
+	// fetchDefaults asks the server for its settings.
+	fetchDefaults func(c *call, ctx context.Context) (serverDefaults, error)
 	// fetchPromptIDs returns the JSON array of the tokens of the prompt of body.
 	fetchPromptIDs func(c *call, ctx context.Context, body clientBody) (gjson.Result, *workerv1.End)
 	// textName is the member that holds text for /tokenize and /detokenize.
@@ -40,6 +42,7 @@ var dialects = map[string]*dialect{
 			workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: engine.VLLMTokenIDs,
 			workerv1.Endpoint_ENDPOINT_COMPLETIONS:      engine.VLLMTokenIDs,
 		},
+		fetchDefaults:   (*call).fetchVLLMDefaults,
 		fetchPromptIDs:  (*call).fetchVLLMPromptIDs,
 		textName:        "prompt",
 		tokenizeOptions: `{"add_special_tokens":false}`,
@@ -51,6 +54,7 @@ var dialects = map[string]*dialect{
 			workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: {Name: "logprobs", ArrayPath: "content.#.id", IsOmitted: true},
 			workerv1.Endpoint_ENDPOINT_COMPLETIONS:      {Name: "logprobs", ArrayPath: "content.#.id"},
 		},
+		fetchDefaults:     (*call).fetchLlamaDefaults,
 		fetchPromptIDs:    (*call).fetchLlamaPromptIDs,
 		textName:          "content",
 		tokenizeOptions:   `{"add_special":false,"parse_special":false}`,
@@ -73,7 +77,7 @@ var (
 // certain to equal the rest of an uninterrupted one.
 func (c *call) selectDialect(body clientBody) *dialect {
 	selected := dialects[c.model.Owner]
-	if selected == nil || !c.request.IsStreamed || selected.tokenIDFields[c.request.Endpoint] == nil || !hasOneTextPrompt(body) {
+	if selected == nil || !c.defaults.allowsContinuation || !c.request.IsStreamed || selected.tokenIDFields[c.request.Endpoint] == nil || !hasOneTextPrompt(body) {
 		return nil
 	}
 	if selected.needsStopArray && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS && body.members["stop"].Type == gjson.String {

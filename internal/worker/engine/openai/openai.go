@@ -80,6 +80,7 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 		server.Close()
 		return nil, err
 	}
+	server.inspectServer(ctx, e.logger.With("digest", weights.Manifest().Digest()))
 	server.process.output.beginRedaction()
 	go func() { server.failed <- server.waitForFailure() }()
 	return server, nil

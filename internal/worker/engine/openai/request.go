@@ -83,8 +83,12 @@ func (c *call) getEngineLimit(body clientBody) uint32 {
 	if c.model.ContextLength == 0 && dialects[c.model.Owner] == nil {
 		return assumedContextLength
 	}
-	if c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS && !body.members["max_tokens"].Exists() {
+	switch {
+	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES: // vLLM ignores its default there.
+		return c.model.ContextLength
+	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS && !body.members["max_tokens"].Exists() && c.model.ContextLength > 0:
 		return min(defaultCompletionTokens, c.model.ContextLength)
+	default:
+		return selectLowestLimit(c.model.ContextLength, c.defaults.maxTokens)
 	}
-	return c.model.ContextLength
 }

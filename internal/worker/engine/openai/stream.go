@@ -23,7 +23,12 @@ var streamPoller rawsocket.Poller
 func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	body := parseClientBody(c.request.Body)
 	resumption := c.selectDialect(body)
-	if c.request.IsResumption {
+	// A response without tokens restarts, because it may yet begin with reasoning.
+	switch hasCheckpoint := len(c.request.Checkpoint) > 0; {
+	case !c.request.IsResumption:
+	case resumption == nil || !hasCheckpoint && c.request.ResumeTokenCount > 0:
+		return newResumptionFailure("the engine reports no token IDs for such a request")
+	case hasCheckpoint:
 		return c.continueResponse(ctx, body, resumption)
 	}
 	var tokenIDField *engine.TokenIDField

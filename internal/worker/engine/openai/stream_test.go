@@ -47,12 +47,16 @@ func (s *outputSink) End(end *workerv1.End) { s.end <- end }
 func (s *outputSink) Flush()                {}
 
 func expandText(outputs []openaiwire.Output, end *workerv1.End) string {
+	return engine.ExtractStreamText([]byte(expandEvents(outputs, end)))
+}
+
+func expandEvents(outputs []openaiwire.Output, end *workerv1.End) string {
 	var expander openaiwire.Expander
 	var events []byte
 	for _, output := range outputs {
 		events = expander.AppendEvents(events, output, false)
 	}
-	return engine.ExtractStreamText(append(events, end.GetBody()...))
+	return string(events) + string(end.GetBody())
 }
 
 type streamStarter interface {

@@ -1,0 +1,97 @@
+package openai
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+)
+
+// serverDefaults are the settings that a server applies to requests. They come
+// from its arguments, its environment and the model's files, so only the server
+// can report them.
+type serverDefaults struct {
+	// maxTokens applies to a request without a token limit, and maxTokensCap lowers
+	// that of any request. 0 is no limit.
+	maxTokens, maxTokensCap uint32
+	// isGreedy means that a request without a temperature has temperature 0.
+	isGreedy bool
+	// allowsContinuation is false if the settings are unknown, or if one of them
+	// has state that a prompt does not restore.
+	allowsContinuation bool
+}
+
+// vllmLimitPattern matches vLLM's rejection of a min_tokens above the request's effective limit.
+var vllmLimitPattern = regexp.MustCompile(`min_tokens must be less than or equal to max_tokens=(\d+)`)
+
+func (c *call) fetchVLLMDefaults(ctx context.Context) (serverDefaults, error) {
+	// The prompt has one token.
+	contextLimit := c.model.ContextLength - 1
+	fetchLimit := func(maxTokens string) (uint32, error) {
+		_, failure := c.fetchObject(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), `{"prompt":[0]}`,
+			newCountMember("min_tokens", math.MaxInt32), openaiwire.Member{Name: "max_tokens", Value: maxTokens})
+		match := vllmLimitPattern.FindSubmatch(failure.GetBody())
+		if match == nil {
+			return 0, fmt.Errorf("the answer to min_tokens %d names no max_tokens: %s", math.MaxInt32, engine.DescribeFailure(failure))
+		}
+		limit, err := strconv.ParseUint(string(match[1]), 10, 32)
+		if uint32(limit) >= contextLimit {
+			limit = 0
+		}
+		return uint32(limit), err
+	}
+	maxTokens, defaultError := fetchLimit("null")
+	maxTokensCap, capError := fetchLimit(strconv.FormatUint(uint64(contextLimit), 10))
+	return serverDefaults{maxTokens: maxTokens, maxTokensCap: maxTokensCap, allowsContinuation: true}, errors.Join(defaultError, capError)
+}
+
+// fetchLlamaDefaults reads the settings of one-token completions, because /props omits n_predict, grammar and stop.
+func (c *call) fetchLlamaDefaults(ctx context.Context) (serverDefaults, error) {
+	// This ends after one token without a token limit.
+	const shortBody = `{"prompt":"a","grammar":"root ::= \"a\"","stop":["a"]}`
+	var settings []gjson.Result
+	for _, body := range []string{
+		`{"prompt":"a","n_predict":1}`, shortBody, string(openaiwire.AppendEditedObject(nil, shortBody, newCountMember("n_predict", math.MaxInt32))),
+	} {
+		response, failure := c.fetchObject(ctx, "/completion", body)
+		if !response.Get("generation_settings.n_predict").Exists() {
+			return serverDefaults{}, fmt.Errorf("/completion reports no generation_settings: %s", engine.DescribeFailure(failure))
+		}
+		settings = append(settings, response.Get("generation_settings"))
+	}
+	getLimit := func(settings gjson.Result) uint32 {
+		return uint32(max(settings.Get("n_predict").Int(), 0) % math.MaxInt32)
+	}
+	sampling := settings[0]
+	return serverDefaults{
+		maxTokens: getLimit(settings[1]), maxTokensCap: getLimit(settings[2]),
+		isGreedy:           sampling.Get("temperature").Num <= 0,
+		allowsContinuation: sampling.Get("grammar").Str == "" && sampling.Get("mirostat").Int() == 0 && sampling.Get("stop.#").Int() == 0,
+	}, nil
+}
+
+// isGreedy reports whether the engine always selects the most probable token for body.
+func (c *call) isGreedy(body clientBody) bool {
+	if temperature := body.members["temperature"]; temperature.Type == gjson.Number {
+		return temperature.Num == 0 || body.members["top_k"].Num == 1
+	}
+	return c.defaults.isGreedy || body.members["top_k"].Num == 1
+}
+
+// selectLowestLimit returns the lowest of limits, for each of which 0 is none.
+func selectLowestLimit(limits ...uint32) (lowest uint32) {
+	for _, limit := range limits {
+		if lowest == 0 || limit != 0 && limit < lowest {
+			lowest = limit
+		}
+	}
+	return lowest
+}

@@ -1,0 +1,95 @@
+package openai
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+)
+
+const chatPrompt = `"messages":[{"role":"user","content":"m1w3"}]`
+
+// requireEqualResumptions interrupts the response to request before each record, and returns its description.
+func requireEqualResumptions(t *testing.T, server streamStarter, request *workerv1.Request) string {
+	t.Helper()
+	outputs, end := runStream(t, server, request)
+	expected := describeResponse(outputs, end)
+	for index := range int(end.CompletionTokenCount) + 1 {
+		require.Equal(t, expected, describeResponse(resumeStream(t, server, request, cutOutputs(outputs, index))), "%s, interrupted at %d", request.Body, index)
+	}
+	return expected
+}
+
+func withArguments(server enginetest.Server, arguments ...string) enginetest.Server {
+	server.Command = append(server.Command, arguments...)
+	return server
+}
+
+func withFiles(server enginetest.Server, added enginetest.Files) enginetest.Server {
+	generateModel := server.GenerateModel
+	server.GenerateModel = func(seed uint64) enginetest.Files {
+		files := generateModel(seed)
+		maps.Copy(files, added)
+		return files
+	}
+	return server
+}
+
+func TestContinuationKeepsTheServersTokenLimitAndTemperature(t *testing.T) {
+	// expectedCounts is keyed by the request's max_tokens.
+	runCases := func(t *testing.T, server enginetest.Server, expectedCounts map[uint32]int) {
+		loaded := loadRealServer(t, server)
+		for endpoint, prompt := range map[workerv1.Endpoint]string{chatEndpoint: chatPrompt, textEndpoint: `"prompt":"m1w3"`} {
+			for maxTokens, expectedCount := range expectedCounts {
+				// The stop sequence makes llama-server omit token IDs, so that the default temperature matters.
+				body := `{"stream":true,"stop":["0 never","1 never","2 never","3 never","4 never"],` + prompt + `}`
+				description := requireEqualResumptions(t, loaded, &workerv1.Request{Endpoint: endpoint, Body: []byte(body), IsStreamed: true, MaxTokens: maxTokens, TokenLimit: 100})
+				require.Regexp(t, fmt.Sprintf(`length \d+\+%d$`, expectedCount), description, "max_tokens %d", maxTokens)
+			}
+		}
+	}
+	t.Run("vllm", func(t *testing.T) {
+		t.Parallel()
+		server := withFiles(enginetest.GetVLLMServer(t), enginetest.Files{"generation_config.json": []byte(`{"max_new_tokens":6,"temperature":0}`)})
+		runCases(t, server, map[uint32]int{0: 6, 4: 4, 9: 6})
+	})
+	t.Run("llama", func(t *testing.T) {
+		t.Parallel()
+		runCases(t, withArguments(enginetest.GetLlamaServer(t), "--n-predict", "6", "--temp", "0"), map[uint32]int{0: 6, 4: 4, 9: 9})
+	})
+}
+
+func TestStatefulServerDefaultsPreventContinuation(t *testing.T) {
+	for _, arguments := range [][]string{{"--grammar", "root ::= [a-z0-9 ]+"}, {"--mirostat", "2"}, {"--reverse-prompt", "never"}} {
+		request := newStreamedChat(`{` + chatPrompt + `,"max_tokens":2}`)
+		outputs, end := runStream(t, loadRealServer(t, withArguments(enginetest.GetLlamaServer(t), arguments...)), request)
+		require.Equal(t, "length", end.FinishReason)
+		require.True(t, hasLiteral(outputs), arguments)
+	}
+}
+
+func hasLiteral(outputs []openaiwire.Output) bool {
+	for _, output := range outputs {
+		if output.Kind == openaiwire.OutputLiteral {
+			return true
+		}
+	}
+	return false
+}
+
+func TestResponseWithoutTokensRestartsWithTheEnginesParsers(t *testing.T) {
+	const role = `data: {"choices":[{"delta":{"role":"assistant"},"token_ids":null}]}` + "\n\n"
+	const reasoning = `data: {"choices":[{"delta":{"reasoning_content":"a"},"token_ids":[1]}]}` + "\n\n"
+	mock := newMockClient(t, newFixedResponse(200, role+reasoning+finishEvent+openaiwire.DoneEvent))
+	mock.model.Owner, mock.defaults.allowsContinuation = "vllm", true
+	request := newStreamedChat("{}")
+	outputs, _ := runStream(t, mock, request)
+	events := expandEvents(resumeStream(t, mock, request, outputs[:1]))
+	require.Equal(t, []int{1, 1}, []int{strings.Count(events, `"role"`), strings.Count(events, `"reasoning_content"`)}, events)
+}
