@@ -35,6 +35,18 @@ A backup is older than some revocations. Documenting that would leave a leak und
 
 The leader accepts such a report only when entries may have been lost. Otherwise any router could create keys.
 
+That still lost revocations in three cases. A backup from an older cluster version could not log the routers' reports while a
+missing control node blocked the upgrade of the version. Routers on ephemeral disks had nothing to report. And a router that returned
+after the recovery was ignored. Now recovery raises the cluster version without the missing nodes, every node stores the revocations,
+and a node reports them whenever a registry lacks one. The leader takes such a report only in a group that was overridden or restored.
+Workers get no registry during recovery, so they also report when a router connects, which is the only way for a router to have lost them.
+
+## Client IDs on any key
+
+The header once counted only on `--client-ids` keys, so a user whose traffic moved from one key to another changed cohorts, and could see the
+epoch fall. Honouring it everywhere is one line, but during an upgrade two routers would then put one user in two cohorts. Refusing waves in
+a mixed fleet would not cover an upgrade that starts between waves. So the rule is part of the desired state, and changes only while all cohorts have one epoch.
+
 ## Revoking a credential
 
 Serial numbers of existing certificates were never recorded, so a revocation is by name. "Issued before the revocation"

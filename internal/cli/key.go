@@ -62,7 +62,7 @@ func newKeyCreateCommand() *cobra.Command {
 	}
 	command.Flags().Float64Var(&options.RequestsPerSecond, "rate", 0, "limit in requests per second at each router (default unlimited)")
 	command.Flags().IntVar(&options.Burst, "burst", 0, "requests that may arrive at once (default one second at --rate)")
-	command.Flags().BoolVar(&options.ClientIDs, "client-ids", false, "require a Gulmora-Client-Id header, so that rollouts can move end users in waves")
+	command.Flags().BoolVar(&options.ClientIDs, "client-ids", false, "require each request to name its end user, in Gulmora-Client-Id or the body's safety_identifier or user")
 	return command
 }
 

@@ -26,6 +26,7 @@ func (s *server) registerHandlers() {
 	handle(controlv1connect.NodeServiceRenewProcedure, nodeHandler, core.RoleRouter, core.RoleControl)
 	handle(controlv1connect.NodeServiceWatchProcedure, nodeHandler, core.ListViewerRoles(core.RoleRouter, core.RoleWorker, core.RoleOrigin)...)
 	handle(controlv1connect.NodeServiceRegisterProcedure, nodeHandler, core.RoleControl, core.RoleRouter, core.RoleWorker, core.RoleOrigin, core.RoleJoiner)
+	handle(controlv1connect.NodeServiceReportRevocationsProcedure, nodeHandler, core.RoleControl, core.RoleRouter, core.RoleWorker, core.RoleOrigin)
 
 	operatorPath, operatorHandler := controlv1connect.NewOperatorServiceHandler(s, controlapi.WithHandlerLimits())
 	handle(operatorPath, operatorHandler, core.RoleOperator, core.RoleControl)

@@ -43,6 +43,24 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 	}.serve(ctx, s)
 }
 
+// ReportRevocations implements controlv1connect.NodeServiceHandler.
+func (s *server) ReportRevocations(ctx context.Context, call *connect.Request[controlv1.ReportRevocationsRequest]) (*connect.Response[controlv1.ReportRevocationsResponse], error) {
+	request := call.Msg
+	if request.GetNode() == "" || !isForwarded(ctx) {
+		request.Node = string(transport.PeerFromContext(ctx).Name)
+	}
+	return leaderCall[controlv1.ReportRevocationsResponse]{
+		handle: func(reply func(*controlv1.ReportRevocationsResponse, error)) {
+			s.coordinator.ReportRevocations(request.GetNode(), rand.Text(), request.GetRevocations(), func(err error) {
+				reply(&controlv1.ReportRevocationsResponse{}, err)
+			})
+		},
+		forward: func(httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.ReportRevocationsResponse], error) {
+			return controlv1connect.NewNodeServiceClient(httpClient, baseURL).ReportRevocations(ctx, connect.NewRequest(request))
+		},
+	}.serve(ctx, s)
+}
+
 // bindRegistration checks request against the caller's certificate, and sets the fields that come from it.
 func bindRegistration(ctx context.Context, request *controlv1.RegisterRequest) error {
 	caller, certificate := transport.PeerFromContext(ctx), transport.CertificateFromContext(ctx)

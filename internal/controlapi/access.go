@@ -49,13 +49,32 @@ func MergeRevocations(access, other *controlv1.Access) *controlv1.Access {
 	if keySet == nil {
 		return merged
 	}
-	isKnown := indexDigests(keySet.GetRevokedSha256())
-	revoked := slices.DeleteFunc(slices.Clone(other.GetApiKeys().GetRevokedSha256()), func(digest []byte) bool { return isKnown[string(digest)] })
-	revoked = append(revoked, keySet.GetRevokedSha256()...)
-	merged.ApiKeys = &controlv1.ApiKeySet{RevokedSha256: revoked}
+	revoked := slices.Concat(SubtractRevocations(other, access).GetApiKeys().GetRevokedSha256(), access.GetApiKeys().GetRevokedSha256())
+	merged.ApiKeys = &controlv1.ApiKeySet{RevokedSha256: revoked, RevokedNames: slices.Clone(access.GetApiKeys().GetRevokedNames())}
 	AddKeys(merged.ApiKeys, keySet.GetKeys())
 	merged.ApiKeys.RevokedSha256 = revoked[max(len(revoked)-MaxKeyCount, 0):]
 	return merged
+}
+
+// ExtractRevocations returns only the revoked keys' digests and the revoked credentials' generations.
+func ExtractRevocations(access *controlv1.Access) *controlv1.Access {
+	return SubtractRevocations(access, nil)
+}
+
+// SubtractRevocations is ExtractRevocations for those that other lacks.
+func SubtractRevocations(access, other *controlv1.Access) *controlv1.Access {
+	missing := &controlv1.Access{}
+	for _, credential := range access.GetCredentials() {
+		if name, generation := credential.GetName(), credential.GetGeneration(); generation > FindCredential(other, name).GetGeneration() {
+			missing.Credentials = append(missing.Credentials, &controlv1.Credential{Name: name, Generation: generation})
+		}
+	}
+	isKnown := indexDigests(other.GetApiKeys().GetRevokedSha256())
+	digests := slices.DeleteFunc(slices.Clone(access.GetApiKeys().GetRevokedSha256()), func(digest []byte) bool { return isKnown[string(digest)] })
+	if len(digests) > 0 {
+		missing.ApiKeys = &controlv1.ApiKeySet{RevokedSha256: digests}
+	}
+	return missing
 }
 
 // AddKeys adds to keySet each of keys that it neither has nor has revoked. It

@@ -28,6 +28,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/node/revocation"
 )
 
 // Node is one process of the fleet.
@@ -42,13 +43,12 @@ type Node struct {
 	Network     transport.Network
 	Dialer      *transport.Dialer
 	Server      *transport.Server
+	Revocations *revocation.Store
 
 	listener      net.Listener
 	adminListener net.Listener // Nil without Config.AdminListen.
 	readiness     atomic.Pointer[func() error]
 	registry      atomic.Pointer[controlv1.Registry]
-	// hasUnstoredRevocations makes the next ApplyRegistry repeat a failed write.
-	hasUnstoredRevocations bool
 }
 
 // New loads the node's credentials, creates its data directory and binds its
@@ -88,7 +88,7 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 	}
 	node.SetReadiness(func() error { return errors.New("the node is starting") })
 	node.registerDiagnostics()
-	if err := node.loadRevocations(); err != nil {
+	if node.Revocations, err = revocation.Open(config.DataDir, credentials, logger); err != nil {
 		return nil, err
 	}
 	if node.listener, err = network.Listen(config.Listen); err != nil {
@@ -167,6 +167,7 @@ func (n *Node) AdminHandler() http.Handler {
 func (n *Node) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Server.Serve(ctx, n.listener) })
+	group.Go(func() error { return n.Revocations.Run(ctx, n.reportRevocations) })
 	if n.adminListener != nil {
 		group.Go(func() error { return transport.ServeHTTP(ctx, n.adminListener, n.AdminHandler(), n.Logger) })
 	}

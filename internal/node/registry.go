@@ -1,37 +1,19 @@
 package node
 
 import (
-	"errors"
-	"maps"
-	"path/filepath"
+	"context"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/file/statefile"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/transport"
 )
-
-const (
-	revocationsFile          = "revocations.json"
-	revocationsFormatVersion = 1
-)
-
-// loadRevocations tolerates a corrupt file, because the next registry replaces it.
-func (n *Node) loadRevocations() error {
-	revocations, err := statefile.Read[pki.Revocations](filepath.Join(n.Config.DataDir, revocationsFile), revocationsFormatVersion)
-	if errors.Is(err, statefile.ErrCorrupt) {
-		n.Logger.Error("stored revocations ignored", "error", err)
-		return nil
-	}
-	n.Credentials.SetRevocations(revocations)
-	return err
-}
 
 // ApplyRegistry must receive each registry that the role does. Calls must not be concurrent.
 func (n *Node) ApplyRegistry(registry *controlv1.Registry) {
-	if n.registry.Swap(registry).GetLogIndex() != registry.GetLogIndex() || n.hasUnstoredRevocations {
-		n.applyRevocations(registry)
+	if n.registry.Swap(registry).GetLogIndex() != registry.GetLogIndex() {
+		n.Revocations.ApplyRegistry(registry)
 	}
 }
 
@@ -43,22 +25,16 @@ func (n *Node) ListControls() []core.Member {
 	return n.Config.Controls
 }
 
-// applyRevocations makes the node refuse the credentials that registry has
-// revoked, also after a restart or an older registry.
-func (n *Node) applyRevocations(registry *controlv1.Registry) {
-	known, revocations := n.Credentials.GetRevocations(), pki.Revocations{}
-	maps.Copy(revocations, known)
-	for _, credential := range registry.GetAccess().GetCredentials() {
-		if name := core.NodeName(credential.GetName()); credential.GetGeneration() > known[name] {
-			revocations[name] = credential.GetGeneration()
-		}
+// CallControl runs call with a client that has its own dialer, so that no idle connection to the control nodes remains.
+func (n *Node) CallControl(call func(*client.Client) error) error {
+	dialer, err := transport.NewDialer(n.Credentials, n.Config.Network)
+	if err != nil {
+		return err
 	}
-	if maps.Equal(revocations, known) && !n.hasUnstoredRevocations {
-		return
-	}
-	n.Credentials.SetRevocations(revocations)
-	err := statefile.Write(filepath.Join(n.Config.DataDir, revocationsFile), revocationsFormatVersion, revocations)
-	if n.hasUnstoredRevocations = err != nil; n.hasUnstoredRevocations {
-		n.Logger.Error("revocations not stored", "error", err)
-	}
+	defer dialer.Close()
+	return call(client.New(dialer, n.ListControls()))
+}
+
+func (n *Node) reportRevocations(ctx context.Context, revocations *controlv1.Access) error {
+	return n.CallControl(func(control *client.Client) error { return control.ReportRevocations(ctx, revocations) })
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// applyDesiredState omits the API keys from the dispatcher's state, which goes to every worker of the site.
+// applyDesiredState omits the valid API keys from the dispatcher's state, which goes to every worker of the site.
 func (r *router) applyDesiredState(desired *controlv1.DesiredState) {
 	if registry := desired.GetRegistry(); registry.GetLogIndex() != r.workerRegistry.GetLogIndex() {
 		r.node.ApplyRegistry(registry)
@@ -16,8 +16,9 @@ func (r *router) applyDesiredState(desired *controlv1.DesiredState) {
 		member := controlapi.FindMember(registry, r.node.Identity.Name)
 		r.isDrained.Store(member == nil || controlapi.IsDrained(registry, member))
 		r.workerRegistry = cloneShallow(registry)
-		r.workerRegistry.Access = &controlv1.Access{Credentials: registry.GetAccess().GetCredentials()}
+		r.workerRegistry.Access = controlapi.ExtractRevocations(registry.GetAccess())
 	}
+	r.hasClientIDsOnAnyKey.Store(desired.GetClientIdsOnAnyKey())
 	desired = cloneShallow(desired)
 	desired.Registry = r.workerRegistry
 	r.dispatcher.ApplyDesiredState(desired)

@@ -28,6 +28,7 @@ type router struct {
 	// workerRegistry is the latest registry without its API keys.
 	workerRegistry        *controlv1.Registry
 	isDrained, isStopping atomic.Bool
+	hasClientIDsOnAnyKey  atomic.Bool
 }
 
 // Run serves clients until ctx ends. It then fails /readyz, refuses new requests after
@@ -87,6 +88,7 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 	if options.Keys, err = keyring.Open(self.Config.DataDir, config.APIKeysFile, self.Logger); err != nil {
 		return nil, err
 	}
+	self.Revocations.Add(options.Keys.GetStored())
 	if config.ClientTLS.Certificate != "" {
 		if options.TLS, err = clientapi.LoadTLSConfig(config.ClientTLS.Certificate, config.ClientTLS.Key); err != nil {
 			return nil, fmt.Errorf("client_tls: %w", err)
@@ -103,6 +105,7 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 	}
 	role.dispatcher = dispatch.New(self, config.Routing, role.keeper)
 	options.Dispatcher, options.IsWithdrawn = role.dispatcher, role.isWithdrawn
+	options.HasClientIDsOnAnyKey = role.hasClientIDsOnAnyKey.Load
 	role.api, err = clientapi.NewServer(options)
 	return role, err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -106,4 +107,35 @@ func TestRestoreKeepsLaterKeysAndRevocations(t *testing.T) {
 	}
 	f.requireFailure("revoked", "key list --cluster %s", bob)
 	require.Regexp(t, `(?s)alice +restore_backup.*site2-router1 +restore_access`, f.run("audit"))
+}
+
+func TestRevocationsThatOnlyWorkersKnowOutlastARestore(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 3, func(layout *topology.Topology) { layout.LeaseTTL = 5 * time.Second })
+	bob, secret, backup := f.issueCredential("bob", "admin"), f.run("key create web"), filepath.Join(t.TempDir(), "backup")
+	f.run("quorum backup %s", backup)
+	f.run("certificate revoke bob")
+	f.run("key revoke default")
+	f.waitUntil(func(collect *assert.CollectT) {
+		digests, _ := statefile.Read[[][]byte](filepath.Join(f.File.NodesWithRole(core.RoleWorker)[0].DataDir, "revoked-keys.json"), 1)
+		assert.Len(collect, digests, 1)
+	})
+
+	routers, controls := f.File.NodesWithRole(core.RoleRouter), f.File.NodesWithRole(core.RoleControl)
+	for _, node := range slices.Concat(controls, routers) {
+		f.killAndErase(node)
+	}
+	for _, node := range slices.Concat(controls[1:], routers) {
+		f.run("lab fault start %s", node.Name)
+	}
+	f.waitUntil(func(collect *assert.CollectT) {
+		assert.Equal(collect, 2, strings.Count(f.run("quorum status"), "joining"))
+	})
+	f.run("quorum restore %s", backup)
+	for _, router := range routers {
+		f.requireNeverServed(router, f.File.APIKey, secret)
+	}
+	f.requireFailure("revoked", "key list --cluster %s", bob)
+	f.run("key revoke default")
+	f.run("certificate revoke bob")
 }

@@ -73,7 +73,7 @@ func (a assessment) newLoadBlocker() blocker {
 	if err := a.state.CheckSplit(); err != nil {
 		groupCount, group, remedy = streamCount, "of all clients", fmt.Sprintf("finish the upgrade (%v)", err)
 	} else if largest == core.DefaultCohort {
-		group, remedy = "without a client ID", "move traffic to a key from `gulmora key create NAME --client-ids`"
+		group, remedy = "without a client ID", "name the end user in each request's Gulmora-Client-Id header, which a key with `--client-ids` enforces"
 	}
 	return blocker{
 		sites: all.sites, since: a.progress.feasibleAt,

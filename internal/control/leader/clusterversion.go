@@ -18,7 +18,8 @@ func (c *Coordinator) RecordBinary(node core.NodeName, binary core.Binary) {
 
 // proposeClusterVersion raises the cluster version to the highest that every
 // registered control node has recently reported. An unreachable one may restart
-// with an older binary, which would stop at the entry.
+// with an older binary, which would stop at the entry. Recovery does not wait for it: a backup
+// can be older than the fleet's features, and the node must join the new generation anyway.
 func (s step) proposeClusterVersion() {
 	version := core.LatestClusterVersion
 	if version == s.state.GetClusterVersion() || isPending(s.leader, (*controlv1.Entry).GetRaiseClusterVersion) {
@@ -26,10 +27,13 @@ func (s step) proposeClusterVersion() {
 	}
 	for _, member := range s.ListControlMembers() {
 		report := s.binaries[member.Name]
-		if member.Name != s.options.Name && s.now.Sub(report.receivedAt) > reportLifetime {
+		isUnreachable := member.Name != s.options.Name && s.now.Sub(report.receivedAt) > reportLifetime
+		switch {
+		case !isUnreachable:
+			version = min(version, report.ClusterVersion)
+		case !s.state.IsRecovering():
 			return
 		}
-		version = min(version, report.ClusterVersion)
 	}
 	if version > s.state.GetClusterVersion() {
 		raise := &controlv1.RaiseClusterVersion{Version: version}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -97,13 +98,24 @@ func (t transition) revokeKey(name string) error {
 	}
 	return t.editKeys(func(keySet *controlv1.ApiKeySet) error {
 		index := slices.IndexFunc(keySet.Keys, func(key *controlv1.ApiKey) bool { return key.GetName() == name })
+		if index < 0 && slices.Contains(keySet.GetRevokedNames(), name) {
+			return nil
+		}
 		if index < 0 {
 			return fmt.Errorf("no API key is named %q: `gulmora key list` shows the names", name)
 		}
 		keySet.RevokedSha256 = appendBounded(keySet.RevokedSha256, keySet.Keys[index].GetSha256(), controlapi.MaxKeyCount)
 		keySet.Keys = slices.Delete(keySet.Keys, index, index+1)
+		t.recordRevokedName(keySet, name)
 		return nil
 	})
+}
+
+// recordRevokedName lets a repeated revocation succeed, while a misspelled name fails.
+func (t transition) recordRevokedName(keySet *controlv1.ApiKeySet, name string) {
+	if t.GetClusterVersion() >= core.ClusterVersion4 && !slices.Contains(keySet.GetRevokedNames(), name) {
+		keySet.RevokedNames = appendBounded(keySet.RevokedNames, name, controlapi.MaxKeyCount)
+	}
 }
 
 // issueCredential records a certificate that is about to be signed, and deletes expired join tokens.
@@ -141,30 +153,76 @@ func (t transition) revokeCredential(name string) error {
 	})
 }
 
-// MergeRouterAccess returns this state's keys and credentials with what only a
-// router's copy has, or nil if that changes nothing. It trusts a router only if
-// committed entries may have been lost: during recovery, and after the restore
-// of a backup that is older than the import of the keys.
-func (s *State) MergeRouterAccess(reported *controlv1.Access) *controlv1.Access {
-	hasLostKeys := s.GetAccess().GetApiKeys() == nil && reported.GetApiKeys() != nil
-	if reported == nil || !s.IsRecovering() && !hasLostKeys || validateKeys(reported.GetApiKeys().GetKeys()) != nil {
+// MergeReportedAccess returns this state's keys and credentials with what only a node's
+// copy has, or nil if that changes nothing. It trusts a node only if committed entries
+// may have been lost. It takes keys during recovery, and after the restore of a backup that is
+// older than the import of the keys. It takes revocations at any time after a recovery.
+func (s *State) MergeReportedAccess(reported *controlv1.Access) *controlv1.Access {
+	acceptsKeys := s.mayLackKeys(reported)
+	if reported == nil || !acceptsKeys && !s.wasOverridden() || validateKeys(reported.GetApiKeys().GetKeys()) != nil {
 		return nil
 	}
 	merged := controlapi.MergeRevocations(s.GetAccess(), reported)
-	controlapi.AddKeys(merged.GetApiKeys(), reported.GetApiKeys().GetKeys())
-	if s.GetClusterVersion() < core.ClusterVersion3 || proto.Equal(merged, cmp.Or(s.GetAccess(), &controlv1.Access{})) {
+	if acceptsKeys {
+		controlapi.AddKeys(merged.GetApiKeys(), reported.GetApiKeys().GetKeys())
+	}
+	if proto.Equal(merged, cmp.Or(s.GetAccess(), &controlv1.Access{})) {
 		return nil
 	}
 	return merged
 }
 
+func (s *State) mayLackKeys(reported *controlv1.Access) bool {
+	return s.IsRecovering() || s.GetAccess().GetApiKeys() == nil && reported.GetApiKeys() != nil
+}
+
+// CheckAccessRestore returns an error if the cluster version cannot log a result of MergeReportedAccess.
+func (s *State) CheckAccessRestore(reported *controlv1.Access) error {
+	if s.mayLackKeys(reported) {
+		return s.RequireClusterVersion(core.ClusterVersion3, "the restore of keys and revocations")
+	}
+	return s.RequireClusterVersion(core.ClusterVersion4, "the restore of revocations after a recovery")
+}
+
+// Operations of the audit log that can lose committed entries.
+const (
+	OperationOverride = "override_quorum"
+	OperationRestore  = "restore_backup"
+)
+
+// wasOverridden reads both histories: the audit log starts at cluster version 3, and a fleet without a version has no rollouts.
+func (s *State) wasOverridden() bool {
+	isRecovery := func(rollout *controlv1.Rollout) bool {
+		return rollout.GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY
+	}
+	return slices.ContainsFunc(s.snapshot.GetRollouts(), isRecovery) || slices.ContainsFunc(s.ListChanges(), func(change *controlv1.Change) bool {
+		return change.GetOperation() == OperationOverride || change.GetOperation() == OperationRestore
+	})
+}
+
 func (t transition) restoreAccess(reported *controlv1.Access) error {
-	merged := t.MergeRouterAccess(reported)
-	if merged == nil {
+	merged := t.MergeReportedAccess(reported)
+	if merged == nil || t.CheckAccessRestore(reported) != nil {
 		return errors.New("the router's keys and revocations add nothing")
+	}
+	remaining := apikey.NewSet(apikey.DecodeKeys(merged.GetApiKeys().GetKeys()))
+	for _, key := range apikey.DecodeKeys(t.GetAccess().GetApiKeys().GetKeys()) {
+		if _, isValid := remaining[key.SHA256]; !isValid {
+			t.recordRevokedName(merged.GetApiKeys(), key.Name)
+		}
 	}
 	return t.editRegistry(func(registry *controlv1.Registry) error {
 		registry.Access = merged
 		return nil
 	})
+}
+
+// updateClientIDScope makes all routers that hold a lease select cohorts by one rule. A change of
+// the rule moves clients between cohorts, so it waits until all cohorts have one epoch.
+func (t transition) updateClientIDScope() {
+	isSupported := t.RequireRouterVersion(core.ClusterVersion4, "a client ID on any key") == nil
+	if isSupported != t.desired.GetClientIdsOnAnyKey() && !controlapi.AreCohortsSplit(t.desired) {
+		t.desired.ClientIdsOnAnyKey = isSupported
+		t.stampDesiredState()
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -91,4 +92,37 @@ func TestAuditLogHasAHedgedJoinOnce(t *testing.T) {
 		require.NoError(t, m.execute(`register_node {join: true member {name: "joined" role: "worker" site: "a" address: "joined:1" slots: 1}}`))
 	}
 	require.Len(t, m.ListChanges(), initialCount+1)
+}
+
+func TestRevocationsReturnAtAnyTimeAfterARecoveryAndCanBeRepeated(t *testing.T) {
+	m := newMachine(t)
+	require.NoError(t, m.execute("import_keys {keys %s keys %s}", formatKey("old"), formatKey("other")))
+	report := fmt.Sprintf(`restore_access {api_keys {keys %s revoked_sha256: %s} credentials {name: "bob" generation: 99}}`, formatKey("new"), formatDigest("old"))
+	require.Error(t, m.execute("%s", report))
+	m.RecordChange(&controlv1.Change{Operation: state.OperationRestore})
+	require.NoError(t, m.execute("%s", report))
+	require.Equal(t, []string{"other"}, m.listKeyNames())
+	require.EqualValues(t, 99, controlapi.FindCredential(m.GetAccess(), "bob").GetGeneration())
+	for _, name := range []string{"old", "other", "other"} {
+		require.NoError(t, m.execute("revoke_key {name: %q}", name))
+	}
+	require.ErrorContains(t, m.execute(`revoke_key {name: "misspelled"}`), "no API key")
+}
+
+func TestAllRoutersSelectCohortsByOneRule(t *testing.T) {
+	m := newMachine(t)
+	m.rollOut("v1")
+	renewAll := func(clusterVersion uint32) bool {
+		for _, holder := range m.ListHolders() {
+			m.renew(holder.GetRenewal().GetRouter(), fmt.Sprint("cluster_version: ", clusterVersion))
+		}
+		return m.NewDesiredState("a", 0).GetClientIdsOnAnyKey()
+	}
+	require.True(t, renewAll(core.ClusterVersion4))
+	require.False(t, renewAll(core.ClusterVersion3))
+	m.stage("v2")
+	m.runWave(1)
+	require.False(t, renewAll(core.ClusterVersion4), "an upgrade between waves")
+	m.runWave()
+	require.True(t, renewAll(core.ClusterVersion4))
 }

@@ -36,6 +36,8 @@ func (s *State) CheckGrant(renewal *controlv1.Renewal) error {
 		return fmt.Errorf("a rollout in waves is in progress, and router %s runs a binary without cohorts: upgrade it", router.GetName())
 	case renewal.GetClusterVersion() < core.ClusterVersion3 && len(s.GetAccess().GetApiKeys().GetRevokedSha256()) > 0:
 		return fmt.Errorf("router %s runs a binary that would accept revoked API keys from its key file: upgrade it", router.GetName())
+	case controlapi.AreCohortsSplit(s.desired) && s.desired.GetClientIdsOnAnyKey() && renewal.GetClusterVersion() < core.ClusterVersion4:
+		return fmt.Errorf("a rollout in waves is in progress, and router %s runs a binary that ignores client IDs on some API keys: upgrade it", router.GetName())
 	case !IsLive(s.findHolder(renewal.GetRouter(), renewal.GetIncarnation())):
 		return fmt.Errorf("incarnation %d of router %s has relinquished its lease", renewal.GetIncarnation(), router.GetName())
 	default:
@@ -57,6 +59,7 @@ func (t transition) renewLeases(batch *controlv1.RenewLeases) {
 			t.renewLease(renewal, batch)
 		}
 	}
+	t.updateClientIDScope()
 }
 
 // renewLease also grants a duplicated or reordered request. That is safe,

@@ -168,6 +168,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		MovingCohorts:      s.desired.GetMovingCohorts(),
 		Baking:             s.desired.GetBaking(),
 		PreviousQueued:     s.desired.GetPreviousQueued(),
+		ClientIdsOnAnyKey:  s.desired.GetClientIdsOnAnyKey(),
 		RolledBackDigests:  s.listRolledBackDigests(),
 	}
 	s.copyAssignments(desired, site)

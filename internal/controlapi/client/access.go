@@ -30,3 +30,12 @@ func (c *Client) GetChanges(ctx context.Context) ([]*controlv1.Change, error) {
 	response, err := callOperator(ctx, c, 0, controlv1connect.OperatorServiceClient.GetChanges, &controlv1.GetChangesRequest{})
 	return response.GetChanges(), err
 }
+
+// ReportRevocations returns once the control group has every one of revocations that it may have lost.
+func (c *Client) ReportRevocations(ctx context.Context, revocations *controlv1.Access) error {
+	request := &controlv1.ReportRevocationsRequest{Revocations: revocations}
+	_, err := callWithRetry(ctx, c, 0, func(ctx context.Context, httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.ReportRevocationsResponse], error) {
+		return controlv1connect.NewNodeServiceClient(httpClient, baseURL).ReportRevocations(ctx, connect.NewRequest(request))
+	})
+	return err
+}

@@ -27,7 +27,7 @@ type Key struct {
 	RequestsPerSecond float64 `json:"requests_per_second" yaml:"requests_per_second,omitempty"`
 	// Burst is the size of the limit's token bucket. 0 is one second of requests.
 	Burst int `json:"burst" yaml:"burst,omitempty"`
-	// ClientIDs requires a Gulmora-Client-Id header on each request. Other keys ignore the header.
+	// ClientIDs requires each request to name its end user.
 	ClientIDs bool `json:"client_ids" yaml:"client_ids,omitempty"`
 }
 

@@ -1,7 +1,12 @@
 // Package wakeup tells a goroutine that it has work.
 package wakeup
 
-import "context"
+import (
+	"context"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core/backoff"
+)
 
 // Signal wakes the one goroutine that receives from it. Notifications that it has
 // not yet received are merged.
@@ -15,6 +20,25 @@ func (s Signal) Notify() {
 	select {
 	case s <- struct{}{}:
 	default:
+	}
+}
+
+// Serve calls task after each notification until ctx ends, and once more if one is then pending.
+// It repeats a task that fails, at most maxRetryDelay later, and calls onError for the first failure in a row.
+func (s Signal) Serve(ctx context.Context, maxRetryDelay time.Duration, task func() error, onError func(error)) {
+	for ctx.Err() == nil || len(s) > 0 {
+		select {
+		case <-ctx.Done():
+		case <-s:
+			err := task()
+			if err != nil {
+				onError(err)
+			}
+			retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: maxRetryDelay}
+			for err != nil && retry.Wait(ctx) == nil {
+				err = task()
+			}
+		}
 	}
 }
 

@@ -83,6 +83,8 @@ type ApiKeySet struct {
 	Keys []*ApiKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Digests of the latest revoked keys, oldest first.
 	RevokedSha256 [][]byte `protobuf:"bytes,2,rep,name=revoked_sha256,json=revokedSha256,proto3" json:"revoked_sha256,omitempty"`
+	// Names of the latest revoked keys, oldest first. Empty below cluster version 4.
+	RevokedNames  []string `protobuf:"bytes,3,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *ApiKeySet) GetKeys() []*ApiKey {
 func (x *ApiKeySet) GetRevokedSha256() [][]byte {
 	if x != nil {
 		return x.RevokedSha256
+	}
+	return nil
+}
+
+func (x *ApiKeySet) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
 	}
 	return nil
 }
@@ -294,10 +303,11 @@ const file_gulmora_control_v1_access_proto_rawDesc = "" +
 	"\x1fgulmora/control/v1/access.proto\x12\x12gulmora.control.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x84\x01\n" +
 	"\x06Access\x128\n" +
 	"\bapi_keys\x18\x01 \x01(\v2\x1d.gulmora.control.v1.ApiKeySetR\aapiKeys\x12@\n" +
-	"\vcredentials\x18\x02 \x03(\v2\x1e.gulmora.control.v1.CredentialR\vcredentials\"b\n" +
+	"\vcredentials\x18\x02 \x03(\v2\x1e.gulmora.control.v1.CredentialR\vcredentials\"\x87\x01\n" +
 	"\tApiKeySet\x12.\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1a.gulmora.control.v1.ApiKeyR\x04keys\x12%\n" +
-	"\x0erevoked_sha256\x18\x02 \x03(\fR\rrevokedSha256\"\x99\x01\n" +
+	"\x0erevoked_sha256\x18\x02 \x03(\fR\rrevokedSha256\x12#\n" +
+	"\rrevoked_names\x18\x03 \x03(\tR\frevokedNames\"\x99\x01\n" +
 	"\x06ApiKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12.\n" +

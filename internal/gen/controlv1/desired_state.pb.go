@@ -138,6 +138,9 @@ type DesiredState struct {
 	// progress. They are derived for each receiver, whose epoch record keeps them.
 	UnfinishedRollout *Rollout `protobuf:"bytes,71,opt,name=unfinished_rollout,json=unfinishedRollout,proto3" json:"unfinished_rollout,omitempty"`
 	StagingRollback   *Rollout `protobuf:"bytes,72,opt,name=staging_rollback,json=stagingRollback,proto3" json:"staging_rollback,omitempty"`
+	// A client ID selects the cohort on every API key. Otherwise it does only on keys that require one, as on
+	// routers of cluster version 3. The value changes only while all cohorts have one epoch.
+	ClientIdsOnAnyKey bool `protobuf:"varint,60,opt,name=client_ids_on_any_key,json=clientIdsOnAnyKey,proto3" json:"client_ids_on_any_key,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -331,6 +334,13 @@ func (x *DesiredState) GetStagingRollback() *Rollout {
 		return x.StagingRollback
 	}
 	return nil
+}
+
+func (x *DesiredState) GetClientIdsOnAnyKey() bool {
+	if x != nil {
+		return x.ClientIdsOnAnyKey
+	}
+	return false
 }
 
 // CohortGroup is the cohorts that are admitted at one epoch.
@@ -763,7 +773,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\"\xc6\t\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\"\xf8\t\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -789,7 +799,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\tttl_limit\x18\x15 \x01(\v2\x1c.gulmora.control.v1.TtlLimitR\bttlLimit\x125\n" +
 	"\alineage\x18F \x01(\v2\x1b.gulmora.control.v1.LineageR\alineage\x12J\n" +
 	"\x12unfinished_rollout\x18G \x01(\v2\x1b.gulmora.control.v1.RolloutR\x11unfinishedRollout\x12F\n" +
-	"\x10staging_rollback\x18H \x01(\v2\x1b.gulmora.control.v1.RolloutR\x0fstagingRollback\x1a>\n" +
+	"\x10staging_rollback\x18H \x01(\v2\x1b.gulmora.control.v1.RolloutR\x0fstagingRollback\x120\n" +
+	"\x15client_ids_on_any_key\x18< \x01(\bR\x11clientIdsOnAnyKey\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"t\n" +

@@ -737,6 +737,96 @@ func (x *RegisterResponse) GetAuthorities() []byte {
 	return nil
 }
 
+type ReportRevocationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the digests of revoked keys, and the names and generations of credentials.
+	Revocations *Access `protobuf:"bytes,1,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	// Set by the control node from the caller's certificate.
+	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRevocationsRequest) Reset() {
+	*x = ReportRevocationsRequest{}
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRevocationsRequest) ProtoMessage() {}
+
+func (x *ReportRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*ReportRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReportRevocationsRequest) GetRevocations() *Access {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+func (x *ReportRevocationsRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type ReportRevocationsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRevocationsResponse) Reset() {
+	*x = ReportRevocationsResponse{}
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRevocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRevocationsResponse) ProtoMessage() {}
+
+func (x *ReportRevocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_node_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRevocationsResponse.ProtoReflect.Descriptor instead.
+func (*ReportRevocationsResponse) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_node_service_proto_rawDescGZIP(), []int{9}
+}
+
 var File_gulmora_control_v1_node_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
@@ -803,11 +893,16 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x05token\x18\x03 \x01(\tR\x05token\"V\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
-	"\vauthorities\x18\x02 \x01(\fR\vauthorities2\x82\x02\n" +
+	"\vauthorities\x18\x02 \x01(\fR\vauthorities\"l\n" +
+	"\x18ReportRevocationsRequest\x12<\n" +
+	"\vrevocations\x18\x01 \x01(\v2\x1a.gulmora.control.v1.AccessR\vrevocations\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"\x1b\n" +
+	"\x19ReportRevocationsResponse2\xf4\x02\n" +
 	"\vNodeService\x12L\n" +
 	"\x05Renew\x12 .gulmora.control.v1.RenewRequest\x1a!.gulmora.control.v1.RenewResponse\x12N\n" +
 	"\x05Watch\x12 .gulmora.control.v1.WatchRequest\x1a!.gulmora.control.v1.WatchResponse0\x01\x12U\n" +
-	"\bRegister\x12#.gulmora.control.v1.RegisterRequest\x1a$.gulmora.control.v1.RegisterResponseB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\bRegister\x12#.gulmora.control.v1.RegisterRequest\x1a$.gulmora.control.v1.RegisterResponse\x12p\n" +
+	"\x11ReportRevocations\x12,.gulmora.control.v1.ReportRevocationsRequest\x1a-.gulmora.control.v1.ReportRevocationsResponseB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_node_service_proto_rawDescOnce sync.Once
@@ -821,61 +916,66 @@ func file_gulmora_control_v1_node_service_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_node_service_proto_rawDescData
 }
 
-var file_gulmora_control_v1_node_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_gulmora_control_v1_node_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_gulmora_control_v1_node_service_proto_goTypes = []any{
-	(*Renewal)(nil),             // 0: gulmora.control.v1.Renewal
-	(*RenewRequest)(nil),        // 1: gulmora.control.v1.RenewRequest
-	(*RenewResponse)(nil),       // 2: gulmora.control.v1.RenewResponse
-	(*Grant)(nil),               // 3: gulmora.control.v1.Grant
-	(*WatchRequest)(nil),        // 4: gulmora.control.v1.WatchRequest
-	(*WatchResponse)(nil),       // 5: gulmora.control.v1.WatchResponse
-	(*RegisterRequest)(nil),     // 6: gulmora.control.v1.RegisterRequest
-	(*RegisterResponse)(nil),    // 7: gulmora.control.v1.RegisterResponse
-	(*SiteCapacity)(nil),        // 8: gulmora.control.v1.SiteCapacity
-	(*EpochRecord)(nil),         // 9: gulmora.control.v1.EpochRecord
-	(*SiteReport)(nil),          // 10: gulmora.control.v1.SiteReport
-	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
-	(*Registry)(nil),            // 12: gulmora.control.v1.Registry
-	(*ServingState)(nil),        // 13: gulmora.control.v1.ServingState
-	(*HistoryPosition)(nil),     // 14: gulmora.control.v1.HistoryPosition
-	(*Access)(nil),              // 15: gulmora.control.v1.Access
-	(*DesiredState)(nil),        // 16: gulmora.control.v1.DesiredState
-	(*Binary)(nil),              // 17: gulmora.control.v1.Binary
-	(*Member)(nil),              // 18: gulmora.control.v1.Member
+	(*Renewal)(nil),                   // 0: gulmora.control.v1.Renewal
+	(*RenewRequest)(nil),              // 1: gulmora.control.v1.RenewRequest
+	(*RenewResponse)(nil),             // 2: gulmora.control.v1.RenewResponse
+	(*Grant)(nil),                     // 3: gulmora.control.v1.Grant
+	(*WatchRequest)(nil),              // 4: gulmora.control.v1.WatchRequest
+	(*WatchResponse)(nil),             // 5: gulmora.control.v1.WatchResponse
+	(*RegisterRequest)(nil),           // 6: gulmora.control.v1.RegisterRequest
+	(*RegisterResponse)(nil),          // 7: gulmora.control.v1.RegisterResponse
+	(*ReportRevocationsRequest)(nil),  // 8: gulmora.control.v1.ReportRevocationsRequest
+	(*ReportRevocationsResponse)(nil), // 9: gulmora.control.v1.ReportRevocationsResponse
+	(*SiteCapacity)(nil),              // 10: gulmora.control.v1.SiteCapacity
+	(*EpochRecord)(nil),               // 11: gulmora.control.v1.EpochRecord
+	(*SiteReport)(nil),                // 12: gulmora.control.v1.SiteReport
+	(*durationpb.Duration)(nil),       // 13: google.protobuf.Duration
+	(*Registry)(nil),                  // 14: gulmora.control.v1.Registry
+	(*ServingState)(nil),              // 15: gulmora.control.v1.ServingState
+	(*HistoryPosition)(nil),           // 16: gulmora.control.v1.HistoryPosition
+	(*Access)(nil),                    // 17: gulmora.control.v1.Access
+	(*DesiredState)(nil),              // 18: gulmora.control.v1.DesiredState
+	(*Binary)(nil),                    // 19: gulmora.control.v1.Binary
+	(*Member)(nil),                    // 20: gulmora.control.v1.Member
 }
 var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
-	8,  // 0: gulmora.control.v1.Renewal.capacity:type_name -> gulmora.control.v1.SiteCapacity
-	9,  // 1: gulmora.control.v1.Renewal.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	10, // 0: gulmora.control.v1.Renewal.capacity:type_name -> gulmora.control.v1.SiteCapacity
+	11, // 1: gulmora.control.v1.Renewal.epoch_record:type_name -> gulmora.control.v1.EpochRecord
 	0,  // 2: gulmora.control.v1.RenewRequest.renewal:type_name -> gulmora.control.v1.Renewal
-	10, // 3: gulmora.control.v1.RenewRequest.report:type_name -> gulmora.control.v1.SiteReport
-	11, // 4: gulmora.control.v1.RenewRequest.round_trip:type_name -> google.protobuf.Duration
-	12, // 5: gulmora.control.v1.RenewRequest.recorded_registry:type_name -> gulmora.control.v1.Registry
-	13, // 6: gulmora.control.v1.RenewRequest.recorded_serving:type_name -> gulmora.control.v1.ServingState
-	14, // 7: gulmora.control.v1.RenewRequest.position:type_name -> gulmora.control.v1.HistoryPosition
-	15, // 8: gulmora.control.v1.RenewRequest.access:type_name -> gulmora.control.v1.Access
-	16, // 9: gulmora.control.v1.RenewResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	12, // 3: gulmora.control.v1.RenewRequest.report:type_name -> gulmora.control.v1.SiteReport
+	13, // 4: gulmora.control.v1.RenewRequest.round_trip:type_name -> google.protobuf.Duration
+	14, // 5: gulmora.control.v1.RenewRequest.recorded_registry:type_name -> gulmora.control.v1.Registry
+	15, // 6: gulmora.control.v1.RenewRequest.recorded_serving:type_name -> gulmora.control.v1.ServingState
+	16, // 7: gulmora.control.v1.RenewRequest.position:type_name -> gulmora.control.v1.HistoryPosition
+	17, // 8: gulmora.control.v1.RenewRequest.access:type_name -> gulmora.control.v1.Access
+	18, // 9: gulmora.control.v1.RenewResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
 	3,  // 10: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
-	11, // 11: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
-	11, // 12: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
-	11, // 13: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
-	11, // 14: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
-	11, // 15: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
-	11, // 16: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
-	17, // 17: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
-	9,  // 18: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	16, // 19: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	18, // 20: gulmora.control.v1.RegisterRequest.member:type_name -> gulmora.control.v1.Member
-	1,  // 21: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
-	4,  // 22: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
-	6,  // 23: gulmora.control.v1.NodeService.Register:input_type -> gulmora.control.v1.RegisterRequest
-	2,  // 24: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
-	5,  // 25: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
-	7,  // 26: gulmora.control.v1.NodeService.Register:output_type -> gulmora.control.v1.RegisterResponse
-	24, // [24:27] is the sub-list for method output_type
-	21, // [21:24] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 11: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
+	13, // 12: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
+	13, // 13: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
+	13, // 14: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
+	13, // 15: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
+	13, // 16: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
+	19, // 17: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
+	11, // 18: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	18, // 19: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	20, // 20: gulmora.control.v1.RegisterRequest.member:type_name -> gulmora.control.v1.Member
+	17, // 21: gulmora.control.v1.ReportRevocationsRequest.revocations:type_name -> gulmora.control.v1.Access
+	1,  // 22: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
+	4,  // 23: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
+	6,  // 24: gulmora.control.v1.NodeService.Register:input_type -> gulmora.control.v1.RegisterRequest
+	8,  // 25: gulmora.control.v1.NodeService.ReportRevocations:input_type -> gulmora.control.v1.ReportRevocationsRequest
+	2,  // 26: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
+	5,  // 27: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
+	7,  // 28: gulmora.control.v1.NodeService.Register:output_type -> gulmora.control.v1.RegisterResponse
+	9,  // 29: gulmora.control.v1.NodeService.ReportRevocations:output_type -> gulmora.control.v1.ReportRevocationsResponse
+	26, // [26:30] is the sub-list for method output_type
+	22, // [22:26] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_node_service_proto_init() }
@@ -894,7 +994,7 @@ func file_gulmora_control_v1_node_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_node_service_proto_rawDesc), len(file_gulmora_control_v1_node_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -243,7 +243,7 @@ type Request struct {
 	IsResumption bool `protobuf:"varint,19,opt,name=is_resumption,json=isResumption,proto3" json:"is_resumption,omitempty"`
 	// All text records that the client has, as package openaiwire encodes them.
 	Checkpoint []byte `protobuf:"bytes,20,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// The hash of the end user's ID, or 0 if the API key has no client IDs.
+	// The hash of the end user's ID, or 0 if the request has none.
 	ClientHash uint64 `protobuf:"fixed64,21,opt,name=client_hash,json=clientHash,proto3" json:"client_hash,omitempty"`
 	// The request may have crashed an engine. A worker starts one such request at a time.
 	NeedsIsolation bool `protobuf:"varint,22,opt,name=needs_isolation,json=needsIsolation,proto3" json:"needs_isolation,omitempty"`

@@ -83,7 +83,7 @@ const (
 func (o Outcome) IsFailure() bool { return o != Completed && o != Cancelled }
 
 // ClientID identifies an end user in all histories of a run. 0 stands for all
-// traffic on a key without client IDs.
+// traffic without a client ID.
 type ClientID uint32
 
 // FormatHeader returns the value of the Gulmora-Client-Id header.

@@ -22,8 +22,6 @@ func TestClientIDsAreZipfDistributedAndSharedBetweenSites(t *testing.T) {
 		}
 		require.InDeltaSlice(t, []float64{0.25, 0.5, 0.25}, shares, 0.02)
 	}
-	_, err = New(config, Target{APIKey: "key"})
-	require.ErrorContains(t, err, "client_id_api_key")
 }
 
 func TestAClientIDSelectsTheKeyAndTheHeader(t *testing.T) {
@@ -32,9 +30,13 @@ func TestAClientIDSelectsTheKeyAndTheHeader(t *testing.T) {
 		headers <- append(received.Header.Values("Authorization"), received.Header.Values("Gulmora-Client-Id")...)
 		completingHandler(writer, received)
 	})
-	generator.encoder.clientIDAPIKey = "other"
 	sendTestRequest(t, generator, request{Request: history.Request{Client: 5}})
-	require.Equal(t, []string{"Bearer other", "client-5"}, <-headers)
+	require.Equal(t, []string{"Bearer key", "client-5"}, <-headers)
+	generator.encoder.clientIDAPIKey, generator.encoder.plainKeyFraction = "other", 0.5
+	for turn, expectedKey := range map[uint32]string{1 << 30: "Bearer key", 3 << 30: "Bearer other"} {
+		sendTestRequest(t, generator, request{Request: history.Request{Client: 5, Prompt: history.Prompt{Turn: turn}}})
+		require.Equal(t, []string{expectedKey, "client-5"}, <-headers)
+	}
 	sendTestRequest(t, generator, request{})
 	require.Equal(t, []string{"Bearer key"}, <-headers)
 }

@@ -83,9 +83,11 @@ type Length struct {
 // ClientIDs describes the requests that name their end user. All sites and all
 // generators draw from the same IDs.
 type ClientIDs struct {
-	// Fraction of the requests use Target.ClientIDAPIKey.
-	Fraction   float64 `yaml:"fraction"`
-	Population `yaml:",inline"`
+	// Fraction of the requests have an ID.
+	Fraction float64 `yaml:"fraction"`
+	// PlainKeyFraction of those use Target.APIKey, and the others Target.ClientIDAPIKey if it is set.
+	PlainKeyFraction float64 `yaml:"plain_key_fraction"`
+	Population       `yaml:",inline"`
 }
 
 // Population has Count members. The one of rank k is drawn in proportion to 1/k^ZipfExponent.
@@ -159,6 +161,7 @@ func (c Config) Validate() error {
 		c.Conversations.validate("conversations"),
 		c.ClientIDs.validate("client_ids"),
 		core.CheckRange("client_ids.fraction", c.ClientIDs.Fraction, 0, 1),
+		core.CheckRange("client_ids.plain_key_fraction", c.ClientIDs.PlainKeyFraction, 0, 1),
 		core.CheckRange("invalid_rate", c.InvalidRate, 0, maxRate),
 		core.CheckRange("probes", c.ProbeCount, 0, 10_000),
 		core.CheckRange("drain_timeout", c.DrainTimeout, 0, maxDuration),

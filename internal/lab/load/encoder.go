@@ -25,10 +25,11 @@ type encodedRequest struct {
 // requestEncoder produces the requests that a history describes.
 type requestEncoder struct {
 	apiKey, clientIDAPIKey string
+	plainKeyFraction       float64
 	modelJSON              []byte
 }
 
-func newRequestEncoder(target Target) (requestEncoder, error) {
+func newRequestEncoder(target Target, plainKeyFraction float64) (requestEncoder, error) {
 	if strings.ContainsFunc(target.APIKey+target.ClientIDAPIKey, unicode.IsControl) {
 		return requestEncoder{}, errors.New("the API key contains a control character")
 	}
@@ -36,14 +37,21 @@ func newRequestEncoder(target Target) (requestEncoder, error) {
 	if err != nil {
 		return requestEncoder{}, fmt.Errorf("encode model name: %w", err)
 	}
-	return requestEncoder{apiKey: target.APIKey, clientIDAPIKey: target.ClientIDAPIKey, modelJSON: modelJSON}, nil
+	return requestEncoder{apiKey: target.APIKey, clientIDAPIKey: target.ClientIDAPIKey, plainKeyFraction: plainKeyFraction, modelJSON: modelJSON}, nil
+}
+
+// usesPlainKey selects the key of a request with a client ID. Turn is uniformly random.
+func (e requestEncoder) usesPlainKey(described *history.Request) bool {
+	return e.clientIDAPIKey == "" || float64(described.Prompt.Turn)/(1<<32) < e.plainKeyFraction
 }
 
 func (e requestEncoder) encodeRequest(described *history.Request) encodedRequest {
 	encoded := encodedRequest{path: "/v1/chat/completions"}
 	apiKey := e.apiKey
 	if described.Client != 0 {
-		apiKey = e.clientIDAPIKey
+		if !e.usesPlainKey(described) {
+			apiKey = e.clientIDAPIKey
+		}
 		encoded.headers = append(encoded.headers, [2]string{"Gulmora-Client-Id", described.Client.FormatHeader()})
 	}
 	encoded.headers = append(encoded.headers, [2]string{"Authorization", "Bearer " + apiKey}, [2]string{"Content-Type", "application/json"})

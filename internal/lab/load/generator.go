@@ -39,14 +39,11 @@ func New(config Config, target Target) (*Generator, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	if config.ClientIDs.Fraction > 0 && target.ClientIDAPIKey == "" {
-		return nil, fmt.Errorf("client_ids.fraction is %v, but the cluster file has no client_id_api_key: add the secret from `gulmora key create NAME --client-ids`", config.ClientIDs.Fraction)
-	}
 	sites, err := newSiteList(config, target)
 	if err != nil {
 		return nil, err
 	}
-	encoder, err := newRequestEncoder(target)
+	encoder, err := newRequestEncoder(target, config.ClientIDs.PlainKeyFraction)
 	if err != nil {
 		return nil, err
 	}

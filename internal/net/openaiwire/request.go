@@ -2,6 +2,7 @@ package openaiwire
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -33,6 +34,8 @@ type Request struct {
 	MaxTokens int
 	// AffinityKey is equal for all turns of a conversation.
 	AffinityKey uint64
+	// EndUser is the body's safety_identifier, or else its user, or empty.
+	EndUser string
 }
 
 // RequestError reports an invalid body.
@@ -54,18 +57,20 @@ type requestBody struct {
 	StreamOptions struct {
 		IncludeUsage bool `json:"include_usage"`
 	} `json:"stream_options"`
-	MaxTokens           *integer  `json:"max_tokens"`
-	MaxCompletionTokens *integer  `json:"max_completion_tokens"`
-	MaxOutputTokens     *integer  `json:"max_output_tokens"`
-	ChoiceCount         *integer  `json:"n"`
-	Echo                isSet     `json:"echo"`
-	Messages            []message `json:"messages"`
-	Prompt              prompt    `json:"prompt"`
-	Input               input     `json:"input"`
-	PreviousResponseID  isSet     `json:"previous_response_id"`
-	Conversation        isSet     `json:"conversation"`
-	Background          isSet     `json:"background"`
-	Store               isSet     `json:"store"`
+	MaxTokens           *integer   `json:"max_tokens"`
+	MaxCompletionTokens *integer   `json:"max_completion_tokens"`
+	MaxOutputTokens     *integer   `json:"max_output_tokens"`
+	ChoiceCount         *integer   `json:"n"`
+	Echo                isSet      `json:"echo"`
+	Messages            []message  `json:"messages"`
+	Prompt              prompt     `json:"prompt"`
+	Input               input      `json:"input"`
+	PreviousResponseID  isSet      `json:"previous_response_id"`
+	Conversation        isSet      `json:"conversation"`
+	Background          isSet      `json:"background"`
+	Store               isSet      `json:"store"`
+	SafetyIdentifier    identifier `json:"safety_identifier"`
+	User                identifier `json:"user"`
 }
 
 // integer accepts every JSON number with an integer value, such as 2.0 and 1e3, as engines do.
@@ -92,6 +97,15 @@ func (s *isSet) UnmarshalJSON(encoded []byte) error {
 	default:
 		*s = true
 	}
+	return nil
+}
+
+// identifier is a trimmed string. It is empty for a value of another type, which the engine judges.
+type identifier string
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (i *identifier) UnmarshalJSON(encoded []byte) error {
+	*i = identifier(strings.TrimSpace(gjson.ParseBytes(encoded).Str))
 	return nil
 }
 
@@ -157,6 +171,7 @@ func ParseRequest(endpoint workerv1.Endpoint, encoded []byte, tokenLimit int) (R
 		return Request{}, err
 	}
 	request := Request{Model: body.Model, IsStreamed: body.Stream, IncludeUsage: body.StreamOptions.IncludeUsage}
+	request.EndUser = string(cmp.Or(body.SafetyIdentifier, body.User))
 	if count := body.ChoiceCount; count != nil && (*count < 1 || *count > maxChoiceCount) {
 		return Request{}, newParameterError("n", "is %d, expected 1 to %d", *count, maxChoiceCount)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
-	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
 )
 
@@ -37,16 +36,12 @@ func Maintain(ctx context.Context, self *node.Node, member core.Member) {
 	}
 }
 
-// register has its own dialer, so that no idle connection to the control nodes remains.
 func register(ctx context.Context, self *node.Node, member core.Member) error {
-	dialer, err := transport.NewDialer(self.Credentials, self.Config.Network)
-	if err != nil {
-		return err
-	}
-	defer dialer.Close()
-	response, err := client.New(dialer, self.ListControls()).Register(ctx, member, nil)
-	if err != nil || len(response.GetCertificate()) == 0 {
-		return err
-	}
-	return self.Config.TLS.SaveCertificate(response.GetCertificate(), response.GetAuthorities())
+	return self.CallControl(func(control *client.Client) error {
+		response, err := control.Register(ctx, member, nil)
+		if err != nil || len(response.GetCertificate()) == 0 {
+			return err
+		}
+		return self.Config.TLS.SaveCertificate(response.GetCertificate(), response.GetAuthorities())
+	})
 }

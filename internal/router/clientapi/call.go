@@ -1,6 +1,7 @@
 package clientapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -33,7 +34,7 @@ type call struct {
 	responseID, requestID string
 	traceParent           string
 	keyName               string
-	// clientHash is 0 unless the key has client IDs.
+	// clientHash is 0 without a client ID.
 	clientHash uint64
 	receivedAt time.Time
 	// firstTokenAt is zero until output is streamed.
@@ -53,16 +54,26 @@ func newCall(request *http.Request) *call {
 	return created
 }
 
-// readClientID sets clientHash. A request with two IDs has no single cohort.
-func (c *call) readClientID(request *http.Request, key apikey.Key) *apiError {
-	if !key.ClientIDs {
-		return nil
+// readClientID sets clientHash. bodyID is the end user that the body names, or empty.
+func (c *call) readClientID(request *http.Request, key apikey.Key, bodyID string) *apiError {
+	var clientID string
+	for _, value := range request.Header.Values(headerClientID) {
+		value = strings.TrimSpace(value)
+		if clientID != "" && value != "" && value != clientID {
+			return newInvalidRequestError("the request has two different %s headers, expected one end user", headerClientID)
+		}
+		clientID = cmp.Or(value, clientID)
 	}
-	values := request.Header.Values(headerClientID)
-	if len(values) != 1 || strings.TrimSpace(values[0]) == "" {
-		return newAPIError(http.StatusBadRequest, "missing_client_id", "this API key requires exactly one %s header, which names the end user", headerClientID)
+	if key.ClientIDs {
+		clientID = cmp.Or(clientID, bodyID)
 	}
-	c.clientHash = core.HashClientID(strings.TrimSpace(values[0]))
+	switch {
+	case clientID != "":
+		c.clientHash = core.HashClientID(clientID)
+	case key.ClientIDs:
+		return newAPIError(http.StatusBadRequest, "missing_client_id",
+			"this API key requires the end user in the %s header, or in the body's safety_identifier or user", headerClientID)
+	}
 	return nil
 }
 

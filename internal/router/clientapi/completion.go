@@ -15,14 +15,11 @@ const headerMinEpoch = "Gulmora-Min-Epoch"
 
 func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandler {
 	return func(writer http.ResponseWriter, request *http.Request, call *call, key apikey.Key) *apiError {
-		if refusal := call.readClientID(request, key); refusal != nil {
-			return refusal
-		}
 		if refusal := s.rateLimits.takeToken(key); refusal != nil {
 			return refusal
 		}
 		sink := &response{server: s, call: call, endpoint: endpoint}
-		upstreamRequest, refusal := s.readCompletionRequest(request, sink)
+		upstreamRequest, refusal := s.readCompletionRequest(request, key, sink)
 		if refusal != nil {
 			sink.reserveMemory(0)
 			return refusal
@@ -33,7 +30,7 @@ func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandle
 }
 
 // readCompletionRequest reads and checks a request.
-func (s *Server) readCompletionRequest(request *http.Request, sink *response) (*workerv1.Request, *apiError) {
+func (s *Server) readCompletionRequest(request *http.Request, key apikey.Key, sink *response) (*workerv1.Request, *apiError) {
 	var minEpoch uint64
 	if text := request.Header.Get(headerMinEpoch); text != "" {
 		var err error
@@ -50,6 +47,11 @@ func (s *Server) readCompletionRequest(request *http.Request, sink *response) (*
 		refusal = newInvalidRequestError("%v", requestErr)
 		refusal.Parameter = requestErr.Parameter
 		return nil, refusal
+	}
+	if key.ClientIDs || s.options.HasClientIDsOnAnyKey() {
+		if refusal := sink.call.readClientID(request, key, parsed.EndUser); refusal != nil {
+			return nil, refusal
+		}
 	}
 	sink.isStreamed = parsed.IsStreamed
 	return &workerv1.Request{

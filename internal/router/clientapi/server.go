@@ -48,6 +48,8 @@ type Options struct {
 	Dispatcher *dispatch.Dispatcher
 	// IsWithdrawn reports whether clients should move to another router.
 	IsWithdrawn func() bool
+	// HasClientIDsOnAnyKey returns DesiredState.client_ids_on_any_key.
+	HasClientIDsOnAnyKey func() bool
 	// Admin serves /healthz and /readyz.
 	Admin   http.Handler
 	Logger  *slog.Logger

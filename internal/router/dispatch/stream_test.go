@@ -219,4 +219,3 @@ func TestReportOmitsWorkerAfterTwoSecondsOfSilence(t *testing.T) {
 		require.Empty(t, dispatcher.SampleReport().GetWorkers())
 	})
 }
-

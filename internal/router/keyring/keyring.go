@@ -19,7 +19,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/apikey"
-	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/file/statefile"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -92,6 +91,9 @@ func (k *Keyring) GetReport(isRecovering bool) *controlv1.Access {
 	return nil
 }
 
+// GetStored returns the stored keys and revocations.
+func (k *Keyring) GetStored() *controlv1.Access { return k.access.Load() }
+
 // CheckLoaded returns an error while the router cannot tell whether a key is valid.
 func (k *Keyring) CheckLoaded() error {
 	if k.getKeys.Load() == nil {
@@ -110,20 +112,7 @@ func (k *Keyring) Authenticate(secret string) (apikey.Key, bool) {
 
 // Run stores each change until ctx ends, and then returns nil. It repeats a failed write.
 func (k *Keyring) Run(ctx context.Context) error {
-	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: 10 * time.Second}
-	for ctx.Err() == nil || len(k.changed) > 0 {
-		select {
-		case <-ctx.Done():
-		case <-k.changed:
-			retry.Reset()
-			for err := k.storeAccess(); err != nil; err = k.storeAccess() {
-				k.logger.Error("API keys not stored", "error", err)
-				if retry.Wait(ctx) != nil {
-					break
-				}
-			}
-		}
-	}
+	k.changed.Serve(ctx, 10*time.Second, k.storeAccess, func(err error) { k.logger.Error("API keys not stored", "error", err) })
 	return nil
 }
 

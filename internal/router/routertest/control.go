@@ -63,6 +63,8 @@ func StartControl(test testing.TB, nodes *nodetest.Fleet) *Control {
 				Current:  NewVersion("v1"),
 				Phase:    controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE,
 				Registry: &controlv1.Registry{},
+
+				ClientIdsOnAnyKey: true,
 			},
 		},
 	}

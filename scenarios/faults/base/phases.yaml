@@ -19,7 +19,7 @@ matrix:
     - name: wave
       topology: {slots: 16}
       model: {size: 2MB, load_delay: 3s, resident_version_limit: 1}
-      traffic: {rate: 110, client_ids: {fraction: 0.95}}
+      traffic: {rate: 110, client_ids: {fraction: 0.95, plain_key_fraction: 0.3}}
       timeline:
         - {name: upgrade, at: 5s, expect: {min_waves: 2, deadline: 120s}}
         - {name: fault, at: upgrade.wave(2)}

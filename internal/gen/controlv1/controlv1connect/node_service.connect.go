@@ -39,6 +39,9 @@ const (
 	NodeServiceWatchProcedure = "/gulmora.control.v1.NodeService/Watch"
 	// NodeServiceRegisterProcedure is the fully-qualified name of the NodeService's Register RPC.
 	NodeServiceRegisterProcedure = "/gulmora.control.v1.NodeService/Register"
+	// NodeServiceReportRevocationsProcedure is the fully-qualified name of the NodeService's
+	// ReportRevocations RPC.
+	NodeServiceReportRevocationsProcedure = "/gulmora.control.v1.NodeService/ReportRevocations"
 )
 
 // NodeServiceClient is a client for the gulmora.control.v1.NodeService service.
@@ -49,6 +52,8 @@ type NodeServiceClient interface {
 	Watch(context.Context, *connect.Request[controlv1.WatchRequest]) (*connect.ServerStreamForClient[controlv1.WatchResponse], error)
 	// Register makes the registry match the caller's configuration. A follower forwards it.
 	Register(context.Context, *connect.Request[controlv1.RegisterRequest]) (*connect.Response[controlv1.RegisterResponse], error)
+	// ReportRevocations logs the caller's revocations that an override or a restore has lost. A follower forwards it.
+	ReportRevocations(context.Context, *connect.Request[controlv1.ReportRevocationsRequest]) (*connect.Response[controlv1.ReportRevocationsResponse], error)
 }
 
 // NewNodeServiceClient constructs a client for the gulmora.control.v1.NodeService service. By
@@ -80,14 +85,21 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("Register")),
 			connect.WithClientOptions(opts...),
 		),
+		reportRevocations: connect.NewClient[controlv1.ReportRevocationsRequest, controlv1.ReportRevocationsResponse](
+			httpClient,
+			baseURL+NodeServiceReportRevocationsProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ReportRevocations")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // nodeServiceClient implements NodeServiceClient.
 type nodeServiceClient struct {
-	renew    *connect.Client[controlv1.RenewRequest, controlv1.RenewResponse]
-	watch    *connect.Client[controlv1.WatchRequest, controlv1.WatchResponse]
-	register *connect.Client[controlv1.RegisterRequest, controlv1.RegisterResponse]
+	renew             *connect.Client[controlv1.RenewRequest, controlv1.RenewResponse]
+	watch             *connect.Client[controlv1.WatchRequest, controlv1.WatchResponse]
+	register          *connect.Client[controlv1.RegisterRequest, controlv1.RegisterResponse]
+	reportRevocations *connect.Client[controlv1.ReportRevocationsRequest, controlv1.ReportRevocationsResponse]
 }
 
 // Renew calls gulmora.control.v1.NodeService.Renew.
@@ -105,6 +117,11 @@ func (c *nodeServiceClient) Register(ctx context.Context, req *connect.Request[c
 	return c.register.CallUnary(ctx, req)
 }
 
+// ReportRevocations calls gulmora.control.v1.NodeService.ReportRevocations.
+func (c *nodeServiceClient) ReportRevocations(ctx context.Context, req *connect.Request[controlv1.ReportRevocationsRequest]) (*connect.Response[controlv1.ReportRevocationsResponse], error) {
+	return c.reportRevocations.CallUnary(ctx, req)
+}
+
 // NodeServiceHandler is an implementation of the gulmora.control.v1.NodeService service.
 type NodeServiceHandler interface {
 	// Renew logs a router's report and extends its lease. A follower forwards it.
@@ -113,6 +130,8 @@ type NodeServiceHandler interface {
 	Watch(context.Context, *connect.Request[controlv1.WatchRequest], *connect.ServerStream[controlv1.WatchResponse]) error
 	// Register makes the registry match the caller's configuration. A follower forwards it.
 	Register(context.Context, *connect.Request[controlv1.RegisterRequest]) (*connect.Response[controlv1.RegisterResponse], error)
+	// ReportRevocations logs the caller's revocations that an override or a restore has lost. A follower forwards it.
+	ReportRevocations(context.Context, *connect.Request[controlv1.ReportRevocationsRequest]) (*connect.Response[controlv1.ReportRevocationsResponse], error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -140,6 +159,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("Register")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceReportRevocationsHandler := connect.NewUnaryHandler(
+		NodeServiceReportRevocationsProcedure,
+		svc.ReportRevocations,
+		connect.WithSchema(nodeServiceMethods.ByName("ReportRevocations")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/gulmora.control.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServiceRenewProcedure:
@@ -148,6 +173,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceWatchHandler.ServeHTTP(w, r)
 		case NodeServiceRegisterProcedure:
 			nodeServiceRegisterHandler.ServeHTTP(w, r)
+		case NodeServiceReportRevocationsProcedure:
+			nodeServiceReportRevocationsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -167,4 +194,8 @@ func (UnimplementedNodeServiceHandler) Watch(context.Context, *connect.Request[c
 
 func (UnimplementedNodeServiceHandler) Register(context.Context, *connect.Request[controlv1.RegisterRequest]) (*connect.Response[controlv1.RegisterResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.control.v1.NodeService.Register is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ReportRevocations(context.Context, *connect.Request[controlv1.ReportRevocationsRequest]) (*connect.Response[controlv1.ReportRevocationsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.control.v1.NodeService.ReportRevocations is not implemented"))
 }

@@ -1,0 +1,129 @@
+// Package revocation keeps every revocation of a credential or an API key that a node has seen.
+//
+// The node refuses those credentials, also after a restart or an older registry. It
+// returns to the control group whatever an override or a restore has lost.
+package revocation
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/file/statefile"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/net/pki"
+)
+
+const (
+	credentialsFile = "revocations.json"
+	keysFile        = "revoked-keys.json"
+	formatVersion   = 1
+	// maxRetryDelay is well below the time for which recovery collects the workers' records.
+	maxRetryDelay = 3 * time.Second
+)
+
+// Store is safe for concurrent use. Only Run does I/O.
+type Store struct {
+	directory               string
+	credentials             *pki.Credentials
+	logger                  *slog.Logger
+	needsWrite, needsReport wakeup.Signal
+
+	mutex sync.Mutex
+	// known is immutable, and missing is the part of it that the latest registry lacks.
+	known, missing *controlv1.Access
+}
+
+// Open reads the revocations in directory, and applies them to credentials. It
+// tolerates a corrupt file, because the next registry replaces it.
+func Open(directory string, credentials *pki.Credentials, logger *slog.Logger) (*Store, error) {
+	generations, credentialsErr := statefile.Read[pki.Revocations](filepath.Join(directory, credentialsFile), formatVersion)
+	digests, keysErr := statefile.Read[[][]byte](filepath.Join(directory, keysFile), formatVersion)
+	for _, err := range []error{credentialsErr, keysErr} {
+		if errors.Is(err, statefile.ErrCorrupt) {
+			logger.Error("stored revocations ignored", "error", err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	stored := &controlv1.Access{ApiKeys: &controlv1.ApiKeySet{RevokedSha256: digests}}
+	for _, name := range slices.Sorted(maps.Keys(generations)) {
+		stored.Credentials = append(stored.Credentials, &controlv1.Credential{Name: string(name), Generation: generations[name]})
+	}
+	credentials.SetRevocations(generations)
+	return &Store{
+		directory: directory, credentials: credentials, logger: logger,
+		needsWrite: wakeup.NewSignal(), needsReport: wakeup.NewSignal(), known: controlapi.ExtractRevocations(stored),
+	}, nil
+}
+
+// Add records the revocations in access.
+func (s *Store) Add(access *controlv1.Access) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	merged := controlapi.MergeRevocations(controlapi.ExtractRevocations(access), s.known)
+	if proto.Size(controlapi.SubtractRevocations(merged, s.known)) == 0 {
+		return
+	}
+	s.known = merged
+	generations := pki.Revocations{}
+	for _, credential := range merged.GetCredentials() {
+		generations[core.NodeName(credential.GetName())] = credential.GetGeneration()
+	}
+	s.credentials.SetRevocations(generations)
+	s.needsWrite.Notify()
+}
+
+// ApplyRegistry records the revocations of registry, and starts a report if it lacks known ones.
+func (s *Store) ApplyRegistry(registry *controlv1.Registry) {
+	s.Add(registry.GetAccess())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	missing := controlapi.SubtractRevocations(s.known, registry.GetAccess())
+	// A registry drops expired join tokens for good, which must not cause a report at each change.
+	if proto.Size(missing) > 0 && !proto.Equal(missing, s.missing) {
+		s.RequestReport()
+	}
+	s.missing = missing
+}
+
+// RequestReport makes Run send the revocations, if there are any.
+func (s *Store) RequestReport() { s.needsReport.Notify() }
+
+func (s *Store) getKnown() *controlv1.Access {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.known
+}
+
+// Run stores and reports revocations until ctx ends, and then returns nil. It repeats what fails.
+func (s *Store) Run(ctx context.Context, report func(context.Context, *controlv1.Access) error) error {
+	var reporting sync.WaitGroup
+	defer reporting.Wait()
+	reporting.Go(func() {
+		s.needsReport.Serve(ctx, maxRetryDelay, func() error {
+			if known := s.getKnown(); proto.Size(known) > 0 {
+				return report(ctx, known)
+			}
+			return nil
+		}, func(err error) { s.logger.Warn("revocations not reported", "error", err) })
+	})
+	s.needsWrite.Serve(ctx, maxRetryDelay, s.writeFiles, func(err error) { s.logger.Error("revocations not stored", "error", err) })
+	return nil
+}
+
+func (s *Store) writeFiles() error {
+	return errors.Join(
+		statefile.Write(filepath.Join(s.directory, credentialsFile), formatVersion, s.credentials.GetRevocations()),
+		statefile.Write(filepath.Join(s.directory, keysFile), formatVersion, s.getKnown().GetApiKeys().GetRevokedSha256()))
+}

@@ -1,0 +1,69 @@
+package revocation_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/node/revocation"
+)
+
+var revoked = &controlv1.Access{
+	Credentials: []*controlv1.Credential{{Name: "alice", Generation: 7}},
+	ApiKeys:     &controlv1.ApiKeySet{RevokedSha256: [][]byte{[]byte("digest")}},
+}
+
+// startStore returns a running store whose first report fails.
+func startStore(t *testing.T, directory string, credentials *pki.Credentials) (*revocation.Store, <-chan *controlv1.Access) {
+	store, err := revocation.Open(directory, credentials, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	reports, hasFailed := make(chan *controlv1.Access, 10), false
+	go func() {
+		_ = store.Run(t.Context(), func(_ context.Context, report *controlv1.Access) error {
+			if !hasFailed {
+				hasFailed = true
+				return errors.New("no leader")
+			}
+			reports <- report
+			return nil
+		})
+	}()
+	return store, reports
+}
+
+func TestRevocationOutlastsAFailedWriteAndARestartAndReturnsToAnOlderRegistry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := filepath.Join(t.TempDir(), "absent")
+		store, reports := startStore(t, directory, &pki.Credentials{})
+		store.ApplyRegistry(&controlv1.Registry{Access: revoked})
+		time.Sleep(time.Minute)
+		require.NoError(t, os.Mkdir(directory, 0o700))
+		time.Sleep(time.Minute)
+		require.Empty(t, reports)
+
+		credentials := &pki.Credentials{}
+		store, reports = startStore(t, directory, credentials)
+		for range 3 {
+			require.ErrorContains(t, credentials.CheckRevocation(pki.Identity{Name: "alice", Role: core.RoleOperator}), "revoked")
+			store.ApplyRegistry(&controlv1.Registry{})
+			time.Sleep(time.Minute)
+		}
+		require.Len(t, reports, 1)
+		require.True(t, proto.Equal(revoked, <-reports))
+
+		store.ApplyRegistry(&controlv1.Registry{Access: revoked})
+		store.ApplyRegistry(&controlv1.Registry{})
+		require.True(t, proto.Equal(revoked, <-reports), "a second restore")
+	})
+}
