@@ -44,7 +44,11 @@ func (f *epochFile) migrateEpochNumber(path string, logger *slog.Logger) error {
 			return err
 		}
 	}
-	return os.RemoveAll(path)
+	// On a read-only disk, the removal fails even if there is no file.
+	if err := os.Remove(path); err != nil && epoch > 0 {
+		logger.Warn("cannot delete the migrated epoch record", "error", err)
+	}
+	return nil
 }
 
 // getHighest returns the highest committed epoch on disk. It may be called from any goroutine, and never blocks.

@@ -25,7 +25,7 @@ type plan struct {
 	retainsPrevious bool
 }
 
-func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Config, isLoaded func(core.Digest) bool) plan {
+func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Config, isLoaded func(core.Digest) bool, prepared preparations) plan {
 	result := plan{rejected: map[core.Digest]error{}}
 	previous, assigned := desired.GetPrevious(), controlapi.FindAssignment(desired, name)
 	isRetained := config.ResidentVersionLimit > 1 && previous != nil && assigned == previous && isLoaded(controlapi.GetDigest(previous))
@@ -45,11 +45,12 @@ func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Con
 	result.singleResident = config.ResidentVersionLimit == 1 ||
 		len(candidates) > 1 && !config.canHold(2, candidates[0].SizeBytes+candidates[1].SizeBytes)
 
+	candidates = slices.DeleteFunc(candidates, func(version *controlv1.Version) bool {
+		digest := controlapi.GetDigest(version)
+		return prepared.getFailure(digest) != nil && !isLoaded(digest)
+	})
 	if result.singleResident {
-		preferred := controlapi.GetDigest(controlapi.GetResidentVersion(desired, name))
-		if index := slices.IndexFunc(candidates, func(v *controlv1.Version) bool { return controlapi.GetDigest(v) == preferred }); index >= 0 {
-			candidates = candidates[index : index+1]
-		}
+		candidates = selectSingleResident(candidates, controlapi.GetDigest(controlapi.GetResidentVersion(desired, name)), isLoaded, prepared)
 	}
 	var totalBytes int64
 	for index, version := range candidates {
@@ -62,6 +63,25 @@ func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Con
 	result.retainsPrevious = !result.singleResident && target != nil &&
 		(assigned == target || isRetained && !slices.Contains(result.resident, controlapi.GetDigest(target)))
 	return result
+}
+
+// selectSingleResident keeps a loaded version until the preferred one is known to be usable.
+func selectSingleResident(candidates []*controlv1.Version, preferred core.Digest, isLoaded func(core.Digest) bool, prepared preparations) []*controlv1.Version {
+	index := slices.IndexFunc(candidates, func(version *controlv1.Version) bool { return controlapi.GetDigest(version) == preferred })
+	loadedIndex := slices.IndexFunc(candidates, func(version *controlv1.Version) bool { return isLoaded(controlapi.GetDigest(version)) })
+	switch {
+	case loadedIndex >= 0 && (index < 0 || prepared[preferred] == nil):
+		return candidates[loadedIndex : loadedIndex+1]
+	case index >= 0:
+		return candidates[index : index+1]
+	default:
+		return candidates
+	}
+}
+
+// listFetched returns the named digests that are not rejected.
+func (p plan) listFetched() []core.Digest {
+	return slices.DeleteFunc(slices.Clone(p.named), func(digest core.Digest) bool { return p.rejected[digest] != nil })
 }
 
 // listByUrgency returns the versions of desired. Some may be nil or equal.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -22,14 +23,14 @@ func newNumberedVersion(number byte) *controlv1.Version {
 
 func TestComputePlan(t *testing.T) {
 	for name, test := range map[string]struct {
-		previous, current, target byte
-		assigned                  byte
-		pending, isUnloaded       bool
-		limit                     int
-		memory                    units.Bytes
-		resident                  []byte
-		singleResident            bool
-		rejectedCount             int
+		previous, current, target      byte
+		assigned, unprepared, unusable byte
+		pending, isUnloaded            bool
+		limit                          int
+		memory                         units.Bytes
+		resident                       []byte
+		singleResident                 bool
+		rejectedCount                  int
 	}{
 		"previous stays loaded":             {previous: 1, current: 2, limit: 2, resident: []byte{2, 1}},
 		"target replaces previous":          {previous: 1, current: 2, target: 3, limit: 2, resident: []byte{2, 3}},
@@ -48,6 +49,10 @@ func TestComputePlan(t *testing.T) {
 		"limit 1, outgoing side":            {previous: 1, current: 2, pending: true, limit: 1, resident: []byte{1}, singleResident: true},
 		"limit 1, incoming side":            {previous: 1, current: 2, target: 3, pending: true, assigned: 2, limit: 1, resident: []byte{2}, singleResident: true},
 		"limit 1, active":                   {previous: 1, current: 2, limit: 1, resident: []byte{2}, singleResident: true},
+		"limit 1, unprepared target":        {current: 1, target: 2, assigned: 2, unprepared: 2, limit: 1, resident: []byte{1}, singleResident: true},
+		"limit 1, unusable target":          {current: 1, target: 2, assigned: 2, unusable: 2, limit: 1, resident: []byte{1}, singleResident: true},
+		"limit 1, unusable after a restart": {current: 1, target: 2, assigned: 2, unusable: 2, isUnloaded: true, limit: 1, resident: []byte{1}, singleResident: true},
+		"limit 2, unusable target":          {previous: 1, current: 2, target: 3, unusable: 3, limit: 2, resident: []byte{2, 1}},
 		"memory for one version":            {current: 1, target: 2, assigned: 2, limit: 2, memory: 29, resident: []byte{2}, singleResident: true},
 		"target exceeds memory":             {previous: 1, current: 2, target: 4, limit: 2, memory: 30, resident: []byte{2, 1}, rejectedCount: 1},
 	} {
@@ -62,7 +67,13 @@ func TestComputePlan(t *testing.T) {
 			if test.assigned != 0 {
 				desired.Assignments = map[string]string{workerName: newNumberedVersion(test.assigned).GetName()}
 			}
-			actual := computePlan(desired, workerName, Config{ResidentVersionLimit: test.limit, MemoryLimit: test.memory}, func(core.Digest) bool { return !test.isUnloaded })
+			prepared := preparations{{1}: {}, {2}: {}, {3}: {}, {4}: {}}
+			delete(prepared, core.Digest{test.unprepared})
+			prepared[core.Digest{test.unusable}] = &preparation{failure: errors.New("unknown engine")}
+			isLoaded := func(digest core.Digest) bool {
+				return !test.isUnloaded && digest[0] != test.unprepared && digest[0] != test.unusable
+			}
+			actual := computePlan(desired, workerName, Config{ResidentVersionLimit: test.limit, MemoryLimit: test.memory}, isLoaded, prepared)
 			var resident []byte
 			for _, digest := range actual.resident {
 				resident = append(resident, digest[0])

@@ -30,6 +30,7 @@ type reconciler struct {
 	config   Config
 	desired  *desiredState
 	stager   *stager
+	preparer *preparer
 	runner   *residentRunner
 	reporter *reporter
 	changed  wakeup.Signal
@@ -49,6 +50,7 @@ type reconciler struct {
 // run returns after ctx ends and every instance is closed.
 func (r *reconciler) run(ctx context.Context) {
 	r.residents = map[core.Digest]*resident{}
+	defer r.preparer.group.Wait()
 	defer r.residentGroup.Wait()
 	for ctx.Err() == nil {
 		pollInterval := idlePollInterval
@@ -64,10 +66,11 @@ func (r *reconciler) run(ctx context.Context) {
 }
 
 func (r *reconciler) reconcile(ctx context.Context) (isStaging bool) {
-	desired := r.desired.getLatest()
+	desired, prepared := r.desired.getLatest(), r.preparer.getResults()
 	current := computePlan(desired, r.name, r.config, func(digest core.Digest) bool {
 		return r.residents[digest] != nil && r.residents[digest].getState().loaded
-	})
+	}, prepared)
+	r.preparer.setVersions(ctx, current.listFetched())
 	for digest, version := range r.residents {
 		version.setDraining(!slices.Contains(current.resident, digest))
 		if version.getState().released {
@@ -91,7 +94,7 @@ func (r *reconciler) reconcile(ctx context.Context) (isStaging bool) {
 	}
 	r.retainTargetFailure(controlapi.GetDigest(desired.GetTarget()), states)
 	r.reporter.metrics.residentVersions.Set(float64(len(r.residents)))
-	return slices.ContainsFunc(r.reporter.publishStatus(current, states).Report.Versions, isFetching)
+	return slices.ContainsFunc(r.reporter.publishStatus(current, states, prepared).Report.Versions, isFetching)
 }
 
 // retainTargetFailure records the load error of target from states, or adds the

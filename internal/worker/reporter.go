@@ -36,8 +36,8 @@ type reporter struct {
 	reloads   reloadTimer
 }
 
-func (r *reporter) publishStatus(current plan, residents map[core.Digest]residentState) *workerv1.Status {
-	status := r.buildStatus(current, residents)
+func (r *reporter) publishStatus(current plan, residents map[core.Digest]residentState, prepared preparations) *workerv1.Status {
+	status := r.buildStatus(current, residents, prepared)
 	r.reloads.setDurations(status.Report, current.resident, time.Now())
 	r.gate.recordChanges(status.Report)
 	r.routers.publishStatus(status)
@@ -46,7 +46,7 @@ func (r *reporter) publishStatus(current plan, residents map[core.Digest]residen
 	return status
 }
 
-func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentState) *workerv1.Status {
+func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentState, prepared preparations) *workerv1.Status {
 	report := &controlv1.WorkerReport{
 		Name:            string(r.self.Config.Name),
 		Binary:          controlapi.EncodeBinary(core.GetBinary()),
@@ -75,7 +75,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		version, problem := r.describeStaging(digest, current.rejected[digest])
 		if controlapi.HasCompleteCopy(version) {
 			state, isResident := residents[digest]
-			version.State, problem = describeLoad(state, isResident, slices.Contains(current.resident, digest))
+			version.State, problem = describeLoad(state, isResident, slices.Contains(current.resident, digest), prepared[digest])
 			version.Draining = state.loaded && !controlapi.IsReady(version)
 		}
 		if problem != nil {
@@ -117,10 +117,14 @@ func (r *reporter) describeStaging(digest core.Digest, rejection error) (version
 }
 
 // describeLoad returns the state of a verified version, and what blocks it.
-func describeLoad(state residentState, isResident, isPlanned bool) (_ controlv1.VersionState, problem error) {
+func describeLoad(state residentState, isResident, isPlanned bool, prepared *preparation) (_ controlv1.VersionState, problem error) {
 	switch {
 	case state.failure != nil:
 		return controlv1.VersionState_VERSION_STATE_FAILED, state.failure
+	case prepared == nil && !isResident:
+		return controlv1.VersionState_VERSION_STATE_FETCHING, nil
+	case prepared != nil && prepared.failure != nil && !state.loaded:
+		return controlv1.VersionState_VERSION_STATE_FAILED, prepared.failure
 	case !isPlanned:
 		return controlv1.VersionState_VERSION_STATE_VERIFIED, nil
 	case !isResident:

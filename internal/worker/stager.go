@@ -94,7 +94,7 @@ func (s *stager) directRelay(order *stagingOrder) {
 // listRelayedDigests returns the named versions, and then the other complete ones,
 // from which an origin that lost its disk can refill.
 func (s *stager) listRelayedDigests(current plan) []core.Digest {
-	digests := slices.DeleteFunc(slices.Clone(current.named), func(digest core.Digest) bool { return current.rejected[digest] != nil })
+	digests := current.listFetched()
 	for _, digest := range s.retained {
 		if version, found := s.versions.Lookup(digest); found && version.GetStatus().Complete && !slices.Contains(digests, digest) {
 			digests = append(digests, digest)

@@ -101,6 +101,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 	}
 	c.reconciler = &reconciler{
 		name: self.Config.Name, config: config, desired: c.desired, stager: c.stager, changed: changed,
+		preparer: &preparer{engine: adapter, stager: c.stager, changed: changed, jobs: map[core.Digest]*preparationJob{}},
 		runner: &residentRunner{
 			loader:   &loader{config: config, engine: adapter, stager: c.stager, desired: c.desired},
 			previews: newPreviewServer(self.Server, c.desired, config.SlotCount),

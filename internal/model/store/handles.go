@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"sync"
+	"syscall"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -75,6 +77,9 @@ func (c *handleCache) acquireHandle(key handleKey) (*fileHandle, error) {
 	handle, found := c.handles.Get(key)
 	if !found {
 		file, err := key.files.fs.OpenFile(key.files.getPath(key.fileIndex), os.O_RDWR)
+		if errors.Is(err, syscall.EROFS) {
+			file, err = key.files.fs.OpenFile(key.files.getPath(key.fileIndex), os.O_RDONLY)
+		}
 		if err != nil {
 			return nil, err
 		}

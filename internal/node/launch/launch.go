@@ -44,6 +44,7 @@ func Run(ctx context.Context, role core.Role, configPath string, dependencies De
 	}
 	defer self.Close()
 	slog.SetDefault(self.Logger)
+	ignoreHangups(ctx)
 	if config.Node.Address != "" {
 		var registering sync.WaitGroup
 		defer registering.Wait()

@@ -12,6 +12,9 @@ import (
 
 // Engine loads versions.
 type Engine interface {
+	// Inspect fails if the engine cannot run weights, whose blocks must be staged.
+	// It starts nothing, so a worker calls it before it unloads another version.
+	Inspect(weights *store.Version) error
 	// Load returns an instance that holds only verified bytes of weights. It may
 	// be called while the weights are still being staged. ctx bounds only the call.
 	Load(ctx context.Context, weights *store.Version) (Instance, error)

@@ -35,14 +35,27 @@ func GetVLLMServer(test testing.TB) Server {
 	}
 }
 
-// generateTransformersModel returns a Llama model in the layout of Hugging Face Transformers.
+// wordGroupCount models, of the seeds from 1, have words of their own in the shared
+// vocabulary. Higher seeds reuse those words.
+const wordGroupCount = 3
+
+// getWordGroup returns the seed whose model emits the token, or 0 for a special token.
+func getWordGroup(tokenID int) uint64 {
+	if tokenID < len(specialWords) {
+		return 0
+	}
+	return uint64(tokenID-len(specialWords))%wordGroupCount + 1
+}
+
+// generateTransformersModel returns a Llama model in the layout of Hugging Face
+// Transformers. Only the weights' values depend on seed.
 func generateTransformersModel(seed uint64) Files {
 	vocabulary := map[string]int{}
 	for index := range vocabularySize {
 		if index < len(specialWords) {
 			vocabulary[specialWords[index]] = index
 		} else {
-			vocabulary[fmt.Sprintf("m%dw%d", seed, index-len(specialWords))] = index
+			vocabulary[fmt.Sprintf("m%dw%d", getWordGroup(index), (index-len(specialWords))/wordGroupCount)] = index
 		}
 	}
 	return Files{
@@ -60,11 +73,12 @@ func generateTransformersModel(seed uint64) Files {
 		}),
 		VLLMChatTemplateFile: []byte("{% for message in messages %}{{ message.role }} {{ message.content }} {% endfor %}" +
 			"{% if add_generation_prompt %}assistant{% endif %}"),
-		VLLMWeightsFile: generateSafetensors(rand.New(rand.NewPCG(seed, 0))),
+		VLLMWeightsFile: generateSafetensors(seed),
 	}
 }
 
-func generateSafetensors(random *rand.Rand) []byte {
+func generateSafetensors(seed uint64) []byte {
+	random := rand.New(rand.NewPCG(seed, 0))
 	header := jsonObject{"__metadata__": jsonObject{"format": "pt"}}
 	var data []byte
 	// A vector is a norm's weights, which are 1.
@@ -82,7 +96,11 @@ func generateSafetensors(random *rand.Rand) []byte {
 		header[name+".weight"] = jsonObject{"dtype": "F32", "shape": shape, "data_offsets": []int{start, len(data)}}
 	}
 	addTensor("lm_head", vocabularySize, embeddingLength)
-	clear(data[:len(specialWords)*len(data)/vocabularySize])
+	for tokenID, row := range slices.Collect(slices.Chunk(data, len(data)/vocabularySize)) {
+		if getWordGroup(tokenID) != (seed-1)%wordGroupCount+1 {
+			clear(row)
+		}
+	}
 	addTensor("model.embed_tokens", vocabularySize, embeddingLength)
 	addTensor("model.norm", embeddingLength)
 	for index := range blockCount {

@@ -46,6 +46,17 @@ func New(config Config, getSlowdown func() float64) *Engine {
 	return e
 }
 
+// Inspect implements engine.Engine.
+func (*Engine) Inspect(weights *store.Version) error {
+	if _, err := engine.ReadRelease(weights); err != nil {
+		return err
+	}
+	if _, err := readDefect(weights); err != nil {
+		return fmt.Errorf("%s: %w", DefectFileName, err)
+	}
+	return nil
+}
+
 // Load hashes each piece as soon as it is staged, so only the load delay
 // follows the last block, unless Config.LoadsAfterStaging is set.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {

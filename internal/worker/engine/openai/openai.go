@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"os/exec"
 	"strconv"
 	"strings"
 	"time"
@@ -50,6 +51,27 @@ func New(config Config, dataDirectory string, logger *slog.Logger) *Engine {
 	return &Engine{config, newStartGate(dataDirectory), logger}
 }
 
+// Inspect implements engine.Engine.
+func (e *Engine) Inspect(weights *store.Version) error {
+	config, err := e.selectConfig(weights)
+	if err != nil || strings.Contains(config.Command[0], directoryPlaceholder) {
+		return err
+	}
+	if _, err := exec.LookPath(config.Command[0]); err != nil {
+		return fmt.Errorf("the engine's program is missing: %w", err)
+	}
+	return nil
+}
+
+// selectConfig returns the configuration that the release file of weights selects.
+func (e *Engine) selectConfig(weights *store.Version) (Config, error) {
+	settings, err := engine.ReadRelease(weights)
+	if err != nil {
+		return Config{}, err
+	}
+	return e.config.applyRelease(settings)
+}
+
 // Load starts a server on the staged directory, and hashes the files again
 // while the server reads them.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
@@ -87,11 +109,7 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 }
 
 func (e *Engine) startServer(weights *store.Version, files *store.Snapshot) (*instance, error) {
-	settings, err := engine.ReadRelease(weights)
-	if err != nil {
-		return nil, err
-	}
-	config, err := e.config.applyRelease(settings)
+	config, err := e.selectConfig(weights)
 	if err != nil {
 		return nil, err
 	}

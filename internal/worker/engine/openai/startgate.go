@@ -95,7 +95,8 @@ func (g *startGate) addUser() error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.userCount == 0 {
-		file, err := os.OpenFile(g.lockPath, os.O_CREATE|os.O_RDWR, 0o600)
+		// A read-only descriptor can be locked, and opens on a read-only disk.
+		file, err := os.OpenFile(g.lockPath, os.O_CREATE|os.O_RDONLY, 0o600)
 		if err != nil {
 			return err
 		}
