@@ -37,7 +37,7 @@ func GetLlamaCommand(test testing.TB) []string {
 	test.Helper()
 	return []string{
 		findProgram(test, "llama-server"), "--model", "{directory}/" + LlamaModelFile, "--alias", "{model}", "--host", "127.0.0.1", "--port", "{port}",
-		"--offline", "--no-mmap", "--chat-template", "chatml", "--threads", "1",
+		"--offline", "--chat-template", "chatml", "--threads", "1",
 		// Otherwise prefill and decoding round differently, and a continuation can select another token.
 		"--cache-type-k", "f32", "--cache-type-v", "f32", "--flash-attn", "off",
 		"--parallel", fmt.Sprint(LlamaSlotCount), "--ctx-size", fmt.Sprint(contextLength),

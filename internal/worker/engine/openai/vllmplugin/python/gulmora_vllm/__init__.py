@@ -1,0 +1,11 @@
+"""The part of a gulmora worker that runs inside vLLM."""
+import logging
+
+
+def register():
+    """vLLM calls this once in each of its processes. After a failure vLLM serves without the plugin."""
+    try:
+        from . import serving
+        serving.wrap_handlers()
+    except Exception:
+        logging.getLogger(__name__).exception("the gulmora plugin does not support this version of vLLM")
