@@ -63,7 +63,7 @@ type directoryScan struct {
 }
 
 func (s *directoryScan) scanPath(relativePath string, ancestors []fs.FileInfo) error {
-	if findExcludedPrefix(relativePath) != "" {
+	if IsExcludedPath(relativePath) {
 		return s.listing.AddFile(relativePath, Revision{})
 	}
 	info, err := os.Stat(s.root.resolvePath(relativePath))

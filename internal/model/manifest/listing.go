@@ -36,6 +36,9 @@ func (l *Listing) AddFile(path string, revision Revision) error {
 	return nil
 }
 
+// IsExcludedPath reports whether a version leaves out the relative path.
+func IsExcludedPath(path string) bool { return findExcludedPrefix(path) != "" }
+
 // findExcludedPrefix returns path up to its first element among excludedNames, or "".
 func findExcludedPrefix(path string) string {
 	elements := strings.Split(path, "/")

@@ -56,7 +56,7 @@ func (s *Service) newCodingSession(conn *transport.Conn) *codingSession {
 	// Between workers of a site, or origins of a site, bytes cost less than encoding.
 	isCostly := conn.Peer.Site != s.site || conn.Peer.Role != s.role
 	return &codingSession{
-		isEnabled: conn.Protocol == protocolName && (s.config.Coding == CodingEverywhere || s.config.Coding == CodingBetweenSites && isCostly),
+		isEnabled: s.config.Coding == CodingEverywhere || s.config.Coding == CodingBetweenSites && isCostly,
 		mayEncode: isCostly,
 	}
 }

@@ -22,9 +22,7 @@ const (
 // outbox queues the messages of one connection, so that no sender blocks. Small
 // messages overtake queued payloads.
 type outbox struct {
-	ready wakeup.Signal
-	// isLegacy is true if the peer speaks only legacyProtocolName.
-	isLegacy       bool
+	ready          wakeup.Signal
 	isLossTolerant bool
 
 	mutex   sync.Mutex
@@ -37,7 +35,7 @@ type outbox struct {
 }
 
 func newOutbox(conn *transport.Conn) *outbox {
-	return &outbox{ready: wakeup.NewSignal(), isLegacy: conn.Protocol == legacyProtocolName, isLossTolerant: conn.IsLossTolerant()}
+	return &outbox{ready: wakeup.NewSignal(), isLossTolerant: conn.IsLossTolerant()}
 }
 
 func (o *outbox) enqueueMessage(message scheduler.Message) {
@@ -50,9 +48,6 @@ func (o *outbox) enqueueMessage(message scheduler.Message) {
 	}
 	if _, isPong := message.(scheduler.Pong); isPong {
 		message = scheduler.Pong{IsLossTolerant: o.isLossTolerant}
-	}
-	if o.isLegacy {
-		message = downgradeMessage(message)
 	}
 	switch message.(type) {
 	case scheduler.BlockData, scheduler.ManifestData:

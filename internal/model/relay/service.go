@@ -23,8 +23,6 @@ import (
 const (
 	// protocolName is the ALPN name. Its suffix is the version of the wire format.
 	protocolName = "gulmora-relay/5"
-	// legacyProtocolName is that of the previous release, which has only plain blocks.
-	legacyProtocolName = "gulmora-relay/4"
 	// idleTickInterval is the period of the scheduler's Tick between downloads.
 	idleTickInterval = 500 * time.Millisecond
 )
@@ -102,9 +100,7 @@ func NewService(n *node.Node, versionStore *store.Store, config Config) *Service
 	}
 	s.coder = blockcoder.New(versionStore, blockcoder.Options{CacheBytes: int64(config.CodedCacheBytes), CacheIdleTimeout: config.CodedCacheTimeout, Metrics: n.Metrics})
 	s.bases.Store(new([]core.Digest))
-	for _, protocol := range []string{protocolName, legacyProtocolName} {
-		n.Server.HandleProtocol(protocol, []core.Role{core.RoleWorker, core.RoleOrigin}, s.serveSubscriber)
-	}
+	n.Server.HandleProtocol(protocolName, []core.Role{core.RoleWorker, core.RoleOrigin}, s.serveSubscriber)
 	return s
 }
 

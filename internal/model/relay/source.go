@@ -83,7 +83,7 @@ func (src *source) dialAndReceive(ctx context.Context, handleDial func(now time.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
-	conn, err := s.dialer.Dial(dialContext, src.member, protocolName, legacyProtocolName)
+	conn, err := s.dialer.Dial(dialContext, src.member, protocolName)
 	cancelDial()
 	connection := &sourceConnection{conn: conn, cancel: cancel}
 	s.update(func(now time.Duration) {

@@ -30,14 +30,14 @@ const (
 	typeUnavailable
 	typeBlockData
 	typeManifestData
-	// The legacy protocol lacks these variants of Pong, UnsentRequest and Announcement.
+	// These are variants of Pong, UnsentRequest and Announcement.
 	typeLossTolerantPong
 	typeBatchRequest
 	// typeSizedAnnouncement begins with IsAwaitingOrigin, the number of sizes, and the complement of each.
 	typeSizedAnnouncement
 )
 
-// These frames exist only in protocolName, and the scheduler never sees them.
+// The scheduler never sees these frames.
 const (
 	typeBases frame.Type = iota + 64
 	typeCodedBlockData
@@ -112,22 +112,6 @@ func appendAnnouncement(buffer []byte, m scheduler.Announcement) []byte {
 	fields = append(fields, uint32(m.Status.Health), encodeBool(m.Status.HasManifest), encodeBool(m.Status.HasYielded),
 		uint32(m.Status.UnsentStripes), m.HeldCount)
 	return appendFields(buffer, frameType, m.Version, m.Blocks, fields...)
-}
-
-// downgradeMessage returns message without the fields that the legacy protocol lacks.
-func downgradeMessage(message scheduler.Message) scheduler.Message {
-	switch m := message.(type) {
-	case scheduler.Pong:
-		return scheduler.Pong{}
-	case scheduler.UnsentRequest:
-		m.AcceptsBatch = false
-		return m
-	case scheduler.Announcement:
-		m.Sizes, m.Status.IsAwaitingOrigin = nil, false
-		return m
-	default:
-		return message
-	}
 }
 
 func appendFields(buffer []byte, frameType frame.Type, key scheduler.VersionKey, blocks []scheduler.BlockIndex, fields ...uint32) []byte {

@@ -84,15 +84,3 @@ func FuzzReadMessage(f *testing.F) {
 		}
 	})
 }
-
-func TestDowngradedMessagesUseOnlyLegacyFrames(t *testing.T) {
-	for _, example := range exampleMessages {
-		if _, isCoded := example.message.(codedBlockData); isCoded {
-			continue
-		}
-		encoded := appendMessage(nil, downgradeMessage(example.message), example.payloadSize)
-		frameType, _, err := frame.NewReader(bytes.NewReader(encoded), math.MaxInt32).ReadHeader()
-		require.NoError(t, err)
-		require.LessOrEqual(t, frameType, typeManifestData, "%+v", example.message)
-	}
-}

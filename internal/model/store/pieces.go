@@ -46,7 +46,7 @@ func (v *Version) ReadPieces(ctx context.Context, pieceSize int, visit func(Piec
 	if pieceSize <= 0 || bits.OnesCount(uint(pieceSize)) != 1 {
 		return fmt.Errorf("piece size %d is not a power of two", pieceSize)
 	}
-	if err := v.repairLayout(ctx); err != nil {
+	if err := v.layout.repair(ctx); err != nil {
 		return err
 	}
 	spanSize := max(pieceSize, v.manifest.BlockSize())
@@ -54,7 +54,7 @@ func (v *Version) ReadPieces(ctx context.Context, pieceSize int, visit func(Piec
 	remaining := listSpans(v.manifest, spanSize)
 	for {
 		generation := v.GetGeneration()
-		readable, endLoad := v.GetBlockState().Verified, v.scans.beginLoad()
+		readable, endLoad := v.GetBlockState().Verified, v.scanner.budget.beginLoad()
 		if v.IsReadable() {
 			readable.SetAll()
 		}
@@ -106,21 +106,21 @@ func visitStoredSpans(ctx context.Context, concurrency int, spans []span, verifi
 }
 
 // readSpan visits the pieces of a span, unless one of its blocks needs repair.
-func (v *Version) readSpan(blocks manifest.BlockRange, buffer []byte, pieceSize int, visit func(Piece) error) (visited bool, err error) {
+func (r *blockReader) readSpan(blocks manifest.BlockRange, buffer []byte, pieceSize int, visit func(Piece) error) (visited bool, err error) {
 	length, needsRepair := 0, false
 	for index := blocks.Start; index < blocks.End; index++ {
-		if err := v.readVerifiedBlock(index, buffer[length:]); needsFetch(err) {
+		if err := r.readVerifiedBlock(index, buffer[length:]); needsFetch(err) {
 			needsRepair = true
 		} else if err != nil {
 			return false, err
 		}
-		length += v.manifest.BlockLength(index)
+		length += r.manifest.BlockLength(index)
 	}
 	if needsRepair {
 		return false, nil
 	}
-	extent := v.manifest.LocateBlock(blocks.Start)
-	piece := Piece{FileIndex: extent.FileIndex, Path: v.manifest.Files()[extent.FileIndex].Path, Offset: extent.Offset}
+	extent := r.manifest.LocateBlock(blocks.Start)
+	piece := Piece{FileIndex: extent.FileIndex, Path: r.manifest.Files()[extent.FileIndex].Path, Offset: extent.Offset}
 	for piece.Data = range slices.Chunk(buffer[:length], pieceSize) {
 		if err := visit(piece); err != nil {
 			return false, err
@@ -131,15 +131,15 @@ func (v *Version) readSpan(blocks manifest.BlockRange, buffer []byte, pieceSize 
 }
 
 // waitForChange blocks until the version's generation differs from generation.
-func (v *Version) waitForChange(ctx context.Context, generation uint64) error {
+func (t *blockTable) waitForChange(ctx context.Context, generation uint64) error {
 	for {
 		pollCtx, cancel := context.WithTimeout(ctx, piecePollInterval)
-		err := v.waitUntil(pollCtx, func() bool { return v.generation != generation && (v.presumedIntact || v.hasAllBlocksLocked()) })
+		err := t.waitUntil(pollCtx, func() bool { return t.generation != generation && t.isReadableLocked() })
 		cancel()
 		if errors.Is(err, ErrClosed) {
 			return err
 		}
-		if ctx.Err() != nil || v.GetGeneration() != generation {
+		if ctx.Err() != nil || t.GetGeneration() != generation {
 			return ctx.Err()
 		}
 	}

@@ -1,39 +1,122 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
 
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
+// ErrMissing means that a block was requested which is not verified.
+var ErrMissing = errors.New("block is not stored")
+
+// needsFetch reports whether err means that a block must be written again.
+func needsFetch(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrMissing) }
+
+// blockReader reads a version's blocks, and reports those that it finds corrupt.
+type blockReader struct {
+	manifest *manifest.Manifest
+	files    *fileSet
+	table    *blockTable
+	faults   *faultRecorder
+}
+
+// ReadBlock reads a verified block into the start of buffer, without hashing
+// it. A block that the disk has lost becomes missing.
+func (r *blockReader) ReadBlock(index int, buffer []byte) error {
+	if err := checkBlockIndex(r.manifest, index); err != nil {
+		return err
+	}
+	return r.ReadBlockAt(index, 0, buffer[:r.manifest.BlockLength(index)])
+}
+
+// ReadBlockAt is ReadBlock for the len(buffer) bytes at offset in the block.
+func (r *blockReader) ReadBlockAt(index, offset int, buffer []byte) error {
+	if err := checkBlockIndex(r.manifest, index); err != nil {
+		return err
+	}
+	extent := r.manifest.LocateBlock(index)
+	if offset < 0 || offset+len(buffer) > extent.Length {
+		return describeBlockError(r.manifest, index, fmt.Errorf("%d bytes at offset %d are outside the block", len(buffer), offset))
+	}
+	extent.Offset, extent.Length = extent.Offset+int64(offset), len(buffer)
+	if !r.table.HasExtent(extent) {
+		return describeBlockError(r.manifest, index, ErrMissing)
+	}
+	err := r.files.readExtent(extent, buffer)
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return r.faults.recordCorruption(index, fmt.Errorf("%w: %w", ErrCorrupt, err))
+	}
+	return err
+}
+
+// VerifyBlock rehashes a verified block. If it is corrupt, it becomes missing
+// and the error matches ErrCorrupt.
+func (r *blockReader) VerifyBlock(index int) error {
+	return r.readVerifiedBlock(index, make([]byte, r.manifest.BlockSize()))
+}
+
+// readVerifiedBlock is ReadBlock followed by a check of the bytes that it read.
+func (r *blockReader) readVerifiedBlock(index int, buffer []byte) error {
+	if err := r.ReadBlock(index, buffer); err != nil {
+		return err
+	}
+	if !r.manifest.MatchesBlock(index, buffer[:r.manifest.BlockLength(index)]) {
+		return r.faults.recordCorruption(index, ErrCorrupt)
+	}
+	if r.table.isPending(index) {
+		r.table.resolveBlock(index, true)
+	}
+	return nil
+}
+
+// ReadFile returns the verified content of a file of the manifest. The caller
+// checks the file's size first.
+func (r *blockReader) ReadFile(filePath string) ([]byte, error) {
+	fileIndex, found := r.manifest.FindFile(filePath)
+	if !found {
+		return nil, &fs.PathError{Op: "read", Path: filePath, Err: fs.ErrNotExist}
+	}
+	content, blocks := make([]byte, r.manifest.Files()[fileIndex].Size), r.manifest.BlocksOfFile(fileIndex)
+	for index := blocks.Start; index < blocks.End; index++ {
+		if err := r.readVerifiedBlock(index, content[(index-blocks.Start)*r.manifest.BlockSize():]); err != nil {
+			return nil, err
+		}
+	}
+	return content, nil
+}
+
 // Files implements manifest.ModelReader.
-func (v *Version) Files() []manifest.File { return v.manifest.Files() }
+func (r *blockReader) Files() []manifest.File { return r.manifest.Files() }
 
 // ReadExtent implements manifest.ModelReader. It does not hash the data. The
 // error matches ErrMissing if the extent has a block that is not stored.
-func (v *Version) ReadExtent(extent manifest.Extent, buffer []byte) ([]byte, error) {
-	if !v.HasExtent(extent) {
-		return nil, fmt.Errorf("version %s, extent %+v: %w", v.manifest.Digest().Short(), extent, ErrMissing)
+func (r *blockReader) ReadExtent(extent manifest.Extent, buffer []byte) ([]byte, error) {
+	if !r.table.HasExtent(extent) {
+		return nil, fmt.Errorf("version %s, extent %+v: %w", r.manifest.Digest().Short(), extent, ErrMissing)
 	}
-	return buffer[:extent.Length], v.files.readExtent(extent, buffer)
+	return buffer[:extent.Length], r.files.readExtent(extent, buffer)
 }
 
-// NewBaseReader returns the reader for decoding blocks against v, on a machine with
-// memoryBytes of memory. Unless that can cache v, its successor and the coded blocks, the
+// NewBaseReader returns the reader for decoding blocks against the version, on a machine with
+// memoryBytes of memory. Unless that can cache it, its successor and the coded blocks, the
 // reader evicts what it has read, and the successor reuses those pages (journal/full-size.md).
-func (v *Version) NewBaseReader(memoryBytes int64) manifest.ModelReader {
+func (r *blockReader) NewBaseReader(memoryBytes int64) manifest.ModelReader {
 	const cachedCopyCount = 3
-	if v.manifest.TotalBytes() <= memoryBytes/cachedCopyCount {
-		return v
+	if r.manifest.TotalBytes() <= memoryBytes/cachedCopyCount {
+		return r
 	}
-	return evictingReader{v}
+	return evictingReader{r}
 }
 
-type evictingReader struct{ *Version }
+type evictingReader struct{ *blockReader }
 
 func (r evictingReader) ReadExtent(extent manifest.Extent, buffer []byte) ([]byte, error) {
-	data, err := r.Version.ReadExtent(extent, buffer)
+	data, err := r.blockReader.ReadExtent(extent, buffer)
 	if err != nil {
 		return nil, err
 	}
@@ -41,12 +124,4 @@ func (r evictingReader) ReadExtent(extent manifest.Extent, buffer []byte) ([]byt
 		file.Evict(disk.Range{Offset: extent.Offset, Length: int64(extent.Length)})
 		return nil
 	})
-}
-
-// HasExtent reports whether extent is inside a file, and its blocks are readable.
-func (v *Version) HasExtent(extent manifest.Extent) bool {
-	blocks, isValid := v.manifest.FindBlocks(extent)
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	return isValid && (v.presumedIntact || int(v.verified.OnesBetween(uint(blocks.Start), uint(blocks.End))) == blocks.End-blocks.Start)
 }

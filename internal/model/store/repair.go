@@ -42,21 +42,6 @@ func (q *repairQueue) takeBlocks() (digests map[core.Digest]bool) {
 	return digests
 }
 
-// markSuspect has every local copy of a block's content checked, now and when
-// the block is restored. Versions may share the storage that is corrupt.
-func (v *Version) markSuspect(index int) {
-	v.mutex.Lock()
-	v.suspect.Set(uint(index))
-	v.mutex.Unlock()
-	v.repairs.addBlock(v.manifest.BlockDigest(index))
-}
-
-// RequestScrub makes RunScrubLoop call Reverify soon.
-func (v *Version) RequestScrub() {
-	v.needsScrub.Store(true)
-	v.repairs.ready.Notify()
-}
-
 // RunScrubLoop calls Scrub after each interval, which finds corruption in
 // versions that nothing reads before a rollback needs them. It also extends the
 // repair of a block to every version that has it. It returns nil when ctx ends.

@@ -182,36 +182,3 @@ func (p reusePlan) cloneBlocks(files *fileSet, blocks manifest.BlockRange) {
 		}
 	}
 }
-
-// reuseBlock verifies a shared block or copies it, and reports whether it is now
-// stored. A source that is corrupt, different or removed is not an error: the
-// block is then fetched from a peer.
-func (p reusePlan) reuseBlock(target *Version, index int, buffer []byte) bool {
-	if !p.hasSource(index) {
-		return false
-	}
-	source := p[index]
-	extent := manifest.Extent{FileIndex: int(source.fileIndex), Offset: source.offset, Length: target.manifest.BlockLength(index)}
-	if p.isShared(index) && target.files.hasCorrectBlock(index, buffer) {
-		target.markShared(index, source.method)
-	} else if source.version.files.readExtent(extent, buffer) != nil || target.WriteBlock(index, buffer[:extent.Length]) != nil {
-		if haveComparableDigests(target.manifest, source.version.manifest) {
-			target.markSuspect(index)
-		}
-		return false
-	}
-	target.counters.reusedBytes.Add(float64(extent.Length))
-	return true
-}
-
-// markShared is markVerified, except that a linked block is durable already, so a
-// failed fsync does not discard it.
-func (v *Version) markShared(index int, method reuseMethod) {
-	v.updateState(func() {
-		v.markVerifiedLocked(index)
-		if method == reuseByLink && v.dirty.Test(uint(index)) {
-			v.dirty.Clear(uint(index))
-			v.dirtyBytes -= int64(v.manifest.BlockLength(index))
-		}
-	})
-}

@@ -31,22 +31,16 @@ func (v *Version) PrepareLoad(ctx context.Context) (*Snapshot, error) {
 		if err := v.waitUntil(ctx, func() bool { return v.presumedIntact || v.isCompleteLocked() }); err != nil {
 			return nil, err
 		}
-		if err := v.repairLayout(ctx); err != nil {
+		if err := v.layout.repair(ctx); err != nil {
 			return nil, err
 		}
 		if v.getLossCount() == lossCount {
-			return v.takeSnapshot(lossCount)
+			return takeSnapshot(v, lossCount)
 		}
 	}
 }
 
-func (v *Version) getLossCount() int {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	return v.lossCount
-}
-
-func (v *Version) takeSnapshot(lossCount int) (*Snapshot, error) {
+func takeSnapshot(v *Version, lossCount int) (*Snapshot, error) {
 	// Verify must read the files of the snapshot, not ones that they replaced.
 	defer v.files.evictHandles()
 	s := &Snapshot{version: v, lossCount: lossCount, files: map[string]fs.FileInfo{}, directories: map[string]fs.FileInfo{}}
@@ -68,8 +62,8 @@ func (v *Version) takeSnapshot(lossCount int) (*Snapshot, error) {
 // Verify hashes every block. A corrupt one becomes missing, and the error then
 // matches ErrCorrupt.
 func (s *Snapshot) Verify(ctx context.Context) error {
-	defer s.version.scans.beginLoad()()
-	if err := s.version.verifyAllBlocks(ctx, s.version.scans.loadBytes); err != nil {
+	defer s.version.scanner.budget.beginLoad()()
+	if err := s.version.scanner.verifyAllBlocks(ctx, s.version.scanner.budget.loadBytes, s.version.blockReader); err != nil {
 		return err
 	}
 	if s.version.getLossCount() != s.lossCount {
@@ -108,20 +102,4 @@ func (s *Snapshot) compareMetadata(entries map[string]fs.FileInfo) error {
 		}
 	}
 	return nil
-}
-
-// ReadFile returns the verified content of a file of the manifest. The caller
-// checks the file's size first.
-func (v *Version) ReadFile(filePath string) ([]byte, error) {
-	fileIndex, found := v.manifest.FindFile(filePath)
-	if !found {
-		return nil, &fs.PathError{Op: "read", Path: filePath, Err: fs.ErrNotExist}
-	}
-	content, blocks := make([]byte, v.manifest.Files()[fileIndex].Size), v.manifest.BlocksOfFile(fileIndex)
-	for index := blocks.Start; index < blocks.End; index++ {
-		if err := v.readVerifiedBlock(index, content[(index-blocks.Start)*v.manifest.BlockSize():]); err != nil {
-			return nil, err
-		}
-	}
-	return content, nil
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -16,12 +15,8 @@ import (
 	"github.com/gulmora/gulmora/internal/file/disk"
 )
 
-const (
-	// deletedPrefix begins the names, beside the versions' directories, that are to be deleted.
-	deletedPrefix = "deleted-"
-	// reservationBytes bounds the time for which an allocation blocks a file's writes.
-	reservationBytes = 8 << 20
-)
+// deletedPrefix begins the names, beside the versions' directories, that are to be deleted.
+const deletedPrefix = "deleted-"
 
 // sharingMeter caches the bytes that sharing saves among a set of versions. The
 // file system is the only record of what is shared.
@@ -52,7 +47,7 @@ func (s *Store) GetUsedBytes() int64 {
 	var usedBytes int64
 	var measurable []*Version
 	for _, version := range s.List() {
-		plannedBytes := version.plannedSharedBytes.Load()
+		plannedBytes := version.reservation.plannedSharedBytes.Load()
 		usedBytes += version.manifest.TotalBytes() - plannedBytes
 		if plannedBytes == 0 {
 			measurable = append(measurable, version)
@@ -92,7 +87,7 @@ func (s *Store) checkSpace(neededBytes int64, hasFiles bool) error {
 
 func (s *Store) countUnreservedBytes() (byteCount int64) {
 	for _, version := range s.List() {
-		byteCount += version.unreservedBytes.Load()
+		byteCount += version.reservation.unreservedBytes.Load()
 	}
 	return byteCount
 }
@@ -176,35 +171,4 @@ func (s *Store) resumeDeletions() {
 			s.startDeletion(filepath.Join(s.directory, entry.Name()))
 		}
 	}
-}
-
-// reserveSpace allocates the blocks that are neither stored nor shared. It runs
-// beside the transfer, because it takes seconds on some file systems.
-func (v *Version) reserveSpace(ctx context.Context, plan reusePlan) {
-	defer v.unreservedBytes.Store(0)
-	for index := 0; index < v.manifest.BlockCount() && ctx.Err() == nil; {
-		var err error
-		if index, err = v.reserveRun(index, plan); err != nil {
-			// A write reports the error, if the disk is still full then.
-			v.logger.Warn("cannot reserve disk space", "error", err)
-			return
-		}
-	}
-}
-
-// reserveRun allocates consecutive blocks from start, and returns the index to continue at.
-func (v *Version) reserveRun(start int, plan reusePlan) (next int, err error) {
-	// An allocation sets the file's modification time, so none may follow PrepareLoad.
-	v.layoutMutex.Lock()
-	defer v.layoutMutex.Unlock()
-	first := v.manifest.LocateBlock(start)
-	run, end := disk.Range{Offset: first.Offset}, v.manifest.BlocksOfFile(first.FileIndex).End
-	for next = start; next < end && run.Length < reservationBytes && !plan.isShared(next) && !v.HasBlock(next); next++ {
-		run.Length += int64(v.manifest.BlockLength(next))
-	}
-	if run.Length == 0 {
-		return start + 1, nil
-	}
-	defer v.unreservedBytes.Store(max(v.unreservedBytes.Load()-run.Length, 0))
-	return next, v.files.useFile(first.FileIndex, func(file disk.File) error { return file.Reserve(run) })
 }

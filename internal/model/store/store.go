@@ -217,8 +217,8 @@ func (s *Store) Stage(ctx context.Context, digest core.Digest, encodedManifest [
 // allocateVersion checks the space and creates the files. A failure leaves no
 // new directory behind, and never deletes files that existed.
 func (s *Store) allocateVersion(ctx context.Context, version *Version, hasFiles bool, plan reusePlan) error {
-	version.plannedSharedBytes.Store(plan.countSharedBytes(version.manifest))
-	neededBytes := version.manifest.TotalBytes() - version.plannedSharedBytes.Load()
+	version.reservation.plannedSharedBytes.Store(plan.countSharedBytes(version.manifest))
+	neededBytes := version.manifest.TotalBytes() - version.reservation.plannedSharedBytes.Load()
 	if err := s.options.FS.MkdirAll(s.directory); err != nil {
 		return err
 	}
@@ -226,9 +226,9 @@ func (s *Store) allocateVersion(ctx context.Context, version *Version, hasFiles 
 		return err
 	}
 	if hasFiles {
-		return version.repairLayout(ctx)
+		return version.layout.repair(ctx)
 	}
-	version.unreservedBytes.Store(neededBytes)
+	version.reservation.unreservedBytes.Store(neededBytes)
 	plan.createLinks(version.files)
 	if err := version.files.createAll(ctx); err != nil {
 		return errors.Join(err, s.options.FS.RemoveAll(version.files.directory))
