@@ -8,9 +8,11 @@ import (
 )
 
 func TestClientPortServesNoDiagnostics(t *testing.T) {
-	east := newFleet(t).startRouter("east")
-	require.Equal(t, http.StatusOK, east.getStatus("/healthz"))
-	for _, path := range []string{"/metrics", "/healthz/../metrics", "/debug/pprof/"} {
-		require.Equal(t, http.StatusNotFound, east.getStatus(path), path)
-	}
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		east := fleet.startRouter("east")
+		require.Equal(t, http.StatusOK, east.getStatus("/healthz"))
+		for _, path := range []string{"/metrics", "/healthz/../metrics", "/debug/pprof/"} {
+			require.Equal(t, http.StatusNotFound, east.getStatus(path), path)
+		}
+	})
 }

@@ -68,37 +68,39 @@ func TestInputThatEnginesAcceptIsNotRefused(t *testing.T) {
 }
 
 func TestClientThatSendsWholeBodyBeforeReadingGetsRefusal(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	east := fleet.addRouter("east", limitRequestTo4MiB)
-	body := strings.Repeat(" ", 40_000_000) // More than the sockets' buffers hold.
-	for _, framedBody := range []string{
-		fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body), body),
-		fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(body), body),
-	} {
-		for secret, expectedStatus := range map[string]int{east.secret: http.StatusRequestEntityTooLarge, "wrong": http.StatusUnauthorized} {
-			connection := east.openConnection()
-			connection.sendText("POST " + chatPath + " HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer " + secret + "\r\n")
-			connection.sendText(framedBody)
-			response := connection.readResponse()
-			require.Equal(t, expectedStatus, response.StatusCode, response.readBody())
-			connection.requireClosed()
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		east := fleet.addRouter("east", limitRequestTo4MiB)
+		body := strings.Repeat(" ", 40_000_000) // More than the sockets' buffers hold.
+		for _, framedBody := range []string{
+			fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body), body),
+			fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(body), body),
+		} {
+			for secret, expectedStatus := range map[string]int{east.secret: http.StatusRequestEntityTooLarge, "wrong": http.StatusUnauthorized} {
+				connection := east.openConnection()
+				connection.sendText("POST " + chatPath + " HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer " + secret + "\r\n")
+				connection.sendText(framedBody)
+				response := connection.readResponse()
+				require.Equal(t, expectedStatus, response.StatusCode, response.readBody())
+				connection.requireClosed()
+			}
 		}
-	}
+	})
 }
 
 func TestDisconnectAfterPipelinedRequestsFreesSlot(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	east := fleet.addRouter("east")
-	for _, pipelinedCount := range []int{1, 10_000} {
-		connection := east.openConnection()
-		connection.sendText(east.formatChat("1.1", ""))
-		stream := fleet.receiveStream()
-		connection.sendText(strings.Repeat(east.formatChat("1.1", ""), pipelinedCount))
-		require.False(t, stream.IsCanceled.Load())
-		require.NoError(t, connection.Close())
-		waitUntil(t, "the worker's stream is canceled", stream.IsCanceled.Load)
-		stream.Finish()
-	}
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		east := fleet.addRouter("east")
+		for _, pipelinedCount := range []int{1, 10_000} {
+			connection := east.openConnection()
+			connection.sendText(east.formatChat("1.1", ""))
+			stream := fleet.receiveStream()
+			connection.sendText(strings.Repeat(east.formatChat("1.1", ""), pipelinedCount))
+			require.False(t, stream.IsCanceled.Load())
+			require.NoError(t, connection.Close())
+			waitUntil(t, "the worker's stream is canceled", stream.IsCanceled.Load)
+			stream.Finish()
+		}
+	})
 }

@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/router"
 )
 
@@ -29,17 +31,18 @@ const (
 type testClient struct {
 	test                    *testing.T
 	address, scheme, secret string
+	network                 transport.Network
 	transport               *http.Transport
 }
 
-func newTestClient(t *testing.T, address, secret string) testClient {
-	client := testClient{test: t, address: address, scheme: "http", secret: secret, transport: &http.Transport{}}
+func newTestClient(t *testing.T, network transport.Network, address, secret string) testClient {
+	client := testClient{test: t, address: address, scheme: "http", secret: secret, network: network}
+	client.transport = &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) }}
 	t.Cleanup(client.transport.CloseIdleConnections)
 	return client
 }
 
 func (c *testClient) getHTTPClient() *http.Client {
-	// The timeout covers a whole response, and 20 MB are slow under the race detector.
 	return &http.Client{Transport: c.transport, Timeout: 3 * testTimeout}
 }
 
@@ -89,7 +92,7 @@ type rawConnection struct {
 }
 
 func (c *testClient) openConnection() *rawConnection {
-	conn, err := net.Dial("tcp", c.address)
+	conn, err := c.network.Dial(c.test.Context(), c.address)
 	require.NoError(c.test, err)
 	if c.scheme == "https" {
 		conn = tls.Client(conn, c.transport.TLSClientConfig)
@@ -97,6 +100,14 @@ func (c *testClient) openConnection() *rawConnection {
 	require.NoError(c.test, conn.SetDeadline(time.Now().Add(testTimeout)))
 	c.test.Cleanup(func() { _ = conn.Close() })
 	return &rawConnection{Conn: conn, test: c.test, reader: bufio.NewReader(conn)}
+}
+
+// completeHandshake returns the state of a new TLS connection that offers protocols.
+func (c *testClient) completeHandshake(protocols ...string) tls.ConnectionState {
+	conn := tls.Client(c.openConnection().Conn, &tls.Config{InsecureSkipVerify: true, NextProtos: protocols})
+	require.NoError(c.test, conn.Handshake())
+	require.NoError(c.test, conn.Close())
+	return conn.ConnectionState()
 }
 
 func (c *testClient) formatChat(version, extraHeaders string) string {
@@ -223,30 +234,37 @@ func (r *testResponse) requireRefusal(status int, code string) {
 // runForEachProtocol runs test against a site with one worker and one router, for
 // each HTTP version with and without TLS.
 func runForEachProtocol(t *testing.T, configure func(*router.Config), test func(*testing.T, *testFleet, *testRouter)) {
+	runForEachProtocolWith(t, runWithFleet, configure, test)
+}
+
+func runForEachProtocolWith(
+	t *testing.T, run func(*testing.T, func(*testing.T, *testFleet)), configure func(*router.Config), test func(*testing.T, *testFleet, *testRouter),
+) {
 	t.Parallel()
 	for name, protocol := range map[string]struct{ isHTTP2, isTLS bool }{
 		"http1": {}, "http1-tls": {isTLS: true}, "http2": {isHTTP2: true}, "http2-tls": {isHTTP2: true, isTLS: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fleet := newFleet(t)
-			fleet.addWorker("east", 64)
-			files := fleet.nodes.Issue(pki.Identity{Name: "api", Role: core.RoleRouter, Site: "east"})
-			east := fleet.addRouter("east", func(config *router.Config) {
+			run(t, func(t *testing.T, fleet *testFleet) {
+				fleet.addWorker("east", 64)
+				files := fleet.nodes.Issue(pki.Identity{Name: "api", Role: core.RoleRouter, Site: "east"})
+				east := fleet.addRouter("east", func(config *router.Config) {
+					if protocol.isTLS {
+						config.ClientTLS = router.ClientTLS{Certificate: files.Certificate, Key: files.Key}
+					}
+					if configure != nil {
+						configure(config)
+					}
+				})
 				if protocol.isTLS {
-					config.ClientTLS = router.ClientTLS{Certificate: files.Certificate, Key: files.Key}
+					east.scheme, east.transport.TLSClientConfig = "https", &tls.Config{InsecureSkipVerify: true}
 				}
-				if configure != nil {
-					configure(config)
-				}
+				east.transport.Protocols = &http.Protocols{}
+				east.transport.Protocols.SetHTTP1(!protocol.isHTTP2)
+				east.transport.Protocols.SetHTTP2(protocol.isHTTP2)
+				east.transport.Protocols.SetUnencryptedHTTP2(protocol.isHTTP2)
+				test(t, fleet, east)
 			})
-			if protocol.isTLS {
-				east.scheme, east.transport.TLSClientConfig = "https", &tls.Config{InsecureSkipVerify: true}
-			}
-			east.transport.Protocols = &http.Protocols{}
-			east.transport.Protocols.SetHTTP1(!protocol.isHTTP2)
-			east.transport.Protocols.SetHTTP2(protocol.isHTTP2)
-			east.transport.Protocols.SetUnencryptedHTTP2(protocol.isHTTP2)
-			test(t, fleet, east)
 		})
 	}
 }

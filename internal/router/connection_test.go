@@ -3,7 +3,6 @@ package router_test
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"net/http"
 	"os"
 	"testing"
@@ -56,44 +55,46 @@ func TestConnectionIsReusedAfterEveryKindOfResponse(t *testing.T) {
 }
 
 func TestPipelinedAndFragmentedRequests(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	fleet.serveStreams(sendGreeting)
-	east := fleet.addRouter("east")
-	connection := east.openConnection()
-	const pipelineLength = 40 // Longer than the server's read buffer.
-	pipeline := ""
-	for range pipelineLength {
-		pipeline += east.formatChat("1.1", "") + "\r\n"
-	}
-	connection.sendText(pipeline)
-	for range pipelineLength {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		fleet.serveStreams(sendGreeting)
+		east := fleet.addRouter("east")
+		connection := east.openConnection()
+		const pipelineLength = 40 // Longer than the server's read buffer.
+		pipeline := ""
+		for range pipelineLength {
+			pipeline += east.formatChat("1.1", "") + "\r\n"
+		}
+		connection.sendText(pipeline)
+		for range pipelineLength {
+			connection.readResponse().requireGreeting()
+		}
+		for _, char := range "\r\n" + east.formatChat("1.1", "Connection: close\r\n") {
+			connection.sendText(string(char))
+		}
 		connection.readResponse().requireGreeting()
-	}
-	for _, char := range "\r\n" + east.formatChat("1.1", "Connection: close\r\n") {
-		connection.sendText(string(char))
-	}
-	connection.readResponse().requireGreeting()
-	connection.requireClosed()
+		connection.requireClosed()
+	})
 }
 
 func TestHTTP10AndExpectContinue(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	fleet.serveStreams(sendGreeting)
-	east := fleet.addRouter("east", func(config *router.Config) { config.Limits.IdleTimeout = quietPeriod })
-	connection := east.openConnection()
-	connection.sendText(east.formatChat("1.0", ""))
-	connection.readResponse().requireGreeting()
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		fleet.serveStreams(sendGreeting)
+		east := fleet.addRouter("east", func(config *router.Config) { config.Limits.IdleTimeout = quietPeriod })
+		connection := east.openConnection()
+		connection.sendText(east.formatChat("1.0", ""))
+		connection.readResponse().requireGreeting()
 
-	connection = east.openConnection()
-	request := east.formatChat("1.1", "Expect: 100-continue\r\n")
-	connection.sendText(request[:len(request)-len(streamedChat)])
-	require.Equal(t, http.StatusContinue, connection.readResponse().StatusCode)
-	connection.sendText(streamedChat)
-	connection.readResponse().requireGreeting()
-	connection.requireClosed()
-	east.waitForMetric("client_connections", 0)
+		connection = east.openConnection()
+		request := east.formatChat("1.1", "Expect: 100-continue\r\n")
+		connection.sendText(request[:len(request)-len(streamedChat)])
+		require.Equal(t, http.StatusContinue, connection.readResponse().StatusCode)
+		connection.sendText(streamedChat)
+		connection.readResponse().requireGreeting()
+		connection.requireClosed()
+		east.waitForMetric("client_connections", 0)
+	})
 }
 
 func TestCanceledRequestsLeakNoSlots(t *testing.T) {
@@ -117,24 +118,22 @@ func TestCanceledRequestsLeakNoSlots(t *testing.T) {
 }
 
 func TestClientCertificateRotatesWithoutRestart(t *testing.T) {
-	fleet := newFleet(t)
-	files := fleet.nodes.Issue(pki.Identity{Name: "old", Role: core.RoleRouter, Site: "east"})
-	east := fleet.startRouter("east", func(config *router.Config) {
-		config.ClientTLS = router.ClientTLS{Certificate: files.Certificate, Key: files.Key}
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		files := fleet.nodes.Issue(pki.Identity{Name: "old", Role: core.RoleRouter, Site: "east"})
+		east := fleet.startRouter("east", func(config *router.Config) {
+			config.ClientTLS = router.ClientTLS{Certificate: files.Certificate, Key: files.Key}
+		})
+		readCertificateName := func() core.NodeName {
+			identity, err := pki.ParseIdentity(east.completeHandshake().PeerCertificates[0])
+			require.NoError(t, err)
+			return identity.Name
+		}
+		require.EqualValues(t, "old", readCertificateName())
+		renewed := fleet.nodes.Issue(pki.Identity{Name: "new", Role: core.RoleRouter, Site: "east"})
+		require.NoError(t, os.Rename(renewed.Key, files.Key))
+		require.NoError(t, os.Rename(renewed.Certificate, files.Certificate))
+		waitUntil(t, "the new certificate is served", func() bool { return readCertificateName() == "new" })
 	})
-	readCertificateName := func() core.NodeName {
-		conn, err := tls.Dial("tcp", east.address, &tls.Config{InsecureSkipVerify: true})
-		require.NoError(t, err)
-		defer conn.Close()
-		identity, err := pki.ParseIdentity(conn.ConnectionState().PeerCertificates[0])
-		require.NoError(t, err)
-		return identity.Name
-	}
-	require.EqualValues(t, "old", readCertificateName())
-	renewed := fleet.nodes.Issue(pki.Identity{Name: "new", Role: core.RoleRouter, Site: "east"})
-	require.NoError(t, os.Rename(renewed.Key, files.Key))
-	require.NoError(t, os.Rename(renewed.Certificate, files.Certificate))
-	waitUntil(t, "the new certificate is served", func() bool { return readCertificateName() == "new" })
 }
 
 func TestShutdownFinishesOpenStreamsThenReleasesLease(t *testing.T) {
@@ -163,11 +162,12 @@ func TestShutdownTimeoutEndsStreamsWithError(t *testing.T) {
 }
 
 func TestIdleStreamGetsKeepAliveComment(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	stream, response := fleet.openStream(fleet.addRouter("east"))
-	line, err := response.reader.ReadString('\n')
-	require.NoError(t, err)
-	require.Equal(t, ": ping\n", line)
-	finishStream(stream, response)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		stream, response := fleet.openStream(fleet.addRouter("east"))
+		line, err := response.reader.ReadString('\n')
+		require.NoError(t, err)
+		require.Equal(t, ": ping\n", line)
+		finishStream(stream, response)
+	})
 }

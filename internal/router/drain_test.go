@@ -46,15 +46,16 @@ func TestWithdrawnRouterFailsReadinessButStillServes(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fleet := newFleet(t)
-			fleet.addWorker("east", 1)
-			fleet.serveStreams(sendGreeting)
-			east := fleet.addRouter("east", func(config *router.Config) { config.WithdrawalDelay = router.DefaultConfig().WithdrawalDelay })
-			withdrawRouter(fleet, east)
-			waitUntil(t, "/readyz fails", func() bool { return east.getStatus("/readyz") == http.StatusServiceUnavailable })
-			response := east.sendChat(streamedChat)
-			response.requireGreeting()
-			require.True(t, response.Close)
+			runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+				fleet.addWorker("east", 1)
+				fleet.serveStreams(sendGreeting)
+				east := fleet.addRouter("east", func(config *router.Config) { config.WithdrawalDelay = router.DefaultConfig().WithdrawalDelay })
+				withdrawRouter(fleet, east)
+				waitUntil(t, "/readyz fails", func() bool { return east.getStatus("/readyz") == http.StatusServiceUnavailable })
+				response := east.sendChat(streamedChat)
+				response.requireGreeting()
+				require.True(t, response.Close)
+			})
 		})
 	}
 }

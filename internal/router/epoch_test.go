@@ -59,164 +59,173 @@ func (f *testFleet) expireLease(holder *testRouter) {
 }
 
 func TestLapsedLeaseRefusesNewRequestsButFinishesOpenOnes(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 2)
-	fleet.addWorker("west", 2)
-	fleet.addRouter("west")
-	east := fleet.addRouter("east")
-	stream, response := fleet.openStream(east)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 2)
+		fleet.addWorker("west", 2)
+		fleet.addRouter("west")
+		east := fleet.addRouter("east")
+		stream, response := fleet.openStream(east)
 
-	fleet.expireLease(east)
-	east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "no_lease")
-	require.Equal(t, http.StatusServiceUnavailable, east.getStatus("/readyz"))
-	finishStream(stream, response)
+		fleet.expireLease(east)
+		east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "no_lease")
+		require.Equal(t, http.StatusServiceUnavailable, east.getStatus("/readyz"))
+		finishStream(stream, response)
+	})
 }
 
 func TestQueuedRequestIsCheckedAgainstLeaseAgain(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	east := fleet.addRouter("east")
-	stream, response := fleet.openStream(east)
-	queued := east.startChat(streamedChat)
-	east.waitForMetric("queued_requests", 1)
-	fleet.expireLease(east)
-	receiveValue(t, queued).requireRefusal(http.StatusServiceUnavailable, "no_lease")
-	finishStream(stream, response)
-	require.Equal(t, 1, east.readMetric("attempts_total"))
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		east := fleet.addRouter("east")
+		stream, response := fleet.openStream(east)
+		queued := east.startChat(streamedChat)
+		east.waitForMetric("queued_requests", 1)
+		fleet.expireLease(east)
+		receiveValue(t, queued).requireRefusal(http.StatusServiceUnavailable, "no_lease")
+		finishStream(stream, response)
+		require.Equal(t, 1, east.readMetric("attempts_total"))
+	})
 }
 
 func TestSiteWithoutLeaseServesNoSpilledRequest(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("west", 2)
-	west, east := fleet.addRouter("west"), fleet.addRouter("east")
-	fleet.expireLease(west)
-	east.startChat(streamedChat)
-	requireNoValue(t, fleet.streams)
-	waitUntil(t, "the ingress router is not ready", func() bool { return east.getStatus("/readyz") == http.StatusServiceUnavailable })
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("west", 2)
+		west, east := fleet.addRouter("west"), fleet.addRouter("east")
+		fleet.expireLease(west)
+		east.startChat(streamedChat)
+		requireNoValue(t, fleet.streams)
+		waitUntil(t, "the ingress router is not ready", func() bool { return east.getStatus("/readyz") == http.StatusServiceUnavailable })
+	})
 }
 
 func TestRequestWaitsForFirstEpochUntilQueueTimeout(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.control.Update(func(state routertest.ControlState) {
-		state.Desired.Epoch, state.Desired.Current, state.Desired.Phase = 0, nil, 0
-	})
-	fleet.addWorker("east", 1)
-	refusing := fleet.startRouter("east", func(config *router.Config) { config.Routing.QueueTimeout = quietPeriod })
-	waiting := fleet.startRouter("east")
-	waitUntil(t, "both routers have a lease", func() bool {
-		return refusing.readMetric("lease_remaining_seconds") > 0 && waiting.readMetric("lease_remaining_seconds") > 0
-	})
-	pending := waiting.startChat(streamedChat)
-	refusing.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "no_version")
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.control.Update(func(state routertest.ControlState) {
+			state.Desired.Epoch, state.Desired.Current, state.Desired.Phase = 0, nil, 0
+		})
+		fleet.addWorker("east", 1)
+		refusing := fleet.startRouter("east", func(config *router.Config) { config.Routing.QueueTimeout = quietPeriod })
+		waiting := fleet.startRouter("east")
+		waitUntil(t, "both routers have a lease", func() bool {
+			return refusing.readMetric("lease_remaining_seconds") > 0 && waiting.readMetric("lease_remaining_seconds") > 0
+		})
+		pending := waiting.startChat(streamedChat)
+		refusing.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "no_version")
 
-	fleet.control.Update(func(state routertest.ControlState) {
-		state.Desired.Epoch, state.Desired.Current, state.Desired.Phase = 1, routertest.NewVersion("v1"), phaseActive
+		fleet.control.Update(func(state routertest.ControlState) {
+			state.Desired.Epoch, state.Desired.Current, state.Desired.Phase = 1, routertest.NewVersion("v1"), phaseActive
+		})
+		sendGreeting(fleet.receiveStream())
+		receiveValue(t, pending).requireGreeting()
 	})
-	sendGreeting(fleet.receiveStream())
-	receiveValue(t, pending).requireGreeting()
 }
 
 func TestFirstByteIsHeldUntilFence(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("west", 8).SetVersions(stateReady, "v1", "v2")
-	west, east := fleet.addRouter("west"), fleet.addRouter("east")
-	distant := durationpb.New(10 * routertest.LeaseTTL)
-	fleet.commitSecondEpoch(phaseScheduled, &controlv1.Grant{Expiry: distant, NotBefore: distant}, west)
-	oldStream, oldResponse := fleet.openStream(west)
-	oldResponse.requireLabel("1", "v1", "west")
-	waitUntil(t, "west has the new grant", func() bool { return west.readMetric("lease_remaining_seconds") > int(routertest.LeaseTTL.Seconds()) })
-	// West passes its earliest estimate of the fence. East still admits at epoch 1.
-	west.clock.offset.Add(int64(routertest.LeaseTTL))
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("west", 8).SetVersions(stateReady, "v1", "v2")
+		west, east := fleet.addRouter("west"), fleet.addRouter("east")
+		distant := durationpb.New(10 * routertest.LeaseTTL)
+		fleet.commitSecondEpoch(phaseScheduled, &controlv1.Grant{Expiry: distant, NotBefore: distant}, west)
+		oldStream, oldResponse := fleet.openStream(west)
+		oldResponse.requireLabel("1", "v1", "west")
+		waitUntil(t, "west has the new grant", func() bool { return west.readMetric("lease_remaining_seconds") > int(routertest.LeaseTTL.Seconds()) })
+		// West passes its earliest estimate of the fence. East still admits at epoch 1.
+		west.clock.offset.Add(int64(routertest.LeaseTTL))
 
-	var complete []<-chan *testResponse
-	for _, body := range []string{streamedChat, unstreamedChat} {
-		complete = append(complete, west.startChat(body), east.startChat(body))
-		sendGreeting(fleet.receiveStream())
-		sendGreeting(fleet.receiveStream())
-	}
-	partial, partialStream := west.startChat(streamedChat), fleet.receiveStream()
-	requireAssignment(t, partialStream, 2, "v2", 0)
-	partialStream.SendTokens("hello ")
-	requireNoValue(t, partial)
-	for _, pending := range complete {
-		require.Empty(t, pending)
-	}
+		var complete []<-chan *testResponse
+		for _, body := range []string{streamedChat, unstreamedChat} {
+			complete = append(complete, west.startChat(body), east.startChat(body))
+			sendGreeting(fleet.receiveStream())
+			sendGreeting(fleet.receiveStream())
+		}
+		partial, partialStream := west.startChat(streamedChat), fleet.receiveStream()
+		requireAssignment(t, partialStream, 2, "v2", 0)
+		partialStream.SendTokens("hello ")
+		requireNoValue(t, partial)
+		for _, pending := range complete {
+			require.Empty(t, pending)
+		}
 
-	fleet.setPhase(phaseActive)
-	for _, pending := range complete {
-		response := receiveValue(t, pending)
-		response.requireLabel("2", "v2", "west")
-		response.requireGreeting()
-	}
-	partialResponse := receiveValue(t, partial)
-	partialStream.SendTokens("world")
-	partialStream.Finish()
-	partialResponse.requireGreeting()
-	finishStream(oldStream, oldResponse)
+		fleet.setPhase(phaseActive)
+		for _, pending := range complete {
+			response := receiveValue(t, pending)
+			response.requireLabel("2", "v2", "west")
+			response.requireGreeting()
+		}
+		partialResponse := receiveValue(t, partial)
+		partialStream.SendTokens("world")
+		partialStream.Finish()
+		partialResponse.requireGreeting()
+		finishStream(oldStream, oldResponse)
+	})
 }
 
 func TestEarlyReleaseQueuesRequestsUntilItsOutcome(t *testing.T) {
 	for outcome, epoch := range map[controlv1.CutoverPhase]string{phaseActive: "2", phaseCanceled: "1"} {
 		t.Run(outcome.String(), func(t *testing.T) {
-			fleet := newFleet(t)
-			fleet.addWorker("east", 8).SetVersions(stateReady, "v1", "v2")
-			east := fleet.addRouter("east", limitQueueToOne)
-			fleet.commitSecondEpoch(phaseReleasing, nil, east)
-			queued := []<-chan *testResponse{east.startChat(streamedChat), east.startChat(streamedChat), east.startChat(unstreamedChat)}
-			east.waitForMetric("queued_requests", len(queued))
-			require.Zero(t, east.readMetric("attempts_total"))
-			require.Equal(t, http.StatusOK, east.getStatus("/readyz"))
+			runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+				fleet.addWorker("east", 8).SetVersions(stateReady, "v1", "v2")
+				east := fleet.addRouter("east", limitQueueToOne)
+				fleet.commitSecondEpoch(phaseReleasing, nil, east)
+				queued := []<-chan *testResponse{east.startChat(streamedChat), east.startChat(streamedChat), east.startChat(unstreamedChat)}
+				east.waitForMetric("queued_requests", len(queued))
+				require.Zero(t, east.readMetric("attempts_total"))
+				require.Equal(t, http.StatusOK, east.getStatus("/readyz"))
 
-			fleet.serveStreams(sendGreeting)
-			fleet.setPhase(outcome)
-			for _, pending := range queued {
-				response := receiveValue(t, pending)
-				response.requireLabel(epoch, "v"+epoch, "east")
-				response.requireGreeting()
-			}
+				fleet.serveStreams(sendGreeting)
+				fleet.setPhase(outcome)
+				for _, pending := range queued {
+					response := receiveValue(t, pending)
+					response.requireLabel(epoch, "v"+epoch, "east")
+					response.requireGreeting()
+				}
+			})
 		})
 	}
 }
 
 func TestSiteReportCountsOnlyResponsiveWorkers(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	frozen, crashed := fleet.addWorker("east", 10), fleet.addWorker("east", 100)
-	east := fleet.addRouter("east", shortenSilenceMargin)
-	waitForReport := func(verifiedSlots, activeStreams int64) {
-		t.Helper()
-		waitUntil(t, "the report has the expected counts", func() bool {
-			renewal := fleet.control.GetLastRenewal(east.node.Identity.Name)
-			return renewal.GetRenewal().GetCapacity().GetVerifiedSlots() == verifiedSlots && renewal.GetReport().GetActiveStreams() == activeStreams
-		})
-	}
-	crashed.SetLoad(7)
-	waitForReport(111, 7)
-	frozen.IsFrozen.Store(true)
-	waitForReport(101, 7)
-	crashed.Stop()
-	waitForReport(1, 0)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		frozen, crashed := fleet.addWorker("east", 10), fleet.addWorker("east", 100)
+		east := fleet.addRouter("east")
+		waitForReport := func(verifiedSlots, activeStreams int64) {
+			t.Helper()
+			waitUntil(t, "the report has the expected counts", func() bool {
+				renewal := fleet.control.GetLastRenewal(east.node.Identity.Name)
+				return renewal.GetRenewal().GetCapacity().GetVerifiedSlots() == verifiedSlots && renewal.GetReport().GetActiveStreams() == activeStreams
+			})
+		}
+		crashed.SetLoad(7)
+		waitForReport(111, 7)
+		frozen.IsFrozen.Store(true)
+		waitForReport(101, 7)
+		crashed.Stop()
+		waitForReport(1, 0)
+	})
 }
 
 func TestWorkerCannotReportUnderAnotherName(t *testing.T) {
-	fleet := newFleet(t)
-	honest, misnamed := fleet.addWorker("east", 1), fleet.addWorker("east", 10)
-	east := fleet.addRouter("east")
-	misnamed.UpdateStatus(func(status *workerv1.Status) { status.Report.Name = string(honest.Member.Name) })
-	east.waitForMetric("ready_slots", 1)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		honest, misnamed := fleet.addWorker("east", 1), fleet.addWorker("east", 10)
+		east := fleet.addRouter("east")
+		misnamed.UpdateStatus(func(status *workerv1.Status) { status.Report.Name = string(honest.Member.Name) })
+		east.waitForMetric("ready_slots", 1)
+	})
 }
 
 func TestDesiredStateReachesWorkersWithRegistryOnlyWhenChanged(t *testing.T) {
-	fleet := newFleet(t)
-	worker := fleet.addWorker("east", 1)
-	fleet.addRouter("east")
-	countMembers := func() int { return len(worker.LastDesiredState.Load().GetRegistry().GetMembers()) }
-	waitUntil(t, "the worker has the registry", func() bool { return countMembers() == 3 })
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		worker := fleet.addWorker("east", 1)
+		fleet.addRouter("east")
+		countMembers := func() int { return len(worker.LastDesiredState.Load().GetRegistry().GetMembers()) }
+		waitUntil(t, "the worker has the registry", func() bool { return countMembers() == 3 })
 
-	fleet.control.Update(func(state routertest.ControlState) { state.Desired.Target = routertest.NewVersion("v2") })
-	waitUntil(t, "the worker has the target", func() bool { return worker.LastDesiredState.Load().GetTarget().GetName() == "v2" })
-	require.Zero(t, countMembers())
+		fleet.control.Update(func(state routertest.ControlState) { state.Desired.Target = routertest.NewVersion("v2") })
+		waitUntil(t, "the worker has the target", func() bool { return worker.LastDesiredState.Load().GetTarget().GetName() == "v2" })
+		require.Zero(t, countMembers())
 
-	fleet.addWorker("west", 1)
-	waitUntil(t, "the worker has the new registry", func() bool { return countMembers() == 4 })
+		fleet.addWorker("west", 1)
+		waitUntil(t, "the worker has the new registry", func() bool { return countMembers() == 4 })
+	})
 }

@@ -23,14 +23,14 @@ import (
 	"github.com/gulmora/gulmora/internal/router/routertest"
 )
 
+// All durations are virtual time, except in the tests that run another process.
 const (
 	// testTimeout bounds every wait for something that must happen.
 	testTimeout  = 30 * time.Second
 	pollInterval = 5 * time.Millisecond
 	// quietPeriod is how long a test watches for something that must not happen.
 	quietPeriod = 300 * time.Millisecond
-	// shortTimeout is for a router's timeout that must expire in one step of a test and not in
-	// the others. It exceeds the time for which a busy machine can deschedule a thread.
+	// shortTimeout is for a router's timeout that must expire in one step of a test and not in the others.
 	shortTimeout = 5 * time.Second
 )
 
@@ -49,9 +49,18 @@ type testFleet struct {
 	logger *slog.Logger
 }
 
-func newFleet(t *testing.T) *testFleet {
+// runWithFleet runs test in memory and in virtual time.
+func runWithFleet(t *testing.T, test func(*testing.T, *testFleet)) {
+	nodetest.RunInMemory(t, func(t *testing.T, nodes *nodetest.Fleet) { test(t, newTestFleet(t, nodes)) })
+}
+
+// runOnSockets is runWithFleet on loopback and in real time, for a client in another process.
+func runOnSockets(t *testing.T, test func(*testing.T, *testFleet)) {
 	t.Parallel()
-	nodes := nodetest.NewFleet(t)
+	test(t, newTestFleet(t, nodetest.NewFleet(t)))
+}
+
+func newTestFleet(t *testing.T, nodes *nodetest.Fleet) *testFleet {
 	return &testFleet{
 		test:      t,
 		nodes:     nodes,
@@ -109,16 +118,18 @@ type testRouter struct {
 	stop func()
 }
 
-type adjustableClock struct{ offset atomic.Int64 }
+type adjustableClock struct {
+	base   clock.Clock
+	offset atomic.Int64
+}
 
 func (c *adjustableClock) Now() clock.Reading {
-	now := clock.System{}.Now()
+	now := c.base.Now()
 	now.Boot = now.Boot.Add(time.Duration(c.offset.Load()))
 	return now
 }
 
-// addRouter returns once the router is ready, and knows its site's workers. By
-// default a queued request waits for as long as a test can take.
+// addRouter returns once the router is ready, and knows its site's workers.
 func (f *testFleet) addRouter(site core.SiteName, options ...func(*router.Config)) *testRouter {
 	f.test.Helper()
 	added := f.startRouter(site, options...)
@@ -128,17 +139,16 @@ func (f *testFleet) addRouter(site core.SiteName, options ...func(*router.Config
 }
 
 func (f *testFleet) startRouter(site core.SiteName, options ...func(*router.Config)) *testRouter {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(f.test, err)
 	secret, key := apikey.Generate("test")
 	self, member := f.nodes.NewNode(f.newNodeName(site, core.RoleRouter), core.RoleRouter, site)
-	started := &testRouter{node: self, config: router.DefaultConfig(), testClient: newTestClient(f.test, listener.Addr().String(), secret)}
+	host, _, _ := net.SplitHostPort(member.Address)
+	listener, err := self.Network.Listen(net.JoinHostPort(host, "0"))
+	require.NoError(f.test, err)
+	client := newTestClient(f.test, f.nodes.NewClientNetwork(), listener.Addr().String(), secret)
+	started := &testRouter{node: self, config: router.DefaultConfig(), testClient: client, clock: adjustableClock{base: self.Clock}}
 	started.config.ClientListen = listener.Addr().String()
 	started.config.APIKeysFile = filepath.Join(f.test.TempDir(), "keys.yaml")
 	started.config.WithdrawalDelay, started.config.ShutdownTimeout = 0, 0
-	started.config.Routing.QueueTimeout, started.config.Routing.ResumeTimeout = 4*testTimeout, testTimeout
-	// Routers and workers share this process, so another test's CPU use can delay their heartbeats.
-	started.config.Routing.SilenceMargin = 4 * testTimeout
 	for _, option := range options {
 		option(&started.config)
 	}
@@ -152,9 +162,6 @@ func (f *testFleet) startRouter(site core.SiteName, options ...func(*router.Conf
 	})
 	return started
 }
-
-// shortenSilenceMargin is the option for a test with a silent worker or peer.
-func shortenSilenceMargin(config *router.Config) { config.Routing.SilenceMargin = shortTimeout }
 
 // readMetric returns the sum of the series of gulmora_router_<name>.
 func (r *testRouter) readMetric(name string) int {

@@ -1,7 +1,6 @@
 package router_test
 
 import (
-	"crypto/tls"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -17,21 +16,19 @@ import (
 )
 
 func TestTLSHandshakeSelectsProtocolOrFails(t *testing.T) {
-	fleet := newFleet(t)
-	files := fleet.nodes.Issue(pki.Identity{Name: "api", Role: core.RoleRouter, Site: "east"})
-	east := fleet.startRouter("east", func(config *router.Config) {
-		config.ClientTLS, config.Limits.ReadTimeout = router.ClientTLS{Certificate: files.Certificate, Key: files.Key}, shortTimeout
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		files := fleet.nodes.Issue(pki.Identity{Name: "api", Role: core.RoleRouter, Site: "east"})
+		east := fleet.startRouter("east", func(config *router.Config) {
+			config.ClientTLS, config.Limits.ReadTimeout = router.ClientTLS{Certificate: files.Certificate, Key: files.Key}, shortTimeout
+		})
+		silent, plaintext := east.openConnection(), east.openConnection()
+		plaintext.sendText(east.formatChat("1.1", ""))
+		require.Equal(t, http.StatusBadRequest, plaintext.readResponse().StatusCode)
+		for expected, offered := range map[string][]string{"h2": {"http/1.1", "h2"}, "http/1.1": {"http/1.1"}, "": nil} {
+			require.Equal(t, expected, east.completeHandshake(offered...).NegotiatedProtocol)
+		}
+		silent.requireClosed()
 	})
-	silent, plaintext := east.openConnection(), east.openConnection()
-	plaintext.sendText(east.formatChat("1.1", ""))
-	require.Equal(t, http.StatusBadRequest, plaintext.readResponse().StatusCode)
-	for expected, offered := range map[string][]string{"h2": {"http/1.1", "h2"}, "http/1.1": {"http/1.1"}, "": nil} {
-		conn, err := tls.Dial("tcp", east.address, &tls.Config{InsecureSkipVerify: true, NextProtos: offered})
-		require.NoError(t, err)
-		require.Equal(t, expected, conn.ConnectionState().NegotiatedProtocol)
-		require.NoError(t, conn.Close())
-	}
-	silent.requireClosed()
 }
 
 func TestInterleavedStreamsKeepTheirOwnTokens(t *testing.T) {
@@ -62,7 +59,11 @@ func TestCurlOverEachProtocol(t *testing.T) {
 	if features, err := exec.Command("curl", "--version").Output(); err != nil || !strings.Contains(string(features), "HTTP2") {
 		t.Skip("no curl with HTTP/2 is on PATH")
 	}
-	runForEachProtocol(t, func(config *router.Config) { config.Limits.RequestSize = 4 << 20 }, func(t *testing.T, fleet *testFleet, east *testRouter) {
+	configure := func(config *router.Config) {
+		// In real time, a busy machine can delay a worker's heartbeat, and a request then waits for its reconnection.
+		config.Limits.RequestSize, config.Routing.QueueTimeout = 4<<20, testTimeout
+	}
+	runForEachProtocolWith(t, runOnSockets, configure, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		fleet.serveStreams(sendGreeting)
 		versionFlag, version := "--http1.1", "HTTP/1.1"
 		if east.transport.Protocols.HTTP2() {

@@ -44,17 +44,18 @@ func TestInvalidRequestsReachNoWorker(t *testing.T) {
 }
 
 func TestSlowAndOversizedHeadersAndBodies(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	east := fleet.addRouter("east", func(config *router.Config) { config.Limits.ReadTimeout = shortTimeout })
-	request := east.formatChat("1.1", "")
-	silent, slowBody, largeHeader := east.openConnection(), east.openConnection(), east.openConnection()
-	slowBody.sendText(request[:len(request)-1])
-	largeHeader.sendText(east.formatChat("1.1", "Padding: "+strings.Repeat("x", 32<<10)+"\r\n"))
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		east := fleet.addRouter("east", func(config *router.Config) { config.Limits.ReadTimeout = shortTimeout })
+		request := east.formatChat("1.1", "")
+		silent, slowBody, largeHeader := east.openConnection(), east.openConnection(), east.openConnection()
+		slowBody.sendText(request[:len(request)-1])
+		largeHeader.sendText(east.formatChat("1.1", "Padding: "+strings.Repeat("x", 32<<10)+"\r\n"))
 
-	require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, largeHeader.readResponse().StatusCode)
-	slowBody.readResponse().requireRefusal(http.StatusRequestTimeout, "request_timeout")
-	silent.requireClosed()
+		require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, largeHeader.readResponse().StatusCode)
+		slowBody.readResponse().requireRefusal(http.StatusRequestTimeout, "request_timeout")
+		silent.requireClosed()
+	})
 }
 
 func TestStreamOutlivesConnectionTimeouts(t *testing.T) {
@@ -105,71 +106,75 @@ func TestClientThatNeverReadsIsDisconnected(t *testing.T) {
 }
 
 func TestRequestMemoryIsBoundedAndReleased(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 8)
-	east := fleet.addRouter("east", func(config *router.Config) {
-		config.Limits.RequestSize, config.Limits.RequestMemory = units.KiB, 17*units.KiB
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 8)
+		east := fleet.addRouter("east", func(config *router.Config) {
+			config.Limits.RequestSize, config.Limits.RequestMemory = units.KiB, 17*units.KiB
+		})
+		for range 3 {
+			east.sendChat("{").requireRefusal(http.StatusBadRequest, "invalid_request")
+			stream, response := fleet.openStream(east)
+			east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "router_overloaded")
+			finishStream(stream, response)
+		}
 	})
-	for range 3 {
-		east.sendChat("{").requireRefusal(http.StatusBadRequest, "invalid_request")
-		stream, response := fleet.openStream(east)
-		east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "router_overloaded")
-		finishStream(stream, response)
-	}
 }
 
 func TestConnectionLimit(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 8)
-	east := fleet.addRouter("east", func(config *router.Config) { config.Limits.ConnectionCount = 1 })
-	stream, response := fleet.openStream(east)
-	excess := east.openConnection()
-	excess.sendText(east.formatChat("1.1", ""))
-	excess.readResponse().requireRefusal(http.StatusServiceUnavailable, "too_many_connections")
-	excess.requireClosed()
-	require.Equal(t, http.StatusOK, east.getStatus("/readyz"), "overload must not withdraw a router")
-	finishStream(stream, response)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 8)
+		east := fleet.addRouter("east", func(config *router.Config) { config.Limits.ConnectionCount = 1 })
+		stream, response := fleet.openStream(east)
+		excess := east.openConnection()
+		excess.sendText(east.formatChat("1.1", ""))
+		excess.readResponse().requireRefusal(http.StatusServiceUnavailable, "too_many_connections")
+		excess.requireClosed()
+		require.Equal(t, http.StatusOK, east.getStatus("/readyz"), "overload must not withdraw a router")
+		finishStream(stream, response)
+	})
 }
 
 func TestKeyRotationAndRateLimit(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 8)
-	fleet.serveStreams(sendGreeting)
-	east := fleet.addRouter("east")
-	limitedSecret, limited := apikey.Generate("limited")
-	limited.RequestsPerSecond, limited.Burst = 0.001, 2
-	unlimitedSecret, unlimited := apikey.Generate("unlimited")
-	require.NoError(t, apikey.Save(east.config.APIKeysFile, limited, unlimited))
-	waitUntil(t, "the removed key is refused", func() bool { return strings.Contains(east.sendChat("").readBody(), "invalid_api_key") })
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 8)
+		fleet.serveStreams(sendGreeting)
+		east := fleet.addRouter("east")
+		limitedSecret, limited := apikey.Generate("limited")
+		limited.RequestsPerSecond, limited.Burst = 0.001, 2
+		unlimitedSecret, unlimited := apikey.Generate("unlimited")
+		require.NoError(t, apikey.Save(east.config.APIKeysFile, limited, unlimited))
+		waitUntil(t, "the removed key is refused", func() bool { return strings.Contains(east.sendChat("").readBody(), "invalid_api_key") })
 
-	for range limited.Burst {
-		east.sendChat(streamedChat, "Authorization", "Bearer "+limitedSecret).requireGreeting()
-	}
-	refused := east.sendChat(streamedChat, "Authorization", "Bearer "+limitedSecret)
-	refused.requireRefusal(http.StatusTooManyRequests, "rate_limit_exceeded")
-	require.Regexp(t, `^(9\d\d|1000)$`, refused.Header.Get("Retry-After"))
-	east.sendChat(streamedChat, "Authorization", "Bearer "+unlimitedSecret).requireGreeting()
+		for range limited.Burst {
+			east.sendChat(streamedChat, "Authorization", "Bearer "+limitedSecret).requireGreeting()
+		}
+		refused := east.sendChat(streamedChat, "Authorization", "Bearer "+limitedSecret)
+		refused.requireRefusal(http.StatusTooManyRequests, "rate_limit_exceeded")
+		require.Regexp(t, `^(9\d\d|1000)$`, refused.Header.Get("Retry-After"))
+		east.sendChat(streamedChat, "Authorization", "Bearer "+unlimitedSecret).requireGreeting()
+	})
 }
 
 func TestRequestIDAndTraceContextCrossSites(t *testing.T) {
 	const traceParent = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
-	fleet := newFleet(t)
-	fleet.addWorker("west", 8)
-	fleet.addRouter("west")
-	east := fleet.addRouter("east")
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("west", 8)
+		fleet.addRouter("west")
+		east := fleet.addRouter("east")
 
-	pending := east.startChat(streamedChat, "X-Request-Id", "order-17", "Traceparent", traceParent, "Tracestate", "vendor=1")
-	stream := fleet.receiveStream()
-	sendGreeting(stream)
-	require.Equal(t, "order-17", receiveValue(t, pending).Header.Get("X-Request-Id"))
-	require.Equal(t, "order-17", stream.Request.GetRequestId())
-	require.Equal(t, traceParent, stream.Request.GetTraceParent())
-	require.Equal(t, "vendor=1", stream.Request.GetTraceState())
+		pending := east.startChat(streamedChat, "X-Request-Id", "order-17", "Traceparent", traceParent, "Tracestate", "vendor=1")
+		stream := fleet.receiveStream()
+		sendGreeting(stream)
+		require.Equal(t, "order-17", receiveValue(t, pending).Header.Get("X-Request-Id"))
+		require.Equal(t, "order-17", stream.Request.GetRequestId())
+		require.Equal(t, traceParent, stream.Request.GetTraceParent())
+		require.Equal(t, "vendor=1", stream.Request.GetTraceState())
 
-	pending = east.startChat(streamedChat, "X-Request-Id", "\xff", "Traceparent", "\xff", "Tracestate", "vendor=1")
-	stream = fleet.receiveStream()
-	sendGreeting(stream)
-	require.Regexp(t, `^\w+$`, stream.Request.GetRequestId())
-	require.Equal(t, stream.Request.GetRequestId(), receiveValue(t, pending).Header.Get("X-Request-Id"))
-	require.Empty(t, stream.Request.GetTraceParent()+stream.Request.GetTraceState())
+		pending = east.startChat(streamedChat, "X-Request-Id", "\xff", "Traceparent", "\xff", "Tracestate", "vendor=1")
+		stream = fleet.receiveStream()
+		sendGreeting(stream)
+		require.Regexp(t, `^\w+$`, stream.Request.GetRequestId())
+		require.Equal(t, stream.Request.GetRequestId(), receiveValue(t, pending).Header.Get("X-Request-Id"))
+		require.Empty(t, stream.Request.GetTraceParent()+stream.Request.GetTraceState())
+	})
 }

@@ -21,7 +21,9 @@ import (
 func runLocalAndSpilled(t *testing.T, test func(t *testing.T, fleet *testFleet, site core.SiteName)) {
 	t.Parallel()
 	for _, site := range []core.SiteName{"east", "west"} {
-		t.Run(string(site), func(t *testing.T) { test(t, newFleet(t), site) })
+		t.Run(string(site), func(t *testing.T) {
+			runWithFleet(t, func(t *testing.T, fleet *testFleet) { test(t, fleet, site) })
+		})
 	}
 }
 
@@ -109,57 +111,59 @@ func TestUnstreamedRequestRestartsAfterItsWorkerDies(t *testing.T) {
 }
 
 func TestStreamResumesAtASiteWhereItsVersionIsDraining(t *testing.T) {
-	fleet := newFleet(t)
-	first := fleet.addWorker("east", 1)
-	east, west := fleet.addRouter("east"), fleet.addRouter("west")
-	_, response := fleet.openStream(east)
-	second := fleet.addWorker("west", 1)
-	second.SetVersions(stateReady, "v2")
-	second.UpdateStatus(func(status *workerv1.Status) {
-		status.DrainingDigests = [][]byte{routertest.NewVersion("v1").GetDigest()}
-	})
-	fleet.commitSecondEpoch(phaseActive, nil, east, west)
-	east.waitForMetric("spill_targets", 1)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		first := fleet.addWorker("east", 1)
+		east, west := fleet.addRouter("east"), fleet.addRouter("west")
+		_, response := fleet.openStream(east)
+		second := fleet.addWorker("west", 1)
+		second.SetVersions(stateReady, "v2")
+		second.UpdateStatus(func(status *workerv1.Status) {
+			status.DrainingDigests = [][]byte{routertest.NewVersion("v1").GetDigest()}
+		})
+		fleet.commitSecondEpoch(phaseActive, nil, east, west)
+		east.waitForMetric("spill_targets", 1)
 
-	first.Stop()
-	resumed := fleet.receiveStream()
-	requireAssignment(t, resumed, 1, "v1", 1)
-	finishStream(resumed, response)
+		first.Stop()
+		resumed := fleet.receiveStream()
+		requireAssignment(t, resumed, 1, "v1", 1)
+		finishStream(resumed, response)
+	})
 }
 
 func TestRequestThatCrashesEnginesCostsTheFleetTwo(t *testing.T) {
-	fleet := newFleet(t)
-	for _, site := range []core.SiteName{"east", "east", "east", "west", "west"} {
-		fleet.addWorker(site, 4)
-	}
-	northWorker := fleet.addWorker("north", 4)
-	routers := []*testRouter{fleet.addRouter("east"), fleet.addRouter("east"), fleet.addRouter("west"), fleet.addRouter("north")}
-	// A link carries no updates before its first report, which only a peer with a worker makes visible.
-	for index, peerCount := range []int{2, 2, 3, 3} {
-		routers[index].waitForMetric("spill_targets", peerCount)
-	}
-	northWorker.Stop()
-	routers[3].waitForMetric("connected_workers", 0)
-	var crashCount atomic.Uint64
-	fleet.serveStreams(func(stream *routertest.Stream) {
-		if stream.Request.GetIsStreamed() {
-			stream.End(&workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, HasCrashed: true, SuspectedCrashId: crashCount.Add(1)})
-		} else {
-			sendGreeting(stream)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		for _, site := range []core.SiteName{"east", "east", "east", "west", "west"} {
+			fleet.addWorker(site, 4)
+		}
+		northWorker := fleet.addWorker("north", 4)
+		routers := []*testRouter{fleet.addRouter("east"), fleet.addRouter("east"), fleet.addRouter("west"), fleet.addRouter("north")}
+		// A link carries no updates before its first report, which only a peer with a worker makes visible.
+		for index, peerCount := range []int{2, 2, 3, 3} {
+			routers[index].waitForMetric("spill_targets", peerCount)
+		}
+		northWorker.Stop()
+		routers[3].waitForMetric("connected_workers", 0)
+		var crashCount atomic.Uint64
+		fleet.serveStreams(func(stream *routertest.Stream) {
+			if stream.Request.GetIsStreamed() {
+				stream.End(&workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, HasCrashed: true, SuspectedCrashId: crashCount.Add(1)})
+			} else {
+				sendGreeting(stream)
+			}
+		})
+		quarantinedCount := 0
+		// The first body spills from a site without workers. The second needs a worker's relay.
+		for body, indexes := range map[string][]int{streamedChat: {3, 3, 2, 1, 0}, streamedChat + " ": {0, 1, 2, 3}} {
+			previousCount := crashCount.Load()
+			quarantinedCount++
+			for _, index := range indexes {
+				routers[index].sendChat(body).requireRefusal(http.StatusBadRequest, "request_quarantined")
+				for _, receiver := range routers {
+					receiver.waitForMetric("quarantined_requests", quarantinedCount)
+				}
+				routers[index].sendChat(unstreamedChat).requireGreeting()
+			}
+			require.EqualValues(t, 2, crashCount.Load()-previousCount)
 		}
 	})
-	quarantinedCount := 0
-	// The first body spills from a site without workers. The second needs a worker's relay.
-	for body, indexes := range map[string][]int{streamedChat: {3, 3, 2, 1, 0}, streamedChat + " ": {0, 1, 2, 3}} {
-		previousCount := crashCount.Load()
-		quarantinedCount++
-		for _, index := range indexes {
-			routers[index].sendChat(body).requireRefusal(http.StatusBadRequest, "request_quarantined")
-			for _, receiver := range routers {
-				receiver.waitForMetric("quarantined_requests", quarantinedCount)
-			}
-			routers[index].sendChat(unstreamedChat).requireGreeting()
-		}
-		require.EqualValues(t, 2, crashCount.Load()-previousCount)
-	}
 }

@@ -64,70 +64,74 @@ func (p *unresponsivePeer) HandleState([]byte) error {
 }
 
 func TestRequestLeavesSilentSiteWithoutTryingItsOtherRouter(t *testing.T) {
-	fleet := newFleet(t)
-	first, second := fleet.addUnresponsivePeer("north", false), fleet.addUnresponsivePeer("north", false)
-	east := fleet.addRouter("east", shortenSilenceMargin)
-	fleet.addWorker("west", 1)
-	fleet.addRouter("west")
-	east.waitForMetric("connected_peers", 3)
-	east.waitForMetric("spill_targets", 3)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		first, second := fleet.addUnresponsivePeer("north", false), fleet.addUnresponsivePeer("north", false)
+		east := fleet.addRouter("east")
+		fleet.addWorker("west", 1)
+		fleet.addRouter("west")
+		east.waitForMetric("connected_peers", 3)
+		east.waitForMetric("spill_targets", 3)
 
-	stream, response := fleet.openStream(east)
-	response.requireLabel("1", "v1", "west")
-	finishStream(stream, response)
-	require.EqualValues(t, 1, first.requestCount.Load()+second.requestCount.Load())
+		stream, response := fleet.openStream(east)
+		response.requireLabel("1", "v1", "west")
+		finishStream(stream, response)
+		require.EqualValues(t, 1, first.requestCount.Load()+second.requestCount.Load())
+	})
 }
 
 func TestCongestedLinkGetsNoMoreRequests(t *testing.T) {
-	fleet := newFleet(t)
-	congested := fleet.addUnresponsivePeer("north", true)
-	east := fleet.addRouter("east")
-	east.startChat(streamedChat)
-	waitUntil(t, "the peer has ignored a probe", congested.hasIgnoredProbe.Load)
-	east.waitForMetric("spill_targets", 0)
-	east.startChat(streamedChat)
-	east.waitForMetric("queued_requests", 1)
-	time.Sleep(quietPeriod)
-	require.EqualValues(t, 1, congested.requestCount.Load())
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		congested := fleet.addUnresponsivePeer("north", true)
+		east := fleet.addRouter("east")
+		east.startChat(streamedChat)
+		waitUntil(t, "the peer has ignored a probe", congested.hasIgnoredProbe.Load)
+		east.waitForMetric("spill_targets", 0)
+		east.startChat(streamedChat)
+		east.waitForMetric("queued_requests", 1)
+		time.Sleep(quietPeriod)
+		require.EqualValues(t, 1, congested.requestCount.Load())
+	})
 }
 
 func TestSpilledRequestMakesOneHopAtMost(t *testing.T) {
-	fleet := newFleet(t)
-	var serving []*testRouter
-	for _, site := range []core.SiteName{"north", "west"} {
-		fleet.addWorker(site, 1)
-		serving = append(serving, fleet.addRouter(site))
-	}
-	for _, other := range serving {
-		other.waitForMetric("spill_targets", 1)
-	}
-	pending := fleet.addRouter("east").startChat(streamedChat)
-	fleet.receiveStream().Fail(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY)
-	sendGreeting(fleet.receiveStream())
-	receiveValue(t, pending).requireGreeting()
-	for _, other := range serving {
-		require.Zero(t, other.readMetric("spills_total"))
-	}
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		var serving []*testRouter
+		for _, site := range []core.SiteName{"north", "west"} {
+			fleet.addWorker(site, 1)
+			serving = append(serving, fleet.addRouter(site))
+		}
+		for _, other := range serving {
+			other.waitForMetric("spill_targets", 1)
+		}
+		pending := fleet.addRouter("east").startChat(streamedChat)
+		fleet.receiveStream().Fail(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY)
+		sendGreeting(fleet.receiveStream())
+		receiveValue(t, pending).requireGreeting()
+		for _, other := range serving {
+			require.Zero(t, other.readMetric("spills_total"))
+		}
+	})
 }
 
 func TestRequestSpillsAfterAWorkerRefusesItLate(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	remoteWorker := fleet.addWorker("west", 100)
-	fleet.addRouter("west")
-	east := fleet.addRouter("east", func(config *router.Config) { config.Routing.QueueTimeout = 3 * time.Second })
-	east.waitForMetric("spill_targets", 1)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		remoteWorker := fleet.addWorker("west", 100)
+		fleet.addRouter("west")
+		east := fleet.addRouter("east", func(config *router.Config) { config.Routing.QueueTimeout = 3 * time.Second })
+		east.waitForMetric("spill_targets", 1)
 
-	pending := east.startChat(unstreamedChat)
-	refused := fleet.receiveStream()
-	time.Sleep(east.config.Routing.QueueTimeout)
-	refused.Worker.SetLoad(1)
-	refused.Fail(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY)
+		pending := east.startChat(unstreamedChat)
+		refused := fleet.receiveStream()
+		time.Sleep(east.config.Routing.QueueTimeout)
+		refused.Worker.SetLoad(1)
+		refused.Fail(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY)
 
-	spilled := fleet.receiveStream()
-	require.Same(t, remoteWorker, spilled.Worker)
-	sendGreeting(spilled)
-	receiveValue(t, pending).requireGreeting()
+		spilled := fleet.receiveStream()
+		require.Same(t, remoteWorker, spilled.Worker)
+		sendGreeting(spilled)
+		receiveValue(t, pending).requireGreeting()
+	})
 }
 
 func (*unresponsivePeer) HandleSuspects(*workerv1.SuspectUpdates) {}

@@ -52,20 +52,21 @@ func TestStreamResumesAfterWorkerFault(t *testing.T) {
 	for name, injectFault := range faults {
 		for _, sites := range [][2]core.SiteName{{"east", "east"}, {"east", "west"}, {"west", "west"}, {"west", "east"}} {
 			t.Run(fmt.Sprintf("%s in %s, resumed in %s", name, sites[0], sites[1]), func(t *testing.T) {
-				fleet := newFleet(t)
-				first := fleet.addWorker(sites[0], 1)
-				routers := map[core.SiteName]*testRouter{"west": fleet.startRouter("west", shortenSilenceMargin), "east": fleet.addRouter("east", shortenSilenceMargin)}
-				stream, response := fleet.openStream(routers["east"])
-				first.SetVersions(stateReady)
-				second := fleet.addWorker(sites[1], 2)
-				routers[sites[1]].waitForMetric("ready_slots", 2)
+				runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+					first := fleet.addWorker(sites[0], 1)
+					routers := map[core.SiteName]*testRouter{"west": fleet.startRouter("west"), "east": fleet.addRouter("east")}
+					stream, response := fleet.openStream(routers["east"])
+					first.SetVersions(stateReady)
+					second := fleet.addWorker(sites[1], 2)
+					routers[sites[1]].waitForMetric("ready_slots", 2)
 
-				injectFault(stream)
-				resumed := fleet.receiveStream()
-				require.Same(t, second, resumed.Worker)
-				requireAssignment(t, resumed, 1, "v1", 1)
-				finishStream(resumed, response)
-				response.requireLabel("1", "v1", string(sites[0]))
+					injectFault(stream)
+					resumed := fleet.receiveStream()
+					require.Same(t, second, resumed.Worker)
+					requireAssignment(t, resumed, 1, "v1", 1)
+					finishStream(resumed, response)
+					response.requireLabel("1", "v1", string(sites[0]))
+				})
 			})
 		}
 	}
@@ -74,109 +75,116 @@ func TestStreamResumesAfterWorkerFault(t *testing.T) {
 func TestResumptionKeepsEpochAfterCutover(t *testing.T) {
 	for _, site := range []core.SiteName{"east", "west"} {
 		t.Run(string(site), func(t *testing.T) {
-			fleet := newFleet(t)
-			first := fleet.addWorker("east", 1)
-			east, west := fleet.addRouter("east"), fleet.addRouter("west")
-			_, response := fleet.openStream(east)
-			fleet.addWorker(site, 1).SetVersions(stateReady, "v1", "v2")
-			fleet.commitSecondEpoch(phaseActive, nil, east, west)
+			runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+				first := fleet.addWorker("east", 1)
+				east, west := fleet.addRouter("east"), fleet.addRouter("west")
+				_, response := fleet.openStream(east)
+				fleet.addWorker(site, 1).SetVersions(stateReady, "v1", "v2")
+				fleet.commitSecondEpoch(phaseActive, nil, east, west)
 
-			first.Stop()
-			resumed := fleet.receiveStream()
-			requireAssignment(t, resumed, 1, "v1", 1)
-			finishStream(resumed, response)
+				first.Stop()
+				resumed := fleet.receiveStream()
+				requireAssignment(t, resumed, 1, "v1", 1)
+				finishStream(resumed, response)
+			})
 		})
 	}
 }
 
 func TestStreamFailsWhenNoWorkerHasItsVersion(t *testing.T) {
-	fleet := newFleet(t)
-	first := fleet.addWorker("east", 1)
-	east := fleet.addRouter("east", func(config *router.Config) { config.Routing.ResumeTimeout = quietPeriod })
-	_, response := fleet.openStream(east)
-	fleet.addWorker("east", 4).SetVersions(stateReady, "v2")
-	fleet.commitSecondEpoch(phaseActive, nil, east)
-	east.waitForMetric("ready_slots", 4)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		first := fleet.addWorker("east", 1)
+		east := fleet.addRouter("east", func(config *router.Config) { config.Routing.ResumeTimeout = quietPeriod })
+		_, response := fleet.openStream(east)
+		fleet.addWorker("east", 4).SetVersions(stateReady, "v2")
+		fleet.commitSecondEpoch(phaseActive, nil, east)
+		east.waitForMetric("ready_slots", 4)
 
-	first.Stop()
-	response.requireStream("", "worker_failed")
-	require.Empty(t, fleet.streams)
+		first.Stop()
+		response.requireStream("", "worker_failed")
+		require.Empty(t, fleet.streams)
+	})
 }
 
 func TestRequestThatFailsEveryEngineHasBoundedAttempts(t *testing.T) {
-	fleet := newFleet(t)
-	for range 6 {
-		fleet.addWorker("east", 1)
-	}
-	east := fleet.addRouter("east")
-	fleet.serveStreams(func(stream *routertest.Stream) { stream.Fail(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED) })
-	east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "worker_failed")
-	require.Equal(t, 2, east.readMetric("attempts_total"))
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		for range 6 {
+			fleet.addWorker("east", 1)
+		}
+		east := fleet.addRouter("east")
+		fleet.serveStreams(func(stream *routertest.Stream) { stream.Fail(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED) })
+		east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "worker_failed")
+		require.Equal(t, 2, east.readMetric("attempts_total"))
+	})
 }
 
 func TestStalledStreamMovesToAnotherWorker(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	fleet.addWorker("east", 1)
-	stalled, response := fleet.openStream(fleet.addRouter("east", func(config *router.Config) { config.Routing.TokenTimeout = shortTimeout }))
-	resumed := fleet.receiveStream()
-	require.NotSame(t, stalled.Worker, resumed.Worker)
-	stalled.SendTokens("late ")
-	finishStream(resumed, response)
-	waitUntil(t, "the stalled attempt is canceled", stalled.IsCanceled.Load)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		fleet.addWorker("east", 1)
+		stalled, response := fleet.openStream(fleet.addRouter("east", func(config *router.Config) { config.Routing.TokenTimeout = shortTimeout }))
+		resumed := fleet.receiveStream()
+		require.NotSame(t, stalled.Worker, resumed.Worker)
+		stalled.SendTokens("late ")
+		finishStream(resumed, response)
+		waitUntil(t, "the stalled attempt is canceled", stalled.IsCanceled.Load)
+	})
 }
 
 func TestStreamTimeout(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 1)
-	stream, response := fleet.openStream(fleet.addRouter("east", func(config *router.Config) { config.Routing.StreamTimeout = shortTimeout }))
-	response.requireStream("", "stream_timeout")
-	waitUntil(t, "the worker's stream is canceled", stream.IsCanceled.Load)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		stream, response := fleet.openStream(fleet.addRouter("east", func(config *router.Config) { config.Routing.StreamTimeout = shortTimeout }))
+		response.requireStream("", "stream_timeout")
+		waitUntil(t, "the worker's stream is canceled", stream.IsCanceled.Load)
+	})
 }
 
 func TestConcurrentStreamsSurviveRandomFailures(t *testing.T) {
 	const streamCount, tokenCount = 300, 50
-	fleet := newFleet(t)
-	for _, site := range []core.SiteName{"east", "east", "west", "west"} {
-		fleet.addWorker(site, 16)
-	}
-	routers := []*testRouter{fleet.addRouter("east"), fleet.addRouter("west")}
-	fleet.serveStreams(func(stream *routertest.Stream) {
-		for index := stream.Request.GetResumeTokenCount(); index < tokenCount; index++ {
-			stream.SendTokens(fmt.Sprintf("%s.%d ", stream.Request.GetRequestId(), index))
-			if rand.IntN(20) == 0 {
-				stream.Fail(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED)
-				return
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		for _, site := range []core.SiteName{"east", "east", "west", "west"} {
+			fleet.addWorker(site, 16)
+		}
+		routers := []*testRouter{fleet.addRouter("east"), fleet.addRouter("west")}
+		fleet.serveStreams(func(stream *routertest.Stream) {
+			for index := stream.Request.GetResumeTokenCount(); index < tokenCount; index++ {
+				stream.SendTokens(fmt.Sprintf("%s.%d ", stream.Request.GetRequestId(), index))
+				if rand.IntN(20) == 0 {
+					stream.Fail(workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED)
+					return
+				}
 			}
+			stream.Finish()
+		})
+		var pending [streamCount]<-chan *testResponse
+		for streamIndex := range pending {
+			pending[streamIndex] = routers[streamIndex%5/4].startChat(streamedChat, "X-Request-Id", fmt.Sprint(streamIndex))
 		}
-		stream.Finish()
+		for streamIndex := range pending {
+			var expected strings.Builder
+			for index := range tokenCount {
+				fmt.Fprintf(&expected, "%d.%d ", streamIndex, index)
+			}
+			receiveValue(t, pending[streamIndex]).requireStream(expected.String(), "[DONE]")
+		}
+		for _, ingress := range routers {
+			ingress.waitForMetric("open_streams", 0)
+		}
 	})
-	var pending [streamCount]<-chan *testResponse
-	for streamIndex := range pending {
-		pending[streamIndex] = routers[streamIndex%5/4].startChat(streamedChat, "X-Request-Id", fmt.Sprint(streamIndex))
-	}
-	for streamIndex := range pending {
-		var expected strings.Builder
-		for index := range tokenCount {
-			fmt.Fprintf(&expected, "%d.%d ", streamIndex, index)
-		}
-		receiveValue(t, pending[streamIndex]).requireStream(expected.String(), "[DONE]")
-	}
-	for _, ingress := range routers {
-		ingress.waitForMetric("open_streams", 0)
-	}
 }
 
 func TestStreamSurvivesWorkersThatCrashInQuickSuccession(t *testing.T) {
 	const crashCount = 8
-	fleet := newFleet(t)
-	for range crashCount + 1 {
-		fleet.addWorker("east", 1)
-	}
-	stream, response := fleet.openStream(fleet.addRouter("east"))
-	for range crashCount {
-		stream.Worker.Stop()
-		stream = fleet.receiveStream()
-	}
-	finishStream(stream, response)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		for range crashCount + 1 {
+			fleet.addWorker("east", 1)
+		}
+		stream, response := fleet.openStream(fleet.addRouter("east"))
+		for range crashCount {
+			stream.Worker.Stop()
+			stream = fleet.receiveStream()
+		}
+		finishStream(stream, response)
+	})
 }

@@ -13,39 +13,40 @@ import (
 )
 
 func TestEachAuthenticatedRequestHasOneUsageRecordWithoutContent(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 4)
-	east := fleet.addRouter("east")
-	for requestID, body := range map[string]string{"streamed": streamedChat, `"unstreamed"\`: unstreamedChat} {
-		responses := east.startChat(strings.Replace(body, `"hi"`, `"secret prompt"`, 1), "X-Request-Id", requestID)
-		sendGreeting(fleet.receiveStream())
-		receiveValue(t, responses).requireGreeting()
-	}
-	responses := east.startChat(streamedChat, "X-Request-Id", "canceled")
-	fleet.receiveStream().SendTokens("hello ")
-	canceled := receiveValue(t, responses)
-	for text := ""; text == ""; {
-		text, _ = canceled.readEvent()
-	}
-	require.NoError(t, canceled.Body.Close())
-	east.sendChat(`{"model":"secret model","messages":[{"role":"user","content":"hi"}]}`, "X-Request-Id", "refused").requireRefusal(http.StatusNotFound, "model_not_found")
-	east.sendChat(streamedChat, "Authorization", "Bearer secret").requireRefusal(http.StatusUnauthorized, "invalid_api_key")
-	east.waitForMetric("requests_total", 5)
-	east.stop()
-	require.Equal(t, 2, east.readMetric("rejections_total"))
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 4)
+		east := fleet.addRouter("east")
+		for requestID, body := range map[string]string{"streamed": streamedChat, `"unstreamed"\`: unstreamedChat} {
+			responses := east.startChat(strings.Replace(body, `"hi"`, `"secret prompt"`, 1), "X-Request-Id", requestID)
+			sendGreeting(fleet.receiveStream())
+			receiveValue(t, responses).requireGreeting()
+		}
+		responses := east.startChat(streamedChat, "X-Request-Id", "canceled")
+		fleet.receiveStream().SendTokens("hello ")
+		canceled := receiveValue(t, responses)
+		for text := ""; text == ""; {
+			text, _ = canceled.readEvent()
+		}
+		require.NoError(t, canceled.Body.Close())
+		east.sendChat(`{"model":"secret model","messages":[{"role":"user","content":"hi"}]}`, "X-Request-Id", "refused").requireRefusal(http.StatusNotFound, "model_not_found")
+		east.sendChat(streamedChat, "Authorization", "Bearer secret").requireRefusal(http.StatusUnauthorized, "invalid_api_key")
+		east.waitForMetric("requests_total", 5)
+		east.stop()
+		require.Equal(t, 2, east.readMetric("rejections_total"))
 
-	content, err := os.ReadFile(filepath.Join(east.node.Config.DataDir, "usage", "usage.jsonl"))
-	require.NoError(t, err)
-	require.NotRegexp(t, "secret|hello|"+east.secret, string(content))
-	var records []string
-	for line := range strings.Lines(string(content)) {
-		require.True(t, json.Valid([]byte(line)), line)
-		records = append(records, gjson.Get(line, "[request_id,key,epoch,site,outcome,prompt_tokens,cached_tokens,output_tokens]").Raw)
-	}
-	require.ElementsMatch(t, []string{
-		`["streamed","test",1,"east","ok",3,0,2]`,
-		`["\"unstreamed\"\\","test",1,"east","ok",3,0,2]`,
-		`["canceled","test",1,"east","canceled",null,null,1]`,
-		`["refused","test",null,null,"model_not_found",null,null,0]`,
-	}, records)
+		content, err := os.ReadFile(filepath.Join(east.node.Config.DataDir, "usage", "usage.jsonl"))
+		require.NoError(t, err)
+		require.NotRegexp(t, "secret|hello|"+east.secret, string(content))
+		var records []string
+		for line := range strings.Lines(string(content)) {
+			require.True(t, json.Valid([]byte(line)), line)
+			records = append(records, gjson.Get(line, "[request_id,key,epoch,site,outcome,prompt_tokens,cached_tokens,output_tokens]").Raw)
+		}
+		require.ElementsMatch(t, []string{
+			`["streamed","test",1,"east","ok",3,0,2]`,
+			`["\"unstreamed\"\\","test",1,"east","ok",3,0,2]`,
+			`["canceled","test",1,"east","canceled",null,null,1]`,
+			`["refused","test",null,null,"model_not_found",null,null,0]`,
+		}, records)
+	})
 }

@@ -102,6 +102,15 @@ func (f *Fleet) NewOperatorDialer() *transport.Dialer {
 	return dialer
 }
 
+// NewClientNetwork returns the network of a new machine in ClientSite.
+func (f *Fleet) NewClientNetwork() transport.Network {
+	f.test.Helper()
+	_, config := f.addMachine(ClientSite)
+	network, err := transport.NewNetwork(config)
+	require.NoError(f.test, err)
+	return network
+}
+
 // Start calls run in a goroutine, and fails the test if run returns an error.
 // The returned function, which also runs when the test ends, cancels run's
 // context and waits for run to return.
