@@ -14,38 +14,39 @@ import (
 )
 
 func TestClientIDSelectsTheCohortOnAnyKey(t *testing.T) {
-	fleet := newFleet(t)
-	fleet.addWorker("east", 4)
-	plainSecret, plainKey := apikey.Generate("plain")
-	strictSecret, strictKey := apikey.Generate("strict")
-	strictKey.ClientIDs = true
-	fleet.control.UpdateRegistry(func(registry *controlv1.Registry) {
-		registry.Access = &controlv1.Access{ApiKeys: &controlv1.ApiKeySet{Keys: apikey.EncodeKeys(plainKey, strictKey)}}
-	})
-	east := fleet.addRouter("east")
-	startChat := func(secret, members string, headerIDs ...string) <-chan *testResponse {
-		request := east.newRequest(http.MethodPost, chatPath, strings.Replace(streamedChat, "{", "{"+members, 1), "Authorization", "Bearer "+secret)
-		request.Header["Gulmora-Client-Id"] = headerIDs
-		return east.startRequest(request)
-	}
-	requireHash := func(expected uint64, response <-chan *testResponse) {
-		t.Helper()
-		stream := fleet.receiveStream()
-		require.Equal(t, expected, stream.Request.GetClientHash())
-		sendGreeting(stream)
-		receiveValue(t, response).requireGreeting()
-	}
-	alice := core.HashClientID("alice")
-	requireHash(alice, startChat(plainSecret, "", "alice"))
-	requireHash(alice, startChat(plainSecret, "", "alice", "alice"))
-	requireHash(0, startChat(plainSecret, `"user":"alice",`, ""))
-	requireHash(alice, startChat(strictSecret, `"user":"bob",`, "alice"))
-	requireHash(alice, startChat(strictSecret, `"user":"bob","safety_identifier":"\u0061lice",`))
-	requireHash(alice, startChat(strictSecret, `"user":" alice","safety_identifier":null,`))
-	receiveValue(t, startChat(strictSecret, `"user":"",`)).requireRefusal(http.StatusBadRequest, "missing_client_id")
-	receiveValue(t, startChat(plainSecret, "", "alice", "bob")).requireRefusal(http.StatusBadRequest, "invalid_request")
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 4)
+		plainSecret, plainKey := apikey.Generate("plain")
+		strictSecret, strictKey := apikey.Generate("strict")
+		strictKey.ClientIDs = true
+		fleet.control.UpdateRegistry(func(registry *controlv1.Registry) {
+			registry.Access = &controlv1.Access{ApiKeys: &controlv1.ApiKeySet{Keys: apikey.EncodeKeys(plainKey, strictKey)}}
+		})
+		east := fleet.addRouter("east")
+		startChat := func(secret, members string, headerIDs ...string) <-chan *testResponse {
+			request := east.newRequest(http.MethodPost, chatPath, strings.Replace(streamedChat, "{", "{"+members, 1), "Authorization", "Bearer "+secret)
+			request.Header["Gulmora-Client-Id"] = headerIDs
+			return east.startRequest(request)
+		}
+		requireHash := func(expected uint64, response <-chan *testResponse) {
+			t.Helper()
+			stream := fleet.receiveStream()
+			require.Equal(t, expected, stream.Request.GetClientHash())
+			sendGreeting(stream)
+			receiveValue(t, response).requireGreeting()
+		}
+		alice := core.HashClientID("alice")
+		requireHash(alice, startChat(plainSecret, "", "alice"))
+		requireHash(alice, startChat(plainSecret, "", "alice", "alice"))
+		requireHash(0, startChat(plainSecret, `"user":"alice",`, ""))
+		requireHash(alice, startChat(strictSecret, `"user":"bob",`, "alice"))
+		requireHash(alice, startChat(strictSecret, `"user":"bob","safety_identifier":"\u0061lice",`))
+		requireHash(alice, startChat(strictSecret, `"user":" alice","safety_identifier":null,`))
+		receiveValue(t, startChat(strictSecret, `"user":"",`)).requireRefusal(http.StatusBadRequest, "missing_client_id")
+		receiveValue(t, startChat(plainSecret, "", "alice", "bob")).requireRefusal(http.StatusBadRequest, "invalid_request")
 
-	fleet.updateControl(func(state routertest.ControlState) { state.Desired.ClientIdsOnAnyKey = false }, east)
-	requireHash(0, startChat(plainSecret, "", "alice"))
-	requireHash(alice, startChat(strictSecret, "", "alice"))
+		fleet.updateControl(func(state routertest.ControlState) { state.Desired.ClientIdsOnAnyKey = false }, east)
+		requireHash(0, startChat(plainSecret, "", "alice"))
+		requireHash(alice, startChat(strictSecret, "", "alice"))
+	})
 }
