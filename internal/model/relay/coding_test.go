@@ -18,16 +18,17 @@ const (
 	rejectedMetric = "gulmora_relay_corrupt_blocks_total"
 )
 
-// newCodingFleet returns a fleet whose model is a fine-tune of its second base. The
+// runWithCodingFleet runs test with a fleet whose model is a fine-tune of its second base. The
 // origin has all three versions.
-func newCodingFleet(t *testing.T) (fleet *testFleet, origin *testNode) {
-	fleet, origin = newTestFleet(t)
-	for seed := range uint64(2) {
-		fleet.bases = append(fleet.bases, generateModel(t, synthetic.Options{Size: modelBytes, Seed: seed, Recipe: &synthetic.Recipe{}}, codedBlockSize))
-	}
-	fleet.model = generateModel(t, synthetic.Options{From: fleet.bases[1].directory, Seed: 2, Recipe: &synthetic.Recipe{Drift: 1e-3}}, codedBlockSize)
-	fleet.storeBases(origin)[0].storeModel(fleet.model)
-	return fleet, origin
+func runWithCodingFleet(t *testing.T, test func(t *testing.T, fleet *testFleet, origin *testNode)) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
+		for seed := range uint64(2) {
+			fleet.bases = append(fleet.bases, generateModel(t, synthetic.Options{Size: modelBytes, Seed: seed, Recipe: &synthetic.Recipe{}}, codedBlockSize))
+		}
+		fleet.model = generateModel(t, synthetic.Options{From: fleet.bases[1].directory, Seed: 2, Recipe: &synthetic.Recipe{Drift: 1e-3}}, codedBlockSize)
+		fleet.storeBases(origin)[0].storeModel(fleet.model)
+		test(t, fleet, origin)
+	})
 }
 
 func (f *testFleet) storeBases(nodes ...*testNode) []*testNode {
@@ -47,39 +48,37 @@ func (f *testFleet) getWireShare(workers ...*testNode) (share float64) {
 }
 
 func TestFineTuneIsEncodedOnceAgainstTheBestBase(t *testing.T) {
-	fleet, origin := newCodingFleet(t)
-	first := fleet.storeBases(fleet.addWorkers("b", 1)...)
-	slowClocks(fleet.nodes...)
-	fleet.startRollout()
-	fleet.requireModel(first...)
-	require.InDelta(t, 0.40, fleet.getWireShare(first...), 0.03)
-	require.InEpsilon(t, modelBytes, origin.getMetric(encodedMetric), 0.05)
+	runWithCodingFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
+		first := fleet.storeBases(fleet.addWorkers("b", 1)...)
+		fleet.startRollout()
+		fleet.requireModel(first...)
+		require.InDelta(t, 0.40, fleet.getWireShare(first...), 0.03)
+		require.InEpsilon(t, modelBytes, origin.getMetric(encodedMetric), 0.05)
 
-	origin.stop()
-	late := fleet.storeBases(fleet.addWorkers("c", 4)...)
-	slowClocks(late...)
-	fleet.startRollout()
-	fleet.requireModel(late...)
-	for _, worker := range append(late, first...) {
-		require.Zero(t, worker.getMetric(encodedMetric))
-		require.Less(t, worker.countReceivedBytes(), int64(modelBytes*6/10))
-	}
+		origin.stop()
+		late := fleet.storeBases(fleet.addWorkers("c", 4)...)
+		fleet.startRollout()
+		fleet.requireModel(late...)
+		for _, worker := range append(late, first...) {
+			require.Zero(t, worker.getMetric(encodedMetric))
+			require.Less(t, worker.countReceivedBytes(), int64(modelBytes*6/10))
+		}
+	})
 }
 
 func TestSiteWithoutTheBaseGetsBlocksThatNeedNone(t *testing.T) {
-	fleet, origin := newCodingFleet(t)
-	first := fleet.storeBases(fleet.addWorkers("b", 1)...)
-	slowClocks(fleet.nodes...)
-	fleet.startRollout()
-	fleet.requireModel(first...)
-	origin.stop()
+	runWithCodingFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
+		first := fleet.storeBases(fleet.addWorkers("b", 1)...)
+		fleet.startRollout()
+		fleet.requireModel(first...)
+		origin.stop()
 
-	fleet.bases = nil
-	remote := fleet.addWorkers("c", 1)[0]
-	slowClocks(remote)
-	fleet.startRollout()
-	fleet.requireModel(remote)
-	require.InDelta(t, 0.67, fleet.getWireShare(remote), 0.03)
+		fleet.bases = nil
+		remote := fleet.addWorkers("c", 1)[0]
+		fleet.startRollout()
+		fleet.requireModel(remote)
+		require.InDelta(t, 0.67, fleet.getWireShare(remote), 0.03)
+	})
 }
 
 func TestFaultsOfBasesAndCachesCostOnlyTime(t *testing.T) {
@@ -110,15 +109,16 @@ func TestFaultsOfBasesAndCachesCostOnlyTime(t *testing.T) {
 		"empty worker":     func(fleet *testFleet, _, _ *testNode) { fleet.addNode("empty", core.RoleWorker, "b") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			fleet, origin := newCodingFleet(t)
-			workers := fleet.storeBases(fleet.addWorkers("b", 2)...)
-			fleet.bandwidthLimit = modelBytes / 6
-			fleet.startRollout()
-			fleet.waitForProgress(workers[0], func(progress relay.Progress) bool { return progress.VerifiedBytes > 0 })
-			inject(fleet, origin, workers[0])
-			fleet.bandwidthLimit = 0
-			fleet.startRollout()
-			fleet.requireModel(fleet.nodes...)
+			runWithCodingFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
+				workers := fleet.storeBases(fleet.addWorkers("b", 2)...)
+				fleet.bandwidthLimit = modelBytes / 6
+				fleet.startRollout()
+				fleet.waitForProgress(workers[0], func(progress relay.Progress) bool { return progress.VerifiedBytes > 0 })
+				inject(fleet, origin, workers[0])
+				fleet.bandwidthLimit = 0
+				fleet.startRollout()
+				fleet.requireModel(fleet.nodes...)
+			})
 		})
 	}
 }
@@ -126,20 +126,20 @@ func TestFaultsOfBasesAndCachesCostOnlyTime(t *testing.T) {
 func TestCodingScopeLimitsWhoDecodes(t *testing.T) {
 	for scope, expectedCopyCount := range map[relay.CodingScope]float64{relay.CodingOff: 0, relay.CodingBetweenSites: 1, relay.CodingEverywhere: 3} {
 		t.Run(string(scope), func(t *testing.T) {
-			fleet, _ := newCodingFleet(t)
-			workers := fleet.storeBases(fleet.addWorkers("b", 3)...)
-			for _, worker := range workers {
-				worker.coding = scope
-				worker.restartService()
-			}
-			slowClocks(fleet.nodes...)
-			fleet.startRollout()
-			fleet.requireModel(workers...)
-			var copyCount float64
-			for _, worker := range workers {
-				copyCount += worker.getMetric(decodedMetric) / modelBytes
-			}
-			require.InDelta(t, expectedCopyCount, copyCount, 0.49*expectedCopyCount)
+			runWithCodingFleet(t, func(t *testing.T, fleet *testFleet, _ *testNode) {
+				workers := fleet.storeBases(fleet.addWorkers("b", 3)...)
+				for _, worker := range workers {
+					worker.coding = scope
+					worker.restartService()
+				}
+				fleet.startRollout()
+				fleet.requireModel(workers...)
+				var copyCount float64
+				for _, worker := range workers {
+					copyCount += worker.getMetric(decodedMetric) / modelBytes
+				}
+				require.InDelta(t, expectedCopyCount, copyCount, 0.49*expectedCopyCount)
+			})
 		})
 	}
 }

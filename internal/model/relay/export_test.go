@@ -7,14 +7,6 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 )
 
-// DivideClockRate slows the scheduler's clock from now on.
-func (s *Service) DivideClockRate(divisor int) {
-	s.update(func(now time.Duration) {
-		readClock := s.readClock
-		s.readClock = func() time.Duration { return now + (readClock()-now)/time.Duration(divisor) }
-	})
-}
-
 // DialAndReject connects to member as a source that stops during the dial, and returns the dial's error.
 func (s *Service) DialAndReject(ctx context.Context, member core.Member) (dialErr error) {
 	src := &source{service: s, member: member}

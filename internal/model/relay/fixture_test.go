@@ -47,7 +47,7 @@ func generateModel(t *testing.T, options synthetic.Options, blockSize int64) tes
 	return testModel{directory: directory, manifest: built}
 }
 
-// testFleet runs relay services over mutual TLS on loopback.
+// testFleet runs relay services over mutual TLS, in memory and in virtual time.
 type testFleet struct {
 	t              *testing.T
 	factory        *nodetest.Fleet
@@ -68,13 +68,14 @@ type testNode struct {
 	stop    func()
 }
 
-// newTestFleet returns a fleet whose only node is an origin in the site "a" that holds the model.
-func newTestFleet(t *testing.T) (fleet *testFleet, origin *testNode) {
-	t.Parallel()
-	fleet = &testFleet{t: t, factory: nodetest.NewFleet(t), model: generateModel(t, synthetic.Options{Size: modelBytes, Seed: 1}, 0)}
-	origin = fleet.addNode("origin", core.RoleOrigin, "a")
-	origin.storeModel(fleet.model)
-	return fleet, origin
+// runWithFleet runs test with a fleet whose only node is an origin in the site "a" that holds the model.
+func runWithFleet(t *testing.T, test func(t *testing.T, fleet *testFleet, origin *testNode)) {
+	nodetest.RunInMemory(t, func(t *testing.T, nodes *nodetest.Fleet) {
+		fleet := &testFleet{t: t, factory: nodes, model: generateModel(t, synthetic.Options{Size: modelBytes, Seed: 1}, 0)}
+		origin := fleet.addNode("origin", core.RoleOrigin, "a")
+		origin.storeModel(fleet.model)
+		test(t, fleet, origin)
+	})
 }
 
 func (f *testFleet) addNode(name core.NodeName, role core.Role, site core.SiteName) *testNode {
@@ -105,14 +106,6 @@ func (f *testFleet) startRollout() {
 	}
 	for _, n := range f.nodes {
 		n.service.SetDesiredState(state)
-	}
-}
-
-// slowClocks is for tests that count the bytes of a transfer without faults. At the real
-// rate, a source that is descheduled for 400 ms has failed, and its blocks are requested again.
-func slowClocks(nodes ...*testNode) {
-	for _, n := range nodes {
-		n.service.DivideClockRate(20)
 	}
 }
 

@@ -50,8 +50,8 @@ type Service struct {
 	dialer  *transport.Dialer
 	logger  *slog.Logger
 	metrics *metrics
-	// readClock returns the time since NewService. It requires mutex.
-	readClock func() time.Duration
+	// startTime is the origin of the scheduler's clock.
+	startTime time.Time
 	// tickRequested makes Run tick at once.
 	tickRequested wakeup.Signal
 	tasks         sync.WaitGroup
@@ -80,7 +80,6 @@ type Service struct {
 // called before n.Serve.
 func NewService(n *node.Node, versionStore *store.Store, config Config) *Service {
 	self := core.Member{Name: n.Identity.Name, Role: n.Identity.Role, Site: n.Identity.Site}
-	startTime := time.Now()
 	s := &Service{
 		config:        config,
 		budget:        connectionBudget{config: config},
@@ -91,7 +90,7 @@ func NewService(n *node.Node, versionStore *store.Store, config Config) *Service
 		dialer:        n.Dialer,
 		logger:        n.Logger.With("component", "relay"),
 		metrics:       newMetrics(n.Metrics),
-		readClock:     func() time.Duration { return time.Since(startTime) },
+		startTime:     time.Now(),
 		tickRequested: wakeup.NewSignal(),
 		scheduler:     scheduler.New(self, scheduler.Options{Seed: uint64(n.Incarnation), PipelineDuration: config.PipelineDuration}),
 		versions:      map[scheduler.VersionKey]*version{},
@@ -171,7 +170,7 @@ func (s *Service) tick(now time.Duration) time.Duration {
 func (s *Service) update(change func(now time.Duration)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := s.readClock()
+	now := time.Since(s.startTime)
 	change(now)
 	for _, effect := range s.scheduler.TakeEffects() {
 		switch effect.Kind {
