@@ -24,7 +24,7 @@ const (
 	pollInterval = 10 * time.Millisecond
 )
 
-// cluster is a control group and one site's router on real sockets and disks.
+// cluster is a control group and one site's router, on an in-memory network and real disks.
 // The router reports a worker that loads every version at once.
 type cluster struct {
 	t        *testing.T
@@ -35,9 +35,12 @@ type cluster struct {
 	operator *client.Client
 }
 
-func newCluster(t *testing.T, controlCount int) *cluster {
-	t.Parallel()
-	c := &cluster{t: t, fleet: nodetest.NewFleet(t), nodes: map[core.NodeName]*node.Node{}, stops: map[core.NodeName]func(){}}
+func runWithCluster(t *testing.T, controlCount int, test func(*testing.T, *cluster)) {
+	nodetest.RunInMemory(t, func(t *testing.T, fleet *nodetest.Fleet) { test(t, startCluster(t, fleet, controlCount)) })
+}
+
+func startCluster(t *testing.T, fleet *nodetest.Fleet, controlCount int) *cluster {
+	c := &cluster{t: t, fleet: fleet, nodes: map[core.NodeName]*node.Node{}, stops: map[core.NodeName]func(){}}
 	for index := range controlCount {
 		c.controls = append(c.controls, c.newNode(core.NodeName(fmt.Sprintf("control-%d", index)), core.RoleControl))
 	}
@@ -71,10 +74,9 @@ func (c *cluster) reopenNode(name core.NodeName) {
 func (c *cluster) startControl(name core.NodeName) {
 	host := c.nodes[name]
 	host.Config.Controls = c.controls
-	config := control.DefaultConfig()
-	config.LeaseTTL = 2 * time.Second
-	config.Raft.HeartbeatInterval, config.Raft.ElectionTimeout = 100*time.Millisecond, time.Second
-	c.stops[name] = nodetest.Start(c.t, func(ctx context.Context) error { return control.Run(ctx, host, config, control.Dependencies{}) })
+	c.stops[name] = nodetest.Start(c.t, func(ctx context.Context) error {
+		return control.Run(ctx, host, control.DefaultConfig(), control.Dependencies{})
+	})
 }
 
 func (c *cluster) startRouter() *keeper.Keeper {
