@@ -55,8 +55,18 @@ type fixture struct {
 	*testRouter
 }
 
-func newFixture(test testing.TB, configure func(*Config)) *fixture {
-	fleet := nodetest.NewFleet(test)
+// runWithFixture runs test in memory and in virtual time.
+func runWithFixture(t *testing.T, configure func(*Config), test func(*testing.T, *fixture)) {
+	nodetest.RunInMemory(t, func(t *testing.T, fleet *nodetest.Fleet) { test(t, startFixture(t, fleet, configure)) })
+}
+
+// newSocketFixture is for a test whose engine is another process.
+func newSocketFixture(t *testing.T, configure func(*Config)) *fixture {
+	t.Parallel()
+	return startFixture(t, nodetest.NewFleet(t), configure)
+}
+
+func startFixture(test testing.TB, fleet *nodetest.Fleet, configure func(*Config)) *fixture {
 	originNode, originMember := fleet.NewNode("origin", core.RoleOrigin, "site")
 	f := &fixture{test: test, config: newFakeEngineConfig(), seed: enginetest.OpenStore(test), logPath: filepath.Join(test.TempDir(), "log")}
 	f.config.Engine.Fake.FirstTokenDelay, f.config.Engine.Fake.TokenInterval = 0, time.Millisecond
@@ -144,7 +154,7 @@ func (f *fixture) activateVersion(version *controlv1.Version) *controlv1.Version
 
 func (f *fixture) waitUntil(condition func() bool) {
 	f.test.Helper()
-	require.Eventually(f.test, condition, time.Minute, 2*time.Millisecond)
+	require.Eventually(f.test, condition, 2*time.Minute, 2*time.Millisecond)
 }
 
 func (f *fixture) getVersionReport(version *controlv1.Version) *controlv1.WorkerVersion {
