@@ -21,6 +21,7 @@ type Attempt struct {
 	// acceptedRate is set while an anonymous attempt is open.
 	acceptedRate *rateMeter
 	startedAt    clock.Instant
+	isStreamed   bool
 	// firstBatchSize is the number of tokens that arrived at firstTokenAt, or 0.
 	firstBatchSize  int64
 	firstTokenAt    clock.Instant
@@ -55,7 +56,7 @@ func (a *Attempt) ObserveTokens(count int) {
 		a.isTiming.Store(false)
 	case a.firstBatchSize == 0:
 		a.firstBatchSize, a.firstTokenAt = totalCount, now
-		a.bucket.firstToken = now.Sub(a.startedAt)
+		*a.getOutputLatency() = now.Sub(a.startedAt)
 	case totalCount-a.firstBatchSize >= intervalTokenCount:
 		a.recordTokenInterval(now)
 	}
@@ -68,14 +69,35 @@ func (a *Attempt) recordTokenInterval(now clock.Instant) {
 	}
 }
 
+// Cancel ends an attempt whose client has left or whose response has timed out.
+func (a *Attempt) Cancel() {
+	if a == nil {
+		return
+	}
+	a.recorder.mutex.Lock()
+	defer a.recorder.mutex.Unlock()
+	switch tokenCount := a.tokenCount.Load(); {
+	case tokenCount > intervalTokenCount:
+		a.endLocked(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED)
+	case tokenCount == 0 && a.recorder.readClock().Sub(a.startedAt) >= minUnansweredTime:
+		a.endLocked(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNANSWERED)
+	default:
+		a.endLocked(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED)
+	}
+}
+
 // End records the outcome. It is ATTEMPT_OUTCOME_UNSPECIFIED if the engine did not
-// end the attempt, as after a cancellation or a lost connection. Later calls do nothing.
+// end the attempt, as after a lost connection. Later calls, and Cancel, do nothing.
 func (a *Attempt) End(outcome controlv1.AttemptOutcome) {
 	if a == nil {
 		return
 	}
 	a.recorder.mutex.Lock()
 	defer a.recorder.mutex.Unlock()
+	a.endLocked(outcome)
+}
+
+func (a *Attempt) endLocked(outcome controlv1.AttemptOutcome) {
 	if a.acceptedRate != nil && outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_REJECTED {
 		a.acceptedRate.addEvents(a.startedAt, -1)
 	}
@@ -88,18 +110,38 @@ func (a *Attempt) End(outcome controlv1.AttemptOutcome) {
 	case a.firstBatchSize > 0:
 		a.recordTokenInterval(now)
 	case outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED:
-		// An unstreamed response arrives as a whole.
-		a.bucket.firstToken = now.Sub(a.startedAt)
-	case outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED:
-		// A client may have canceled its request to a hung engine.
+		*a.getOutputLatency() = now.Sub(a.startedAt)
+	case outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED || outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNANSWERED:
 		a.recordWait(now)
 	}
+	a.bucket.isAnswered = a.bucket.isAnswered || outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED
 	a.releaseBucket(cmp.Or(outcome, controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED))
 }
 
-// recordWait takes the time so far as a lower bound on the first token's latency.
+// getOutputLatency keeps unstreamed responses apart, because their first output follows the whole generation.
+func (a *Attempt) getOutputLatency() *time.Duration {
+	if a.isStreamed {
+		return &a.bucket.firstToken
+	}
+	return &a.bucket.response
+}
+
+// recordWait takes the time so far as a lower bound on the first output's latency.
 func (a *Attempt) recordWait(now clock.Instant) {
-	a.bucket.firstToken = max(a.bucket.firstToken, now.Sub(a.startedAt))
+	latency := a.getOutputLatency()
+	*latency = max(*latency, now.Sub(a.startedAt))
+}
+
+// measureWaits returns the age of an attempt without output as one of its results. The other is 0.
+func (a *Attempt) measureWaits(now clock.Instant) (streamWait, responseWait time.Duration) {
+	switch {
+	case a == nil || a.firstBatchSize > 0:
+		return 0, 0
+	case a.isStreamed:
+		return now.Sub(a.startedAt), 0
+	default:
+		return 0, now.Sub(a.startedAt)
+	}
 }
 
 func (a *Attempt) checkProgress(now clock.Instant) {

@@ -46,7 +46,7 @@ func TestEachDefectIsFound(t *testing.T) {
 					}
 				}}
 				for seed := range *seedCount {
-					assert.Equal(t, testCase.expected, fleet.runBake(seed).GetSignal(), "seed %d", seed)
+					assert.Equal(t, testCase.expected, fleet.runBake(seed).Regression.GetSignal(), "seed %d", seed)
 				}
 			})
 		}
@@ -72,7 +72,8 @@ func TestAGoodVersionPassesDespiteOneClientsInvalidRequests(t *testing.T) {
 			}
 		},
 		"long unstreamed answers and quick errors": func(r *modelRequest, random *rand.Rand) {
-			if r.tokenCount = 0; random.Float64() < 0.1 {
+			r.isUnstreamed = true
+			if random.Float64() < 0.1 {
 				r.outcome = failed
 			} else if r.outcome == served {
 				r.firstTokenTicks = (8 + random.IntN(8)) * ticksPerSecond
@@ -84,12 +85,90 @@ func TestAGoodVersionPassesDespiteOneClientsInvalidRequests(t *testing.T) {
 				t.Parallel()
 				fleet := modelFleet{canaryPercent: canaryPercent, invalidPerTick: 20, modify: modify}
 				for seed := range *seedCount {
-					if regression := fleet.runBake(seed); regression != nil {
-						t.Errorf("seed %d: %s", seed, DescribeComparison(regression))
-					}
+					assert.Equal(t, Verdict{MayPass: true}, fleet.runBake(seed), "seed %d", seed)
 				}
 			})
 		}
+	}
+}
+
+// slowDownShare makes share of the responses take 8 to 16 s until their first output.
+func slowDownShare(r *modelRequest, random *rand.Rand, share float64, isUnstreamed bool) {
+	if random.Float64() < share {
+		r.isUnstreamed, r.firstTokenTicks = isUnstreamed, (8+random.IntN(8))*ticksPerSecond
+	}
+}
+
+func TestAVersionThatDoesNotAnswerIsRolledBack(t *testing.T) {
+	for _, testCase := range []struct {
+		slowShare, hungShare float64
+		isUnstreamed         bool
+		clientCount          uint64
+	}{{0.2, 1, true, 8}, {0.5, 1, true, 8}, {1, 1, true, 8}, {0.2, 1, false, 8}, {0, 0.3, false, 0}} {
+		for _, timeoutSeconds := range []int{0, 20} {
+			t.Run(fmt.Sprintf("%+v/timeout=%d", testCase, timeoutSeconds), func(t *testing.T) {
+				t.Parallel()
+				fleet := modelFleet{canaryPercent: 1, canaryClientCount: testCase.clientCount, bakeSeconds: 120, modify: func(r *modelRequest, random *rand.Rand) {
+					slowDownShare(r, random, testCase.slowShare, testCase.isUnstreamed)
+					r.timeoutTicks = timeoutSeconds * ticksPerSecond
+					if r.isCandidate && random.Float64() < testCase.hungShare {
+						r.firstTokenTicks = infiniteTickCount
+					}
+				}}
+				for seed := range *seedCount {
+					assert.NotNil(t, fleet.runBake(seed).Regression, "seed %d", seed)
+				}
+			})
+		}
+	}
+}
+
+func TestClientTimeoutsOnSlowResponsesDoNotFailAGoodVersion(t *testing.T) {
+	for _, canaryPercent := range []uint64{0, 1, 50} {
+		t.Run(fmt.Sprint("canary=", canaryPercent), func(t *testing.T) {
+			t.Parallel()
+			fleet := modelFleet{canaryPercent: canaryPercent, bakeSeconds: 60, modify: func(r *modelRequest, random *rand.Rand) {
+				slowDownShare(r, random, 0.5, true)
+				r.timeoutTicks = 14 * ticksPerSecond
+			}}
+			for seed := range *seedCount {
+				assert.Equal(t, Verdict{MayPass: true}, fleet.runBake(seed), "seed %d", seed)
+			}
+		})
+	}
+}
+
+func TestEvidenceNeedsCompletedAnswers(t *testing.T) {
+	for _, testCase := range []struct {
+		servedCount, failedCount, openCount int
+		expected                            string
+	}{
+		{0, 0, 0, "only 0 of the required 5"},
+		{0, 2, 0, "a regression is suspected: engine errors"},
+		{0, 0, 50, "only 0 of the required 5"},
+		{4, 0, 0, "only 4 of the required 5"},
+		{6, 0, 7, "only 6 of 13"},
+		{5, 4, 0, "a regression is suspected: engine errors"},
+		{5, 0, 5, "^$"},
+		{30, 1, 0, "^$"},
+	} {
+		recorder, clientHash := NewRecorder(func() clock.Instant { return 0 }), uint64(0)
+		startAttempt := func() *Attempt {
+			clientHash++
+			return recorder.StartAttempt(2, core.Digest{2}, clientHash, true)
+		}
+		for range testCase.servedCount {
+			startAttempt().End(served)
+		}
+		for range testCase.failedCount {
+			startAttempt().End(failed)
+		}
+		for range testCase.openCount {
+			startAttempt().ObserveTokens(1)
+		}
+		evidence := Compare([]RouterSamples{{Epochs: recorder.ListSamples()}}, 2, 1)
+		assert.Regexp(t, testCase.expected, evidence.GetDeficiency(), "%+v", testCase)
+		assert.Equal(t, testCase.expected == "^$", NewJudge(0).ReviewEvidence(evidence, clock.Instant(time.Minute)).MayPass, "%+v", testCase)
 	}
 }
 
@@ -142,7 +221,7 @@ func TestARetiredEpochKeepsItsShareOfQuickErrors(t *testing.T) {
 	// At a high rate, every bucket is following a long answer when its epoch's traffic stops.
 	fillBuckets := func(epoch core.Epoch) (open []*Attempt) {
 		for range 20 * identifiedBucketCount {
-			if attempt := recorder.StartAttempt(epoch, core.Digest{byte(epoch)}, random.Uint64()); random.Float64() < 0.2 {
+			if attempt := recorder.StartAttempt(epoch, core.Digest{byte(epoch)}, random.Uint64(), true); random.Float64() < 0.2 {
 				attempt.End(rejected)
 			} else {
 				open = append(open, attempt)
@@ -168,7 +247,7 @@ func TestBaselineSurvivesANewEpochOfTheBakingVersion(t *testing.T) {
 				digest, outcome = core.Digest{1}, controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED
 			}
 			for clientIndex := range uint64(20) {
-				recorder.StartAttempt(epoch, digest, clientIndex+1).End(outcome)
+				recorder.StartAttempt(epoch, digest, clientIndex+1, true).End(outcome)
 			}
 		}
 		return RouterSamples{Epochs: recorder.ListSamples()}

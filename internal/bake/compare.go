@@ -10,6 +10,8 @@ import (
 const (
 	// significanceLevel is low because the leader repeats each test throughout a bake.
 	significanceLevel = 1e-5
+	// A result between suspicionLevel and significanceLevel neither fails nor passes a bake.
+	suspicionLevel = 1e-2
 	// The null hypothesis allows a signal toleratedOddsRatio times the baseline's
 	// odds, plus toleratedShareMargin, and toleratedSlowdown times its latency.
 	toleratedOddsRatio   = 2
@@ -29,10 +31,9 @@ type RouterSamples struct {
 
 // signal is either an outcome or a latency.
 type signal struct {
-	name    controlv1.BakeSignal
-	outcome controlv1.AttemptOutcome
-	// getLatencies returns milliseconds.
-	getLatencies func(*controlv1.SampleTable) []uint32
+	name         controlv1.BakeSignal
+	outcome      controlv1.AttemptOutcome
+	getLatencies latencyColumn
 	// minIncrease is the fewest milliseconds between the baseline's third quartile and the limit.
 	minIncrease uint32
 }
@@ -42,8 +43,10 @@ var signals = []signal{
 	{name: controlv1.BakeSignal_BAKE_SIGNAL_ERRORS, outcome: controlv1.AttemptOutcome_ATTEMPT_OUTCOME_FAILED},
 	{name: controlv1.BakeSignal_BAKE_SIGNAL_CRASHES, outcome: controlv1.AttemptOutcome_ATTEMPT_OUTCOME_CRASHED},
 	{name: controlv1.BakeSignal_BAKE_SIGNAL_HANGS, outcome: controlv1.AttemptOutcome_ATTEMPT_OUTCOME_HUNG},
+	{name: controlv1.BakeSignal_BAKE_SIGNAL_UNANSWERED, outcome: controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNANSWERED},
 	// A new engine's prefix cache is empty, which multiplies a short prefill.
 	{name: controlv1.BakeSignal_BAKE_SIGNAL_FIRST_TOKEN, getLatencies: (*controlv1.SampleTable).GetFirstTokenMilliseconds, minIncrease: 1000},
+	{name: controlv1.BakeSignal_BAKE_SIGNAL_RESPONSE_TIME, getLatencies: (*controlv1.SampleTable).GetResponseMilliseconds, minIncrease: 1000},
 	{name: controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL, getLatencies: (*controlv1.SampleTable).GetTokenIntervalMilliseconds, minIncrease: 10},
 }
 
@@ -59,7 +62,15 @@ func Compare(routers []RouterSamples, epoch, previousEpoch core.Epoch) *controlv
 				evidence.Comparisons = append(evidence.Comparisons, comparison)
 			}
 		}
+		for _, unit := range candidate.listTallies(observeAnswers) {
+			if unit.positiveCount > 0 {
+				evidence.AnsweredCount++
+			} else {
+				evidence.PendingCount++
+			}
+		}
 	}
+	evidence.Deficiency = describeDeficiency(evidence)
 	return evidence
 }
 
@@ -77,36 +88,46 @@ func findBaselineEpoch(routers []RouterSamples, previousEpoch core.Epoch) (basel
 // compareGroups returns nil for a latency that has no baseline.
 func (s signal) compareGroups(candidate, baseline group) *controlv1.SignalComparison {
 	result := &controlv1.SignalComparison{Signal: s.name, Anonymous: candidate.isAnonymous}
+	observe := observeOutcome(s.outcome)
+	if s.outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNANSWERED {
+		observe = observeUnanswered(baseline)
+	}
+	observeSlowed := observe
 	if s.getLatencies != nil {
-		var quartile uint32
-		if result.BaselineMedianMilliseconds, quartile = baseline.computeQuartiles(s.getLatencies); quartile == 0 {
+		baselineLatencies := baseline.listLatencies(s.getLatencies)
+		if len(baselineLatencies) == 0 {
 			return nil
 		}
-		result.MedianMilliseconds, _ = candidate.computeQuartiles(s.getLatencies)
+		quartile := baselineLatencies.getPercentile(75)
+		result.BaselineMedianMilliseconds = baselineLatencies.getPercentile(50)
+		result.MedianMilliseconds = candidate.listLatencies(s.getLatencies).getPercentile(50)
 		result.LimitMilliseconds = max(uint32(latencyLimitRatio*float64(quartile)), quartile+s.minIncrease)
+		observe, observeSlowed = observeLatency(s.getLatencies, result.LimitMilliseconds), observeLatency(s.getLatencies, result.LimitMilliseconds/toleratedSlowdown)
 	}
-	result.BaselineSampleCount, result.BaselineShare = baseline.measureShare(s, result.LimitMilliseconds)
-	_, slowedShare := baseline.measureShare(s, result.LimitMilliseconds/toleratedSlowdown)
+	result.BaselineSampleCount, result.BaselineShare = baseline.measureShare(observe)
+	_, slowedShare := baseline.measureShare(observeSlowed)
 	result.ToleratedShare = min(toleratedOddsRatio*slowedShare/(1+(toleratedOddsRatio-1)*slowedShare)+toleratedShareMargin, 1)
-	result.SampleCount, result.Share = candidate.measureShare(s, result.LimitMilliseconds)
+	result.SampleCount, result.Share = candidate.measureShare(observe)
 	result.PValue = boundTailProbability(result.SampleCount, result.Share, result.ToleratedShare)
 
 	// Clients of one faulty machine or site fail together, so their samples are not independent.
-	if sites := candidate.listSites(); result.PValue < significanceLevel && len(sites) >= minSiteCountToOmit {
+	if sites := candidate.listSites(); result.PValue < suspicionLevel && len(sites) >= minSiteCountToOmit {
 		for _, site := range sites {
-			sampleCount, share := candidate.omitSite(site).measureShare(s, result.LimitMilliseconds)
+			sampleCount, share := candidate.omitSite(site).measureShare(observe)
 			result.PValue = max(result.PValue, boundTailProbability(sampleCount, share, result.ToleratedShare))
 		}
 	}
-	result.Regression = result.PValue < significanceLevel
+	isAttributable := true
 	switch {
 	case s.name == controlv1.BakeSignal_BAKE_SIGNAL_REJECTIONS && candidate.isAnonymous:
 		// One anonymous client can add any number of rejections, but only a version takes away accepted requests.
-		result.Regression = result.Regression && candidate.hasHalvedAcceptedRate(baseline)
+		isAttributable = candidate.hasHalvedAcceptedRate(baseline)
 	case s.getLatencies != nil:
 		// The slow samples of a warm-up remain in idle buckets, so a slow minority proves nothing.
-		result.Regression = result.Regression && result.Share > 0.5
+		isAttributable = result.Share > 0.5
 	}
+	result.Regression = isAttributable && result.PValue < significanceLevel
+	result.Suspected = isAttributable && result.PValue < suspicionLevel && !result.Regression
 	return result
 }
 

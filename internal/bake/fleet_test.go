@@ -1,6 +1,7 @@
 package bake
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -38,6 +39,10 @@ type modelRequest struct {
 
 	firstTokenTicks, intervalTicks, tokenCount int
 	outcome                                    controlv1.AttemptOutcome
+	// An unstreamed response arrives after firstTokenTicks.
+	isUnstreamed bool
+	// timeoutTicks, unless it is 0, is how long the client waits for the first output.
+	timeoutTicks int
 }
 
 // modelFleet runs real recorders and a real judge on virtual time.
@@ -47,6 +52,10 @@ type modelFleet struct {
 	// invalidPerTick requests of one client are rejected, from the cutover on.
 	invalidPerTick int
 	modify         func(*modelRequest, *rand.Rand)
+	// bakeSeconds is 25 if it is 0.
+	bakeSeconds int
+	// canaryClientCount, unless it is 0, replaces the canary's clients by this many.
+	canaryClientCount uint64
 
 	tick      int
 	random    *rand.Rand
@@ -55,15 +64,15 @@ type modelFleet struct {
 	events    map[int][]func()
 }
 
-// runBake sends 200 requests/s, and returns a regression that is confirmed within 25 s of the cutover, or nil.
-func (f *modelFleet) runBake(seed uint64) *controlv1.SignalComparison {
+// runBake sends 200 requests/s, and returns the verdict at the first regression or at the end of the bake's time.
+func (f *modelFleet) runBake(seed uint64) (verdict Verdict) {
 	f.random, f.events = rand.New(rand.NewPCG(seed, 0)), map[int][]func(){}
 	f.zipf = rand.NewZipf(f.random, 1.01, 1, 100_000)
 	for index := range f.recorders {
 		f.recorders[index] = NewRecorder(f.readClock)
 	}
 	judge := NewJudge(0)
-	for f.tick = 0; f.tick < cutoverTick+25*ticksPerSecond; f.tick++ {
+	for f.tick = 0; f.tick < cutoverTick+cmp.Or(f.bakeSeconds, 25)*ticksPerSecond && verdict.Regression == nil; f.tick++ {
 		f.startRequests()
 		for _, event := range f.events[f.tick] {
 			event()
@@ -73,12 +82,10 @@ func (f *modelFleet) runBake(seed uint64) *controlv1.SignalComparison {
 			recorder.Sweep()
 		}
 		if f.tick > cutoverTick && f.tick%ticksPerSecond == 0 {
-			if verdict := judge.ReviewEvidence(Compare(f.listSamples(), 2, 1), f.readClock()); verdict.Regression != nil {
-				return verdict.Regression
-			}
+			verdict = judge.ReviewEvidence(Compare(f.listSamples(), 2, 1), f.readClock())
 		}
 	}
-	return nil
+	return verdict
 }
 
 func (f *modelFleet) readClock() clock.Instant {
@@ -107,8 +114,19 @@ func (f *modelFleet) startRequests() {
 		if f.canaryPercent == 0 {
 			next.clientHash = 0
 		}
+		if next.isCandidate && f.canaryClientCount > 0 {
+			next.clientHash = 1 + f.random.Uint64N(f.canaryClientCount)
+		}
 		f.modify(&next, f.random)
-		f.scheduleOutput(f.recorders[next.siteIndex].StartAttempt(next.getEpoch(), core.Digest{byte(next.getEpoch())}, next.clientHash), next, next.firstTokenTicks)
+		if next.isUnstreamed {
+			next.tokenCount = 0
+		}
+		attempt := f.recorders[next.siteIndex].StartAttempt(next.getEpoch(), core.Digest{byte(next.getEpoch())}, next.clientHash, !next.isUnstreamed)
+		if next.timeoutTicks > 0 && next.timeoutTicks < next.firstTokenTicks {
+			f.events[f.tick+next.timeoutTicks] = append(f.events[f.tick+next.timeoutTicks], attempt.Cancel)
+		} else {
+			f.scheduleOutput(attempt, next, next.firstTokenTicks)
+		}
 	}
 }
 

@@ -50,19 +50,21 @@ func (g group) omitSite(site core.SiteName) group {
 	return g
 }
 
-// tally counts one unit's observations, and those of them that show a signal.
+// observer yields the index of each bucket that has an observation, and whether that is positive.
+type observer func(*controlv1.SampleTable) iter.Seq2[int, bool]
+
+// tally counts one unit's observations, and the positive ones among them.
 type tally struct{ totalCount, positiveCount int }
 
-// measureShare returns the number of independent units, and their mean share of
-// the signal. A bucket of client IDs is one unit on all routers together.
-func (g group) measureShare(measured signal, limitMilliseconds uint32) (unitCount int64, share float64) {
+// listTallies returns the independent units that have an observation. A bucket of client IDs is one unit on all routers together.
+func (g group) listTallies(observe observer) []tally {
 	var tallies []tally
 	for _, table := range g.tables {
 		firstIndex := 0
 		if g.isAnonymous {
 			firstIndex = len(tallies)
 		}
-		for bucketIndex, isPositive := range measured.iterateObservations(table.SampleTable, limitMilliseconds) {
+		for bucketIndex, isPositive := range observe(table.SampleTable) {
 			for len(tallies) <= firstIndex+bucketIndex {
 				tallies = append(tallies, tally{})
 			}
@@ -72,46 +74,43 @@ func (g group) measureShare(measured signal, limitMilliseconds uint32) (unitCoun
 			}
 		}
 	}
+	return slices.DeleteFunc(tallies, func(unit tally) bool { return unit.totalCount == 0 })
+}
+
+// measureShare returns the number of independent units, and their mean share of positive observations.
+func (g group) measureShare(observe observer) (unitCount int64, share float64) {
+	tallies := g.listTallies(observe)
 	for _, unit := range tallies {
-		if unit.totalCount > 0 {
-			unitCount++
-			share += float64(unit.positiveCount) / float64(unit.totalCount)
-		}
+		share += float64(unit.positiveCount) / float64(unit.totalCount)
 	}
-	return unitCount, share / float64(max(unitCount, 1))
+	return int64(len(tallies)), share / float64(max(len(tallies), 1))
 }
 
-// iterateObservations yields the index of each bucket that has an observation, and whether that shows s.
-func (s signal) iterateObservations(table *controlv1.SampleTable, limitMilliseconds uint32) iter.Seq2[int, bool] {
-	return func(yield func(int, bool) bool) {
-		if s.getLatencies != nil {
-			for index, latency := range s.getLatencies(table) {
-				if latency != 0 && !yield(index, latency > limitMilliseconds) {
-					return
-				}
-			}
-			return
-		}
-		for index, outcome := range table.GetOutcomes() {
-			if outcome != controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED && !yield(index, outcome == s.outcome) {
-				return
-			}
-		}
-	}
-}
+// latencyColumn returns milliseconds by bucket.
+type latencyColumn func(*controlv1.SampleTable) []uint32
 
-// computeQuartiles returns zeros if there is no observation.
-func (g group) computeQuartiles(getLatencies func(*controlv1.SampleTable) []uint32) (median, thirdQuartile uint32) {
-	var latencies []uint32
+// latencies are observations in ascending order.
+type latencies []uint32
+
+func (g group) listLatencies(getColumn latencyColumn) latencies {
+	var sorted latencies
 	for _, table := range g.tables {
-		latencies = append(latencies, getLatencies(table.SampleTable)...)
+		sorted = append(sorted, getColumn(table.SampleTable)...)
 	}
-	latencies = slices.DeleteFunc(latencies, func(latency uint32) bool { return latency == 0 })
-	if len(latencies) == 0 {
-		return 0, 0
+	sorted = slices.DeleteFunc(sorted, func(latency uint32) bool { return latency == 0 })
+	slices.Sort(sorted)
+	return sorted
+}
+
+// getPercentile returns 0 if there is no observation.
+func (l latencies) getPercentile(percent int) uint32 { return getCell(l, len(l)*percent/100) }
+
+// getCell returns the zero value beyond the end of column, which a router of an earlier release may omit.
+func getCell[Cell any](column []Cell, index int) (cell Cell) {
+	if index < len(column) {
+		return column[index]
 	}
-	slices.Sort(latencies)
-	return latencies[len(latencies)/2], latencies[3*len(latencies)/4]
+	return cell
 }
 
 func (g group) hasHalvedAcceptedRate(baseline group) bool {

@@ -3,7 +3,6 @@ package bake
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/clock"
@@ -12,13 +11,13 @@ import (
 
 const (
 	// A regression must hold for a confirmation time before it fails a bake. That
-	// of a latency also outlasts an engine's warm-up.
+	// of a latency or an unanswered request also outlasts an engine's warm-up.
 	outcomeConfirmationTime = 2 * time.Second
 	latencyConfirmationTime = 10 * time.Second
 	// minReviewTime lets every router report to a new leader before a bake passes.
 	minReviewTime = 3 * time.Second
 	// Three failing clients are significant, and the omitted site may have two more.
-	minConclusiveSampleCount = 5
+	minAnsweredCount = 5
 )
 
 // Judge turns successive evidence of one epoch into a verdict.
@@ -33,12 +32,14 @@ type testKey struct {
 	isAnonymous bool
 }
 
-// Verdict is undecided if it has neither field set.
+// Verdict is undecided if it has no field set.
 type Verdict struct {
 	// Regression is a confirmed regression, or nil.
 	Regression *controlv1.SignalComparison
 	// MayPass means that the bake passes if its time is over.
 	MayPass bool
+	// LacksEvidence means that more samples are needed, whatever the time. BakeEvidence.Deficiency says why.
+	LacksEvidence bool
 }
 
 // NewJudge returns a Judge that has seen no evidence.
@@ -59,22 +60,35 @@ func (j *Judge) ReviewEvidence(evidence *controlv1.BakeEvidence, now clock.Insta
 		}
 		j.regressedSince[key] = since
 		confirmationTime := outcomeConfirmationTime
-		if comparison.GetLimitMilliseconds() > 0 {
+		if comparison.GetLimitMilliseconds() > 0 || comparison.GetSignal() == controlv1.BakeSignal_BAKE_SIGNAL_UNANSWERED {
 			confirmationTime = latencyConfirmationTime
 		}
 		if now.Sub(since) >= confirmationTime {
 			verdict.Regression = cmp.Or(verdict.Regression, comparison)
 		}
 	}
-	verdict.MayPass = len(j.regressedSince) == 0 && now.Sub(j.startedAt) >= minReviewTime
+	if len(j.regressedSince) == 0 && now.Sub(j.startedAt) >= minReviewTime {
+		verdict.LacksEvidence = evidence.GetDeficiency() != ""
+		verdict.MayPass = !verdict.LacksEvidence
+	}
 	return verdict
 }
 
-// IsInconclusive reports whether evidence has too few samples to expose even a version that always fails.
-func IsInconclusive(evidence *controlv1.BakeEvidence) bool {
-	return !slices.ContainsFunc(evidence.GetComparisons(), func(comparison *controlv1.SignalComparison) bool {
-		return comparison.GetSampleCount() >= minConclusiveSampleCount
-	})
+// describeDeficiency returns "" only if evidence shows that the version answers, and no test casts doubt on it.
+func describeDeficiency(evidence *controlv1.BakeEvidence) string {
+	for _, comparison := range evidence.GetComparisons() {
+		if comparison.GetRegression() || comparison.GetSuspected() {
+			return "a regression is suspected: " + DescribeComparison(comparison)
+		}
+	}
+	switch answeredCount, pendingCount := evidence.GetAnsweredCount(), evidence.GetPendingCount(); {
+	case answeredCount < minAnsweredCount:
+		return fmt.Sprintf("only %d of the required %d sampled clients have had a complete answer", answeredCount, minAnsweredCount)
+	case answeredCount < pendingCount:
+		return fmt.Sprintf("only %d of %d sampled clients have had a complete answer, and half must", answeredCount, answeredCount+pendingCount)
+	default:
+		return ""
+	}
 }
 
 var signalDescriptions = map[controlv1.BakeSignal]string{
@@ -82,6 +96,8 @@ var signalDescriptions = map[controlv1.BakeSignal]string{
 	controlv1.BakeSignal_BAKE_SIGNAL_ERRORS:         "engine errors (5xx)",
 	controlv1.BakeSignal_BAKE_SIGNAL_CRASHES:        "engine crashes",
 	controlv1.BakeSignal_BAKE_SIGNAL_HANGS:          "hung streams",
+	controlv1.BakeSignal_BAKE_SIGNAL_UNANSWERED:     "requests without any output",
+	controlv1.BakeSignal_BAKE_SIGNAL_RESPONSE_TIME:  "unstreamed responses",
 	controlv1.BakeSignal_BAKE_SIGNAL_FIRST_TOKEN:    "waits for the first token",
 	controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL: "token intervals",
 }

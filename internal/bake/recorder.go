@@ -23,6 +23,8 @@ const (
 	// hangSweepCount sweeps without output mark a stream as hung. Counting sweeps
 	// instead of time keeps a pause of the router from counting.
 	hangSweepCount = 5
+	// minUnansweredTime is the shortest wait after which a cancellation counts against the engine.
+	minUnansweredTime = time.Second
 )
 
 // Recorder samples the attempts on one router's engines. A bucket follows one
@@ -55,8 +57,10 @@ type bucket struct {
 	// priorOutcome is outcome when the latest attempt started. A superseded epoch
 	// reports it, because the attempt that is open when traffic stops is more likely
 	// a long answer than a quick error.
-	priorOutcome              controlv1.AttemptOutcome
-	firstToken, tokenInterval time.Duration
+	priorOutcome                        controlv1.AttemptOutcome
+	firstToken, response, tokenInterval time.Duration
+	// isAnswered is set by any completed answer. outcome is SERVED before the first one.
+	isAnswered bool
 }
 
 // NewRecorder returns a Recorder without samples.
@@ -64,7 +68,7 @@ func NewRecorder(readClock func() clock.Instant) *Recorder { return &Recorder{re
 
 // StartAttempt records that an engine was sent a new request. clientHash is 0
 // without a client ID. The result is nil if the attempt is not sampled.
-func (r *Recorder) StartAttempt(epoch core.Epoch, digest core.Digest, clientHash uint64) *Attempt {
+func (r *Recorder) StartAttempt(epoch core.Epoch, digest core.Digest, clientHash uint64, isStreamed bool) *Attempt {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record, now := r.ensureEpoch(epoch, digest), r.readClock()
@@ -77,7 +81,7 @@ func (r *Recorder) StartAttempt(epoch core.Epoch, digest core.Digest, clientHash
 	} else if selected.attempt != nil {
 		return nil
 	}
-	attempt := &Attempt{recorder: r, acceptedRate: acceptedRate, startedAt: now}
+	attempt := &Attempt{recorder: r, acceptedRate: acceptedRate, startedAt: now, isStreamed: isStreamed}
 	if selected.attempt == nil {
 		selected.attempt, attempt.bucket = attempt, selected
 		attempt.isTiming.Store(true)
@@ -130,12 +134,13 @@ func (r *Recorder) ListSamples() []*controlv1.EpochSamples {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var samples []*controlv1.EpochSamples
+	now := r.readClock()
 	for index, record := range r.epochs {
 		isSuperseded := index < len(r.epochs)-1
 		samples = append(samples, &controlv1.EpochSamples{
 			Epoch:                 uint64(record.epoch),
-			Identified:            encodeTable(record.identified[:], isSuperseded),
-			Anonymous:             encodeTable(record.anonymous[:], isSuperseded),
+			Identified:            encodeTable(record.identified[:], isSuperseded, now),
+			Anonymous:             encodeTable(record.anonymous[:], isSuperseded, now),
 			AnonymousAcceptedRate: record.acceptedRate.computeRate(),
 		})
 	}
@@ -143,7 +148,7 @@ func (r *Recorder) ListSamples() []*controlv1.EpochSamples {
 }
 
 // encodeTable returns nil if no bucket has a sample.
-func encodeTable(buckets []bucket, isSuperseded bool) *controlv1.SampleTable {
+func encodeTable(buckets []bucket, isSuperseded bool, now clock.Instant) *controlv1.SampleTable {
 	if !slices.ContainsFunc(buckets, func(sampled bucket) bool { return sampled.outcome != 0 }) {
 		return nil
 	}
@@ -155,6 +160,11 @@ func encodeTable(buckets []bucket, isSuperseded bool) *controlv1.SampleTable {
 		table.Outcomes = append(table.Outcomes, sampled.outcome)
 		table.FirstTokenMilliseconds = append(table.FirstTokenMilliseconds, roundUpToMilliseconds(sampled.firstToken))
 		table.TokenIntervalMilliseconds = append(table.TokenIntervalMilliseconds, roundUpToMilliseconds(sampled.tokenInterval))
+		table.ResponseMilliseconds = append(table.ResponseMilliseconds, roundUpToMilliseconds(sampled.response))
+		streamWait, responseWait := sampled.attempt.measureWaits(now)
+		table.StreamWaitMilliseconds = append(table.StreamWaitMilliseconds, roundUpToMilliseconds(streamWait))
+		table.ResponseWaitMilliseconds = append(table.ResponseWaitMilliseconds, roundUpToMilliseconds(responseWait))
+		table.Answered = append(table.Answered, sampled.isAnswered)
 	}
 	return table
 }
