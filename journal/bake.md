@@ -48,3 +48,23 @@ wave's, and so reported 17 broken gates after a site was lost. Later waves now u
 The first wave cases of the fault suite ran on a host with a load average of 500, where generators were 2 s late and availability
 limits were missed. They now have tokens four times as slow and a quarter as many, which keeps each stream's duration and
 the utilization, and they ran on idle machines.
+
+## Absence of evidence
+
+Two bad versions passed. One failed every request and had no traffic during its bake, which passed on time alone. The other
+never answered: its waits counted as first-token latency, and a fifth of the baseline was slow unstreamed responses, which raised the
+tolerated share to 35%. Eight clients cannot be significant against that.
+
+| Change | What it fixes alone |
+| --- | --- |
+| Unstreamed responses have their own latency signal | The reported case. It does not help if the slow fifth is streamed, or if clients time out below the limit. |
+| A request without output is an outcome: canceled after 1 s, or open for 2.5 times the baseline's 99th percentile | Those two, and a version that hangs for 30% of the requests, which the majority rule for latencies had let pass |
+| A pass needs completed answers for 5 clients and for half of those without a failure | No traffic, routers without samples, and a bake shorter than every limit |
+| p < 0.01 holds the bake | 4 failing clients of 9, at p = 0.00008, had passed. |
+
+A first token is not an answer, because a version can hang after it. Rejected: counting a lost connection as a request without
+output, because a worker's crash would then fail a bake of unstreamed traffic; and repeating a canary's bake after the last wave,
+the earlier design, which gives the version to everyone first.
+
+The cost is time in a thin canary. With 8-16 s responses at 1-2 requests/s, 4 of 10 simulated good bakes of 25 s lacked answers
+at their end; at 45 s none did.

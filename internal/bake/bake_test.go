@@ -83,7 +83,7 @@ func TestAGoodVersionPassesDespiteOneClientsInvalidRequests(t *testing.T) {
 		for _, canaryPercent := range []uint64{0, 1, 50} {
 			t.Run(fmt.Sprintf("%s/canary=%d", name, canaryPercent), func(t *testing.T) {
 				t.Parallel()
-				fleet := modelFleet{canaryPercent: canaryPercent, invalidPerTick: 20, modify: modify}
+				fleet := modelFleet{canaryPercent: canaryPercent, invalidPerTick: 20, bakeSeconds: 45, modify: modify}
 				for seed := range *seedCount {
 					assert.Equal(t, Verdict{MayPass: true}, fleet.runBake(seed), "seed %d", seed)
 				}

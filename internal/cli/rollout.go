@@ -17,9 +17,9 @@ import (
 )
 
 func newRolloutCommand() *cobra.Command {
-	return cliutil.NewGroup("rollout", "Start, follow, abort and undo rollouts",
+	return cliutil.NewGroup("rollout", "Start, follow, pause, abort and undo rollouts",
 		newRolloutStartCommand(), newRolloutPreviewCommand(), newRolloutPromoteCommand(), newRolloutUndoCommand(),
-		newRolloutStatusCommand(), newRolloutAbortCommand(), newRolloutHistoryCommand())
+		newRolloutStatusCommand(), newRolloutPauseCommand(), newRolloutResumeCommand(), newRolloutAbortCommand(), newRolloutHistoryCommand())
 }
 
 // rolloutFlags are the flags of the commands that lead to a commit.
@@ -54,7 +54,7 @@ func (f *rolloutFlags) bind(command *cobra.Command, submit func(context.Context,
 
 func (f *rolloutFlags) bindStagingLimits(command *cobra.Command) {
 	command.Flags().Var(&f.bandwidthLimit, "bandwidth-limit", "cap on the transfer into each site, such as 5Gbit")
-	command.Flags().DurationVar(&f.deadline, "deadline", 0, "abort unless committed within this time (default the control nodes' rollout_deadline)")
+	command.Flags().DurationVar(&f.deadline, "deadline", 0, "abort unless committed within this time, and roll back a bake that still lacks evidence (default the control nodes' rollout_deadline)")
 }
 
 func (f *rolloutFlags) buildOptions() *controlv1.RolloutOptions {
@@ -75,7 +75,8 @@ func newRolloutStartCommand() *cobra.Command {
 		Long: `Stage a version on every site, then commit it as a new epoch.
 
 Clients move in waves if one step does not fit. With --bake, the control group
-compares the version with the current one, and rolls it back if it is worse.
+compares the version with the current one, and rolls it back if it is worse. A
+bake that lacks evidence holds until it has some, or until promote or the deadline.
 
 The exit status is 0 once the epoch is active for every client and the bake has
 passed, and 1 if the rollout aborts or rolls back.
@@ -115,7 +116,7 @@ func newRolloutPromoteCommand() *cobra.Command {
 	var flags rolloutFlags
 	command := &cobra.Command{
 		Use:     "promote",
-		Short:   "Let a rollout that was started with --stage-only commit",
+		Short:   "Let a --stage-only rollout commit, or end a bake that lacks evidence after its time",
 		Example: "  gulmora rollout promote",
 		Args:    cobra.NoArgs,
 	}
@@ -150,12 +151,8 @@ func newRolloutAbortCommand() *cobra.Command {
 		Short:   "Abort the rollout that is staging. After the commit, use undo",
 		Example: `  gulmora rollout abort --reason "wrong checkpoint"`,
 		Args:    cobra.NoArgs,
-		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
-			rollout, err := client.AbortRollout(command.Context(), reason)
-			if err != nil {
-				return err
-			}
-			return printRollout(command, rollout)
+		RunE: newRolloutAction(func(client *client.Client, ctx context.Context) (*controlv1.Rollout, error) {
+			return client.AbortRollout(ctx, reason)
 		}),
 	}
 	command.Flags().StringVar(&reason, "reason", "", "text for the rollout history")

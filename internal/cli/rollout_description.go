@@ -15,6 +15,8 @@ func describeRollout(rollout *controlv1.Rollout) string {
 	}
 	description := fmt.Sprintf("The %s to %s ", controlapi.FormatEnum(rollout.Kind), rollout.Version)
 	switch {
+	case isPaused(rollout):
+		return description + fmt.Sprintf("was paused by %s. Run `gulmora rollout resume` to continue it.", rollout.Paused.Actor)
 	case rollout.Staged:
 		return description + "is staged. Run `gulmora rollout promote` to commit it."
 	case isRolledBack(rollout):
@@ -32,6 +34,10 @@ func describeRollout(rollout *controlv1.Rollout) string {
 
 func isRolledBack(rollout *controlv1.Rollout) bool {
 	return rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_ABORTED && rollout.GetEpoch() != 0
+}
+
+func isPaused(rollout *controlv1.Rollout) bool {
+	return rollout.GetPaused() != nil && rollout.GetEnded() == nil
 }
 
 func isBaking(rollout *controlv1.Rollout) bool {
@@ -65,7 +71,7 @@ func describeProgress(rollout *controlv1.Rollout) string {
 	if isBaking(rollout) {
 		text += "; baking"
 	}
-	if waves.GetTimeLeft().AsDuration() > 0 {
+	if waves.GetTimeLeft().AsDuration() > 0 && !isPaused(rollout) && rollout.State != controlv1.RolloutState_ROLLOUT_STATE_STALLED {
 		text += fmt.Sprintf("; about %v left", waves.TimeLeft.AsDuration())
 	}
 	return text + "."

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -62,8 +61,8 @@ func printHistory(output io.Writer, rollouts []*controlv1.Rollout) {
 
 // printBakeEvidence omits the outcomes that neither version had.
 func printBakeEvidence(output io.Writer, evidence *controlv1.BakeEvidence) {
-	if evidence != nil && bake.IsInconclusive(evidence) && !slices.ContainsFunc(evidence.Comparisons, (*controlv1.SignalComparison).GetRegression) {
-		fmt.Fprintf(output, "  %-10s too few clients were sampled for a conclusive comparison\n", "evidence")
+	if evidence.GetAnsweredCount() > 0 {
+		fmt.Fprintf(output, "  %-10s %d sampled clients have had a complete answer\n", "evidence", evidence.AnsweredCount)
 	}
 	for _, comparison := range evidence.GetComparisons() {
 		if comparison.Regression {
@@ -84,7 +83,12 @@ func printHistoryDetails(output io.Writer, rollout *controlv1.Rollout) {
 	printAction("promoted", rollout.Promoted)
 	printAction("committed", rollout.Committed)
 	printAction("baking", rollout.BakeStarted)
-	printAction("baked", rollout.BakePassed)
+	if rollout.BakeWaived {
+		printAction("waived", rollout.BakePassed)
+	} else {
+		printAction("baked", rollout.BakePassed)
+	}
+	printAction("paused", rollout.Paused)
 	if rollout.State == controlv1.RolloutState_ROLLOUT_STATE_ABORTED {
 		printAction("aborted", rollout.Ended)
 	} else {

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/bake"
@@ -22,10 +23,11 @@ type bakeReview struct {
 	reviewedAt clock.Instant
 	// evidence is replaced, never modified.
 	evidence *controlv1.BakeEvidence
+	verdict  bake.Verdict
 }
 
 // advanceBake proposes the verdict. A regression also fails a bake that has passed,
-// for as long as waves remain.
+// for as long as waves remain. A bake that lacks evidence at the rollout's deadline fails.
 func (s step) advanceBake() {
 	rollout := s.state.GetBakingRollout()
 	if rollout == nil {
@@ -42,17 +44,43 @@ func (s step) advanceBake() {
 	previousEpoch := core.Epoch(s.state.GetDesiredState().GetPreviousEpoch())
 	review.reviewedAt, review.evidence = s.now, bake.Compare(s.listRouterSamples(), core.Epoch(rollout.GetEpoch()), previousEpoch)
 	ending := &controlv1.EndBake{RolloutId: rollout.GetId(), Evidence: review.evidence}
-	switch verdict := review.judge.ReviewEvidence(review.evidence, s.now); {
-	case verdict.Regression != nil:
-		ending.Reason = "the bake found " + bake.DescribeComparison(verdict.Regression)
-		s.options.Logger.Warn("bake failed", "version", rollout.GetVersion(), "reason", ending.GetReason())
-	case verdict.MayPass && s.state.IsBakePending() && s.getBakeTimeLeft(rollout, s.now) == 0:
-		ending.Passed, ending.Inconclusive = true, bake.IsInconclusive(review.evidence)
-		s.options.Logger.Info("bake passed", "version", rollout.GetVersion(), "inconclusive", ending.GetInconclusive())
+	review.verdict = review.judge.ReviewEvidence(review.evidence, s.now)
+	isVerdictDue := s.isBakeOverdue(s.now) && rollout.GetPaused() == nil
+	switch deadline := s.getDeadline(rollout); {
+	case review.verdict.Regression != nil:
+		ending.Reason = "the bake found " + bake.DescribeComparison(review.verdict.Regression)
+	case isVerdictDue && review.verdict.MayPass:
+		ending.Passed = true
+	case isVerdictDue && review.verdict.LacksEvidence && s.now.Sub(s.rolloutAppendedAt) >= deadline:
+		ending.Reason = fmt.Sprintf("the deadline of %v passed, and the bake lacked evidence: %s", deadline, review.evidence.GetDeficiency())
 	default:
 		return
 	}
+	if ending.GetPassed() {
+		s.options.Logger.Info("bake passed", "version", rollout.GetVersion())
+	} else {
+		s.options.Logger.Warn("bake failed", "version", rollout.GetVersion(), "reason", ending.GetReason())
+	}
 	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_EndBake{EndBake: ending}}})
+}
+
+// isBakeOverdue reports whether a bake has no verdict although its time is over.
+func (l *leader) isBakeOverdue(now clock.Instant) bool {
+	return l.state.IsBakePending() && l.getBakeTimeLeft(l.state.GetBakingRollout(), now) == 0
+}
+
+// explainHold sets the state and reason of a copy of the incoming rollout. It requires State.IsRolloutHeld.
+func (a assessment) explainHold(rollout *controlv1.Rollout) {
+	switch review := a.bakeReview; {
+	case rollout.GetPaused() != nil:
+		rollout.Reason = fmt.Sprintf("paused by %s: `gulmora rollout resume` continues it", rollout.GetPaused().GetActor())
+	case a.isBakeOverdue(a.now) && review != nil && review.verdict.LacksEvidence:
+		rollout.State = controlv1.RolloutState_ROLLOUT_STATE_STALLED
+		rollout.Reason = fmt.Sprintf("the bake lacks evidence: %s. It continues until it has some, and rolls back at the deadline of %v. "+
+			"`gulmora rollout promote` proceeds without evidence, and `gulmora rollout undo` rolls back now", review.evidence.GetDeficiency(), a.getDeadline(rollout))
+	default:
+		rollout.Reason = fmt.Sprintf("baking for %v", rollout.GetOptions().GetBake().AsDuration())
+	}
 }
 
 func (s step) listRouterSamples() []bake.RouterSamples {

@@ -1,12 +1,14 @@
 package leader_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -18,9 +20,13 @@ func (f *fleet) reportSamples(outcomes *[]controlv1.AttemptOutcome) {
 			report := s.newStaticReport(workersPerSite)
 			report.ActiveStreams = core.CohortCount
 			report.Load = &controlv1.LoadReport{CohortStreamCounts: slices.Repeat([]uint32{1}, core.CohortCount)}
+			var answered []bool
+			for _, outcome := range *outcomes {
+				answered = append(answered, outcome == servedOutcome[0])
+			}
 			report.EpochSamples = []*controlv1.EpochSamples{
 				{Epoch: 1, Identified: &controlv1.SampleTable{Outcomes: slices.Repeat(servedOutcome, 100)}},
-				{Epoch: 2, Identified: &controlv1.SampleTable{Outcomes: *outcomes}},
+				{Epoch: 2, Identified: &controlv1.SampleTable{Outcomes: *outcomes, Answered: answered}},
 			}
 			return report
 		}
@@ -64,12 +70,59 @@ func TestANewLeaderRollsBackARegression(t *testing.T) {
 	require.Contains(t, rollouts[1].GetReason(), "engine errors (5xx) for 100.0% of 20 sampled clients, against 0.0% of 100")
 }
 
-func TestACanaryWithoutClientsBakesAgainAfterTheLastWave(t *testing.T) {
-	outcomes := servedOutcome
-	f := startBakingFleet(t, `canary_share: 0.01 bake {seconds: 10}`, &outcomes)
-	f.runFor(14 * time.Second)
-	require.Equal(t, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE, f.getStatus().GetPhase())
-	outcomes = slices.Repeat(failedOutcome, 20)
+// startBakeWithoutEvidence returns a fleet without any traffic, whose bake has outlasted its time.
+func startBakeWithoutEvidence(t *testing.T) *fleet {
+	f := newFleet(t, true)
+	f.stepInterval = 50 * time.Millisecond
+	f.execute(`start_rollout {version: "v2" options {canary_share: 0.05 bake {seconds: 5} deadline {seconds: 90}}}`)
+	f.runUntilState("stalled")
+	f.electLeader()
+	f.runFor(30 * time.Second)
+	require.Equal(t, "stalled", f.getRolloutState())
+	require.Contains(t, f.getStatus().GetRollout().GetReason(), "the bake lacks evidence: only 0 of the required 5")
+	require.Equal(t, core.CohortCount-12, controlapi.GetLaggingCohorts(f.GetState().GetDesiredState()).Len())
+	return f
+}
+
+func TestABakeWithoutEvidenceHoldsUntilEvidenceArrives(t *testing.T) {
+	for version, outcome := range map[string][]controlv1.AttemptOutcome{"v1": failedOutcome, "v2": servedOutcome} {
+		f := startBakeWithoutEvidence(t)
+		f.reportSamples(new(slices.Repeat(outcome, 20)))
+		require.Less(t, f.runUntilState("active"), time.Second)
+		require.Equal(t, version, f.getStatus().GetVersion())
+	}
+}
+
+func TestABakeWithoutEvidenceEndsAtAPromotion(t *testing.T) {
+	f := startBakeWithoutEvidence(t)
+	f.execute(`promote_rollout {}`)
 	f.runUntilState("active")
+	require.Equal(t, "v2", f.getStatus().GetVersion())
+	require.True(t, f.getStatus().GetRollout().GetBakeWaived())
+}
+
+func TestABakeWithoutEvidenceRollsBackAtTheDeadline(t *testing.T) {
+	f := startBakeWithoutEvidence(t)
+	require.InDelta(t, 55, f.runUntilState("active").Seconds(), 2)
 	require.Equal(t, "v1", f.getStatus().GetVersion())
+	require.Contains(t, f.GetState().ListRollouts()[1].GetReason(), "the deadline of 1m30s passed, and the bake lacked evidence")
+}
+
+func TestAPromotionDoesNotShortenABake(t *testing.T) {
+	f := startBakingFleet(t, `canary_share: 0.01 bake {seconds: 20}`, new(slices.Repeat(servedOutcome, 20)))
+	f.execute(fmt.Sprintf(`promote_rollout {overdue_bake_rollout_id: %d}`, f.getStatus().GetRollout().GetId()))
+	require.InDelta(t, 20.5, f.runUntilState("active").Seconds(), 1)
+}
+
+func TestABakeIsRefusedWhileARouterCannotSample(t *testing.T) {
+	f := newFleet(t, true)
+	request := f.sites[1].holder.NewRequest(f.now, f.sites[1].sampleReport())
+	request.Renewal.ClusterVersion, f.sites[1].isPartitioned = core.ClusterVersion3, true
+	f.Renew(request, func(*controlv1.RenewResponse, error) {})
+	f.runFor(time.Second)
+	start := &controlv1.StartRollout{Version: "v2", Options: &controlv1.RolloutOptions{CanaryShare: new(0.05)}}
+	var rejection error
+	f.Execute(&controlv1.ExecuteRequest{Command: &controlv1.Command{IdempotencyKey: "start", Operation: &controlv1.Command_StartRollout{StartRollout: start}}},
+		func(_ *controlv1.ExecuteResponse, err error) { rejection = err })
+	require.ErrorContains(t, rejection, "upgrade s1-router")
 }

@@ -37,8 +37,8 @@ func (a assessment) describeRollout() *controlv1.Rollout {
 	case rollout.GetEpoch() != 0 && controlapi.IsWavePending(desired):
 		a.explainCutover(rollout, a.now)
 		return rollout
-	case a.state.IsBakePending():
-		rollout.Reason = fmt.Sprintf("baking for %v", rollout.GetOptions().GetBake().AsDuration())
+	case a.state.IsRolloutHeld():
+		a.explainHold(rollout)
 		return rollout
 	case !a.gate.Passes():
 		blockers = a.listGateBlockers()

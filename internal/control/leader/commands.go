@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -23,7 +24,7 @@ func (c *Coordinator) Execute(request *controlv1.ExecuteRequest, reply func(*con
 		reply(nil, err)
 		return
 	}
-	command, err := c.applyRolloutDefaults(request.GetCommand())
+	command, err := c.leader.completeCommand(request.GetCommand())
 	if err != nil {
 		reply(nil, RejectionError{err})
 		return
@@ -41,24 +42,40 @@ func (c *Coordinator) Execute(request *controlv1.ExecuteRequest, reply func(*con
 	})
 }
 
-// applyRolloutDefaults gives a start command the fleet's canary and bake, unless it has its own.
-func (c *Coordinator) applyRolloutDefaults(command *controlv1.Command) (*controlv1.Command, error) {
-	if command.GetStartRollout() == nil {
-		return command, nil
-	}
+// completeCommand returns a copy of command with the fields that depend on the leader's configuration or clock.
+func (l *leader) completeCommand(command *controlv1.Command) (*controlv1.Command, error) {
 	command = proto.CloneOf(command)
-	options := cmp.Or(command.GetStartRollout().GetOptions(), &controlv1.RolloutOptions{})
-	options.CanaryShare = cmp.Or(options.CanaryShare, new(float64(c.config.Canary)))
-	bakeTime := c.config.Bake
+	switch operation := command.GetOperation().(type) {
+	case *controlv1.Command_StartRollout:
+		return command, l.applyRolloutDefaults(operation.StartRollout)
+	case *controlv1.Command_PromoteRollout:
+		operation.PromoteRollout.OverdueBakeRolloutId = 0
+		if l.isBakeOverdue(l.readClock()) && l.state.GetClusterVersion() >= core.ClusterVersion4 {
+			operation.PromoteRollout.OverdueBakeRolloutId = l.state.GetBakingRollout().GetId()
+		}
+	case *controlv1.Command_PauseRollout, *controlv1.Command_ResumeRollout:
+		return command, l.state.RequireClusterVersion(core.ClusterVersion4, "a pause")
+	}
+	return command, nil
+}
+
+// applyRolloutDefaults gives start the fleet's canary and bake, unless it has its own.
+func (l *leader) applyRolloutDefaults(start *controlv1.StartRollout) error {
+	options := cmp.Or(start.GetOptions(), &controlv1.RolloutOptions{})
+	options.CanaryShare = cmp.Or(options.CanaryShare, new(float64(l.config.Canary)))
+	bakeTime := l.config.Bake
 	if options.GetCanaryShare() > 0 {
 		bakeTime = cmp.Or(bakeTime, defaultCanaryBakeTime)
 	}
 	options.Bake = cmp.Or(options.Bake, durationpb.New(bakeTime))
-	command.GetStartRollout().Options = options
-	if options.GetCanaryShare() == 0 && options.GetBake().AsDuration() == 0 {
-		return command, nil
+	start.Options = options
+	if options.GetUrgent() || options.GetCanaryShare() == 0 && options.GetBake().AsDuration() == 0 {
+		return nil
 	}
-	return command, c.state.RequireClusterVersion(core.ClusterVersion3, "a canary or a bake")
+	if err := l.state.RequireRouterVersion(core.ClusterVersion4, "a canary or a bake"); err != nil {
+		return fmt.Errorf("%w; `--canary 0 --bake 0` starts the rollout without them", err)
+	}
+	return nil
 }
 
 func (s step) proposeCommands() {

@@ -54,7 +54,7 @@ func (a assessment) newPolicy() planner.Policy {
 		IsBlocked:         !a.gate.Passes() || options.GetStageOnly(),
 		ShouldWithdraw:    a.progress.isStalled || options.GetStageOnly(),
 		CanSplit:          a.state.CheckSplit() == nil,
-		IsBaking:          a.state.IsBakePending(),
+		IsBaking:          a.state.IsRolloutHeld(),
 		IsRollback:        state.IsRollback(a.rollout),
 		AcceptsShedding:   options.GetAcceptShedding() || options.GetUrgent(),
 		IsCapacityGrowing: a.now.Sub(a.progress.grownAt) < a.config.CapacityGrowthTimeout,

@@ -66,12 +66,12 @@ func (a assessment) isCommitPermitted() bool {
 	return a.gate.Passes() && a.state.CheckWave() == nil
 }
 
-func (a assessment) getDeadline() time.Duration {
-	return cmp.Or(a.rollout.GetOptions().GetDeadline().AsDuration(), a.config.RolloutDeadline)
+func (l *leader) getDeadline(rollout *controlv1.Rollout) time.Duration {
+	return cmp.Or(rollout.GetOptions().GetDeadline().AsDuration(), l.config.RolloutDeadline)
 }
 
 func (a assessment) hasDeadlinePassed() bool {
-	return a.rollout.GetEpoch() == 0 && a.now.Sub(a.rolloutAppendedAt) >= a.getDeadline()
+	return a.rollout.GetEpoch() == 0 && a.rollout.GetPaused() == nil && a.now.Sub(a.rolloutAppendedAt) >= a.getDeadline(a.rollout)
 }
 
 func (s step) reviewRollout(a assessment) {
@@ -85,7 +85,7 @@ func (s step) reviewRollout(a assessment) {
 
 	// A stage-only rollout may wait for its promotion indefinitely.
 	if a.hasDeadlinePassed() && (isStalled || !a.rollout.GetOptions().GetStageOnly()) {
-		s.proposeAbort(a.rollout, fmt.Sprintf("the deadline of %v passed: %s", a.getDeadline(), described.GetReason()))
+		s.proposeAbort(a.rollout, fmt.Sprintf("the deadline of %v passed: %s", a.getDeadline(a.rollout), described.GetReason()))
 	}
 }
 

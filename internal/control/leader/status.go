@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fvbommel/sortorder"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -84,6 +86,9 @@ func (l *leader) copyRollout(rollout *controlv1.Rollout, now clock.Instant) *con
 		a := l.assessRollout(now)
 		described := a.describeRollout()
 		described.Staging, described.BakeEvidence = a.estimateStaging(), a.getBakeEvidence()
+		if l.state.IsBakePending() {
+			described.BakeTimeLeft = durationpb.New(l.getBakeTimeLeft(rollout, now).Round(time.Second))
+		}
 		return described
 	}
 	copied := proto.CloneOf(rollout)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -20,7 +21,7 @@ func (w *world) convergeFleet() {
 			reportViolation(InvariantLiveness, "%s", condition)
 		}
 		if leader := w.findLeader(); leader != nil && w.operator.pendingCount == 0 {
-			w.operator.requestFinalState(leader.application.GetState().GetDesiredState())
+			w.operator.requestFinalState(leader.application.GetState())
 		}
 		w.runFor(convergenceCheckInterval)
 	}
@@ -48,8 +49,9 @@ func (w *world) findUnmetCondition() string {
 }
 
 // requestFinalState undoes the drains and removals that a restored backup
-// contains, and rolls out finalVersion.
-func (o *operator) requestFinalState(desired *controlv1.DesiredState) {
+// contains, and rolls out finalVersion. Simulated routers have no samples, so it promotes every bake.
+func (o *operator) requestFinalState(replicated *state.State) {
+	desired := replicated.GetDesiredState()
 	for _, name := range desired.GetRegistry().GetDrainedSites() {
 		o.executeCommand(newDrainCommand(name, false), nil)
 	}
@@ -59,7 +61,11 @@ func (o *operator) requestFinalState(desired *controlv1.DesiredState) {
 		}
 	}
 	switch {
-	case controlapi.GetNewestVersion(desired).GetName() == finalVersion.GetName():
+	case replicated.GetIncomingRollout().GetPaused() != nil:
+		o.executeCommand(newResumeCommand(), nil)
+	case replicated.IsBakePending() && desired.GetTarget() == nil:
+		o.executeCommand(&controlv1.Command{Operation: &controlv1.Command_PromoteRollout{PromoteRollout: &controlv1.PromoteRollout{}}}, nil)
+	case controlapi.GetNewestVersion(desired).GetName() == finalVersion.GetName() && !replicated.IsBakePending():
 	case desired.GetTarget() != nil:
 		o.executeCommand(newAbortCommand(), nil)
 	default:

@@ -79,11 +79,19 @@ func (o *operator) drawCommand() *controlv1.Command {
 	case draw < 0.7:
 		undo := &controlv1.UndoRollout{Version: chooseOne(w.random, "", version)}
 		return &controlv1.Command{Operation: &controlv1.Command_UndoRollout{UndoRollout: undo}}
+	case draw < 0.73:
+		return &controlv1.Command{Operation: &controlv1.Command_PauseRollout{PauseRollout: &controlv1.PauseRollout{}}}
+	case draw < 0.76:
+		return newResumeCommand()
 	case draw < 0.92:
 		return &controlv1.Command{Operation: &controlv1.Command_PromoteRollout{PromoteRollout: &controlv1.PromoteRollout{Urgent: w.drawBoolean(0.1)}}}
 	default:
 		return newAbortCommand()
 	}
+}
+
+func newResumeCommand() *controlv1.Command {
+	return &controlv1.Command{Operation: &controlv1.Command_ResumeRollout{ResumeRollout: &controlv1.ResumeRollout{}}}
 }
 
 // executeCommand calls onResult, unless it is nil, once command has succeeded or is rejected.

@@ -46,6 +46,9 @@ func (t transition) endBake(verdict *controlv1.EndBake) (rollback *controlv1.Rol
 	if rollout == nil || rollout.GetId() != verdict.GetRolloutId() {
 		return nil, fmt.Errorf("rollout %d is not baking", verdict.GetRolloutId())
 	}
+	if err := checkNotPaused(rollout); err != nil && verdict.GetPassed() {
+		return nil, err
+	}
 	rollout.BakeEvidence = verdict.GetEvidence()
 	if verdict.GetPassed() {
 		rollout.BakePassed, rollout.Reason = t.action, ""
@@ -54,7 +57,7 @@ func (t transition) endBake(verdict *controlv1.EndBake) (rollback *controlv1.Rol
 		t.stampDesiredState()
 		return nil, nil
 	}
-	rollout.BakePassed, rollout.Reason = nil, truncateText(verdict.GetReason())
+	rollout.BakePassed, rollout.BakeWaived, rollout.Reason = nil, false, truncateText(verdict.GetReason())
 	// A slow version inflates the open streams, and no operator is present to end a stall.
 	options := &controlv1.RolloutOptions{AcceptShedding: true}
 	return t.stageVersion(controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK, t.desired.GetPrevious().GetName(), options)

@@ -92,6 +92,10 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 		return t.undoRollout(operation.UndoRollout)
 	case *controlv1.Command_PromoteRollout:
 		return t.promoteRollout(operation.PromoteRollout)
+	case *controlv1.Command_PauseRollout:
+		return t.pauseRollout()
+	case *controlv1.Command_ResumeRollout:
+		return t.resumeRollout()
 	case *controlv1.Command_AbortRollout:
 		return t.abortRollout(operation.AbortRollout)
 	default:

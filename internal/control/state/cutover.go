@@ -73,6 +73,7 @@ func (t transition) commit(commit *controlv1.Commit) error {
 	if t.GetClusterVersion() >= core.ClusterVersion3 {
 		rollout.WaveCount++
 	}
+	t.recordWaveCommit(rollout)
 	t.desired.WaveIndex, t.desired.ReleaseAttempt = commit.GetWaveIndex(), 0
 	t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED)
 	return nil

@@ -66,7 +66,11 @@ func (t transition) undoRollout(undo *controlv1.UndoRollout) (*controlv1.Rollout
 			return nil, err
 		}
 	}
-	return t.stageVersion(controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK, name, undo.GetOptions())
+	rollout, err := t.stageVersion(controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK, name, undo.GetOptions())
+	if IsRollback(rollout) {
+		t.clearPause(rollout)
+	}
+	return rollout, err
 }
 
 // getDefaultRollbackVersion gives the same result during and after a rollback as
@@ -205,6 +209,12 @@ func (t transition) promoteRollout(promote *controlv1.PromoteRollout) (*controlv
 		return latest, nil
 	default:
 		return nil, errors.New("no rollout is staging: `gulmora rollout start VERSION --stage-only` starts one")
+	}
+	if err := checkNotPaused(rollout); err != nil {
+		return nil, err
+	}
+	if rollout.GetId() == promote.GetOverdueBakeRolloutId() && t.IsBakePending() {
+		rollout.BakePassed, rollout.BakeWaived, rollout.Reason = t.action, true, ""
 	}
 	t.raiseUrgency(rollout, promote.GetUrgent(), promote.GetAcceptShedding())
 	rollout.Options.StageOnly, rollout.Promoted = false, t.action

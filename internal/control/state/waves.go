@@ -57,7 +57,7 @@ func (s *State) CheckWave() error {
 	case s.IsBakePending():
 		return fmt.Errorf("rollout %d has not passed its bake", rollout.GetId())
 	default:
-		return nil
+		return checkNotPaused(rollout)
 	}
 }
 
@@ -89,15 +89,20 @@ func (t transition) splitCohorts() {
 	t.desired.LaggingGroups = append(slices.Clone(t.desired.GetLaggingGroups()), group)
 }
 
-// endWave makes the committed epoch active for the moving cohorts.
-func (t transition) endWave(isEarly bool) {
-	moved := controlapi.GetMovingCohorts(t.desired)
-	var groups []*controlv1.CohortGroup
-	for _, group := range t.desired.GetLaggingGroups() {
+// listRemainingGroups returns the cohorts that lag once the pending wave, if any, is active.
+func (s *State) listRemainingGroups() (groups []*controlv1.CohortGroup) {
+	moved := controlapi.GetMovingCohorts(s.desired)
+	for _, group := range s.desired.GetLaggingGroups() {
 		if cohorts := core.DecodeCohortSet(group.GetCohorts()).Subtract(moved); !cohorts.IsEmpty() {
 			groups = append(groups, &controlv1.CohortGroup{Epoch: group.GetEpoch(), Version: group.GetVersion(), Cohorts: cohorts.Encode()})
 		}
 	}
+	return groups
+}
+
+// endWave makes the committed epoch active for the moving cohorts.
+func (t transition) endWave(isEarly bool) {
+	groups := t.listRemainingGroups()
 	t.desired.LaggingGroups, t.desired.MovingCohorts, t.desired.PreloadWorkers = groups, nil, nil
 	t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE)
 	if len(groups) > 0 {
@@ -105,6 +110,7 @@ func (t transition) endWave(isEarly bool) {
 	}
 	if rollout := t.GetUnfinishedRollout(); rollout != nil {
 		rollout.ReleasedEarly = isEarly
+		t.recordWaveActivation(rollout)
 		t.startBake(rollout)
 		t.finishRollout(rollout)
 	}

@@ -89,6 +89,16 @@ func (c *Client) PromoteRollout(ctx context.Context, promote *controlv1.PromoteR
 	return c.Execute(ctx, &controlv1.Command{Operation: &controlv1.Command_PromoteRollout{PromoteRollout: promote}})
 }
 
+// PauseRollout defers the remaining waves of the rollout in progress.
+func (c *Client) PauseRollout(ctx context.Context) (*controlv1.Rollout, error) {
+	return c.Execute(ctx, &controlv1.Command{Operation: &controlv1.Command_PauseRollout{PauseRollout: &controlv1.PauseRollout{}}})
+}
+
+// ResumeRollout ends a pause.
+func (c *Client) ResumeRollout(ctx context.Context) (*controlv1.Rollout, error) {
+	return c.Execute(ctx, &controlv1.Command{Operation: &controlv1.Command_ResumeRollout{ResumeRollout: &controlv1.ResumeRollout{}}})
+}
+
 // AbortRollout ends the staging rollout. reason may be empty.
 func (c *Client) AbortRollout(ctx context.Context, reason string) (*controlv1.Rollout, error) {
 	abort := &controlv1.AbortRollout{Reason: reason}

@@ -809,7 +809,7 @@ type EndBake struct {
 	Passed    bool                   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
 	Reason    string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	Evidence  *BakeEvidence          `protobuf:"bytes,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	// Sets Rollout.repeats_bake.
+	// Sets Rollout.repeats_bake. Only entries from leaders of earlier releases have it.
 	Inconclusive  bool `protobuf:"varint,5,opt,name=inconclusive,proto3" json:"inconclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

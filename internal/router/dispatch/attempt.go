@@ -50,6 +50,7 @@ func (a *attempt) release() {
 // cancel ends the attempt, if there is one.
 func (a *attempt) cancel() {
 	if a.upstream != nil {
+		a.sample.Cancel()
 		a.upstream.client.Cancel(a.id)
 		a.release()
 	}
@@ -117,6 +118,7 @@ func (s *Stream) retryAfterRefusal(source *upstream) {
 // abandonAttempt cancels the current attempt and starts another.
 func (s *Stream) abandonAttempt(reason retryReason) {
 	source := s.attempt.upstream
+	s.attempt.sample.End(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED)
 	s.cancelMigration()
 	s.cancelAttempt()
 	s.retryAfterFailure(source, reason)

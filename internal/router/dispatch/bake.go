@@ -19,7 +19,7 @@ func newRecorder() *bake.Recorder {
 // resumption, whose latency includes the earlier tokens' prefill.
 func (s *Stream) sampleAttempt() {
 	if !s.attempt.upstream.isPeer() && !s.request.GetIsResumption() {
-		s.attempt.sample = s.dispatcher.recorder.StartAttempt(s.label.Epoch, s.label.Digest, s.request.GetClientHash())
+		s.attempt.sample = s.dispatcher.recorder.StartAttempt(s.label.Epoch, s.label.Digest, s.request.GetClientHash(), s.request.GetIsStreamed())
 		s.attempt.samplesTokens = s.attempt.sample.NeedsTokens()
 	}
 }
