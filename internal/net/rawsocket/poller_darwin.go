@@ -12,7 +12,7 @@ type Poller struct{}
 // ReadUntilDone passes conn's bytes to consume, which must neither block nor retain data,
 // until it returns true. It takes ownership of conn, and after success returns a
 // connection for the same socket. The error is io.EOF if conn ends first.
-func (*Poller) ReadUntilDone(ctx context.Context, conn *net.TCPConn, consume func(data []byte) (isDone bool)) (*net.TCPConn, error) {
+func (*Poller) ReadUntilDone(ctx context.Context, conn net.Conn, consume func(data []byte) (isDone bool)) (net.Conn, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	buffer := make([]byte, 4<<10)
 	for isDone := false; !isDone; {

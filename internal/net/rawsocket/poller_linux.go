@@ -43,7 +43,7 @@ type socketReader struct {
 // ReadUntilDone passes conn's bytes to consume, which must neither block nor retain data,
 // until it returns true. It takes ownership of conn, and after success returns a
 // connection for the same socket. The error is io.EOF if conn ends first.
-func (p *Poller) ReadUntilDone(ctx context.Context, conn *net.TCPConn, consume func(data []byte) (isDone bool)) (*net.TCPConn, error) {
+func (p *Poller) ReadUntilDone(ctx context.Context, conn net.Conn, consume func(data []byte) (isDone bool)) (net.Conn, error) {
 	// Only closing conn removes the socket from Go's own poller.
 	descriptor, err := duplicateDescriptor(conn)
 	if _ = conn.Close(); err != nil {
@@ -55,9 +55,7 @@ func (p *Poller) ReadUntilDone(ctx context.Context, conn *net.TCPConn, consume f
 	}
 	file := os.NewFile(uintptr(descriptor), "socket")
 	defer file.Close()
-	restored, err := net.FileConn(file)
-	conn, _ = restored.(*net.TCPConn)
-	return conn, err
+	return net.FileConn(file)
 }
 
 func (p *Poller) runReader(ctx context.Context, descriptor int32, reader socketReader) error {
@@ -75,8 +73,12 @@ func (p *Poller) runReader(ctx context.Context, descriptor int32, reader socketR
 	}
 }
 
-func duplicateDescriptor(conn *net.TCPConn) (duplicate int, err error) {
-	raw, _ := conn.SyscallConn() // Fails only for a nil conn.
+func duplicateDescriptor(conn net.Conn) (duplicate int, err error) {
+	socket, isSocket := conn.(syscall.Conn)
+	if !isSocket {
+		return 0, fmt.Errorf("a %T has no descriptor", conn)
+	}
+	raw, _ := socket.SyscallConn() // Fails only for a nil conn.
 	controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
 	return duplicate, cmp.Or(controlErr, err)
 }

@@ -36,7 +36,7 @@ const (
 type client struct {
 	// Streams use streamPool and dial, and other requests use transport.
 	streamPool connectionPool
-	dial       func(context.Context) (*net.TCPConn, error)
+	dial       func(context.Context) (net.Conn, error)
 	transport  *http.Transport
 	baseURL    string
 	// model is the server's entry in /v1/models.

@@ -16,6 +16,7 @@ import (
 const (
 	directoryPlaceholder = "{directory}"
 	portPlaceholder      = "{port}"
+	socketPlaceholder    = "{socket}"
 	modelPlaceholder     = "{model}"
 )
 
@@ -26,7 +27,8 @@ var placeholderPattern = regexp.MustCompile(`(?:^|[^$])(\{\w+\})`)
 type Config struct {
 	// Command is the program and its arguments; no shell interprets them.
 	// {directory} becomes the version's directory, {port} a free loopback port,
-	// and {model} the name under which the server must list the model.
+	// {socket} the path of a private Unix socket in place of a port, and {model} the name
+	// under which the server must list the model.
 	Command []string `yaml:"command,omitempty"`
 	// Commands are the alternatives to Command that a release may select by name.
 	Commands map[string][]string `yaml:"commands,omitempty"`
@@ -81,14 +83,14 @@ func (c Config) validateCommand() error {
 	if len(c.Command) == 0 {
 		return errors.New("command is required")
 	}
-	known := []string{directoryPlaceholder, portPlaceholder, modelPlaceholder}
+	known := []string{directoryPlaceholder, portPlaceholder, socketPlaceholder, modelPlaceholder}
 	for _, match := range placeholderPattern.FindAllStringSubmatch(c.joinTemplates(), -1) {
 		if !slices.Contains(known, match[1]) {
 			return fmt.Errorf("command has the unknown placeholder %s, expected one of %v", match[1], known)
 		}
 	}
-	if !c.hasPlaceholder(directoryPlaceholder) || !c.hasPlaceholder(portPlaceholder) {
-		return fmt.Errorf("command or environment must contain %s and %s", directoryPlaceholder, portPlaceholder)
+	if !c.hasPlaceholder(directoryPlaceholder) || c.hasPlaceholder(portPlaceholder) == c.hasPlaceholder(socketPlaceholder) {
+		return fmt.Errorf("command or environment must contain %s, and either %s or %s", directoryPlaceholder, portPlaceholder, socketPlaceholder)
 	}
 	return nil
 }

@@ -4,29 +4,22 @@
 package openai
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net/http"
 	"os/exec"
-	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/model/store"
-	"github.com/gulmora/gulmora/internal/node/subprocess"
 	"github.com/gulmora/gulmora/internal/worker/engine"
-	"github.com/gulmora/gulmora/internal/worker/engine/health"
 )
 
 const (
 	startPollInterval = 20 * time.Millisecond
-	monitorInterval   = 500 * time.Millisecond
 	// queryTimeout bounds a health or model list request.
 	queryTimeout = 5 * time.Second
 	// repairTimeout bounds the time for which a version that was damaged while it
@@ -89,7 +82,7 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 	if err != nil {
 		return nil, fmt.Errorf("check the staged files: %w", err)
 	}
-	server, err := e.startServer(weights, files)
+	server, err := e.startServer(weights)
 	if err != nil {
 		return nil, err
 	}
@@ -104,79 +97,5 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 	}
 	server.inspectServer(ctx, e.logger.With("digest", weights.Manifest().Digest()))
 	server.process.output.beginRedaction()
-	go func() { server.failed <- server.waitForFailure() }()
-	return server, nil
-}
-
-func (e *Engine) startServer(weights *store.Version, files *store.Snapshot) (*instance, error) {
-	config, err := e.selectConfig(weights)
-	if err != nil {
-		return nil, err
-	}
-	port, reservation, err := reservePort()
-	if err != nil {
-		return nil, err
-	}
-	modelName := fmt.Sprintf("gulmora-%s-%08x", weights.Manifest().Digest().Short(), rand.Uint32())
-	replacer := strings.NewReplacer(
-		directoryPlaceholder, weights.Directory(), portPlaceholder, strconv.Itoa(port), modelPlaceholder, modelName)
-	child, err := startProcess(e.gate, expandTemplates(config.Command, replacer), expandTemplates(config.Environment, replacer),
-		e.logger.With("digest", weights.Manifest().Digest(), "port", port, "model", modelName))
-	if err != nil {
-		return nil, errors.Join(err, reservation.Close())
-	}
-	go func() {
-		<-child.Exited()
-		_ = reservation.Close()
-	}()
-	server := &instance{config: config, process: child, files: files, endpoint: endpoint{port: port}, failed: make(chan error, 1)}
-	server.client = client{baseURL: "http://" + server.endpoint.getAddress(), model: modelEntry{Name: modelName}, healthPath: config.HealthPath, idleTimeout: config.IdleTimeout}
-	server.transport = &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: idleConnectionLimit, IdleConnTimeout: idleConnectionTimeout}
-	return server, nil
-}
-
-// instance is one server process.
-type instance struct {
-	config  Config
-	process *process
-	files   *store.Snapshot
-	// endpoint has no listener, and so refuses to dial, until the server is ready.
-	endpoint endpoint
-	client
-	failed chan error
-}
-
-func (i *instance) Failed() <-chan error { return i.failed }
-
-func (i *instance) Close() {
-	i.transport.CloseIdleConnections()
-	i.process.stop(i.config.StopTimeout)
-}
-
-var _ health.Server = (*instance)(nil)
-
-func (i *instance) CheckHealth(ctx context.Context) error {
-	_, err := queryPath(ctx, i.endpoint, i.config.HealthPath)
-	return err
-}
-
-func (i *instance) SampleActivity() subprocess.Activity { return i.process.SampleActivity() }
-
-// waitForFailure blocks until the server exits, or its files or listeners change, and returns the cause.
-func (i *instance) waitForFailure() error {
-	var listenerError error
-	for {
-		select {
-		case <-i.process.Exited():
-			return i.process.describeExit()
-		case <-time.After(monitorInterval):
-		}
-		// A listener also closes shortly before an exit, which describes the failure better.
-		if err := cmp.Or(i.files.CheckUnchanged(), listenerError); err != nil {
-			return i.process.output.annotateError(err)
-		}
-		if err := i.endpoint.checkUnchanged(); !errors.Is(err, errListenerQuery) {
-			listenerError = err
-		}
-	}
+	return newInstance(server, files), nil
 }

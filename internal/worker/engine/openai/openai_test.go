@@ -41,6 +41,7 @@ func loadInstance(t *testing.T, adapter *Engine, weights *store.Version) *instan
 
 func TestValidateNamesTheFault(t *testing.T) {
 	require.NoError(t, newTestEngine(t, "sh", "-c", `serve {directory} {port} ${HOME} '{"a":1}'`).config.Validate())
+	require.ErrorContains(t, newTestEngine(t, "serve", "{directory}", "{port}", "{socket}").config.Validate(), "either {port} or {socket}")
 	require.ErrorContains(t, newTestEngine(t).config.Validate(), "command is required")
 	require.ErrorContains(t, newTestEngine(t, "serve", "{dir}", "{port}").config.Validate(), "unknown placeholder {dir}")
 	require.ErrorContains(t, newTestEngine(t, "serve", "/models/fixed", "{port}").config.Validate(), "must contain {directory}")

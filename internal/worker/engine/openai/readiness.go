@@ -11,33 +11,31 @@ import (
 	"github.com/gulmora/gulmora/internal/core/backoff"
 )
 
-// waitUntilReady binds the instance to its server's listeners once they are healthy.
-func (i *instance) waitUntilReady(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, i.config.StartTimeout)
+// waitUntilReady binds s to its listeners once they are healthy.
+func (s *server) waitUntilReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s.config.StartTimeout)
 	defer cancel()
 	for {
-		candidate, healthError := findEndpoint(i.endpoint.port)
+		candidate, healthError := s.endpoint.findListeners()
 		if healthError == nil {
-			_, healthError = queryPath(ctx, candidate, i.config.HealthPath)
+			_, healthError = queryPath(ctx, candidate, s.config.HealthPath)
 		}
 		if healthError == nil {
-			return i.bindEndpoint(ctx, candidate)
+			return s.bindEndpoint(ctx, candidate)
 		}
 		select {
-		case <-i.process.Exited():
-			return i.process.describeExit()
+		case <-s.process.Exited():
+			return s.process.describeExit()
 		default:
 		}
 		if err := backoff.Sleep(ctx, startPollInterval); err != nil {
-			return i.process.output.annotateError(fmt.Errorf("engine is not healthy within start_timeout %v: %w", i.config.StartTimeout, healthError))
+			return s.process.output.annotateError(fmt.Errorf("engine is not healthy within start_timeout %v: %w", s.config.StartTimeout, healthError))
 		}
 	}
 }
 
-// bindEndpoint accepts candidate if the process tree has its listeners open. A
-// server in a container is outside the tree, and must list the model name that
-// only this start was given.
-func (i *instance) bindEndpoint(ctx context.Context, candidate endpoint) error {
+// bindEndpoint accepts candidate if the server owns its listeners, and lists the model.
+func (s *server) bindEndpoint(ctx context.Context, candidate endpoint) error {
 	models, err := listModels(ctx, candidate)
 	if err != nil {
 		return err
@@ -46,16 +44,15 @@ func (i *instance) bindEndpoint(ctx context.Context, candidate endpoint) error {
 	for _, model := range models {
 		names = append(names, model.Name)
 	}
-	hasName := slices.Contains(names, i.model.Name)
-	if isIdentified := hasName && len(candidate.listeners) == 1; !isIdentified && !candidate.isSubsetOf(i.process.ListSockets()) {
-		return fmt.Errorf("another server listens on the engine's port %d: it does not descend from the command, and its /v1/models lists %q, not %s",
-			candidate.port, names, modelPlaceholder)
+	hasName := slices.Contains(names, s.model.Name)
+	if err := candidate.checkOwner(s.process.Tree, hasName); err != nil {
+		return err
 	}
-	if !hasName && (len(names) == 0 || i.config.hasPlaceholder(modelPlaceholder)) {
-		return fmt.Errorf("/v1/models lists %q, expected %q", names, i.model.Name)
+	if !hasName && (len(names) == 0 || s.config.hasPlaceholder(modelPlaceholder)) {
+		return fmt.Errorf("/v1/models lists %q, expected %q", names, s.model.Name)
 	}
-	i.model = models[max(slices.Index(names, i.model.Name), 0)]
-	i.endpoint, i.dial, i.transport.DialContext = candidate, candidate.dial, candidate.dialHTTP
+	s.model = models[max(slices.Index(names, s.model.Name), 0)]
+	s.endpoint, s.dial, s.transport = candidate, candidate.dial, newTransport(candidate)
 	return nil
 }
 
@@ -77,11 +74,12 @@ func listModels(ctx context.Context, server endpoint) ([]modelEntry, error) {
 func queryPath(ctx context.Context, server endpoint, path string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+server.getAddress()+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+server.getHost()+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := (&http.Transport{DialContext: server.dialHTTP, DisableKeepAlives: true}).RoundTrip(request)
+	request.Close = true
+	response, err := newTransport(server).RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("GET %s: %w", path, err)
 	}

@@ -144,7 +144,7 @@ func newMockClient(t testing.TB, handler http.HandlerFunc) *mockClient {
 	mock.client = &client{
 		baseURL: mock.server.URL, model: modelEntry{Name: "expected"}, healthPath: "/health", idleTimeout: time.Minute,
 		transport: &http.Transport{DisableKeepAlives: true},
-		dial: func(context.Context) (*net.TCPConn, error) {
+		dial: func(context.Context) (net.Conn, error) {
 			return net.DialTCP("tcp", nil, mock.server.Listener.Addr().(*net.TCPAddr))
 		},
 	}

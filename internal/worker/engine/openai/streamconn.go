@@ -23,20 +23,20 @@ const (
 type connectionPool struct {
 	mutex sync.Mutex
 	// idle maps each connection to the timer that closes it.
-	idle map[*net.TCPConn]*time.Timer
+	idle map[net.Conn]*time.Timer
 }
 
-func (p *connectionPool) addConnection(conn *net.TCPConn) {
+func (p *connectionPool) addConnection(conn net.Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.idle == nil {
-		p.idle = map[*net.TCPConn]*time.Timer{}
+		p.idle = map[net.Conn]*time.Timer{}
 	}
 	p.idle[conn] = time.AfterFunc(idleConnectionTimeout, func() { _ = conn.Close() })
 }
 
 // takeConnection returns nil if no connection is idle.
-func (p *connectionPool) takeConnection() *net.TCPConn {
+func (p *connectionPool) takeConnection() net.Conn {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for conn, timer := range p.idle {
@@ -50,7 +50,7 @@ func (p *connectionPool) takeConnection() *net.TCPConn {
 
 // streamConnection is a connection on which a response's header has arrived.
 type streamConnection struct {
-	conn     *net.TCPConn
+	conn     net.Conn
 	response *http.Response
 	// buffered may hold the start of the body.
 	buffered *bufio.Reader
@@ -72,7 +72,7 @@ func (c *call) openStream(ctx context.Context, path string, body []byte) (stream
 }
 
 // sendRequest closes conn if it returns a failure.
-func (c *call) sendRequest(ctx context.Context, conn *net.TCPConn, path string, body []byte) (opened streamConnection, failure *workerv1.End) {
+func (c *call) sendRequest(ctx context.Context, conn net.Conn, path string, body []byte) (opened streamConnection, failure *workerv1.End) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	c.hasConnected.Store(true)
 	opened = streamConnection{conn: conn, buffered: bufio.NewReader(conn)}

@@ -35,7 +35,7 @@ func TestNoRequestReachesAnotherServerOnThePort(t *testing.T) {
 			t.Parallel()
 			server := loadInstance(t, newTestEngine(t, mockserver.GetCommand()...), stageMockModel(t, "a"))
 			_ = engine.Probe(t.Context(), server, prompt)
-			requestCount := startOtherServer(t, server.endpoint.port)
+			requestCount := startOtherServer(t, server.endpoint.(portEndpoint).port)
 			var requests sync.WaitGroup
 			for range 32 {
 				requests.Go(func() { _ = engine.Probe(t.Context(), server, "Hi") })
@@ -48,10 +48,10 @@ func TestNoRequestReachesAnotherServerOnThePort(t *testing.T) {
 }
 
 func TestServerThatBindsThePortFirstIsRejected(t *testing.T) {
-	server, err := newTestEngine(t, mockserver.GetCommand("--load-delay=1h")...).startServer(stageMockModel(t, "a"), nil)
+	server, err := newTestEngine(t, mockserver.GetCommand("--load-delay=1h")...).startServer(stageMockModel(t, "a"))
 	require.NoError(t, err)
 	defer server.Close()
-	startOtherServer(t, server.endpoint.port)
+	startOtherServer(t, server.endpoint.(portEndpoint).port)
 	require.ErrorContains(t, server.waitUntilReady(t.Context()), "another server listens")
 
 	// A container's server is outside the process tree too, but knows the name.

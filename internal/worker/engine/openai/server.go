@@ -1,0 +1,104 @@
+package openai
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
+)
+
+// server is one process tree, and the connections to it.
+type server struct {
+	config  Config
+	logger  *slog.Logger
+	process *process
+	// endpoint refuses to dial a port until the server is ready.
+	endpoint endpoint
+	client
+
+	// cleanups free the server's port and directories after its exit.
+	cleanups  []func()
+	closeOnce sync.Once
+}
+
+// startServer must be called between gate.beginStart and gate.endStart.
+func (e *Engine) startServer(weights *store.Version) (_ *server, err error) {
+	config, err := e.selectConfig(weights)
+	if err != nil {
+		return nil, err
+	}
+	digest := weights.Manifest().Digest()
+	modelName := fmt.Sprintf("gulmora-%s-%08x", digest.Short(), rand.Uint32())
+	s := &server{config: config, logger: e.logger.With("model", modelName)}
+	defer func() {
+		if err != nil {
+			s.Close()
+		}
+	}()
+	privateDirectory := s.createPrivateDirectory()
+	addressPlaceholder, address, err := s.reserveEndpoint(privateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	s.client = client{baseURL: "http://" + s.endpoint.getHost(), model: modelEntry{Name: modelName}, healthPath: config.HealthPath, idleTimeout: config.IdleTimeout}
+	replacer := strings.NewReplacer(directoryPlaceholder, weights.Directory(), addressPlaceholder, address, modelPlaceholder, modelName)
+	environment := buildEnvironment(expandTemplates(config.Environment, replacer), privateDirectory)
+	s.process, err = startProcess(e.gate, expandTemplates(config.Command, replacer), environment, s.logger.With("digest", digest))
+	return s, err
+}
+
+// createPrivateDirectory returns a directory of mode 0700 that has the vLLM plugin, or "" if none can be created.
+func (s *server) createPrivateDirectory() string {
+	directory, err := os.MkdirTemp("", "gulmora-engine-")
+	if err == nil {
+		s.cleanups = append(s.cleanups, func() { _ = os.RemoveAll(directory) }) // It holds a few kilobytes.
+		err = vllmplugin.Install(directory)
+	}
+	if err != nil {
+		s.logger.Warn("the engine starts without the vLLM plugin", "error", err)
+	}
+	return directory
+}
+
+// reserveEndpoint sets s.endpoint, and returns the command's placeholder for it with its value.
+func (s *server) reserveEndpoint(privateDirectory string) (placeholder, value string, err error) {
+	if s.config.hasPlaceholder(socketPlaceholder) {
+		if privateDirectory == "" {
+			return "", "", errors.New("cannot create a directory for {socket} in " + os.TempDir())
+		}
+		path := filepath.Join(privateDirectory, "engine.sock")
+		s.endpoint, s.logger = socketEndpoint(path), s.logger.With("socket", path)
+		return socketPlaceholder, path, nil
+	}
+	port, reservation, err := reservePort()
+	if err != nil {
+		return "", "", err
+	}
+	s.cleanups = append(s.cleanups, func() { _ = reservation.Close() })
+	s.endpoint, s.logger = portEndpoint{port: port}, s.logger.With("port", port)
+	return portPlaceholder, strconv.Itoa(port), nil
+}
+
+// Close returns when the whole process tree has exited.
+func (s *server) Close() {
+	s.closeOnce.Do(func() {
+		if s.transport != nil {
+			s.transport.CloseIdleConnections()
+		}
+		if s.process != nil {
+			s.process.stop(s.config.StopTimeout)
+		}
+		for _, cleanup := range slices.Backward(s.cleanups) {
+			cleanup()
+		}
+	})
+}
