@@ -15,7 +15,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/lab/history"
 )
 
@@ -25,7 +24,7 @@ import (
 const pieceByteCount = 1 << 20
 
 // ComputeWeightsDigest returns the fake engine's weights_digest for the original
-// files of a version. It follows symbolic links and leaves out what a push does.
+// files of a version. It follows symbolic links, as a push does.
 func ComputeWeightsDigest(directory string) (core.Digest, error) {
 	files := os.DirFS(directory)
 	names, err := listFiles(files, ".")
@@ -46,9 +45,6 @@ func ComputeWeightsDigest(directory string) (core.Digest, error) {
 }
 
 func listFiles(files fs.FS, name string) ([]string, error) {
-	if manifest.IsExcludedPath(name) {
-		return nil, nil
-	}
 	info, err := fs.Stat(files, name)
 	if err != nil || !info.IsDir() {
 		return []string{name}, err
