@@ -1075,7 +1075,11 @@ type RegisterNode struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// The caller has a join token, so it may take the name of a removed node.
-	Join          bool `protobuf:"varint,2,opt,name=join,proto3" json:"join,omitempty"`
+	Join bool `protobuf:"varint,2,opt,name=join,proto3" json:"join,omitempty"`
+	// Set by the leader: the entry of the dead worker whose name the join takes. The command fails if that has changed.
+	Replaced *Member `protobuf:"bytes,90,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// The ephemeral worker removes its entry.
+	Leave         bool `protobuf:"varint,91,opt,name=leave,proto3" json:"leave,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1120,6 +1124,20 @@ func (x *RegisterNode) GetMember() *Member {
 func (x *RegisterNode) GetJoin() bool {
 	if x != nil {
 		return x.Join
+	}
+	return false
+}
+
+func (x *RegisterNode) GetReplaced() *Member {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *RegisterNode) GetLeave() bool {
+	if x != nil {
+		return x.Leave
 	}
 	return false
 }
@@ -1500,10 +1518,12 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\adrained\x18\x02 \x01(\bR\adrained\" \n" +
 	"\n" +
 	"RemoveSite\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"V\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa4\x01\n" +
 	"\fRegisterNode\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.gulmora.control.v1.MemberR\x06member\x12\x12\n" +
-	"\x04join\x18\x02 \x01(\bR\x04join\"#\n" +
+	"\x04join\x18\x02 \x01(\bR\x04join\x126\n" +
+	"\breplaced\x18Z \x01(\v2\x1a.gulmora.control.v1.MemberR\breplaced\x12\x14\n" +
+	"\x05leave\x18[ \x01(\bR\x05leave\"#\n" +
 	"\vRemoveNodes\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"<\n" +
 	"\n" +
@@ -1594,13 +1614,14 @@ var file_gulmora_control_v1_command_proto_depIdxs = []int32{
 	25, // 24: gulmora.control.v1.UndoRollout.options:type_name -> gulmora.control.v1.RolloutOptions
 	26, // 25: gulmora.control.v1.AddNodes.members:type_name -> gulmora.control.v1.Member
 	26, // 26: gulmora.control.v1.RegisterNode.member:type_name -> gulmora.control.v1.Member
-	21, // 27: gulmora.control.v1.ImportKeys.keys:type_name -> gulmora.control.v1.ApiKey
-	27, // 28: gulmora.control.v1.Change.action:type_name -> gulmora.control.v1.Action
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	26, // 27: gulmora.control.v1.RegisterNode.replaced:type_name -> gulmora.control.v1.Member
+	21, // 28: gulmora.control.v1.ImportKeys.keys:type_name -> gulmora.control.v1.ApiKey
+	27, // 29: gulmora.control.v1.Change.action:type_name -> gulmora.control.v1.Action
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_command_proto_init() }

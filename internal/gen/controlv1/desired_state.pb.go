@@ -570,7 +570,9 @@ type Member struct {
 	// A worker that was added to a serving fleet and has not loaded any version yet. The gate ignores it.
 	Joining bool `protobuf:"varint,12,opt,name=joining,proto3" json:"joining,omitempty"`
 	// The digest of the public key of a worker that joined with a token, otherwise empty.
-	KeySha256     []byte `protobuf:"bytes,40,opt,name=key_sha256,json=keySha256,proto3" json:"key_sha256,omitempty"`
+	KeySha256 []byte `protobuf:"bytes,40,opt,name=key_sha256,json=keySha256,proto3" json:"key_sha256,omitempty"`
+	// The worker leaves the registry when it stops cleanly.
+	Ephemeral     bool `protobuf:"varint,90,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +661,13 @@ func (x *Member) GetKeySha256() []byte {
 		return x.KeySha256
 	}
 	return nil
+}
+
+func (x *Member) GetEphemeral() bool {
+	if x != nil {
+		return x.Ephemeral
+	}
+	return false
 }
 
 // RemovedVersion is the tombstone of a version. It keeps the name bound to the digest.
@@ -819,7 +828,7 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\rdrained_sites\x18\x03 \x03(\tR\fdrainedSites\x127\n" +
 	"\bversions\x18\x04 \x03(\v2\x1b.gulmora.control.v1.VersionR\bversions\x12M\n" +
 	"\x10removed_versions\x18\x05 \x03(\v2\".gulmora.control.v1.RemovedVersionR\x0fremovedVersions\x122\n" +
-	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\xc7\x01\n" +
+	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\xe5\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -829,7 +838,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x18\n" +
 	"\ajoining\x18\f \x01(\bR\ajoining\x12\x1d\n" +
 	"\n" +
-	"key_sha256\x18( \x01(\fR\tkeySha256\"d\n" +
+	"key_sha256\x18( \x01(\fR\tkeySha256\x12\x1c\n" +
+	"\tephemeral\x18Z \x01(\bR\tephemeral\"d\n" +
 	"\x0eRemovedVersion\x125\n" +
 	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"T\n" +

@@ -1110,7 +1110,9 @@ type Snapshot struct {
 	// Names of the latest removed nodes, which may not register themselves. Oldest first.
 	RemovedNodes []string `protobuf:"bytes,40,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	// Oldest first.
-	Changes       []*Change `protobuf:"bytes,41,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*Change `protobuf:"bytes,41,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Member.key_sha256 of the ephemeral workers that have left. They may return, although removed_nodes has them.
+	DepartedKeys  [][]byte `protobuf:"bytes,90,rep,name=departed_keys,json=departedKeys,proto3" json:"departed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1218,6 +1220,13 @@ func (x *Snapshot) GetRemovedNodes() []string {
 func (x *Snapshot) GetChanges() []*Change {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *Snapshot) GetDepartedKeys() [][]byte {
+	if x != nil {
+		return x.DepartedKeys
 	}
 	return nil
 }
@@ -1537,7 +1546,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"/\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\xf6\x04\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\x9b\x05\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1550,7 +1559,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\rhighest_epoch\x18\b \x01(\x04R\fhighestEpoch\x12>\n" +
 	"\rgrantable_ttl\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\fgrantableTtl\x12#\n" +
 	"\rremoved_nodes\x18( \x03(\tR\fremovedNodes\x124\n" +
-	"\achanges\x18) \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges\"\xda\x01\n" +
+	"\achanges\x18) \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges\x12#\n" +
+	"\rdeparted_keys\x18Z \x03(\fR\fdepartedKeys\"\xda\x01\n" +
 	"\x06Holder\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1f\n" +

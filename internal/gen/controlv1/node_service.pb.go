@@ -627,9 +627,15 @@ type RegisterRequest struct {
 	// the join, the control node sets it from the caller's certificate.
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// The name of the caller's join token. Set by the control node from the caller's certificate.
-	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Token string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// The calling process. 0 in a join.
+	Incarnation uint64 `protobuf:"fixed64,90,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The caller is an ephemeral worker that has stopped serving.
+	Leave bool `protobuf:"varint,91,opt,name=leave,proto3" json:"leave,omitempty"`
+	// Set by the control node: another process with this identity answers at the registered address.
+	HasOtherProcess bool `protobuf:"varint,92,opt,name=has_other_process,json=hasOtherProcess,proto3" json:"has_other_process,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -683,12 +689,34 @@ func (x *RegisterRequest) GetToken() string {
 	return ""
 }
 
+func (x *RegisterRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RegisterRequest) GetLeave() bool {
+	if x != nil {
+		return x.Leave
+	}
+	return false
+}
+
+func (x *RegisterRequest) GetHasOtherProcess() bool {
+	if x != nil {
+		return x.HasOtherProcess
+	}
+	return false
+}
+
 // RegisterResponse is empty unless the request has a public key.
 type RegisterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A new certificate for the public key, and the trusted authorities, as PEM.
 	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Authorities   []byte `protobuf:"bytes,2,opt,name=authorities,proto3" json:"authorities,omitempty"`
+	Ephemeral     bool   `protobuf:"varint,90,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +763,13 @@ func (x *RegisterResponse) GetAuthorities() []byte {
 		return x.Authorities
 	}
 	return nil
+}
+
+func (x *RegisterResponse) GetEphemeral() bool {
+	if x != nil {
+		return x.Ephemeral
+	}
+	return false
 }
 
 type ReportRevocationsRequest struct {
@@ -885,15 +920,19 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\rdesired_state\x18\x01 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12,\n" +
-	"\x12is_release_delayed\x18\x14 \x01(\bR\x10isReleaseDelayed\"z\n" +
+	"\x12is_release_delayed\x18\x14 \x01(\bR\x10isReleaseDelayed\"\xde\x01\n" +
 	"\x0fRegisterRequest\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.gulmora.control.v1.MemberR\x06member\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"V\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12 \n" +
+	"\vincarnation\x18Z \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05leave\x18[ \x01(\bR\x05leave\x12*\n" +
+	"\x11has_other_process\x18\\ \x01(\bR\x0fhasOtherProcess\"t\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
-	"\vauthorities\x18\x02 \x01(\fR\vauthorities\"l\n" +
+	"\vauthorities\x18\x02 \x01(\fR\vauthorities\x12\x1c\n" +
+	"\tephemeral\x18Z \x01(\bR\tephemeral\"l\n" +
 	"\x18ReportRevocationsRequest\x12<\n" +
 	"\vrevocations\x18\x01 \x01(\v2\x1a.gulmora.control.v1.AccessR\vrevocations\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\"\x1b\n" +

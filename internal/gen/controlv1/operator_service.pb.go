@@ -885,9 +885,16 @@ type NodeStatus struct {
 	Binary *Binary   `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
 	State  NodeState `protobuf:"varint,9,opt,name=state,proto3,enum=gulmora.control.v1.NodeState" json:"state,omitempty"`
 	// The error behind the state, if there is one.
-	Reason        string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	// A running worker's process.
+	Process *Process `protobuf:"bytes,90,opt,name=process,proto3" json:"process,omitempty"`
+	// The worker joined with a token, and did so as ephemeral.
+	Joined    bool `protobuf:"varint,91,opt,name=joined,proto3" json:"joined,omitempty"`
+	Ephemeral bool `protobuf:"varint,92,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
+	// The address that a second running process with this node's identity is configured with, otherwise empty.
+	DuplicateAddress string `protobuf:"bytes,93,opt,name=duplicate_address,json=duplicateAddress,proto3" json:"duplicate_address,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -993,6 +1000,34 @@ func (x *NodeStatus) GetState() NodeState {
 func (x *NodeStatus) GetReason() string {
 	if x != nil {
 		return x.Reason
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetProcess() *Process {
+	if x != nil {
+		return x.Process
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetJoined() bool {
+	if x != nil {
+		return x.Joined
+	}
+	return false
+}
+
+func (x *NodeStatus) GetEphemeral() bool {
+	if x != nil {
+		return x.Ephemeral
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDuplicateAddress() string {
+	if x != nil {
+		return x.DuplicateAddress
 	}
 	return ""
 }
@@ -1260,7 +1295,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x122\n" +
-	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xfd\x02\n" +
+	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\x97\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1274,7 +1309,11 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\x123\n" +
 	"\x05state\x18\t \x01(\x0e2\x1d.gulmora.control.v1.NodeStateR\x05state\x12\x16\n" +
 	"\x06reason\x18\n" +
-	" \x01(\tR\x06reasonB\n" +
+	" \x01(\tR\x06reason\x125\n" +
+	"\aprocess\x18Z \x01(\v2\x1b.gulmora.control.v1.ProcessR\aprocess\x12\x16\n" +
+	"\x06joined\x18[ \x01(\bR\x06joined\x12\x1c\n" +
+	"\tephemeral\x18\\ \x01(\bR\tephemeral\x12+\n" +
+	"\x11duplicate_address\x18] \x01(\tR\x10duplicateAddressB\n" +
 	"\n" +
 	"\b_running\"\x12\n" +
 	"\x10GetAccessRequest\"G\n" +
@@ -1332,8 +1371,9 @@ var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
 	(*WorkerVersion)(nil),       // 23: gulmora.control.v1.WorkerVersion
 	(*Binary)(nil),              // 24: gulmora.control.v1.Binary
 	(NodeState)(0),              // 25: gulmora.control.v1.NodeState
-	(*Access)(nil),              // 26: gulmora.control.v1.Access
-	(*Change)(nil),              // 27: gulmora.control.v1.Change
+	(*Process)(nil),             // 26: gulmora.control.v1.Process
+	(*Access)(nil),              // 27: gulmora.control.v1.Access
+	(*Change)(nil),              // 28: gulmora.control.v1.Change
 }
 var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	17, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
@@ -1355,23 +1395,24 @@ var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	23, // 16: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
 	24, // 17: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
 	25, // 18: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
-	26, // 19: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
-	27, // 20: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
-	0,  // 21: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
-	2,  // 22: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
-	4,  // 23: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
-	11, // 24: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
-	13, // 25: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
-	1,  // 26: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	3,  // 27: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	5,  // 28: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	12, // 29: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
-	14, // 30: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
-	26, // [26:31] is the sub-list for method output_type
-	21, // [21:26] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	26, // 19: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
+	27, // 20: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
+	28, // 21: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
+	0,  // 22: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
+	2,  // 23: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
+	4,  // 24: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
+	11, // 25: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
+	13, // 26: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
+	1,  // 27: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	3,  // 28: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	5,  // 29: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	12, // 30: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
+	14, // 31: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
+	27, // [27:32] is the sub-list for method output_type
+	22, // [22:27] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_operator_service_proto_init() }

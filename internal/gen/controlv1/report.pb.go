@@ -99,6 +99,7 @@ type WorkerReport struct {
 	Binary          *Binary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
 	// The record on the worker's disk.
 	EpochRecord   *EpochRecord `protobuf:"bytes,21,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
+	Process       *Process     `protobuf:"bytes,90,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +179,13 @@ func (x *WorkerReport) GetBinary() *Binary {
 func (x *WorkerReport) GetEpochRecord() *EpochRecord {
 	if x != nil {
 		return x.EpochRecord
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetProcess() *Process {
+	if x != nil {
+		return x.Process
 	}
 	return nil
 }
@@ -674,11 +682,73 @@ func (x *Binary) GetClusterVersion() uint32 {
 	return 0
 }
 
+// Process identifies a running worker, and what it was started with. One of cluster version 3 sends none.
+type Process struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation string                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Hashes of the executable file, and of the configuration file's settings.
+	BinaryHash    string `protobuf:"bytes,2,opt,name=binary_hash,json=binaryHash,proto3" json:"binary_hash,omitempty"`
+	SettingsHash  string `protobuf:"bytes,3,opt,name=settings_hash,json=settingsHash,proto3" json:"settings_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Process) Reset() {
+	*x = Process{}
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Process) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Process) ProtoMessage() {}
+
+func (x *Process) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Process.ProtoReflect.Descriptor instead.
+func (*Process) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Process) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
+}
+
+func (x *Process) GetBinaryHash() string {
+	if x != nil {
+		return x.BinaryHash
+	}
+	return ""
+}
+
+func (x *Process) GetSettingsHash() string {
+	if x != nil {
+		return x.SettingsHash
+	}
+	return ""
+}
+
 var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\"\xd2\x02\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\"\x89\x03\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
@@ -686,7 +756,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\rhighest_epoch\x18\x04 \x01(\x04R\fhighestEpoch\x12)\n" +
 	"\x10retains_previous\x18\f \x01(\bR\x0fretainsPrevious\x122\n" +
 	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\x12B\n" +
-	"\fepoch_record\x18\x15 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\"\xf6\x02\n" +
+	"\fepoch_record\x18\x15 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x125\n" +
+	"\aprocess\x18Z \x01(\v2\x1b.gulmora.control.v1.ProcessR\aprocess\"\xf6\x02\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -731,7 +802,12 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"readySlots\"K\n" +
 	"\x06Binary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12'\n" +
-	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion*\xb3\x01\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"q\n" +
+	"\aProcess\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x1f\n" +
+	"\vbinary_hash\x18\x02 \x01(\tR\n" +
+	"binaryHash\x12#\n" +
+	"\rsettings_hash\x18\x03 \x01(\tR\fsettingsHash*\xb3\x01\n" +
 	"\fVersionState\x12\x1d\n" +
 	"\x19VERSION_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14VERSION_STATE_FAILED\x10\x01\x12\x1a\n" +
@@ -753,7 +829,7 @@ func file_gulmora_control_v1_report_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(VersionState)(0),           // 0: gulmora.control.v1.VersionState
 	(*WorkerReport)(nil),        // 1: gulmora.control.v1.WorkerReport
@@ -763,29 +839,31 @@ var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(*VersionLoad)(nil),         // 5: gulmora.control.v1.VersionLoad
 	(*SiteCapacity)(nil),        // 6: gulmora.control.v1.SiteCapacity
 	(*Binary)(nil),              // 7: gulmora.control.v1.Binary
-	nil,                         // 8: gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	(*EpochRecord)(nil),         // 9: gulmora.control.v1.EpochRecord
-	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
-	(*EpochSamples)(nil),        // 11: gulmora.control.v1.EpochSamples
-	(*TrafficReport)(nil),       // 12: gulmora.control.v1.TrafficReport
+	(*Process)(nil),             // 8: gulmora.control.v1.Process
+	nil,                         // 9: gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	(*EpochRecord)(nil),         // 10: gulmora.control.v1.EpochRecord
+	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
+	(*EpochSamples)(nil),        // 12: gulmora.control.v1.EpochSamples
+	(*TrafficReport)(nil),       // 13: gulmora.control.v1.TrafficReport
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
 	7,  // 1: gulmora.control.v1.WorkerReport.binary:type_name -> gulmora.control.v1.Binary
-	9,  // 2: gulmora.control.v1.WorkerReport.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	0,  // 3: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
-	10, // 4: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
-	1,  // 5: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
-	8,  // 6: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	4,  // 7: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
-	11, // 8: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	12, // 9: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
-	5,  // 10: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 2: gulmora.control.v1.WorkerReport.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	8,  // 3: gulmora.control.v1.WorkerReport.process:type_name -> gulmora.control.v1.Process
+	0,  // 4: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
+	11, // 5: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
+	1,  // 6: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
+	9,  // 7: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	4,  // 8: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
+	12, // 9: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	13, // 10: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
+	5,  // 11: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }
@@ -802,7 +880,7 @@ func file_gulmora_control_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_report_proto_rawDesc), len(file_gulmora_control_v1_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
