@@ -342,6 +342,8 @@ type Status struct {
 	Health *Health `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
 	// The versions that clients get, by descending epoch.
 	VersionShares []*VersionShare `protobuf:"bytes,50,rep,name=version_shares,json=versionShares,proto3" json:"version_shares,omitempty"`
+	// If `rollout` is a rollback: the rollout that it replaces, with the cause in its reason.
+	RolledBack    *Rollout `protobuf:"bytes,51,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +486,13 @@ func (x *Status) GetHealth() *Health {
 func (x *Status) GetVersionShares() []*VersionShare {
 	if x != nil {
 		return x.VersionShares
+	}
+	return nil
+}
+
+func (x *Status) GetRolledBack() *Rollout {
+	if x != nil {
+		return x.RolledBack
 	}
 	return nil
 }
@@ -886,6 +895,16 @@ type NodeStatus struct {
 	State  NodeState `protobuf:"varint,9,opt,name=state,proto3,enum=gulmora.control.v1.NodeState" json:"state,omitempty"`
 	// The error behind the state, if there is one.
 	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	// See WorkerReport.
+	DiskError string `protobuf:"bytes,50,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	// Two running processes use this node's name.
+	Duplicated bool `protobuf:"varint,51,opt,name=duplicated,proto3" json:"duplicated,omitempty"`
+	// A worker's recent time between tokens. Absent without streams.
+	InterTokenSeconds *float64 `protobuf:"fixed64,52,opt,name=inter_token_seconds,json=interTokenSeconds,proto3,oneof" json:"inter_token_seconds,omitempty"`
+	// Its rate of tokens, as a multiple of the median of the workers that it is compared with. Absent if there are none.
+	RelativeSpeed *float64 `protobuf:"fixed64,53,opt,name=relative_speed,json=relativeSpeed,proto3,oneof" json:"relative_speed,omitempty"`
+	// relative_speed is below the leader's limit.
+	Slow bool `protobuf:"varint,54,opt,name=slow,proto3" json:"slow,omitempty"`
 	// A running worker's process.
 	Process *Process `protobuf:"bytes,90,opt,name=process,proto3" json:"process,omitempty"`
 	// The worker joined with a token, and did so as ephemeral.
@@ -1002,6 +1021,41 @@ func (x *NodeStatus) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetDiskError() string {
+	if x != nil {
+		return x.DiskError
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetDuplicated() bool {
+	if x != nil {
+		return x.Duplicated
+	}
+	return false
+}
+
+func (x *NodeStatus) GetInterTokenSeconds() float64 {
+	if x != nil && x.InterTokenSeconds != nil {
+		return *x.InterTokenSeconds
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRelativeSpeed() float64 {
+	if x != nil && x.RelativeSpeed != nil {
+		return *x.RelativeSpeed
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 func (x *NodeStatus) GetProcess() *Process {
@@ -1213,7 +1267,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xdd\x05\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\x9b\x06\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -1231,7 +1285,9 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x11lease_ttl_warning\x18\x15 \x01(\tR\x0fleaseTtlWarning\x125\n" +
 	"\atraffic\x18\f \x01(\v2\x1b.gulmora.control.v1.TrafficR\atraffic\x122\n" +
 	"\x06health\x18\r \x01(\v2\x1a.gulmora.control.v1.HealthR\x06health\x12G\n" +
-	"\x0eversion_shares\x182 \x03(\v2 .gulmora.control.v1.VersionShareR\rversionShares\"\xd1\x01\n" +
+	"\x0eversion_shares\x182 \x03(\v2 .gulmora.control.v1.VersionShareR\rversionShares\x12<\n" +
+	"\vrolled_back\x183 \x01(\v2\x1b.gulmora.control.v1.RolloutR\n" +
+	"rolledBack\"\xd1\x01\n" +
 	"\fVersionShare\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -1295,7 +1351,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x122\n" +
-	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\x97\x04\n" +
+	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xf6\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1309,13 +1365,23 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\x123\n" +
 	"\x05state\x18\t \x01(\x0e2\x1d.gulmora.control.v1.NodeStateR\x05state\x12\x16\n" +
 	"\x06reason\x18\n" +
-	" \x01(\tR\x06reason\x125\n" +
+	" \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"disk_error\x182 \x01(\tR\tdiskError\x12\x1e\n" +
+	"\n" +
+	"duplicated\x183 \x01(\bR\n" +
+	"duplicated\x123\n" +
+	"\x13inter_token_seconds\x184 \x01(\x01H\x01R\x11interTokenSeconds\x88\x01\x01\x12*\n" +
+	"\x0erelative_speed\x185 \x01(\x01H\x02R\rrelativeSpeed\x88\x01\x01\x12\x12\n" +
+	"\x04slow\x186 \x01(\bR\x04slow\x125\n" +
 	"\aprocess\x18Z \x01(\v2\x1b.gulmora.control.v1.ProcessR\aprocess\x12\x16\n" +
 	"\x06joined\x18[ \x01(\bR\x06joined\x12\x1c\n" +
 	"\tephemeral\x18\\ \x01(\bR\tephemeral\x12+\n" +
 	"\x11duplicate_address\x18] \x01(\tR\x10duplicateAddressB\n" +
 	"\n" +
-	"\b_running\"\x12\n" +
+	"\b_runningB\x16\n" +
+	"\x14_inter_token_secondsB\x11\n" +
+	"\x0f_relative_speed\"\x12\n" +
 	"\x10GetAccessRequest\"G\n" +
 	"\x11GetAccessResponse\x122\n" +
 	"\x06access\x18\x01 \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\x13\n" +
@@ -1389,30 +1455,31 @@ var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	21, // 10: gulmora.control.v1.Status.traffic:type_name -> gulmora.control.v1.Traffic
 	22, // 11: gulmora.control.v1.Status.health:type_name -> gulmora.control.v1.Health
 	7,  // 12: gulmora.control.v1.Status.version_shares:type_name -> gulmora.control.v1.VersionShare
-	15, // 13: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	21, // 14: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
-	16, // 15: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
-	23, // 16: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
-	24, // 17: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
-	25, // 18: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
-	26, // 19: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
-	27, // 20: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
-	28, // 21: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
-	0,  // 22: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
-	2,  // 23: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
-	4,  // 24: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
-	11, // 25: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
-	13, // 26: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
-	1,  // 27: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	3,  // 28: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	5,  // 29: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	12, // 30: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
-	14, // 31: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
-	27, // [27:32] is the sub-list for method output_type
-	22, // [22:27] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 13: gulmora.control.v1.Status.rolled_back:type_name -> gulmora.control.v1.Rollout
+	15, // 14: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	21, // 15: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
+	16, // 16: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
+	23, // 17: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
+	24, // 18: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
+	25, // 19: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
+	26, // 20: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
+	27, // 21: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
+	28, // 22: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
+	0,  // 23: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
+	2,  // 24: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
+	4,  // 25: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
+	11, // 26: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
+	13, // 27: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
+	1,  // 28: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	3,  // 29: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	5,  // 30: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	12, // 31: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
+	14, // 32: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
+	28, // [28:33] is the sub-list for method output_type
+	23, // [23:28] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_operator_service_proto_init() }

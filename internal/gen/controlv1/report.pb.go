@@ -98,8 +98,12 @@ type WorkerReport struct {
 	RetainsPrevious bool    `protobuf:"varint,12,opt,name=retains_previous,json=retainsPrevious,proto3" json:"retains_previous,omitempty"`
 	Binary          *Binary `protobuf:"bytes,20,opt,name=binary,proto3" json:"binary,omitempty"`
 	// The record on the worker's disk.
-	EpochRecord   *EpochRecord `protobuf:"bytes,21,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
-	Process       *Process     `protobuf:"bytes,90,opt,name=process,proto3" json:"process,omitempty"`
+	EpochRecord *EpochRecord `protobuf:"bytes,21,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
+	// Why the data directory accepts no writes, otherwise empty.
+	DiskError string `protobuf:"bytes,50,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	// Identifies the worker's process.
+	Incarnation   uint64   `protobuf:"fixed64,51,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Process       *Process `protobuf:"bytes,90,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +185,20 @@ func (x *WorkerReport) GetEpochRecord() *EpochRecord {
 		return x.EpochRecord
 	}
 	return nil
+}
+
+func (x *WorkerReport) GetDiskError() string {
+	if x != nil {
+		return x.DiskError
+	}
+	return ""
+}
+
+func (x *WorkerReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 func (x *WorkerReport) GetProcess() *Process {
@@ -328,8 +346,10 @@ type SiteReport struct {
 	EjectedWorkers []string `protobuf:"bytes,8,rep,name=ejected_workers,json=ejectedWorkers,proto3" json:"ejected_workers,omitempty"`
 	// This router's streams on the site's workers that have waited over 5 s for a token.
 	StalledStreamCount int64 `protobuf:"varint,9,opt,name=stalled_stream_count,json=stalledStreamCount,proto3" json:"stalled_stream_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The recent time between the tokens of this router's streams, by worker name.
+	TokenIntervalMicroseconds map[string]uint32 `protobuf:"bytes,50,rep,name=token_interval_microseconds,json=tokenIntervalMicroseconds,proto3" json:"token_interval_microseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *SiteReport) Reset() {
@@ -437,6 +457,13 @@ func (x *SiteReport) GetStalledStreamCount() int64 {
 		return x.StalledStreamCount
 	}
 	return 0
+}
+
+func (x *SiteReport) GetTokenIntervalMicroseconds() map[string]uint32 {
+	if x != nil {
+		return x.TokenIntervalMicroseconds
+	}
+	return nil
 }
 
 // LoadReport counts the open requests of one router's own clients, wherever they are served.
@@ -748,7 +775,7 @@ var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\"\x89\x03\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\"\xca\x03\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
@@ -756,7 +783,10 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\rhighest_epoch\x18\x04 \x01(\x04R\fhighestEpoch\x12)\n" +
 	"\x10retains_previous\x18\f \x01(\bR\x0fretainsPrevious\x122\n" +
 	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\x12B\n" +
-	"\fepoch_record\x18\x15 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x125\n" +
+	"\fepoch_record\x18\x15 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12\x1d\n" +
+	"\n" +
+	"disk_error\x182 \x01(\tR\tdiskError\x12 \n" +
+	"\vincarnation\x183 \x01(\x06R\vincarnation\x125\n" +
 	"\aprocess\x18Z \x01(\v2\x1b.gulmora.control.v1.ProcessR\aprocess\"\xf6\x02\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
@@ -768,7 +798,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"wire_bytes\x18\x0e \x01(\x03R\twireBytes\x12.\n" +
 	"\x13loss_limited_source\x18\x0f \x01(\tR\x11lossLimitedSource\x12B\n" +
 	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
-	"\bdraining\x18\r \x01(\bR\bdraining\"\x8d\x05\n" +
+	"\bdraining\x18\r \x01(\bR\bdraining\"\xda\x06\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
@@ -782,10 +812,14 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\atraffic\x18\x06 \x01(\v2!.gulmora.control.v1.TrafficReportR\atraffic\x12'\n" +
 	"\x0fstalled_workers\x18\a \x03(\tR\x0estalledWorkers\x12'\n" +
 	"\x0fejected_workers\x18\b \x03(\tR\x0eejectedWorkers\x120\n" +
-	"\x14stalled_stream_count\x18\t \x01(\x03R\x12stalledStreamCount\x1a@\n" +
+	"\x14stalled_stream_count\x18\t \x01(\x03R\x12stalledStreamCount\x12}\n" +
+	"\x1btoken_interval_microseconds\x182 \x03(\v2=.gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntryR\x19tokenIntervalMicroseconds\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aL\n" +
+	"\x1eTokenIntervalMicrosecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xaf\x01\n" +
 	"\n" +
 	"LoadReport\x120\n" +
 	"\x14cohort_stream_counts\x18\x01 \x03(\rR\x12cohortStreamCounts\x122\n" +
@@ -829,7 +863,7 @@ func file_gulmora_control_v1_report_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(VersionState)(0),           // 0: gulmora.control.v1.VersionState
 	(*WorkerReport)(nil),        // 1: gulmora.control.v1.WorkerReport
@@ -841,29 +875,31 @@ var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(*Binary)(nil),              // 7: gulmora.control.v1.Binary
 	(*Process)(nil),             // 8: gulmora.control.v1.Process
 	nil,                         // 9: gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	(*EpochRecord)(nil),         // 10: gulmora.control.v1.EpochRecord
-	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
-	(*EpochSamples)(nil),        // 12: gulmora.control.v1.EpochSamples
-	(*TrafficReport)(nil),       // 13: gulmora.control.v1.TrafficReport
+	nil,                         // 10: gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
+	(*EpochRecord)(nil),         // 11: gulmora.control.v1.EpochRecord
+	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
+	(*EpochSamples)(nil),        // 13: gulmora.control.v1.EpochSamples
+	(*TrafficReport)(nil),       // 14: gulmora.control.v1.TrafficReport
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
 	7,  // 1: gulmora.control.v1.WorkerReport.binary:type_name -> gulmora.control.v1.Binary
-	10, // 2: gulmora.control.v1.WorkerReport.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	11, // 2: gulmora.control.v1.WorkerReport.epoch_record:type_name -> gulmora.control.v1.EpochRecord
 	8,  // 3: gulmora.control.v1.WorkerReport.process:type_name -> gulmora.control.v1.Process
 	0,  // 4: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
-	11, // 5: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
+	12, // 5: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
 	1,  // 6: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
 	9,  // 7: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
 	4,  // 8: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
-	12, // 9: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	13, // 10: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
-	5,  // 11: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 9: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	14, // 10: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
+	10, // 11: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
+	5,  // 12: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }
@@ -880,7 +916,7 @@ func file_gulmora_control_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_report_proto_rawDesc), len(file_gulmora_control_v1_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

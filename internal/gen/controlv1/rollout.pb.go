@@ -684,6 +684,8 @@ type RolloutOptions struct {
 	CanaryShare *float64 `protobuf:"fixed64,6,opt,name=canary_share,json=canaryShare,proto3,oneof" json:"canary_share,omitempty"`
 	// How long the first wave is compared with the previous version. Absent means the leader's default.
 	Bake *durationpb.Duration `protobuf:"bytes,7,opt,name=bake,proto3" json:"bake,omitempty"`
+	// The operator's reason for a rollback.
+	Reason string `protobuf:"bytes,50,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Start the version even if it was rolled back.
 	Force         bool `protobuf:"varint,8,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -767,6 +769,13 @@ func (x *RolloutOptions) GetBake() *durationpb.Duration {
 		return x.Bake
 	}
 	return nil
+}
+
+func (x *RolloutOptions) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 func (x *RolloutOptions) GetForce() bool {
@@ -945,7 +954,7 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\vmoved_share\x18\x01 \x01(\x01R\n" +
 	"movedShare\x120\n" +
 	"\x14estimated_wave_count\x18\x02 \x01(\rR\x12estimatedWaveCount\x126\n" +
-	"\ttime_left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\xd7\x02\n" +
+	"\ttime_left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\xef\x02\n" +
 	"\x0eRolloutOptions\x12\x1d\n" +
 	"\n" +
 	"stage_only\x18\x01 \x01(\bR\tstageOnly\x12\x16\n" +
@@ -954,7 +963,8 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\x14site_bandwidth_limit\x18\x04 \x01(\x03R\x12siteBandwidthLimit\x125\n" +
 	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12&\n" +
 	"\fcanary_share\x18\x06 \x01(\x01H\x00R\vcanaryShare\x88\x01\x01\x12-\n" +
-	"\x04bake\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04bake\x12\x14\n" +
+	"\x04bake\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04bake\x12\x16\n" +
+	"\x06reason\x182 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05force\x18\b \x01(\bR\x05forceB\x0f\n" +
 	"\r_canary_share\"N\n" +
 	"\x06Action\x12\x14\n" +
