@@ -51,7 +51,8 @@ func saveTestCertificate(t *testing.T, path string) *http.Client {
 	return server.Client()
 }
 
-func startBalancedFleet(t *testing.T) balancedFleet {
+func startBalancedFleet(t *testing.T, workerSettings string) balancedFleet {
+	t.Parallel()
 	executable, err := exec.LookPath("haproxy")
 	if err != nil {
 		t.Skip("HAProxy is not installed")
@@ -61,11 +62,12 @@ func startBalancedFleet(t *testing.T) balancedFleet {
 	client := saveTestCertificate(t, certificatePath)
 	topology := labtest.NewTopology()
 	topology.RouterCount = 2
-	require.NoError(t, yaml.Unmarshal(fmt.Appendf(nil, "router: {client_tls: {certificate: %[1]q, key: %[1]q}}", certificatePath), &topology.Settings))
+	require.NoError(t, yaml.Unmarshal(fmt.Appendf(nil, "router: {client_tls: {certificate: %[1]q, key: %[1]q}}\nworker: %s", certificatePath, workerSettings), &topology.Settings))
 	lab := labtest.Start(t, labtest.Options{Topology: topology})
 	address := nodetest.ReserveAddresses(t, 1)[0]
 
-	replacements := []string{"bind :443", "bind " + address, "/etc/haproxy/api.pem", certificatePath, "/etc/ssl/certs/ca-certificates.crt", certificatePath}
+	// HAProxy shares connections within a thread.
+	replacements := []string{"\nglobal\n", "\nglobal\n    nbthread 1\n", "bind :443", "bind " + address, "/etc/haproxy/api.pem", certificatePath, "/etc/ssl/certs/ca-certificates.crt", certificatePath}
 	for i, name := range []string{"east-router-1", "east-router-2", "west-router-1", "west-router-2"} {
 		routerURL, err := url.Parse(lab.File.NodesWithRole(core.RoleRouter)[i].URL)
 		require.NoError(t, err)
@@ -90,26 +92,34 @@ func startBalancedFleet(t *testing.T) balancedFleet {
 
 // sendChat returns "served by SITE", or a description of the failure.
 func (f balancedFleet) sendChat(cookie string) string {
-	const body = `{"stream":true,"max_tokens":8,"messages":[{"role":"user","content":"hi"}]}`
+	response, err := f.openStream(f.client, 8, cookie)
+	if err != nil {
+		return err.Error()
+	}
+	return describeOutcome(response)
+}
+
+func (f balancedFleet) openStream(client *http.Client, tokenCount int, cookie string) (*http.Response, error) {
+	body := fmt.Sprintf(`{"stream":true,"max_tokens":%d,"messages":[{"role":"user","content":"hi"}]}`, tokenCount)
 	request, err := http.NewRequest(http.MethodPost, f.url, strings.NewReader(body))
 	if err != nil {
-		return err.Error()
+		return nil, err
 	}
 	request.Header = http.Header{"Authorization": {"Bearer " + f.File.APIKey}, "Cookie": {cookie}}
-	response, err := f.client.Do(request)
-	if err != nil {
-		return err.Error()
-	}
+	return client.Do(request)
+}
+
+func describeOutcome(response *http.Response) string {
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	if !strings.HasSuffix(string(content), "data: [DONE]\n\n") {
-		return fmt.Sprintf("status %d, error %v, body %q", response.StatusCode, err, content)
+		return fmt.Sprintf("status %d, error %v, body %.200q", response.StatusCode, err, content)
 	}
 	return "served by " + response.Header.Get("Gulmora-Site")
 }
 
 func TestNoRequestFailsThroughMaintenanceBehindHAProxy(t *testing.T) {
-	fleet := startBalancedFleet(t)
+	fleet := startBalancedFleet(t, "{}")
 	ctx, stopClients := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
 	defer clients.Wait()
@@ -127,7 +137,7 @@ func TestNoRequestFailsThroughMaintenanceBehindHAProxy(t *testing.T) {
 		})
 	}
 
-	// These share their HTTP/2 connections to the routers with the other clients.
+	// A refused request must not end a connection that other clients use.
 	for range 50 {
 		require.Contains(t, fleet.sendChat(strings.Repeat("x", 17_000)), "status 431")
 		time.Sleep(10 * time.Millisecond)
@@ -141,4 +151,26 @@ func TestNoRequestFailsThroughMaintenanceBehindHAProxy(t *testing.T) {
 		return err == nil && !status.GetSites()[0].GetLive()
 	}, labtest.Timeout, 100*time.Millisecond)
 	require.Positive(t, remoteCount.Load())
+}
+
+func TestClientThatStopsReadingDelaysNoOtherBehindHAProxy(t *testing.T) {
+	fleet := startBalancedFleet(t, "{engine: {fake: {token_interval: 1ms}}}")
+	// A small HTTP/2 window stops the response long before the kernel's buffers would.
+	stalling := fleet.client.Transport.(*http.Transport).Clone()
+	stalling.ForceAttemptHTTP2, stalling.HTTP2 = true, &http.HTTP2Config{MaxReceiveBufferPerStream: 1024}
+	stalling.TLSClientConfig.NextProtos = []string{"h2"}
+	defer stalling.CloseIdleConnections()
+	for range 4 {
+		stalled, err := fleet.openStream(&http.Client{Transport: stalling}, 100_000, "")
+		require.NoError(t, err)
+		defer stalled.Body.Close()
+		require.Equal(t, "HTTP/2.0", stalled.Proto)
+	}
+	var clients sync.WaitGroup
+	for range 24 {
+		response, err := fleet.openStream(&http.Client{Transport: fleet.client.Transport, Timeout: time.Minute}, 3000, "")
+		require.NoError(t, err)
+		clients.Go(func() { assert.Equal(t, "served by site1", describeOutcome(response)) })
+	}
+	clients.Wait()
 }

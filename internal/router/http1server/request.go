@@ -4,8 +4,8 @@ import (
 	"bufio"
 	"errors"
 	"io"
-	"math"
 	"net/http"
+	"regexp"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -16,10 +16,34 @@ import (
 // maxDiscardedBodySize is the size from which a body that the handler has not read closes its connection.
 const maxDiscardedBodySize = 256 << 10
 
-// handleRequest reads one request through reader, which it does not retain, and runs the handler.
-func (c *connection) handleRequest(reader *bufio.Reader) (next outcome) {
+// contentLengthPattern finds the header that http.ReadRequest removes from a chunked request.
+var contentLengthPattern = regexp.MustCompile(`(?i)\ncontent-length:`)
+
+// headRecorder keeps what it reads until isHeadComplete, and until then ends after sizeLimit bytes.
+type headRecorder struct {
+	reader         io.Reader
+	head           []byte
+	sizeLimit      int
+	isHeadComplete bool
+}
+
+// Read implements io.Reader.
+func (r *headRecorder) Read(buffer []byte) (int, error) {
+	if r.isHeadComplete {
+		return r.reader.Read(buffer)
+	}
+	if len(r.head) == r.sizeLimit {
+		return 0, io.EOF
+	}
+	byteCount, err := r.reader.Read(buffer[:min(len(buffer), r.sizeLimit-len(r.head))])
+	r.head = append(r.head, buffer[:byteCount]...)
+	return byteCount, err
+}
+
+// handleRequest reads one request through reader and source, which it does not retain, and runs the handler.
+func (c *connection) handleRequest(reader *bufio.Reader, source *headRecorder) (next outcome) {
 	options, startedAt := &c.server.options, time.Now()
-	source := &io.LimitedReader{R: c, N: int64(options.MaxHeaderSize)}
+	*source = headRecorder{reader: c, head: source.head[:0], sizeLimit: options.MaxHeaderSize}
 	reader.Reset(source)
 	defer func() {
 		if value := recover(); value != nil {
@@ -30,12 +54,13 @@ func (c *connection) handleRequest(reader *bufio.Reader) (next outcome) {
 			c.unread = slices.Concat(buffered, c.unread)
 		}
 		reader.Reset(nil)
+		source.reader = nil
 	}()
 
 	_ = c.SetReadDeadline(startedAt.Add(options.HeaderTimeout))
 	request, err := http.ReadRequest(reader)
 	switch {
-	case err != nil && source.N == 0:
+	case err != nil && len(source.head) == source.sizeLimit:
 		return c.refuseRequest(http.StatusRequestHeaderFieldsTooLarge, "the headers exceed the size limit")
 	case err != nil:
 		return c.refuseRequest(http.StatusBadRequest, "the request line or headers are malformed or incomplete")
@@ -45,7 +70,11 @@ func (c *connection) handleRequest(reader *bufio.Reader) (next outcome) {
 	if status, reason := validateRequest(request); status != http.StatusOK {
 		return c.refuseRequest(status, reason)
 	}
-	source.N = math.MaxInt64
+	source.isHeadComplete = true
+	// A proxy that went by Content-Length would disagree about where the next request starts (RFC 9112, section 6.1).
+	if len(request.TransferEncoding) > 0 && contentLengthPattern.Match(source.head[:len(source.head)-reader.Buffered()]) {
+		request.Close = true
+	}
 	_ = c.SetReadDeadline(startedAt.Add(options.ReadTimeout))
 	return c.callHandler(request)
 }

@@ -91,9 +91,9 @@ func (s *Server) handleRequest(c *connection) outcome {
 }
 
 func (s *Server) runHandlers(c *connection) {
-	reader := bufio.NewReaderSize(nil, readBufferSize)
+	reader, source := bufio.NewReaderSize(nil, readBufferSize), &headRecorder{}
 	for ; c != nil; c = s.waitForConnection() {
-		c.handled <- c.handleRequest(reader)
+		c.handled <- c.handleRequest(reader, source)
 	}
 }
 

@@ -197,6 +197,19 @@ func TestNoRequestIsReadAfterALastResponse(t *testing.T) {
 	}
 }
 
+func TestChunkedRequestWithAContentLengthIsTheLast(t *testing.T) {
+	const body = "12\r\n\nContent-Length: 1\r\n0\r\n\r\n"
+	for extraHeader, expected := range map[string][]string{
+		"":                      {"200 \nContent-Length: 1", "200"},
+		"content-LENGTH: 4\r\n": {"200 close \nContent-Length: 1"},
+	} {
+		runClient(t, func(_ *testing.T, client *testClient) {
+			client.sendText("POST /echo HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n" + extraHeader + "\r\n" + body + getRequest)
+			client.requireResponses(expected...)
+		})
+	}
+}
+
 func TestHeaderSizeLimitIsExactAndExcludesTheBody(t *testing.T) {
 	runClient(t, func(_ *testing.T, client *testClient) {
 		paddingSize := testHeaderSize + len("a") - len(formatPost("/echo", "Padding: \r\n", "a"))
