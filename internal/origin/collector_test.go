@@ -65,26 +65,28 @@ func TestCollectorRules(t *testing.T) {
 }
 
 func TestRemovalOfOtherNameDuringPushLosesNothing(t *testing.T) {
-	f := startFleet(t, 1, DefaultConfig())
-	request := newRequest(t, "old-name", synthetic.Options{})
-	digest := f.publishVersion(t, request)
-	f.control.beforeRegistration = func() {
-		f.control.removeFirstVersion()
-		f.origins[0].waitForCopy(t, digest, false)
-	}
-	request.Name = "new-name"
-	require.True(t, f.origins[0].hasCopy(f.publishVersion(t, request)))
+	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		request := newRequest(t, "old-name", synthetic.Options{})
+		digest := f.publishVersion(t, request)
+		f.control.beforeRegistration = func() {
+			f.control.removeFirstVersion()
+			f.origins[0].waitForCopy(t, digest, false)
+		}
+		request.Name = "new-name"
+		require.True(t, f.origins[0].hasCopy(f.publishVersion(t, request)))
+	})
 }
 
 func TestOnlyUnregisteredCopyIsDiscarded(t *testing.T) {
-	f := startFleet(t, 1, DefaultConfig())
-	digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
-	require.ErrorContains(t, f.client.DiscardCopies(t.Context(), digest), `is registered as "v1"`)
-	require.True(t, f.origins[0].hasCopy(digest))
+	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
+		require.ErrorContains(t, f.client.DiscardCopies(t.Context(), digest), `is registered as "v1"`)
+		require.True(t, f.origins[0].hasCopy(digest))
 
-	f.control.updateRegistry(func(registry *controlv1.Registry) { registry.Versions = nil })
-	require.Eventually(t, func() bool { return f.client.DiscardCopies(t.Context(), digest) == nil }, testTimeout, pollInterval)
-	require.False(t, f.origins[0].hasCopy(digest))
+		f.control.updateRegistry(func(registry *controlv1.Registry) { registry.Versions = nil })
+		require.Eventually(t, func() bool { return f.client.DiscardCopies(t.Context(), digest) == nil }, testTimeout, pollInterval)
+		require.False(t, f.origins[0].hasCopy(digest))
+	})
 }
 
 func TestPushLogToleratesCorruptionButNotUnknownFormat(t *testing.T) {

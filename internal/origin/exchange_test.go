@@ -67,40 +67,42 @@ func newFineTunePair(t *testing.T) (base, tuned push.Request) {
 func TestCopyBetweenSitesIsCodedAgainstAnOldVersion(t *testing.T) {
 	for _, hasLocalBase := range []bool{true, false} {
 		t.Run(fmt.Sprint("hasLocalBase=", hasLocalBase), func(t *testing.T) {
-			f := startFleetInSites(t, threeSites, DefaultConfig())
-			base, tuned := newFineTunePair(t)
-			base.History = push.History(t.TempDir())
-			_, fetchedShare := f.measurePush(t, base)
-			require.InDelta(t, 0.7, fetchedShare, 0.06)
-			for seed := range uint64(5) {
-				unrelated := newRequest(t, core.VersionName(fmt.Sprint("unrelated", seed)), synthetic.Options{Seed: seed + 2, Recipe: &synthetic.Recipe{}})
-				unrelated.History = base.History
-				f.measurePush(t, unrelated)
-			}
-			if hasLocalBase {
-				tuned.History = base.History
-			}
-			var usesBase atomic.Bool
-			tuned.ReportProgress = func(progress push.Progress) { usesBase.CompareAndSwap(false, progress.Base == base.Name) }
-			_, fetchedShare = f.measurePush(t, tuned)
-			require.InDelta(t, 0.3, fetchedShare, 0.06)
-			require.Equal(t, hasLocalBase, usesBase.Load())
+			runWithFleetInSites(t, threeSites, DefaultConfig(), func(t *testing.T, f *testFleet) {
+				base, tuned := newFineTunePair(t)
+				base.History = push.History(t.TempDir())
+				_, fetchedShare := f.measurePush(t, base)
+				require.InDelta(t, 0.7, fetchedShare, 0.06)
+				for seed := range uint64(5) {
+					unrelated := newRequest(t, core.VersionName(fmt.Sprint("unrelated", seed)), synthetic.Options{Seed: seed + 2, Recipe: &synthetic.Recipe{}})
+					unrelated.History = base.History
+					f.measurePush(t, unrelated)
+				}
+				if hasLocalBase {
+					tuned.History = base.History
+				}
+				var usesBase atomic.Bool
+				tuned.ReportProgress = func(progress push.Progress) { usesBase.CompareAndSwap(false, progress.Base == base.Name) }
+				_, fetchedShare = f.measurePush(t, tuned)
+				require.InDelta(t, 0.3, fetchedShare, 0.06)
+				require.Equal(t, hasLocalBase, usesBase.Load())
+			})
 		})
 	}
 }
 
 func TestEmptiedOriginRefillsWithCodedBlocks(t *testing.T) {
-	f := startFleetInSites(t, threeSites, DefaultConfig())
-	base, tuned := newFineTunePair(t)
-	first, second := f.publishVersion(t, base), f.publishVersion(t, tuned)
-	origin := f.origins[2]
-	origin.stop()
-	require.NoError(t, os.RemoveAll(origin.node.Config.DataDir))
+	runWithFleetInSites(t, threeSites, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		base, tuned := newFineTunePair(t)
+		first, second := f.publishVersion(t, base), f.publishVersion(t, tuned)
+		origin := f.origins[2]
+		origin.stop()
+		require.NoError(t, os.RemoveAll(origin.node.Config.DataDir))
 
-	origin.restart(t)
-	origin.waitForReadiness(t, "<nil>")
-	require.True(t, origin.hasCopy(first) && origin.hasCopy(second))
-	require.InDelta(t, 0.7+0.3, origin.getFetchedShare(t), 0.12)
+		origin.restart(t)
+		origin.waitForReadiness(t, "<nil>")
+		require.True(t, origin.hasCopy(first) && origin.hasCopy(second))
+		require.InDelta(t, 0.7+0.3, origin.getFetchedShare(t), 0.12)
+	})
 }
 
 const tensorBytes = modelSize / 4
@@ -158,26 +160,27 @@ func TestEveryFormatIsCodedAfterResharding(t *testing.T) {
 		{elementType: "unknown", groupElementCount: 2, isGGUF: true, ggmlType: 200},
 	} {
 		t.Run(fmt.Sprintf("%s,isGGUF=%t", format.elementType, format.isGGUF), func(t *testing.T) {
-			f := startFleetInSites(t, threeSites, DefaultConfig())
-			// Random bytes are incompressible, so only the base can reduce the wire bytes.
-			contents, random := make([][]byte, modelSize/tensorBytes), rand.NewChaCha8([32]byte{})
-			for index := range contents {
-				contents[index] = make([]byte, tensorBytes)
-				_, _ = random.Read(contents[index])
-			}
-			request := push.Request{Manifest: manifestOptions, StallTimeout: testTimeout, History: push.History(t.TempDir())}
-			request.Name, request.Directory = "v1", format.writeShards(t, contents, []int{0, 1, 2, 3})
-			f.measurePush(t, request)
-
-			for _, content := range contents {
-				for offset := 0; offset < len(content); offset += 499 {
-					content[offset]++
+			runWithFleetInSites(t, threeSites, DefaultConfig(), func(t *testing.T, f *testFleet) {
+				// Random bytes are incompressible, so only the base can reduce the wire bytes.
+				contents, random := make([][]byte, modelSize/tensorBytes), rand.NewChaCha8([32]byte{})
+				for index := range contents {
+					contents[index] = make([]byte, tensorBytes)
+					_, _ = random.Read(contents[index])
 				}
-			}
-			request.Name, request.Directory = "v2", format.writeShards(t, contents, []int{3, 1}, []int{2, 0})
-			pushedShare, fetchedShare := f.measurePush(t, request)
-			require.Less(t, pushedShare, 0.1)
-			require.Less(t, fetchedShare, 0.1)
+				request := push.Request{Manifest: manifestOptions, StallTimeout: testTimeout, History: push.History(t.TempDir())}
+				request.Name, request.Directory = "v1", format.writeShards(t, contents, []int{0, 1, 2, 3})
+				f.measurePush(t, request)
+
+				for _, content := range contents {
+					for offset := 0; offset < len(content); offset += 499 {
+						content[offset]++
+					}
+				}
+				request.Name, request.Directory = "v2", format.writeShards(t, contents, []int{3, 1}, []int{2, 0})
+				pushedShare, fetchedShare := f.measurePush(t, request)
+				require.Less(t, pushedShare, 0.1)
+				require.Less(t, fetchedShare, 0.1)
+			})
 		})
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
+	"github.com/gulmora/gulmora/internal/net/memnet"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
@@ -136,18 +137,22 @@ type testFleet struct {
 	client  push.Client
 }
 
-func startFleet(t *testing.T, originCount int, config Config) *testFleet {
-	return startFleetInSites(t, slices.Repeat([]core.SiteName{"east"}, originCount), config)
+func runWithFleet(t *testing.T, originCount int, config Config, test func(*testing.T, *testFleet)) {
+	runWithFleetInSites(t, slices.Repeat([]core.SiteName{"east"}, originCount), config, test)
 }
 
-// startFleetInSites starts one origin for each element of sites.
-func startFleetInSites(t *testing.T, sites []core.SiteName, config Config) *testFleet {
-	t.Parallel()
-	nodes := nodetest.NewFleet(t)
+// runWithFleetInSites runs test in memory and in virtual time, with one origin for each element of sites.
+func runWithFleetInSites(t *testing.T, sites []core.SiteName, config Config, test func(*testing.T, *testFleet)) {
+	nodetest.RunInMemory(t, func(t *testing.T, nodes *nodetest.Fleet) { test(t, startFleet(t, nodes, sites, config)) })
+}
+
+func startFleet(t *testing.T, nodes *nodetest.Fleet, sites []core.SiteName, config Config) *testFleet {
 	controlNode, controlMember := nodes.NewNode("control1", core.RoleControl, "east")
 	f := &testFleet{control: &fakeControl{}}
 	f.client = push.Client{Dialer: nodes.NewOperatorDialer(), Control: f.control}
 	for i, site := range sites {
+		// A push measures its upload rate, which needs a link that takes time.
+		nodes.Network.SetLink(nodetest.ClientSite, site, memnet.Link{Latency: time.Millisecond, BytesPerSecond: 10 * modelSize})
 		originNode, member := nodes.NewNode(core.NodeName(fmt.Sprint("origin", i+1)), core.RoleOrigin, site)
 		originNode.Config.Controls = []core.Member{controlMember}
 		f.origins, f.members = append(f.origins, &testOrigin{node: originNode, disk: faultdisk.New()}), append(f.members, member)

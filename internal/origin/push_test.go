@@ -35,31 +35,33 @@ func callBeforeUpload(request *push.Request, action func()) {
 }
 
 func TestPushIsConfirmedOnTwoOrigins(t *testing.T) {
-	f := startFleet(t, 2, DefaultConfig())
-	request := newRequest(t, "v1", synthetic.Options{Seed: 1})
-	digest := f.publishVersion(t, request)
-	reports, err := f.client.ListCopies(t.Context())
-	require.NoError(t, err)
-	for i, origin := range f.origins {
-		require.True(t, origin.hasCopy(digest))
-		require.True(t, reports[i].Copies[0].GetComplete())
-	}
-	require.Equal(t, digest, f.publishVersion(t, request))
-	f.requireRefusal(t, newRequest(t, "v1", synthetic.Options{Seed: 2}), "a name never changes its content")
+	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		request := newRequest(t, "v1", synthetic.Options{Seed: 1})
+		digest := f.publishVersion(t, request)
+		reports, err := f.client.ListCopies(t.Context())
+		require.NoError(t, err)
+		for i, origin := range f.origins {
+			require.True(t, origin.hasCopy(digest))
+			require.True(t, reports[i].Copies[0].GetComplete())
+		}
+		require.Equal(t, digest, f.publishVersion(t, request))
+		f.requireRefusal(t, newRequest(t, "v1", synthetic.Options{Seed: 2}), "a name never changes its content")
+	})
 }
 
 func TestPushSendsOnlyChangedBlocks(t *testing.T) {
-	f := startFleet(t, 1, DefaultConfig())
-	first := newRequest(t, "v1", synthetic.Options{Seed: 1})
-	f.publishVersion(t, first)
-	f.publishVersion(t, newRequest(t, "v2", synthetic.Options{From: first.Directory, ChangedFraction: 0.25}))
-	families, err := f.origins[0].node.Metrics.Gather()
-	require.NoError(t, err)
-	values := map[string]float64{}
-	for _, family := range families {
-		values[family.GetName()] = family.GetMetric()[0].GetCounter().GetValue()
-	}
-	require.EqualValues(t, 1.25*modelSize, values["gulmora_origin_pushed_bytes_total"])
+	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		first := newRequest(t, "v1", synthetic.Options{Seed: 1})
+		f.publishVersion(t, first)
+		f.publishVersion(t, newRequest(t, "v2", synthetic.Options{From: first.Directory, ChangedFraction: 0.25}))
+		families, err := f.origins[0].node.Metrics.Gather()
+		require.NoError(t, err)
+		values := map[string]float64{}
+		for _, family := range families {
+			values[family.GetName()] = family.GetMetric()[0].GetCounter().GetValue()
+		}
+		require.EqualValues(t, 1.25*modelSize, values["gulmora_origin_pushed_bytes_total"])
+	})
 }
 
 func TestPushFailsWithOneDurableCopy(t *testing.T) {
@@ -69,92 +71,100 @@ func TestPushFailsWithOneDurableCopy(t *testing.T) {
 		"origin origin2: no progress for 5s.*input/output error": func(o *testOrigin) { o.disk.SetFaults(faultdisk.Faults{FailSync: true}) },
 	} {
 		t.Run(pattern, func(t *testing.T) {
-			f := startFleet(t, 2, DefaultConfig())
-			breakOrigin(f.origins[1])
-			request := newRequest(t, "v1", synthetic.Options{})
-			request.StallTimeout = 5 * time.Second
-			f.requireRefusal(t, request, pattern)
+			runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+				breakOrigin(f.origins[1])
+				request := newRequest(t, "v1", synthetic.Options{})
+				request.StallTimeout = 5 * time.Second
+				f.requireRefusal(t, request, pattern)
+			})
 		})
 	}
 }
 
 func TestPushUsesAnotherOriginWhenOneIsFull(t *testing.T) {
-	f := startFleet(t, 3, DefaultConfig())
-	full := f.origins[0]
-	full.disk.SetFaults(faultdisk.Faults{Full: true})
-	digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
-	require.True(t, f.origins[1].hasCopy(digest) && f.origins[2].hasCopy(digest))
+	runWithFleet(t, 3, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		full := f.origins[0]
+		full.disk.SetFaults(faultdisk.Faults{Full: true})
+		digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
+		require.True(t, f.origins[1].hasCopy(digest) && f.origins[2].hasCopy(digest))
 
-	full.waitForReadiness(t, `version "v1" has 0 B of 1.04 MB verified: .*not enough disk space`)
-	full.disk.SetFaults(faultdisk.Faults{})
-	full.waitForCopy(t, digest, true)
-	full.waitForReadiness(t, "<nil>")
+		full.waitForReadiness(t, `version "v1" has 0 B of 1.04 MB verified: .*not enough disk space`)
+		full.disk.SetFaults(faultdisk.Faults{})
+		full.waitForCopy(t, digest, true)
+		full.waitForReadiness(t, "<nil>")
+	})
 }
 
 func TestPushResumesAfterWriteErrors(t *testing.T) {
-	f := startFleet(t, 1, DefaultConfig())
-	request := newRequest(t, "v1", synthetic.Options{})
-	var emptyReportCount atomic.Int32
-	request.ReportProgress = func(progress push.Progress) {
-		if progress.DoneBytes == 0 {
-			f.origins[0].disk.SetFaults(faultdisk.Faults{Full: emptyReportCount.Add(1) == 1})
+	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		request := newRequest(t, "v1", synthetic.Options{})
+		var emptyReportCount atomic.Int32
+		request.ReportProgress = func(progress push.Progress) {
+			if progress.DoneBytes == 0 {
+				f.origins[0].disk.SetFaults(faultdisk.Faults{Full: emptyReportCount.Add(1) == 1})
+			}
 		}
-	}
-	require.True(t, f.origins[0].hasCopy(f.publishVersion(t, request)))
-	require.Greater(t, emptyReportCount.Load(), int32(1))
+		require.True(t, f.origins[0].hasCopy(f.publishVersion(t, request)))
+		require.Greater(t, emptyReportCount.Load(), int32(1))
+	})
 }
 
 func TestPushFailsIfFileChangesWithSameSizeAndTime(t *testing.T) {
-	f := startFleet(t, 2, DefaultConfig())
-	request := newRequest(t, "v1", synthetic.Options{})
-	path := filepath.Join(request.Directory, "weights-00001.bin")
-	info, err := os.Stat(path)
-	require.NoError(t, err)
-	callBeforeUpload(&request, func() {
-		assert.NoError(t, os.WriteFile(path, make([]byte, modelSize), 0o600))
-		assert.NoError(t, os.Chtimes(path, time.Time{}, info.ModTime()))
+	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		request := newRequest(t, "v1", synthetic.Options{})
+		path := filepath.Join(request.Directory, "weights-00001.bin")
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		callBeforeUpload(&request, func() {
+			assert.NoError(t, os.WriteFile(path, make([]byte, modelSize), 0o600))
+			assert.NoError(t, os.Chtimes(path, time.Time{}, info.ModTime()))
+		})
+		f.requireRefusal(t, request, `model directory changed.*"weights-00001.bin" was modified at offset`)
 	})
-	f.requireRefusal(t, request, `model directory changed.*"weights-00001.bin" was modified at offset`)
 }
 
 func TestPushFailsIfFileIsAdded(t *testing.T) {
-	f := startFleet(t, 2, DefaultConfig())
-	request := newRequest(t, "v1", synthetic.Options{})
-	callBeforeUpload(&request, func() { assert.NoError(t, os.WriteFile(filepath.Join(request.Directory, "late"), nil, 0o600)) })
-	f.requireRefusal(t, request, `model directory changed.*"late" was added`)
+	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		request := newRequest(t, "v1", synthetic.Options{})
+		callBeforeUpload(&request, func() { assert.NoError(t, os.WriteFile(filepath.Join(request.Directory, "late"), nil, 0o600)) })
+		f.requireRefusal(t, request, `model directory changed.*"late" was added`)
+	})
 }
 
 func TestOriginRefusesManifestWithEscapingPath(t *testing.T) {
-	f := startFleet(t, 1, DefaultConfig())
-	m, err := manifest.Build(t.Context(), newRequest(t, "v1", synthetic.Options{}).Directory, manifestOptions)
-	require.NoError(t, err)
-	encoded := bytes.Replace(m.Bytes(), []byte("weights-0"), []byte("../../../"), 1)
-	digest := manifest.SHA256.Sum(encoded)
-	service := originv1connect.NewOriginServiceClient(f.client.Dialer.HTTPClient(f.members[0]))
-	_, err = service.BeginPush(t.Context(), connect.NewRequest(&originv1.BeginPushRequest{Digest: digest[:], Manifest: encoded}))
-	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
-	require.ErrorContains(t, err, `path "../../../0001.bin"`)
-	entries, err := os.ReadDir(f.origins[0].node.Config.DataDir)
-	require.NoError(t, err)
-	require.Empty(t, entries)
+	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		m, err := manifest.Build(t.Context(), newRequest(t, "v1", synthetic.Options{}).Directory, manifestOptions)
+		require.NoError(t, err)
+		encoded := bytes.Replace(m.Bytes(), []byte("weights-0"), []byte("../../../"), 1)
+		digest := manifest.SHA256.Sum(encoded)
+		service := originv1connect.NewOriginServiceClient(f.client.Dialer.HTTPClient(f.members[0]))
+		_, err = service.BeginPush(t.Context(), connect.NewRequest(&originv1.BeginPushRequest{Digest: digest[:], Manifest: encoded}))
+		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+		require.ErrorContains(t, err, `path "../../../0001.bin"`)
+		entries, err := os.ReadDir(f.origins[0].node.Config.DataDir)
+		require.NoError(t, err)
+		require.Empty(t, entries)
+	})
 }
 
 func TestPushNeedsOperatorCredential(t *testing.T) {
-	f := startFleet(t, 2, DefaultConfig())
-	f.client.Dialer = f.origins[0].node.Dialer
-	f.requireRefusal(t, newRequest(t, "v1", synthetic.Options{}), `needs a role in \[admin releaser\]`)
+	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		f.client.Dialer = f.origins[0].node.Dialer
+		f.requireRefusal(t, newRequest(t, "v1", synthetic.Options{}), `needs a role in \[admin releaser\]`)
+	})
 }
 
 func TestPushPastTheVersionLimitUploadsNothing(t *testing.T) {
-	f := startFleet(t, 1, DefaultConfig())
-	registered := newRequest(t, "v0", synthetic.Options{Seed: 1})
-	digest := f.publishVersion(t, registered)
-	for index := 1; index < controlapi.MaxVersionCount; index++ {
-		require.NoError(t, f.control.RegisterVersion(t.Context(), core.VersionName(fmt.Sprint("v", index)), digest, modelSize))
-	}
-	f.requireRefusal(t, newRequest(t, "last", synthetic.Options{Seed: 2}), "limit of 1024 versions")
-	reports, err := f.client.ListCopies(t.Context())
-	require.NoError(t, err)
-	require.Len(t, reports[0].Copies, 1)
-	f.publishVersion(t, registered)
+	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		registered := newRequest(t, "v0", synthetic.Options{Seed: 1})
+		digest := f.publishVersion(t, registered)
+		for index := 1; index < controlapi.MaxVersionCount; index++ {
+			require.NoError(t, f.control.RegisterVersion(t.Context(), core.VersionName(fmt.Sprint("v", index)), digest, modelSize))
+		}
+		f.requireRefusal(t, newRequest(t, "last", synthetic.Options{Seed: 2}), "limit of 1024 versions")
+		reports, err := f.client.ListCopies(t.Context())
+		require.NoError(t, err)
+		require.Len(t, reports[0].Copies, 1)
+		f.publishVersion(t, registered)
+	})
 }

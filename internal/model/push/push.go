@@ -205,7 +205,8 @@ func (c Client) storeCopies(ctx context.Context, request Request, model *model, 
 		return errors.New("the fleet has no origin: add one with `gulmora node add`")
 	}
 	unused := make(chan *upload, len(origins))
-	shared := &transfer{model: model, request: request, state: state}
+	shared := &transfer{model: model, request: request, state: state, codings: make(chan []coding, 1)}
+	shared.codings <- nil
 	for _, origin := range origins {
 		unused <- &upload{transfer: shared, dialer: c.Dialer, origin: origin}
 	}

@@ -26,38 +26,48 @@ type transfer struct {
 	request Request
 	state   *controlv1.DesiredState
 
-	chooseOnce sync.Once
-	codings    []coding
+	// codings holds one value, which is nil before the choice. Unlike a sync.Once, it lets
+	// virtual time advance while an upload waits for another's call to an origin.
+	codings chan []coding
 
 	mutex sync.Mutex
 	// claimed has the blocks that some upload has taken.
 	claimed bitset.BitSet
 }
 
-// listCodings returns the best coding, and then those that depend on less.
+// listCodings returns the result of the first upload's chooseCodings. The others wait for it.
 func (t *transfer) listCodings(ctx context.Context, origin originv1connect.OriginServiceClient, missing *bitset.BitSet) []coding {
-	t.chooseOnce.Do(func() {
-		plan := blockcoder.ChoosePlan(t.manifest, missing, t.source, nil)
-		t.codings = []coding{{encoder: plan.Encoder}, {}}
-		if !plan.HasTensors {
-			return
-		}
-		candidates := listBaseCandidates(ctx, t.request, t.state, t.manifest.Digest())
-		ctx, cancel := context.WithTimeout(ctx, t.request.StallTimeout/2)
-		defer cancel()
-		bases := selectBases(ctx, origin, candidates)
-		if len(bases) == 0 {
-			return
-		}
-		readers := make([]manifest.ModelReader, len(bases))
-		for index, base := range bases {
-			readers[index] = base.source
-		}
-		if plan = blockcoder.ChoosePlan(t.manifest, missing, t.source, readers); plan.BaseIndex >= 0 {
-			t.codings = append([]coding{{encoder: plan.Encoder, base: bases[plan.BaseIndex].version}}, t.codings...)
-		}
-	})
-	return t.codings
+	codings := <-t.codings
+	if codings == nil {
+		codings = t.chooseCodings(ctx, origin, missing)
+	}
+	t.codings <- codings
+	return codings
+}
+
+// chooseCodings returns the best coding, and then those that depend on less.
+func (t *transfer) chooseCodings(ctx context.Context, origin originv1connect.OriginServiceClient, missing *bitset.BitSet) []coding {
+	plan := blockcoder.ChoosePlan(t.manifest, missing, t.source, nil)
+	codings := []coding{{encoder: plan.Encoder}, {}}
+	if !plan.HasTensors {
+		return codings
+	}
+	candidates := listBaseCandidates(ctx, t.request, t.state, t.manifest.Digest())
+	ctx, cancel := context.WithTimeout(ctx, t.request.StallTimeout/2)
+	defer cancel()
+	bases := selectBases(ctx, origin, candidates)
+	if len(bases) == 0 {
+		return codings
+	}
+	readers := make([]manifest.ModelReader, len(bases))
+	for index, base := range bases {
+		readers[index] = base.source
+	}
+	plan = blockcoder.ChoosePlan(t.manifest, missing, t.source, readers)
+	if plan.BaseIndex < 0 {
+		return codings
+	}
+	return append([]coding{{encoder: plan.Encoder, base: bases[plan.BaseIndex].version}}, codings...)
 }
 
 // claimBlock reports whether the caller is the first to take a block.
