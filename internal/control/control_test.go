@@ -62,7 +62,7 @@ func TestWholeGroupRestartsFromDisk(t *testing.T) {
 }
 
 func TestRouterRenewsThroughFollowerWhenLeaderIsUnreachable(t *testing.T) {
-	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+	runWithCluster(t, 3, func(_ *testing.T, c *cluster) {
 		leader := c.nodes[core.NodeName(c.getStatus().GetLeader())]
 		c.fleet.Network.Block(nodetest.GetHost(c.nodes["router"]), nodetest.GetHost(leader))
 

@@ -55,7 +55,7 @@ func TestConnectionIsReusedAfterEveryKindOfResponse(t *testing.T) {
 }
 
 func TestPipelinedAndFragmentedRequests(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet) {
 		fleet.addWorker("east", 1)
 		fleet.serveStreams(sendGreeting)
 		east := fleet.addRouter("east")

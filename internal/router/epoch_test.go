@@ -206,7 +206,7 @@ func TestSiteReportCountsOnlyResponsiveWorkers(t *testing.T) {
 }
 
 func TestWorkerCannotReportUnderAnotherName(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet) {
 		honest, misnamed := fleet.addWorker("east", 1), fleet.addWorker("east", 10)
 		east := fleet.addRouter("east")
 		misnamed.UpdateStatus(func(status *workerv1.Status) { status.Report.Name = string(honest.Member.Name) })

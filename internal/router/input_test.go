@@ -106,7 +106,7 @@ func TestClientThatNeverReadsIsDisconnected(t *testing.T) {
 }
 
 func TestRequestMemoryIsBoundedAndReleased(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet) {
 		fleet.addWorker("east", 8)
 		east := fleet.addRouter("east", func(config *router.Config) {
 			config.Limits.RequestSize, config.Limits.RequestMemory = units.KiB, 17*units.KiB

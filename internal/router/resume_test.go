@@ -176,7 +176,7 @@ func TestConcurrentStreamsSurviveRandomFailures(t *testing.T) {
 
 func TestStreamSurvivesWorkersThatCrashInQuickSuccession(t *testing.T) {
 	const crashCount = 8
-	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet) {
 		for range crashCount + 1 {
 			fleet.addWorker("east", 1)
 		}

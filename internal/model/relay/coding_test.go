@@ -109,7 +109,7 @@ func TestFaultsOfBasesAndCachesCostOnlyTime(t *testing.T) {
 		"empty worker":     func(fleet *testFleet, _, _ *testNode) { fleet.addNode("empty", core.RoleWorker, "b") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithCodingFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
+			runWithCodingFleet(t, func(_ *testing.T, fleet *testFleet, origin *testNode) {
 				workers := fleet.storeBases(fleet.addWorkers("b", 2)...)
 				fleet.bandwidthLimit = modelBytes / 6
 				fleet.startRollout()

@@ -20,7 +20,7 @@ func hasQuarterOfModel(progress relay.Progress) bool { return progress.VerifiedB
 func hasNoSpace(progress relay.Progress) bool { return errors.Is(progress.Err, store.ErrNoSpace) }
 
 func TestEveryWorkerAndOriginReceivesTheVersion(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet, _ *testNode) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet, _ *testNode) {
 		fleet.addWorkers("a", 2)
 		fleet.addWorkers("b", 10)
 		fleet.addWorkers("c", 1)
@@ -108,7 +108,7 @@ func TestFrozenAndDeadOwnersAreReplaced(t *testing.T) {
 }
 
 func TestWorkersSeedAfterTheOriginIsLost(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet, origin *testNode) {
 		early := fleet.addWorkers("b", 2)
 		fleet.startRollout()
 		fleet.requireModel(early...)
@@ -155,7 +155,7 @@ func TestCompleteVersionIsRepairedAfterCorruptionAndRemoval(t *testing.T) {
 }
 
 func TestFullDiskIsReportedAndDoesNotBlockTheSite(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet, _ *testNode) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet, _ *testNode) {
 		workers := fleet.addWorkers("b", 3)
 		workers[0].disk.SetFaults(faultdisk.Faults{Full: true})
 		fleet.bandwidthLimit = 1
@@ -175,7 +175,7 @@ func TestFullDiskIsReportedAndDoesNotBlockTheSite(t *testing.T) {
 }
 
 func TestWorkerThatCorruptsItsWritesDoesNotBlockTheSite(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet, _ *testNode) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet, _ *testNode) {
 		workers := fleet.addWorkers("b", 4)
 		workers[0].disk.SetFaults(faultdisk.Faults{CorruptWrites: true})
 		fleet.startRollout()

@@ -12,10 +12,11 @@ import (
 	"github.com/gulmora/gulmora/internal/node"
 )
 
+// ClientSite is the site of operators' and clients' machines.
+const ClientSite core.SiteName = "clients"
+
 const (
-	// ClientSite is the site of operators' and clients' machines.
-	ClientSite core.SiteName = "clients"
-	nodePort                 = 7000
+	nodePort = 7000
 	// exitTimeout is how long a goroutine may outlive the test's cleanup.
 	exitTimeout = 15 * time.Second
 )
