@@ -444,6 +444,7 @@ type Accept struct {
 	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	Site          string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	Worker        string                 `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +503,13 @@ func (x *Accept) GetVersion() string {
 func (x *Accept) GetSite() string {
 	if x != nil {
 		return x.Site
+	}
+	return ""
+}
+
+func (x *Accept) GetWorker() string {
+	if x != nil {
+		return x.Worker
 	}
 	return ""
 }
@@ -787,12 +795,13 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\vclient_hash\x18\x15 \x01(\x06R\n" +
 	"clientHash\x12'\n" +
 	"\x0fneeds_isolation\x18\x16 \x01(\bR\x0eneedsIsolation\x12!\n" +
-	"\fis_migration\x18\x1e \x01(\bR\visMigrationJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"d\n" +
+	"\fis_migration\x18\x1e \x01(\bR\visMigrationJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\tR\x04site\"\x99\x03\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
+	"\x06worker\x18\x05 \x01(\tR\x06worker\"\x99\x03\n" +
 	"\x03End\x12#\n" +
 	"\rfinish_reason\x18\x01 \x01(\tR\ffinishReason\x12,\n" +
 	"\x12prompt_token_count\x18\x02 \x01(\rR\x10promptTokenCount\x12,\n" +

@@ -1,4 +1,4 @@
-// Package balance chooses a worker or another site for a request, and finds
+// Package balance chooses a worker for a request, and finds
 // slow workers. It has no I/O and reads no clock.
 package balance
 

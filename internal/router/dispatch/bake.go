@@ -15,12 +15,12 @@ func newRecorder() *bake.Recorder {
 	return bake.NewRecorder(func() clock.Instant { return clock.Instant(time.Since(createdAt)) })
 }
 
-// sampleAttempt skips an attempt at a peer, which samples it itself, and a
+// startSample skips an attempt at a peer, which samples it itself, and a
 // resumption, whose latency includes the earlier tokens' prefill.
-func (s *Stream) sampleAttempt() {
-	if !s.attempt.upstream.isPeer() && !s.request.GetIsResumption() {
-		s.attempt.sample = s.dispatcher.recorder.StartAttempt(s.label.Epoch, s.label.Digest, s.request.GetClientHash(), s.request.GetIsStreamed())
-		s.attempt.samplesTokens = s.attempt.sample.NeedsTokens()
+func (a *attempt) startSample(recorder *bake.Recorder, label Label, request *workerv1.Request) {
+	if !a.upstream.isPeer() && !request.GetIsResumption() {
+		a.sample = recorder.StartAttempt(label.Epoch, label.Digest, request.GetClientHash(), request.GetIsStreamed())
+		a.samplesTokens = a.sample.NeedsTokens()
 	}
 }
 

@@ -3,12 +3,20 @@
 // another site. A stream whose upstream fails resumes on another one, and
 // one on a draining worker migrates.
 //
-// A stream has no goroutine. Each upstream's reader buffers tokens in their
-// streams and passes those streams to the flushers, which write once for
-// each. Tokens that arrive while a stream waits for a flusher share its write,
+// A request flows one way, and so does its response:
+//
+//	Dispatcher, spillSession → Stream → scheduler → workerPool, peerPool, wait queue → upstream
+//	upstream's link → receiver → Stream → response → Sink
+//
+// The connector, the monitor and the drainer drive those types, which know none of the three.
+// The decisions that need no I/O are in packages balance, retry, spill, suspect and waitqueue.
+//
+// A stream has no goroutine. Each upstream's receiver buffers tokens in their
+// streams and passes those streams to the flusher, which writes once for
+// each. Tokens that arrive while a stream waits for the flusher share its write,
 // so the cost of a token falls as the router approaches saturation.
 //
-// The lock order is Stream.mutex, Dispatcher.mutex, upstream.mutex.
+// The lock order is Stream.mutex, scheduler.mutex, upstream.mutex.
 //
 // The caller's duties, in order:
 //
@@ -19,163 +27,133 @@
 package dispatch
 
 import (
-	"container/list"
 	"context"
 	"log/slog"
-	"maps"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/gulmora/gulmora/internal/bake"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
-	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
-	"github.com/gulmora/gulmora/internal/net/rawsocket"
-	"github.com/gulmora/gulmora/internal/net/streamlink"
-	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
-	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/router/loadmeter"
 	"github.com/gulmora/gulmora/internal/router/suspect"
 )
 
 const drainPollInterval = 20 * time.Millisecond
 
-// Lease is the router's epoch lease. keeper.Keeper documents the methods.
-type Lease interface {
-	Admit(cohort core.Cohort) (lease.Admission, error)
-	ListAdmissions() ([]lease.Admission, error)
-	WaitUntilVisible(ctx context.Context, cohort core.Cohort, epoch core.Epoch) error
-	NotifyReportChanged()
-}
-
 // Dispatcher is safe for concurrent use.
 type Dispatcher struct {
-	config   Config
-	site     core.SiteName
-	lease    Lease
-	dialer   *transport.Dialer
-	logger   *slog.Logger
-	metrics  *metrics
-	suspects *suspect.Table
-	load     loadmeter.Meter
-	recorder *bake.Recorder
-
-	flusherCount int
-	flushQueue   chan *flushList
-	// unflushedStreamCount is the streams in flushQueue and in the flushers' current lists.
-	unflushedStreamCount atomic.Int64
-	// stalledStreamCount is as of the latest sweep.
-	stalledStreamCount atomic.Int64
-
-	streamQueued wakeup.Signal
-	linksChanged wakeup.Signal
-	isDraining   atomic.Bool
-	// areWorkersAssigned means that a rollout divides the workers between versions.
-	areWorkersAssigned atomic.Bool
-	// assignmentsEndedAt is when areWorkersAssigned last became false, or nil.
-	assignmentsEndedAt atomic.Pointer[time.Time]
-
-	mutex        sync.Mutex
-	desired      *controlv1.DesiredState
-	workers      []*worker
-	peers        []*peer
-	sessions     map[*spillSession]struct{}
-	streams      map[*Stream]struct{}
-	queues       map[queueKey]*list.List // Of *queueEntry. No list is empty.
-	lastStreamID streamlink.StreamID
-	// receivedBytes is SiteReport.ReceivedBytes. It never decreases.
-	receivedBytes map[string]int64
-	// The buffers of chooseWorker and choosePeer.
-	candidates       []*upstream
-	workerCandidates []balance.Worker
-	peerCandidates   []balance.Peer
-	linkCandidates   []*peerLink
+	*services
+	load        loadmeter.Meter
+	flusher     *flusher
+	connector   *connector
+	spillServer *spillServer
+	drainer     *drainer
+	monitor     *monitor
 }
 
 // New returns a Dispatcher, and registers its metrics and the spill protocol on router.
 func New(router *node.Node, config Config, lease Lease) *Dispatcher {
 	dispatcher := newDispatcher(config, router.Identity.Site, lease, router.Logger, router.Metrics)
-	dispatcher.dialer = router.Dialer
-	router.Server.HandleProtocol(SpillProtocol, []core.Role{core.RoleRouter}, dispatcher.serveSpill)
+	dispatcher.connector.dialer = router.Dialer
+	router.Server.HandleProtocol(SpillProtocol, []core.Role{core.RoleRouter}, dispatcher.spillServer.serveConnection)
 	return dispatcher
 }
 
 func newDispatcher(config Config, site core.SiteName, lease Lease, logger *slog.Logger, registry prometheus.Registerer) *Dispatcher {
-	dispatcher := &Dispatcher{
-		config:        config,
-		site:          site,
-		lease:         lease,
-		logger:        logger,
-		recorder:      newRecorder(),
-		suspects:      suspect.NewTable(),
-		receivedBytes: map[string]int64{},
-		flusherCount:  runtime.GOMAXPROCS(0),
-		flushQueue:    make(chan *flushList, flushQueueCapacity),
-		streamQueued:  wakeup.NewSignal(),
-		linksChanged:  wakeup.NewSignal(),
-		sessions:      map[*spillSession]struct{}{},
-		streams:       map[*Stream]struct{}{},
-		queues:        map[queueKey]*list.List{},
-	}
-	dispatcher.metrics = newMetrics(registry, dispatcher)
+	shared := newServices(config, site, lease, logger, newMetrics(registry))
+	dispatcher := &Dispatcher{services: shared, flusher: newFlusher(shared.metrics), spillServer: &spillServer{services: shared}, drainer: &drainer{services: shared}}
+	dispatcher.connector = &connector{services: shared, flusher: dispatcher.flusher}
+	dispatcher.monitor = &monitor{services: shared, spillServer: dispatcher.spillServer}
+	registerGauges(registry, shared)
 	return dispatcher
 }
 
 // Run keeps the upstreams connected and serves streams until ctx ends.
 func (d *Dispatcher) Run(ctx context.Context) error {
-	var flushers, tasks sync.WaitGroup
-	defer flushers.Wait()
-	defer close(d.flushQueue)
-	for range d.flusherCount {
-		yielder, err := rawsocket.NewYielder()
-		if err != nil {
-			return err
-		}
-		flushers.Go(func() {
-			defer yielder.Close()
-			d.runFlusher(yielder)
-		})
+	defer d.flusher.stop()
+	err := d.flusher.start()
+	if err != nil {
+		return err
 	}
-	tasks.Go(func() { d.maintainConnections(ctx) })
-	tasks.Go(func() { d.retryQueuedStreams(ctx) })
-	tasks.Go(func() { d.runMonitor(ctx) })
+	var tasks sync.WaitGroup
+	tasks.Go(func() { d.connector.run(ctx) })
+	d.runTimers(ctx)
 	tasks.Wait()
 	return nil
+}
+
+// runTimers does the periodic work until ctx ends.
+func (d *Dispatcher) runTimers(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { retryQueuedStreams(ctx, d.scheduler) })
+	tasks.Go(func() { d.drainer.run(ctx) })
+	d.monitor.run(ctx)
+	tasks.Wait()
+}
+
+// ApplyDesiredState forwards desired to the site's workers, and connects to the
+// members of its registry. It does not block.
+func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
+	d.scheduler.applyDesiredState(desired)
 }
 
 // Start runs a client's request, and takes ownership of it. A refusal can reach
 // sink before Start returns.
 func (d *Dispatcher) Start(request *workerv1.Request, sink Sink) *Stream {
-	stream := &Stream{dispatcher: d, request: request, sink: sink, trial: trial{requestHash: hashRequest(request)}}
+	stream := &Stream{services: d.services, request: request, response: response{sink: sink}}
+	stream.trial = suspect.NewTrial(d.suspects, d.publishSuspect, request)
 	stream.loadEntry = d.load.OpenStream(stream.getCohort(), time.Now())
 	stream.start()
 	return stream
 }
 
+// SampleReport returns the workers' part of the site's report.
+func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
+	now := time.Now()
+	report := &controlv1.SiteReport{Load: d.load.SampleReport(now), StalledStreamCount: d.monitor.stalledStreamCount.Load()}
+	if d.scheduler.getDesiredState().GetBaking() {
+		report.EpochSamples = d.recorder.ListSamples()
+	}
+	d.scheduler.mutex.Lock()
+	defer d.scheduler.mutex.Unlock()
+	d.scheduler.workers.completeReport(report, now)
+	return report
+}
+
+// CheckReadiness returns the reason for which a new request would be refused, or nil.
+// Overload is no such reason: it affects all routers at once, and a load balancer
+// would withdraw the whole fleet.
+func (d *Dispatcher) CheckReadiness() error {
+	admissions, err := d.lease.ListAdmissions()
+	canServe := func(admission lease.Admission) bool { return d.scheduler.hasUpstream(admission.Digest) }
+	switch {
+	case d.isStopping.Load():
+		return failureShuttingDown
+	case err != nil:
+		return convertLeaseError(err)
+	case len(admissions) > 0 && !slices.ContainsFunc(admissions, canServe):
+		return failureNoCapacity
+	default:
+		return nil
+	}
+}
+
 // Drain refuses new requests and waits for the open ones. It fails those that
 // remain when ctx ends.
 func (d *Dispatcher) Drain(ctx context.Context) {
-	d.isDraining.Store(true)
-	for len(d.listStreams()) > 0 && ctx.Err() == nil {
+	d.isStopping.Store(true)
+	for d.streams.countElements() > 0 && ctx.Err() == nil {
 		_ = backoff.Sleep(ctx, drainPollInterval)
 	}
-	for _, stream := range d.listStreams() {
+	for _, stream := range d.streams.listElements() {
 		stream.abort(failureShuttingDown)
 	}
-	d.waitForSpillDelivery()
-}
-
-func (d *Dispatcher) listStreams() []*Stream {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return slices.AppendSeq(make([]*Stream, 0, len(d.streams)), maps.Keys(d.streams))
+	d.spillServer.waitForDelivery()
 }

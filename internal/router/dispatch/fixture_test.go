@@ -49,8 +49,7 @@ func newFixture(t *testing.T, site core.SiteName) *fixture {
 func newConfiguredFixture(t *testing.T, site core.SiteName, config Config) *fixture {
 	f := &fixture{t: t, attempts: make(chan *testAttempt, 64), visible: make(chan struct{})}
 	f.Dispatcher = newDispatcher(config, site, f, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
-	go f.retryQueuedStreams(t.Context())
-	go f.runMonitor(t.Context())
+	go f.runTimers(t.Context())
 	return f
 }
 
@@ -81,8 +80,8 @@ func (f *fixture) WaitUntilVisible(ctx context.Context, _ core.Cohort, _ core.Ep
 func (f *fixture) advanceTime(duration time.Duration) {
 	time.Sleep(duration)
 	synctest.Wait()
-	for len(f.flushQueue) > 0 {
-		f.flushStreams(<-f.flushQueue)
+	for len(f.flusher.queue) > 0 {
+		f.flusher.flushStreams(<-f.flusher.queue)
 	}
 }
 
@@ -124,7 +123,9 @@ func (f *fixture) addWorker(slotCount uint32, digest core.Digest) *testWorker {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	added := &testWorker{fixture: f, disconnect: cancel}
 	added.status = &workerv1.Status{ClusterVersion: core.LatestClusterVersion, SlotCount: slotCount, Report: &controlv1.WorkerReport{Name: name, Versions: versions}}
-	go func() { _ = f.runWorkerLink(ctx, core.Member{Name: core.NodeName(name), Role: core.RoleWorker}, added) }()
+	go func() {
+		_ = f.connector.runWorkerLink(ctx, core.Member{Name: core.NodeName(name), Role: core.RoleWorker}, added)
+	}()
 	synctest.Wait()
 	added.sendStatus()
 	return added

@@ -1,7 +1,9 @@
 package dispatch
 
 import (
+	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gulmora/gulmora/internal/net/rawsocket"
 )
@@ -31,41 +33,79 @@ type flushList struct {
 
 var flushLists = sync.Pool{New: func() any { return new(flushList) }}
 
-func (u *upstream) scheduleFlush(stream *Stream) {
-	if u.frame.flushList == nil {
-		u.frame.flushList = flushLists.Get().(*flushList)
+// flusher writes the streams' buffered tokens, on one goroutine for each processor.
+type flusher struct {
+	metrics        *metrics
+	goroutineCount int
+	goroutines     sync.WaitGroup
+	queue          chan *flushList
+	// unflushedStreamCount is the streams in queue and in the goroutines' current lists.
+	unflushedStreamCount atomic.Int64
+}
+
+func newFlusher(metrics *metrics) *flusher {
+	return &flusher{metrics: metrics, goroutineCount: runtime.GOMAXPROCS(0), queue: make(chan *flushList, flushQueueCapacity)}
+}
+
+// start must be followed by stop, also after an error.
+func (f *flusher) start() error {
+	for range f.goroutineCount {
+		yielder, err := rawsocket.NewYielder()
+		if err != nil {
+			return err
+		}
+		f.goroutines.Go(func() {
+			defer yielder.Close()
+			f.flushLists(yielder)
+		})
 	}
-	list := u.frame.flushList
+	return nil
+}
+
+// stop requires that no link is running.
+func (f *flusher) stop() {
+	close(f.queue)
+	f.goroutines.Wait()
+}
+
+// appendStream adds stream to list, which may be nil. It returns the list, or submits a full one and returns nil.
+func (f *flusher) appendStream(list *flushList, stream *Stream) *flushList {
+	if list == nil {
+		list = flushLists.Get().(*flushList)
+	}
 	list.streams[list.length] = stream
-	if list.length++; list.length == flushListLimit {
-		u.submitFlushList()
+	list.length++
+	if list.length < flushListLimit {
+		return list
+	}
+	f.submitList(list)
+	return nil
+}
+
+// submitList ignores nil.
+func (f *flusher) submitList(list *flushList) {
+	if list != nil {
+		f.unflushedStreamCount.Add(int64(list.length))
+		f.queue <- list
 	}
 }
 
-func (u *upstream) submitFlushList() {
-	if list := u.frame.flushList; list != nil {
-		u.frame.flushList = nil
-		u.dispatcher.unflushedStreamCount.Add(int64(list.length))
-		u.dispatcher.flushQueue <- list
-	}
+func (f *flusher) countQueuedPerGoroutine() int {
+	return int(f.unflushedStreamCount.Load()) / f.goroutineCount
 }
 
-func (d *Dispatcher) countQueuedPerFlusher() int {
-	return int(d.unflushedStreamCount.Load()) / d.flusherCount
-}
+func (f *flusher) isSaturated() bool { return f.countQueuedPerGoroutine() >= saturationStreamCount }
 
-func (d *Dispatcher) isSaturated() bool { return d.countQueuedPerFlusher() >= saturationStreamCount }
-
-// runFlusher has the lowest priority in the process. A saturated router then
+// flushLists has the lowest priority in the process. A saturated router then
 // reads its links and its new requests promptly, and tokens wait in the flush
 // queue alone, where they share writes.
-func (d *Dispatcher) runFlusher(yielder *rawsocket.Yielder) {
+func (f *flusher) flushLists(yielder *rawsocket.Yielder) {
 	flushedCount := 0
-	for list := range d.flushQueue {
+	for list := range f.queue {
 		flushedCount += list.length
-		d.flushStreams(list)
-		switch queuedCount := d.countQueuedPerFlusher(); {
-		case len(d.flushQueue) == 0:
+		f.flushStreams(list)
+		switch queuedCount := f.countQueuedPerGoroutine(); {
+		case len(f.queue) == 0:
 			flushedCount = 0
 		case flushedCount >= max(queuedCount/yieldsPerPass, minStreamsPerYield):
 			flushedCount = 0
@@ -74,17 +114,18 @@ func (d *Dispatcher) runFlusher(yielder *rawsocket.Yielder) {
 	}
 }
 
-func (d *Dispatcher) flushStreams(list *flushList) {
-	isSaturated := d.isSaturated()
+func (f *flusher) flushStreams(list *flushList) {
+	isSaturated := f.isSaturated()
 	for _, stream := range list.streams[:list.length] {
 		stream.mutex.Lock()
-		if stream.isFlushPending = false; stream.state != stateDone {
+		stream.isFlushPending = false
+		if stream.state != stateDone {
 			stream.flush(isSaturated)
 		}
 		stream.mutex.Unlock()
 	}
-	d.unflushedStreamCount.Add(-int64(list.length))
-	d.metrics.flushes.Add(float64(list.length))
+	f.unflushedStreamCount.Add(-int64(list.length))
+	f.metrics.flushes.Add(float64(list.length))
 	*list = flushList{}
 	flushLists.Put(list)
 }

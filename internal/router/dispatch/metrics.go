@@ -1,12 +1,10 @@
 package dispatch
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/router/retry"
 )
 
 // retryReason is why an attempt ended without completing its stream.
@@ -23,6 +21,13 @@ const (
 	retryRolledBack     retryReason = "rolled_back"
 )
 
+func (r retryReason) getCause() retry.Cause {
+	if r == retryConnectionLost || r == retryPeerSilent || r == retryPeerBacklog || r == retryEngineCrashed {
+		return retry.CauseLoss
+	}
+	return retry.CauseRequest
+}
+
 type metrics struct {
 	tokens, flushes, attempts, spills, resumptions, migrations, affinityMatches, ejections prometheus.Counter
 
@@ -30,9 +35,8 @@ type metrics struct {
 	holdDuration prometheus.Histogram
 }
 
-func newMetrics(registry prometheus.Registerer, dispatcher *Dispatcher) *metrics {
+func newMetrics(registry prometheus.Registerer) *metrics {
 	factory := promauto.With(registry)
-	dispatcher.registerGauges(factory)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
@@ -54,47 +58,6 @@ func newMetrics(registry prometheus.Registerer, dispatcher *Dispatcher) *metrics
 			Help: "Time for which a first token waited for its epoch's fence.",
 		}),
 	}
-}
-
-func (d *Dispatcher) registerGauges(factory promauto.Factory) {
-	addGauge := func(name, help string, sampleLocked func() int) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			return float64(sampleLocked())
-		})
-	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "gulmora_router_quarantined_requests",
-		Help: "Distinct requests that are refused because they crashed two engines.",
-	}, func() float64 { return float64(d.suspects.CountQuarantined(time.Now())) })
-	addGauge("gulmora_router_epoch", "The highest committed epoch that the router knows.", func() int { return int(d.desired.GetEpoch()) })
-	addGauge("gulmora_router_open_streams", "Open requests, including queued ones and those of other sites.", func() int { return len(d.streams) })
-	addGauge("gulmora_router_connected_workers", "Workers of the site with an open link.", func() int { return len(d.workers) })
-	addGauge("gulmora_router_connected_peers", "Routers of other sites with an open link.", func() int { return len(d.peers) })
-	addGauge("gulmora_router_spill_targets", "Routers of other sites with spare slots for the current version, and no congestion.", func() (peerCount int) {
-		for _, connected := range d.peers {
-			if slotCount, _ := connected.getSpareSlots(controlapi.GetDigest(d.desired.GetCurrent()), false); slotCount > 0 && !connected.isCongested() {
-				peerCount++
-			}
-		}
-		return peerCount
-	})
-	addGauge("gulmora_router_queued_requests", "Requests that wait for a slot or for a cutover.", func() (requestCount int) {
-		for _, queue := range d.queues {
-			requestCount += queue.Len()
-		}
-		return requestCount
-	})
-	addGauge("gulmora_router_ready_slots", "Slots of the site's healthy workers that have the current version ready.", func() (slotCount int) {
-		now, digest := time.Now(), controlapi.GetDigest(d.desired.GetCurrent())
-		for _, connected := range d.workers {
-			if connected.isReady(digest) && connected.isHealthy(now) {
-				slotCount += connected.getSlotCount()
-			}
-		}
-		return slotCount
-	})
 }
 
 func (m *metrics) countAttempt(isSpill, isResumption bool) {

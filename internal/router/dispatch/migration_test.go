@@ -188,9 +188,9 @@ func TestSpilledStreamLeavesASiteThatHasNoOtherSlot(t *testing.T) {
 func TestOnlyARolledBackVersionGetsALongerGapAfterATimeout(t *testing.T) {
 	for rolledBackDigest, expected := range map[core.Digest]string{digest1: "epoch1 a b C", digest2: "epoch1 a b"} {
 		runWithFixture(t, func(_ *testing.T, f *fixture) {
-			f.mutex.Lock()
-			f.desired = &controlv1.DesiredState{RolledBackDigests: [][]byte{rolledBackDigest[:]}}
-			f.mutex.Unlock()
+			f.scheduler.mutex.Lock()
+			f.scheduler.desired = &controlv1.DesiredState{RolledBackDigests: [][]byte{rolledBackDigest[:]}}
+			f.scheduler.mutex.Unlock()
 			client, _, target := f.beginMigration()
 			f.advanceTime(time.Second)
 			target.sendTokens("obsolete")

@@ -1,12 +1,14 @@
 package dispatch
 
 import (
-	"cmp"
+	"bytes"
 	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/router/balance"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/traffic"
 )
 
@@ -16,125 +18,122 @@ const (
 	// the workers' latency observations.
 	sweepInterval     = 500 * time.Millisecond
 	keepAliveInterval = 15 * time.Second
+
+	// spillTimeout is the budget of a request that overloaded links delay or fail.
+	spillTimeout = 20 * time.Second
+	// backlogTimeout is the time in a link's send queue after which a request waits for any upstream
+	// instead. A burst can queue minutes of prompts before any probe is late.
+	backlogTimeout = 2 * time.Second
+	// answerTimeout detects a peer that sends heartbeats, but receives nothing.
+	answerTimeout = spillTimeout / 2
 )
 
-// runMonitor does the periodic work, so that no stream needs a timer.
-func (d *Dispatcher) runMonitor(ctx context.Context) {
+// monitor checks the upstreams and the streams periodically, so that no stream needs a timer for its timeouts.
+type monitor struct {
+	*services
+	spillServer *spillServer
+	// stalledStreamCount is as of the latest sweep.
+	stalledStreamCount atomic.Int64
+}
+
+func (m *monitor) run(ctx context.Context) {
 	upstreamChecks, sweeps := time.Tick(upstreamCheckInterval), time.Tick(sweepInterval)
-	var announced siteCapacity
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-upstreamChecks:
-			for _, silent := range d.probePeers() {
-				silent.visitStreams((*Stream).withdrawFromSilentPeer)
-			}
-			d.migrateStreams()
+			m.checkPeers(time.Now())
 		case <-sweeps:
-			announced = d.announceCapacity(announced)
+			m.spillServer.announceOffer()
 			now := time.Now()
-			d.ejectSlowWorkers(now)
-			d.recorder.Sweep()
-			d.sweepStreams(now)
+			m.ejectSlowWorkers(now)
+			m.recorder.Sweep()
+			m.sweepStreams(now)
 		}
 	}
 }
 
-// probePeers sends the probes that are due, closes unused links, and returns the links of silent peers.
-func (d *Dispatcher) probePeers() (silent []*peerLink) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, listed := range d.peers {
-		if listed.isSilent() {
-			silent = append(silent, listed.links...)
-		} else if listed.isCongested() {
-			listed.congestedAt = time.Now()
-		}
-		listed.demand.ReleaseLinks(time.Now())
-		for _, connected := range listed.links {
-			connected.sendDueProbe()
-			if connected.isUnused() {
-				d.linksChanged.Notify()
+// checkPeers retries the streamed requests of a silent peer that have no token yet. Others wait for the
+// link's timeout: not every stream can resume, and an unstreamed request may have run for minutes.
+func (m *monitor) checkPeers(now time.Time) {
+	for _, silent := range callWithLock(m.scheduler, func() []*upstream { return m.scheduler.peers.probePeers(now) }) {
+		visitStreams(silent, func(stream *Stream) {
+			if !stream.response.isPinned() && stream.request.GetIsStreamed() {
+				stream.abandonAttempt(retryPeerSilent)
 			}
-		}
-	}
-	return silent
-}
-
-// withdrawFromSilentPeer retries a streamed request that has no token yet. Others wait
-// for the link's timeout: not every stream can resume, and an unstreamed request may have run for minutes.
-func (s *Stream) withdrawFromSilentPeer() {
-	if !s.isPinned() && s.request.GetIsStreamed() {
-		s.abandonAttempt(retryPeerSilent)
+		})
 	}
 }
 
-// ejectSlowWorkers compares only workers of the same version, because versions differ in speed.
-func (d *Dispatcher) ejectSlowWorkers(now time.Time) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	versionWorkers := map[core.Digest][]*worker{}
-	for _, connected := range d.workers {
-		// A worker that has two versions reports the current one first.
-		digest := cmp.Or(cmp.Or(connected.readyDigests...), cmp.Or(connected.drainingDigests...))
-		versionWorkers[digest] = append(versionWorkers[digest], connected)
-	}
-	for _, workers := range versionWorkers {
-		d.ejectOutliersLocked(workers, now)
+func (m *monitor) ejectSlowWorkers(now time.Time) {
+	for _, name := range callWithLock(m.scheduler, func() []core.NodeName { return m.scheduler.workers.ejectSlowWorkers(now) }) {
+		m.metrics.ejections.Inc()
+		m.logger.Warn("slow worker ejected", "upstream", name)
 	}
 }
 
-func (d *Dispatcher) ejectOutliersLocked(workers []*worker, now time.Time) {
-	healths := make([]*balance.Health, len(workers))
-	for index, connected := range workers {
-		connected.mutex.Lock()
-		connected.observations.MoveTo(&connected.health.Observations)
-		connected.mutex.Unlock()
-		healths[index] = &connected.health
-	}
-	for _, index := range balance.EjectOutliers(now, healths, d.config.EjectionFactor) {
-		d.metrics.ejections.Inc()
-		d.logger.Warn("slow worker ejected", "upstream", workers[index].member.Name)
-	}
-}
-
-func (d *Dispatcher) sweepStreams(now time.Time) {
+func (m *monitor) sweepStreams(now time.Time) {
 	var stalledCount int64
-	desired := d.getDesiredState()
-	for _, stream := range d.listStreams() {
+	desired := m.scheduler.getDesiredState()
+	for _, stream := range m.streams.listElements() {
 		stream.mutex.Lock()
-		stream.checkTimeouts(now)
-		stream.restartAfterRollback(desired, now)
-		if stream.isStalled(now) {
+		if stream.state != stateDone {
+			stream.trial.RecordProgress(stream.getProgress(now))
+			m.checkTimeouts(stream, desired, now)
+		}
+		if isStalled(stream, now) {
 			stalledCount++
 		}
 		stream.mutex.Unlock()
 	}
-	d.stalledStreamCount.Store(stalledCount)
+	m.stalledStreamCount.Store(stalledCount)
 }
 
 // isStalled is false for an attempt at a peer, which counts it itself.
-func (s *Stream) isStalled(now time.Time) bool {
-	awaitsToken := s.state == stateStarting || s.state == stateStreaming
-	return awaitsToken && now.Sub(s.lastProgressAt) > traffic.StallThreshold && s.request.GetIsStreamed() && !s.attempt.upstream.isPeer()
+func isStalled(stream *Stream, now time.Time) bool {
+	source := stream.attempt.upstream
+	return source != nil && now.Sub(stream.lastProgressAt) > traffic.StallThreshold && stream.request.GetIsStreamed() && !source.isPeer()
 }
 
-func (s *Stream) checkTimeouts(now time.Time) {
-	s.checkTrialProgress()
-	switch config, idleDuration := &s.dispatcher.config, now.Sub(s.lastProgressAt); {
-	case s.state == stateDone:
-	case now.Sub(s.startedAt) > config.StreamTimeout:
-		s.fail(newFailure(CodeStreamTimeout, "the response took longer than the limit of %v", config.StreamTimeout))
-	case (s.search.isPastSpillDeadline(now) || s.isStartingAtPeer() && idleDuration > spillTimeout) && s.isDelayedBySpill():
-		s.failSearch()
-	case s.isStartingAtPeer() && s.shouldLeavePeer(idleDuration):
-		s.abandonAttempt(retryPeerBacklog)
-	case s.state == stateStreaming && s.phase == phaseResumable && idleDuration > config.TokenTimeout:
-		s.abandonAttempt(retryTokenTimeout)
-	case s.isPinned() && min(idleDuration, now.Sub(s.lastKeepAliveAt)) > keepAliveInterval:
-		s.lastKeepAliveAt = now
-		s.sink.AppendKeepAlive()
-		s.flush(false)
+func (m *monitor) checkTimeouts(stream *Stream, desired *controlv1.DesiredState, now time.Time) {
+	idleDuration, client := now.Sub(stream.lastProgressAt), &stream.response
+	isDelayed := idleDuration > backlogTimeout && stream.isInTransit()
+	switch {
+	case now.Sub(stream.startedAt) > m.config.StreamTimeout:
+		stream.fail(newFailure(CodeStreamTimeout, "the response took longer than the limit of %v", m.config.StreamTimeout))
+	case isDelayed && stream.retry.budget.HasExpired(now) && stream.retry.budget.GetWaitDuration(now) > spillTimeout:
+		stream.failWithoutSlot()
+	case isDelayed && m.shouldLeavePeer(stream.attempt, idleDuration, now):
+		stream.abandonAttempt(retryPeerBacklog)
+	case stream.state == stateStreaming && client.phase == phaseResumable && idleDuration > m.config.TokenTimeout:
+		stream.abandonAttempt(retryTokenTimeout)
+	case idleDuration > traffic.StallThreshold && m.awaitsRolledBackVersion(stream, desired):
+		stream.abandonAttempt(retryRolledBack)
+	case client.isPinned() && min(idleDuration, now.Sub(client.lastKeepAliveAt)) > keepAliveInterval:
+		client.lastKeepAliveAt = now
+		client.sink.AppendKeepAlive()
+		stream.flush(false)
 	}
+}
+
+// shouldLeavePeer requires an attempt that has been in transit for attemptAge, which exceeds backlogTimeout.
+func (m *monitor) shouldLeavePeer(delayed attempt, attemptAge time.Duration, now time.Time) bool {
+	return delayed.upstream.client.IsBacklogged(delayed.id) ||
+		attemptAge > answerTimeout && !m.scheduler.hasPeerAnswered(delayed.upstream, now.Add(-answerTimeout))
+}
+
+// awaitsRolledBackVersion reports whether a rolled-back version has not answered stream, whose cohort has
+// left that version. A release that hangs would block the client, and its worker's reload,
+// until the engine's idle_timeout.
+func (m *monitor) awaitsRolledBackVersion(stream *Stream, desired *controlv1.DesiredState) bool {
+	if stream.state != stateStarting || stream.response.phase != phaseEmpty || stream.attempt.upstream.isPeer() || !isRolledBack(desired, stream.getDigest()) {
+		return false
+	}
+	admission, err := m.lease.Admit(stream.getCohort())
+	return err == nil && admission.Digest != stream.getDigest()
+}
+
+func isRolledBack(desired *controlv1.DesiredState, digest core.Digest) bool {
+	return slices.ContainsFunc(desired.GetRolledBackDigests(), func(listed []byte) bool { return bytes.Equal(listed, digest[:]) })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
 // addPeerLink connects to the router of site, which answers only the first probe but is never silent.
@@ -25,7 +26,7 @@ func (f *fixture) openPeerLink(site core.SiteName, index int) *testWorker {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	added := &testWorker{fixture: f, disconnect: cancel}
 	key := linkKey{core.Member{Name: core.NodeName(site), Role: core.RoleRouter, Site: site}, index}
-	go func() { _ = f.runPeerLink(ctx, key, added) }()
+	go func() { _ = f.connector.runPeerLink(ctx, key, added) }()
 	synctest.Wait()
 	return added
 }
@@ -53,7 +54,7 @@ func TestSurplusLinkTakesNoRequestFromACongestedOne(t *testing.T) {
 		f.addPeerLink("west", 1, 8)
 		f.startRequest(&workerv1.Request{})
 		require.Same(t, first, f.receiveAttempt(0).worker)
-		f.advanceTime(2 * maxQueueingDelay)
+		f.advanceTime(2 * spill.MaxQueueingDelay)
 		f.startRequest(&workerv1.Request{})
 		f.requireNoAttempt(time.Second)
 	})
@@ -81,7 +82,7 @@ func TestStreamDoesNotMigrateOverACongestedLink(t *testing.T) {
 		f.addPeerLink("west", 0, 2)
 		f.startRequest(&workerv1.Request{})
 		f.receiveAttempt(0)
-		f.advanceTime(2 * maxQueueingDelay)
+		f.advanceTime(2 * spill.MaxQueueingDelay)
 		local.drainVersion()
 		f.requireNoAttempt(remoteMigrationDelay + time.Second)
 		idle := f.addPeerLink("north", 0, 1)
@@ -127,7 +128,7 @@ func TestSaturatedPathGainsLinksOnlyForConfirmedRequests(t *testing.T) {
 		first := f.addPeerLink("west", 0, 8)
 		f.startRequest(&workerv1.Request{})
 		f.receiveAttempt(0)
-		f.advanceTime(maxQueueingDelay + 2*upstreamCheckInterval)
+		f.advanceTime(spill.MaxQueueingDelay + 2*upstreamCheckInterval)
 		first.answerProbe(8)
 		f.raiseLinkDemand(first)
 		require.Equal(t, 1, f.countDemandedLinks())
@@ -140,7 +141,7 @@ func TestSaturatedPathGainsLinksOnlyForConfirmedRequests(t *testing.T) {
 }
 
 func (f *fixture) countDemandedLinks() int {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.peers[0].demand.CountLinks()
+	f.scheduler.mutex.Lock()
+	defer f.scheduler.mutex.Unlock()
+	return f.scheduler.peers.members[0].path.CountNeededLinks()
 }

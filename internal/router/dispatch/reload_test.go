@@ -18,17 +18,17 @@ func TestWorkersAreComparedOnlyWithThoseOfTheSameVersion(t *testing.T) {
 			f.addWorker(1, digest)
 		}
 		for range 4 {
-			f.mutex.Lock()
+			f.scheduler.mutex.Lock()
 			for index, elapsed := range []time.Duration{time.Second, time.Second, 5 * time.Second, 5 * time.Second} {
-				f.workers[index].health.Observations.RecordTokenIntervals(elapsed, 20)
+				f.scheduler.workers.members[index].health.Observations.RecordTokenIntervals(elapsed, 20)
 			}
-			f.mutex.Unlock()
-			f.ejectSlowWorkers(time.Now())
+			f.scheduler.mutex.Unlock()
+			f.monitor.ejectSlowWorkers(time.Now())
 		}
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
+		f.scheduler.mutex.Lock()
+		defer f.scheduler.mutex.Unlock()
 		for index, expected := range []bool{false, false, true, false} {
-			require.Equal(t, expected, f.workers[index].health.IsEjected(time.Now()), "worker %d", index)
+			require.Equal(t, expected, f.scheduler.workers.members[index].health.IsEjected(time.Now()), "worker %d", index)
 		}
 	})
 }
@@ -50,9 +50,9 @@ func TestSlowStreamGetsALongerGapWhileTheNewVersionLacksSlots(t *testing.T) {
 			source.sendTokens("b", "c")
 			f.addWorker(1, digest1)
 			f.admissions.Store(core.DefaultCohort, lease.Admission{Epoch: 2, Digest: digest2})
-			f.mutex.Lock()
-			f.desired = &controlv1.DesiredState{Current: &controlv1.Version{Digest: digest2[:]}}
-			f.mutex.Unlock()
+			f.scheduler.mutex.Lock()
+			f.scheduler.desired = &controlv1.DesiredState{Current: &controlv1.Version{Digest: digest2[:]}}
+			f.scheduler.mutex.Unlock()
 			if test.isQueued {
 				f.startRequest(&workerv1.Request{})
 			}

@@ -2,29 +2,30 @@ package dispatch
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
+	"github.com/gulmora/gulmora/internal/router/retry"
+	"github.com/gulmora/gulmora/internal/router/spill"
+	"github.com/gulmora/gulmora/internal/router/suspect"
+	"github.com/gulmora/gulmora/internal/router/waitqueue"
 )
 
-// search is the state of a stream's search for an upstream that serves it. A token resets it.
-type search struct {
-	// startedAt orders the streams of a queue.
-	startedAt time.Time
-	// deadline is zero while it is suspended.
-	deadline      time.Time
-	excluded      []*upstream
-	failureCount  int
-	countedLossAt time.Time
-	// spillDeadline is zero until an attempt at a peer has failed.
-	spillDeadline time.Time
+// trialWaitTimeout bounds a suspect's wait for isolation, or for another copy's trial.
+const trialWaitTimeout = 30 * time.Second
+
+// retryState is the state of a stream's search for an upstream that serves it. A token resets it.
+type retryState struct {
+	budget retry.Budget
+	// excluded is the upstreams that were tried since the stream last waited.
+	excluded        []*upstream
+	hasFailedAtPeer bool
 	// engineError is the End of an attempt that a running engine failed, or nil.
 	engineError *workerv1.End
 }
-
-func (s *search) hasExpired() bool { return !s.deadline.IsZero() && !time.Now().Before(s.deadline) }
 
 // route starts an attempt, queues the stream, or fails it.
 //
@@ -32,94 +33,69 @@ func (s *search) hasExpired() bool { return !s.deadline.IsZero() && !time.Now().
 // has seen nothing of the earlier admission. Resumption is not admission: a
 // pinned stream keeps its label and needs no lease.
 func (s *Stream) route() {
-	if s.search.deadline.IsZero() {
-		s.startSearchDeadline()
-	}
-	if isAdmitted := s.admit(); !isAdmitted {
+	now := time.Now()
+	s.retry.budget.RaiseTimeout(now, s.getSlotTimeout(now))
+	isAdmitted := s.admit(now)
+	if !isAdmitted {
 		return
 	}
-	if mayRun := s.checkSuspicion(); !mayRun {
+	mayRun := s.checkSuspicion(now)
+	if !mayRun {
 		return
 	}
 	key := s.getSlotQueue()
-	s.startAttempt(key)
+	s.startAttempt(key, now)
 	switch {
 	case s.state == stateStarting:
 		return
-	case s.search.engineError.GetStatus() != 0:
-		s.dispatcher.dequeue(s)
-		s.forwardEnd(s.search.engineError)
+	case s.retry.engineError.GetStatus() != 0:
+		s.services.scheduler.dequeue(&s.queueEntry)
+		s.forwardEnd(s.retry.engineError)
 	case s.isFromPeer:
 		// The ingress router has other sites to try, and its own queue.
 		s.fail(failureNoCapacity)
 	default:
-		s.waitInQueue(key)
+		s.waitInQueue(key, now)
 	}
-	s.search.excluded = nil
+	s.retry.excluded = nil
 }
 
-// startAttempt leaves stateRouting if an upstream has a free slot, and no stream in the queue for key is older.
-func (s *Stream) startAttempt(key queueKey) {
-	for {
-		assigned := s.dispatcher.assignUpstream(s, key)
-		if assigned.upstream == nil {
-			return
-		}
-		if err := s.sendRequest(assigned); err == nil {
-			s.state, s.attempt, s.lastProgressAt = stateStarting, assigned, time.Now()
-			s.loadEntry.SetVersion(s.label.Digest)
-			s.sampleAttempt()
-			return
-		}
-		s.search.excluded = append(s.search.excluded, assigned.upstream)
-	}
-}
-
-func (s *Stream) getSlotQueue() queueKey {
-	switch {
-	case s.request.GetNeedsIsolation():
-		return queueKey{reason: waitForIsolation, digest: s.label.Digest}
-	case s.isPinned():
-		return queueKey{reason: waitForResumption, digest: s.label.Digest}
-	case s.search.failureCount > 0:
-		return queueKey{reason: waitForRetry, digest: s.label.Digest}
+func (s *Stream) getSlotTimeout(now time.Time) time.Duration {
+	switch resumeTimeout := s.services.config.ResumeTimeout; {
+	case s.response.isPinned():
+		return resumeTimeout
+	case s.retry.budget.HasFailed():
+		return max(s.services.scheduler.getQueueTimeout(now), resumeTimeout)
 	default:
-		return queueKey{reason: waitForCapacity, digest: s.label.Digest}
-	}
-}
-
-// waitInQueue fails the stream instead if its deadline has passed or the queue refuses it.
-func (s *Stream) waitInQueue(key queueKey) {
-	if s.search.hasExpired() {
-		s.failSearch()
-		return
-	}
-	if isQueued := s.dispatcher.enqueue(s, key); !isQueued {
-		s.failSearch()
+		return s.services.scheduler.getQueueTimeout(now)
 	}
 }
 
 // admit labels a stream that is not pinned. If it returns false, it has queued or
 // failed the stream.
-func (s *Stream) admit() bool {
-	if s.isPinned() {
+func (s *Stream) admit(now time.Time) (isAdmitted bool) {
+	if s.response.isPinned() {
 		return true
 	}
-	admission, err := s.dispatcher.lease.Admit(s.getCohort())
+	if s.queueEntry.IsQueuedFor(s.getCutoverQueue()) {
+		// The lease bounds a pause, which therefore costs no budget.
+		s.retry.budget.Renew(now)
+		s.retry.budget.RaiseTimeout(now, s.getSlotTimeout(now))
+	}
+	admission, err := s.services.lease.Admit(s.getCohort())
 	switch minEpoch := core.Epoch(s.request.GetMinEpoch()); {
 	case errors.Is(err, lease.ErrPaused):
-		s.search.deadline = time.Time{}
-		s.dispatcher.enqueue(s, queueKey{reason: waitForCutover, cohort: s.getCohort()})
-	case errors.Is(err, lease.ErrNoEpoch) && !s.search.hasExpired():
+		s.services.scheduler.enqueue(s, &s.queueEntry, waitqueue.Position{Key: s.getCutoverQueue(), StartedAt: s.retry.budget.GetStartTime()})
+	case errors.Is(err, lease.ErrNoEpoch) && !s.retry.budget.HasExpired(now):
 		// The operator can learn of the first epoch before this router does.
-		s.dispatcher.enqueue(s, queueKey{reason: waitForFirstEpoch})
+		s.waitInQueue(waitqueue.Key{Reason: waitqueue.FirstEpoch}, now)
 	case err != nil:
 		s.fail(convertLeaseError(err))
 	case admission.Epoch < minEpoch:
 		// The message omits admission.Epoch, which may still be held.
 		s.fail(newFailure(CodeEpochNotReached, "the current epoch is below the requested minimum of %d", minEpoch))
 	default:
-		s.label = Label{Epoch: admission.Epoch, Version: admission.Version, Digest: admission.Digest, Site: s.dispatcher.site}
+		s.response.label = Label{Epoch: admission.Epoch, Version: admission.Version, Digest: admission.Digest, Site: s.services.site}
 		s.needsHold = admission.IsHeld
 		return true
 	}
@@ -133,47 +109,123 @@ func convertLeaseError(err error) *Failure {
 	return &Failure{CodeNoLease, err.Error()}
 }
 
-func (s *Stream) startSearchDeadline() {
-	now, timeout := time.Now(), s.dispatcher.getQueueTimeout()
-	if s.isPinned() {
-		timeout = s.dispatcher.config.ResumeTimeout
-	} else if s.search.failureCount > 0 {
-		timeout = max(timeout, s.dispatcher.config.ResumeTimeout)
+// checkSuspicion reports whether the stream may start an attempt. If not, it has
+// queued or failed the stream.
+func (s *Stream) checkSuspicion(now time.Time) (mayRun bool) {
+	if s.isFromPeer {
+		return true
 	}
-	if s.search.deadline = now.Add(timeout); s.search.startedAt.IsZero() {
-		s.search.startedAt = now
+	verdict := s.trial.Admit(s.getProgress(now))
+	s.request.NeedsIsolation = s.trial.NeedsIsolation()
+	if verdict != suspect.Unsuspected {
+		s.retry.budget.RaiseTimeout(now, trialWaitTimeout)
+	}
+	switch verdict {
+	case suspect.Quarantined:
+		s.fail(failureQuarantined)
+	case suspect.TrialPending:
+		s.waitInQueue(waitqueue.Key{Reason: waitqueue.Trial, Suspect: s.trial.GetFingerprint(s.getDigest())}, now)
+	default:
+		return true
+	}
+	return false
+}
+
+func (s *Stream) getCutoverQueue() waitqueue.Key {
+	return waitqueue.Key{Reason: waitqueue.Cutover, Cohort: s.getCohort()}
+}
+
+func (s *Stream) getSlotQueue() waitqueue.Key {
+	key := waitqueue.Key{Reason: waitqueue.Capacity, Digest: s.getDigest()}
+	switch {
+	case s.request.GetNeedsIsolation():
+		key.Reason = waitqueue.Isolation
+	case s.response.isPinned():
+		key.Reason = waitqueue.Resumption
+	case s.retry.budget.HasFailed():
+		key.Reason = waitqueue.Retry
+	}
+	return key
+}
+
+func (s *Stream) getQueuePosition(key waitqueue.Key) waitqueue.Position {
+	return waitqueue.Position{Key: key, StartedAt: s.retry.budget.GetStartTime(), Deadline: s.retry.budget.GetDeadline()}
+}
+
+// waitInQueue fails the stream instead if its budget has expired or the queue refuses it.
+func (s *Stream) waitInQueue(key waitqueue.Key, now time.Time) {
+	if s.retry.budget.HasExpired(now) {
+		s.failWithoutSlot()
+		return
+	}
+	isQueued := s.services.scheduler.enqueue(s, &s.queueEntry, s.getQueuePosition(key))
+	if !isQueued {
+		s.failWithoutSlot()
 	}
 }
 
-func (s *Stream) failSearch() {
-	if s.isPinned() {
+func (s *Stream) failWithoutSlot() {
+	if s.response.isPinned() {
 		s.fail(failureNoResumption)
 	} else {
 		s.fail(failureNoCapacity)
 	}
 }
 
-// assignUpstream takes a slot for stream, whose queue is key. It returns the zero
-// attempt if there is none, or if a queued stream has priority.
-func (d *Dispatcher) assignUpstream(stream *Stream, key queueKey) attempt {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.hasPrecedingStreamLocked(stream, key) {
-		return attempt{}
+// startAttempt leaves stateRouting if an upstream has a free slot, and no stream in the queue for key is older.
+func (s *Stream) startAttempt(key waitqueue.Key, now time.Time) {
+	for {
+		assigned := s.services.scheduler.assignSlot(s.newSlotRequest(now), &s.queueEntry, s.getQueuePosition(key))
+		if assigned.upstream == nil {
+			return
+		}
+		tried := assigned.upstream
+		err := s.sendRequest(&assigned)
+		if err == nil {
+			s.state, s.attempt, s.lastProgressAt = stateStarting, assigned, time.Now()
+			s.loadEntry.SetVersion(s.getDigest())
+			if !s.response.isPinned() {
+				s.response.label.Worker = tried.member.Name
+			}
+			s.attempt.startSample(s.services.recorder, s.response.label, s.request)
+			return
+		}
+		s.retry.excluded = append(s.retry.excluded, tried)
 	}
-	return d.reserveSlotLocked(stream, d.chooseUpstreamLocked(stream))
 }
 
-// reserveSlotLocked returns the zero attempt if chosen is nil.
-func (d *Dispatcher) reserveSlotLocked(stream *Stream, chosen *upstream) attempt {
-	if chosen == nil {
-		return attempt{}
+func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
+	request := &slotRequest{
+		stream: s, now: now, digest: s.getDigest(), affinityKey: s.request.GetAffinityKey(), byteCount: len(s.request.GetBody()),
+		needsIsolation: s.request.GetNeedsIsolation(), mayUsePeer: !s.isFromPeer, isRetry: s.retry.budget.HasFailed(),
+		hasFailedAtPeer: s.retry.hasFailedAtPeer, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
 	}
-	d.dequeueLocked(stream)
-	d.lastStreamID++
-	chosen.addStream(d.lastStreamID, stream)
-	if stream.request.GetNeedsIsolation() {
-		chosen.nextIsolationAt = time.Now().Add(isolationRetryInterval)
+	switch {
+	case s.request.GetIsMigration():
+		request.purpose = spill.PurposeMigration
+	case s.response.isPinned():
+		request.purpose = spill.PurposeResumption
+	case s.queueEntry.IsQueued() || len(s.retry.excluded) > 0:
+		// A refusal must come back before the deadline, except from the first attempt.
+		request.maxRoundTrip = s.retry.budget.GetDeadline().Sub(now)
 	}
-	return attempt{id: d.lastStreamID, upstream: chosen}
+	return request
+}
+
+// sendRequest starts assigned, an attempt that has a slot. If it fails, it releases assigned.
+func (s *Stream) sendRequest(assigned *attempt) error {
+	request, target, label, isPinned := s.request, assigned.upstream, &s.response.label, s.response.isPinned()
+	request.Epoch, request.Digest = uint64(label.Epoch), label.Digest[:]
+	if target.isPeer() && !isPinned {
+		// The peer admits the stream, holds its first token, and sends its label.
+		request.Epoch, request.Digest = 0, nil
+	}
+	request.IsResumption, request.ResumeTokenCount, request.Checkpoint = isPinned, s.response.tokenCount, s.response.encodeCheckpoint()
+	s.services.metrics.countAttempt(target.isPeer(), isPinned)
+	err := target.client.Start(assigned.id, request)
+	request.Checkpoint = nil
+	if err != nil {
+		assigned.release()
+	}
+	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
 // pausableConn delays writes while isPaused is set.
@@ -36,21 +37,21 @@ func (f *fixture) connectUpstream(role core.Role, remote *fixture) (*streamlink.
 	clientEnd, serverEnd := net.Pipe()
 	conn := &pausableConn{Conn: serverEnd}
 	member := core.Member{Name: core.NodeName(role), Role: role, Site: remote.site}
-	session := &spillSession{dispatcher: remote.Dispatcher, link: streamlink.NewSession(conn), streams: map[streamlink.StreamID]*Stream{}}
+	session := remote.spillServer.newSession(conn)
 	var handler streamlink.Handler = session
 	if role == core.RoleWorker {
 		handler = statelessHandler{session}
 	}
 	go func() { _ = session.link.Run(f.t.Context(), handler) }()
-	go func() { _ = f.runLink(f.t.Context(), linkKey{member: member}, clientEnd) }()
+	go func() { _ = f.connector.runLink(f.t.Context(), linkKey{member: member}, clientEnd) }()
 	f.advanceTime(time.Second)
 	return session.link, conn
 }
 
 func (f *fixture) hasResponsiveUpstream() bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return len(f.workers) > 0 && f.workers[0].isHealthy(time.Now()) || len(f.peers) > 0 && !f.peers[0].links[0].isSilent()
+	f.scheduler.mutex.Lock()
+	defer f.scheduler.mutex.Unlock()
+	return len(f.scheduler.workers.members) > 0 && f.scheduler.workers.members[0].isHealthy(time.Now()) || len(f.scheduler.peers.members) > 0 && f.scheduler.peers.members[0].path.GetState(time.Now()) != spill.PathSilent
 }
 
 func TestOnlyAPauseBeyondTheMarginIsSilence(t *testing.T) {

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -13,8 +14,19 @@ type Label struct {
 	Epoch   core.Epoch
 	Version core.VersionName
 	Digest  core.Digest
-	// Site is the site whose worker produced the first token.
-	Site core.SiteName
+	// Site and Worker produced the first token. Worker is empty if a router of cluster version 3 chose it.
+	Site   core.SiteName
+	Worker core.NodeName
+}
+
+func encodeLabel(label Label) *workerv1.Accept {
+	return &workerv1.Accept{Epoch: uint64(label.Epoch), Digest: label.Digest[:], Version: string(label.Version), Site: string(label.Site), Worker: string(label.Worker)}
+}
+
+func decodeLabel(accept *workerv1.Accept) Label {
+	label := Label{Epoch: core.Epoch(accept.GetEpoch()), Version: core.VersionName(accept.GetVersion()), Site: core.SiteName(accept.GetSite()), Worker: core.NodeName(accept.GetWorker())}
+	copy(label.Digest[:], accept.GetDigest())
+	return label
 }
 
 // Sink receives one response. Its methods are called one at a time and must not
@@ -43,6 +55,8 @@ type Result struct {
 	// the client alone, and must not be logged.
 	End   *workerv1.End
 	Usage Usage
+	// QueueDuration is the request's total time in this router's wait queue.
+	QueueDuration time.Duration
 }
 
 // Usage is a request's token counts. After success they are the engine's. Otherwise
@@ -85,6 +99,10 @@ func newEngineFailure(end *workerv1.End) *Failure {
 		return &Failure{CodeInvalidRequest, end.GetErrorMessage()}
 	}
 	return &Failure{CodeEngineError, end.GetErrorMessage()}
+}
+
+func newUnresumableFailure(tokenCount uint32) *Failure {
+	return newFailure(CodeNotResumable, "the worker failed after %d tokens, and no engine can continue this response exactly", tokenCount)
 }
 
 // Error implements error.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
 // linkLifetime lets a third attempt start before spillTimeout.
@@ -56,7 +57,7 @@ func TestSpillTimeoutExcludesPrefillAtPeer(t *testing.T) {
 		last := f.loseTwoLinks()
 		// The link stays congested, but the second reply proves that the peer has the request.
 		for range 60 {
-			f.advanceTime(3 * maxQueueingDelay)
+			f.advanceTime(3 * spill.MaxQueueingDelay)
 			last.worker.answerProbe(1)
 		}
 		last.sendTokens("a")

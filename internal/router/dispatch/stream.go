@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/loadmeter"
+	"github.com/gulmora/gulmora/internal/router/suspect"
 )
 
 // streamState is what a Stream waits for from its upstreams. After a failed
@@ -21,26 +22,10 @@ const (
 	stateRouting streamState = iota
 	// stateStarting: the attempt has produced no token. An unstreamed request ends from here.
 	stateStarting
-	// stateStreaming: the attempt's output goes to the sink.
+	// stateStreaming: the attempt has produced a token.
 	stateStreaming
-	// stateMigrating: the attempt's output is withheld while a second attempt starts.
-	stateMigrating
 	// stateDone is final.
 	stateDone
-)
-
-// responsePhase is what a Stream's client has, and so what follows a failed attempt.
-type responsePhase uint8
-
-const (
-	// phaseEmpty: the client has nothing. The request is admitted again, and restarts.
-	phaseEmpty responsePhase = iota
-	// phaseHeld: as phaseEmpty, but output waits until clients may see its epoch.
-	phaseHeld
-	// phaseResumable: the label is final, and the checkpoint covers all that the client has.
-	phaseResumable
-	// phaseUnresumable: the label is final, and the response ends with its attempt.
-	phaseUnresumable
 )
 
 // Stream is one request, from its admission to its last event. mutex guards the
@@ -52,54 +37,41 @@ type Stream struct {
 	// attempt is the zero value in stateRouting and stateDone.
 	attempt attempt
 	state   streamState
-	phase   responsePhase
 	// isFromPeer forbids a second hop.
 	isFromPeer bool
 	// isFlushPending is true while a flush list holds the stream.
 	isFlushPending bool
-	// tokenCount is the tokens in pending and in the sink.
-	tokenCount uint32
 	// lastProgressAt is the time of the last token, or of the attempt's start.
 	lastProgressAt time.Time
-	pending        pendingText
-	sink           Sink
-	// checkpoint is all text records that the sink has. It is kept only in phaseResumable.
-	checkpoint checkpoint
+	// migration is nil unless the stream has begun to leave its attempt.
+	migration *migration
+	response  response
 
-	dispatcher *Dispatcher
-	request    *workerv1.Request
-	startedAt  time.Time
-	loadEntry  loadmeter.Entry
-	label      Label
-	// needsHold means that this router admitted the stream before clients could see label.Epoch.
+	services  *services
+	request   *workerv1.Request
+	startedAt time.Time
+	loadEntry loadmeter.Entry
+	// needsHold means that this router admitted the stream before clients could see its epoch.
 	needsHold bool
-	// hold is not nil exactly in phaseHeld.
-	hold             *hold
-	promptTokenCount uint32
-	lastKeepAliveAt  time.Time
-
-	search    search
-	migration migration
-	trial     trial
-	// queueEntry is nil outside a queue. A change also needs Dispatcher.mutex.
-	queueEntry *queueEntry
+	retry     retryState
+	// trial is the zero value if isFromPeer.
+	trial suspect.Trial
+	// A change of queueEntry also needs scheduler.mutex.
+	queueEntry queueEntry
 }
-
-// hold keeps a stream's events until clients may see its epoch.
-type hold struct {
-	cancel  context.CancelFunc
-	outputs []openaiwire.Output
-	end     *workerv1.End
-}
-
-// isPinned reports whether the client has seen the label.
-func (s *Stream) isPinned() bool { return s.phase >= phaseResumable }
 
 func (s *Stream) getCohort() core.Cohort { return core.SelectCohort(s.request.GetClientHash()) }
+
+func (s *Stream) getDigest() core.Digest { return s.response.label.Digest }
+
+func (s *Stream) getProgress(now time.Time) suspect.Progress {
+	return suspect.Progress{Now: now, Digest: s.getDigest(), TokenCount: s.response.tokenCount}
+}
 
 // Cancel ends the stream and frees its slot. It does nothing after the stream has ended.
 func (s *Stream) Cancel() { s.abort(failureCanceled) }
 
+// abort locks the stream.
 func (s *Stream) abort(failure *Failure) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -108,14 +80,13 @@ func (s *Stream) abort(failure *Failure) {
 	}
 }
 
+// start locks the stream.
 func (s *Stream) start() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.startedAt = time.Now()
-	s.dispatcher.mutex.Lock()
-	s.dispatcher.streams[s] = struct{}{}
-	s.dispatcher.mutex.Unlock()
-	if s.dispatcher.isDraining.Load() {
+	s.services.streams.addElement(s)
+	if s.services.isStopping.Load() {
 		s.fail(failureShuttingDown)
 		return
 	}
@@ -124,32 +95,31 @@ func (s *Stream) start() {
 
 // beginResponse leaves phaseEmpty, by beginning either the sink or a hold.
 func (s *Stream) beginResponse() {
-	if !s.needsHold {
-		s.phase = phaseUnresumable
-		s.sink.Begin(s.label)
-		return
+	if s.needsHold {
+		go s.releaseHold(s.response.startHold(), s.getCohort(), s.response.label.Epoch)
+	} else {
+		s.response.sendLabel()
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	s.phase, s.hold = phaseHeld, &hold{cancel: cancel}
-	go s.releaseHold(ctx, s.getCohort(), s.label)
 }
 
-func (s *Stream) releaseHold(ctx context.Context, cohort core.Cohort, label Label) {
+// releaseHold locks the stream.
+func (s *Stream) releaseHold(ctx context.Context, cohort core.Cohort, epoch core.Epoch) {
 	heldAt := time.Now()
-	if s.dispatcher.lease.WaitUntilVisible(ctx, cohort, label.Epoch) != nil {
+	err := s.services.lease.WaitUntilVisible(ctx, cohort, epoch)
+	if err != nil {
 		return
 	}
-	s.dispatcher.metrics.holdDuration.Observe(time.Since(heldAt).Seconds())
+	s.services.metrics.holdDuration.Observe(time.Since(heldAt).Seconds())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if ctx.Err() != nil {
 		return
 	}
-	held := s.hold
-	s.discardUnsentResponse()
+	held := s.response.hold
+	s.response.discardHold()
 	s.needsHold = false
 	for _, output := range held.outputs {
-		s.forwardOutput(output)
+		s.forwardOutput(output, false)
 	}
 	if held.end != nil {
 		s.forwardEnd(held.end)
@@ -158,48 +128,50 @@ func (s *Stream) releaseHold(ctx context.Context, cohort core.Cohort, label Labe
 	}
 }
 
-// discardUnsentResponse returns a stream that is not pinned to phaseEmpty.
-func (s *Stream) discardUnsentResponse() {
-	if s.phase == phaseHeld {
-		s.hold.cancel()
-		s.phase, s.hold = phaseEmpty, nil
+func (s *Stream) forwardOutput(output openaiwire.Output, mayMerge bool) {
+	if s.response.phase == phaseEmpty {
+		s.beginResponse()
+	}
+	s.response.appendOutput(output, mayMerge)
+}
+
+// flush can end the stream.
+func (s *Stream) flush(mayMerge bool) {
+	isAccepted := s.response.flush(mayMerge)
+	if !isAccepted {
+		s.fail(failureClientTooSlow)
 	}
 }
 
 // forwardEnd ends the response with the engine's success or the engine's error.
 func (s *Stream) forwardEnd(end *workerv1.End) {
-	if s.phase == phaseEmpty {
+	if s.response.phase == phaseEmpty {
 		s.beginResponse()
 	}
 	switch {
-	case s.phase == phaseHeld:
-		s.hold.end = end
+	case s.response.phase == phaseHeld:
+		s.response.hold.end = end
 	case end.GetErrorCode() == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED:
-		s.finish(Result{End: end, Usage: Usage{end.GetPromptTokenCount(), end.GetCachedTokenCount(), cmp.Or(end.GetCompletionTokenCount(), s.tokenCount)}})
+		usage := Usage{end.GetPromptTokenCount(), end.GetCachedTokenCount(), cmp.Or(end.GetCompletionTokenCount(), s.response.tokenCount)}
+		s.finish(Result{End: end, Usage: usage})
 	default:
-		s.failWithEnd(newEngineFailure(end), end)
+		s.finish(Result{Failure: newEngineFailure(end), End: end, Usage: s.response.getPartialUsage()})
 	}
 }
 
-func (s *Stream) fail(failure *Failure) { s.failWithEnd(failure, nil) }
-
-func (s *Stream) failWithEnd(failure *Failure, end *workerv1.End) {
-	s.finish(Result{Failure: failure, End: end, Usage: Usage{PromptTokenCount: s.promptTokenCount, OutputTokenCount: s.tokenCount}})
+func (s *Stream) fail(failure *Failure) {
+	s.finish(Result{Failure: failure, Usage: s.response.getPartialUsage()})
 }
 
 // finish is the only way in which a stream ends.
 func (s *Stream) finish(result Result) {
-	s.cancelMigration()
-	s.cancelAttempt()
-	s.endTrial()
-	s.discardUnsentResponse()
-	s.movePendingToSink(false)
-	s.sink.End(result)
+	s.migration.cancel()
+	s.attempt.cancel()
+	s.trial.End(s.getProgress(time.Now()))
+	s.services.scheduler.dequeue(&s.queueEntry)
+	result.QueueDuration = s.queueEntry.GetWaitDuration()
+	s.response.end(result)
 	s.loadEntry.Close()
-	s.checkpoint.release()
-	s.state, s.request, s.search = stateDone, nil, search{}
-	s.dispatcher.mutex.Lock()
-	defer s.dispatcher.mutex.Unlock()
-	s.dispatcher.dequeueLocked(s)
-	delete(s.dispatcher.streams, s)
+	s.state, s.request, s.retry = stateDone, nil, retryState{}
+	s.services.streams.removeElement(s)
 }

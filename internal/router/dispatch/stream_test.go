@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/router/suspect"
 )
 
 func TestWaitingTokensMergeOnlyAtSaturation(t *testing.T) {
@@ -22,10 +23,10 @@ func TestWaitingTokensMergeOnlyAtSaturation(t *testing.T) {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.addWorker(1, digest1)
 			client, first := f.openStream()
-			f.unflushedStreamCount.Store(int64(queuedCount * f.flusherCount))
+			f.flusher.unflushedStreamCount.Store(int64(queuedCount * f.flusher.goroutineCount))
 			first.sendTokens("b", "c", oversized, "d", "e")
 			client.requireReceived("epoch1 a " + expected)
-			require.EqualValues(t, queuedCount*f.flusherCount, f.unflushedStreamCount.Load())
+			require.EqualValues(t, queuedCount*f.flusher.goroutineCount, f.flusher.unflushedStreamCount.Load())
 		})
 	}
 }
@@ -202,7 +203,7 @@ func TestStreamThatProgressesBetweenCrashesKeepsResuming(t *testing.T) {
 			current.crashEngine(crashID + 1)
 			current = f.receiveAttempt(0)
 			require.False(t, current.request.NeedsIsolation)
-			current.sendTokens(make([]string, clearingTokenCount)...)
+			current.sendTokens(make([]string, suspect.ClearingTokenCount)...)
 		}
 	})
 }
@@ -212,7 +213,8 @@ func TestReportOmitsWorkerAfterTwoSecondsOfSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection, _ := net.Pipe()
 		client := streamlink.NewClient(connection, streamlink.DefaultSilenceTimeout)
-		dispatcher := &Dispatcher{workers: []*worker{{upstream: &upstream{client: client}, status: &workerv1.Status{}}}}
+		dispatcher := newFixture(t, "east")
+		dispatcher.scheduler.addWorker(&worker{upstream: &upstream{client: client}, status: workerStatus{Status: &workerv1.Status{}}})
 		time.Sleep(2 * time.Second)
 		require.Len(t, dispatcher.SampleReport().GetWorkers(), 1)
 		time.Sleep(time.Millisecond)

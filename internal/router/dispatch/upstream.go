@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/router/balance"
+	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
 // suspicionTimeout is the silence, of more than two heartbeats, after which an
@@ -34,42 +35,39 @@ type link interface {
 	Run(ctx context.Context, receiver streamlink.Receiver) error
 }
 
-// upstream is one connection to a worker or a peer, and the streams on it.
+// upstream is one connection to a worker or a peer, and the streams that occupy its slots.
 type upstream struct {
-	dispatcher *Dispatcher
-	member     core.Member
-	client     link
-	// Dispatcher.mutex guards isDrained, nextIsolationAt and evacuationStartedAt.
-	isDrained bool
-	// nextIsolationAt is the earliest time for the next request that needs isolation.
-	nextIsolationAt time.Time
-	// evacuationStartedAt is zero unless streams should leave this worker.
-	evacuationStartedAt time.Time
+	member         core.Member
+	client         link
+	silenceTimeout time.Duration
 	// streamCount is len(streams).
 	streamCount atomic.Int64
+
+	// scheduler.mutex guards spillLink and nextIsolationAt.
+	// spillLink is nil for a worker.
+	spillLink *spill.Link[*upstream]
+	// nextIsolationAt is the earliest time for the next request that needs isolation.
+	nextIsolationAt time.Time
 
 	mutex        sync.Mutex
 	streams      map[streamlink.StreamID]*Stream
 	observations balance.Observations
-
-	// frame belongs to the goroutine that runs client.
-	frame frameState
 }
 
-func (d *Dispatcher) newUpstream(member core.Member, client link) *upstream {
-	return &upstream{dispatcher: d, member: member, client: client, streams: map[streamlink.StreamID]*Stream{}}
-}
-
-func (u *upstream) getSuspicionTimeout() time.Duration {
-	return suspicionTimeout + u.dispatcher.config.SilenceMargin
+func newUpstream(member core.Member, client link, silenceMargin time.Duration) *upstream {
+	return &upstream{member: member, client: client, silenceTimeout: suspicionTimeout + silenceMargin, streams: map[streamlink.StreamID]*Stream{}}
 }
 
 func (u *upstream) isPeer() bool { return u.member.Role == core.RoleRouter }
 
-// canServe requires Dispatcher.mutex.
-func (u *upstream) canServe(request *workerv1.Request, now time.Time) bool {
-	return !request.GetNeedsIsolation() || !now.Before(u.nextIsolationAt)
-}
+// CountStreams implements spill.Connection.
+func (u *upstream) CountStreams() int { return int(u.streamCount.Load()) }
+
+// HasBacklog implements spill.Connection.
+func (u *upstream) HasBacklog() bool { return u.client.HasBacklog() }
+
+// SinceLastReceive implements spill.Connection.
+func (u *upstream) SinceLastReceive() time.Duration { return u.client.SinceLastReceive() }
 
 func (u *upstream) addStream(streamID streamlink.StreamID, stream *Stream) {
 	u.mutex.Lock()
@@ -85,84 +83,28 @@ func (u *upstream) removeStream(streamID streamlink.StreamID) {
 	u.streamCount.Store(int64(len(u.streams)))
 }
 
-// lockStream returns the stream whose attempt or migration is streamID, with its
-// mutex held, or nil.
-func (u *upstream) lockStream(streamID streamlink.StreamID) *Stream {
+func (u *upstream) findStream(streamID streamlink.StreamID) *Stream {
 	u.mutex.Lock()
-	stream := u.streams[streamID]
-	u.mutex.Unlock()
-	if stream == nil {
-		return nil
-	}
-	stream.mutex.Lock()
-	if stream.attempt.id != streamID && stream.migration.target.id != streamID {
-		stream.mutex.Unlock()
-		return nil
-	}
-	return stream
+	defer u.mutex.Unlock()
+	return u.streams[streamID]
 }
 
-// visitStreams calls visit for each stream that runs on u or is migrating to it,
-// oldest first, with the stream's mutex held.
-func (u *upstream) visitStreams(visit func(*Stream)) {
+// listStreamIDs returns the oldest first.
+func (u *upstream) listStreamIDs() []streamlink.StreamID {
 	u.mutex.Lock()
-	streamIDs := slices.Sorted(maps.Keys(u.streams))
-	u.mutex.Unlock()
-	for _, streamID := range streamIDs {
-		if stream := u.lockStream(streamID); stream != nil {
-			visit(stream)
-			stream.mutex.Unlock()
-		}
-	}
+	defer u.mutex.Unlock()
+	return slices.Sorted(maps.Keys(u.streams))
 }
 
-// resumeStreams moves the streams of a closed link, which the dispatcher no longer lists.
-func (u *upstream) resumeStreams() {
-	u.visitStreams(func(stream *Stream) {
-		if stream.attempt.upstream == u {
-			stream.abandonAttempt(retryConnectionLost)
-		} else {
-			stream.postponeMigration(refusedMigrationDelay)
-		}
-	})
+// addObservations empties observations.
+func (u *upstream) addObservations(observations *balance.Observations) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	observations.MoveTo(&u.observations)
 }
 
-// HandleAccept implements streamlink.Receiver.
-func (u *upstream) HandleAccept(streamID streamlink.StreamID, accept *workerv1.Accept) {
-	u.deliverOutputs()
-	stream := u.lockStream(streamID)
-	if stream == nil {
-		return
-	}
-	defer stream.mutex.Unlock()
-	if !stream.isPinned() {
-		stream.needsHold = false
-		stream.label = Label{Epoch: core.Epoch(accept.GetEpoch()), Version: core.VersionName(accept.GetVersion()), Site: core.SiteName(accept.GetSite())}
-		copy(stream.label.Digest[:], accept.GetDigest())
-	}
-}
-
-// HandleEnd implements streamlink.Receiver.
-func (u *upstream) HandleEnd(streamID streamlink.StreamID, end *workerv1.End) {
-	u.deliverOutputs()
-	if stream := u.lockStream(streamID); stream != nil {
-		defer stream.mutex.Unlock()
-		if stream.attempt.id == streamID {
-			u.observeUnstreamedResponse(stream, end)
-			stream.handleEnd(end)
-		} else {
-			stream.handleMigrationEnd(end)
-		}
-	}
-}
-
-// observeUnstreamedResponse records the mean token interval of a response that is
-// long enough for its prefill to matter little.
-func (u *upstream) observeUnstreamedResponse(stream *Stream, end *workerv1.End) {
-	const minTokenCount = 16
-	if tokenCount := int(end.GetCompletionTokenCount()); !stream.request.GetIsStreamed() && stream.state == stateStarting && tokenCount >= minTokenCount {
-		u.mutex.Lock()
-		defer u.mutex.Unlock()
-		u.observations.RecordTokenIntervals(time.Since(stream.lastProgressAt), tokenCount)
-	}
+func (u *upstream) moveObservationsTo(destination *balance.Observations) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.observations.MoveTo(destination)
 }

@@ -1,4 +1,4 @@
-package balance
+package spill
 
 import (
 	"math"
@@ -18,20 +18,20 @@ const (
 	deliveryTimeConstant = 4 * time.Second
 )
 
-// LinkDemand derives the number of connections to a peer from the requests sent to it. On a single
+// linkDemand derives the number of connections to a peer from the requests sent to it. On a single
 // one, each lost packet delays every stream, and one congestion window limits them all.
-type LinkDemand struct {
+type linkDemand struct {
 	// At a steady rate, each is the data of one round trip. The time constant of requestedBytes
 	// is the round trip, and that of deliveredBytes is deliveryTimeConstant.
 	requestedBytes, deliveredBytes decayingSum
 	extraLinkCount                 int
 }
 
-// CountLinks returns the number of connections that should take requests, at least 1.
-func (d *LinkDemand) CountLinks() int { return 1 + d.extraLinkCount }
+// countLinks returns the number of connections that should take requests, at least 1.
+func (d *linkDemand) countLinks() int { return 1 + d.extraLinkCount }
 
-// RecordRequest adds a request of byteCount bytes, and reports whether CountLinks has risen.
-func (d *LinkDemand) RecordRequest(now time.Time, byteCount int, roundTrip time.Duration) (hasGrown bool) {
+// recordRequest adds a request of byteCount bytes, and reports whether countLinks has risen.
+func (d *linkDemand) recordRequest(now time.Time, byteCount int, roundTrip time.Duration) (hasGrown bool) {
 	earlierBytes := d.requestedBytes.applyDecay(now, max(roundTrip, minRoundTrip))
 	d.requestedBytes.value += float64(min(byteCount, maxCountedRequestBytes))
 	neededCount := int(min(earlierBytes/linkRoundTripBytes, d.computeExtraLinkLimit(now), maxLinkCount-1))
@@ -40,19 +40,19 @@ func (d *LinkDemand) RecordRequest(now time.Time, byteCount int, roundTrip time.
 	return hasGrown
 }
 
-// RecordDelivery adds byteCount bytes of requests that the path has delivered, or is expected to deliver promptly.
-func (d *LinkDemand) RecordDelivery(now time.Time, byteCount int, roundTrip time.Duration) {
+// recordDelivery adds byteCount bytes of requests that the path has delivered, or is expected to deliver promptly.
+func (d *linkDemand) recordDelivery(now time.Time, byteCount int, roundTrip time.Duration) {
 	d.deliveredBytes.applyDecay(now, deliveryTimeConstant)
 	d.deliveredBytes.value += float64(byteCount) * max(roundTrip, minRoundTrip).Seconds() / deliveryTimeConstant.Seconds()
 }
 
-// ReleaseLinks removes the additional links that the deliveries do not justify. It rounds
-// to the nearest count, and RecordRequest down, so that a steady rate keeps its links.
-func (d *LinkDemand) ReleaseLinks(now time.Time) {
+// releaseLinks removes the additional links that the deliveries do not justify. It rounds
+// to the nearest count, and recordRequest down, so that a steady rate keeps its links.
+func (d *linkDemand) releaseLinks(now time.Time) {
 	d.extraLinkCount = int(min(float64(d.extraLinkCount), math.Round(d.computeExtraLinkLimit(now))))
 }
 
-func (d *LinkDemand) computeExtraLinkLimit(now time.Time) float64 {
+func (d *linkDemand) computeExtraLinkLimit(now time.Time) float64 {
 	return d.deliveredBytes.applyDecay(now, deliveryTimeConstant) / minRoundTripBytes
 }
 

@@ -1,4 +1,4 @@
-package balance
+package spill
 
 import (
 	"math/rand/v2"

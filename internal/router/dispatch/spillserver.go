@@ -4,18 +4,19 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
 // SpillProtocol is the ALPN name under which a router serves other sites' routers.
@@ -28,10 +29,74 @@ const spillLinger = 500 * time.Millisecond
 // maxEvictedStreamCount bounds the stream IDs in one answer to a probe.
 const maxEvictedStreamCount = 128
 
+// spillServer serves the routers of other sites.
+type spillServer struct {
+	*services
+	sessions lockedSet[*spillSession]
+	// announced belongs to the caller of announceOffer.
+	announced spill.Offer
+}
+
+func (s *spillServer) serveConnection(ctx context.Context, conn *transport.Conn) {
+	err := s.runSession(ctx, s.newSession(conn))
+	s.logger.Debug("spill connection closed", "peer", conn.Peer.Name, "error", err)
+}
+
+func (s *spillServer) newSession(conn net.Conn) *spillSession {
+	return &spillSession{services: s.services, link: streamlink.NewSession(conn), streams: map[streamlink.StreamID]*Stream{}}
+}
+
+func (s *spillServer) runSession(ctx context.Context, session *spillSession) error {
+	s.sessions.addElement(session)
+	err := session.link.Run(ctx, session)
+	s.sessions.removeElement(session)
+	session.mutex.Lock()
+	streams := slices.Collect(maps.Values(session.streams))
+	session.mutex.Unlock()
+	for _, stream := range streams {
+		stream.Cancel()
+	}
+	return err
+}
+
+// sampleOffer returns what this router can serve for other sites. Resumptions need no lease.
+func sampleOffer(router *services) spill.Offer {
+	if router.isStopping.Load() {
+		return spill.Offer{}
+	}
+	offer := router.scheduler.sampleOffer()
+	if _, err := router.lease.ListAdmissions(); err != nil {
+		offer.Start = nil
+	}
+	return offer
+}
+
+// announceOffer tells every peer of a large change, without waiting for its next probe.
+func (s *spillServer) announceOffer() {
+	offer := sampleOffer(s.services)
+	if offer.IsSimilar(s.announced) {
+		return
+	}
+	s.announced = offer
+	capacity := offer.EncodeCapacity()
+	for _, session := range s.sessions.listElements() {
+		session.link.SendState(capacity)
+	}
+}
+
+func (s *spillServer) waitForDelivery() {
+	for _, session := range s.sessions.listElements() {
+		session.mutex.Lock()
+		deliveredAt := session.lastEndAt.Add(spillLinger)
+		session.mutex.Unlock()
+		time.Sleep(time.Until(deliveredAt))
+	}
+}
+
 // spillSession serves the streams of one router of another site.
 type spillSession struct {
-	dispatcher *Dispatcher
-	link       *streamlink.Session
+	services *services
+	link     *streamlink.Session
 
 	mutex     sync.Mutex
 	streams   map[streamlink.StreamID]*Stream
@@ -40,56 +105,12 @@ type spillSession struct {
 	evictedIDs []uint64
 }
 
-func (d *Dispatcher) serveSpill(ctx context.Context, conn *transport.Conn) {
-	session := &spillSession{dispatcher: d, link: streamlink.NewSession(conn), streams: map[streamlink.StreamID]*Stream{}}
-	d.mutex.Lock()
-	d.sessions[session] = struct{}{}
-	d.mutex.Unlock()
-
-	err := session.link.Run(ctx, session)
-	d.logger.Debug("spill connection closed", "peer", conn.Peer.Name, "error", err)
-
-	d.mutex.Lock()
-	delete(d.sessions, session)
-	d.mutex.Unlock()
-	session.mutex.Lock()
-	streams := slices.Collect(maps.Values(session.streams))
-	session.mutex.Unlock()
-	for _, stream := range streams {
-		stream.Cancel()
-	}
-}
-
-func (d *Dispatcher) listSessions() []*spillSession {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return slices.Collect(maps.Keys(d.sessions))
-}
-
-func (d *Dispatcher) waitForSpillDelivery() {
-	for _, session := range d.listSessions() {
-		session.mutex.Lock()
-		deliveredAt := session.lastEndAt.Add(spillLinger)
-		session.mutex.Unlock()
-		time.Sleep(time.Until(deliveredAt))
-	}
-}
-
 // HandleStart implements streamlink.Handler. A request with an epoch is a resumption.
 func (s *spillSession) HandleStart(streamID streamlink.StreamID, request *workerv1.Request) {
-	stream := &Stream{
-		dispatcher: s.dispatcher,
-		request:    request,
-		sink:       &spillSink{session: s, streamID: streamID},
-		isFromPeer: true,
-		label:      Label{Epoch: core.Epoch(request.GetEpoch())},
-		tokenCount: request.GetResumeTokenCount(),
-	}
+	stream := &Stream{services: s.services, request: request, isFromPeer: true, response: response{sink: &spillSink{session: s, streamID: streamID}}}
 	if request.GetEpoch() != 0 {
-		stream.phase = phaseResumable
-		stream.checkpoint.appendRecords(request.GetCheckpoint())
+		stream.response.restoreCheckpoint(request)
 	}
-	copy(stream.label.Digest[:], request.GetDigest())
 	s.mutex.Lock()
 	s.streams[streamID] = stream
 	s.link.SetLoad(len(s.streams)) // A link with load has frequent heartbeats.
@@ -109,10 +130,12 @@ func (s *spillSession) HandleCancel(streamID streamlink.StreamID) {
 
 // HandleState implements streamlink.Handler.
 func (s *spillSession) HandleState(encoded []byte) error {
-	if err := proto.Unmarshal(encoded, &routerv1.Probe{}); err != nil {
+	err := proto.Unmarshal(encoded, &routerv1.Probe{})
+	if err != nil {
 		return fmt.Errorf("decode probe: %w", err)
 	}
-	capacity := s.dispatcher.sampleCapacity().encodeMessage(true)
+	capacity := sampleOffer(s.services).EncodeCapacity()
+	capacity.AnswersProbe = true
 	s.mutex.Lock()
 	capacity.EvictedStreamIds, s.evictedIDs = s.evictedIDs, nil
 	s.mutex.Unlock()
@@ -122,7 +145,7 @@ func (s *spillSession) HandleState(encoded []byte) error {
 
 // HandleSuspects implements streamlink.Handler.
 func (s *spillSession) HandleSuspects(updates *workerv1.SuspectUpdates) {
-	s.dispatcher.applySuspects(updates)
+	s.services.applySuspects(updates)
 }
 
 // spillSink sends a response to the ingress router. Its Flush always succeeds,
@@ -142,12 +165,7 @@ func (s *spillSink) requestMigration() {
 }
 
 func (s *spillSink) Begin(label Label) {
-	s.session.link.SendAccept(s.streamID, &workerv1.Accept{
-		Epoch:   uint64(label.Epoch),
-		Digest:  label.Digest[:],
-		Version: string(label.Version),
-		Site:    string(label.Site),
-	})
+	s.session.link.SendAccept(s.streamID, encodeLabel(label))
 }
 
 func (s *spillSink) AppendOutput(output openaiwire.Output, _ bool) {

@@ -1,4 +1,4 @@
-package balance
+package spill
 
 import (
 	"testing"
@@ -18,23 +18,23 @@ func TestLinkDemandFollowsTheBytesOfARoundTrip(t *testing.T) {
 		"100 Mbit/s":         {64_000, maxLinkCount, 5 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var demand LinkDemand
+			var demand linkDemand
 			now := time.Unix(0, 0)
 			for range 1000 {
 				now = now.Add(traffic.interval)
-				previousCount := demand.CountLinks()
-				hasGrown := demand.RecordRequest(now, traffic.byteCount, 200*time.Millisecond)
-				demand.RecordDelivery(now, traffic.byteCount, 200*time.Millisecond)
-				demand.ReleaseLinks(now)
-				require.GreaterOrEqual(t, demand.CountLinks(), previousCount)
-				require.Equal(t, demand.CountLinks() > previousCount, hasGrown)
+				previousCount := demand.countLinks()
+				hasGrown := demand.recordRequest(now, traffic.byteCount, 200*time.Millisecond)
+				demand.recordDelivery(now, traffic.byteCount, 200*time.Millisecond)
+				demand.releaseLinks(now)
+				require.GreaterOrEqual(t, demand.countLinks(), previousCount)
+				require.Equal(t, demand.countLinks() > previousCount, hasGrown)
 			}
-			require.Equal(t, traffic.expectedLinkCount, demand.CountLinks())
+			require.Equal(t, traffic.expectedLinkCount, demand.countLinks())
 			for range 90 {
 				now = now.Add(time.Second)
-				demand.ReleaseLinks(now)
+				demand.releaseLinks(now)
 			}
-			require.Equal(t, 1, demand.CountLinks())
+			require.Equal(t, 1, demand.countLinks())
 		})
 	}
 }
@@ -48,23 +48,23 @@ func TestLinkDemandConvergesToWhatThePathCarries(t *testing.T) {
 		"CUBIC at 1% loss":   {2_500_000, 17_000, maxLinkCount, maxLinkCount},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var demand LinkDemand
+			var demand linkDemand
 			now, queuedBytes := time.Unix(0, 0), 0
 			for range 300 {
 				if queuedBytes <= 0 {
-					for range max(demand.CountLinks(), 2) {
-						demand.RecordRequest(now, requestBytes, roundTrip)
+					for range max(demand.countLinks(), 2) {
+						demand.recordRequest(now, requestBytes, roundTrip)
 						queuedBytes += requestBytes
 					}
 				}
 				now = now.Add(roundTrip)
-				deliveredBytes := min(path.pathBytes, path.linkBytes*demand.CountLinks())
+				deliveredBytes := min(path.pathBytes, path.linkBytes*demand.countLinks())
 				queuedBytes -= deliveredBytes
-				demand.RecordDelivery(now, deliveredBytes, roundTrip)
-				demand.ReleaseLinks(now)
+				demand.recordDelivery(now, deliveredBytes, roundTrip)
+				demand.releaseLinks(now)
 			}
-			require.GreaterOrEqual(t, demand.CountLinks(), path.minCount)
-			require.LessOrEqual(t, demand.CountLinks(), path.maxCount)
+			require.GreaterOrEqual(t, demand.countLinks(), path.minCount)
+			require.LessOrEqual(t, demand.countLinks(), path.maxCount)
 		})
 	}
 }

@@ -1,0 +1,64 @@
+package dispatch
+
+import (
+	"context"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/router/waitqueue"
+)
+
+const (
+	// queuePollInterval is the time between retries while any stream is queued.
+	// Polling covers every cause of progress: a slot that any router frees, a
+	// worker's or a peer's report, a new lease and the passing of a fence.
+	queuePollInterval = 2 * time.Millisecond
+	// expiryInterval is the resolution of the deadlines of the streams behind a queue's first.
+	expiryInterval = 25 * time.Millisecond
+)
+
+// retryQueuedStreams routes the streams in the wait queue of slots until ctx ends.
+func retryQueuedStreams(ctx context.Context, slots *scheduler) {
+	var nextExpiryAt time.Time
+	for ctx.Err() == nil {
+		keys := callWithLock(slots, slots.queue.ListKeys)
+		if len(keys) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-slots.streamQueued:
+			}
+			continue
+		}
+		for _, key := range keys {
+			retryQueue(slots, key)
+		}
+		if now := time.Now(); now.After(nextExpiryAt) {
+			nextExpiryAt = now.Add(expiryInterval)
+			for _, expired := range callWithLock(slots, func() []*Stream { return slots.queue.ListExpired(now) }) {
+				retryQueuedStream(expired, waitqueue.Key{})
+			}
+		}
+		_ = backoff.Sleep(ctx, queuePollInterval)
+	}
+}
+
+// retryQueue routes the streams that wait for key in order, until one stays queued.
+func retryQueue(slots *scheduler, key waitqueue.Key) {
+	for isBlocked := false; !isBlocked; {
+		first := callWithLock(slots, func() *Stream { return slots.queue.FindFirst(key) })
+		if first == nil {
+			return
+		}
+		isBlocked = retryQueuedStream(first, key)
+	}
+}
+
+// retryQueuedStream locks and routes stream, and reports whether it then waits for key.
+func retryQueuedStream(stream *Stream, key waitqueue.Key) (isQueued bool) {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	if stream.queueEntry.IsQueued() {
+		stream.route()
+	}
+	return stream.queueEntry.IsQueuedFor(key)
+}

@@ -1,0 +1,259 @@
+package dispatch
+
+import (
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/routerv1"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/router/spill"
+	"github.com/gulmora/gulmora/internal/router/waitqueue"
+)
+
+const (
+	// isolationRetryInterval is the least time between two requests that need isolation to one upstream.
+	isolationRetryInterval = 50 * time.Millisecond
+	// relayWorkerCount workers pass each suspect's update to the site's other routers.
+	relayWorkerCount = 3
+)
+
+type queueEntry = waitqueue.Entry[*Stream]
+
+// scheduler gives out the slots of the upstreams, in the order of the wait queue.
+// It never reads or locks a Stream. Its methods lock it, unless their names end in Locked.
+type scheduler struct {
+	streamQueued wakeup.Signal
+
+	mutex        sync.Mutex
+	desired      *controlv1.DesiredState
+	workers      workerPool
+	peers        peerPool
+	queue        *waitqueue.Queue[*Stream]
+	lastStreamID streamlink.StreamID
+}
+
+func newScheduler(config Config, metrics *metrics) *scheduler {
+	return &scheduler{
+		streamQueued: wakeup.NewSignal(),
+		workers:      workerPool{config: config, metrics: metrics, receivedBytes: map[string]int64{}},
+		peers:        peerPool{linksChanged: wakeup.NewSignal()},
+		queue:        waitqueue.New[*Stream](waitqueue.Limits{Length: config.QueueLimit, Timeout: config.QueueTimeout, RolloutTimeout: config.RolloutQueueTimeout}),
+	}
+}
+
+func (s *scheduler) getDesiredState() *controlv1.DesiredState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.desired
+}
+
+func (s *scheduler) applyDesiredState(desired *controlv1.DesiredState) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update := desired
+	if s.desired != nil && desired.GetRegistry().GetLogIndex() == s.desired.GetRegistry().GetLogIndex() {
+		update = proto.CloneOf(desired)
+		update.Registry = nil
+	} else {
+		s.peers.linksChanged.Notify()
+	}
+	s.desired = desired
+	s.queue.SetRolloutActive(len(desired.GetAssignments()) > 0, time.Now())
+	for _, connected := range s.workers.members {
+		connected.applyRegistry(desired.GetRegistry())
+		connected.client.SendState(update)
+	}
+	for _, connected := range s.peers.members {
+		connected.applyRegistry(desired.GetRegistry())
+	}
+}
+
+func (s *scheduler) addWorker(added *worker) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.workers.addWorker(added)
+	added.applyRegistry(s.desired.GetRegistry())
+	added.client.SendState(s.desired)
+}
+
+func (s *scheduler) removeWorker(removed *worker) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.workers.removeWorker(removed)
+}
+
+func (s *scheduler) applyWorkerStatus(sender *worker, status workerStatus) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.workers.applyStatus(sender, status, time.Now())
+}
+
+func (s *scheduler) addPeerLink(added *upstream, index int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.peers.addLink(added, index, s.desired.GetRegistry(), time.Now())
+}
+
+func (s *scheduler) removePeerLink(removed *upstream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.peers.removeLink(removed)
+}
+
+func (s *scheduler) applyPeerCapacity(sender *upstream, capacity *routerv1.Capacity) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sender.spillLink.RecordCapacity(time.Now(), capacity)
+}
+
+// assignSlot prefers a healthy worker, then a peer, then any worker that can serve request. It returns the
+// zero attempt if all are full, or if a queued stream precedes position. Otherwise it dequeues entry.
+func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position waitqueue.Position) attempt {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.queue.HasPredecessor(entry, position) {
+		return attempt{}
+	}
+	chosen := s.choosePreferredLocked(request)
+	if chosen == nil {
+		chosen = s.workers.chooseLastResort(request)
+	}
+	if chosen != nil {
+		s.queue.Remove(entry, request.now)
+	}
+	return s.reserveSlotLocked(request, chosen)
+}
+
+// assignMigrationSlot returns the zero attempt unless a slot is free that no queued stream needs.
+func (s *scheduler) assignMigrationSlot(request *slotRequest) attempt {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.queue.IsSlotAwaited(request.digest) {
+		return attempt{}
+	}
+	return s.reserveSlotLocked(request, s.choosePreferredLocked(request))
+}
+
+func (s *scheduler) choosePreferredLocked(request *slotRequest) *upstream {
+	if chosen := s.workers.chooseHealthyWorker(request); chosen != nil {
+		return chosen
+	}
+	return s.peers.choosePeer(request)
+}
+
+func (s *scheduler) reserveSlot(request *slotRequest, chosen *upstream) attempt {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.reserveSlotLocked(request, chosen)
+}
+
+// reserveSlotLocked returns the zero attempt if chosen is nil.
+func (s *scheduler) reserveSlotLocked(request *slotRequest, chosen *upstream) attempt {
+	if chosen == nil {
+		return attempt{}
+	}
+	s.lastStreamID++
+	chosen.addStream(s.lastStreamID, request.stream)
+	if request.needsIsolation {
+		chosen.nextIsolationAt = request.now.Add(isolationRetryInterval)
+	}
+	return attempt{id: s.lastStreamID, upstream: chosen}
+}
+
+// enqueue is waitqueue.Queue.Put.
+func (s *scheduler) enqueue(stream *Stream, entry *queueEntry, position waitqueue.Position) (isQueued bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.streamQueued.Notify()
+	return s.queue.Put(entry, stream, position, time.Now())
+}
+
+// dequeue requires the mutex of entry's stream.
+func (s *scheduler) dequeue(entry *queueEntry) {
+	if entry.IsQueued() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.queue.Remove(entry, time.Now())
+	}
+}
+
+func (s *scheduler) getQueueTimeout(now time.Time) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queue.GetTimeout(now)
+}
+
+// hasUpstream reports whether any upstream, full or not, can serve digest.
+func (s *scheduler) hasUpstream(digest core.Digest) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.workers.hasVersion(digest) || s.peers.hasVersion(digest, time.Now())
+}
+
+// sampleOffer withholds the slots that this router's queue needs.
+func (s *scheduler) sampleOffer() spill.Offer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	offer := s.workers.sampleOffer(time.Now())
+	for _, spare := range []spill.SpareSlots{offer.Start, offer.Resumption} {
+		for digest := range spare {
+			if s.queue.IsSlotAwaited(digest) {
+				spare[digest] = 0
+			}
+		}
+	}
+	return offer
+}
+
+// hasDelivered is spill.Link.HasDelivered for a peer's link.
+func (s *scheduler) hasDelivered(connection *upstream, sentAt time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return connection.spillLink.HasDelivered(sentAt)
+}
+
+// hasPeerAnswered is spill.Path.HasAnsweredSince for the path of a peer's link.
+func (s *scheduler) hasPeerAnswered(connection *upstream, since time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return connection.spillLink.GetPath().HasAnsweredSince(since)
+}
+
+func (s *scheduler) getLongestRoundTrip() (longest time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, listed := range s.peers.members {
+		longest = max(longest, listed.path.ListLinks()[0].GetRoundTrip())
+	}
+	return longest
+}
+
+// sendSuspectUpdate sends update to all other routers.
+func (s *scheduler) sendSuspectUpdate(update *workerv1.SuspectUpdate) {
+	updates := &workerv1.SuspectUpdates{Updates: []*workerv1.SuspectUpdate{update}}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, listed := range s.peers.members {
+		listed.path.ListLinks()[0].Connection.client.SendSuspects(updates)
+	}
+	now, relayCount := time.Now(), 0
+	for _, connected := range s.workers.members {
+		if relayCount < relayWorkerCount && !connected.client.IsSilent(now, connected.silenceTimeout) {
+			relayCount++
+			connected.client.SendSuspects(updates)
+		}
+	}
+}
+
+// callWithLock returns the result of call, which runs with the scheduler's mutex held.
+func callWithLock[Value any](s *scheduler, call func() Value) Value {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return call()
+}

@@ -1,0 +1,89 @@
+package dispatch
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/bake"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/lease"
+	"github.com/gulmora/gulmora/internal/router/suspect"
+)
+
+// Lease is the router's epoch lease. keeper.Keeper documents the methods.
+type Lease interface {
+	Admit(cohort core.Cohort) (lease.Admission, error)
+	ListAdmissions() ([]lease.Admission, error)
+	WaitUntilVisible(ctx context.Context, cohort core.Cohort, epoch core.Epoch) error
+	NotifyReportChanged()
+}
+
+// services is what all streams of a router share. Each field is constant or safe for concurrent use.
+type services struct {
+	config    Config
+	site      core.SiteName
+	lease     Lease
+	logger    *slog.Logger
+	metrics   *metrics
+	recorder  *bake.Recorder
+	scheduler *scheduler
+	suspects  *suspect.Table
+	// publishSuspect is scheduler.sendSuspectUpdate. One value saves each request an allocation.
+	publishSuspect func(*workerv1.SuspectUpdate)
+	// streams has each Stream from its start until it is done.
+	streams    lockedSet[*Stream]
+	isStopping atomic.Bool
+}
+
+func newServices(config Config, site core.SiteName, lease Lease, logger *slog.Logger, metrics *metrics) *services {
+	scheduler := newScheduler(config, metrics)
+	return &services{
+		config: config, site: site, lease: lease, logger: logger, metrics: metrics, recorder: newRecorder(),
+		scheduler: scheduler, suspects: suspect.NewTable(), publishSuspect: scheduler.sendSuspectUpdate,
+	}
+}
+
+func (s *services) applySuspects(updates *workerv1.SuspectUpdates) {
+	for _, update := range updates.GetUpdates() {
+		s.suspects.Apply(update, time.Now())
+	}
+}
+
+// lockedSet is safe for concurrent use. The zero value is empty.
+type lockedSet[Element comparable] struct {
+	mutex    sync.Mutex
+	elements map[Element]struct{}
+}
+
+func (s *lockedSet[Element]) addElement(element Element) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.elements == nil {
+		s.elements = map[Element]struct{}{}
+	}
+	s.elements[element] = struct{}{}
+}
+
+func (s *lockedSet[Element]) removeElement(element Element) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.elements, element)
+}
+
+func (s *lockedSet[Element]) countElements() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.elements)
+}
+
+func (s *lockedSet[Element]) listElements() []Element {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(make([]Element, 0, len(s.elements)), maps.Keys(s.elements))
+}

@@ -1,0 +1,195 @@
+// Package waitqueue orders the requests that cannot start an attempt yet, and
+// decides which new ones to refuse. It has no I/O and reads no clock.
+package waitqueue
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/router/suspect"
+)
+
+// Reason is what a request waits for, in order of priority.
+type Reason uint8
+
+const (
+	// Resumption is a slot for a response that the client has begun to receive.
+	Resumption Reason = iota
+	// Retry is a slot after a failed attempt of which the client has nothing.
+	Retry
+	// Isolation is an engine that starts no other suspect.
+	Isolation
+	// Trial is the end of the trial of another copy of the request.
+	Trial
+	// Capacity is a slot for a new request.
+	Capacity
+	// Cutover is the end of a pause in admission.
+	Cutover
+	// FirstEpoch is the fleet's first commit.
+	FirstEpoch
+)
+
+// slotReasons compete for the same slots, in order of priority.
+var slotReasons = []Reason{Resumption, Retry, Capacity}
+
+// Key groups requests that wait for the same condition, so that none can proceed if the first cannot.
+type Key struct {
+	Reason Reason
+	// At most one of these is set, depending on Reason.
+	Digest  core.Digest
+	Cohort  core.Cohort
+	Suspect suspect.Fingerprint
+}
+
+// Position says where and until when a request waits.
+type Position struct {
+	Key Key
+	// Requests with one Key are in order of StartedAt.
+	StartedAt time.Time
+	// Deadline is zero for a wait that something else bounds.
+	Deadline time.Time
+}
+
+// Entry is one request's state in a Queue. The zero value is not queued.
+type Entry[Item any] struct {
+	item     Item
+	position Position
+	// element is nil unless the entry is queued.
+	element  *list.Element
+	queuedAt time.Time
+	// pastWaitDuration is the sum of the waits that have ended.
+	pastWaitDuration time.Duration
+}
+
+// IsQueued reports whether the entry waits for any key.
+func (e *Entry[Item]) IsQueued() bool { return e.element != nil }
+
+// IsQueuedFor reports whether the entry waits for key.
+func (e *Entry[Item]) IsQueuedFor(key Key) bool { return e.IsQueued() && e.position.Key == key }
+
+// GetWaitDuration returns the sum of the waits that have ended.
+func (e *Entry[Item]) GetWaitDuration() time.Duration { return e.pastWaitDuration }
+
+// Queue is not safe for concurrent use.
+type Queue[Item any] struct {
+	limits Limits
+	// lists holds *Entry[Item]. No list is empty.
+	lists   map[Key]*list.List
+	rollout rolloutWindow
+}
+
+// New returns an empty Queue.
+func New[Item any](limits Limits) *Queue[Item] {
+	return &Queue[Item]{limits: limits, lists: map[Key]*list.List{}}
+}
+
+// Put moves entry, which stands for item, to position. It refuses a request that is new to an
+// overloaded queue for Capacity, and then changes nothing. The lease bounds the duration of a
+// cutover's pause, and the client API bounds the memory of all open requests.
+func (q *Queue[Item]) Put(entry *Entry[Item], item Item, position Position, now time.Time) (isQueued bool) {
+	key := position.Key
+	if entry.IsQueuedFor(key) {
+		entry.position.Deadline = position.Deadline
+		return true
+	}
+	if key.Reason == Capacity && q.isOverloaded(key, now) {
+		return false
+	}
+	q.Remove(entry, now)
+	if q.lists[key] == nil {
+		q.lists[key] = list.New()
+	}
+	entry.item, entry.position, entry.queuedAt = item, position, now
+	entry.element = insertEntry(q.lists[key], entry)
+	return true
+}
+
+func insertEntry[Item any](entries *list.List, entry *Entry[Item]) *list.Element {
+	for element := entries.Back(); element != nil; element = element.Prev() {
+		if !element.Value.(*Entry[Item]).position.StartedAt.After(entry.position.StartedAt) {
+			return entries.InsertAfter(entry, element)
+		}
+	}
+	return entries.PushFront(entry)
+}
+
+// Remove does nothing if entry is not queued.
+func (q *Queue[Item]) Remove(entry *Entry[Item], now time.Time) {
+	if !entry.IsQueued() {
+		return
+	}
+	entries := q.lists[entry.position.Key]
+	entries.Remove(entry.element)
+	entry.element, entry.pastWaitDuration = nil, entry.pastWaitDuration+now.Sub(entry.queuedAt)
+	if entries.Len() == 0 {
+		delete(q.lists, entry.position.Key)
+	}
+}
+
+func (q *Queue[Item]) findFirstEntry(key Key) *Entry[Item] {
+	if entries := q.lists[key]; entries != nil {
+		return entries.Front().Value.(*Entry[Item])
+	}
+	return nil
+}
+
+// FindFirst returns the item that has waited longest for key, or the zero value.
+func (q *Queue[Item]) FindFirst(key Key) (item Item) {
+	if first := q.findFirstEntry(key); first != nil {
+		return first.item
+	}
+	return item
+}
+
+// HasPredecessor reports whether another request gets the next slot before entry, which is or would be at position.
+func (q *Queue[Item]) HasPredecessor(entry *Entry[Item], position Position) bool {
+	if len(q.lists) == 0 {
+		return false
+	}
+	if rank := slices.Index(slotReasons, position.Key.Reason); rank > 0 && q.hasList(position.Key.Digest, slotReasons[:rank]) {
+		return true
+	}
+	first := q.findFirstEntry(position.Key)
+	return first != nil && first != entry && !first.position.StartedAt.After(position.StartedAt)
+}
+
+// IsSlotAwaited reports whether any request waits for a free slot for digest.
+func (q *Queue[Item]) IsSlotAwaited(digest core.Digest) bool { return q.hasList(digest, slotReasons) }
+
+func (q *Queue[Item]) hasList(digest core.Digest, reasons []Reason) bool {
+	return slices.ContainsFunc(reasons, func(reason Reason) bool { return q.lists[Key{Reason: reason, Digest: digest}] != nil })
+}
+
+// ListKeys returns the keys that requests wait for, in order of priority.
+func (q *Queue[Item]) ListKeys() (keys []Key) {
+	for key := range q.lists {
+		keys = append(keys, key)
+	}
+	slices.SortFunc(keys, func(a, b Key) int {
+		return cmp.Or(cmp.Compare(a.Reason, b.Reason), q.findFirstEntry(a).position.StartedAt.Compare(q.findFirstEntry(b).position.StartedAt))
+	})
+	return keys
+}
+
+// ListExpired returns the items whose deadline has passed.
+func (q *Queue[Item]) ListExpired(now time.Time) (expired []Item) {
+	for _, entries := range q.lists {
+		for element := entries.Front(); element != nil; element = element.Next() {
+			if entry := element.Value.(*Entry[Item]); !entry.position.Deadline.IsZero() && now.After(entry.position.Deadline) {
+				expired = append(expired, entry.item)
+			}
+		}
+	}
+	return expired
+}
+
+// CountEntries returns the number of waiting requests.
+func (q *Queue[Item]) CountEntries() (entryCount int) {
+	for _, entries := range q.lists {
+		entryCount += entries.Len()
+	}
+	return entryCount
+}
