@@ -348,8 +348,12 @@ type SiteReport struct {
 	StalledStreamCount int64 `protobuf:"varint,9,opt,name=stalled_stream_count,json=stalledStreamCount,proto3" json:"stalled_stream_count,omitempty"`
 	// The recent time between the tokens of this router's streams, by worker name.
 	TokenIntervalMicroseconds map[string]uint32 `protobuf:"bytes,50,rep,name=token_interval_microseconds,json=tokenIntervalMicroseconds,proto3" json:"token_interval_microseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The mean number of this router's new streams that are in, or wait for, a prefill on the site's workers, over about 15 s.
+	PrefillBacklog float64 `protobuf:"fixed64,70,opt,name=prefill_backlog,json=prefillBacklog,proto3" json:"prefill_backlog,omitempty"`
+	// This router's streams that cannot migrate, by worker name, without zeros.
+	UnmovableStreamCounts map[string]uint32 `protobuf:"bytes,71,rep,name=unmovable_stream_counts,json=unmovableStreamCounts,proto3" json:"unmovable_stream_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SiteReport) Reset() {
@@ -466,6 +470,20 @@ func (x *SiteReport) GetTokenIntervalMicroseconds() map[string]uint32 {
 	return nil
 }
 
+func (x *SiteReport) GetPrefillBacklog() float64 {
+	if x != nil {
+		return x.PrefillBacklog
+	}
+	return 0
+}
+
+func (x *SiteReport) GetUnmovableStreamCounts() map[string]uint32 {
+	if x != nil {
+		return x.UnmovableStreamCounts
+	}
+	return nil
+}
+
 // LoadReport counts the open requests of one router's own clients, wherever they are served.
 type LoadReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -474,8 +492,12 @@ type LoadReport struct {
 	// Element i counts the streams that are younger than 2^(i/2 - 1) seconds.
 	YoungerStreamCounts []uint32       `protobuf:"varint,2,rep,packed,name=younger_stream_counts,json=youngerStreamCounts,proto3" json:"younger_stream_counts,omitempty"`
 	Versions            []*VersionLoad `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The requests that have no slot yet.
+	QueuedCount uint32 `protobuf:"varint,70,opt,name=queued_count,json=queuedCount,proto3" json:"queued_count,omitempty"`
+	// How long a request may wait for a slot during a rollout. A router of cluster version 3 omits it.
+	QueueTimeout  *durationpb.Duration `protobuf:"bytes,71,opt,name=queue_timeout,json=queueTimeout,proto3" json:"queue_timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadReport) Reset() {
@@ -525,6 +547,20 @@ func (x *LoadReport) GetYoungerStreamCounts() []uint32 {
 func (x *LoadReport) GetVersions() []*VersionLoad {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *LoadReport) GetQueuedCount() uint32 {
+	if x != nil {
+		return x.QueuedCount
+	}
+	return 0
+}
+
+func (x *LoadReport) GetQueueTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.QueueTimeout
 	}
 	return nil
 }
@@ -798,7 +834,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"wire_bytes\x18\x0e \x01(\x03R\twireBytes\x12.\n" +
 	"\x13loss_limited_source\x18\x0f \x01(\tR\x11lossLimitedSource\x12B\n" +
 	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
-	"\bdraining\x18\r \x01(\bR\bdraining\"\xda\x06\n" +
+	"\bdraining\x18\r \x01(\bR\bdraining\"\xc0\b\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
@@ -813,18 +849,25 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x0fstalled_workers\x18\a \x03(\tR\x0estalledWorkers\x12'\n" +
 	"\x0fejected_workers\x18\b \x03(\tR\x0eejectedWorkers\x120\n" +
 	"\x14stalled_stream_count\x18\t \x01(\x03R\x12stalledStreamCount\x12}\n" +
-	"\x1btoken_interval_microseconds\x182 \x03(\v2=.gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntryR\x19tokenIntervalMicroseconds\x1a@\n" +
+	"\x1btoken_interval_microseconds\x182 \x03(\v2=.gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntryR\x19tokenIntervalMicroseconds\x12'\n" +
+	"\x0fprefill_backlog\x18F \x01(\x01R\x0eprefillBacklog\x12q\n" +
+	"\x17unmovable_stream_counts\x18G \x03(\v29.gulmora.control.v1.SiteReport.UnmovableStreamCountsEntryR\x15unmovableStreamCounts\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aL\n" +
 	"\x1eTokenIntervalMicrosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aH\n" +
+	"\x1aUnmovableStreamCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x92\x02\n" +
 	"\n" +
 	"LoadReport\x120\n" +
 	"\x14cohort_stream_counts\x18\x01 \x03(\rR\x12cohortStreamCounts\x122\n" +
 	"\x15younger_stream_counts\x18\x02 \x03(\rR\x13youngerStreamCounts\x12;\n" +
-	"\bversions\x18\x03 \x03(\v2\x1f.gulmora.control.v1.VersionLoadR\bversions\"H\n" +
+	"\bversions\x18\x03 \x03(\v2\x1f.gulmora.control.v1.VersionLoadR\bversions\x12!\n" +
+	"\fqueued_count\x18F \x01(\rR\vqueuedCount\x12>\n" +
+	"\rqueue_timeout\x18G \x01(\v2\x19.google.protobuf.DurationR\fqueueTimeout\"H\n" +
 	"\vVersionLoad\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12!\n" +
 	"\fstream_count\x18\x02 \x01(\rR\vstreamCount\"\x93\x01\n" +
@@ -863,7 +906,7 @@ func file_gulmora_control_v1_report_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(VersionState)(0),           // 0: gulmora.control.v1.VersionState
 	(*WorkerReport)(nil),        // 1: gulmora.control.v1.WorkerReport
@@ -876,30 +919,33 @@ var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(*Process)(nil),             // 8: gulmora.control.v1.Process
 	nil,                         // 9: gulmora.control.v1.SiteReport.ReceivedBytesEntry
 	nil,                         // 10: gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
-	(*EpochRecord)(nil),         // 11: gulmora.control.v1.EpochRecord
-	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
-	(*EpochSamples)(nil),        // 13: gulmora.control.v1.EpochSamples
-	(*TrafficReport)(nil),       // 14: gulmora.control.v1.TrafficReport
+	nil,                         // 11: gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
+	(*EpochRecord)(nil),         // 12: gulmora.control.v1.EpochRecord
+	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
+	(*EpochSamples)(nil),        // 14: gulmora.control.v1.EpochSamples
+	(*TrafficReport)(nil),       // 15: gulmora.control.v1.TrafficReport
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
 	7,  // 1: gulmora.control.v1.WorkerReport.binary:type_name -> gulmora.control.v1.Binary
-	11, // 2: gulmora.control.v1.WorkerReport.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	12, // 2: gulmora.control.v1.WorkerReport.epoch_record:type_name -> gulmora.control.v1.EpochRecord
 	8,  // 3: gulmora.control.v1.WorkerReport.process:type_name -> gulmora.control.v1.Process
 	0,  // 4: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
-	12, // 5: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
+	13, // 5: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
 	1,  // 6: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
 	9,  // 7: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
 	4,  // 8: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
-	13, // 9: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	14, // 10: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
+	14, // 9: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	15, // 10: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
 	10, // 11: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
-	5,  // 12: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 12: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
+	5,  // 13: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	13, // 14: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }
@@ -916,7 +962,7 @@ func file_gulmora_control_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_report_proto_rawDesc), len(file_gulmora_control_v1_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
