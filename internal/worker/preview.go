@@ -171,7 +171,7 @@ func (r *previewResponse) sendFailure(end *workerv1.End) {
 		body = openaiwire.Error{Message: end.ErrorMessage, Type: "server_error", Code: "worker_failed"}.EncodeBody()
 	}
 	if r.hasSentEvents {
-		r.sendEvents(openaiwire.AppendErrorEvent(nil, r.request.Endpoint, body))
+		r.sendEvents(r.expander.AppendErrorEvent(nil, r.request.Endpoint, body))
 	} else {
 		preview.WriteJSON(r.writer, cmp.Or(int(end.Status), http.StatusServiceUnavailable), body)
 	}

@@ -82,9 +82,13 @@ func (l *Labels) AppendEvent(buffer []byte, name, data string) []byte {
 	if name != "" {
 		buffer = append(append(append(buffer, "event: "...), name...), '\n')
 	}
-	buffer = append(buffer, eventPrefix...)
+	return append(l.AppendEventData(append(buffer, eventPrefix...), data), eventSuffix...)
+}
+
+// AppendEventData appends only the data of such an event.
+func (l *Labels) AppendEventData(buffer []byte, data string) []byte {
 	if l.endpoint != workerv1.Endpoint_ENDPOINT_RESPONSES {
-		return append(l.AppendObject(buffer, data), eventSuffix...)
+		return l.AppendObject(buffer, data)
 	}
 	members := []Member{l.epoch}
 	if response := gjson.Get(data, "response"); response.IsObject() {
@@ -93,5 +97,5 @@ func (l *Labels) AppendEvent(buffer []byte, name, data string) []byte {
 	if gjson.Get(data, "response_id").Exists() {
 		members = append(members, Member{"response_id", l.id.Value})
 	}
-	return append(AppendEditedObject(buffer, data, members...), eventSuffix...)
+	return AppendEditedObject(buffer, data, members...)
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"github.com/tidwall/gjson"
 )
 
 // OutputKind says how to read an Output's Data.
@@ -11,7 +13,7 @@ type OutputKind byte
 
 const (
 	// OutputPrelude is the encoded events, if any, that precede the first text. It
-	// starts a response that another worker can continue. Its TokenCount is the
+	// starts a response that another worker can continue until an OutputLiteral. Its TokenCount is the
 	// prompt's, or 0 if that is unknown.
 	OutputPrelude OutputKind = iota + 1
 	// OutputTemplate is an encoded event without its text. It applies to each later OutputText.
@@ -73,7 +75,9 @@ func cutField(encoded []byte) (field, rest []byte) {
 // Expander converts one response's Outputs to server-sent events. The zero value is ready.
 type Expander struct {
 	template   []byte
-	textOffset int
+	textOffset uint32
+	// nextSequenceNumber follows that of the latest event of /v1/responses.
+	nextSequenceNumber uint32
 }
 
 // AppendEvents appends the events of output. If mergesText is set, all records of
@@ -93,9 +97,21 @@ func (e *Expander) AppendEvents(buffer []byte, output Output, mergesText bool) [
 		return buffer
 	case OutputTemplate:
 		prefix, suffix, _ := bytes.Cut(output.Data, []byte{textPlaceholder})
-		e.template, e.textOffset = slices.Concat(prefix, suffix), len(prefix)
+		e.template, e.textOffset = slices.Concat(prefix, suffix), uint32(len(prefix))
 		return buffer
 	default:
+		e.observeSequenceNumber(output.Data)
 		return append(buffer, output.Data...)
+	}
+}
+
+// observeSequenceNumber takes encoded events. In /v1/responses each has an Output of its own.
+func (e *Expander) observeSequenceNumber(events []byte) {
+	if !bytes.Contains(events, []byte(`"sequence_number"`)) {
+		return
+	}
+	_, data, _ := bytes.Cut(events, []byte(eventPrefix))
+	if number := gjson.GetBytes(data, "sequence_number"); number.Exists() {
+		e.nextSequenceNumber = uint32(number.Uint()) + 1
 	}
 }

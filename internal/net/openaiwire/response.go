@@ -3,6 +3,7 @@ package openaiwire
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -19,6 +20,8 @@ const (
 	DoneData = "[DONE]"
 	// DoneEvent ends the successful stream of a completion.
 	DoneEvent = eventPrefix + DoneData + eventSuffix
+	// ResponseFailedType is the type of the event with which an engine fails a stream of /v1/responses.
+	ResponseFailedType = "response.failed"
 
 	eventPrefix = "data: "
 	eventSuffix = "\n\n"
@@ -70,15 +73,20 @@ func FindErrorMessage(body []byte) string {
 	return cmp.Or(object.Get("message").Str, object.String())
 }
 
-// AppendErrorEvent appends the last event of a failed stream. body is a JSON object.
-func AppendErrorEvent(buffer []byte, endpoint workerv1.Endpoint, body []byte) []byte {
+// AppendErrorEvent appends the last event of a failed stream, after those that e has
+// expanded. body is a JSON object.
+func (e *Expander) AppendErrorEvent(buffer []byte, endpoint workerv1.Endpoint, body []byte) []byte {
 	// SDKs raise an error for an event with this member. An event must be one line.
 	object := FindErrorObject(body).Get("@ugly")
 	members := []Member{{"error", object.Raw}}
 	if endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES {
+		if gjson.GetBytes(body, "type").Str == ResponseFailedType {
+			return fmt.Appendf(buffer, "event: %s\n%s%s%s", ResponseFailedType, eventPrefix, body, eventSuffix)
+		}
 		buffer = append(buffer, "event: error\n"...)
 		members = append(members, Member{"type", `"error"`}, Member{"code", QuoteString(object.Get("code").String())},
-			Member{"message", QuoteString(FindErrorMessage(body))}, Member{"param", "null"}, Member{"sequence_number", "0"})
+			Member{"message", QuoteString(FindErrorMessage(body))}, Member{"param", cmp.Or(object.Get("param").Raw, "null")},
+			Member{"sequence_number", strconv.FormatUint(uint64(e.nextSequenceNumber), 10)})
 	}
 	return append(AppendEditedObject(append(buffer, eventPrefix...), "{}", members...), eventSuffix...)
 }

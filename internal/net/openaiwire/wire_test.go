@@ -136,7 +136,7 @@ func TestEditingKeepsOtherMembersExactly(t *testing.T) {
 
 func TestErrorEventIsOneLineWithAnErrorMember(t *testing.T) {
 	for _, body := range []string{"{\n \"error\": {\"message\": \"a b\"}\n}", `{"message":"a b"}`, `{"response":{"error":{"message":"a b"}}}`} {
-		require.Equal(t, `data: {"error":{"message":"a b"}}`+"\n\n", string(AppendErrorEvent(nil, chatEndpoint, []byte(body))))
+		require.Equal(t, `data: {"error":{"message":"a b"}}`+"\n\n", string(new(Expander).AppendErrorEvent(nil, chatEndpoint, []byte(body))))
 	}
 }
 

@@ -138,7 +138,7 @@ func (r *response) End(result dispatch.Result) {
 		r.writer.WriteBody(result.End.GetBody(), true)
 	case r.hasSentHeader:
 		unsent := r.getUnsent()
-		unsent.Data = openaiwire.AppendErrorEvent(unsent.Data, r.endpoint, failure.encodeBody())
+		unsent.Data = r.expander.AppendErrorEvent(unsent.Data, r.endpoint, failure.encodeBody())
 		r.writeUnsent(true)
 	default:
 		header := r.newHeader()

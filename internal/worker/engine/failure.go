@@ -37,6 +37,15 @@ func NewEngineError(status int, body []byte) *workerv1.End {
 	return end
 }
 
+// FindFailure returns the End for the error that a stream's event reports, or nil if it reports none.
+func FindFailure(event gjson.Result) *workerv1.End {
+	eventType := event.Get("type").Str
+	if eventType == "error" || eventType == openaiwire.ResponseFailedType || event.Get("object").Str == "error" || event.Get("error").Type != gjson.Null {
+		return NewEngineError(0, []byte(event.Raw))
+	}
+	return nil
+}
+
 // DescribeFailure returns end's message with the engine's own, which can quote
 // the prompt. The result of a client's request must not be logged.
 func DescribeFailure(end *workerv1.End) string {

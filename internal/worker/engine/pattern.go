@@ -62,7 +62,7 @@ type eventPattern struct{ prefix, middle, suffix []byte }
 func newEventPattern(chunk gjson.Result, textPath string, field *TokenIDField) eventPattern {
 	text := chunk.Get(textPath)
 	textEnd, value := text.Index+len(text.Raw)-len(`"`), gjson.Result{Index: len(chunk.Raw)}
-	if field != nil {
+	if field != nil && (!field.IsOptional || chunk.Get(choicePath+field.Name).Exists()) {
 		value = chunk.Get(choicePath + field.Name)
 	}
 	if text.Type != gjson.String || value.Index <= textEnd {

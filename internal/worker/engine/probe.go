@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/release"
@@ -26,13 +29,33 @@ func NewProbeRequest(prompt string) *workerv1.Request {
 	}
 }
 
-// Probe checks that instance generates a token for prompt.
-func Probe(ctx context.Context, instance Instance, prompt string) error {
+// RunProbe returns the result of a minimal request. It is a completion or, if the
+// engine rejects that and serves embeddings, as for a pooling model, an embedding.
+func RunProbe(ctx context.Context, instance Instance, prompt string) (*workerv1.End, error) {
 	_, end, err := ReadResponse(ctx, instance, NewProbeRequest(prompt))
+	if end.GetErrorCode() != workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST && end.GetStatus() != http.StatusNotImplemented {
+		return end, err
+	}
+	request := NewProbeRequest(prompt)
+	request.Endpoint, request.MaxTokens = workerv1.Endpoint_ENDPOINT_EMBEDDINGS, 0
+	request.Body = fmt.Appendf(nil, `{"input":%s}`, openaiwire.QuoteString(prompt))
+	if _, embeddingEnd, err := ReadResponse(ctx, instance, request); err != nil || hasEmbedding(embeddingEnd) {
+		return embeddingEnd, err
+	}
+	return end, nil
+}
+
+func hasEmbedding(end *workerv1.End) bool {
+	return gjson.GetBytes(end.GetBody(), "data.0.embedding.0").Type == gjson.Number
+}
+
+// Probe checks that instance generates a token, or else an embedding, for prompt.
+func Probe(ctx context.Context, instance Instance, prompt string) error {
+	end, err := RunProbe(ctx, instance, prompt)
 	if err = cmp.Or(err, convertFailure(end)); err != nil {
 		return fmt.Errorf("probe: %w", err)
 	}
-	if end.CompletionTokenCount == 0 {
+	if end.CompletionTokenCount == 0 && !hasEmbedding(end) {
 		return errors.New("probe: the engine generated no token")
 	}
 	return nil

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"net/http"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -26,33 +27,32 @@ type Relay struct {
 	request      *workerv1.Request
 	labels       openaiwire.Labels
 	tokenIDField *TokenIDField
-	state        relayState
+	// hasOutput means that the sink has an output.
+	hasOutput bool
+	// isResumable means that the sink has only a prelude and records, if anything.
+	isResumable bool
 	// tail is the events from a finish_reason onward. They go with the End, so that
 	// a client never gets the finish_reason of a response that then fails.
 	tail []string
 	end  *workerv1.End
 }
 
-type relayState int
-
-const (
-	// relayNew: the sink has no output yet.
-	relayNew relayState = iota
-	// relayResumable: the sink has a prelude, and all later events as records.
-	relayResumable
-	// relayUnresumable: no checkpoint describes what the sink has.
-	relayUnresumable
-)
-
 // NewRelay returns the Relay for the response to request. If tokenIDField is nil,
 // no other worker can continue the response.
 func NewRelay(request *workerv1.Request, sink Sink, tokenIDField *TokenIDField) *Relay {
-	relay := &Relay{request: request, sink: sink, labels: openaiwire.NewLabels(request), tokenIDField: tokenIDField, end: &workerv1.End{}}
-	if tokenIDField == nil {
-		relay.state = relayUnresumable
+	return &Relay{
+		request: request, sink: sink, labels: openaiwire.NewLabels(request), tokenIDField: tokenIDField, isResumable: tokenIDField != nil, end: &workerv1.End{},
 	}
-	return relay
 }
+
+// SetPromptUsage takes the counts that an engine reports before a stream's first event.
+// Routers record tokenCount even if the stream is canceled.
+func (r *Relay) SetPromptUsage(tokenCount, cachedTokenCount uint32) {
+	r.end.PromptTokenCount, r.end.CachedTokenCount = tokenCount, cachedTokenCount
+}
+
+// HasPromptUsage reports whether the prompt's token count is known.
+func (r *Relay) HasPromptUsage() bool { return r.end.PromptTokenCount > 0 }
 
 // WriteEvent passes on the server-sent event with name, which may be empty, and
 // data. It returns nil unless the event ends the response. The caller flushes the
@@ -82,11 +82,16 @@ func (r *Relay) WriteBody(body string) *workerv1.End {
 	if !object.IsObject() || !gjson.Valid(body) {
 		return NewFailure("the engine's response of %d bytes is not a JSON object", len(body))
 	}
+	end := r.end
 	if _, failure := r.readObject(object); failure != nil {
-		return failure
+		if object.Get("status").Str != "failed" {
+			return failure
+		}
+		// In /v1/responses this is a response like any other, and SDKs expect it with status 200.
+		end, failure.Status = failure, http.StatusOK
 	}
-	r.end.Body = r.labels.AppendObject(nil, body)
-	return r.end
+	end.Body = r.labels.AppendObject(nil, body)
+	return end
 }
 
 // objectSummary is what readObject found in a completion, a chunk or a response.
@@ -126,7 +131,7 @@ func (r *Relay) readUsage(usage gjson.Result) {
 		return uint32(cmp.Or(usage.Get(completionPath).Uint(), usage.Get(responsePath).Uint()))
 	}
 	r.end.PromptTokenCount = getCount("prompt_tokens", "input_tokens")
-	r.end.CachedTokenCount = getCount("prompt_tokens_details.cached_tokens", "input_tokens_details.cached_tokens")
+	r.end.CachedTokenCount = cmp.Or(getCount("prompt_tokens_details.cached_tokens", "input_tokens_details.cached_tokens"), r.end.CachedTokenCount)
 	r.end.CompletionTokenCount = getCount("completion_tokens", "output_tokens")
 }
 
@@ -158,16 +163,12 @@ func (r *Relay) writeDelta(chunk, choice gjson.Result, labeled []byte) {
 	field := r.tokenIDField
 	textPath, isOnlyText := findTextPath(choice, field)
 	isRoleOnly := isOnlyText && choice.Get("delta.role").Str != "" && (textPath == "" || chunk.Get(textPath).Str == "")
-	if r.state == relayNew {
-		prelude := openaiwire.Output{Kind: openaiwire.OutputPrelude, TokenCount: countPromptTokens(chunk)}
-		if isRoleOnly && !r.request.GetIsResumption() {
-			prelude.Data = labeled
+	if !r.hasOutput && r.isResumable && isRoleOnly {
+		if r.request.GetIsResumption() {
+			labeled = nil // The client has it.
 		}
-		r.state = relayResumable
-		r.sink.WriteOutput(prelude)
-		if isRoleOnly {
-			return
-		}
+		r.writePrelude(labeled)
+		return
 	}
 	if isRoleOnly {
 		r.writeLiteral(labeled, 0)
@@ -176,11 +177,12 @@ func (r *Relay) writeDelta(chunk, choice gjson.Result, labeled []byte) {
 	pattern := newEventPattern(chunk, textPath, field)
 	text, value, isMatch := pattern.match([]byte(chunk.Raw))
 	// An engine omits the tokens that delimit reasoning, so a checkpoint cannot hold it.
-	if !isOnlyText || !isMatch || !r.parseTokenIDs(value) || r.state == relayResumable && !isAnswerPath(textPath) {
+	if !isOnlyText || !isMatch || !r.parseTokenIDs(value) || r.isResumable && !isAnswerPath(textPath) {
 		r.writeLiteral(labeled, 1)
 		return
 	}
 	r.pattern = pattern
+	r.beginOutput()
 	dataOffset := bytes.IndexByte(labeled, '{')
 	textOffset := dataOffset + gjson.GetBytes(labeled[dataOffset:], textPath).Index + len(`"`)
 	r.sink.WriteOutput(openaiwire.NewTemplate(labeled[:textOffset], labeled[textOffset+len(text):]))
@@ -198,8 +200,26 @@ func (r *Relay) writeRecord(text []byte) {
 	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: max(bytes.Count(r.tokenIDs, []byte(",")), 1), Data: r.record})
 }
 
+func (r *Relay) writePrelude(events []byte) {
+	r.hasOutput = true
+	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputPrelude, TokenCount: int(r.end.PromptTokenCount), Data: events})
+}
+
+// beginOutput precedes each output that can be the first. A response that cannot resume
+// has a prelude only for the prompt's token count, and a literal then revokes it.
+func (r *Relay) beginOutput() {
+	if !r.hasOutput && (r.isResumable || r.HasPromptUsage()) {
+		r.writePrelude(nil)
+		if !r.isResumable {
+			r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral})
+		}
+	}
+	r.hasOutput = true
+}
+
 func (r *Relay) writeLiteral(events []byte, tokenCount int) {
-	r.state = relayUnresumable
+	r.isResumable = false
+	r.beginOutput()
 	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral, TokenCount: tokenCount, Data: events})
 }
 
@@ -222,9 +242,14 @@ func (r *Relay) endCompletion() *workerv1.End {
 
 // writeResponseEvent handles /v1/responses, whose last event holds the whole response.
 func (r *Relay) writeResponseEvent(name string, event gjson.Result) *workerv1.End {
-	switch eventType := event.Get("type").Str; {
-	case eventType == "error" || eventType == "response.failed" || event.Get("error").Type != gjson.Null:
-		return NewEngineError(0, []byte(event.Raw))
+	switch eventType, failure := event.Get("type").Str, FindFailure(event); {
+	case eventType == openaiwire.ResponseFailedType:
+		// The empty output starts the stream, so that the event never becomes an HTTP error.
+		r.writeLiteral(nil, 0)
+		failure.Body = r.labels.AppendEventData(nil, event.Raw)
+		return failure
+	case failure != nil:
+		return failure
 	case eventType == "response.completed" || eventType == "response.incomplete":
 		r.readUsage(event.Get("response.usage"))
 		r.end.Body = r.labels.AppendEvent(nil, name, event.Raw)

@@ -22,6 +22,8 @@ type TokenIDField struct {
 	ArrayPath string
 	// IsOmitted means that the engine otherwise omits the member, instead of sending null.
 	IsOmitted bool
+	// IsOptional means that a chunk of text can lack the IDs, which the adapter then restores.
+	IsOptional bool
 }
 
 // VLLMTokenIDs is the field that vLLM fills for return_token_ids.
@@ -47,11 +49,6 @@ func (f *TokenIDField) removeFrom(chunk string) string {
 	return chunk
 }
 
-// countPromptTokens returns 0 unless chunk lists the prompt's tokens.
-func countPromptTokens(chunk gjson.Result) int {
-	return int(chunk.Get(promptTokenIDsName+".#").Int() + chunk.Get(choicePath+promptTokenIDsName+".#").Int())
-}
-
 // AppendFromChunk appends the IDs in chunk, each as a decimal number and a comma.
 func (f *TokenIDField) AppendFromChunk(buffer []byte, chunk gjson.Result) []byte {
 	buffer, _ = f.appendTokenIDs(buffer, []byte(chunk.Get(choicePath+f.Name).Raw))
@@ -62,6 +59,9 @@ func (f *TokenIDField) AppendFromChunk(buffer []byte, chunk gjson.Result) []byte
 func (f *TokenIDField) appendTokenIDs(buffer, value []byte) (_ []byte, isValid bool) {
 	if f == nil {
 		return buffer, len(value) == 0
+	}
+	if f.IsOptional && (len(value) == 0 || string(value) == "null") {
+		return buffer, true
 	}
 	if f.ArrayPath != "" && gjson.ValidBytes(value) {
 		value = []byte(gjson.GetBytes(value, f.ArrayPath).Raw)

@@ -191,10 +191,14 @@ func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, s
 		usage.CompletionTokenCount = 0
 		next.writer = &embeddingWriter{relay: engine.NewRelay(request, sink, nil), seeds: seeds, isBase64: body.EncodingFormat == "base64"}
 	case workerv1.Endpoint_ENDPOINT_RESPONSES:
-		next.writer = &messageWriter{relay: engine.NewRelay(request, sink, nil), request: request, seed: seeds[0]}
+		relay := engine.NewRelay(request, sink, nil)
+		relay.SetPromptUsage(usage.PromptTokenCount, usage.CachedTokenCount)
+		next.writer = &messageWriter{relay: relay, request: request, seed: seeds[0]}
 	default:
 		isResumable := choiceCount == 1 && (request.IsResumption || rand.Float64() < resumableFraction)
-		next.writer = newCompletionWriter(request, sink, seeds[0], choiceCount, isResumable)
+		writer := newCompletionWriter(request, sink, seeds[0], choiceCount, isResumable)
+		writer.relay.SetPromptUsage(usage.PromptTokenCount, usage.CachedTokenCount)
+		next.writer = writer
 	}
 	return next, nil
 }

@@ -74,11 +74,11 @@ func TestResumptionPrefillsGeneratedTokensAndTheUncachedPrompt(t *testing.T) {
 // preludeSink records whether a stream has announced that it can resume.
 type preludeSink struct {
 	countingSink
-	hasPrelude bool
+	isResumable bool
 }
 
 func (s *preludeSink) WriteOutput(output openaiwire.Output) {
-	s.hasPrelude = s.hasPrelude || output.Kind == openaiwire.OutputPrelude
+	s.isResumable = s.isResumable && output.Kind != openaiwire.OutputLiteral || output.Kind == openaiwire.OutputPrelude
 }
 
 func TestResumableFractionIsTheShareOfStreamsWithACheckpoint(t *testing.T) {
@@ -97,7 +97,7 @@ func TestResumableFractionIsTheShareOfStreamsWithACheckpoint(t *testing.T) {
 		})
 		var resumableCount float64
 		for index := range sinks {
-			if sinks[index].hasPrelude {
+			if sinks[index].isResumable {
 				resumableCount++
 			}
 		}

@@ -124,7 +124,7 @@ func (m *Monitor) startProbe(ctx context.Context) {
 	started.untilStall, started.reportStall = context.WithCancel(context.Background())
 	m.probe.Store(started)
 	go func() {
-		_, end, _ := engine.Complete(ctx, m.server, engine.NewProbeRequest(m.options.ProbePrompt))
+		end, _ := engine.RunProbe(ctx, m.server, m.options.ProbePrompt)
 		started.end <- end
 	}()
 }

@@ -25,15 +25,21 @@ type checkpoint struct {
 	// the text that a stop sequence could begin with. They can also have gaps,
 	// because llama-server sends no event for a token that completes no text.
 	tokenIDs []string
+	// lacksTokenIDs means that a record has text and no ID.
+	lacksTokenIDs bool
 }
 
-func decodeCheckpoint(records []byte) checkpoint {
+// decodeCheckpoint looks up the text of a record without IDs in vocabulary, which may be nil.
+func decodeCheckpoint(records []byte, vocabulary map[string]string) checkpoint {
 	var decoded checkpoint
 	var escaped []byte
 	for len(records) > 0 {
 		var text, tokenIDs []byte
 		text, tokenIDs, records = openaiwire.CutRecord(records)
 		escaped = append(escaped, text...)
+		if len(tokenIDs) == 0 && len(text) > 0 {
+			decoded.lacksTokenIDs, tokenIDs = true, []byte(vocabulary[unescapeText(text)])
+		}
 		for tokenID := range strings.SplitSeq(string(tokenIDs), ",") {
 			if countText, isMark := strings.CutPrefix(tokenID, truncationMark); isMark {
 				count, _ := strconv.ParseUint(countText, 10, 31) // findPosition verifies whatever remains.
@@ -43,9 +49,11 @@ func decodeCheckpoint(records []byte) checkpoint {
 			}
 		}
 	}
-	decoded.text = gjson.Parse(`"` + string(escaped) + `"`).Str
+	decoded.text = unescapeText(escaped)
 	return decoded
 }
+
+func unescapeText(escaped []byte) string { return gjson.Parse(`"` + string(escaped) + `"`).Str }
 
 // position is where the engine continues a response, relative to what the client has.
 type position struct {

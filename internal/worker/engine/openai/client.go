@@ -18,6 +18,7 @@ import (
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 )
 
 const (
@@ -40,11 +41,21 @@ type client struct {
 	transport  *http.Transport
 	baseURL    string
 	// model is the server's entry in /v1/models.
-	model       modelEntry
-	defaults    serverDefaults
+	model      modelEntry
+	defaults   serverDefaults
+	vocabulary vocabularyCache
+	// hasPlugin means that the server has loaded package vllmplugin.
+	hasPlugin   bool
 	healthPath  string
 	idleTimeout time.Duration
 }
+
+// Values of modelEntry.Owner.
+const (
+	vllmOwner   = "vllm"
+	llamaOwner  = "llamacpp"
+	sglangOwner = "sglang"
+)
 
 // modelEntry describes a model, and through Owner the program that serves it.
 type modelEntry struct {
@@ -52,6 +63,10 @@ type modelEntry struct {
 	Owner string `json:"owned_by"`
 	// ContextLength is in tokens. vLLM and SGLang report it, and for others it is 0.
 	ContextLength uint32 `json:"max_model_len"`
+	// Only llama-server reports Metadata.
+	Metadata struct {
+		VocabularySize uint32 `json:"n_vocab"`
+	} `json:"meta"`
 }
 
 // call is one attempt at a client's request. It may take several HTTP requests.
@@ -61,6 +76,8 @@ type call struct {
 	sink    engine.Sink
 	// idleTimer is nil for an unstreamed request, whose engine is silent until the end.
 	idleTimer *time.Timer
+	// pluginMode is the value of vllmplugin.ModeHeader, or empty.
+	pluginMode string
 	// hasConnected means that the server may have received the request.
 	hasConnected atomic.Bool
 }
@@ -126,7 +143,7 @@ func (c *call) newRequest(ctx context.Context, path string, body []byte) (*http.
 	// vLLM uses X-Request-Id as the key of a request's output, so an ID that is used
 	// twice, even after a cancellation, mixes the tokens of two requests.
 	request.Header = http.Header{"Content-Type": {"application/json"}, "X-Request-Id": {c.request.ResponseId + "_" + rand.Text()}}
-	for name, value := range map[string]string{"Traceparent": c.request.TraceParent, "Tracestate": c.request.TraceState} {
+	for name, value := range map[string]string{"Traceparent": c.request.TraceParent, "Tracestate": c.request.TraceState, vllmplugin.ModeHeader: c.pluginMode} {
 		if value != "" {
 			request.Header.Set(name, value)
 		}

@@ -24,7 +24,11 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 	if failure != nil || len(promptIDs) == 0 {
 		return convertPreparationFailure(failure)
 	}
-	start, failure := c.findPosition(ctx, engineDialect, decodeCheckpoint(c.request.Checkpoint), c.isGreedy(body))
+	saved, failure := c.readCheckpoint(ctx, body)
+	if failure != nil {
+		return convertPreparationFailure(failure)
+	}
+	start, failure := c.findPosition(ctx, engineDialect, saved, c.isGreedy(body))
 	if failure != nil {
 		return convertPreparationFailure(failure)
 	}
@@ -123,11 +127,13 @@ func (c *continuation) handleEvent(_ string, data []byte) *workerv1.End {
 	c.end.FinishReason = cmp.Or(chunk.Get("choices.0.finish_reason").Str, c.end.FinishReason)
 	previousSize := len(c.tokenIDs)
 	c.tokenIDs = c.tokenIDField.AppendFromChunk(c.tokenIDs, chunk)
-	c.end.CompletionTokenCount += uint32(bytes.Count(c.tokenIDs[previousSize:], []byte(",")))
+	text := chunk.Get("choices.0.text").Str
+	// Text without IDs is a token that llama-server's speculative decoding accepted.
+	c.end.CompletionTokenCount += uint32(max(bytes.Count(c.tokenIDs[previousSize:], []byte(",")), min(len(text), 1)))
 	if count := chunk.Get("usage.completion_tokens"); count.Exists() {
 		c.end.CompletionTokenCount = c.startCount + uint32(count.Uint())
 	}
-	return c.handleText(chunk.Get("choices.0.text").Str, c.tokenIDs[previousSize:])
+	return c.handleText(text, c.tokenIDs[previousSize:])
 }
 
 func (c *continuation) handleText(eventText string, eventTokenIDs []byte) *workerv1.End {

@@ -103,9 +103,12 @@ func describeResponse(outputs []openaiwire.Output, end *workerv1.End) string {
 }
 
 func TestContinuationEqualsTheUninterruptedResponseOnRealServers(t *testing.T) {
+	t.Parallel()
 	const tokenCount = 8
 	enginetest.RunOnRealServers(t, func(t *testing.T, server enginetest.Server) {
+		t.Parallel()
 		loaded := loadRealServer(t, server)
+		requirePromptUsageInPreludes(t, loaded)
 		for endpoint, prompt := range map[workerv1.Endpoint]string{chatEndpoint: `"messages":[{"role":"user","content":"m1w3"}]`, textEndpoint: `"prompt":"m1w3"`} {
 			newRequest := func(members string) *workerv1.Request {
 				return &workerv1.Request{Endpoint: endpoint, Body: []byte(`{"stream":true,` + prompt + `,` + members + `}`), IsStreamed: true, MaxTokens: tokenCount}
@@ -131,11 +134,11 @@ func TestContinuationEqualsTheUninterruptedResponseOnRealServers(t *testing.T) {
 	})
 }
 
-func loadRealServer(t *testing.T, server enginetest.Server) streamStarter {
+func loadRealServer(t *testing.T, server enginetest.Server) *instance {
 	config := DefaultConfig()
 	config.Command, config.Environment = server.Command, server.Environment
 	loaded, err := New(config, t.TempDir(), slog.New(slog.DiscardHandler)).Load(t.Context(), server.GenerateModel(1).StageComplete(t, enginetest.OpenStore(t)))
 	require.NoError(t, err)
 	t.Cleanup(loaded.Close)
-	return loaded
+	return loaded.(*instance)
 }

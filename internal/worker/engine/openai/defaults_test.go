@@ -3,6 +3,7 @@ package openai
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,6 +43,7 @@ func withFiles(server enginetest.Server, added enginetest.Files) enginetest.Serv
 }
 
 func TestContinuationKeepsTheServersTokenLimitAndTemperature(t *testing.T) {
+	t.Parallel()
 	// expectedCounts is keyed by the request's max_tokens.
 	runCases := func(t *testing.T, server enginetest.Server, expectedCounts map[uint32]int) {
 		loaded := loadRealServer(t, server)
@@ -67,7 +69,7 @@ func TestContinuationKeepsTheServersTokenLimitAndTemperature(t *testing.T) {
 
 func TestStatefulServerDefaultsPreventContinuation(t *testing.T) {
 	for _, arguments := range [][]string{{"--grammar", "root ::= [a-z0-9 ]+"}, {"--mirostat", "2"}, {"--reverse-prompt", "never"}} {
-		request := newStreamedChat(`{` + chatPrompt + `,"max_tokens":2}`)
+		request := newStreamedChat(`{` + chatPrompt + `,"max_tokens":2,"temperature":0}`)
 		outputs, end := runStream(t, loadRealServer(t, withArguments(enginetest.GetLlamaServer(t), arguments...)), request)
 		require.Equal(t, "length", end.FinishReason)
 		require.True(t, hasLiteral(outputs), arguments)
@@ -75,12 +77,7 @@ func TestStatefulServerDefaultsPreventContinuation(t *testing.T) {
 }
 
 func hasLiteral(outputs []openaiwire.Output) bool {
-	for _, output := range outputs {
-		if output.Kind == openaiwire.OutputLiteral {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(outputs, func(output openaiwire.Output) bool { return output.Kind == openaiwire.OutputLiteral })
 }
 
 func TestResponseWithoutTokensRestartsWithTheEnginesParsers(t *testing.T) {

@@ -36,7 +36,7 @@ var returnTokenIDs = openaiwire.Member{Name: "return_token_ids", Value: "true"}
 
 // dialects is keyed by modelEntry.Owner.
 var dialects = map[string]*dialect{
-	"vllm": {
+	vllmOwner: {
 		tokenIDMembers: []openaiwire.Member{returnTokenIDs},
 		tokenIDFields: map[workerv1.Endpoint]*engine.TokenIDField{
 			workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: engine.VLLMTokenIDs,
@@ -47,12 +47,12 @@ var dialects = map[string]*dialect{
 		textName:        "prompt",
 		tokenizeOptions: `{"add_special_tokens":false}`,
 	},
-	"llamacpp": {
+	llamaOwner: {
 		// Probabilities after sampling cost no softmax over the whole vocabulary.
 		tokenIDMembers: []openaiwire.Member{{Name: "n_probs", Value: "1"}, {Name: "post_sampling_probs", Value: "true"}},
 		tokenIDFields: map[workerv1.Endpoint]*engine.TokenIDField{
-			workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: {Name: "logprobs", ArrayPath: "content.#.id", IsOmitted: true},
-			workerv1.Endpoint_ENDPOINT_COMPLETIONS:      {Name: "logprobs", ArrayPath: "content.#.id"},
+			workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: {Name: "logprobs", ArrayPath: "content.#.id", IsOmitted: true, IsOptional: true},
+			workerv1.Endpoint_ENDPOINT_COMPLETIONS:      {Name: "logprobs", ArrayPath: "content.#.id", IsOptional: true},
 		},
 		fetchDefaults:     (*call).fetchLlamaDefaults,
 		fetchPromptIDs:    (*call).fetchLlamaPromptIDs,

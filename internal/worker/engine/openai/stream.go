@@ -3,8 +3,7 @@ package openai
 import (
 	"cmp"
 	"context"
-	"net/http"
-	"strings"
+	"regexp"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -31,40 +30,50 @@ func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	case hasCheckpoint:
 		return c.continueResponse(ctx, body, resumption)
 	}
+	changes, extractUsage := c.requestPromptUsage(body, c.listChanges(body))
 	var tokenIDField *engine.TokenIDField
-	changes := c.listChanges(body)
 	if resumption != nil {
 		tokenIDField, changes = resumption.tokenIDFields[c.request.Endpoint], append(changes, resumption.tokenIDMembers...)
 	}
-	send := func(changes []openaiwire.Member) *workerv1.End {
-		return c.relayResponse(ctx, openaiwire.AppendEditedObject(nil, body.encoded, changes...), engine.NewRelay(c.request, c.sink, tokenIDField))
-	}
-	limit, needsLimit := c.getImplicitLimit(body)
-	if !needsLimit {
-		return send(changes)
+	newFilter := func() *openingFilter {
+		return &openingFilter{relay: engine.NewRelay(c.request, c.sink, tokenIDField), extractUsage: extractUsage}
 	}
 	// vLLM and SGLang reject a limit that exceeds what the prompt
 	// leaves of the context, which is then the lower limit.
-	if end := send(append(changes, limit)); !isContextLengthError(end) {
-		return end
+	if limit, needsLimit := c.getImplicitLimit(body); needsLimit {
+		filter := newFilter()
+		filter.isRetryable = c.mayBeLimitRejection
+		end := c.relayResponse(ctx, openaiwire.AppendEditedObject(nil, body.encoded, append(changes, limit)...), filter)
+		if filter.hasReleased || !filter.isRetryable(end) || ctx.Err() != nil {
+			return end
+		}
 	}
-	return send(changes)
+	return c.relayResponse(ctx, openaiwire.AppendEditedObject(nil, body.encoded, changes...), newFilter())
 }
 
-func isContextLengthError(end *workerv1.End) bool {
-	return end.Status == http.StatusBadRequest && strings.Contains(openaiwire.FindErrorMessage(end.Body), "context length")
+// contextErrorPattern matches the messages with which engines reject a token limit that exceeds the context.
+var contextErrorPattern = regexp.MustCompile(`(?i)context (length|window|size)|max_model_len|_tokens'? is too large`)
+
+// mayBeLimitRejection reports whether the fleet's token limit may have caused end.
+func (c *call) mayBeLimitRejection(end *workerv1.End) bool {
+	if end.Status != 0 {
+		return contextErrorPattern.MatchString(openaiwire.FindErrorMessage(end.Body))
+	}
+	// Some versions of SGLang break off a stream of /v1/responses instead. A token of text has at least one byte.
+	return end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES &&
+		c.model.ContextLength > 0 && len(c.request.Body)+int(c.request.TokenLimit) > int(c.model.ContextLength)
 }
 
-func (c *call) relayResponse(ctx context.Context, body []byte, relay *engine.Relay) *workerv1.End {
+func (c *call) relayResponse(ctx context.Context, body []byte, filter *openingFilter) *workerv1.End {
 	path := openaiwire.GetPath(c.request.Endpoint)
 	if c.request.IsStreamed {
-		return c.streamEvents(ctx, path, body, relay.WriteEvent)
+		return c.streamEvents(ctx, path, body, filter.handleEvent)
 	}
 	response, failure := c.fetchBody(ctx, path, body)
 	if failure != nil {
 		return failure
 	}
-	return relay.WriteBody(response)
+	return filter.relay.WriteBody(response)
 }
 
 // streamEvents passes the events of the response to body to handle, and returns its result or the failure.

@@ -1,0 +1,71 @@
+package openai
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
+)
+
+// usageExtractor passes any usage in an event to relay. It returns the data that the
+// engine would have sent without being asked for that, or nil for no event.
+type usageExtractor func(relay *engine.Relay, name string, data []byte) []byte
+
+// requestPromptUsage makes the engine report the prompt's usage at the start of a
+// stream, because a canceled stream has no last chunk. The result is nil if it cannot.
+func (c *call) requestPromptUsage(body clientBody, changes []openaiwire.Member) ([]openaiwire.Member, usageExtractor) {
+	switch owner := c.model.Owner; {
+	case !c.request.IsStreamed:
+		return changes, nil
+	case c.hasPlugin:
+		c.pluginMode = vllmplugin.ModeUsage
+		return changes, extractPluginUsage
+	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES:
+		return changes, nil
+	case owner == llamaOwner && !body.members["return_progress"].Bool():
+		return setMember(changes, openaiwire.Member{Name: "return_progress", Value: "true"}), extractLlamaProgress
+	case (owner == vllmOwner || owner == sglangOwner) && !body.members["stream_options"].Get("continuous_usage_stats").Bool():
+		return setMember(changes, openaiwire.Member{Name: "stream_options", Value: `{"include_usage":true,"continuous_usage_stats":true}`}), extractContinuousUsage
+	default:
+		return changes, nil
+	}
+}
+
+// setMember returns changes with member in place of any of the same name.
+func setMember(changes []openaiwire.Member, member openaiwire.Member) []openaiwire.Member {
+	return append(slices.DeleteFunc(changes, func(change openaiwire.Member) bool { return change.Name == member.Name }), member)
+}
+
+func extractPluginUsage(relay *engine.Relay, name string, data []byte) []byte {
+	if name != vllmplugin.UsageEvent {
+		return data
+	}
+	usage := gjson.ParseBytes(data)
+	relay.SetPromptUsage(uint32(usage.Get("prompt_tokens").Uint()), uint32(usage.Get("cached_tokens").Uint()))
+	return nil
+}
+
+func extractLlamaProgress(relay *engine.Relay, _ string, data []byte) []byte {
+	if !bytes.Contains(data, []byte(`"prompt_progress":`)) {
+		return data
+	}
+	progress := gjson.GetBytes(data, "prompt_progress")
+	relay.SetPromptUsage(uint32(progress.Get("total").Uint()), uint32(progress.Get("cache").Uint()))
+	return nil
+}
+
+func extractContinuousUsage(relay *engine.Relay, _ string, data []byte) []byte {
+	usage := gjson.GetBytes(data, "usage")
+	if !usage.IsObject() || !gjson.GetBytes(data, "choices.0").Exists() {
+		return data
+	}
+	if !relay.HasPromptUsage() {
+		relay.SetPromptUsage(uint32(usage.Get("prompt_tokens").Uint()), 0)
+	}
+	return slices.Concat(data[:usage.Index], []byte("null"), data[usage.Index+len(usage.Raw):])
+}
