@@ -234,13 +234,13 @@ func (r *testResponse) requireRefusal(status int, code string) {
 // runForEachProtocol runs test against a site with one worker and one router, for
 // each HTTP version with and without TLS.
 func runForEachProtocol(t *testing.T, configure func(*router.Config), test func(*testing.T, *testFleet, *testRouter)) {
+	t.Parallel()
 	runForEachProtocolWith(t, runWithFleet, configure, test)
 }
 
 func runForEachProtocolWith(
 	t *testing.T, run func(*testing.T, func(*testing.T, *testFleet)), configure func(*router.Config), test func(*testing.T, *testFleet, *testRouter),
 ) {
-	t.Parallel()
 	for name, protocol := range map[string]struct{ isHTTP2, isTLS bool }{
 		"http1": {}, "http1-tls": {isTLS: true}, "http2": {isHTTP2: true}, "http2-tls": {isHTTP2: true, isTLS: true},
 	} {

@@ -55,8 +55,8 @@ func runWithFleet(t *testing.T, test func(*testing.T, *testFleet)) {
 }
 
 // runOnSockets is runWithFleet on loopback and in real time, for a client in another process.
+// It is not parallel, so the tests in virtual time cannot delay its heartbeats.
 func runOnSockets(t *testing.T, test func(*testing.T, *testFleet)) {
-	t.Parallel()
 	test(t, newTestFleet(t, nodetest.NewFleet(t)))
 }
 

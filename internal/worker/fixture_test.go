@@ -62,7 +62,6 @@ func runWithFixture(t *testing.T, configure func(*Config), test func(*testing.T,
 
 // newSocketFixture is for a test whose engine is another process.
 func newSocketFixture(t *testing.T, configure func(*Config)) *fixture {
-	t.Parallel()
 	return startFixture(t, nodetest.NewFleet(t), configure)
 }
 

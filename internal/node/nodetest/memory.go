@@ -2,10 +2,10 @@ package nodetest
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/net/memnet"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -30,7 +30,7 @@ const (
 func RunInMemory(t *testing.T, test func(*testing.T, *Fleet)) {
 	t.Helper()
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		network := memnet.New()
 		fleet := &Fleet{Network: network, test: t, authority: createAuthority(t), clock: clock.Virtual{}}
 		fleet.addMachine = func(site core.SiteName) (string, transport.NetworkConfig) {
