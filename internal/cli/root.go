@@ -56,7 +56,7 @@ func newRootCommand() *cobra.Command {
 
 	operatorCommands := []*cobra.Command{
 		newStatusCommand(), newRolloutCommand(), newSiteCommand(), newNodeCommand(), newDashboardCommand(), newKeyCommand(), newCertificateCommand(),
-		newAuditCommand(),
+		newAuditCommand(), newQuarantineCommand(),
 	}
 	for _, command := range operatorCommands {
 		cliutil.AddClusterFlag(command)

@@ -104,6 +104,7 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 		return nil, err
 	}
 	role.dispatcher = dispatch.New(self, config.Routing, role.keeper)
+	quarantineService{role.dispatcher.GetSuspects(), self.Logger}.registerHandlers(self.Server)
 	options.Dispatcher, options.IsWithdrawn = role.dispatcher, role.isWithdrawn
 	options.HasClientIDsOnAnyKey = role.hasClientIDsOnAnyKey.Load
 	role.api, err = clientapi.NewServer(options)

@@ -80,6 +80,7 @@ type residentRunner struct {
 	loader   *loader
 	previews *previewServer
 	streams  *streamTable
+	routers  *routerSet
 	metrics  *metrics
 	logger   *slog.Logger
 	// changed is notified after each change of a residentState.
@@ -126,6 +127,7 @@ func (r *residentRunner) superviseInstance(version *resident, instance engine.In
 	config := r.loader.config.Engine
 	return health.StartMonitor(server, health.Options{Config: config.Health, ProbePrompt: config.ProbePrompt, OnStallChange: func(isStalled bool) {
 		r.logger.Info("engine progress changed", "digest", version.digest, "stalled", isStalled)
+		r.routers.sendSuspects(r.streams.attributeStall(version.digest, isStalled))
 		version.updateState(func(state *residentState) { state.stalled = isStalled })
 		r.changed.Notify()
 	}})

@@ -90,8 +90,19 @@ func (r *routerSet) relaySuspects(source *streamlink.Session, updates *workerv1.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.subscribers[source] = struct{}{}
+	r.sendSuspectsLocked(updates, source)
+}
+
+// sendSuspects sends the worker's own updates, which may be nil.
+func (r *routerSet) sendSuspects(updates *workerv1.SuspectUpdates) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.sendSuspectsLocked(updates, nil)
+}
+
+func (r *routerSet) sendSuspectsLocked(updates *workerv1.SuspectUpdates, excluded *streamlink.Session) {
 	for session := range r.subscribers {
-		if session != source && len(updates.Updates) > 0 {
+		if session != excluded && len(updates.GetUpdates()) > 0 {
 			session.SendSuspects(updates)
 		}
 	}

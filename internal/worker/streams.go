@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -54,7 +52,9 @@ func newStreamTable(slotCount int, publishLoad func(int), changed wakeup.Signal,
 func (t *streamTable) addInstance(digest core.Digest, instance engine.Instance) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.instances[digest] = &loadedInstance{Instance: instance}
+	added := &loadedInstance{Instance: instance}
+	added.monitor, _ = instance.(silenceMonitor)
+	t.instances[digest] = added
 }
 
 // removeIdleInstance removes the instance of digest unless it has streams, and
@@ -83,6 +83,7 @@ func (t *streamTable) abortInstance(digest core.Digest) {
 }
 
 func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
+	candidate := newCrashCandidate(request)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if duplicate := t.open[key]; duplicate != nil {
@@ -98,9 +99,9 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &stream{streamKey: key, table: t, instance: instance, requestID: request.RequestId, cancel: cancel, isStreamed: request.IsStreamed}
+	started := &stream{streamKey: key, table: t, instance: instance, candidate: candidate, cancel: cancel, isStreamed: request.IsStreamed}
 	if request.NeedsIsolation {
-		instance.isolated, instance.isolatedAt = started, time.Now()
+		instance.isolated = candidate
 	}
 	t.open[key] = started
 	instance.streamCount++
@@ -155,9 +156,7 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 	if end.GetHasCrashed() {
 		t.attributeCrashLocked(released, end)
 	}
-	if released.instance.isolated == released {
-		released.instance.isolated = nil
-	}
+	released.instance.recordRelease(released.candidate, end == nil)
 	delete(t.open, released.streamKey)
 	released.instance.streamCount--
 	released.cancel()
@@ -198,18 +197,15 @@ type stream struct {
 	streamKey
 	table      *streamTable
 	instance   *loadedInstance
-	requestID  string
+	candidate  *crashCandidate
 	cancel     context.CancelFunc
 	isStreamed bool
-	hasTokens  atomic.Bool
-	// isSuspected is guarded by table.mutex.
-	isSuspected bool
 }
 
 func (s *stream) WriteOutput(output openaiwire.Output) {
 	s.session.SendOutput(s.streamID, output)
 	if tokenCount := output.CountNewTokens(); tokenCount > 0 {
-		s.hasTokens.Store(true)
+		s.candidate.hasTokens.Store(true)
 		s.table.metrics.tokens.Add(float64(tokenCount))
 	}
 }
@@ -222,7 +218,7 @@ func (s *stream) End(end *workerv1.End) {
 	wasOpen := s.table.releaseLocked(s, end)
 	s.table.mutex.Unlock()
 	if wasOpen && end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED {
-		s.table.logger.Warn("stream failed", "request_id", s.requestID, "error", end.ErrorMessage)
+		s.table.logger.Warn("stream failed", "request_id", s.candidate.requestID, "error", end.ErrorMessage)
 	}
 }
 

@@ -105,7 +105,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		runner: &residentRunner{
 			loader:   &loader{config: config, engine: adapter, stager: c.stager, desired: c.desired},
 			previews: newPreviewServer(self.Server, c.desired, config.SlotCount),
-			streams:  c.streams, metrics: counters, logger: self.Logger, changed: changed,
+			streams:  c.streams, routers: c.routers, metrics: counters, logger: self.Logger, changed: changed,
 		},
 		reporter: &reporter{
 			self: self, versions: versions, transfers: c.transfers, epochs: epochs, streams: c.streams, routers: c.routers,

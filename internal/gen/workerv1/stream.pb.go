@@ -159,6 +159,11 @@ const (
 	SuspectUpdate_KIND_TRIAL_ENDED SuspectUpdate_Kind = 3
 	// An engine has served the request.
 	SuspectUpdate_KIND_CLEARED SuspectUpdate_Kind = 4
+	// The request may have hung an engine, which counts as the crash with crash_id. Only a worker
+	// originates this kind and the next, and the routers of its site pass them to the other sites.
+	SuspectUpdate_KIND_STALLED SuspectUpdate_Kind = 5
+	// That engine has produced output again, so its stall does not count.
+	SuspectUpdate_KIND_RECOVERED SuspectUpdate_Kind = 6
 )
 
 // Enum value maps for SuspectUpdate_Kind.
@@ -169,6 +174,8 @@ var (
 		2: "KIND_TRIAL_STARTED",
 		3: "KIND_TRIAL_ENDED",
 		4: "KIND_CLEARED",
+		5: "KIND_STALLED",
+		6: "KIND_RECOVERED",
 	}
 	SuspectUpdate_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -176,6 +183,8 @@ var (
 		"KIND_TRIAL_STARTED": 2,
 		"KIND_TRIAL_ENDED":   3,
 		"KIND_CLEARED":       4,
+		"KIND_STALLED":       5,
+		"KIND_RECOVERED":     6,
 	}
 )
 
@@ -693,7 +702,10 @@ type SuspectUpdate struct {
 	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	CrashId     uint64 `protobuf:"fixed64,3,opt,name=crash_id,json=crashId,proto3" json:"crash_id,omitempty"`
 	// The time since the crash, so that passing a record on does not prolong it.
-	AgeSeconds    uint32 `protobuf:"varint,4,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	AgeSeconds uint32 `protobuf:"varint,4,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	RequestId  string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// With KIND_STALLED: the request had tokens and was not on trial, so it is no evidence for a second crash.
+	WasStreaming  bool `protobuf:"varint,6,opt,name=was_streaming,json=wasStreaming,proto3" json:"was_streaming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +766,20 @@ func (x *SuspectUpdate) GetAgeSeconds() uint32 {
 		return x.AgeSeconds
 	}
 	return 0
+}
+
+func (x *SuspectUpdate) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SuspectUpdate) GetWasStreaming() bool {
+	if x != nil {
+		return x.WasStreaming
+	}
+	return false
 }
 
 var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
@@ -817,19 +843,24 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x12suspected_crash_id\x18\n" +
 	" \x01(\x06R\x10suspectedCrashId\"L\n" +
 	"\x0eSuspectUpdates\x12:\n" +
-	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\x98\x02\n" +
+	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\x83\x03\n" +
 	"\rSuspectUpdate\x129\n" +
 	"\x04kind\x18\x01 \x01(\x0e2%.gulmora.worker.v1.SuspectUpdate.KindR\x04kind\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x19\n" +
 	"\bcrash_id\x18\x03 \x01(\x06R\acrashId\x12\x1f\n" +
 	"\vage_seconds\x18\x04 \x01(\rR\n" +
-	"ageSeconds\"n\n" +
+	"ageSeconds\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12#\n" +
+	"\rwas_streaming\x18\x06 \x01(\bR\fwasStreaming\"\x94\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_CRASHED\x10\x01\x12\x16\n" +
 	"\x12KIND_TRIAL_STARTED\x10\x02\x12\x14\n" +
 	"\x10KIND_TRIAL_ENDED\x10\x03\x12\x10\n" +
-	"\fKIND_CLEARED\x10\x04*\x8e\x01\n" +
+	"\fKIND_CLEARED\x10\x04\x12\x10\n" +
+	"\fKIND_STALLED\x10\x05\x12\x12\n" +
+	"\x0eKIND_RECOVERED\x10\x06*\x8e\x01\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\x14ENDPOINT_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19ENDPOINT_CHAT_COMPLETIONS\x10\x01\x12\x18\n" +

@@ -114,6 +114,9 @@ func (d *Dispatcher) Start(request *workerv1.Request, sink Sink) *Stream {
 	return stream
 }
 
+// GetSuspects returns the router's record of the requests that may harm engines.
+func (d *Dispatcher) GetSuspects() *suspect.Table { return d.suspects }
+
 // SampleReport returns the workers' part of the site's report.
 func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
 	now := time.Now()

@@ -17,7 +17,7 @@ func registerGauges(registry prometheus.Registerer, router *services) {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "gulmora_router_quarantined_requests",
-		Help: "Distinct requests that are refused because they crashed two engines.",
+		Help: "Distinct requests that are refused because they crashed or hung two engines.",
 	}, func() float64 { return float64(router.suspects.CountQuarantined(time.Now())) })
 	addGauge("gulmora_router_epoch", "The highest committed epoch that the router knows.", func() int { return int(slots.desired.GetEpoch()) })
 	addGauge("gulmora_router_open_streams", "Open requests, including queued ones and those of other sites.", router.streams.countElements)

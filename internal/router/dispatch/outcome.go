@@ -49,7 +49,7 @@ func (s *Stream) handleCrash(source *upstream, end *workerv1.End, hadTokens bool
 	crashCount := s.trial.RecordCrash(s.getProgress(time.Now()), crash)
 	switch {
 	case crashCount > 1:
-		s.failAfterAnnouncement(failureQuarantined)
+		s.failAfterAnnouncement(newQuarantineFailure(s.trial.GetFingerprint(s.getDigest())))
 	case crashCount > 0 && s.response.phase == phaseUnresumable:
 		s.failAfterAnnouncement(newUnresumableFailure(s.response.tokenCount))
 	default:

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -222,6 +223,18 @@ func (r *workerReceiver) HandleState(encoded []byte) error {
 func (r *workerReceiver) HandleBatchEnd() {
 	r.worker.sampleLoad()
 	r.receiver.HandleBatchEnd()
+}
+
+// HandleSuspects implements streamlink.Receiver. It passes the worker's own updates on to the other sites.
+func (r *workerReceiver) HandleSuspects(updates *workerv1.SuspectUpdates) {
+	r.receiver.HandleSuspects(updates)
+	if slices.ContainsFunc(updates.GetUpdates(), isFromWorker) {
+		r.services.scheduler.sendSuspectsToPeers(updates)
+	}
+}
+
+func isFromWorker(update *workerv1.SuspectUpdate) bool {
+	return update.GetKind() == workerv1.SuspectUpdate_KIND_STALLED || update.GetKind() == workerv1.SuspectUpdate_KIND_RECOVERED
 }
 
 // peerReceiver is the streamlink.Receiver of a peer's link.

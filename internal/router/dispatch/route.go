@@ -122,7 +122,7 @@ func (s *Stream) checkSuspicion(now time.Time) (mayRun bool) {
 	}
 	switch verdict {
 	case suspect.Quarantined:
-		s.fail(failureQuarantined)
+		s.fail(newQuarantineFailure(s.trial.GetFingerprint(s.getDigest())))
 	case suspect.TrialPending:
 		s.waitInQueue(waitqueue.Key{Reason: waitqueue.Trial, Suspect: s.trial.GetFingerprint(s.getDigest())}, now)
 	default:

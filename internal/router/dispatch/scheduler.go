@@ -234,14 +234,20 @@ func (s *scheduler) getLongestRoundTrip() (longest time.Duration) {
 	return longest
 }
 
-// sendSuspectUpdate sends update to all other routers.
-func (s *scheduler) sendSuspectUpdate(update *workerv1.SuspectUpdate) {
-	updates := &workerv1.SuspectUpdates{Updates: []*workerv1.SuspectUpdate{update}}
+func (s *scheduler) sendSuspectsToPeers(updates *workerv1.SuspectUpdates) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, listed := range s.peers.members {
 		listed.path.ListLinks()[0].Connection.client.SendSuspects(updates)
 	}
+}
+
+// sendSuspectUpdate sends update to all other routers.
+func (s *scheduler) sendSuspectUpdate(update *workerv1.SuspectUpdate) {
+	updates := &workerv1.SuspectUpdates{Updates: []*workerv1.SuspectUpdate{update}}
+	s.sendSuspectsToPeers(updates)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	now, relayCount := time.Now(), 0
 	for _, connected := range s.workers.members {
 		if relayCount < relayWorkerCount && !connected.client.IsSilent(now, connected.silenceTimeout) {

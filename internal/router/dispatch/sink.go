@@ -7,6 +7,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/router/suspect"
 )
 
 // Label says which weights produce a response.
@@ -101,6 +102,10 @@ func newEngineFailure(end *workerv1.End) *Failure {
 	return &Failure{CodeEngineError, end.GetErrorMessage()}
 }
 
+func newQuarantineFailure(fingerprint suspect.Fingerprint) *Failure {
+	return newFailure(CodeQuarantined, "two engines crashed or hung while they served this request, so it is refused: change the request, or ask the operator to clear quarantine %s", fingerprint)
+}
+
 func newUnresumableFailure(tokenCount uint32) *Failure {
 	return newFailure(CodeNotResumable, "the worker failed after %d tokens, and no engine can continue this response exactly", tokenCount)
 }
@@ -111,7 +116,6 @@ func (f *Failure) Error() string { return string(f.Code) + ": " + f.Message }
 var (
 	failureNoCapacity    = newFailure(CodeNoCapacity, "no reachable worker has a free slot for the current version")
 	failureNoResumption  = newFailure(CodeWorkerFailed, "the worker failed, and no other worker has a free slot for the response's version")
-	failureQuarantined   = newFailure(CodeQuarantined, "two engines crashed while they served this request, so it is refused: change the request")
 	failureShuttingDown  = newFailure(CodeShuttingDown, "the router is shutting down")
 	failureClientTooSlow = newFailure(CodeClientTooSlow, "the client does not read the response as fast as it is produced")
 	failureCanceled      = newFailure(CodeCanceled, "the client closed the connection")

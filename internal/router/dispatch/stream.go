@@ -165,6 +165,9 @@ func (s *Stream) fail(failure *Failure) {
 
 // finish is the only way in which a stream ends.
 func (s *Stream) finish(result Result) {
+	if s.state == stateStarting {
+		s.trial.Abandon()
+	}
 	s.migration.cancel()
 	s.attempt.cancel()
 	s.trial.End(s.getProgress(time.Now()))

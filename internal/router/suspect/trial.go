@@ -1,10 +1,7 @@
 package suspect
 
 import (
-	"encoding/binary"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -48,7 +45,8 @@ const (
 type Trial struct {
 	table       *Table
 	publish     func(*workerv1.SuspectUpdate)
-	requestHash uint64
+	requestHash core.RequestHash
+	requestID   string
 	// isRunning means that this is the one copy of the suspect with fingerprint that may run.
 	isRunning   bool
 	fingerprint Fingerprint
@@ -59,12 +57,12 @@ type Trial struct {
 
 // NewTrial returns the Trial of request. publish sends an update to all other routers.
 func NewTrial(table *Table, publish func(*workerv1.SuspectUpdate), request *workerv1.Request) Trial {
-	return Trial{table: table, publish: publish, requestHash: xxhash.Sum64(request.GetBody()) + uint64(request.GetEndpoint())}
+	return Trial{table: table, publish: publish, requestHash: core.HashRequest(int32(request.GetEndpoint()), request.GetBody()), requestID: request.GetRequestId()}
 }
 
-// GetFingerprint includes the version, so that a rollback or a fix ends a quarantine.
+// GetFingerprint identifies the request to the version with digest.
 func (t *Trial) GetFingerprint(digest core.Digest) Fingerprint {
-	return Fingerprint(t.requestHash ^ binary.LittleEndian.Uint64(digest[:]))
+	return Fingerprint(t.requestHash.GetFingerprint(digest))
 }
 
 // IsRunning reports whether the request is a suspect that may run.
@@ -129,6 +127,10 @@ func (t *Trial) End(progress Progress) {
 	}
 }
 
+// Abandon ends a request whose attempt has had no token. The trial lasts for its lifetime,
+// because the request may have hung its engine, which the worker has yet to detect.
+func (t *Trial) Abandon() { t.isRunning = false }
+
 func (t *Trial) clearSuspicion(progress Progress) {
 	t.isRunning = false
 	if fingerprint := t.GetFingerprint(progress.Digest); t.table.CountCrashes(fingerprint, progress.Now) > 0 {
@@ -137,7 +139,7 @@ func (t *Trial) clearSuspicion(progress Progress) {
 }
 
 func (t *Trial) applyUpdate(kind workerv1.SuspectUpdate_Kind, fingerprint Fingerprint, crashID uint64, now time.Time) {
-	update := &workerv1.SuspectUpdate{Kind: kind, Fingerprint: uint64(fingerprint), CrashId: crashID}
+	update := &workerv1.SuspectUpdate{Kind: kind, Fingerprint: uint64(fingerprint), CrashId: crashID, RequestId: t.requestID}
 	t.table.Apply(update, now)
 	t.publish(update)
 }

@@ -46,13 +46,16 @@ type Monitor struct {
 	openRequestCount, openStreamCount atomic.Int64
 	// probe is nil unless a probe is unanswered.
 	probe atomic.Pointer[probe]
+	// lastOutputAt is nil before the first observation with output.
+	lastOutputAt atomic.Pointer[time.Time]
 }
 
 // probe is one request of the Monitor itself. It has no timeout, so that it keeps
 // its position in the engine's queue.
 type probe struct {
-	end    chan *workerv1.End
-	cancel context.CancelFunc
+	startedAt time.Time
+	end       chan *workerv1.End
+	cancel    context.CancelFunc
 	// untilStall ends if the engine stalls while the probe is unanswered.
 	untilStall  context.Context
 	reportStall context.CancelFunc
@@ -99,7 +102,11 @@ func (m *Monitor) waitForFailure(ctx context.Context) error {
 			return err
 		case <-time.After(m.options.getSampleInterval()):
 		}
-		result := judge.evaluateObservation(m.takeObservation(m.takeProbeEnd()))
+		observed := m.takeObservation(m.takeProbeEnd())
+		if observed.hasOutput {
+			m.lastOutputAt.Store(&observed.time)
+		}
+		result := judge.evaluateObservation(observed)
 		if result.failure != nil {
 			return result.failure
 		}
@@ -119,7 +126,7 @@ func (m *Monitor) waitForFailure(ctx context.Context) error {
 }
 
 func (m *Monitor) startProbe(ctx context.Context) {
-	started := &probe{end: make(chan *workerv1.End, 1)}
+	started := &probe{startedAt: time.Now(), end: make(chan *workerv1.End, 1)}
 	ctx, started.cancel = context.WithCancel(ctx)
 	started.untilStall, started.reportStall = context.WithCancel(context.Background())
 	m.probe.Store(started)

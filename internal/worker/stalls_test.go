@@ -1,0 +1,85 @@
+package worker
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/health"
+)
+
+// hungInstance had its last output at its creation, and an unanswered probe 2 s later.
+type hungInstance struct {
+	silentInstance
+	createdAt time.Time
+}
+
+func (i hungInstance) GetSilence() health.Silence {
+	return health.Silence{LastOutputAt: i.createdAt, ProbeStartedAt: i.createdAt.Add(2 * time.Second)}
+}
+
+// connectStreamTable returns a table that has instance for digest, and a router that is linked to it.
+func connectStreamTable(t *testing.T, digest core.Digest, instance engine.Instance) (*streamTable, *testRouter) {
+	streams := newStreamTable(8, func(int) {}, wakeup.NewSignal(), newMetrics(prometheus.NewRegistry(), 8), slog.New(slog.DiscardHandler))
+	streams.addInstance(digest, instance)
+	routerEnd, workerEnd := net.Pipe()
+	router, session := &testRouter{client: streamlink.NewClient(routerEnd, time.Minute)}, streamlink.NewSession(workerEnd)
+	go func() { _ = router.client.Run(t.Context(), router) }()
+	go func() { _ = session.Run(t.Context(), linkHandler{&linkServer{streams: streams}, session}) }()
+	return streams, router
+}
+
+func listRequestIDs(updates *workerv1.SuspectUpdates) (requestIDs []string) {
+	for _, update := range updates.GetUpdates() {
+		requestIDs = append(requestIDs, update.GetRequestId())
+	}
+	return requestIDs
+}
+
+func TestStallIsAttributedToRequestsBeforeTheProbeEvenIfCanceled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		digest := core.Digest{1}
+		streams, router := connectStreamTable(t, digest, hungInstance{createdAt: time.Now()})
+		canceled := router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "canceled"})
+		open := router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "open"})
+		time.Sleep(3 * time.Second)
+		router.client.Cancel(canceled.streamID)
+		late := router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "late"})
+		time.Sleep(2 * time.Second)
+		stall := streams.attributeStall(digest, true)
+		require.ElementsMatch(t, []string{"canceled", "open"}, listRequestIDs(stall))
+
+		time.Sleep(2 * crashPeriod)
+		streams.abortInstance(digest)
+		time.Sleep(time.Second)
+		require.Equal(t, stall.GetUpdates()[0].GetCrashId(), open.end.Load().GetSuspectedCrashId())
+		require.Zero(t, late.end.Load().GetSuspectedCrashId())
+	})
+}
+
+func TestIsolationLastsWhileTheEngineIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		digest := core.Digest{1}
+		streams, router := connectStreamTable(t, digest, hungInstance{createdAt: time.Now()})
+		router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "ordinary"})
+		router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "guilty", NeedsIsolation: true})
+		time.Sleep(isolationPeriod * 3 / 2)
+		innocent := router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "innocent", NeedsIsolation: true})
+		time.Sleep(5 * time.Second)
+		require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, innocent.getErrorCode())
+		require.Equal(t, []string{"guilty"}, listRequestIDs(streams.attributeStall(digest, true)))
+		recovery := streams.attributeStall(digest, false)
+		require.Equal(t, []string{"guilty"}, listRequestIDs(recovery))
+		require.Equal(t, workerv1.SuspectUpdate_KIND_RECOVERED, recovery.GetUpdates()[0].GetKind())
+	})
+}
