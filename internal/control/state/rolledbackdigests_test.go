@@ -41,6 +41,16 @@ func TestDesiredStateNamesTheVersionsThatRollbacksReplaced(t *testing.T) {
 	m.requireRolledBackDigests("v1", "v2")
 }
 
+func TestStagingRollbackNamesTheCurrentVersionUntilItIsAborted(t *testing.T) {
+	m := newMachine(t)
+	m.rollOut("v1")
+	m.rollOut("v2")
+	require.NoError(t, m.execute("undo_rollout {}"))
+	m.requireRolledBackDigests("v2")
+	require.NoError(t, m.execute("abort_rollout {}"))
+	m.requireRolledBackDigests()
+}
+
 func TestRolloutOfThePreviousVersionIsNoRollback(t *testing.T) {
 	m := newMachine(t)
 	for _, version := range []string{"v1", "v2", "v1"} {

@@ -76,7 +76,7 @@ const rollbackSearchDepth = 4
 // listRolledBackDigests returns the value of DesiredState.RolledBackDigests.
 func (s *State) listRolledBackDigests() (digests [][]byte) {
 	var laterVersions []string
-	var successor *controlv1.Rollout
+	successor := s.GetStagingRollout()
 	rollouts := s.ListRollouts()
 	for index, rollout := range slices.Backward(rollouts) {
 		if len(laterVersions) > rollbackSearchDepth {

@@ -115,7 +115,7 @@ type DesiredState struct {
 	Baking bool `protobuf:"varint,17,opt,name=baking,proto3" json:"baking,omitempty"`
 	// `target` equals `previous`, but waits for the rollout of `epoch` to end instead of reversing it.
 	PreviousQueued bool `protobuf:"varint,22,opt,name=previous_queued,json=previousQueued,proto3" json:"previous_queued,omitempty"`
-	// The versions that the latest committed rollbacks replaced, unless they were committed again. It is
+	// The versions that the latest rollbacks replace or have replaced, unless they were committed again. It is
 	// derived from the history for each receiver, and not stored.
 	RolledBackDigests [][]byte `protobuf:"bytes,50,rep,name=rolled_back_digests,json=rolledBackDigests,proto3" json:"rolled_back_digests,omitempty"`
 	// The latest attempt at early release in the latest wave, counted from 0.

@@ -32,10 +32,21 @@ type Request struct {
 	IncludeUsage bool
 	// MaxTokens is 0 if the body sets no positive limit.
 	MaxTokens int
-	// AffinityKey is equal for all turns of a conversation.
-	AffinityKey uint64
+	// openingHash is equal for all turns of a conversation.
+	openingHash uint64
+	// cacheKey is the body's prompt_cache_key.
+	cacheKey string
 	// EndUser is the body's safety_identifier, or else its user, or empty.
 	EndUser string
+}
+
+// GetAffinityKey is equal for all turns of a conversation. Many conversations open alike, so it
+// also covers the cache key, or else the end user. clientHash is that of the headers, or 0.
+func (r Request) GetAffinityKey(clientHash uint64) uint64 {
+	if name := cmp.Or(r.cacheKey, r.EndUser); name != "" {
+		return r.openingHash + xxhash.Sum64String(name)
+	}
+	return r.openingHash + clientHash
 }
 
 // RequestError reports an invalid body.
@@ -70,6 +81,7 @@ type requestBody struct {
 	Background          isSet      `json:"background"`
 	Store               isSet      `json:"store"`
 	SafetyIdentifier    identifier `json:"safety_identifier"`
+	PromptCacheKey      identifier `json:"prompt_cache_key"`
 	User                identifier `json:"user"`
 }
 
@@ -171,7 +183,7 @@ func ParseRequest(endpoint workerv1.Endpoint, encoded []byte, tokenLimit int) (R
 		return Request{}, err
 	}
 	request := Request{Model: body.Model, IsStreamed: body.Stream, IncludeUsage: body.StreamOptions.IncludeUsage}
-	request.EndUser = string(cmp.Or(body.SafetyIdentifier, body.User))
+	request.EndUser, request.cacheKey = string(cmp.Or(body.SafetyIdentifier, body.User)), string(body.PromptCacheKey)
 	if count := body.ChoiceCount; count != nil && (*count < 1 || *count > maxChoiceCount) {
 		return Request{}, newParameterError("n", "is %d, expected 1 to %d", *count, maxChoiceCount)
 	}
@@ -180,14 +192,14 @@ func ParseRequest(endpoint workerv1.Endpoint, encoded []byte, tokenLimit int) (R
 	}
 	switch endpoint {
 	case workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS:
-		request.AffinityKey, err = hashConversation(body.Messages)
+		request.openingHash, err = hashConversation(body.Messages)
 	case workerv1.Endpoint_ENDPOINT_COMPLETIONS:
-		request.AffinityKey = body.Prompt.hash
+		request.openingHash = body.Prompt.hash
 		if !body.Prompt.isValid {
 			err = newParameterError("prompt", "must be a string, an array of token IDs, or an array of either")
 		}
 	default:
-		request.AffinityKey = body.Input.hash
+		request.openingHash = body.Input.hash
 		request.IsStreamed = body.Stream && endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES
 		err = body.checkStatelessInput()
 	}

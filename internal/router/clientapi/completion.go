@@ -62,7 +62,7 @@ func (s *Server) readCompletionRequest(request *http.Request, key apikey.Key, si
 		TraceParent:   sink.call.traceParent,
 		TraceState:    sink.call.readTraceState(request),
 		MinEpoch:      minEpoch,
-		AffinityKey:   parsed.AffinityKey,
+		AffinityKey:   parsed.GetAffinityKey(sink.call.clientHash),
 		ResponseId:    sink.call.responseID,
 		ModelName:     s.options.ModelName,
 		CreatedAt:     sink.call.receivedAt.Unix(),

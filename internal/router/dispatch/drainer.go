@@ -32,6 +32,7 @@ type drainSource struct {
 	evictedIDs  []uint64
 	streamCount int
 	mayUsePeer  bool
+	age         time.Duration
 }
 
 func (s drainSource) includesStream(stream *Stream) bool {
@@ -67,7 +68,7 @@ func (d *drainer) listSources(now time.Time) (sources []drainSource) {
 		}
 		connected.drainStartedAt = cmp.Or(connected.drainStartedAt, now)
 		mayUsePeer := digests == nil || now.Sub(connected.drainStartedAt) >= remoteMigrationDelay
-		sources = append(sources, drainSource{upstream: connected.upstream, digests: digests, streamCount: connected.getLoad(), mayUsePeer: mayUsePeer})
+		sources = append(sources, drainSource{upstream: connected.upstream, digests: digests, streamCount: connected.getLoad(), mayUsePeer: mayUsePeer, age: now.Sub(connected.drainStartedAt)})
 	}
 	for _, listed := range d.scheduler.peers.members {
 		for _, connected := range listed.path.ListLinks() {
@@ -89,7 +90,13 @@ func (d *drainer) migrateStreams(now time.Time) {
 	}
 	lacksSlots := map[streamClass]bool{}
 	drainBudget := max(d.streams.countElements()*drainPercentPerPass/100, minDrainMigrationsPerPass)
+	desired := d.scheduler.getDesiredState()
 	for _, source := range d.listSources(now) {
+		visitStreams(source.upstream, func(stream *Stream) {
+			if stream.attempt.upstream == source.upstream && slices.Contains(source.digests, stream.getDigest()) {
+				evictIfStuck(stream, source.age, isRolledBack(desired, stream.getDigest()), now)
+			}
+		})
 		startedCount, limit := 0, migrationsPerPass
 		if source.digests != nil {
 			limit = min(limit, drainBudget)

@@ -18,11 +18,12 @@ const (
 	retryPeerSilent     retryReason = "peer_silent"
 	retryPeerBacklog    retryReason = "peer_backlog"
 	retryTokenTimeout   retryReason = "token_timeout"
+	retryEvicted        retryReason = "evicted"
 	retryRolledBack     retryReason = "rolled_back"
 )
 
 func (r retryReason) getCause() retry.Cause {
-	if r == retryConnectionLost || r == retryPeerSilent || r == retryPeerBacklog || r == retryEngineCrashed {
+	if r == retryConnectionLost || r == retryPeerSilent || r == retryPeerBacklog || r == retryEngineCrashed || r == retryEvicted {
 		return retry.CauseLoss
 	}
 	return retry.CauseRequest

@@ -6,6 +6,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router/suspect"
+	"github.com/gulmora/gulmora/internal/traffic"
 )
 
 // announcementMargin is added to the longest round trip to a peer, to give the
@@ -79,10 +80,11 @@ func (s *Stream) handleEngineError(source *upstream, end *workerv1.End) {
 	}
 }
 
-// handleRefusal counts a worker's late refusal of a new request as a failure,
-// because a worker that was frozen may have used up the time to find a slot.
+// handleRefusal counts a late refusal as a failure, which renews the budget. A worker that was frozen
+// may have used it up, and so may a peer whose own attempt has failed or was evicted.
 func (s *Stream) handleRefusal(source *upstream) {
-	if !s.response.isPinned() && !source.isPeer() && time.Since(s.lastProgressAt) > suspicionTimeout {
+	attemptAge := time.Since(s.lastProgressAt)
+	if attemptAge > traffic.StallThreshold || !s.response.isPinned() && !source.isPeer() && attemptAge > suspicionTimeout {
 		s.retryAfterFailure(source, retryRefused, true)
 	} else {
 		s.retryElsewhere(source, retryRefused)

@@ -23,6 +23,8 @@ type retryState struct {
 	// excluded is the upstreams that were tried since the stream last waited.
 	excluded        []*upstream
 	hasFailedAtPeer bool
+	// avoidsDraining means that the stream was evicted from a draining worker.
+	avoidsDraining bool
 	// engineError is the End of an attempt that a running engine failed, or nil.
 	engineError *workerv1.End
 }
@@ -198,7 +200,7 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 	request := &slotRequest{
 		stream: s, now: now, digest: s.getDigest(), affinityKey: s.request.GetAffinityKey(), byteCount: len(s.request.GetBody()),
 		needsIsolation: s.request.GetNeedsIsolation(), mayUsePeer: !s.isFromPeer, isRetry: s.retry.budget.HasFailed(),
-		hasFailedAtPeer: s.retry.hasFailedAtPeer, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
+		hasFailedAtPeer: s.retry.hasFailedAtPeer, avoidsDraining: s.retry.avoidsDraining, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
 	}
 	switch {
 	case s.request.GetIsMigration():

@@ -122,7 +122,7 @@ func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position
 	}
 	chosen := s.choosePreferredLocked(request)
 	if chosen == nil {
-		chosen = s.workers.chooseLastResort(request)
+		chosen = s.workers.chooseLastResort(request, len(s.desired.GetAssignments()) > 0)
 	}
 	if chosen != nil {
 		s.queue.Remove(entry, request.now)

@@ -21,7 +21,7 @@ type slotRequest struct {
 	// maxRoundTrip limits the distance of a peer.
 	maxRoundTrip time.Duration
 
-	needsIsolation, mayUsePeer, isRetry, hasFailedAtPeer bool
+	needsIsolation, mayUsePeer, isRetry, hasFailedAtPeer, avoidsDraining bool
 }
 
 // acceptsUpstream requires scheduler.mutex. It excludes a peer's whole site, whose

@@ -64,11 +64,13 @@ func (p *workerPool) chooseHealthyWorker(request *slotRequest) *upstream {
 	})
 }
 
-// chooseLastResort returns any worker that can serve request, or nil.
-func (p *workerPool) chooseLastResort(request *slotRequest) *upstream {
+// chooseLastResort returns any worker that can serve request, or nil. areDrainsAssigned means
+// that the leader has planned for the loss of the draining workers, and waits for them.
+func (p *workerPool) chooseLastResort(request *slotRequest, areDrainsAssigned bool) *upstream {
 	isReady := func(candidate *worker) bool { return candidate.isReady(request.digest) }
 	// New streams would keep a draining version loaded for as long as the site is full.
-	mayUseDraining := request.purpose == spill.PurposeResumption || request.purpose == spill.PurposeStart && !slices.ContainsFunc(p.members, isReady)
+	isOnlyChoice := request.purpose == spill.PurposeStart && !areDrainsAssigned && !slices.ContainsFunc(p.members, isReady)
+	mayUseDraining := !request.avoidsDraining && (request.purpose == spill.PurposeResumption || isOnlyChoice)
 	return p.chooseWorker(request, func(candidate *worker) bool {
 		return isReady(candidate) || mayUseDraining && candidate.isDrainingVersion(request.digest)
 	})
