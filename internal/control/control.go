@@ -73,10 +73,11 @@ func Run(ctx context.Context, host *node.Node, config Config, dependencies Depen
 		healthLimits: config.Health, workerCertificateLifetime: config.WorkerCertificateLifetime,
 	}
 	server.coordinator = leader.New(leader.Options{
-		Name:   host.Config.Name,
-		Config: config.Config,
-		Clock:  host.Clock,
-		Logger: host.Logger,
+		Name:        host.Config.Name,
+		Incarnation: host.Incarnation,
+		Config:      config.Config,
+		Clock:       host.Clock,
+		Logger:      host.Logger,
 		OnChange: func() {
 			registry := server.coordinator.GetState().GetDesiredState().GetRegistry()
 			host.ApplyRegistry(registry)

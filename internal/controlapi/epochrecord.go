@@ -7,15 +7,15 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// AdvanceEpochRecord returns record with whatever is newer in desired. It returns
+// AdvanceEpochRecord returns the record of node with whatever is newer in desired. It returns
 // record itself if nothing is, and never modifies it. HighestEpoch is one above
 // the committed epoch, so that no cutover waits for the disk.
-func AdvanceEpochRecord(record *controlv1.EpochRecord, desired *controlv1.DesiredState) *controlv1.EpochRecord {
+func AdvanceEpochRecord(record *controlv1.EpochRecord, desired *controlv1.DesiredState, node core.NodeName) *controlv1.EpochRecord {
 	if epoch := desired.GetEpoch(); epoch > 0 && epoch >= record.GetHighestEpoch() {
 		record = CopyEpochRecord(record)
 		record.HighestEpoch = epoch + 1
 	}
-	// Recovery must not give every client a version that is baking, or whose rollback is staging.
+	// A recovery that lacks the serving state must not give every client a version that is baking, or whose rollback is staging.
 	epoch, version := desired.GetEpoch(), desired.GetCurrent()
 	if desired.GetBaking() || AreCohortsSplit(desired) && isReversalNext(desired) {
 		epoch, version = desired.GetPreviousEpoch(), desired.GetPrevious()
@@ -28,7 +28,38 @@ func AdvanceEpochRecord(record *controlv1.EpochRecord, desired *controlv1.Desire
 		record = CopyEpochRecord(record)
 		record.TtlLimit = limit
 	}
+	if recorded := record.GetServing(); desired.GetLogIndex() > recorded.GetPosition().GetLogIndex() {
+		if serving := newServingState(desired, node); !isSameServingState(serving, recorded) {
+			record = CopyEpochRecord(record)
+			record.Serving = serving
+		}
+	}
 	return record
+}
+
+func newServingState(desired *controlv1.DesiredState, node core.NodeName) *controlv1.ServingState {
+	serving := &controlv1.ServingState{
+		Position:          getStatePosition(desired),
+		Current:           desired.GetCurrent(),
+		PreviousEpoch:     desired.GetPreviousEpoch(),
+		Previous:          desired.GetPrevious(),
+		LaggingCohorts:    GetLaggingCohorts(desired).Subtract(GetMovingCohorts(desired)).Encode(),
+		UnfinishedRollout: desired.GetUnfinishedRollout(),
+		StagingRollback:   desired.GetStagingRollback(),
+		AssignedVersion:   FindAssignment(desired, node).GetName(),
+	}
+	if serving.StagingRollback != nil {
+		serving.RollbackTarget = desired.GetTarget()
+	}
+	return serving
+}
+
+// isSameServingState ignores the log index, so that other changes of the desired state cause no write.
+func isSameServingState(serving, recorded *controlv1.ServingState) bool {
+	logIndex := serving.GetPosition().GetLogIndex()
+	defer func() { serving.Position.LogIndex = logIndex }()
+	serving.Position.LogIndex = recorded.GetPosition().GetLogIndex()
+	return proto.Equal(serving, recorded)
 }
 
 // AdvanceRecordedRegistry is AdvanceEpochRecord for the part that only routers keep.

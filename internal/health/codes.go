@@ -25,7 +25,7 @@ var (
 	quorumLost         = Code{"quorum_lost", critical, "Start those nodes or repair the network. Only if they cannot return, run `gulmora quorum override`."}
 	noLeader           = Code{"no_leader", critical, "Repair the network between them: `gulmora quorum status` shows which control nodes each one misses. Do not override the quorum while they run."}
 	recovering         = Code{"recovering", critical, "Wait, or drain each site that will not return."}
-	controlStateLost   = Code{"control_state_lost", critical, "Run `gulmora quorum restore` on empty control nodes. To start a new cluster instead, whose epochs begin again, restart every other node."}
+	controlStateLost   = Code{"control_state_lost", critical, "Run `gulmora quorum restore FILE` with the latest backup, or `gulmora quorum override` without one. To discard their history instead, stop those nodes and delete their epoch.json."}
 	noVersion          = Code{"no_version", critical, "Run `gulmora model push`, then `gulmora rollout start`."}
 	siteLost           = Code{"site_lost", critical, "Check that the load balancer has withdrawn the site, then its routers and its network."}
 	errorRateHigh      = Code{"error_rate_high", critical, "This clears 10 s after its cause, which may be listed too. If errors other than no_lease began with a rollout, run `gulmora rollout undo`."}

@@ -82,7 +82,8 @@ func (d *diagnosis) checkControlGroup() {
 	if recovery := d.status.GetRecovery(); recovery != "" {
 		d.addProblem(recovering, "No lease is granted until the recovery ends: %s", recovery)
 	}
-	d.addNodeProblem(controlStateLost, "These routers refuse requests", d.listNodes(core.RoleRouter).selectStates(stateNotReady))
+	d.addNodeProblem(controlStateLost, "The control group does not continue the history of these nodes, so they refuse it",
+		slices.Concat(d.listNodes(core.RoleRouter), d.listNodes(core.RoleWorker)).selectStates(stateNotReady))
 	if limit := d.status.GetLeaseTtlWarning(); limit != "" {
 		d.addProblem(leaseTTLLimited, "%s", limit)
 	}

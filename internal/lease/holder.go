@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -36,6 +37,8 @@ type Holder struct {
 	// seenIndex is the highest log index of any message.
 	seenIndex    uint64
 	isRecovering bool
+	// divergence is why the latest state or grant was refused, or nil.
+	divergence   error
 	hasHeldLease bool
 	// isRelinquished never becomes false again.
 	isRelinquished bool
@@ -52,6 +55,8 @@ type pendingRequest struct {
 	sentAt clock.Reading
 	// wave is that of the holder's state at sentAt. A response omits it if the state is unchanged.
 	wave waveID
+	// logIndex is that of the holder's position at sentAt.
+	logIndex uint64
 }
 
 // NewHolder returns a Holder without a lease. record is what an earlier
@@ -75,6 +80,9 @@ func (h *Holder) GetDesiredState() *controlv1.DesiredState { return h.desired }
 
 // GetEpochRecord returns what the router must persist, or nil. A change replaces the message.
 func (h *Holder) GetEpochRecord() *controlv1.EpochRecord { return h.record }
+
+// GetDivergence returns why the control group does not continue this router's history, or nil.
+func (h *Holder) GetDivergence() error { return h.divergence }
 
 // IsRenewalDue is true at each interval, and at once after a change of the
 // desired state or a forward step of the wall clock.
@@ -113,7 +121,8 @@ func (h *Holder) Relinquish() {
 // after its last call of HandleResponse or HandleDesiredState.
 func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *controlv1.RenewRequest {
 	h.sequence++
-	h.pendingRequests[h.sequence] = pendingRequest{sentAt: now, wave: getWaveID(h.desired)}
+	position := controlapi.GetPosition(h.record, h.desired)
+	h.pendingRequests[h.sequence] = pendingRequest{sentAt: now, wave: getWaveID(h.desired), logIndex: position.GetLogIndex()}
 	delete(h.pendingRequests, h.sequence-maxPendingRequests)
 	h.nextRenewal = clock.Deadline{Start: now, Duration: h.interval}
 	h.reportedCapacity = controlapi.SumCapacity(h.desired, h.site, report.GetWorkers())
@@ -136,10 +145,11 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 		renewal.ReleasedWaveIndex = h.desired.GetWaveIndex()
 		h.lease.startPause(now)
 	}
-	request := &controlv1.RenewRequest{Renewal: renewal, Report: report, RegistryIndex: h.desired.GetRegistry().GetLogIndex(), StateIndex: h.desired.GetLogIndex()}
+	request := &controlv1.RenewRequest{Renewal: renewal, Report: report, RegistryIndex: h.desired.GetRegistry().GetLogIndex(), StateIndex: h.desired.GetLogIndex(), Position: position}
 	if h.isRecovering {
 		renewal.EpochRecord = controlapi.CopyEpochRecord(h.record)
-		renewal.EpochRecord.Registry = nil // It is too large for the log.
+		renewal.EpochRecord.Registry, renewal.EpochRecord.Serving = nil, nil // They are too large for a renewal.
+		request.RecordedServing = h.record.GetServing()
 		request.RecordedRegistry, request.HasHeldLease = h.record.GetRegistry(), h.hasHeldLease
 	}
 	return request
@@ -157,12 +167,19 @@ func (h *Holder) HandleResponse(now clock.Reading, response *controlv1.RenewResp
 		h.enterRecovery(response.GetLogIndex())
 		return
 	}
-	if response.GetDesiredState().GetLogIndex() < h.stateIndex {
+	switch logIndex := response.GetDesiredState().GetLogIndex(); {
+	case logIndex < request.logIndex:
+		// The renewal committed after every entry that this router had seen.
+		h.divergence = controlapi.ErrOlderState
+		return
+	case logIndex < h.stateIndex:
 		h.handleReorderedResponse(request, now, response)
 		return
 	}
 	h.HandleDesiredState(response.GetDesiredState())
-	if grant := response.GetGrant(); grant != nil && !h.isRelinquished {
+	isAccepted := h.desired.GetLogIndex() == response.GetDesiredState().GetLogIndex()
+	if grant := response.GetGrant(); grant != nil && isAccepted && !h.isRelinquished {
+		h.divergence = nil
 		h.lease.applyGrant(request.sentAt, now, grant)
 		h.hasHeldLease = true
 		h.interval = min(RenewalInterval, grant.GetExpiry().AsDuration()/minRenewalsPerTTL)
@@ -186,16 +203,23 @@ func (h *Holder) handleReorderedResponse(request pendingRequest, now clock.Readi
 }
 
 // HandleDesiredState applies a state from any control node, and takes ownership of it.
+// It ignores a state that does not continue the router's history.
 func (h *Holder) HandleDesiredState(desired *controlv1.DesiredState) {
 	if desired.GetLogIndex() <= h.stateIndex {
 		return
 	}
-	h.desired = controlapi.MergeDesiredState(h.desired, desired)
+	if err := controlapi.CheckContinuity(controlapi.GetPosition(h.record, h.desired), desired); err != nil {
+		if !errors.Is(err, controlapi.ErrOlderState) {
+			h.divergence = err
+		}
+		return
+	}
+	h.desired, h.divergence = controlapi.MergeDesiredState(h.desired, desired), nil
 	h.stateIndex = desired.GetLogIndex()
 	h.seenIndex = max(h.seenIndex, h.stateIndex)
 	h.isRecovering = false
 	h.lease.applyDesiredState(desired)
-	h.record = controlapi.AdvanceRecordedRegistry(controlapi.AdvanceEpochRecord(h.record, desired), h.desired.GetRegistry())
+	h.record = controlapi.AdvanceRecordedRegistry(controlapi.AdvanceEpochRecord(h.record, desired, h.name), h.desired.GetRegistry())
 	h.RequestRenewal()
 }
 

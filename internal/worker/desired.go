@@ -2,6 +2,8 @@ package worker
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -24,10 +26,14 @@ type desiredState struct {
 	changed wakeup.Signal
 	// applyRegistry receives the registry of each newer state.
 	applyRegistry func(*controlv1.Registry)
+	getRecord     func() *controlv1.EpochRecord
+	logger        *slog.Logger
 
 	mutex sync.Mutex
 	// latest is immutable, and nil until the first update.
 	latest *controlv1.DesiredState
+	// divergence is why a state of another history was refused, until one of this history arrives.
+	divergence error
 }
 
 func (d *desiredState) getLatest() *controlv1.DesiredState {
@@ -36,14 +42,33 @@ func (d *desiredState) getLatest() *controlv1.DesiredState {
 	return d.latest
 }
 
-// mergeUpdate takes ownership of received, and ignores it unless it is newer.
-func (d *desiredState) mergeUpdate(received *controlv1.DesiredState) {
+func (d *desiredState) getDivergence() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.latest = controlapi.MergeDesiredState(d.latest, received); d.latest == received {
+	return d.divergence
+}
+
+// mergeUpdate takes ownership of received, and ignores it unless it is newer. It
+// returns an error if received belongs to a history that does not continue the worker's.
+func (d *desiredState) mergeUpdate(received *controlv1.DesiredState) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch err := controlapi.CheckContinuity(controlapi.GetPosition(d.getRecord(), d.latest), received); {
+	case errors.Is(err, controlapi.ErrOlderState):
+		return nil
+	case err != nil:
+		if d.divergence == nil {
+			d.logger.Error("desired state refused", "error", "this worker "+err.Error())
+		}
+		d.divergence = fmt.Errorf("this worker %w", err)
+		return d.divergence
+	}
+	d.latest, d.divergence = controlapi.MergeDesiredState(d.latest, received), nil
+	if d.latest == received {
 		d.changed.Notify()
 		d.applyRegistry(received.GetRegistry())
 	}
+	return nil
 }
 
 // pollControl calls fetch whenever all routers were silent for routerSilenceLimit,
@@ -52,7 +77,6 @@ func (d *desiredState) pollControl(
 	ctx context.Context,
 	getRouterSilence func() time.Duration,
 	fetch func(context.Context) (*controlv1.DesiredState, error),
-	logger *slog.Logger,
 ) {
 	for backoff.Sleep(ctx, backoff.Jitter(controlPollInterval)) == nil {
 		if getRouterSilence() < routerSilenceLimit {
@@ -62,9 +86,9 @@ func (d *desiredState) pollControl(
 		received, err := fetch(pollCtx)
 		cancel()
 		if received != nil {
-			d.mergeUpdate(received)
+			_ = d.mergeUpdate(received) // It logs the error.
 		} else if ctx.Err() == nil {
-			logger.Warn("no router is connected, and control returned no desired state", "error", err)
+			d.logger.Warn("no router is connected, and control returned no desired state", "error", err)
 		}
 	}
 }

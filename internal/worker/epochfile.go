@@ -20,14 +20,17 @@ const (
 )
 
 // epochFile is the worker's epoch record.
-type epochFile struct{ *epochfile.File }
+type epochFile struct {
+	*epochfile.File
+	worker core.NodeName
+}
 
-func openEpochFile(dataDirectory string, logger *slog.Logger) (*epochFile, error) {
+func openEpochFile(worker core.NodeName, dataDirectory string, logger *slog.Logger) (*epochFile, error) {
 	opened, err := epochfile.Open(dataDirectory, logger)
 	if err != nil {
 		return nil, err
 	}
-	file := &epochFile{opened}
+	file := &epochFile{opened, worker}
 	return file, file.migrateEpochNumber(filepath.Join(dataDirectory, epochNumberFileName), logger)
 }
 
@@ -58,5 +61,5 @@ func (f *epochFile) getHighest() core.Epoch {
 
 // recordState must not be called concurrently.
 func (f *epochFile) recordState(desired *controlv1.DesiredState) error {
-	return f.Save(controlapi.AdvanceEpochRecord(f.GetRecord(), desired))
+	return f.Save(controlapi.AdvanceEpochRecord(f.GetRecord(), desired, f.worker))
 }

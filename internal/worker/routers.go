@@ -144,7 +144,7 @@ func (s *linkServer) serveRouter(ctx context.Context, conn *transport.Conn) {
 	session := streamlink.NewSession(conn)
 	s.routers.addSession(session)
 	s.reportRevocations() // The router may have an empty disk, and so be unable to restore them.
-	err := session.Run(ctx, linkHandler{s, session})
+	err := session.Run(ctx, &linkHandler{server: s, session: session})
 	s.routers.removeSession(session)
 	s.streams.cancelSession(session)
 	s.logger.Info("router link closed", "router", conn.Peer.Name, "cause", err)
@@ -154,25 +154,33 @@ func (s *linkServer) serveRouter(ctx context.Context, conn *transport.Conn) {
 type linkHandler struct {
 	server  *linkServer
 	session *streamlink.Session
+	// divergence is why the router's latest desired state was refused, or nil.
+	divergence error
 }
 
-func (h linkHandler) HandleStart(streamID streamlink.StreamID, request *workerv1.Request) {
+func (h *linkHandler) HandleStart(streamID streamlink.StreamID, request *workerv1.Request) {
+	if h.divergence != nil {
+		h.session.SendEnd(streamID, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE, h.divergence.Error()))
+		h.session.Flush()
+		return
+	}
 	h.server.streams.startStream(streamKey{h.session, streamID}, request)
 }
 
-func (h linkHandler) HandleCancel(streamID streamlink.StreamID) {
+func (h *linkHandler) HandleCancel(streamID streamlink.StreamID) {
 	h.server.streams.cancelStream(streamKey{h.session, streamID})
 }
 
-func (h linkHandler) HandleSuspects(updates *workerv1.SuspectUpdates) {
+func (h *linkHandler) HandleSuspects(updates *workerv1.SuspectUpdates) {
 	h.server.routers.relaySuspects(h.session, updates)
 }
 
-func (h linkHandler) HandleState(encoded []byte) error {
+func (h *linkHandler) HandleState(encoded []byte) error {
 	received := &controlv1.DesiredState{}
 	if err := proto.Unmarshal(encoded, received); err != nil {
 		return fmt.Errorf("decode desired state: %w", err)
 	}
-	h.server.desired.mergeUpdate(received)
+	// The link stays open, because it carries the worker's record to the leader.
+	h.divergence = h.server.desired.mergeUpdate(received)
 	return nil
 }

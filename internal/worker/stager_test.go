@@ -58,7 +58,7 @@ func TestOldestVersionIsDeletedAfterTheDownloadIfSpaceAllows(t *testing.T) {
 }
 
 func TestVersionThatIsStagedAgainIsDeletedAgain(t *testing.T) {
-	epochs, err := openEpochFile(t.TempDir(), slog.New(slog.DiscardHandler))
+	epochs, err := openEpochFile("worker", t.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	s := &stager{versions: enginetest.OpenStore(t), epochs: epochs}
 	for range 2 {

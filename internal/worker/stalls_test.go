@@ -35,7 +35,7 @@ func connectStreamTable(t *testing.T, digest core.Digest, instance engine.Instan
 	routerEnd, workerEnd := net.Pipe()
 	router, session := &testRouter{client: streamlink.NewClient(routerEnd, time.Minute)}, streamlink.NewSession(workerEnd)
 	go func() { _ = router.client.Run(t.Context(), router) }()
-	go func() { _ = session.Run(t.Context(), linkHandler{&linkServer{streams: streams}, session}) }()
+	go func() { _ = session.Run(t.Context(), &linkHandler{server: &linkServer{streams: streams}, session: session}) }()
 	return streams, router
 }
 

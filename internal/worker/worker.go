@@ -7,6 +7,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -34,7 +35,7 @@ const (
 // Run serves until ctx ends. It then refuses new streams, and waits up to
 // config.ShutdownTimeout for the open ones.
 func Run(ctx context.Context, self *node.Node, config Config, dependencies Dependencies) error {
-	epochs, err := openEpochFile(self.Config.DataDir, self.Logger)
+	epochs, err := openEpochFile(self.Config.Name, self.Config.DataDir, self.Logger)
 	if err != nil {
 		return err
 	}
@@ -47,7 +48,9 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 
 	parts := assembleWorker(self, config, newEngine(self, config.Engine, dependencies), versions, epochs)
 	self.Server.HandleProtocol(streamlink.Protocol, []core.Role{core.RoleRouter}, parts.links.serveRouter)
-	self.SetReadiness(func() error { return checkReadiness(parts.routers.getStatus(), parts.desired.getLatest()) })
+	self.SetReadiness(func() error {
+		return cmp.Or(parts.desired.getDivergence(), checkReadiness(parts.routers.getStatus(), parts.desired.getLatest()))
+	})
 	control := client.New(self.Dialer, self.Config.Controls)
 	control.GetEpochRecord = epochs.GetRecord
 
@@ -59,7 +62,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	group.Go(func() error { return versions.RunScrubLoop(serveCtx, config.ScrubInterval) })
 	group.Go(func() error { parts.reconciler.run(serveCtx); return nil })
 	group.Go(func() error {
-		parts.desired.pollControl(serveCtx, parts.routers.getSilence, control.GetDesiredState, self.Logger)
+		parts.desired.pollControl(serveCtx, parts.routers.getSilence, control.GetDesiredState)
 		return nil
 	})
 
@@ -89,7 +92,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 	changed := wakeup.NewSignal()
 	counters := newMetrics(self.Metrics, config.SlotCount)
 	c := components{
-		desired:   &desiredState{changed: changed, applyRegistry: self.ApplyRegistry},
+		desired:   &desiredState{changed: changed, applyRegistry: self.ApplyRegistry, getRecord: epochs.GetRecord, logger: self.Logger},
 		routers:   newRouterSet(),
 		transfers: relay.NewService(self, versions, config.Relay),
 	}

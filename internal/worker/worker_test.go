@@ -144,9 +144,10 @@ func TestStaleStateAfterARestartDeletesNothing(t *testing.T) {
 		f.startWorker()
 		f.desired.Epoch, f.desired.Current, f.desired.Previous = 1, v1, nil
 		f.sendDesiredState()
-		f.waitForState(v1, stateReady)
+		time.Sleep(3 * time.Second)
+		require.Contains(t, f.runRequest(v1, 1).end.Load().String(), "has stored epoch 3")
 		require.EqualValues(t, 3, f.status.Load().Report.HighestEpoch)
-		require.True(t, f.isOnDisk(v2) && f.isOnDisk(v3))
+		require.True(t, f.isOnDisk(v2) && f.isOnDisk(v3) && !f.isOnDisk(v1))
 	})
 }
 

@@ -75,6 +75,9 @@ type Application interface {
 	EncodeRecoveryRecord() []byte
 	// MergeRecoveryRecord follows each RecordBinary. record is empty unless control is joining.
 	MergeRecoveryRecord(control core.NodeName, record []byte)
+	// HasLostHistory reports whether this member leads a log that lacks entries which
+	// other nodes have seen. It then accepts an override, although the group has a quorum.
+	HasLostHistory() bool
 	// SetLeadership reports each change, before any entry of a later term applies.
 	SetLeadership(leadership Leadership)
 	// IsFailoverUrgent reports whether clients wait for the leader now. Followers

@@ -50,6 +50,7 @@ func (a *listApplication) RestoreSnapshot(snapshot Entry) error {
 func (a *listApplication) EncodeSnapshot() ([]byte, error)   { return json.Marshal(a) }
 func (a *listApplication) ListControlMembers() []core.Member { return a.Controls }
 func (a *listApplication) SetLeadership(Leadership)          {}
+func (a *listApplication) HasLostHistory() bool              { return false }
 func (a *listApplication) IsFailoverUrgent() bool            { return slices.Contains(a.Values, "urgent") }
 func (a *listApplication) Advance(Log)                       {}
 

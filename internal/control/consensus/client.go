@@ -68,20 +68,23 @@ func (c Client) CreateBackup(ctx context.Context) (backup []byte, source core.No
 	return response.Msg.GetBackup(), newest.Name, nil
 }
 
-// Override calls Replica.Override on the reachable node with the newest log, and
+// Override calls Replica.Override on the leader or else the reachable node with the newest log, and
 // returns that node's name once it leads. backup may be nil.
 func (c Client) Override(ctx context.Context, backup []byte) (leader core.NodeName, err error) {
 	reachable, err := c.listReachable(ctx)
 	if err != nil {
 		return "", err
 	}
+	newest := slices.MaxFunc(reachable, func(a, b NodeStatus) int { return a.LastPosition.Compare(b.LastPosition) }).Node
+	if index := slices.IndexFunc(reachable, func(status NodeStatus) bool { return status.IsLeader }); index >= 0 {
+		newest = reachable[index].Node
+	}
 	// The chosen node may be partitioned from a leader that the operator can reach.
 	for _, status := range reachable {
-		if status.Leader != "" {
+		if status.Leader != "" && status.Leader != newest.Name {
 			return "", fmt.Errorf("control node %s reports leader %s, so the quorum is not lost", status.Node.Name, status.Leader)
 		}
 	}
-	newest := slices.MaxFunc(reachable, func(a, b NodeStatus) int { return a.LastPosition.Compare(b.LastPosition) }).Node
 	if _, err := c.connectTo(newest).Override(ctx, connect.NewRequest(&consensusv1.OverrideRequest{Backup: backup})); err != nil {
 		return "", fmt.Errorf("override on %s: %w", newest.Name, err)
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -32,7 +33,8 @@ type pendingOverride struct {
 
 // Override starts a new generation from backupData, or from this member's log
 // if backupData is empty. The caller asserts that the other control nodes which do not answer
-// are not running a group of their own.
+// are not running a group of their own. A group that has a leader
+// refuses, unless this member is that leader and Application.HasLostHistory.
 //
 // This member first retires its Raft ID, and each answering control node does so on the
 // next poll. Only then does it become the sole voter, so that no grant of the
@@ -49,11 +51,11 @@ func (r *Replica) Override(backupData []byte) error {
 		}
 		override.backup, source = backup, decodeLogPosition(backup.GetPosition())
 	}
-	if err := r.checkQuorumLost(); err != nil {
-		return err
-	}
-	if err := r.checkNewestSource(source, override.controls); err != nil {
-		return err
+	// A leader has the newest log, whose length says nothing about a backup from a lost history.
+	if !r.isLeading() || !r.options.Application.HasLostHistory() {
+		if err := cmp.Or(r.checkQuorumLost(), r.checkNewestSource(source, override.controls)); err != nil {
+			return err
+		}
 	}
 	override.term = max(source.Term, r.computeFloor().term) + 1
 	// Routers and workers ignore messages with lower log indexes, and the lost log
@@ -70,7 +72,7 @@ func (r *Replica) Override(backupData []byte) error {
 
 func (r *Replica) checkQuorumLost() error {
 	if r.leadership.Leader != "" {
-		return fmt.Errorf("the control group has leader %s", r.leadership.Leader)
+		return fmt.Errorf("the control group has leader %s, so the quorum is not lost", r.leadership.Leader)
 	}
 	if elapsed, required := r.readClock().Sub(r.leaderSeenAt), r.options.Config.getOverrideDelay(); elapsed < required {
 		return fmt.Errorf("%w: %s has had no leader for %v, and an override requires %v",

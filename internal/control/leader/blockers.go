@@ -98,13 +98,13 @@ func (a assessment) listLapsedSites() []string {
 
 func (a assessment) newSiteBlocker(site state.SiteGate) blocker {
 	result := blocker{sites: []string{site.Name}, since: a.getSiteProgress(site.Name).advancedAt}
-	if site.Capacity == nil {
 		for _, router := range site.Routers {
-			if a.isAheadOfLog(router, a.now) {
-				result.reason, result.remedy = fmt.Sprintf("router %s %s", router, aheadOfLogReason), "follow the advice for control_state_lost in `gulmora status`"
+		if err := a.findDivergence(router, a.now); err != nil {
+			result.reason, result.remedy = fmt.Sprintf("router %s %v", router, err), divergenceRemedy
 				return result
 			}
 		}
+	if site.Capacity == nil {
 		result.reason = fmt.Sprintf("site %s holds a lease but has no fresh report", site.Name)
 		result.remedy = fmt.Sprintf("check its routers' links to the control nodes, or run `gulmora site drain %s`", site.Name)
 		return result

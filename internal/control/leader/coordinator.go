@@ -26,10 +26,12 @@ import (
 
 // Options are the inputs of New.
 type Options struct {
-	Name   core.NodeName
-	Config Config
-	Clock  clock.Clock
-	Logger *slog.Logger
+	Name core.NodeName
+	// Incarnation identifies this process in the lineage.
+	Incarnation core.Incarnation
+	Config      Config
+	Clock       clock.Clock
+	Logger      *slog.Logger
 	// OnChange is called whenever NewWatchResponse has a new result.
 	OnChange func()
 }
@@ -209,6 +211,11 @@ func (c *Coordinator) Advance(log consensus.Log) {
 	if c.leader != nil {
 		c.leader.advance(log)
 	}
+}
+
+func (c *Coordinator) encodeEntry(entry *controlv1.Entry) ([]byte, error) {
+	entry.LeaderId = uint64(c.options.Incarnation)
+	return c.state.EncodeEntry(entry)
 }
 
 func (c *Coordinator) readClock() clock.Instant { return c.options.Clock.Now().Boot }

@@ -13,7 +13,7 @@ func (c *Coordinator) IsFailoverUrgent() bool {
 // EncodeFailoverEntry implements consensus.Application. The entry is rejected if
 // the previous leader's activation precedes it.
 func (c *Coordinator) EncodeFailoverEntry() ([]byte, error) {
-	return c.state.EncodeEntry(c.newCancellation())
+	return c.encodeEntry(c.newCancellation())
 }
 
 func (c *Coordinator) newCancellation() *controlv1.Entry {

@@ -50,6 +50,7 @@ type fleet struct {
 	loggedBytes        int
 	omitsWorkerReports bool
 	sites              []*site
+	foundingSnapshot   []byte
 }
 
 type site struct {
@@ -79,7 +80,7 @@ func newFleetWithoutEpoch(t testing.TB, hasEarlyRelease bool, workerCounts, slot
 	f := &fleet{t: t, now: clock.Reading{Boot: 1e12, Wall: time.Unix(1e9, 0)}, position: consensus.Position{Index: 1}, hasQuorum: true, stepInterval: stepInterval, waitTimeout: 2 * time.Minute}
 	config := leader.DefaultConfig()
 	config.EarlyRelease = hasEarlyRelease
-	f.Coordinator = leader.New(leader.Options{Name: "control", Config: config, Clock: f, Logger: slog.New(slog.DiscardHandler), OnChange: func() {}})
+	f.Coordinator = leader.New(leader.Options{Name: "control", Incarnation: core.NewIncarnation(), Config: config, Clock: f, Logger: slog.New(slog.DiscardHandler), OnChange: func() {}})
 	members := []core.Member{{Name: "control", Role: core.RoleControl, Site: "s0", Address: "host:1"}}
 	for siteIndex, workerCount := range workerCounts {
 		s := &site{name: core.SiteName(fmt.Sprintf("s%d", siteIndex))}
@@ -94,12 +95,17 @@ func newFleetWithoutEpoch(t testing.TB, hasEarlyRelease bool, workerCounts, slot
 	}
 	snapshot, err := state.EncodeInitialSnapshot(members)
 	require.NoError(t, err)
+	f.foundingSnapshot = snapshot
 	require.NoError(t, f.RestoreSnapshot(consensus.Entry{Position: f.position, Data: snapshot, AppendedAt: f.now.Boot}))
 	f.electLeader()
 	for _, version := range []string{"v1", "v2", "v3"} {
-		f.execute(fmt.Sprintf(`register_version {version {name: %q digest: "%.16x" size_bytes: 1000}}`, version, sha256.Sum256([]byte(version))))
+		f.execute(newRegistration(version, version))
 	}
 	return f
+}
+
+func newRegistration(version, content string) string {
+	return fmt.Sprintf(`register_version {version {name: %q digest: "%.16x" size_bytes: 1000}}`, version, sha256.Sum256([]byte(content)))
 }
 
 func (f *fleet) Now() clock.Reading { return f.now }

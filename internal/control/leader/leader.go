@@ -122,7 +122,7 @@ func (s step) appendToLog(proposal proposal) bool {
 	if proposal.entry.Action == nil {
 		proposal.entry.Action = s.newAction(string(s.options.Name))
 	}
-	data, err := s.state.EncodeEntry(proposal.entry)
+	data, err := s.encodeEntry(proposal.entry)
 	if err == nil {
 		proposal.position, err = s.log.Propose(data)
 	}

@@ -33,14 +33,19 @@ type recordCollection struct {
 	isComplete map[string]bool
 	// hasEpoch has the nodes whose record was not empty.
 	hasEpoch map[string]bool
+	// servingEpoch is the highest epoch of any serving state.
+	servingEpoch uint64
+	// assignments is FinishRecovery.Assignments.
+	assignments map[string]string
 }
 
 func newRecordCollection() recordCollection {
-	return recordCollection{isComplete: map[string]bool{}, hasEpoch: map[string]bool{}}
+	return recordCollection{isComplete: map[string]bool{}, hasEpoch: map[string]bool{}, assignments: map[string]string{}}
 }
 
 func (c *recordCollection) addRecord(node string, record *controlv1.EpochRecord, isComplete bool) {
 	c.merged = state.MergeEpochRecords(c.merged, record)
+	c.servingEpoch = max(c.servingEpoch, record.GetServing().GetPosition().GetEpoch())
 	c.isComplete[node] = c.isComplete[node] || isComplete
 	c.hasEpoch[node] = c.hasEpoch[node] || record.GetHighestEpoch() > 0
 }
@@ -51,7 +56,9 @@ func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) {
 	if !l.state.IsRecovering() || renewal.GetEpochRecord() == nil || renewal.GetSeenIndex() < l.state.GetRecoveryIndex() {
 		return
 	}
-	l.records.addRecord(renewal.GetRouter(), renewal.GetEpochRecord(), request.GetHasHeldLease())
+	record := controlapi.CopyEpochRecord(renewal.GetEpochRecord())
+	record.Serving = request.GetRecordedServing()
+	l.records.addRecord(renewal.GetRouter(), record, request.GetHasHeldLease())
 	if registry := request.GetRecordedRegistry(); registry.GetLogIndex() > max(l.records.registryIndex, l.state.GetRecovery().GetRegistryIndex()) {
 		l.records.registry, l.records.registryIndex = registry, registry.GetLogIndex()
 	}
@@ -62,15 +69,18 @@ func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) {
 }
 
 func (l *leader) collectWorkerRecord(worker string, record *controlv1.EpochRecord) {
-	if l.state.IsRecovering() {
-		l.records.addRecord(worker, record, true)
+	if !l.state.IsRecovering() {
+		return
+	}
+	l.records.addRecord(worker, record, true)
+	if serving := record.GetServing(); serving != nil {
+		l.records.assignments[worker] = serving.GetAssignedVersion()
 	}
 }
 
 // EncodeRecoveryRecord implements consensus.Application.
 func (c *Coordinator) EncodeRecoveryRecord() []byte {
-	record := controlapi.AdvanceEpochRecord(c.state.GetRecovery().GetEpochRecord(), c.state.GetDesiredState())
-	encoded, _ := proto.Marshal(record) // Only invalid UTF-8 fails, and the strings come from the log.
+	encoded, _ := proto.Marshal(c.state.NewEpochRecord()) // Only invalid UTF-8 fails, and the strings come from the log.
 	return encoded
 }
 
@@ -94,9 +104,18 @@ func (s step) advanceRecovery() {
 	if merged := state.MergeEpochRecords(logged, s.records.merged); !proto.Equal(merged, logged) {
 		s.proposeRecord(merged)
 	} else if isIdle && s.getLeaseWait(s.now) <= 0 && s.getCollectionWait(s.now) <= 0 && s.describeUnreportedNodes() == "" {
-		finish := &controlv1.FinishRecovery{RecoveryIndex: s.state.GetRecoveryIndex()}
-		s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_FinishRecovery{FinishRecovery: finish}}})
+		s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_FinishRecovery{FinishRecovery: s.newFinishRecovery(logged)}}})
 	}
+}
+
+// newFinishRecovery omits the serving state if some record without one has a later epoch.
+func (l *leader) newFinishRecovery(record *controlv1.EpochRecord) *controlv1.FinishRecovery {
+	finish, serving := &controlv1.FinishRecovery{RecoveryIndex: l.state.GetRecoveryIndex()}, record.GetServing()
+	isComplete := serving != nil && max(l.records.servingEpoch, serving.GetPosition().GetEpoch()) >= record.GetEpoch()
+	if isComplete && l.state.GetClusterVersion() >= core.ClusterVersion4 {
+		finish.Serving, finish.Assignments = serving, l.records.assignments
+	}
+	return finish
 }
 
 // proposeRecord logs record as the leader's own report. Members of every cluster

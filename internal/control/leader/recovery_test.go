@@ -24,7 +24,7 @@ func (f *fleet) takeBackup() []byte {
 func (f *fleet) restartControl(leaseTTL time.Duration, snapshot []byte) {
 	config := leader.DefaultConfig()
 	config.LeaseTTL = leaseTTL
-	f.Coordinator = leader.New(leader.Options{Name: "control", Config: config, Clock: f, Logger: slog.New(slog.DiscardHandler), OnChange: func() {}})
+	f.Coordinator = leader.New(leader.Options{Name: "control", Incarnation: core.NewIncarnation(), Config: config, Clock: f, Logger: slog.New(slog.DiscardHandler), OnChange: func() {}})
 	require.NoError(f.t, f.RestoreSnapshot(consensus.Entry{Position: f.position, Data: snapshot, AppendedAt: f.now.Boot}))
 	f.electLeader()
 }

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -102,7 +103,9 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.D
 	if view := l.routers[renewal.GetRouter()]; view != nil {
 		response.WorkersHash = view.workersHash
 	}
-	if err := l.state.CheckGrant(renewal); err != nil {
+	if err := l.checkRouterHistory(queued.request); err != nil {
+		response.Refusal = fmt.Sprintf("router %s %v: %s", renewal.GetRouter(), err, divergenceRemedy)
+	} else if err := l.state.CheckGrant(renewal); err != nil {
 		response.Refusal = err.Error()
 	} else {
 		response.Grant = l.newGrant(queued.receivedAt, ttl)

@@ -17,8 +17,9 @@ type routerView struct {
 	receivedAt clock.Instant
 	report     *controlv1.SiteReport
 	roundTrip  time.Duration
-	// stateIndex is the log index of the router's desired state.
-	stateIndex uint64
+	// divergence is why the router's history forbids a lease. divergentWorkers has the same by worker name.
+	divergence       error
+	divergentWorkers map[string]error
 	// workers can be from an earlier request than report.
 	workers           []*controlv1.WorkerReport
 	workersHash       uint64
@@ -51,7 +52,7 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 		l.plan = nil // It lacks this router's load.
 	}
 	view.renewal, view.receivedAt, view.report = renewal, queued.receivedAt.Boot, queued.request.GetReport()
-	view.roundTrip, view.stateIndex = queued.request.GetRoundTrip().AsDuration(), queued.request.GetStateIndex()
+	view.roundTrip = queued.request.GetRoundTrip().AsDuration()
 	if hash := queued.request.GetWorkersHash(); hash != 0 {
 		view.workers, view.workersHash, view.workersReceivedAt = view.report.GetWorkers(), hash, view.receivedAt
 	}
@@ -80,14 +81,6 @@ func (l *leader) findRunningView(router string, now clock.Instant) *routerView {
 		return view
 	}
 	return nil
-}
-
-const aheadOfLogReason = "has a newer state than the control group, whose disks were erased or replaced by older copies"
-
-// isAheadOfLog reports whether router has outlived entries of the log. It then ignores every state and grant.
-func (l *leader) isAheadOfLog(router string, now clock.Instant) bool {
-	view := l.findRunningView(router, now)
-	return view != nil && !l.state.IsRecovering() && view.stateIndex > l.state.GetDesiredState().GetLogIndex()
 }
 
 func (l *leader) getLongestRoundTrip(now clock.Instant) time.Duration {

@@ -148,11 +148,11 @@ func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []s
 
 func (l *leader) getNodeState(member *controlv1.Member, report *controlv1.WorkerReport, site *siteObservation, now clock.Instant) (_ controlv1.NodeState, reason string) {
 	isWorker, isRouter := core.Role(member.GetRole()) == core.RoleWorker, core.Role(member.GetRole()) == core.RoleRouter
-	switch {
+	switch divergence := l.findDivergence(member.GetName(), now); {
+	case divergence != nil:
+		return controlv1.NodeState_NODE_STATE_NOT_READY, divergence.Error()
 	case report != nil:
 		return site.getWorkerState(report)
-	case l.isAheadOfLog(member.GetName(), now):
-		return controlv1.NodeState_NODE_STATE_NOT_READY, aheadOfLogReason
 	case member.GetName() == string(l.options.Name) || l.findRunningView(member.GetName(), now) != nil:
 		return controlv1.NodeState_NODE_STATE_RUNNING, ""
 	case isWorker && site.knowsWorkers && member.GetJoining():

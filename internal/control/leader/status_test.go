@@ -55,11 +55,15 @@ func TestStatusNamesARouterThatOutlivedTheLog(t *testing.T) {
 
 	status, err := f.GetStatus(&controlv1.GetStatusRequest{IncludeNodes: true})
 	require.NoError(t, err)
-	require.Contains(t, status.GetRollout().GetReason(), "router s1-router has a newer state than the control group")
+	require.Contains(t, status.GetRollout().GetReason(), "router s1-router has stored epoch 2 of control group")
 	for _, node := range status.GetNodes() {
 		require.Equal(t, node.GetName() == "s1-router", node.GetState() == controlv1.NodeState_NODE_STATE_NOT_READY, node.GetName())
 	}
 
 	f.sites[1].holder = lease.NewHolder("s1-router", "s1", 2, f.sites[1].holder.GetEpochRecord())
+	f.runFor(30 * time.Second)
+	require.Equal(t, "stalled", f.getRolloutState(), "a restart must not discard the router's history")
+
+	f.sites[1].holder = lease.NewHolder("s1-router", "s1", 3, nil)
 	f.runUntilState("active")
 }

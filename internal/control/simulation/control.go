@@ -42,7 +42,7 @@ func newControlNode(w *world, name core.NodeName, site core.SiteName) *controlNo
 func (c *controlNode) start() {
 	w, logger := c.world, c.world.logger.With("node", c.Name)
 	c.application = &checkedApplication{node: c, Coordinator: leader.New(leader.Options{
-		Name: c.Name, Config: w.parameters.coordinator, Clock: c, Logger: logger, OnChange: func() { c.isChanged = true },
+		Name: c.Name, Incarnation: core.Incarnation(w.random.Uint64() | 1), Config: w.parameters.coordinator, Clock: c, Logger: logger, OnChange: func() { c.isChanged = true },
 	})}
 	if w.drawBoolean(w.parameters.rebootRate) {
 		c.markers = consensus.MemoryMarkerStore{}

@@ -62,7 +62,7 @@ func (s *site) advanceRecord(member *worker) {
 	for _, source := range s.routers {
 		if source.isConnectedTo(member) && !source.isPaused() {
 			member.nextPollAt = w.now + routerSilenceLimit
-			member.saveRecord(controlapi.AdvanceEpochRecord(member.record, source.holder.GetDesiredState()))
+			member.acceptState(source.holder.GetDesiredState())
 		}
 	}
 	if w.now < member.nextPollAt {
@@ -72,8 +72,14 @@ func (s *site) advanceRecord(member *worker) {
 	for _, control := range w.controls {
 		if control.replica != nil && !control.isPaused() && control.isReady() {
 			control.application.RecordWatch(member.Name, &controlv1.WatchRequest{EpochRecord: controlapi.CopyEpochRecord(member.record)})
-			member.saveRecord(controlapi.AdvanceEpochRecord(member.record, control.application.NewWatchResponse(s.name, 0).GetDesiredState()))
+			member.acceptState(control.application.NewWatchResponse(s.name, 0).GetDesiredState())
 		}
+	}
+}
+
+func (w *worker) acceptState(desired *controlv1.DesiredState) {
+	if controlapi.CheckContinuity(controlapi.GetPosition(w.record, nil), desired) == nil {
+		w.saveRecord(controlapi.AdvanceEpochRecord(w.record, desired, w.Name))
 	}
 }
 

@@ -28,6 +28,7 @@ func (s *State) GetRecoveryIndex() uint64 { return s.snapshot.GetRecovery().GetL
 // granted until a FinishRecovery entry applies.
 func (s *State) BeginRecovery(index uint64, action *controlv1.Action) {
 	t := transition{State: s, index: index, action: action}
+	serving := selectNewerServingState(nil, s.NewEpochRecord().GetServing())
 	if t.GetStagingRollout() != nil {
 		t.abortStaging(recoveryAbortReason)
 	}
@@ -39,7 +40,7 @@ func (s *State) BeginRecovery(index uint64, action *controlv1.Action) {
 		longestTTL := max(t.GetLongestTTL(), t.desired.GetTtlLimit().GetTtl().AsDuration())
 		t.snapshot.FenceDelay = durationpb.New(longestTTL)
 		recovery = &controlv1.Recovery{
-			EpochRecord:   &controlv1.EpochRecord{HighestEpoch: t.snapshot.GetHighestEpoch(), Epoch: t.desired.GetEpoch(), Version: t.desired.GetCurrent()},
+			EpochRecord:   &controlv1.EpochRecord{HighestEpoch: t.snapshot.GetHighestEpoch(), Epoch: t.desired.GetEpoch(), Version: t.desired.GetCurrent(), Serving: serving},
 			RegistryIndex: t.desired.GetRegistry().GetLogIndex(),
 		}
 	}
@@ -63,7 +64,7 @@ func (t transition) recordEpoch(renewal *controlv1.Renewal) {
 	recovery.SettledNodes = insertSorted(recovery.SettledNodes, renewal.GetRouter())
 }
 
-// MergeEpochRecords returns the highest epoch, the newest version and the longest TTL of both records.
+// MergeEpochRecords returns the highest epoch, the newest version and serving state, and the longest TTL of both records.
 func MergeEpochRecords(known, reported *controlv1.EpochRecord) *controlv1.EpochRecord {
 	newest, limit := known, known.GetTtlLimit()
 	if reported.GetEpoch() > known.GetEpoch() && validateVersion(reported.GetVersion()) == nil {
@@ -77,6 +78,7 @@ func MergeEpochRecords(known, reported *controlv1.EpochRecord) *controlv1.EpochR
 		Epoch:        newest.GetEpoch(),
 		Version:      newest.GetVersion(),
 		TtlLimit:     limit,
+		Serving:      selectNewerServingState(known.GetServing(), reported.GetServing()),
 	}
 }
 
@@ -117,8 +119,7 @@ func (t transition) recordRouterRemoval(edited *controlv1.Registry) {
 	}
 }
 
-// finishRecovery commits the newest version that any node knows, under an
-// epoch above every reported one.
+// finishRecovery commits the newest state that any node knows, under epochs above every reported one.
 func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 	if !t.IsRecovering() || finish.GetRecoveryIndex() != t.GetRecoveryIndex() {
 		return fmt.Errorf("recovery %d is not in progress", finish.GetRecoveryIndex())
@@ -127,6 +128,16 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 		return fmt.Errorf("routers %v have not reported their epochs", routers)
 	}
 	record := t.snapshot.GetRecovery().GetEpochRecord()
+	t.snapshot.Recovery, t.snapshot.HighestEpoch = nil, record.GetHighestEpoch()
+	t.restartLineage(finish.GetRecoveryIndex())
+	if finish.GetServing() != nil {
+		return t.restoreServingState(finish)
+	}
+	return t.restoreVersion(record, finish.GetRecoveryIndex())
+}
+
+// restoreVersion ends a recovery in which the last epoch is known only from records of cluster version 3, which have no cohorts.
+func (t transition) restoreVersion(record *controlv1.EpochRecord, recoveryIndex uint64) error {
 	version := record.GetVersion()
 	err := t.editRegistry(func(registry *controlv1.Registry) error {
 		if version != nil {
@@ -134,12 +145,8 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil || version == nil {
 		return err
-	}
-	t.snapshot.Recovery, t.snapshot.HighestEpoch = nil, record.GetHighestEpoch()
-	if version == nil {
-		return nil
 	}
 	if record.GetEpoch() != t.desired.GetEpoch() {
 		// Workers have deleted the version that this state calls previous.
@@ -152,11 +159,11 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 		rollout.Options = &controlv1.RolloutOptions{Bake: unfinished.GetOptions().GetBake()}
 	}
 	if controlapi.AreCohortsSplit(t.desired) {
-		t.resumeWaves()
+		t.resumeWaves(controlapi.GetLaggingCohorts(t.desired))
 	}
 	t.commitVersion(rollout, version)
 	t.endWave(false)
-	return t.resumeRollback(interrupted, finish.GetRecoveryIndex())
+	return t.resumeRollback(interrupted, recoveryIndex)
 }
 
 // resumeRollback stages interrupted again if it is a rollback that recovery aborted

@@ -33,6 +33,8 @@ type transition struct {
 	*State
 	index  uint64
 	action *controlv1.Action
+	// leaderID is 0 for a change that no leader proposed.
+	leaderID uint64
 }
 
 // NewState returns a state with no members, for a node that awaits a snapshot.
@@ -103,7 +105,7 @@ func decodeVersioned(data []byte, message versionedMessage) error {
 // returns its rollout. An error means that the entry was rejected, which every
 // member does alike.
 func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout, error) {
-	t := transition{State: s, index: index, action: entry.GetAction()}
+	t := transition{State: s, index: index, action: entry.GetAction(), leaderID: entry.GetLeaderId()}
 	switch operation := entry.GetOperation().(type) {
 	case *controlv1.Entry_Command:
 		return t.executeOnce(operation.Command)
@@ -153,6 +155,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 	registry := s.desired.GetRegistry()
 	desired := &controlv1.DesiredState{
 		LogIndex:           s.desired.GetLogIndex(),
+		Lineage:            s.desired.GetLineage(),
 		TtlLimit:           s.desired.GetTtlLimit(),
 		ClusterVersion:     s.GetClusterVersion(),
 		Epoch:              s.desired.GetEpoch(),
@@ -172,6 +175,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		RolledBackDigests:  s.listRolledBackDigests(),
 	}
 	s.copyAssignments(desired, site)
+	s.copyOpenRollouts(desired)
 	if registry.GetLogIndex() != registryIndex {
 		desired.Registry = registry
 	}
@@ -182,6 +186,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 func (t transition) stampDesiredState() {
 	t.desired.LogIndex, t.desired.Baking = t.index, t.GetBakingRollout() != nil
 	t.desired.PreviousQueued = t.isPreviousQueued()
+	t.extendLineage()
 }
 
 // appendBounded appends element, and drops the oldest elements above maxLength.

@@ -124,10 +124,8 @@ func (t transition) finishRollout(rollout *controlv1.Rollout) {
 	}
 }
 
-// resumeWaves ends a recovery whose surviving state is in mid-rollout. Both
-// versions keep their cohorts and workers, under two new epochs.
-func (t transition) resumeWaves() {
-	lagging := controlapi.GetLaggingCohorts(t.desired)
+// resumeWaves ends a recovery in mid-rollout. The lagging cohorts keep the previous version, under a new epoch.
+func (t transition) resumeWaves(lagging core.CohortSet) {
 	t.snapshot.HighestEpoch++
 	t.desired.PreviousEpoch = t.snapshot.GetHighestEpoch()
 	t.desired.LaggingGroups = []*controlv1.CohortGroup{{Epoch: t.desired.GetPreviousEpoch(), Version: t.desired.GetPrevious(), Cohorts: lagging.Encode()}}

@@ -98,12 +98,12 @@ func TestBakeHoldsTheSecondWave(t *testing.T) {
 	require.Equal(t, "v1", m.GetStagingRollout().GetVersion())
 	require.NoError(t, m.execute("abort_rollout {}"))
 	require.ErrorContains(t, m.commitWave(), "has not passed its bake")
-	require.Equal(t, "v1", controlapi.AdvanceEpochRecord(nil, m.GetDesiredState()).GetVersion().GetName())
+	require.Equal(t, "v1", controlapi.AdvanceEpochRecord(nil, m.GetDesiredState(), "").GetVersion().GetName())
 
 	require.NoError(t, m.apply("end_bake {rollout_id: %d passed: true}", rolloutID))
 	m.runWave()
 	require.Equal(t, controlv1.RolloutState_ROLLOUT_STATE_ACTIVE, m.FindRollout(rolloutID).GetState())
-	require.Equal(t, "v2", controlapi.AdvanceEpochRecord(nil, m.GetDesiredState()).GetVersion().GetName())
+	require.Equal(t, "v2", controlapi.AdvanceEpochRecord(nil, m.GetDesiredState(), "").GetVersion().GetName())
 }
 
 // recoverInPlace runs an override that loses no entry.
@@ -206,7 +206,7 @@ func TestPromotionOfThePreviousVersionReversesARollback(t *testing.T) {
 func TestEpochRecordOmitsAVersionWhoseBakeFailed(t *testing.T) {
 	m := newSplitMachine(t, "bake {seconds: 60}")
 	require.NoError(t, m.apply(`end_bake {rollout_id: %d reason: "errors"}`, m.GetBakingRollout().GetId()))
-	require.Equal(t, "v1", controlapi.AdvanceEpochRecord(nil, m.GetDesiredState()).GetVersion().GetName())
+	require.Equal(t, "v1", controlapi.AdvanceEpochRecord(nil, m.GetDesiredState(), "").GetVersion().GetName())
 }
 
 func TestRecoveryBetweenWavesKeepsAStagingRollback(t *testing.T) {

@@ -3,6 +3,7 @@ package keeper
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -180,7 +181,10 @@ func (k *Keeper) handleResult(result renewalResult) {
 		k.holder.HandleResponse(k.node.Clock.Now(), result.response)
 		k.publishLease()
 	}
-	if renewalError != "" && k.renewalError == "" {
+	if err := k.holder.GetDivergence(); err != nil && renewalError == "" {
+		renewalError = fmt.Sprintf("router %s %v", k.node.Identity.Name, err)
+	}
+	if renewalError != "" && (k.renewalError == "" || result.err == nil && renewalError != k.renewalError) {
 		k.node.Logger.Warn("lease renewal failed", "error", renewalError)
 	}
 	k.renewalError = renewalError

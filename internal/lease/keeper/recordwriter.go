@@ -31,7 +31,7 @@ func (w *recordWriter) save(record *controlv1.EpochRecord) {
 			w.logger.Error("epoch record not saved", "error", err)
 		}
 	})
-	if record.GetEpoch() > w.file.GetRecord().GetHighestEpoch() {
+	if record.GetHighestEpoch() > w.file.GetRecord().GetHighestEpoch()+1 {
 		w.writes.Wait()
 	}
 }

@@ -5,13 +5,16 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/fault"
@@ -113,5 +116,36 @@ func TestRestoreOutlastsLeaseThatIsLongerThanTheBackupKnows(t *testing.T) {
 		fleet.requireHigherEpoch("site1", "site2")
 		require.Zero(t, fleet.readMetric("site3-router1", "gulmora_router_lease_remaining_seconds"))
 		heal()
+	})
+}
+
+func TestFleetRefusesAGroupThatWasFoundedAgain(t *testing.T) {
+	t.Parallel()
+	runFleetOfSize(t, 2, 3, func(fleet *testFleet) {
+		fleet.rollOutNewVersion()
+		startNodes := fleet.injectFault(crash, slices.Concat(fleet.controls, fleet.findNodes("site1-router1", "site1-worker1"))...)
+		var members []core.Member
+		for _, node := range fleet.File.Nodes {
+			members = append(members, node.Member)
+		}
+		for _, node := range fleet.controls {
+			dataDirectory := node.DataDir
+			require.NoError(t, os.Remove(filepath.Join(dataDirectory, "raft.db")))
+			require.NoError(t, control.Bootstrap(dataDirectory, node.Name, members))
+		}
+		startNodes()
+		require.NoError(t, cluster.WaitUntil(fleet.newContext(), func() error {
+			status, err := fleet.Operator.GetStatus(t.Context(), &controlv1.GetStatusRequest{IncludeNodes: true})
+			for _, problem := range status.GetHealth().GetProblems() {
+				if problem.GetCode() == "control_state_lost" && slices.Contains(problem.GetNodes(), "site1-router1") {
+					return nil
+				}
+			}
+			return fmt.Errorf("the status is %v: %w", status, err)
+		}))
+		require.Zero(t, fleet.readMetric("site1-router1", "gulmora_router_lease_remaining_seconds"))
+
+		fleet.Run(t, "quorum", "override")
+		fleet.requireHigherEpoch()
 	})
 }

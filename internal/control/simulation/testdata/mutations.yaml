@@ -320,8 +320,8 @@
   rule: A grant with a lower log index extends only the epoch at which it was issued.
   edits:
     - file: lease/holder.go
-      old: "response.GetDesiredState().GetLogIndex() < h.stateIndex"
-      new: "false"
+      old: "h.handleReorderedResponse(request, now, response)"
+      new: "if response.Grant != nil && !h.isRelinquished { h.lease.applyGrant(request.sentAt, now, response.GetGrant()) }"
 
 # Waves and capacity.
 - name: wave-keeps-fence
@@ -558,8 +558,8 @@
   rule: A report counts only workers that sent a message within 2 s.
   unit_test: {package: router/dispatch, name: TestReportOmitsWorkerAfterTwoSecondsOfSilence}
   edits:
-    - file: router/dispatch/worker.go
-      old: " || connected.client.SinceLastReceive() > reportMaxSilence"
+    - file: router/dispatch/workerpool.go
+      old: " || listed.client.SinceLastReceive() > reportMaxSilence"
       new: ""
 - name: worker-ignores-digest
   rule: A worker refuses a request unless it has loaded exactly that digest.

@@ -1,0 +1,35 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// maxBranchCount bounds the size of a desired state. A node that missed more
+// branches can compare only its group, its log index and its epoch.
+const maxBranchCount = 32
+
+// extendLineage attributes this entry's change of the desired state to its proposer.
+func (t transition) extendLineage() {
+	lineage := t.desired.GetLineage()
+	if t.GetClusterVersion() < core.ClusterVersion4 || t.leaderID == 0 || controlapi.FindBranch(lineage, t.index).GetLeaderId() == t.leaderID {
+		return
+	}
+	t.desired.Lineage = &controlv1.Lineage{
+		GroupId:       cmp.Or(lineage.GetGroupId(), t.leaderID),
+		RecoveryIndex: lineage.GetRecoveryIndex(),
+		Branches:      appendBounded(slices.Clone(lineage.GetBranches()), &controlv1.Branch{LeaderId: t.leaderID, FirstIndex: t.index}, maxBranchCount),
+	}
+}
+
+// restartLineage makes the state continue every history that precedes recoveryIndex.
+func (t transition) restartLineage(recoveryIndex uint64) {
+	if t.GetClusterVersion() >= core.ClusterVersion4 {
+		t.desired.Lineage = &controlv1.Lineage{GroupId: t.desired.GetLineage().GetGroupId(), RecoveryIndex: recoveryIndex}
+		t.stampDesiredState()
+	}
+}

@@ -1,0 +1,113 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// NewEpochRecord returns what this state knows that a recovery must not lose.
+func (s *State) NewEpochRecord() *controlv1.EpochRecord {
+	if s.IsRecovering() {
+		return s.GetRecovery().GetEpochRecord()
+	}
+	return controlapi.AdvanceEpochRecord(nil, s.NewDesiredState("", 0), "")
+}
+
+// copyOpenRollouts gives desired the rollouts that a recovery resumes.
+func (s *State) copyOpenRollouts(desired *controlv1.DesiredState) {
+	desired.UnfinishedRollout = copyWithoutProgress(s.GetUnfinishedRollout())
+	if staging := s.GetStagingRollout(); IsRollback(staging) {
+		desired.StagingRollback = copyWithoutProgress(staging)
+	}
+}
+
+// copyWithoutProgress keeps the decisions of operators and bakes, which change rarely.
+func copyWithoutProgress(rollout *controlv1.Rollout) *controlv1.Rollout {
+	if rollout == nil {
+		return nil
+	}
+	copied := proto.CloneOf(rollout)
+	copied.Started, copied.Committed, copied.BakeStarted = nil, nil, nil
+	copied.Shares, copied.BakeEvidence, copied.WaveCount, copied.ReleasedEarly = nil, nil, 0, false
+	return copied
+}
+
+// restoreServingState gives each cohort and each worker the version that it last
+// had, under new epochs, and resumes the rollouts that were in progress.
+func (t transition) restoreServingState(finish *controlv1.FinishRecovery) error {
+	serving := finish.GetServing()
+	if err := t.bindVersions(serving.GetPrevious(), serving.GetCurrent(), serving.GetRollbackTarget()); err != nil {
+		return err
+	}
+	assignments := maps.Clone(t.desired.GetAssignments())
+	rollout := t.appendRollout(serving.GetCurrent().GetName())
+	rollout.Kind = controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY
+	if unfinished := serving.GetUnfinishedRollout(); unfinished != nil {
+		proto.Merge(rollout, unfinished)
+		rollout.Id, rollout.State, rollout.Epoch = t.index, controlv1.RolloutState_ROLLOUT_STATE_STAGING, 0
+		if !IsRollback(unfinished) {
+			rollout.Kind = controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY
+		}
+	}
+	t.desired.PreviousEpoch, t.desired.Previous, t.desired.LaggingGroups = serving.GetPreviousEpoch(), serving.GetPrevious(), nil
+	if lagging := core.DecodeCohortSet(serving.GetLaggingCohorts()); !lagging.IsEmpty() {
+		t.resumeWaves(lagging)
+	}
+	t.commitVersion(rollout, serving.GetCurrent())
+	t.desired.SiteBandwidthLimit = rollout.GetOptions().GetSiteBandwidthLimit()
+	t.endWave(false)
+	if rollback := serving.GetStagingRollback(); rollback != nil {
+		// This entry starts two rollouts, whose IDs must differ.
+		rollout.Id = finish.GetRecoveryIndex()
+		if _, err := t.stageVersion(rollback.GetKind(), rollback.GetVersion(), proto.CloneOf(rollback.GetOptions())); err != nil {
+			return err
+		}
+	}
+	t.restoreAssignments(assignments, finish.GetAssignments())
+	return nil
+}
+
+// bindVersions registers the versions that clients were getting. It replaces other
+// content of the same name, which only a group that lost its log can have accepted.
+func (t transition) bindVersions(versions ...*controlv1.Version) error {
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		for _, version := range versions {
+			if version == nil {
+				continue
+			}
+			registry.Versions = slices.DeleteFunc(registry.Versions, func(registered *controlv1.Version) bool {
+				return registered.GetName() == version.GetName() && !proto.Equal(registered, version)
+			})
+			insertVersion(registry, version)
+		}
+		return nil
+	})
+}
+
+// restoreAssignments prefers a worker's own record to the surviving state, so that no worker reloads.
+func (t transition) restoreAssignments(surviving, reported map[string]string) {
+	t.desired.Assignments = map[string]string{}
+	maps.Copy(t.desired.Assignments, surviving)
+	maps.Copy(t.desired.Assignments, reported)
+	t.dropEndedAssignments()
+}
+
+// selectNewerServingState returns known unless reported is valid and newer.
+func selectNewerServingState(known, reported *controlv1.ServingState) *controlv1.ServingState {
+	for _, version := range []*controlv1.Version{reported.GetPrevious(), reported.GetRollbackTarget()} {
+		if validateVersion(cmp.Or(version, reported.GetCurrent())) != nil {
+			return known
+		}
+	}
+	if validateVersion(reported.GetCurrent()) != nil || known != nil && controlapi.ComparePositions(reported.GetPosition(), known.GetPosition()) <= 0 {
+		return known
+	}
+	return reported
+}
