@@ -16,10 +16,10 @@ func newCertificateCommand() *cobra.Command {
 		newCertificateRenewCommand(), newCertificateRotateCommand(), newCertificateOperatorCommand(), newCertificateListCommand(), newCertificateRevokeCommand())
 }
 
-func printRenewal(command *cobra.Command, directory string) error {
+func printRenewal(command *cobra.Command, directory, restartAdvice string) error {
 	tlsDirectory := filepath.Join(provision.GetNodeDirectory(directory, "NAME"), "tls")
 	return printMessage(command, map[string]string{"renewed": tlsDirectory},
-		"Issued new certificates. Copy %s to each node. No restart is needed.", tlsDirectory)
+		"Issued new certificates. Copy %s to each node. %s", tlsDirectory, restartAdvice)
 }
 
 func newCertificateRenewCommand() *cobra.Command {
@@ -32,7 +32,7 @@ func newCertificateRenewCommand() *cobra.Command {
 			if err := provision.RenewCertificates(directory); err != nil {
 				return err
 			}
-			return printRenewal(command, directory)
+			return printRenewal(command, directory, "No restart is needed.")
 		}),
 	}
 }
@@ -60,7 +60,10 @@ Run the three steps in order. After each one, copy the new files to every node.`
 			if err := provision.RotateAuthority(directory, step); err != nil {
 				return err
 			}
-			return printRenewal(command, directory)
+			if step == pki.RotationFinish {
+				return printRenewal(command, directory, "Then restart the nodes, to close the connections that old certificates opened.")
+			}
+			return printRenewal(command, directory, "This step needs no restart.")
 		}),
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/health"
 	"github.com/gulmora/gulmora/internal/provision"
 )
 
@@ -70,7 +71,7 @@ func newNodeListCommand() *cobra.Command {
 	var site string
 	command := &cobra.Command{
 		Use:     "list",
-		Short:   "List nodes, with each worker's versions and errors",
+		Short:   "List nodes, with each worker's speed, versions and errors",
 		Example: "  gulmora node list --site eu-west",
 		Args:    cobra.NoArgs,
 		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
@@ -83,13 +84,13 @@ func newNodeListCommand() *cobra.Command {
 				if site == "" || node.Site == site {
 					values = append(values, controlapi.ToJSONValue(node))
 					rows = append(rows, []string{
-						node.Name, node.Role, node.Site, node.Address, fmt.Sprint(node.Slots), describeNodeState(node, status),
+						node.Name, node.Role, node.Site, node.Address, fmt.Sprint(node.Slots), describeNodeState(node, status), cmp.Or(health.DescribeSpeed(node), absentFigure),
 						cmp.Or(node.GetBinary().GetVersion(), "-"), describeWorkerVersions(node, status),
 					})
 				}
 			}
 			return cliutil.PrintResult(command, map[string]any{"nodes": values}, func(output io.Writer) error {
-				return cliutil.PrintTable(output, []string{"NAME", "ROLE", "SITE", "ADDRESS", "SLOTS", "STATE", "BINARY", "VERSIONS"}, rows)
+				return cliutil.PrintTable(output, []string{"NAME", "ROLE", "SITE", "ADDRESS", "SLOTS", "STATE", "SPEED", "BINARY", "VERSIONS"}, rows)
 			})
 		}),
 	}
@@ -110,6 +111,15 @@ func describeNodeState(node *controlv1.NodeStatus, status *controlv1.Status) str
 		states = append(states, "running")
 	case node.Running != nil:
 		states = append(states, "unreachable")
+	}
+	if node.Slow {
+		states = append(states, "slow")
+	}
+	if node.DiskError != "" {
+		states = append(states, "disk_failed")
+	}
+	if node.DuplicateAddress != "" {
+		states = append(states, "duplicated")
 	}
 	if node.Drained {
 		states = append(states, "drained")
@@ -132,6 +142,9 @@ func describeWorkerVersions(node *controlv1.NodeStatus, status *controlv1.Status
 			description += fmt.Sprintf(" %q", staged.Error)
 		}
 		descriptions = append(descriptions, description)
+	}
+	if node.DiskError != "" {
+		descriptions = append(descriptions, fmt.Sprintf("disk %q", node.DiskError))
 	}
 	return strings.Join(descriptions, ", ")
 }

@@ -19,7 +19,7 @@ import (
 func newRolloutCommand() *cobra.Command {
 	return cliutil.NewGroup("rollout", "Start, follow, pause, abort and undo rollouts",
 		newRolloutStartCommand(), newRolloutPreviewCommand(), newRolloutPromoteCommand(), newRolloutUndoCommand(),
-		newRolloutStatusCommand(), newRolloutPauseCommand(), newRolloutResumeCommand(), newRolloutAbortCommand(), newRolloutHistoryCommand())
+		newRolloutStatusCommand(), newRolloutPauseCommand(), newRolloutResumeCommand(), newRolloutAbortCommand(), newRolloutHistoryCommand(), newRolloutLookupCommand())
 }
 
 // rolloutFlags are the flags of the commands that lead to a commit.
@@ -128,18 +128,21 @@ func newRolloutPromoteCommand() *cobra.Command {
 
 func newRolloutUndoCommand() *cobra.Command {
 	var flags rolloutFlags
-	var version string
+	var version, reason string
 	command := &cobra.Command{
 		Use:     "undo",
 		Short:   "Roll back to an earlier version, as a new epoch",
-		Example: "  gulmora rollout undo\n  gulmora rollout undo --to v1",
+		Example: "  gulmora rollout undo --reason \"wrong answers\"\n  gulmora rollout undo --to v1",
 		Args:    cobra.NoArgs,
 	}
 	flags.bind(command, func(ctx context.Context, client *client.Client, _ []string) (*controlv1.Rollout, error) {
-		return client.UndoRollout(ctx, core.VersionName(version), flags.buildOptions())
+		options := flags.buildOptions()
+		options.Reason = reason
+		return client.UndoRollout(ctx, core.VersionName(version), options)
 	})
 	flags.bindStagingLimits(command)
 	command.Flags().StringVar(&version, "to", "", "the `version` to return to; it also aborts a rollout that is staging (default the previous version)")
+	command.Flags().StringVar(&reason, "reason", "", "text for the status, the dashboard and the rollout history")
 	_ = command.RegisterFlagCompletionFunc("to", completeNames((*controlv1.Status).GetVersions))
 	return command
 }

@@ -77,6 +77,46 @@ func describeProgress(rollout *controlv1.Rollout) string {
 	return text + "."
 }
 
+// describeShare returns the clients of one epoch, such as "4.1% of the traffic, 3.9% of the client IDs".
+func describeShare(share *controlv1.VersionShare) string {
+	if share.ClientIdShare == 1 && share.IncludesAnonymous {
+		return "all clients"
+	}
+	text := formatFraction(share.ClientIdShare) + " of the client IDs"
+	if share.IncludesAnonymous {
+		text += " and all requests without one"
+	}
+	if share.TrafficShare != nil {
+		text = formatFraction(share.GetTrafficShare()) + " of the traffic, " + text
+	}
+	return text
+}
+
+// describeRolledBack returns why status's rollback replaces a version, or "".
+func describeRolledBack(status *controlv1.Status) string {
+	if status.GetRolledBack() == nil {
+		return ""
+	}
+	tense := "was"
+	if status.GetRollout().GetEnded() == nil {
+		tense = "is being"
+	}
+	return fmt.Sprintf("%s %s rolled back: %s.", status.RolledBack.Version, tense, status.RolledBack.Reason)
+}
+
+// describeEvidence returns one line on a bake that has no verdict, or "".
+func describeEvidence(rollout *controlv1.Rollout) string {
+	evidence := rollout.GetBakeEvidence()
+	switch {
+	case evidence == nil || !isBaking(rollout) || rollout.GetState() != controlv1.RolloutState_ROLLOUT_STATE_COMMITTED:
+		return ""
+	case evidence.Deficiency != "":
+		return "Bake: " + evidence.Deficiency + "."
+	default:
+		return fmt.Sprintf("Bake: no regression so far, with complete answers for %d sampled clients.", evidence.AnsweredCount)
+	}
+}
+
 // formatFraction rounds down, so that only a whole is 100%.
 func formatFraction(fraction float64) string {
 	return units.Share(math.Floor(fraction*1000+1e-6) / 1000).String()

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,30 +30,42 @@ func newRolloutHistoryCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			status, err := client.GetStatus(command.Context(), &controlv1.GetStatusRequest{})
+			if err != nil {
+				return err
+			}
 			return cliutil.PrintResult(command, controlapi.ToJSONValue(&controlv1.GetHistoryResponse{Rollouts: rollouts}), func(output io.Writer) error {
 				if len(rollouts) == 0 {
 					fmt.Fprintln(output, describeRollout(nil))
 				}
-				printHistory(output, rollouts)
+				printHistory(output, rollouts, status.VersionShares)
 				return nil
 			})
 		}),
 	}
 }
 
-func printHistory(output io.Writer, rollouts []*controlv1.Rollout) {
-	var currentEpoch uint64
+func printHistory(output io.Writer, rollouts []*controlv1.Rollout, shares []*controlv1.VersionShare) {
 	for _, rollout := range rollouts {
-		currentEpoch = max(currentEpoch, rollout.Epoch)
-	}
-	for _, rollout := range rollouts {
+		shareIndex := slices.IndexFunc(shares, func(share *controlv1.VersionShare) bool { return share.Epoch == rollout.Epoch })
+		isActive := rollout.State == controlv1.RolloutState_ROLLOUT_STATE_ACTIVE
+		isCurrent := isActive && shareIndex >= 0 && len(shares) == 1
 		switch {
-		case rollout.Epoch != 0 && rollout.Epoch == currentEpoch:
+		case isCurrent:
 			fmt.Fprintln(output, describeRollout(rollout), "(current)")
-		case rollout.State == controlv1.RolloutState_ROLLOUT_STATE_ACTIVE:
+		case shareIndex >= 0 && isRolledBack(rollout):
+			fmt.Fprintf(output, "The %s to %s (epoch %d) is being rolled back: %s\n", controlapi.FormatEnum(rollout.Kind), rollout.Version, rollout.Epoch, rollout.Reason)
+		// A leader below cluster version 4 reports no shares.
+		case shareIndex < 0 && isActive && len(shares) > 0:
 			fmt.Fprintf(output, "The %s to %s was epoch %d, and is superseded.\n", controlapi.FormatEnum(rollout.Kind), rollout.Version, rollout.Epoch)
 		default:
 			fmt.Fprintln(output, describeRollout(rollout))
+		}
+		if shareIndex >= 0 && !isCurrent {
+			fmt.Fprintf(output, "  %-10s %s\n", "serves", describeShare(shares[shareIndex]))
+		}
+		if reason := rollout.GetOptions().GetReason(); reason != "" {
+			fmt.Fprintf(output, "  %-10s %q\n", "reason", reason)
 		}
 		printHistoryDetails(output, rollout)
 		printBakeEvidence(output, rollout.BakeEvidence)

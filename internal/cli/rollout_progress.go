@@ -75,11 +75,16 @@ func (f *rolloutFollower) showStatus(status *controlv1.Status) {
 		return
 	}
 	isBlockedAnew := rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_STALLED && rollout.GetReason() != f.printed.GetReason()
+	if f.printed == nil && status.GetRolledBack() != nil {
+		f.display.Printf("%s", describeRolledBack(status))
+	}
 	if hasNewState && !isStaging || isBlockedAnew {
 		f.display.Printf("%s", describeRollout(rollout))
 	}
-	if summary := describeProgress(rollout); summary != "" {
-		f.display.Printf("%s", summary)
+	for _, summary := range []string{describeProgress(rollout), describeEvidence(rollout)} {
+		if summary != "" {
+			f.display.Printf("%s", summary)
+		}
 	}
 	f.printedAt, f.printed = time.Now(), rollout
 }

@@ -43,7 +43,7 @@ func TestHistoryMarksTheCurrentEpochAndShowsTheEvidence(t *testing.T) {
 			comparisons {signal: BAKE_SIGNAL_CRASHES sample_count: 9 share: 1 baseline_sample_count: 500 p_value: 3e-14 regression: true}}`),
 		parseRollout(t, `kind: ROLLOUT_KIND_ROLLBACK state: ROLLOUT_STATE_ACTIVE version: "v1" epoch: 3`),
 		parseRollout(t, `kind: ROLLOUT_KIND_ROLLOUT state: ROLLOUT_STATE_ABORTED version: "v3" reason: "wrong checkpoint"`),
-	})
+	}, []*controlv1.VersionShare{{Epoch: 3, ClientIdShare: 1, IncludesAnonymous: true}})
 	require.Equal(t, `The rollout to v1 was epoch 1, and is superseded.
   activated  1970-01-01T00:00:00Z by control1
 The rollout to v2 (epoch 2) was rolled back: it failed
@@ -58,4 +58,24 @@ func TestRegressionOfFewClientsIsConclusive(t *testing.T) {
 	printBakeEvidence(&output, parseRollout(t, `bake_evidence {
 		comparisons {signal: BAKE_SIGNAL_ERRORS sample_count: 3 share: 1 baseline_sample_count: 61 p_value: 8e-6 regression: true}}`).BakeEvidence)
 	require.Regexp(t, `^  regression .*\n$`, output.String())
+}
+
+func TestStatusAndHistoryShowWhoStillHasARolledBackVersion(t *testing.T) {
+	status := &controlv1.Status{}
+	require.NoError(t, prototext.Unmarshal([]byte(`epoch: 3 version: "v1"
+		version_shares {version: "v1" epoch: 3 client_id_share: 0.75 includes_anonymous: true traffic_share: 0.66}
+		version_shares {version: "v2" epoch: 2 client_id_share: 0.25 traffic_share: 0.34}
+		rollout {kind: ROLLOUT_KIND_ROLLBACK state: ROLLOUT_STATE_COMMITTED version: "v1" epoch: 3}
+		rolled_back {kind: ROLLOUT_KIND_ROLLOUT state: ROLLOUT_STATE_ABORTED version: "v2" epoch: 2 reason: "it failed"}`), status))
+	var output strings.Builder
+	require.NoError(t, printStatus(&output, status))
+	require.Contains(t, output.String(), "Version:  v2 (epoch 2) for 34% of the traffic, 25% of the client IDs\n")
+	require.Contains(t, output.String(), "v2 is being rolled back: it failed.\n")
+	output.Reset()
+	printHistory(&output, []*controlv1.Rollout{status.RolledBack, status.Rollout}, status.VersionShares)
+	require.Equal(t, `The rollout to v2 (epoch 2) is being rolled back: it failed
+  serves     34% of the traffic, 25% of the client IDs
+The rollback to v1 is committed as epoch 3.
+  serves     66% of the traffic, 75% of the client IDs and all requests without one
+`, output.String())
 }

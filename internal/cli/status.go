@@ -73,8 +73,15 @@ func printHealth(output io.Writer, diagnosis *controlv1.Health) {
 
 func printStatus(output io.Writer, status *controlv1.Status) error {
 	printHealth(output, status.Health)
-	fmt.Fprintf(output, "\nEpoch:    %d\nVersion:  %s\nPrevious: %s\nLeader:   %s\n",
-		status.Epoch, cmp.Or(status.Version, "none"), cmp.Or(status.PreviousVersion, "none"), status.Leader)
+	fmt.Fprintf(output, "\nEpoch:    %d\n", status.Epoch)
+	if len(status.VersionShares) > 1 || len(status.VersionShares) == 1 && status.VersionShares[0].Epoch != status.Epoch {
+		for _, share := range status.VersionShares {
+			fmt.Fprintf(output, "Version:  %s (epoch %d) for %s\n", share.Version, share.Epoch, describeShare(share))
+		}
+	} else {
+		fmt.Fprintf(output, "Version:  %s\nPrevious: %s\n", cmp.Or(status.Version, "none"), cmp.Or(status.PreviousVersion, "none"))
+	}
+	fmt.Fprintf(output, "Leader:   %s\n", status.Leader)
 	if started := status.Rollout.GetStarted(); started != nil {
 		fmt.Fprintf(output, "Rollout:  started %s by %s\n", humanize.Time(started.Time.AsTime()), started.Actor)
 	}
@@ -93,9 +100,10 @@ func printStatus(output io.Writer, status *controlv1.Status) error {
 }
 
 func printRolloutAndSites(output io.Writer, status *controlv1.Status) error {
-	fmt.Fprintln(output, describeRollout(status.Rollout))
-	if summary := describeProgress(status.Rollout); summary != "" {
-		fmt.Fprintln(output, summary)
+	for _, line := range []string{describeRolledBack(status), describeRollout(status.Rollout), describeProgress(status.Rollout), describeEvidence(status.Rollout)} {
+		if line != "" {
+			fmt.Fprintln(output, line)
+		}
 	}
 	fmt.Fprintln(output)
 	var rows [][]string

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +21,9 @@ var (
 	stalledDescription      = prometheus.NewDesc("gulmora_control_rollout_stalled", "1 while the latest rollout is stalled.", nil, nil)
 	rolloutDescription      = prometheus.NewDesc("gulmora_control_rollout_info", "1, with the latest rollout in the labels.", []string{"version", "state"}, nil)
 	problemDescription      = prometheus.NewDesc("gulmora_control_health_problem", "1 while `gulmora status` lists the problem.", []string{"code", "severity"}, nil)
+	shareDescription        = prometheus.NewDesc("gulmora_control_version_traffic_share", "The share of the open streams whose clients get the version.", []string{"version", "epoch"}, nil)
+	interTokenDescription   = newWorkerDescription("inter_token_seconds", "The worker's recent time between tokens.")
+	speedDescription        = newWorkerDescription("relative_speed", "The worker's token rate, as a multiple of the median of comparable workers.")
 	routerDescription       = newSiteDescription("routers", "Routers of the site, except those that are drained and stopped.")
 	servingDescription      = newSiteDescription("serving_slots", "Slots of undrained workers with a responsive engine for a version that clients get.")
 	siteLiveDescription     = newSiteDescription("live", "1 while a router of the site holds a lease.")
@@ -32,6 +36,10 @@ var (
 
 func newSiteDescription(name, help string) *prometheus.Desc {
 	return prometheus.NewDesc("gulmora_control_site_"+name, help, []string{"site"}, nil)
+}
+
+func newWorkerDescription(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("gulmora_control_worker_"+name, help, []string{"site", "worker"}, nil)
 }
 
 func (s *server) registerMetrics() {
@@ -76,6 +84,18 @@ func (c fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, code := range health.ListFleetCodes() {
 		isListed := slices.ContainsFunc(status.GetHealth().GetProblems(), func(problem *controlv1.Problem) bool { return problem.GetCode() == code.Name })
 		sendGauge(problemDescription, toGaugeValue(isListed), code.Name, controlapi.FormatEnum(code.Severity))
+	}
+	sendKnownGauge := func(description *prometheus.Desc, value *float64, labels ...string) {
+		if value != nil {
+			sendGauge(description, *value, labels...)
+		}
+	}
+	for _, share := range status.GetVersionShares() {
+		sendKnownGauge(shareDescription, share.TrafficShare, share.GetVersion(), strconv.FormatUint(share.GetEpoch(), 10))
+	}
+	for _, node := range status.GetNodes() {
+		sendKnownGauge(interTokenDescription, node.InterTokenSeconds, node.GetSite(), node.GetName())
+		sendKnownGauge(speedDescription, node.RelativeSpeed, node.GetSite(), node.GetName())
 	}
 	for _, site := range status.GetSites() {
 		sendGauge(routerDescription, float64(site.GetTraffic().GetRouterCount()), site.GetName())

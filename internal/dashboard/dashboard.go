@@ -82,10 +82,12 @@ func queryState(ctx context.Context, source Source) (map[string]any, error) {
 	if err := queries.Wait(); err != nil {
 		return nil, err
 	}
-	history := &controlv1.GetHistoryResponse{Rollouts: rollouts[max(0, len(rollouts)-historyLimit):]}
+	omittedCount := max(0, len(rollouts)-historyLimit)
+	history := &controlv1.GetHistoryResponse{Rollouts: rollouts[omittedCount:]}
 	return map[string]any{
-		"status":       controlapi.ToJSONValue(status),
-		"history":      controlapi.ToJSONValue(history),
-		"gate_percent": controlapi.GatePercent,
+		"status":                controlapi.ToJSONValue(status),
+		"history":               controlapi.ToJSONValue(history),
+		"omitted_rollout_count": omittedCount,
+		"gate_percent":          controlapi.GatePercent,
 	}, nil
 }

@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -41,7 +40,8 @@ func newFakeSource(t *testing.T) *fakeSource {
 	}
 	status := &controlv1.Status{
 		Epoch: 7, Version: "v1", Leader: "control-1", Traffic: newTraffic(12),
-		Versions: []*controlv1.VersionStatus{{Name: "v2", Digest: digest, SizeBytes: 100}},
+		VersionShares: []*controlv1.VersionShare{{Version: "v1", Epoch: 7, ClientIdShare: 1, IncludesAnonymous: true}},
+		Versions:      []*controlv1.VersionStatus{{Name: "v2", Digest: digest, SizeBytes: 100}},
 	}
 	for siteIndex := range 12 {
 		runningCount := int64(min(30+30*siteIndex, 60))
@@ -126,18 +126,28 @@ func TestPageFollowsARollout(t *testing.T) {
 	page.WaitForText("#flows tbody tr:nth-child(3) td:nth-child(3)", "^1,250$")
 
 	source.addRollout(t, `state: ROLLOUT_STATE_STAGING staging {staged_share: 0.92 slowest_site: "ap-southeast-3" slowest_site_share: 0.4 time_left {seconds: 75}}`)
-	page.WaitForText("#rollout", "Staged92%Slowest siteap-southeast-3, at 40%Transfer time left1m15sBakenone")
-	source.addRollout(t, `state: ROLLOUT_STATE_COMMITTED wave_count: 1 options {bake {seconds: 7200}} bake_started {time {seconds: %d}}
-		progress {moved_share: 0.012 estimated_wave_count: 4 time_left {seconds: 200}}`, time.Now().Add(-time.Hour).Unix())
-	page.WaitForText("#rollout", "Wave1 of about 4Traffic moved1.2%Time left3m20sBake1h.* of 2h0m0s")
-	page.SaveScreenshot("desktop")
-	source.addRollout(t, `state: ROLLOUT_STATE_COMMITTED wave_count: 3 bake_passed {} progress {moved_share: 0.9999}`)
-	page.WaitForText("#rollout", "Wave3Traffic moved99.9%Time leftunknownBakepassed")
+	page.WaitForText("#rollout", "Staged92%Slowest siteap-southeast-3, at 40%Transfer time left1m15s$")
+	source.addRollout(t, `state: ROLLOUT_STATE_STAGING progress {estimated_wave_count: 4 time_left {seconds: 200}}`)
+	page.WaitForText("#rollout", "Waves committednone of about 4Time left3m20s$")
+	source.addRollout(t, `state: ROLLOUT_STATE_COMMITTED wave_count: 3 paused {} progress {time_left {seconds: 200}}`)
+	page.WaitForText("#rollout", "StatepausedWaves committed3Time leftunknown$")
 
 	source.addRollout(t, `state: ROLLOUT_STATE_ACTIVE epoch: 5`)
 	source.addRollout(t, `state: ROLLOUT_STATE_ABORTED epoch: 6 reason: "too many errors"`)
 	source.addRollout(t, `state: ROLLOUT_STATE_ACTIVE epoch: 7`)
-	page.WaitForText("#history", `7 \(current\)v2rolloutactive2027-01-15 08:00:00 UTCalice-6v2rolloutrolled back.*too many errors5v2rolloutsuperseded`)
+	page.WaitForText("#history", `7v2100%rolloutactive2027-01-15 08:00:00 UTCalice-6v2-rolloutrolled back.*too many errors5v2-rolloutsuperseded`)
+	page.WaitForText("#history-note", "^$")
+	for range historyLimit {
+		source.addRollout(t, `state: ROLLOUT_STATE_ABORTED`)
+	}
+	page.WaitForText("#history-note", "latest 20 of 27.*gulmora rollout history")
+
+	source.update(func() {
+		slow, faulty := source.status.Nodes[1], source.status.Nodes[2]
+		slow.Slow, slow.InterTokenSeconds, slow.RelativeSpeed, faulty.DiskError = true, new(0.05), new(0.5), "read-only file system"
+	})
+	page.WaitForCount(`#sites .worker.slow[title$="slow, 50 ms/token (50% speed)"], #sites .worker.faulty[title$="read-only file system"]`, 2)
+	page.WaitForText("#problems", "worker_disk_failed.*worker-1.*worker_slow.*worker-0")
 
 	source.update(func() { source.err = errors.New("unavailable\nraw error of one node") })
 	page.WaitForText("#problems", `^critical data_stale The fleet's state is unknown: unavailable\. Check`)
@@ -146,8 +156,7 @@ func TestPageFollowsARollout(t *testing.T) {
 
 func TestPageIsUsableAtPhoneWidthAndWithAKeyboard(t *testing.T) {
 	page, source := openDashboard(t, 390)
-	page.SaveScreenshot("phone")
-	page.Do(chromedp.KeyEvent(kb.Tab), chromedp.KeyEvent(kb.Enter))
+	page.Do(chromedp.KeyEvent(kb.Tab), chromedp.KeyEvent(kb.Tab), chromedp.KeyEvent(kb.Enter))
 	page.WaitForText("#sites .nodes", "ap-southeast-0-worker-29: readyap-southeast-0-worker-30: unreachable")
 
 	// Only the matrix of transfers may scroll sideways, and no text may be clipped.

@@ -38,7 +38,9 @@ var (
 	workerDown         = Code{"worker_down", warning, "Start them, or run `gulmora node remove`."}
 	workerFailed       = Code{"worker_failed", warning, "`gulmora node list` has each error. Workers retry by themselves. If this began with a rollout, run `gulmora rollout undo`."}
 	engineStalled      = Code{"engine_stalled", warning, "Routers avoid them, and a worker restarts an engine that does not recover. A long prefill also causes this."}
-	workerSlow         = Code{"worker_slow", warning, "If the same workers recur, run `gulmora node drain` and check their hardware."}
+	workerSlow         = Code{"worker_slow", warning, "`gulmora node list` has each worker's speed. If the same workers recur, run `gulmora node drain` and check their hardware."}
+	workerDiskFailed   = Code{"worker_disk_failed", warning, "They serve what they have, but cannot take a release. Free space, or repair the disk."}
+	identityShared     = Code{"identity_shared", warning, "Stop the copy, and give its machine an identity of its own with `gulmora node add` or a join token."}
 	capacityLow        = Code{"capacity_low", warning, "Wait for loading workers, and repair, undrain or remove the others. Below 70%, rollouts and rollbacks stall."}
 	utilizationHigh    = Code{"utilization_high", warning, "Add workers, or limit the busiest keys."}
 	rejectionRateHigh  = Code{"rejection_rate_high", warning, "If this began with a rollout, run `gulmora rollout undo`. Otherwise the routers' usage records name the key."}
@@ -50,14 +52,14 @@ var (
 	usageRecordsLost   = Code{"usage_records_lost", warning, "Free space on the routers' disks. Their logs have the error."}
 )
 
-const latencyAdvice = "If this began with a rollout, run `gulmora rollout undo`. If it is normal for the model, raise the limit under `control.health`."
+const latencyAdvice = "If this began with a rollout, run `gulmora rollout undo`. `gulmora node list --site SITE` has each worker's speed. If it is normal for the model, raise the limit under `control.health`."
 
 // ListFleetCodes returns the codes that DiagnoseFleet reports, in its order:
 // the critical ones first, and causes before their symptoms.
 func ListFleetCodes() []Code {
 	return []Code{
 		recovering, controlStateLost, noVersion, siteLost, streamsStalled, errorRateHigh,
-		healthUnknown, controlNodeDown, originDown, routerDown, workerDown, workerFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
+		healthUnknown, controlNodeDown, originDown, routerDown, identityShared, workerDown, workerFailed, workerDiskFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
 		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, transferPacketLoss, leaseTTLLimited, usageRecordsLost,
 	}
 }

@@ -16,17 +16,19 @@ import (
 // maxListedCount is the number of names in a message. Problem.Sites and Problem.Nodes have them all.
 const maxListedCount = 4
 
-// Limits is the health section of a control node's configuration. Each applies to every site's own traffic.
+// Limits is the health section of a control node's configuration. Those on traffic apply to each site's own.
 type Limits struct {
 	ErrorShare     units.Share   `yaml:"error_share"`
 	RejectionShare units.Share   `yaml:"rejection_share"`
 	FirstTokenP95  time.Duration `yaml:"first_token_p95"`
 	InterTokenP95  time.Duration `yaml:"inter_token_p95"`
+	// WorkerSpeed is the share of comparable workers' token rate below which a worker is slow.
+	WorkerSpeed units.Share `yaml:"worker_speed"`
 }
 
 // DefaultLimits suit interactive chat.
 func DefaultLimits() Limits {
-	return Limits{ErrorShare: 0.01, RejectionShare: 0.1, FirstTokenP95: 3 * time.Second, InterTokenP95: 100 * time.Millisecond}
+	return Limits{ErrorShare: 0.01, RejectionShare: 0.1, FirstTokenP95: 3 * time.Second, InterTokenP95: 100 * time.Millisecond, WorkerSpeed: 0.7}
 }
 
 // Validate reports the first invalid key.
@@ -47,7 +49,7 @@ type diagnosis struct {
 	problems []*controlv1.Problem
 }
 
-// DiagnoseFleet requires a status with its nodes.
+// DiagnoseFleet requires a status with its nodes, after RateWorkerSpeeds.
 func DiagnoseFleet(status *controlv1.Status, limits Limits) *controlv1.Health {
 	d := &diagnosis{status: status, limits: limits}
 	d.checkControlGroup()
@@ -55,6 +57,7 @@ func DiagnoseFleet(status *controlv1.Status, limits Limits) *controlv1.Health {
 	d.checkRollout()
 	d.checkSites()
 	d.checkWorkers()
+	d.checkIdentities()
 	d.checkCapacity()
 	d.checkTraffic()
 	slices.SortFunc(d.problems, func(a, b *controlv1.Problem) int { return cmp.Compare(findCodeIndex(a), findCodeIndex(b)) })

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -33,8 +35,23 @@ func (l nodeList) selectStates(states ...controlv1.NodeState) nodeList {
 	return l.selectNodes(func(node *controlv1.NodeStatus) bool { return slices.Contains(states, node.GetState()) })
 }
 
+// selectReasons returns the nodes for which getReason has a result, with that as their reason.
+func (l nodeList) selectReasons(getReason func(*controlv1.NodeStatus) string) (selected nodeList) {
+	for _, node := range l {
+		if reason := getReason(node); reason != "" {
+			selected = append(selected, &controlv1.NodeStatus{Name: node.GetName(), Site: node.GetSite(), Reason: reason})
+		}
+	}
+	return selected
+}
+
 func (l nodeList) selectSite(site string) nodeList {
 	return l.selectNodes(func(node *controlv1.NodeStatus) bool { return node.GetSite() == site })
+}
+
+// describePart returns a subject and its verb, such as "1 of 3 workers is".
+func describePart(part, all nodeList, noun string) string {
+	return fmt.Sprintf("%d of %s %s", len(part), english.Plural(len(all), noun, ""), english.PluralWord(len(part), "is", "are"))
 }
 
 // listNodes omits the routers and workers that an operator has drained, alone or with their site.
@@ -78,7 +95,7 @@ func (d *diagnosis) checkControlGroup() {
 	if spareCount := (len(controls)-1)/2 - len(down); spareCount > 0 {
 		margin = fmt.Sprintf("The quorum survives the loss of %d more", spareCount)
 	}
-	d.addNodeProblem(controlNodeDown, fmt.Sprintf("%s. %d of %d control nodes are unreachable or not ready", margin, len(down), len(controls)), down)
+	d.addNodeProblem(controlNodeDown, margin+". "+describePart(down, controls, "control node")+" unreachable or not ready", down)
 	if recovery := d.status.GetRecovery(); recovery != "" {
 		d.addProblem(recovering, "No lease is granted until the recovery ends: %s", recovery)
 	}
@@ -92,7 +109,7 @@ func (d *diagnosis) checkControlGroup() {
 func (d *diagnosis) checkOrigins() {
 	origins := d.listNodes(core.RoleOrigin)
 	down := origins.selectStates(stateUnreachable, stateNotReady)
-	d.addNodeProblem(originDown, fmt.Sprintf("Pushes and rollouts can fail. %d of %d origins are unreachable or not ready", len(down), len(origins)), down)
+	d.addNodeProblem(originDown, "Pushes and rollouts can fail. "+describePart(down, origins, "origin")+" unreachable or not ready", down)
 }
 
 func (d *diagnosis) checkRollout() {
@@ -135,14 +152,33 @@ func (d *diagnosis) checkSites() {
 
 func (d *diagnosis) checkWorkers() {
 	workers := d.listNodes(core.RoleWorker)
-	addProblem := func(code Code, state controlv1.NodeState, predicate string) {
-		affected := workers.selectStates(state)
-		d.addNodeProblem(code, fmt.Sprintf("%d of %d workers %s", len(affected), len(workers), predicate), affected)
+	addProblem := func(code Code, summary string, affected nodeList) {
+		d.addNodeProblem(code, fmt.Sprintf("%s on %d of %s", summary, len(affected), english.Plural(len(workers), "worker", "")), affected)
 	}
-	addProblem(workerDown, stateUnreachable, "are unreachable")
-	addProblem(workerFailed, controlv1.NodeState_NODE_STATE_FAILED, "serve nothing because of an error")
-	addProblem(engineStalled, controlv1.NodeState_NODE_STATE_STALLED, "have an engine that produces no output")
-	addProblem(workerSlow, controlv1.NodeState_NODE_STATE_EJECTED, "are much slower than their site, and are ejected")
+	down := workers.selectStates(stateUnreachable)
+	d.addNodeProblem(workerDown, describePart(down, workers, "worker")+" unreachable", down)
+	addProblem(workerFailed, "An error prevents serving", workers.selectStates(controlv1.NodeState_NODE_STATE_FAILED))
+	addProblem(engineStalled, "The engine produces no output", workers.selectStates(controlv1.NodeState_NODE_STATE_STALLED))
+	addProblem(workerDiskFailed, "The disk is full or accepts no writes", workers.selectReasons((*controlv1.NodeStatus).GetDiskError))
+	addProblem(workerSlow, "The engine is much slower than comparable ones", workers.selectReasons(func(worker *controlv1.NodeStatus) string {
+		switch {
+		case worker.GetSlow():
+			return DescribeSpeed(worker) + " of their speed"
+		case worker.GetState() == controlv1.NodeState_NODE_STATE_EJECTED:
+			return "a router has ejected it"
+		default:
+			return ""
+		}
+	}))
+}
+
+func (d *diagnosis) checkIdentities() {
+	d.addNodeProblem(identityShared, "Two running machines have the identity of", nodeList(d.status.GetNodes()).selectReasons(func(node *controlv1.NodeStatus) string {
+		if node.GetDuplicateAddress() == "" {
+			return ""
+		}
+		return fmt.Sprintf("registered at %s, and also running at %s", node.GetAddress(), node.GetDuplicateAddress())
+	}))
 }
 
 func (d *diagnosis) checkCapacity() {

@@ -29,6 +29,7 @@ type reporter struct {
 	versions  *store.Store
 	transfers *relay.Service
 	epochs    *epochFile
+	disk      *diskMonitor
 	streams   *streamTable
 	routers   *routerSet
 	gate      *gateRecorder
@@ -51,6 +52,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		Name:            string(r.self.Config.Name),
 		Binary:          controlapi.EncodeBinary(core.GetBinary()),
 		EpochRecord:     r.epochs.GetRecord(),
+		DiskError:       r.disk.getFailure(),
 		SingleResident:  current.singleResident,
 		RetainsPrevious: current.retainsPrevious,
 		HighestEpoch:    uint64(r.epochs.getHighest()),

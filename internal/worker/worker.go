@@ -17,6 +17,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
@@ -46,7 +47,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	defer versions.Close()
 	versions.RegisterMetrics(self.Metrics)
 
-	parts := assembleWorker(self, config, newEngine(self, config.Engine, dependencies), versions, epochs)
+	parts := assembleWorker(self, config, newEngine(self, config.Engine, dependencies), versions, epochs, cmp.Or[disk.FS](dependencies.FS, disk.System{}))
 	self.Server.HandleProtocol(streamlink.Protocol, []core.Role{core.RoleRouter}, parts.links.serveRouter)
 	self.SetReadiness(func() error {
 		return cmp.Or(parts.desired.getDivergence(), checkReadiness(parts.routers.getStatus(), parts.desired.getLatest()))
@@ -59,6 +60,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	group.Go(func() error { return self.Serve(serveCtx) })
 	group.Go(func() error { return parts.transfers.Run(serveCtx) })
 	group.Go(func() error { parts.stager.run(serveCtx); return nil })
+	group.Go(func() error { parts.disk.run(serveCtx); return nil })
 	group.Go(func() error { return versions.RunScrubLoop(serveCtx, config.ScrubInterval) })
 	group.Go(func() error { parts.reconciler.run(serveCtx); return nil })
 	group.Go(func() error {
@@ -85,15 +87,17 @@ type components struct {
 	streams    *streamTable
 	links      *linkServer
 	stager     *stager
+	disk       *diskMonitor
 	reconciler *reconciler
 }
 
-func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versions *store.Store, epochs *epochFile) components {
+func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versions *store.Store, epochs *epochFile, fileSystem disk.FS) components {
 	changed := wakeup.NewSignal()
 	counters := newMetrics(self.Metrics, config.SlotCount)
 	c := components{
 		desired:   &desiredState{changed: changed, applyRegistry: self.ApplyRegistry, getRecord: epochs.GetRecord, logger: self.Logger},
 		routers:   newRouterSet(),
+		disk:      &diskMonitor{fileSystem: fileSystem, directory: self.Config.DataDir, changed: changed, logger: self.Logger},
 		transfers: relay.NewService(self, versions, config.Relay),
 	}
 	c.streams = newStreamTable(config.SlotCount, c.routers.setLoad, changed, counters, self.Logger)
@@ -112,7 +116,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		},
 		reporter: &reporter{
 			self: self, versions: versions, transfers: c.transfers, epochs: epochs, streams: c.streams, routers: c.routers,
-			gate: newGateRecorder(self.Logger, self.Incarnation, config.SlotCount), metrics: counters,
+			gate: newGateRecorder(self.Logger, self.Incarnation, config.SlotCount), metrics: counters, disk: c.disk,
 		},
 	}
 	return c

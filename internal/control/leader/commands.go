@@ -11,6 +11,8 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
+const maxReasonBytes = 1024
+
 // RejectionError is a definite refusal: a retry has the same result. After any
 // other error, the outcome of a request is unknown.
 type RejectionError struct{ error }
@@ -48,6 +50,10 @@ func (l *leader) completeCommand(command *controlv1.Command) (*controlv1.Command
 	switch operation := command.GetOperation().(type) {
 	case *controlv1.Command_StartRollout:
 		return command, l.applyRolloutDefaults(operation.StartRollout)
+	case *controlv1.Command_UndoRollout:
+		if size := len(operation.UndoRollout.GetOptions().GetReason()); size > maxReasonBytes {
+			return nil, fmt.Errorf("the reason has %d bytes, expected at most %d", size, maxReasonBytes)
+		}
 	case *controlv1.Command_PromoteRollout:
 		operation.PromoteRollout.OverdueBakeRolloutId = 0
 		if l.isBakeOverdue(l.readClock()) && l.state.GetClusterVersion() >= core.ClusterVersion4 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -71,6 +72,22 @@ func (o *siteObservation) getWorkerState(worker *controlv1.WorkerReport) (_ cont
 	}
 }
 
+// computeInterTokenSeconds returns the mean of the routers' measurements of worker, or nil.
+func (o *siteObservation) computeInterTokenSeconds(worker string) *float64 {
+	var sum time.Duration
+	routerCount := 0
+	for _, view := range o.runningViews {
+		if microseconds := view.report.GetTokenIntervalMicroseconds()[worker]; microseconds > 0 {
+			sum += time.Duration(microseconds) * time.Microsecond
+			routerCount++
+		}
+	}
+	if routerCount == 0 {
+		return nil
+	}
+	return new(sum.Seconds() / float64(routerCount))
+}
+
 func (l *leader) newSiteStatus(site *siteObservation) *controlv1.SiteStatus {
 	status := &controlv1.SiteStatus{
 		Name:            site.Name,
@@ -130,14 +147,18 @@ func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []s
 	for _, member := range l.getRegistry().GetMembers() {
 		report := reports[member.GetName()]
 		status := &controlv1.NodeStatus{
-			Name:     member.GetName(),
-			Role:     member.GetRole(),
-			Site:     member.GetSite(),
-			Address:  member.GetAddress(),
-			Slots:    member.GetSlots(),
-			Drained:  member.GetDrained(),
-			Versions: report.GetVersions(),
-			Binary:   cmp.Or(report.GetBinary(), controlapi.EncodeBinary(l.binaries[core.NodeName(member.GetName())].Binary)),
+			Name:      member.GetName(),
+			Role:      member.GetRole(),
+			Site:      member.GetSite(),
+			Address:   member.GetAddress(),
+			Slots:     member.GetSlots(),
+			Drained:   member.GetDrained(),
+			Versions:  report.GetVersions(),
+			DiskError: report.GetDiskError(),
+			Binary:    cmp.Or(report.GetBinary(), controlapi.EncodeBinary(l.binaries[core.NodeName(member.GetName())].Binary)),
+		}
+		if report != nil {
+			status.InterTokenSeconds = sites[member.GetSite()].computeInterTokenSeconds(member.GetName())
 		}
 		nodeState, reason := l.getNodeState(member, report, sites[member.GetSite()], now)
 		controlapi.SetNodeState(status, nodeState, reason)

@@ -40,6 +40,8 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		Leader:          string(c.options.Name),
 		ChangeIndex:     desired.GetLogIndex(),
 		Rollout:         l.copyRollout(rollout, now),
+		RolledBack:      l.describeRolledBack(rollout, now),
+		VersionShares:   l.listVersionShares(),
 		ClusterVersion:  c.state.GetClusterVersion(),
 		LeaseTtlWarning: l.describeTTLLimit(),
 		Recovery:        l.describeRecovery(now),

@@ -44,3 +44,8 @@ function updateNode(existing, expected) {
 }
 
 export const updateContent = (id, ...children) => updateChildren(document.getElementById(id), children);
+
+export function updateFigures(id, figures) {
+  const createFigure = ([label, value]) => createElement("div", {}, createElement("dt", {}, label), createElement("dd", { "data-label": label }, value));
+  updateContent(id, ...Object.entries(figures).map(createFigure));
+}

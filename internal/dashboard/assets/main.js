@@ -16,11 +16,13 @@ let requestedAt = null;
 // The problem that the latest request ended with, or null if it succeeded.
 let failure = null;
 
-const createStaleProblem = (cause) => ({
+const newAddressAdvice = "Each start of `gulmora dashboard` prints a new address: open that one.";
+
+const createStaleProblem = (cause, advice = "Check that `gulmora dashboard` can reach the fleet, or run `gulmora status`.") => ({
   code: "data_stale",
   severity: "critical",
   message: `The fleet's state is unknown: ${cause}.`,
-  advice: "Check that `gulmora dashboard` runs and can reach the fleet, or run `gulmora status`.",
+  advice,
 });
 
 function renderFreshness() {
@@ -31,23 +33,29 @@ function renderFreshness() {
   renderTraffic(Date.now(), staleAgeMs, problem !== null);
 }
 
-async function pollState() {
-  const startedAt = Date.now();
+// Returns the fleet's state, or an object with only a problem.
+async function fetchState() {
   try {
     const response = await fetch("state.json", { signal: AbortSignal.timeout(requestTimeoutMs) });
-    if (!response.ok) throw new Error((await response.text()).trim());
-    const result = await response.json();
-    failure = result.problem ?? null;
-    if (!failure) {
-      [state, requestedAt] = [result, startedAt];
-      addTrafficSample(startedAt, state.status.traffic);
-      renderState(state);
-    }
+    if (response.status === 404) return { problem: createStaleProblem("`gulmora dashboard` has restarted, and this page's address has expired", newAddressAdvice) };
+    return response.ok ? await response.json() : { problem: createStaleProblem((await response.text()).trim()) };
   } catch (error) {
-    failure = createStaleProblem(error.message);
+    // A refused or closed connection is a TypeError.
+    return { problem: error instanceof TypeError ? createStaleProblem("`gulmora dashboard` has stopped or restarted", newAddressAdvice) : createStaleProblem(error.message) };
+  }
+}
+
+async function pollState() {
+  const startedAt = Date.now();
+  const result = await fetchState();
+  setTimeout(pollState, Math.min(startedAt + pollIntervalMs - Date.now(), pollIntervalMs));
+  failure = result.problem ?? null;
+  if (!failure) {
+    renderState(result);
+    [state, requestedAt] = [result, startedAt];
+    addTrafficSample(startedAt, state.status.traffic);
   }
   renderFreshness();
-  setTimeout(pollState, Math.min(startedAt + pollIntervalMs - Date.now(), pollIntervalMs));
 }
 
 document.getElementById("sites").addEventListener("click", ({ target }) => {

@@ -1,6 +1,6 @@
 // Renders the table of sites, and the nodes of the expanded ones.
 import { createElement, createHeader, createRow, updateContent } from "./dom.js";
-import { describeTraffic, formatShare, formatSum, getPercent, unknown } from "./format.js";
+import { describeTraffic, formatCount, formatShare, formatSum, getPercent } from "./format.js";
 
 const expandedSites = new Set();
 
@@ -9,16 +9,21 @@ export function toggleSite(name) {
   else expandedSites.add(name);
 }
 
+function describeSpeed({ inter_token_seconds: seconds, relative_speed: relativeSpeed }) {
+  if (seconds === null) return "";
+  return `${formatCount(1000 * seconds)} ms/token${relativeSpeed === null ? "" : ` (${formatCount(100 * relativeSpeed)}% speed)`}`;
+}
+
 // Returns a node's own state if that is abnormal, and otherwise a worker's state of version.
 function describeNode(node, version) {
   const staged = node.versions.find(({ digest }) => digest === version?.digest);
   let state = node.state;
-  // A leader of cluster version 2 reports only `running`.
-  if (state === "unspecified") state = { true: "running", false: "unreachable", null: unknown }[node.running];
   if (state === "running" || state === "loading") state = staged?.state ?? state;
+  const fault = node.disk_error || (node.duplicate_address && `also running at ${node.duplicate_address}`);
+  if (node.state === "running" && (fault || node.slow)) state = fault ? "faulty" : "slow";
   if (node.drained) state = "drained";
   const share = getPercent(staged?.staged_bytes ?? 0, version?.size_bytes);
-  const details = [state === "fetching" ? `fetching ${share}%` : state, node.reason || staged?.error];
+  const details = [state === "fetching" ? `fetching ${share}%` : state, describeSpeed(node), node.reason || staged?.error, fault];
   return { state, share, text: `${node.name}: ${details.filter(Boolean).join(", ")}` };
 }
 

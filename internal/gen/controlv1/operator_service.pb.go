@@ -897,8 +897,6 @@ type NodeStatus struct {
 	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	// See WorkerReport.
 	DiskError string `protobuf:"bytes,50,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
-	// Two running processes use this node's name.
-	Duplicated bool `protobuf:"varint,51,opt,name=duplicated,proto3" json:"duplicated,omitempty"`
 	// A worker's recent time between tokens. Absent without streams.
 	InterTokenSeconds *float64 `protobuf:"fixed64,52,opt,name=inter_token_seconds,json=interTokenSeconds,proto3,oneof" json:"inter_token_seconds,omitempty"`
 	// Its rate of tokens, as a multiple of the median of the workers that it is compared with. Absent if there are none.
@@ -1028,13 +1026,6 @@ func (x *NodeStatus) GetDiskError() string {
 		return x.DiskError
 	}
 	return ""
-}
-
-func (x *NodeStatus) GetDuplicated() bool {
-	if x != nil {
-		return x.Duplicated
-	}
-	return false
 }
 
 func (x *NodeStatus) GetInterTokenSeconds() float64 {
@@ -1351,7 +1342,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x122\n" +
-	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xf6\x05\n" +
+	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xd6\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1367,10 +1358,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"disk_error\x182 \x01(\tR\tdiskError\x12\x1e\n" +
-	"\n" +
-	"duplicated\x183 \x01(\bR\n" +
-	"duplicated\x123\n" +
+	"disk_error\x182 \x01(\tR\tdiskError\x123\n" +
 	"\x13inter_token_seconds\x184 \x01(\x01H\x01R\x11interTokenSeconds\x88\x01\x01\x12*\n" +
 	"\x0erelative_speed\x185 \x01(\x01H\x02R\rrelativeSpeed\x88\x01\x01\x12\x12\n" +
 	"\x04slow\x186 \x01(\bR\x04slow\x125\n" +

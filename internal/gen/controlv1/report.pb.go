@@ -100,9 +100,7 @@ type WorkerReport struct {
 	// The record on the worker's disk.
 	EpochRecord *EpochRecord `protobuf:"bytes,21,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
 	// Why the data directory accepts no writes, otherwise empty.
-	DiskError string `protobuf:"bytes,50,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
-	// Identifies the worker's process.
-	Incarnation   uint64   `protobuf:"fixed64,51,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	DiskError     string   `protobuf:"bytes,50,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	Process       *Process `protobuf:"bytes,90,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -192,13 +190,6 @@ func (x *WorkerReport) GetDiskError() string {
 		return x.DiskError
 	}
 	return ""
-}
-
-func (x *WorkerReport) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
 }
 
 func (x *WorkerReport) GetProcess() *Process {
@@ -811,7 +802,7 @@ var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\"\xca\x03\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\"\xa8\x03\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
@@ -821,8 +812,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x06binary\x18\x14 \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\x12B\n" +
 	"\fepoch_record\x18\x15 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12\x1d\n" +
 	"\n" +
-	"disk_error\x182 \x01(\tR\tdiskError\x12 \n" +
-	"\vincarnation\x183 \x01(\x06R\vincarnation\x125\n" +
+	"disk_error\x182 \x01(\tR\tdiskError\x125\n" +
 	"\aprocess\x18Z \x01(\v2\x1b.gulmora.control.v1.ProcessR\aprocess\"\xf6\x02\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +

@@ -7,6 +7,7 @@ import (
 	"html/template"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -77,9 +78,9 @@ func (r *Report) buildPlots() []plot {
 		{"Bytes staged (%)", r.buildStagingLines()},
 		{"Responses/s by epoch", epochLines},
 		{"First token (ms)", []line{
-			buildLine(r, "p50", func(sample Sample) Seconds { return 1000 * sample.FirstToken.P50 }),
-			buildLine(r, "p99", func(sample Sample) Seconds { return 1000 * sample.FirstToken.P99 }),
-			buildLine(r, "max", func(sample Sample) Seconds { return 1000 * sample.FirstToken.Max }),
+			r.buildFirstTokenLine("p50", func(latency Percentiles) Seconds { return latency.P50 }),
+			r.buildFirstTokenLine("p99", func(latency Percentiles) Seconds { return latency.P99 }),
+			r.buildFirstTokenLine("max", func(latency Percentiles) Seconds { return latency.Max }),
 		}},
 		{"Requests/s", []line{
 			buildLine(r, "arrived", func(sample Sample) int { return sample.RequestCount }),
@@ -100,6 +101,15 @@ func buildLine[Value int | Seconds](report *Report, name string, getValue func(S
 		built.points = append(built.points, point{float64(offset), float64(getValue(sample))})
 	}
 	return built
+}
+
+func (r *Report) buildFirstTokenLine(name string, getLatency func(Percentiles) Seconds) line {
+	return buildLine(r, name, func(sample Sample) Seconds {
+		if sample.FirstToken.Count == 0 {
+			return Seconds(math.NaN())
+		}
+		return 1000 * getLatency(sample.FirstToken)
+	})
 }
 
 func (r *Report) buildStagingLines() []line {

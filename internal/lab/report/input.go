@@ -91,7 +91,7 @@ type LinkBytes struct {
 	Bytes units.Bytes   `json:"bytes"`
 }
 
-// StagingSample is the fraction of a rollout's bytes that a site's workers held.
+// StagingSample is the fraction of a rollout's bytes that a site's workers held. It is NaN if none of them reported.
 type StagingSample struct {
 	Time     time.Time
 	Site     core.SiteName

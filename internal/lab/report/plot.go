@@ -7,21 +7,22 @@ import (
 	"strings"
 )
 
-// The size of a plot's data area, which report.html.tmpl repeats in its viewBox.
+// The size of a plot's data area, which report.html.tmpl repeats in its viewBox. The
+// width is in percent and the height in pixels, so that text has one size on every screen.
 const (
-	plotWidth  = 600
+	plotWidth  = 100
 	plotHeight = 180
 )
 
 // markerNumberWidth is the least distance between two markers that show their numbers.
-const markerNumberWidth = 14
+const markerNumberWidth = 5
 
 var lineColors = []string{
 	"#2563eb", "#f59e0b", "#dc2626", "#7c3aed", "#059669", "#0891b2",
 	"#db2777", "#65a30d", "#92400e", "#475569", "#1e3a8a", "#ea580c",
 }
 
-// point is a value y at x seconds after the start of the run.
+// point is a value y at x seconds after the start of the run. y is NaN if it is unknown.
 type point struct{ x, y float64 }
 
 type line struct {
@@ -42,7 +43,11 @@ type drawing struct {
 	Markers        []marker
 }
 
-type polyline struct{ Name, Color, Points string }
+type polyline struct {
+	Name, Color, Path string
+	// HasGap means that the path omits unknown values.
+	HasGap bool
+}
 
 type tick struct {
 	Position float64
@@ -62,20 +67,32 @@ func (p plot) draw(maxX float64, markers []marker) drawing {
 	for index := range p.lines {
 		p.lines[index].points = slices.DeleteFunc(p.lines[index].points, func(at point) bool { return at.x < 0 || at.x > maxX })
 		for _, at := range p.lines[index].points {
-			maxY = max(maxY, at.y)
+			if at.y > maxY { // The builtin max would return NaN.
+				maxY = at.y
+			}
 		}
 	}
 	maxY = math.Ceil(maxY/computeTickStep(maxY)) * computeTickStep(maxY)
-	scaleX := func(x float64) float64 { return math.Round(10*x/maxX*plotWidth) / 10 }
+	scaleX := func(x float64) float64 { return math.Round(100*x/maxX*plotWidth) / 100 }
 	scaleY := func(y float64) float64 { return math.Round(10*(1-y/maxY)*plotHeight) / 10 }
 
 	drawn := drawing{Title: p.title, XTicks: computeTicks(maxX, scaleX), YTicks: computeTicks(maxY, scaleY)}
 	for index, source := range p.lines {
-		var points strings.Builder
+		var path strings.Builder
+		hasGap, isContinued := false, false
 		for _, at := range source.points {
-			fmt.Fprintf(&points, "%g,%g ", scaleX(at.x), scaleY(at.y))
+			switch {
+			case math.IsNaN(at.y):
+				hasGap = true
+			case isContinued:
+				fmt.Fprintf(&path, "L%g,%g", scaleX(at.x), scaleY(at.y))
+			default:
+				// A segment without length shows an isolated value as a dot.
+				fmt.Fprintf(&path, "M%g,%gh0", scaleX(at.x), scaleY(at.y))
+			}
+			isContinued = !math.IsNaN(at.y)
 		}
-		drawn.Polylines = append(drawn.Polylines, polyline{source.name, lineColors[index%len(lineColors)], points.String()})
+		drawn.Polylines = append(drawn.Polylines, polyline{source.name, lineColors[index%len(lineColors)], path.String(), hasGap})
 	}
 	lastNumberX := math.Inf(-1)
 	for _, event := range markers {

@@ -241,7 +241,7 @@ func TestWriteFilesEscapesText(t *testing.T) {
 	}
 	require.NotContains(t, readFile("report.html"), "<script>")
 	require.Contains(t, readFile("report.html"), `<line x1="150"`, "the marker is at a quarter of the run")
-	require.Contains(t, readFile("report.html"), `points="0,180 300,0 "`, "staging completes at half of the run")
+	require.Contains(t, readFile("report.html"), `d="M0,180h0L50,0"`, "staging completes at half of the run")
 	require.Regexp(t, `(?s)east +0.0 +12.3 .*rollout of v2 +active +2 +- +12.05s +10.00s +1.205.*FAILED: 0 violations, 1 of 2`, readFile("report.txt"))
 	require.NotContains(t, readFile("report.txt"), "\x1b")
 	require.True(t, json.Valid([]byte(readFile("report.json"))))

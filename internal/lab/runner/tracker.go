@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -154,6 +155,11 @@ func (t *rolloutTracker) observeStagedBytes(status *controlv1.Status, copies map
 	t.recordShare(scenario.EventStaged, fleetCopies/float64(len(workers)))
 	if now := time.Now(); now.After(t.nextSampleAt) {
 		t.nextSampleAt = now.Add(stagingSampleInterval)
+		for _, site := range status.GetSites() {
+			if site.GetRunningWorkerCount() == 0 {
+				siteCopies[core.SiteName(site.GetName())] = math.NaN()
+			}
+		}
 		for site, workerCount := range workerCounts {
 			t.samples = append(t.samples, report.StagingSample{Time: now, Site: site, Fraction: siteCopies[site] / workerCount})
 		}

@@ -93,6 +93,7 @@ type Health struct {
 	// rampStart is in the future while the worker is ejected.
 	rampStart    time.Time
 	lastEjection time.Duration
+	speed        speedMeter
 }
 
 // NewHealth returns the Health of a worker that starts to serve at now.
@@ -111,7 +112,7 @@ func (h *Health) eject(now time.Time) {
 	if now.Sub(h.rampStart) < maxEjection {
 		duration = min(max(2*h.lastEjection, minEjection), maxEjection)
 	}
-	*h = Health{rampStart: now.Add(duration), lastEjection: duration}
+	*h = Health{rampStart: now.Add(duration), lastEjection: duration, speed: h.speed}
 }
 
 // EjectOutliers ends a window of observations. It ejects the workers whose
@@ -123,6 +124,9 @@ func EjectOutliers(now time.Time, workers []*Health, factor float64) (ejected []
 		limit := max(time.Duration(factor*float64(median)), median+signalLimits[signal].tolerance)
 		for _, index := range updated {
 			worker := workers[index]
+			if signal == TokenInterval {
+				worker.speed.addWindow(now, worker.estimates[signal])
+			}
 			if worker.estimates[signal] <= limit || worker.IsEjected(now) {
 				worker.slowWindowCounts[signal] = 0
 			} else if worker.slowWindowCounts[signal]++; worker.slowWindowCounts[signal] == slowWindowLimit {

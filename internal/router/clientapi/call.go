@@ -35,12 +35,14 @@ type call struct {
 	traceParent           string
 	keyName               string
 	// clientHash is 0 without a client ID.
-	clientHash uint64
-	receivedAt time.Time
+	clientHash      uint64
+	clientPseudonym apikey.Pseudonym
+	receivedAt      time.Time
 	// firstTokenAt is zero until output is streamed.
-	firstTokenAt time.Time
-	label        dispatch.Label
-	usage        dispatch.Usage
+	firstTokenAt  time.Time
+	label         dispatch.Label
+	usage         dispatch.Usage
+	queueDuration time.Duration
 }
 
 func newCall(request *http.Request) *call {
@@ -70,6 +72,7 @@ func (c *call) readClientID(request *http.Request, key apikey.Key, bodyID string
 	switch {
 	case clientID != "":
 		c.clientHash = core.HashClientID(clientID)
+		c.clientPseudonym = key.ComputePseudonym(c.clientHash)
 	case key.ClientIDs:
 		return newAPIError(http.StatusBadRequest, "missing_client_id",
 			"this API key requires the end user in the %s header, or in the body's safety_identifier or user", headerClientID)
@@ -95,7 +98,8 @@ func isShortText(text string, sizeLimit int) bool {
 // describeUsage requires a call that has ended. failure is nil after success.
 func (c *call) describeUsage(failure *apiError) usage.Request {
 	request := usage.Request{
-		ID: c.requestID, KeyName: c.keyName, Epoch: c.label.Epoch, Version: c.label.Version, Site: c.label.Site, Code: usage.CodeSuccess,
+		ID: c.requestID, KeyName: c.keyName, Client: c.clientPseudonym, Epoch: c.label.Epoch, Version: c.label.Version, Site: c.label.Site, Worker: c.label.Worker,
+		Code: usage.CodeSuccess, QueueDuration: c.queueDuration,
 		PromptTokenCount: c.usage.PromptTokenCount, CachedTokenCount: c.usage.CachedTokenCount, OutputTokenCount: c.usage.OutputTokenCount,
 		ReceivedAt: c.receivedAt, FirstTokenAt: c.firstTokenAt, EndedAt: time.Now(),
 	}

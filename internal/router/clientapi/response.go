@@ -125,7 +125,7 @@ func (r *response) End(result dispatch.Result) {
 		}
 	}
 	r.reserveMemory(0)
-	r.call.usage = result.Usage
+	r.call.usage, r.call.queueDuration = result.Usage, result.QueueDuration
 	r.server.recordOutcome(r.call, failure)
 	switch {
 	case failure == nil && r.isStreamed:

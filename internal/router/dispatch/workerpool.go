@@ -154,7 +154,7 @@ func (p *workerPool) ejectSlowWorkers(now time.Time) (ejected []core.NodeName) {
 }
 
 func (p *workerPool) completeReport(report *controlv1.SiteReport, now time.Time) {
-	report.ReceivedBytes = maps.Clone(p.receivedBytes)
+	report.ReceivedBytes, report.TokenIntervalMicroseconds = maps.Clone(p.receivedBytes), map[string]uint32{}
 	for _, listed := range p.members {
 		if listed.status.Status == nil || listed.client.SinceLastReceive() > reportMaxSilence {
 			continue
@@ -163,6 +163,9 @@ func (p *workerPool) completeReport(report *controlv1.SiteReport, now time.Time)
 		report.ActiveStreams += int64(listed.getLoad())
 		if listed.status.GetEngineStalled() {
 			report.StalledWorkers = append(report.StalledWorkers, string(listed.member.Name))
+		}
+		if interval := listed.health.GetTokenInterval(now); interval > 0 {
+			report.TokenIntervalMicroseconds[string(listed.member.Name)] = uint32(interval.Microseconds())
 		}
 		if listed.health.IsEjected(now) {
 			report.EjectedWorkers = append(report.EjectedWorkers, string(listed.member.Name))

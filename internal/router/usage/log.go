@@ -31,7 +31,7 @@ type LogConfig struct {
 	FileCount int `yaml:"file_count"`
 }
 
-// DefaultLogConfig keeps about 3 million records.
+// DefaultLogConfig keeps about 2.5 million records.
 func DefaultLogConfig() LogConfig { return LogConfig{IsEnabled: true, FileCount: 10} }
 
 // Validate reports the first invalid key.

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/traffic"
@@ -22,16 +23,21 @@ type Request struct {
 	ID string
 	// KeyName is empty without a valid key.
 	KeyName string
-	// Epoch, Version and Site are zero unless an engine has answered.
+	// Client is zero without a client ID.
+	Client apikey.Pseudonym
+	// Epoch, Version, Site and Worker are zero unless an engine has answered.
 	Epoch   core.Epoch
 	Version core.VersionName
 	Site    core.SiteName
+	Worker  core.NodeName
 	Outcome traffic.Outcome
 	Code    string
 	// PromptTokenCount is 0 if the engine has not reported it.
 	PromptTokenCount, CachedTokenCount, OutputTokenCount uint32
 	// FirstTokenAt is zero unless output was streamed.
 	ReceivedAt, FirstTokenAt, EndedAt time.Time
+	// QueueDuration is the time that the request spent in this router's wait queue.
+	QueueDuration time.Duration
 }
 
 func (r *Request) computeInterTokenLatency() (_ time.Duration, exists bool) {

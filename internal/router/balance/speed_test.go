@@ -1,0 +1,27 @@
+package balance
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTokenIntervalIgnoresAPauseAndExpires(t *testing.T) {
+	now := time.Now()
+	health := NewHealth(now)
+	addWindows := func(windowCount int, interval time.Duration) time.Duration {
+		for range windowCount {
+			health.Observations.RecordTokenIntervals(20*interval, 20)
+			EjectOutliers(now, []*Health{&health}, 3)
+		}
+		return health.GetTokenInterval(now)
+	}
+	require.Zero(t, addWindows(4, 25*time.Millisecond))
+	require.Equal(t, 25*time.Millisecond, addWindows(2, time.Second))
+	require.Equal(t, 25*time.Millisecond, addWindows(100, 25*time.Millisecond))
+	require.Equal(t, 50*time.Millisecond, addWindows(8, 50*time.Millisecond))
+	now = now.Add(2 * speedLifetime)
+	require.Zero(t, addWindows(0, 0))
+	require.Zero(t, addWindows(1, time.Second))
+}
