@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -45,7 +46,7 @@ func waitForJoinedWorkers(command *cobra.Command, control *client.Client, direct
 	if len(names) == 0 {
 		return nil
 	}
-	command.PrintErrf("Waiting until %d joined workers have the previous step. Each fetches it within 5 minutes, or when it restarts.\n", len(names))
+	command.PrintErrf("Waiting for the previous step to reach %s. Each fetches it within 5 minutes, or when it restarts.\n", english.Plural(len(names), "joined worker", ""))
 	return waitForNodes(command.Context(), control, names, rotationWaitTimeout, func(ctx context.Context, node *controlv1.NodeStatus) error {
 		if _, err := queryNode(ctx, dialer, controlapi.GetStatusMember(node), "/healthz"); err != nil {
 			return fmt.Errorf("step %s would cut off %s; install every control node, and start or remove the worker: %w", step, node.GetName(), err)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/bake"
@@ -75,7 +76,7 @@ func printHistory(output io.Writer, rollouts []*controlv1.Rollout, shares []*con
 // printBakeEvidence omits the outcomes that neither version had.
 func printBakeEvidence(output io.Writer, evidence *controlv1.BakeEvidence) {
 	if evidence.GetAnsweredCount() > 0 {
-		fmt.Fprintf(output, "  %-10s %d sampled clients have had a complete answer\n", "evidence", evidence.AnsweredCount)
+		fmt.Fprintf(output, "  %-10s complete answers for %s\n", "evidence", english.Plural(int(evidence.AnsweredCount), "sampled client", ""))
 	}
 	for _, comparison := range evidence.GetComparisons() {
 		if comparison.Regression {

@@ -39,7 +39,7 @@ func newSiteDrainCommand(verb string, isDrained bool, short string) *cobra.Comma
 		if err := executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_DrainSite{DrainSite: drain}}); err != nil {
 			return err
 		}
-		return printMessage(command, map[string]any{"site": site, "drained": isDrained}, "The site %s is %sed.", site, verb)
+		return printMessage(command, map[string]any{"site": site, "drained": isDrained}, "%s is %sed.", site, verb)
 	})
 }
 
@@ -54,5 +54,5 @@ func removeSite(command *cobra.Command, control *client.Client, site string) err
 	if err := dropFleetNodes(command, func(entry provision.Node) bool { return string(entry.Site) == site }); err != nil {
 		return err
 	}
-	return printMessage(command, map[string]any{"site": site, "removed": true}, "The site %s is removed.", site)
+	return printMessage(command, map[string]any{"site": site, "removed": true}, "%s is removed.", site)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -38,13 +39,13 @@ func RateWorkerSpeeds(nodes []*controlv1.NodeStatus, limits Limits) {
 }
 
 func listPeerGroups(worker *controlv1.NodeStatus) []peerGroup {
-	var digests string
+	var digests strings.Builder
 	for _, version := range worker.GetVersions() {
 		if controlapi.IsReady(version) {
-			digests += string(version.GetDigest())
+			digests.Write(version.GetDigest())
 		}
 	}
-	return []peerGroup{{worker.GetSite(), digests}, {"", digests}}
+	return []peerGroup{{worker.GetSite(), digests.String()}, {"", digests.String()}}
 }
 
 // DescribeSpeed returns a worker's time between tokens and its relative speed, or "".

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -109,7 +110,7 @@ func (o upOptions) runCluster(command *cobra.Command) (err error) {
 	if options.Executable, err = os.Executable(); err != nil {
 		return err
 	}
-	command.PrintErrf("Starting %d nodes in %d sites\n", len(options.Topology.Nodes()), len(options.Topology.SiteNames()))
+	command.PrintErrf("Starting %d nodes in %s\n", len(options.Topology.Nodes()), english.Plural(len(options.Topology.SiteNames()), "site", ""))
 	lab, err := cluster.Start(untilFailure, options)
 	if err != nil {
 		return err

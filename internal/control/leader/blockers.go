@@ -105,11 +105,11 @@ func (a assessment) newSiteBlocker(site state.SiteGate) blocker {
 			}
 		}
 	if site.Capacity == nil {
-		result.reason = fmt.Sprintf("site %s holds a lease but has no fresh report", site.Name)
+		result.reason = fmt.Sprintf("%s holds a lease but has no fresh report", site.Name)
 		result.remedy = fmt.Sprintf("check its routers' links to the control nodes, or run `gulmora site drain %s`", site.Name)
 		return result
 	}
-	result.reason = fmt.Sprintf("site %s has verified %d of %d slots, below %d%%", site.Name, site.Capacity.GetVerifiedSlots(), site.RegisteredSlots, controlapi.GatePercent)
+	result.reason = fmt.Sprintf("%s has verified %d of %d slots, below %d%%", site.Name, site.Capacity.GetVerifiedSlots(), site.RegisteredSlots, controlapi.GatePercent)
 	if loadingSlots := a.sumLoadingSlots(site.Site); controlapi.MeetsGate(site.Capacity.GetVerifiedSlots()+loadingSlots, site.RegisteredSlots) {
 		result.since = result.since.Add(reloadStallTimeout)
 		result.reason += fmt.Sprintf(", and %d more are draining or loading", loadingSlots)

@@ -45,7 +45,7 @@ func TestRestartingWorkerDoesNotHideStall(t *testing.T) {
 	}
 	require.Equal(t, "stalled", f.getRolloutState())
 	requireAbout(t, 10*time.Second, f.runUntilState("aborted"))
-	require.Contains(t, f.getStatus().GetRollout().GetReason(), "the deadline of 30s passed: site s1")
+	require.Contains(t, f.getStatus().GetRollout().GetReason(), "the deadline of 30s passed: s1")
 }
 
 func TestAbortAtShortDeadlineNamesWorkers(t *testing.T) {

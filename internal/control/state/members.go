@@ -109,7 +109,7 @@ func ValidateMember(member core.Member) error {
 }
 
 func newConflictError(existing core.Member) error {
-	return fmt.Errorf("node %s is already registered as a %s in site %s at %s with %d slots: run `gulmora node remove %[1]s` first",
+	return fmt.Errorf("node %s is already registered as a %s in %s at %s with %d slots: run `gulmora node remove %[1]s` first",
 		existing.Name, existing.Role, existing.Site, existing.Address, existing.SlotCount)
 }
 
@@ -186,7 +186,7 @@ func (t transition) removeSite(name string) error {
 		return err
 	}
 	if !site.IsDrained {
-		return fmt.Errorf("site %s is not drained: run `gulmora site drain %[1]s` first", name)
+		return fmt.Errorf("%s is not drained: run `gulmora site drain %[1]s` first", name)
 	}
 	return t.editRegistry(func(registry *controlv1.Registry) error {
 		registry.Members = slices.DeleteFunc(registry.Members, func(member *controlv1.Member) bool { return member.GetSite() == name })

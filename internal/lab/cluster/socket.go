@@ -52,7 +52,7 @@ func (c *Cluster) ApplyAction(action Action, target string) (err error) {
 		}
 	}
 	if action == ActionPartition && string(nodes[0].Site) != target {
-		return fmt.Errorf("partition takes a site, and %s is a node of site %s", target, nodes[0].Site)
+		return fmt.Errorf("partition takes a site, and %s is a node of %s", target, nodes[0].Site)
 	}
 	if injects {
 		if _, err := c.InjectFault(fault.Spec{Kind: injectedKind}, nodes); err != nil {

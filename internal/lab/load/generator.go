@@ -124,7 +124,7 @@ func (g *Generator) WaitForEpoch(ctx context.Context, epoch core.Epoch, names []
 		}
 		for core.Epoch(required.highestLocalEpoch.Load()) < epoch {
 			if err := backoff.Sleep(ctx, epochPollInterval); err != nil {
-				return fmt.Errorf("wait for a token at epoch %d from a worker of site %s: %w", epoch, name, err)
+				return fmt.Errorf("wait for a token at epoch %d from a worker of %s: %w", epoch, name, err)
 			}
 		}
 	}

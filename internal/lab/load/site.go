@@ -57,7 +57,7 @@ func newSiteList(config Config, target Target) (siteList, error) {
 	for _, router := range target.Routers {
 		parsed, err := newEndpoint(router.URL, target.TLS, config.Clients.UsesHTTP2)
 		if err != nil {
-			return nil, fmt.Errorf("router of site %s: %w", router.Site, err)
+			return nil, fmt.Errorf("router of %s: %w", router.Site, err)
 		}
 		owner, err := sites.find(router.Site)
 		if err != nil {

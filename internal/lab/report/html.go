@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/gulmora/gulmora/internal/core"
 )
 
@@ -63,7 +65,7 @@ func (r *Report) listCauses() []string {
 		}
 	}
 	for _, cause := range slices.Sorted(maps.Keys(r.Traffic.Errors)) {
-		causes = append(causes, fmt.Sprintf("%d attempts failed with %s", r.Traffic.Errors[cause], cause))
+		causes = append(causes, fmt.Sprintf("%s failed with %s", english.Plural(r.Traffic.Errors[cause], "attempt", ""), cause))
 	}
 	return causes
 }

@@ -240,7 +240,7 @@ func TestWriteFilesEscapesText(t *testing.T) {
 		return string(content)
 	}
 	require.NotContains(t, readFile("report.html"), "<script>")
-	require.Contains(t, readFile("report.html"), `<line x1="150"`, "the marker is at a quarter of the run")
+	require.Contains(t, readFile("report.html"), `<line x1="25%"`, "the marker is at a quarter of the run")
 	require.Contains(t, readFile("report.html"), `d="M0,180h0L50,0"`, "staging completes at half of the run")
 	require.Regexp(t, `(?s)east +0.0 +12.3 .*rollout of v2 +active +2 +- +12.05s +10.00s +1.205.*FAILED: 0 violations, 1 of 2`, readFile("report.txt"))
 	require.NotContains(t, readFile("report.txt"), "\x1b")

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/load"
 	"github.com/gulmora/gulmora/internal/lab/report"
@@ -64,7 +66,7 @@ func Run(ctx context.Context, plan scenario.Scenario, options Options) (_ *repor
 	setupContext, cancel := context.WithTimeoutCause(untilFailure, plan.Timeout, fmt.Errorf("the setup exceeded the timeout of %s", plan.Timeout))
 	defer cancel()
 
-	fmt.Fprintf(options.Progress, "Starting %d nodes in %d sites\n", len(plan.Topology.Nodes()), len(plan.Topology.SiteNames()))
+	fmt.Fprintf(options.Progress, "Starting %d nodes in %s\n", len(plan.Topology.Nodes()), english.Plural(len(plan.Topology.SiteNames()), "site", ""))
 	r.cluster, err = cluster.Start(setupContext, cluster.Options{
 		Directory:  options.OutputDirectory,
 		Executable: options.Executable,
