@@ -93,11 +93,7 @@ func newNodeRemoveCommand() *cobra.Command {
 
 func removeNodes(command *cobra.Command, control *client.Client, names []string) error {
 	pending, err := omitUnregistered(command, control, names, func(member core.Member) string { return string(member.Name) })
-	switch {
-	case err != nil, len(pending) == 0:
-	case len(pending) == 1: // Control nodes of every cluster version know this operation.
-		err = executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveNode{RemoveNode: &controlv1.RemoveNode{Name: pending[0]}}})
-	default:
+	if err == nil && len(pending) > 0 {
 		err = executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveNodes{RemoveNodes: &controlv1.RemoveNodes{Names: pending}}})
 	}
 	if err != nil {

@@ -106,11 +106,6 @@ func describeNodeState(node *controlv1.NodeStatus, status *controlv1.Status) str
 		states = append(states, "leader")
 	case node.State != controlv1.NodeState_NODE_STATE_UNSPECIFIED:
 		states = append(states, controlapi.FormatEnum(node.State))
-	// A leader of cluster version 2 reports only Running.
-	case node.GetRunning():
-		states = append(states, "running")
-	case node.Running != nil:
-		states = append(states, "unreachable")
 	}
 	if node.Slow {
 		states = append(states, "slow")

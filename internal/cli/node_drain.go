@@ -51,9 +51,6 @@ func newNodeUndrainCommand() *cobra.Command {
 
 func setNodesDrained(command *cobra.Command, control *client.Client, names []string, isDrained bool) error {
 	change := &controlv1.Command{Operation: &controlv1.Command_DrainNodes{DrainNodes: &controlv1.DrainNodes{Names: names, Drained: isDrained}}}
-	if len(names) == 1 { // Control nodes of every cluster version know this operation.
-		change.Operation = &controlv1.Command_DrainNode{DrainNode: &controlv1.DrainNode{Name: names[0], Drained: isDrained}}
-	}
 	return executeChange(command, control, change)
 }
 

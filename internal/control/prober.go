@@ -62,7 +62,6 @@ func (p *prober) probeMember(ctx context.Context, member core.Member) probeResul
 	if refusal, _ := errors.AsType[transport.StatusError](err); refusal.StatusCode == http.StatusServiceUnavailable {
 		return probeResult{controlv1.NodeState_NODE_STATE_NOT_READY, refusal.Reason}
 	}
-	// A binary of cluster version 2 refuses a control node's request, and so shows only that it runs.
 	return probeResult{state: controlv1.NodeState_NODE_STATE_RUNNING}
 }
 

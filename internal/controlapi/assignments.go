@@ -2,7 +2,6 @@ package controlapi
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -11,9 +10,6 @@ import (
 // An assignment ends when the desired state no longer names its version.
 func FindAssignment[Name ~string](desired *controlv1.DesiredState, worker Name) *controlv1.Version {
 	name := desired.GetAssignments()[string(worker)]
-	if slices.Contains(desired.GetPreloadWorkers(), string(worker)) {
-		return GetPreloadedVersion(desired)
-	}
 	for _, version := range []*controlv1.Version{desired.GetCurrent(), desired.GetPrevious(), desired.GetTarget()} {
 		if version.GetName() == name {
 			return version
@@ -29,12 +25,4 @@ func GetResidentVersion[Name ~string](desired *controlv1.DesiredState, worker Na
 		outgoing = desired.GetPrevious()
 	}
 	return cmp.Or(FindAssignment(desired, worker), outgoing, desired.GetCurrent(), desired.GetTarget())
-}
-
-// GetPreloadedVersion returns the version of DesiredState.PreloadWorkers.
-func GetPreloadedVersion(desired *controlv1.DesiredState) *controlv1.Version {
-	if IsCutoverPending(desired) {
-		return desired.GetCurrent()
-	}
-	return desired.GetTarget()
 }

@@ -21,6 +21,7 @@ import (
 const (
 	version1Commit = "764dad2"
 	version2Commit = "23dfd9f"
+	version3Commit = "d2754fa"
 )
 
 // buildRelease returns a checkout of commit, with its binary in bin/.
@@ -109,14 +110,16 @@ func (f *upgradedFleet) requireUpgraded() {
 		var list struct {
 			Nodes []struct {
 				Name   string
-				Binary struct{ Version string }
+				Binary struct {
+ClusterVersion uint32 `json:"cluster_version"`
+}
 			}
 		}
 		require.NoError(f.t, json.Unmarshal([]byte(f.runScript("gulmora node list --json")), &list))
 		require.Len(f.t, list.Nodes, len(f.loadCluster().Nodes))
 		for _, node := range list.Nodes {
-			if node.Binary.Version == "" {
-				return fmt.Errorf("node %s has no binary version", node.Name)
+			if node.Binary.ClusterVersion != core.LatestClusterVersion {
+				return fmt.Errorf("node %s supports cluster version %d", node.Name, node.Binary.ClusterVersion)
 			}
 		}
 		if version := f.getStatus().ClusterVersion; version != core.LatestClusterVersion {
@@ -134,7 +137,7 @@ func (f *upgradedFleet) listWeightFiles(node string) string {
 
 func TestUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
-	release := buildRelease(t, version2Commit)
+	release := buildRelease(t, version3Commit)
 	for _, residentVersionLimit := range []int{2, 1} {
 		t.Run(fmt.Sprint("resident_version_limit=", residentVersionLimit), func(t *testing.T) {
 			t.Parallel()
@@ -189,7 +192,7 @@ func (f *upgradedFleet) upgradeControlNodes() {
 		ssh %[2]s sudo systemctl enable --now gulmora@control
 		gulmora node wait %[2]s`, strings.Join(controls, " "), controls[1]))
 	f.rollOutAndBack()
-	require.LessOrEqual(f.t, f.getStatus().ClusterVersion, core.ClusterVersion2)
+	require.Equal(f.t, core.ClusterVersion3, f.getStatus().ClusterVersion)
 	for _, node := range controls[1:] {
 		f.runScript(fmt.Sprintf("gulmora node wait %s\ndeploy/update-node fleet %s", strings.Join(controls, " "), node))
 	}
@@ -203,9 +206,18 @@ func (f *upgradedFleet) pauseUntilDeposed(leader string) string {
 	return f.getStatus().Leader
 }
 
-func TestStateOfClusterVersion1Opens(t *testing.T) {
+func TestStateOfEarlierClusterVersionsOpens(t *testing.T) {
 	t.Parallel()
-	f := installRelease(t, buildRelease(t, version1Commit), 2)
+	for _, commit := range []string{version1Commit, version2Commit} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			restartAndRestore(t, installRelease(t, buildRelease(t, commit), 2))
+		})
+	}
+}
+
+// restartAndRestore upgrades all nodes together, and then restores the earlier release's backup.
+func restartAndRestore(t *testing.T, f *upgradedFleet) {
 	f.runWithRelease("gulmora quorum backup control.backup")
 	f.runScript(`for node in $(ls fleet/nodes); do ssh "$node" sudo systemctl disable --now gulmora@any & done; wait
 		gulmora init fleet/provisioned.yaml --dir fleet

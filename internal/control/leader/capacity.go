@@ -70,9 +70,7 @@ func (a assessment) newLoadBlocker() blocker {
 		}
 	}
 	groupCount, group, remedy := fleet.Demands[largest].GetStreamCount(), "of the busiest cohort", "give a very busy client several client IDs"
-	if err := a.state.CheckSplit(); err != nil {
-		groupCount, group, remedy = streamCount, "of all clients", fmt.Sprintf("finish the upgrade (%v)", err)
-	} else if largest == core.DefaultCohort {
+	if largest == core.DefaultCohort {
 		group, remedy = "without a client ID", "name the end user in each request's Gulmora-Client-Id header, which a key with `--client-ids` enforces"
 	}
 	return blocker{

@@ -67,3 +67,13 @@ func TestClusterVersionRisesOnlyWhenEveryControlNodeSupportsIt(t *testing.T) {
 	f.requireWrittenVersion(core.ClusterVersion4)
 	require.Equal(t, core.ClusterVersion4, f.sites[0].holder.GetDesiredState().GetClusterVersion())
 }
+
+func TestRouterBelowTheOldestClusterVersionGetsNoLease(t *testing.T) {
+	f := newFleet(t, true)
+	var rejection error
+	request := &controlv1.RenewRequest{Renewal: &controlv1.Renewal{Router: "s0-router", Incarnation: 2, Sequence: 1}}
+	f.Renew(request, func(_ *controlv1.RenewResponse, err error) { rejection = err })
+	f.runFor(time.Second)
+	require.ErrorContains(t, rejection, "upgrade it")
+	require.Len(t, f.GetState().ListHolders(), siteCount)
+}

@@ -19,7 +19,6 @@ type fleetDemand struct {
 	ages      planner.AgeDistribution
 }
 
-// listLoadReports has nil for a running router of cluster version 2.
 func (l *leader) listLoadReports(site state.Site, now clock.Instant) []*controlv1.LoadReport {
 	var reports []*controlv1.LoadReport
 	for _, router := range site.Routers {
@@ -32,20 +31,15 @@ func (l *leader) listLoadReports(site state.Site, now clock.Instant) []*controlv
 
 func (l *leader) sampleDemand(now clock.Instant) {
 	var cohortCounts [core.CohortCount]float64
-	var occupiedSlots, streamCount float64
-	ages, isComplete := make(planner.AgeDistribution, controlapi.AgeLimitCount), true
+	var streamCount float64
+	ages := make(planner.AgeDistribution, controlapi.AgeLimitCount)
 	for _, site := range l.state.ListSites() {
-		occupiedSlots += float64(l.getSiteView(site, now).report.GetActiveStreams())
 		for _, report := range l.listLoadReports(site, now) {
-			isComplete = isComplete && report != nil
 			streamCount += addCounts(cohortCounts[:], report.GetCohortStreamCounts())
 			addCounts(ages, report.GetYoungerStreamCounts())
 		}
 	}
-	if !isComplete {
-		cohortCounts[core.DefaultCohort] += max(occupiedSlots-streamCount, 0)
-	}
-	if !isComplete || streamCount == 0 {
+	if streamCount == 0 {
 		ages = nil
 	}
 	for index := range ages {

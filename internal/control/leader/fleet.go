@@ -135,8 +135,7 @@ func (f *measuredFleet) addWorker(reported siteWorker, desired *controlv1.Desire
 	for role, version := range f.versions {
 		staged := controlapi.FindWorkerVersion(reported.report, version.GetDigest())
 		worker.States[role] = convertVersionState(staged)
-		// A worker of cluster version 2 does not follow every assignment.
-		if worker.IsSingleResident && controlapi.IsReady(staged) && planner.Role(role) != worker.Assignment && reported.report.GetBinary() != nil {
+		if worker.IsSingleResident && controlapi.IsReady(staged) && planner.Role(role) != worker.Assignment {
 			worker.HasStaleReport = true
 		}
 		if duration := staged.GetReloadDuration(); duration != nil {

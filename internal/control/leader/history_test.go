@@ -116,7 +116,7 @@ func TestRestoreKeepsEachWorkersAssignment(t *testing.T) {
 	f.execute(`start_rollout {version: "v2" options {canary_share: 0.1 bake {seconds: 3600}}}`)
 	f.runFor(4 * time.Second)
 	desired := f.NewWatchResponse("s0", 0).GetDesiredState()
-	desired.Assignments, desired.PreloadWorkers = map[string]string{"s0-w3": "v2"}, nil
+	desired.Assignments = map[string]string{"s0-w3": "v2"}
 	f.restoreBackup(backup)
 	f.RecordWatch("s0-w3", &controlv1.WatchRequest{EpochRecord: controlapi.AdvanceEpochRecord(nil, desired, "s0-w3")})
 	f.runUntilRecovered()

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -23,8 +22,7 @@ func (l *leader) getLeaseTTL() time.Duration {
 // latest epoch must also know a limit that covers every outstanding lease.
 func (s step) proposeTTLLimit() {
 	announced, grantable := s.state.GetDesiredState().GetTtlLimit().GetTtl().AsDuration(), s.state.GetGrantableTTL()
-	if (announced == s.config.LeaseTTL && grantable == announced) ||
-		s.state.GetClusterVersion() < core.ClusterVersion3 || isPending(s.leader, (*controlv1.Entry).GetSetTtlLimit) {
+	if (announced == s.config.LeaseTTL && grantable == announced) || isPending(s.leader, (*controlv1.Entry).GetSetTtlLimit) {
 		return
 	}
 	limit := &controlv1.SetTtlLimit{Ttl: durationpb.New(max(s.config.LeaseTTL, s.state.GetLongestTTL())), Grantable: true}
@@ -85,7 +83,7 @@ func (c *Coordinator) recordGrantTTL(appendedAt clock.Instant, ttl time.Duration
 // getEarlierGrantLifetime lets the holders' TTLs, and so the fence, shrink after
 // lease_ttl is lowered. It is nil if no holder has a longer TTL.
 func (s step) getEarlierGrantLifetime() *durationpb.Duration {
-	if s.state.GetClusterVersion() < core.ClusterVersion3 || s.state.GetLongestTTL() <= s.config.LeaseTTL {
+	if s.state.GetLongestTTL() <= s.config.LeaseTTL {
 		return nil
 	}
 	return durationpb.New(s.config.toUpperBound(s.longGrantExpiry.Sub(s.now)))

@@ -53,7 +53,6 @@ func (a assessment) newPolicy() planner.Policy {
 		SlackShare:        a.config.CapacitySlack,
 		IsBlocked:         !a.gate.Passes() || options.GetStageOnly(),
 		ShouldWithdraw:    a.progress.isStalled || options.GetStageOnly(),
-		CanSplit:          a.state.CheckSplit() == nil,
 		IsBaking:          a.state.IsRolloutHeld(),
 		IsRollback:        state.IsRollback(a.rollout),
 		AcceptsShedding:   options.GetAcceptShedding() || options.GetUrgent(),
@@ -106,10 +105,6 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 	if desired.GetEpoch() == 0 || isRollbackNext || fleet.lacksReport && s.awaitsFirstReports(s.now) {
 		return
 	}
-	if s.state.GetClusterVersion() < core.ClusterVersion3 {
-		s.proposePreload(plan)
-		return
-	}
 	changes, isSettled := fleet.reassignAbsentWorkers(desired), s.state.GetIncomingRollout() == nil
 	var reassigned []string
 	for index, worker := range plan.Workers {
@@ -141,21 +136,6 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 			}
 		},
 	})
-}
-
-// proposePreload logs the part of plan that cluster version 2 can express.
-func (s step) proposePreload(plan *capacityPlan) {
-	desired, preload := s.state.GetDesiredState(), &controlv1.Preload{RolloutId: s.state.GetStagingRollout().GetId()}
-	for index, worker := range plan.Workers {
-		if worker.IsSingleResident && worker.Assignment == planner.Incoming {
-			preload.Workers = append(preload.Workers, plan.fleet.workerNames[index])
-		}
-	}
-	slices.Sort(preload.Workers)
-	if desired.GetTarget() != nil && !controlapi.IsCutoverPending(desired) && !slices.Equal(preload.Workers, desired.GetPreloadWorkers()) &&
-		!isPending(s.leader, (*controlv1.Entry).GetPreload) {
-		s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_Preload{Preload: preload}}})
-	}
 }
 
 // proposeJoins adds the joining workers that have loaded a version to the gate.

@@ -38,6 +38,11 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 		reply(nil, err)
 		return
 	}
+	if renewal := request.GetRenewal(); renewal.GetClusterVersion() < core.ClusterVersion3 {
+		// It would ignore cohorts and revoked API keys.
+		reply(nil, RejectionError{fmt.Errorf("router %s runs a binary below cluster version %d: upgrade it", renewal.GetRouter(), core.ClusterVersion3)})
+		return
+	}
 	queued := queuedRenewal{request, c.options.Clock.Now(), reply}
 	c.leader.queuedRenewals = append(c.leader.queuedRenewals, queued)
 	c.leader.updateRouterView(queued)

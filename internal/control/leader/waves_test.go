@@ -26,6 +26,15 @@ func (f *loadedFleet) runUntilMoved(share float64) {
 	f.runUntil(func(rollout *controlv1.Rollout) bool { return rollout.GetProgress().GetMovedShare() > share })
 }
 
+func (s *site) countAssignments(version string) (workerCount int) {
+	for _, assigned := range s.holder.GetDesiredState().GetAssignments() {
+		if assigned == version {
+			workerCount++
+		}
+	}
+	return workerCount
+}
+
 func TestWavesRefuseNothing(t *testing.T) {
 	for name, edit := range map[string]func(*loadOptions){
 		"equal sites":            func(*loadOptions) {},
@@ -74,7 +83,7 @@ func TestOneWaveIsUsedWhenOneFits(t *testing.T) {
 	f.runFor(10 * time.Second)
 	require.Equal(t, 10, f.countWorkers("v2"))
 	for _, s := range f.sites {
-		require.InDelta(t, 2.5, len(s.holder.GetDesiredState().GetPreloadWorkers()), 0.5)
+		require.InDelta(t, 2.5, s.countAssignments("v2"), 0.5)
 	}
 	require.Less(t, f.runUntilState("active"), modelLoadTime-7*time.Second)
 	require.EqualValues(t, 1, f.getStatus().GetRollout().GetWaveCount())
@@ -188,7 +197,7 @@ func TestSiteThatStillLoadsTheCurrentVersionGivesUpOnlyItsShare(t *testing.T) {
 	f.runFor(2 * time.Second)
 	f.execute(`start_rollout {version: "v2" options {canary_share: 0.01 bake {seconds: 600}}}`)
 	f.runFor(5 * time.Second)
-	require.Len(t, f.sites[3].holder.GetDesiredState().GetPreloadWorkers(), 2)
+	require.Equal(t, 2, f.sites[3].countAssignments("v2"))
 }
 
 func TestLoadThatFitsNoPlanStallsWithAdvice(t *testing.T) {

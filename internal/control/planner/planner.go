@@ -30,8 +30,6 @@ type Policy struct {
 	IsBlocked bool
 	// ShouldWithdraw returns all but one of the preloaded workers to Outgoing, if no wave can commit.
 	ShouldWithdraw bool
-	// CanSplit permits waves that leave some cohorts at Outgoing.
-	CanSplit bool
 	// CanaryShare limits the first wave, unless it is 0.
 	CanaryShare float64
 	// IsBaking defers further waves, and keeps capacity for a rollback.

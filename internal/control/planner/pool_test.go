@@ -31,7 +31,7 @@ func TestEachSiteKeepsCapacityForItsClients(t *testing.T) {
 			fleet.Demands[cohort].Current = fleet.countStreams(Outgoing) / core.CohortCount
 		}
 
-		fleet.Workers = ComputePlan(fleet, Policy{SlackShare: 0.15, CanSplit: true}).Workers
+		fleet.Workers = ComputePlan(fleet, Policy{SlackShare: 0.15}).Workers
 
 		if fleet.sumSlots(matchPlanned(Incoming)) == 0 {
 			t.Errorf("%s: no worker reloads", name)

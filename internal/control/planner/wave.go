@@ -50,9 +50,6 @@ func (p *planner) orderCohorts() cohortOrder {
 // selectCohorts returns the next of candidates that can join moved within streamLimit.
 func (p *planner) selectCohorts(candidates core.CohortSet, moved Demand, streamLimit float64) core.CohortSet {
 	var wave core.CohortSet
-	if !p.CanSplit {
-		return wave
-	}
 	for index, cohort := range slices.Concat(p.order.large, p.order.small) {
 		switch sum := moved.add(p.Demands[cohort]); {
 		case !candidates.Contains(cohort):
@@ -160,7 +157,7 @@ func (p *planner) selectCanary(streamLimit float64) core.CohortSet {
 	var canary, anonymous core.CohortSet
 	anonymous.Add(core.DefaultCohort)
 	clientStreams := p.SumDemand(p.remaining.Subtract(anonymous)).GetStreamCount()
-	if p.CanaryShare == 0 || !p.CanSplit || !p.isFirstWave() || clientStreams < minWaveShare*p.totalStreams {
+	if p.CanaryShare == 0 || !p.isFirstWave() || clientStreams < minWaveShare*p.totalStreams {
 		return canary
 	}
 	getDistanceFromMean := func(cohort core.Cohort) float64 {

@@ -21,7 +21,7 @@ func TestRollbackReturnsAllClientsThatTheLoadedSlotsCarry(t *testing.T) {
 			fleet.Demands[cohort].Current = float64(streamCount) / core.CohortCount
 		}
 
-		wave := ComputePlan(fleet, Policy{SlackShare: slackShare, CanSplit: true, IsRollback: true}).Wave
+		wave := ComputePlan(fleet, Policy{SlackShare: slackShare, IsRollback: true}).Wave
 
 		spareShare := float64(loadedCount*workerSlots)/fleet.SumDemand(wave).GetStreamCount() - 1
 		if spareShare < minSlackShare || spareShare > slackShare {

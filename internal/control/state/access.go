@@ -25,34 +25,17 @@ var errKeysNotImported = errors.New("the routers still read their key files: run
 func (s *State) GetAccess() *controlv1.Access { return s.desired.GetRegistry().GetAccess() }
 
 func (t transition) editAccess(edit func(*controlv1.Access) error) error {
-	if err := t.RequireClusterVersion(core.ClusterVersion3, "a change of API keys or credentials"); err != nil {
-		return err
-	}
 	return t.editRegistry(func(registry *controlv1.Registry) error {
 		registry.Access = cmp.Or(registry.Access, &controlv1.Access{})
 		return edit(registry.Access)
 	})
 }
 
-// editKeys refuses a change that a serving router would ignore.
 func (t transition) editKeys(edit func(*controlv1.ApiKeySet) error) error {
 	return t.editAccess(func(access *controlv1.Access) error {
-		if routers := slices.DeleteFunc(t.ListOutdatedHolders(core.ClusterVersion3), t.isRestartedAtVersion3); len(routers) > 0 {
-			return fmt.Errorf("routers %v run a binary that reads only its key file: upgrade them first", routers)
-		}
 		access.ApiKeys = cmp.Or(access.ApiKeys, &controlv1.ApiKeySet{})
 		return edit(access.ApiKeys)
 	})
-}
-
-// isRestartedAtVersion3 considers only router's latest incarnation. An earlier one keeps its lease if it crashed.
-func (s *State) isRestartedAtVersion3(router string) bool {
-	for _, holder := range slices.Backward(s.ListHolders()) {
-		if renewal := holder.GetRenewal(); renewal.GetRouter() == router {
-			return renewal.GetClusterVersion() >= core.ClusterVersion3
-		}
-	}
-	return false
 }
 
 func (t transition) createKey(key *controlv1.ApiKey) error {

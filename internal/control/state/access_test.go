@@ -23,18 +23,13 @@ func (m *machine) listKeyNames() (names []string) {
 	return names
 }
 
-func TestKeysChangeOnlyWhenEveryRouterWouldFollow(t *testing.T) {
+func TestImportDoesNotReviveARevokedKey(t *testing.T) {
 	m := newMachine(t)
 	require.ErrorContains(t, m.execute("create_key %s", formatKey("new")), "gulmora key import")
-	require.NoError(t, m.apply(`renew_leases {renewals {router: "a1" incarnation: 1 sequence: 1}}`))
-	require.ErrorContains(t, m.execute("import_keys {keys %s}", formatKey("old")), "[a1]")
-	require.NoError(t, m.apply(`renew_leases {renewals {router: "a1" incarnation: 2 sequence: 1 cluster_version: 3}}`))
 	require.NoError(t, m.execute("import_keys {keys %s}", formatKey("old")))
 	require.NoError(t, m.execute(`revoke_key {name: "old"}`))
 	require.NoError(t, m.execute("import_keys {keys %s keys %s}", formatKey("old"), formatKey("other")))
 	require.Equal(t, []string{"other"}, m.listKeyNames())
-	require.ErrorContains(t, m.CheckGrant(&controlv1.Renewal{Router: "a1"}), "revoked API keys")
-	require.NoError(t, m.CheckGrant(&controlv1.Renewal{Router: "a1", ClusterVersion: core.ClusterVersion3}))
 	for _, fields := range []string{"requests_per_second: nan", "requests_per_second: inf", "burst: -1"} {
 		require.ErrorContains(t, m.execute(`create_key {name: "a" sha256: %s %s}`, formatDigest("a"), fields), "0 or more")
 	}

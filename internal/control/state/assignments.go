@@ -3,7 +3,6 @@ package state
 import (
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -20,7 +19,6 @@ func (t transition) assignWorkers(assign *controlv1.AssignWorkers) error {
 	} else {
 		maps.Copy(t.desired.Assignments, assign.GetChanges())
 	}
-	t.desired.PreloadWorkers = nil
 	t.stampDesiredState()
 	return nil
 }
@@ -31,21 +29,16 @@ func (t transition) dropEndedAssignments() {
 	maps.DeleteFunc(t.desired.GetAssignments(), func(worker, _ string) bool { return controlapi.FindAssignment(t.desired, worker) == nil })
 }
 
-// copyAssignments gives desired the assignments of site's workers, in the forms of both cluster versions.
+// copyAssignments gives desired the assignments of site's workers.
 func (s *State) copyAssignments(desired *controlv1.DesiredState, name core.SiteName) {
 	index, found := searchSites(s.sites, string(name))
-	if !found || len(s.desired.GetAssignments())+len(s.desired.GetPreloadWorkers()) == 0 {
+	if !found || len(s.desired.GetAssignments()) == 0 {
 		return
 	}
-	preloaded := controlapi.GetPreloadedVersion(s.desired)
 	desired.Assignments = map[string]string{}
 	for _, worker := range s.sites[index].Workers {
-		version, isAssigned := s.desired.GetAssignments()[worker]
-		if isAssigned {
+		if version, isAssigned := s.desired.GetAssignments()[worker]; isAssigned {
 			desired.Assignments[worker] = version
-		}
-		if isAssigned && version == preloaded.GetName() || slices.Contains(s.desired.GetPreloadWorkers(), worker) {
-			desired.PreloadWorkers = append(desired.PreloadWorkers, worker)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (s *State) RequireRouterVersion(version uint32, feature string) error {
 func (s *State) ListOutdatedHolders(version uint32) []string {
 	var routers []string
 	for _, holder := range s.ListHolders() {
-		if renewal := holder.GetRenewal(); IsLive(holder) && max(renewal.GetClusterVersion(), core.ClusterVersion2) < version {
+		if renewal := holder.GetRenewal(); IsLive(holder) && renewal.GetClusterVersion() < version {
 			routers = insertSorted(routers, renewal.GetRouter())
 		}
 	}

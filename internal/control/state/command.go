@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -48,16 +47,10 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 	case *controlv1.Command_RemoveNode:
 		return nil, t.removeNodes(operation.RemoveNode.GetName())
 	case *controlv1.Command_RemoveNodes:
-		if err := t.RequireClusterVersion(core.ClusterVersion3, "a removal of several nodes"); err != nil {
-			return nil, err
-		}
 		return nil, t.removeNodes(operation.RemoveNodes.GetNames()...)
 	case *controlv1.Command_DrainNode:
 		return nil, t.drainNodes(operation.DrainNode.GetDrained(), operation.DrainNode.GetName())
 	case *controlv1.Command_DrainNodes:
-		if err := t.RequireClusterVersion(core.ClusterVersion3, "a drain of several nodes"); err != nil {
-			return nil, err
-		}
 		return nil, t.drainNodes(operation.DrainNodes.GetDrained(), operation.DrainNodes.GetNames()...)
 	case *controlv1.Command_DrainSite:
 		return nil, t.drainSite(operation.DrainSite)

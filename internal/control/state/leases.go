@@ -32,10 +32,6 @@ func (s *State) CheckGrant(renewal *controlv1.Renewal) error {
 		return fmt.Errorf("router %q is not registered", renewal.GetRouter())
 	case controlapi.IsDrained(registry, router):
 		return fmt.Errorf("router %s or its site %s is drained", router.GetName(), router.GetSite())
-	case controlapi.AreCohortsSplit(s.desired) && renewal.GetClusterVersion() < core.ClusterVersion3:
-		return fmt.Errorf("a rollout in waves is in progress, and router %s runs a binary without cohorts: upgrade it", router.GetName())
-	case renewal.GetClusterVersion() < core.ClusterVersion3 && len(s.GetAccess().GetApiKeys().GetRevokedSha256()) > 0:
-		return fmt.Errorf("router %s runs a binary that would accept revoked API keys from its key file: upgrade it", router.GetName())
 	case controlapi.AreCohortsSplit(s.desired) && s.desired.GetClientIdsOnAnyKey() && renewal.GetClusterVersion() < core.ClusterVersion4:
 		return fmt.Errorf("a rollout in waves is in progress, and router %s runs a binary that ignores client IDs on some API keys: upgrade it", router.GetName())
 	case !IsLive(s.findHolder(renewal.GetRouter(), renewal.GetIncarnation())):

@@ -33,10 +33,7 @@ func (s *State) CheckRegistration(register *controlv1.RegisterNode) (isCurrent b
 		// A join does not prove possession of the private key, so it changes no entry.
 		return false, newConflictError(controlapi.DecodeMember(existing))
 	}
-	if err := ValidateMember(controlapi.DecodeMember(member)); err != nil {
-		return false, err
-	}
-	return false, s.RequireClusterVersion(core.ClusterVersion3, "a node's change of its own registration")
+	return false, ValidateMember(controlapi.DecodeMember(member))
 }
 
 func (t transition) registerNode(register *controlv1.RegisterNode) error {

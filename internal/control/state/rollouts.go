@@ -147,7 +147,6 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 	rollout := t.GetStagingRollout()
 	if rollout == nil {
 		rollout = t.appendRollout(name)
-		t.desired.PreloadWorkers = nil
 		t.dropEndedAssignments()
 	}
 	if t.GetClusterVersion() >= core.ClusterVersion3 {
@@ -256,15 +255,6 @@ func (t transition) abortRollout(abort *controlv1.AbortRollout) (*controlv1.Roll
 func (t transition) abortStaging(reason string) {
 	rollout := t.GetStagingRollout()
 	rollout.State, rollout.Reason, rollout.Ended = controlv1.RolloutState_ROLLOUT_STATE_ABORTED, reason, t.action
-	t.desired.Target, t.desired.SiteBandwidthLimit, t.desired.PreloadWorkers = nil, 0, nil
+	t.desired.Target, t.desired.SiteBandwidthLimit = nil, 0
 	t.stampDesiredState()
-}
-
-func (t transition) setPreload(preload *controlv1.Preload) error {
-	if rollout := t.GetStagingRollout(); rollout == nil || rollout.GetId() != preload.GetRolloutId() {
-		return fmt.Errorf("rollout %d is not staging", preload.GetRolloutId())
-	}
-	t.desired.PreloadWorkers = preload.GetWorkers()
-	t.stampDesiredState()
-	return nil
 }

@@ -123,7 +123,7 @@ func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout,
 	case *controlv1.Entry_Activate:
 		return nil, t.activate(operation.Activate)
 	case *controlv1.Entry_Preload:
-		return nil, t.setPreload(operation.Preload)
+		return nil, nil
 	case *controlv1.Entry_AssignWorkers:
 		return nil, t.assignWorkers(operation.AssignWorkers)
 	case *controlv1.Entry_EndBake:

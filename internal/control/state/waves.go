@@ -61,25 +61,14 @@ func (s *State) CheckWave() error {
 	}
 }
 
-// CheckSplit returns why all cohorts must have one epoch, or nil.
-func (s *State) CheckSplit() error {
-	if routers := s.ListOutdatedHolders(core.ClusterVersion3); len(routers) > 0 {
-		return fmt.Errorf("router %s runs a release without cohorts", routers[0])
-	}
-	return s.RequireClusterVersion(core.ClusterVersion3, "a rollout in waves")
-}
-
 // checkDeferredCohorts requires that commit is for the next wave.
 func (s *State) checkDeferredCohorts(commit *controlv1.Commit) error {
 	deferred := core.DecodeCohortSet(commit.GetDeferredCohorts())
-	if deferred.IsEmpty() {
-		return nil
-	}
 	// A rollback's first wave takes the cohorts that never left its version, so that only one epoch lags afterward.
 	if commit.GetWaveIndex() == 0 && !deferred.Intersect(controlapi.GetLaggingCohorts(s.desired)).IsEmpty() {
 		return fmt.Errorf("the commit defers cohorts of epoch %d", s.desired.GetPreviousEpoch())
 	}
-	return s.CheckSplit()
+	return nil
 }
 
 // splitCohorts records the epoch of each cohort. It must run before the next epoch is committed.
@@ -103,7 +92,7 @@ func (s *State) listRemainingGroups() (groups []*controlv1.CohortGroup) {
 // endWave makes the committed epoch active for the moving cohorts.
 func (t transition) endWave(isEarly bool) {
 	groups := t.listRemainingGroups()
-	t.desired.LaggingGroups, t.desired.MovingCohorts, t.desired.PreloadWorkers = groups, nil, nil
+	t.desired.LaggingGroups, t.desired.MovingCohorts = groups, nil
 	t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE)
 	if len(groups) > 0 {
 		t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_BETWEEN_WAVES)

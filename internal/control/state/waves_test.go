@@ -51,19 +51,6 @@ func newSplitMachine(t *testing.T, options string) *machine {
 	return m
 }
 
-func TestRouterWithoutCohortsNeverHoldsALeaseWhileCohortsAreSplit(t *testing.T) {
-	m := newMachine(t)
-	m.rollOut("v1")
-	m.stage("v2")
-	m.renew("a2", "")
-	require.ErrorContains(t, m.commitWave(1), "router a2 runs a release without cohorts")
-	m.expire("a2")
-	m.runWave(1)
-	require.ErrorContains(t, m.CheckGrant(&controlv1.Renewal{Router: "a2"}), "upgrade it")
-	m.runWave()
-	require.NoError(t, m.CheckGrant(&controlv1.Renewal{Router: "a2"}))
-}
-
 func TestUndoBetweenWavesCommitsAHigherEpochForAllCohorts(t *testing.T) {
 	m := newSplitMachine(t, "")
 	require.ErrorContains(t, m.execute(`undo_rollout {version: "v3"}`), "rollout undo --to v1")

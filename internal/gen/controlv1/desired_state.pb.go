@@ -124,11 +124,9 @@ type DesiredState struct {
 	SiteBandwidthLimit int64 `protobuf:"varint,8,opt,name=site_bandwidth_limit,json=siteBandwidthLimit,proto3" json:"site_bandwidth_limit,omitempty"`
 	// Names of the versions that workers of the receiver's site must have in memory, by worker name.
 	Assignments map[string]string `protobuf:"bytes,16,rep,name=assignments,proto3" json:"assignments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The form of `assignments` in cluster version 2: the workers that load the incoming version.
-	PreloadWorkers []string `protobuf:"bytes,9,rep,name=preload_workers,json=preloadWorkers,proto3" json:"preload_workers,omitempty"`
 	// Omitted if the receiver's request named the same Registry.log_index.
 	Registry *Registry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
-	// The rules that every control node applies. A control node that supports only version 2 omits it.
+	// The rules that every control node applies.
 	ClusterVersion uint32 `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Absent below cluster version 3.
 	TtlLimit *TtlLimit `protobuf:"bytes,21,opt,name=ttl_limit,json=ttlLimit,proto3" json:"ttl_limit,omitempty"`
@@ -283,13 +281,6 @@ func (x *DesiredState) GetSiteBandwidthLimit() int64 {
 func (x *DesiredState) GetAssignments() map[string]string {
 	if x != nil {
 		return x.Assignments
-	}
-	return nil
-}
-
-func (x *DesiredState) GetPreloadWorkers() []string {
-	if x != nil {
-		return x.PreloadWorkers
 	}
 	return nil
 }
@@ -782,7 +773,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\"\xf8\t\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\"\xd5\t\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -800,8 +791,7 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x13rolled_back_digests\x182 \x03(\fR\x11rolledBackDigests\x12'\n" +
 	"\x0frelease_attempt\x18\v \x01(\rR\x0ereleaseAttempt\x120\n" +
 	"\x14site_bandwidth_limit\x18\b \x01(\x03R\x12siteBandwidthLimit\x12S\n" +
-	"\vassignments\x18\x10 \x03(\v21.gulmora.control.v1.DesiredState.AssignmentsEntryR\vassignments\x12'\n" +
-	"\x0fpreload_workers\x18\t \x03(\tR\x0epreloadWorkers\x128\n" +
+	"\vassignments\x18\x10 \x03(\v21.gulmora.control.v1.DesiredState.AssignmentsEntryR\vassignments\x128\n" +
 	"\bregistry\x18\n" +
 	" \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12'\n" +
 	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x129\n" +
@@ -812,7 +802,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x15client_ids_on_any_key\x18< \x01(\bR\x11clientIdsOnAnyKey\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"t\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\t\x10\n" +
+	"\"t\n" +
 	"\vCohortGroup\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x125\n" +
 	"\aversion\x18\x02 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x12\x18\n" +

@@ -925,11 +925,9 @@ func (x *CompleteJoin) GetWorkers() []string {
 	return nil
 }
 
-// Preload replaces DesiredState.preload_workers. Only leaders of cluster version 2 propose it.
+// Preload occurs only in stored logs of cluster version 2. It has no effect, because the leader computes assignments again.
 type Preload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RolloutId     uint64                 `protobuf:"varint,1,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
-	Workers       []string               `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,20 +960,6 @@ func (x *Preload) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Preload.ProtoReflect.Descriptor instead.
 func (*Preload) Descriptor() ([]byte, []int) {
 	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Preload) GetRolloutId() uint64 {
-	if x != nil {
-		return x.RolloutId
-	}
-	return 0
-}
-
-func (x *Preload) GetWorkers() []string {
-	if x != nil {
-		return x.Workers
-	}
-	return nil
 }
 
 // FinishRecovery commits an epoch above all reported ones.
@@ -1533,11 +1517,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\bevidence\x18\x04 \x01(\v2 .gulmora.control.v1.BakeEvidenceR\bevidence\x12\"\n" +
 	"\finconclusive\x18\x05 \x01(\bR\finconclusive\"(\n" +
 	"\fCompleteJoin\x12\x18\n" +
-	"\aworkers\x18\x01 \x03(\tR\aworkers\"B\n" +
-	"\aPreload\x12\x1d\n" +
-	"\n" +
-	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x18\n" +
-	"\aworkers\x18\x02 \x03(\tR\aworkers\"\x8a\x02\n" +
+	"\aworkers\x18\x01 \x03(\tR\aworkers\"\x15\n" +
+	"\aPreloadJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x8a\x02\n" +
 	"\x0eFinishRecovery\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12:\n" +
 	"\aserving\x18\x02 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\x12U\n" +

@@ -681,7 +681,7 @@ func (x *SiteCapacity) GetReadySlots() int64 {
 	return 0
 }
 
-// Binary describes the program that a node runs. One that supports only cluster version 2 sends none.
+// Binary describes the program that a node runs.
 type Binary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As `gulmora version` prints it.

@@ -391,7 +391,7 @@
   rule: No command changes the assignments.
   edits:
     - file: control/state/rollouts.go
-      old: "t.desired.PreloadWorkers = nil\n"
+      old: "t.dropEndedAssignments()\n"
       new: "t.desired.Assignments = nil\n"
 
 # Control storage and recovery.
