@@ -139,8 +139,12 @@ type DesiredState struct {
 	// A client ID selects the cohort on every API key. Otherwise it does only on keys that require one, as on
 	// routers of cluster version 3. The value changes only while all cohorts have one epoch.
 	ClientIdsOnAnyKey bool `protobuf:"varint,60,opt,name=client_ids_on_any_key,json=clientIdsOnAnyKey,proto3" json:"client_ids_on_any_key,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Absent unless a check is in progress.
+	SwapCheck *SwapCheck `protobuf:"bytes,110,opt,name=swap_check,json=swapCheck,proto3" json:"swap_check,omitempty"`
+	// Least recently changed first.
+	SwapVerdicts  []*SwapVerdict `protobuf:"bytes,111,rep,name=swap_verdicts,json=swapVerdicts,proto3" json:"swap_verdicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DesiredState) Reset() {
@@ -332,6 +336,20 @@ func (x *DesiredState) GetClientIdsOnAnyKey() bool {
 		return x.ClientIdsOnAnyKey
 	}
 	return false
+}
+
+func (x *DesiredState) GetSwapCheck() *SwapCheck {
+	if x != nil {
+		return x.SwapCheck
+	}
+	return nil
+}
+
+func (x *DesiredState) GetSwapVerdicts() []*SwapVerdict {
+	if x != nil {
+		return x.SwapVerdicts
+	}
+	return nil
 }
 
 // CohortGroup is the cohorts that are admitted at one epoch.
@@ -773,7 +791,8 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\"\xd5\t\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xd9\n" +
+	"\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -799,7 +818,10 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\alineage\x18F \x01(\v2\x1b.gulmora.control.v1.LineageR\alineage\x12J\n" +
 	"\x12unfinished_rollout\x18G \x01(\v2\x1b.gulmora.control.v1.RolloutR\x11unfinishedRollout\x12F\n" +
 	"\x10staging_rollback\x18H \x01(\v2\x1b.gulmora.control.v1.RolloutR\x0fstagingRollback\x120\n" +
-	"\x15client_ids_on_any_key\x18< \x01(\bR\x11clientIdsOnAnyKey\x1a>\n" +
+	"\x15client_ids_on_any_key\x18< \x01(\bR\x11clientIdsOnAnyKey\x12<\n" +
+	"\n" +
+	"swap_check\x18n \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\tswapCheck\x12D\n" +
+	"\rswap_verdicts\x18o \x03(\v2\x1f.gulmora.control.v1.SwapVerdictR\fswapVerdicts\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\t\x10\n" +
@@ -871,8 +893,10 @@ var file_gulmora_control_v1_desired_state_proto_goTypes = []any{
 	nil,                         // 8: gulmora.control.v1.DesiredState.AssignmentsEntry
 	(*Lineage)(nil),             // 9: gulmora.control.v1.Lineage
 	(*Rollout)(nil),             // 10: gulmora.control.v1.Rollout
-	(*Access)(nil),              // 11: gulmora.control.v1.Access
-	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
+	(*SwapCheck)(nil),           // 11: gulmora.control.v1.SwapCheck
+	(*SwapVerdict)(nil),         // 12: gulmora.control.v1.SwapVerdict
+	(*Access)(nil),              // 13: gulmora.control.v1.Access
+	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
 }
 var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	3,  // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
@@ -886,18 +910,20 @@ var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	9,  // 8: gulmora.control.v1.DesiredState.lineage:type_name -> gulmora.control.v1.Lineage
 	10, // 9: gulmora.control.v1.DesiredState.unfinished_rollout:type_name -> gulmora.control.v1.Rollout
 	10, // 10: gulmora.control.v1.DesiredState.staging_rollback:type_name -> gulmora.control.v1.Rollout
-	3,  // 11: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
-	5,  // 12: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
-	3,  // 13: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
-	6,  // 14: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
-	11, // 15: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
-	3,  // 16: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
-	12, // 17: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 11: gulmora.control.v1.DesiredState.swap_check:type_name -> gulmora.control.v1.SwapCheck
+	12, // 12: gulmora.control.v1.DesiredState.swap_verdicts:type_name -> gulmora.control.v1.SwapVerdict
+	3,  // 13: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
+	5,  // 14: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
+	3,  // 15: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
+	6,  // 16: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
+	13, // 17: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
+	3,  // 18: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
+	14, // 19: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_desired_state_proto_init() }
@@ -908,6 +934,7 @@ func file_gulmora_control_v1_desired_state_proto_init() {
 	file_gulmora_control_v1_access_proto_init()
 	file_gulmora_control_v1_history_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()
+	file_gulmora_control_v1_swap_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -47,6 +47,7 @@ type Entry struct {
 	//	*Entry_CompleteJoin
 	//	*Entry_RaiseClusterVersion
 	//	*Entry_SetTtlLimit
+	//	*Entry_UpdateSwaps
 	Operation     isEntry_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -236,6 +237,15 @@ func (x *Entry) GetSetTtlLimit() *SetTtlLimit {
 	return nil
 }
 
+func (x *Entry) GetUpdateSwaps() *UpdateSwaps {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_UpdateSwaps); ok {
+			return x.UpdateSwaps
+		}
+	}
+	return nil
+}
+
 type isEntry_Operation interface {
 	isEntry_Operation()
 }
@@ -296,6 +306,10 @@ type Entry_SetTtlLimit struct {
 	SetTtlLimit *SetTtlLimit `protobuf:"bytes,21,opt,name=set_ttl_limit,json=setTtlLimit,proto3,oneof"`
 }
 
+type Entry_UpdateSwaps struct {
+	UpdateSwaps *UpdateSwaps `protobuf:"bytes,110,opt,name=update_swaps,json=updateSwaps,proto3,oneof"`
+}
+
 func (*Entry_Command) isEntry_Operation() {}
 
 func (*Entry_RenewLeases) isEntry_Operation() {}
@@ -323,6 +337,8 @@ func (*Entry_CompleteJoin) isEntry_Operation() {}
 func (*Entry_RaiseClusterVersion) isEntry_Operation() {}
 
 func (*Entry_SetTtlLimit) isEntry_Operation() {}
+
+func (*Entry_UpdateSwaps) isEntry_Operation() {}
 
 type RenewLeases struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1449,7 +1465,7 @@ var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\"\xe2\b\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xa8\t\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
 	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x12\x1b\n" +
@@ -1468,7 +1484,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\bend_bake\x18\r \x01(\v2\x1b.gulmora.control.v1.EndBakeH\x00R\aendBake\x12G\n" +
 	"\rcomplete_join\x18\x0e \x01(\v2 .gulmora.control.v1.CompleteJoinH\x00R\fcompleteJoin\x12]\n" +
 	"\x15raise_cluster_version\x18\x14 \x01(\v2'.gulmora.control.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersion\x12E\n" +
-	"\rset_ttl_limit\x18\x15 \x01(\v2\x1f.gulmora.control.v1.SetTtlLimitH\x00R\vsetTtlLimitB\v\n" +
+	"\rset_ttl_limit\x18\x15 \x01(\v2\x1f.gulmora.control.v1.SetTtlLimitH\x00R\vsetTtlLimit\x12D\n" +
+	"\fupdate_swaps\x18n \x01(\v2\x1f.gulmora.control.v1.UpdateSwapsH\x00R\vupdateSwapsB\v\n" +
 	"\toperation\"\xc4\x01\n" +
 	"\vRenewLeases\x127\n" +
 	"\brenewals\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RenewalR\brenewals\x12+\n" +
@@ -1598,14 +1615,15 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	nil,                         // 19: gulmora.control.v1.FinishRecovery.AssignmentsEntry
 	(*Action)(nil),              // 20: gulmora.control.v1.Action
 	(*Command)(nil),             // 21: gulmora.control.v1.Command
-	(*Renewal)(nil),             // 22: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
-	(*BakeEvidence)(nil),        // 24: gulmora.control.v1.BakeEvidence
-	(*ServingState)(nil),        // 25: gulmora.control.v1.ServingState
-	(*DesiredState)(nil),        // 26: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),             // 27: gulmora.control.v1.Rollout
-	(*Change)(nil),              // 28: gulmora.control.v1.Change
-	(*EpochRecord)(nil),         // 29: gulmora.control.v1.EpochRecord
+	(*UpdateSwaps)(nil),         // 22: gulmora.control.v1.UpdateSwaps
+	(*Renewal)(nil),             // 23: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil), // 24: google.protobuf.Duration
+	(*BakeEvidence)(nil),        // 25: gulmora.control.v1.BakeEvidence
+	(*ServingState)(nil),        // 26: gulmora.control.v1.ServingState
+	(*DesiredState)(nil),        // 27: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),             // 28: gulmora.control.v1.Rollout
+	(*Change)(nil),              // 29: gulmora.control.v1.Change
+	(*EpochRecord)(nil),         // 30: gulmora.control.v1.EpochRecord
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	20, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
@@ -1623,30 +1641,31 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	10, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
 	13, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
 	2,  // 14: gulmora.control.v1.Entry.set_ttl_limit:type_name -> gulmora.control.v1.SetTtlLimit
-	22, // 15: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	23, // 16: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	23, // 17: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
-	23, // 18: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
-	18, // 19: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
-	24, // 20: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
-	25, // 21: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
-	19, // 22: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	26, // 23: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	15, // 24: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	27, // 25: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	16, // 26: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	23, // 27: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	17, // 28: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	23, // 29: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
-	28, // 30: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
-	22, // 31: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	23, // 32: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	29, // 33: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	22, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
+	23, // 16: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	24, // 17: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	24, // 18: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
+	24, // 19: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
+	18, // 20: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
+	25, // 21: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	26, // 22: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
+	19, // 23: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	27, // 24: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	15, // 25: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	28, // 26: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	16, // 27: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	24, // 28: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	17, // 29: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	24, // 30: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
+	29, // 31: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
+	23, // 32: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	24, // 33: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	30, // 34: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -1660,6 +1679,7 @@ func file_gulmora_control_v1_log_proto_init() {
 	file_gulmora_control_v1_epoch_record_proto_init()
 	file_gulmora_control_v1_node_service_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()
+	file_gulmora_control_v1_swap_proto_init()
 	file_gulmora_control_v1_log_proto_msgTypes[0].OneofWrappers = []any{
 		(*Entry_Command)(nil),
 		(*Entry_RenewLeases)(nil),
@@ -1675,6 +1695,7 @@ func file_gulmora_control_v1_log_proto_init() {
 		(*Entry_CompleteJoin)(nil),
 		(*Entry_RaiseClusterVersion)(nil),
 		(*Entry_SetTtlLimit)(nil),
+		(*Entry_UpdateSwaps)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -343,7 +343,9 @@ type Status struct {
 	// The versions that clients get, by descending epoch.
 	VersionShares []*VersionShare `protobuf:"bytes,50,rep,name=version_shares,json=versionShares,proto3" json:"version_shares,omitempty"`
 	// If `rollout` is a rollback: the rollout that it replaces, with the cause in its reason.
-	RolledBack    *Rollout `protobuf:"bytes,51,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	RolledBack *Rollout `protobuf:"bytes,51,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	// Absent if no worker has a forecast.
+	Swaps         *SwapStatus `protobuf:"bytes,110,opt,name=swaps,proto3" json:"swaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +495,13 @@ func (x *Status) GetVersionShares() []*VersionShare {
 func (x *Status) GetRolledBack() *Rollout {
 	if x != nil {
 		return x.RolledBack
+	}
+	return nil
+}
+
+func (x *Status) GetSwaps() *SwapStatus {
+	if x != nil {
+		return x.Swaps
 	}
 	return nil
 }
@@ -910,8 +919,10 @@ type NodeStatus struct {
 	Ephemeral bool `protobuf:"varint,92,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	// The address that a second running process with this node's identity is configured with, otherwise empty.
 	DuplicateAddress string `protobuf:"bytes,93,opt,name=duplicate_address,json=duplicateAddress,proto3" json:"duplicate_address,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How a worker loads the incoming version or, without one, a release of its present profile.
+	NextLoad      *LoadForecast `protobuf:"bytes,110,opt,name=next_load,json=nextLoad,proto3" json:"next_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1075,6 +1086,13 @@ func (x *NodeStatus) GetDuplicateAddress() string {
 		return x.DuplicateAddress
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetNextLoad() *LoadForecast {
+	if x != nil {
+		return x.NextLoad
+	}
+	return nil
 }
 
 type GetAccessRequest struct {
@@ -1242,7 +1260,7 @@ var File_gulmora_control_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	")gulmora/control/v1/operator_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\x1fgulmora/control/v1/report.proto\x1a gulmora/control/v1/rollout.proto\"]\n" +
+	")gulmora/control/v1/operator_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\x1fgulmora/control/v1/report.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"]\n" +
 	"\x0eExecuteRequest\x125\n" +
 	"\acommand\x18\x01 \x01(\v2\x1b.gulmora.control.v1.CommandR\acommand\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\"H\n" +
@@ -1258,7 +1276,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\x9b\x06\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xd1\x06\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -1278,7 +1296,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06health\x18\r \x01(\v2\x1a.gulmora.control.v1.HealthR\x06health\x12G\n" +
 	"\x0eversion_shares\x182 \x03(\v2 .gulmora.control.v1.VersionShareR\rversionShares\x12<\n" +
 	"\vrolled_back\x183 \x01(\v2\x1b.gulmora.control.v1.RolloutR\n" +
-	"rolledBack\"\xd1\x01\n" +
+	"rolledBack\x124\n" +
+	"\x05swaps\x18n \x01(\v2\x1e.gulmora.control.v1.SwapStatusR\x05swaps\"\xd1\x01\n" +
 	"\fVersionShare\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -1342,7 +1361,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x122\n" +
-	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xd6\x05\n" +
+	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\x95\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1365,7 +1384,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\aprocess\x18Z \x01(\v2\x1b.gulmora.control.v1.ProcessR\aprocess\x12\x16\n" +
 	"\x06joined\x18[ \x01(\bR\x06joined\x12\x1c\n" +
 	"\tephemeral\x18\\ \x01(\bR\tephemeral\x12+\n" +
-	"\x11duplicate_address\x18] \x01(\tR\x10duplicateAddressB\n" +
+	"\x11duplicate_address\x18] \x01(\tR\x10duplicateAddress\x12=\n" +
+	"\tnext_load\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\bnextLoadB\n" +
 	"\n" +
 	"\b_runningB\x16\n" +
 	"\x14_inter_token_secondsB\x11\n" +
@@ -1422,12 +1442,14 @@ var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
 	(CutoverPhase)(0),           // 20: gulmora.control.v1.CutoverPhase
 	(*Traffic)(nil),             // 21: gulmora.control.v1.Traffic
 	(*Health)(nil),              // 22: gulmora.control.v1.Health
-	(*WorkerVersion)(nil),       // 23: gulmora.control.v1.WorkerVersion
-	(*Binary)(nil),              // 24: gulmora.control.v1.Binary
-	(NodeState)(0),              // 25: gulmora.control.v1.NodeState
-	(*Process)(nil),             // 26: gulmora.control.v1.Process
-	(*Access)(nil),              // 27: gulmora.control.v1.Access
-	(*Change)(nil),              // 28: gulmora.control.v1.Change
+	(*SwapStatus)(nil),          // 23: gulmora.control.v1.SwapStatus
+	(*WorkerVersion)(nil),       // 24: gulmora.control.v1.WorkerVersion
+	(*Binary)(nil),              // 25: gulmora.control.v1.Binary
+	(NodeState)(0),              // 26: gulmora.control.v1.NodeState
+	(*Process)(nil),             // 27: gulmora.control.v1.Process
+	(*LoadForecast)(nil),        // 28: gulmora.control.v1.LoadForecast
+	(*Access)(nil),              // 29: gulmora.control.v1.Access
+	(*Change)(nil),              // 30: gulmora.control.v1.Change
 }
 var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	17, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
@@ -1444,30 +1466,32 @@ var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	22, // 11: gulmora.control.v1.Status.health:type_name -> gulmora.control.v1.Health
 	7,  // 12: gulmora.control.v1.Status.version_shares:type_name -> gulmora.control.v1.VersionShare
 	18, // 13: gulmora.control.v1.Status.rolled_back:type_name -> gulmora.control.v1.Rollout
-	15, // 14: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	21, // 15: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
-	16, // 16: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
-	23, // 17: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
-	24, // 18: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
-	25, // 19: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
-	26, // 20: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
-	27, // 21: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
-	28, // 22: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
-	0,  // 23: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
-	2,  // 24: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
-	4,  // 25: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
-	11, // 26: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
-	13, // 27: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
-	1,  // 28: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	3,  // 29: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	5,  // 30: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	12, // 31: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
-	14, // 32: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
-	28, // [28:33] is the sub-list for method output_type
-	23, // [23:28] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 14: gulmora.control.v1.Status.swaps:type_name -> gulmora.control.v1.SwapStatus
+	15, // 15: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	21, // 16: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
+	16, // 17: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
+	24, // 18: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
+	25, // 19: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
+	26, // 20: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
+	27, // 21: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
+	28, // 22: gulmora.control.v1.NodeStatus.next_load:type_name -> gulmora.control.v1.LoadForecast
+	29, // 23: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
+	30, // 24: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
+	0,  // 25: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
+	2,  // 26: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
+	4,  // 27: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
+	11, // 28: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
+	13, // 29: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
+	1,  // 30: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	3,  // 31: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	5,  // 32: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	12, // 33: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
+	14, // 34: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
+	30, // [30:35] is the sub-list for method output_type
+	25, // [25:30] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_operator_service_proto_init() }
@@ -1481,6 +1505,7 @@ func file_gulmora_control_v1_operator_service_proto_init() {
 	file_gulmora_control_v1_health_proto_init()
 	file_gulmora_control_v1_report_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()
+	file_gulmora_control_v1_swap_proto_init()
 	file_gulmora_control_v1_operator_service_proto_msgTypes[7].OneofWrappers = []any{}
 	file_gulmora_control_v1_operator_service_proto_msgTypes[8].OneofWrappers = []any{}
 	file_gulmora_control_v1_operator_service_proto_msgTypes[10].OneofWrappers = []any{}

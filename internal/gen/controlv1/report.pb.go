@@ -100,8 +100,11 @@ type WorkerReport struct {
 	// The record on the worker's disk.
 	EpochRecord *EpochRecord `protobuf:"bytes,21,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
 	// Why the data directory accepts no writes, otherwise empty.
-	DiskError     string   `protobuf:"bytes,50,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
-	Process       *Process `protobuf:"bytes,90,opt,name=process,proto3" json:"process,omitempty"`
+	DiskError string   `protobuf:"bytes,50,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	Process   *Process `protobuf:"bytes,90,opt,name=process,proto3" json:"process,omitempty"`
+	// How the worker loads a future version that has the profile of its present one. Absent without an engine.
+	NextLoad      *LoadForecast `protobuf:"bytes,110,opt,name=next_load,json=nextLoad,proto3" json:"next_load,omitempty"`
+	SwapSample    *SwapSample   `protobuf:"bytes,111,opt,name=swap_sample,json=swapSample,proto3" json:"swap_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +202,20 @@ func (x *WorkerReport) GetProcess() *Process {
 	return nil
 }
 
+func (x *WorkerReport) GetNextLoad() *LoadForecast {
+	if x != nil {
+		return x.NextLoad
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetSwapSample() *SwapSample {
+	if x != nil {
+		return x.SwapSample
+	}
+	return nil
+}
+
 // WorkerVersion is the state of one version on one worker.
 type WorkerVersion struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -216,7 +233,10 @@ type WorkerVersion struct {
 	// The latest time from being both verified and planned until READY, the drain of another version included.
 	ReloadDuration *durationpb.Duration `protobuf:"bytes,12,opt,name=reload_duration,json=reloadDuration,proto3" json:"reload_duration,omitempty"`
 	// The version is loaded, and is unloaded once its streams have ended.
-	Draining      bool `protobuf:"varint,13,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,13,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Present while the version is verified and not READY.
+	LoadForecast  *LoadForecast `protobuf:"bytes,110,opt,name=load_forecast,json=loadForecast,proto3" json:"load_forecast,omitempty"`
+	Engine        *EngineReport `protobuf:"bytes,111,opt,name=engine,proto3" json:"engine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +332,20 @@ func (x *WorkerVersion) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *WorkerVersion) GetLoadForecast() *LoadForecast {
+	if x != nil {
+		return x.LoadForecast
+	}
+	return nil
+}
+
+func (x *WorkerVersion) GetEngine() *EngineReport {
+	if x != nil {
+		return x.Engine
+	}
+	return nil
 }
 
 // SiteReport is one router's view of its site.
@@ -802,7 +836,7 @@ var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\"\xa8\x03\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xa8\x04\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
@@ -813,7 +847,10 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\fepoch_record\x18\x15 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12\x1d\n" +
 	"\n" +
 	"disk_error\x182 \x01(\tR\tdiskError\x125\n" +
-	"\aprocess\x18Z \x01(\v2\x1b.gulmora.control.v1.ProcessR\aprocess\"\xf6\x02\n" +
+	"\aprocess\x18Z \x01(\v2\x1b.gulmora.control.v1.ProcessR\aprocess\x12=\n" +
+	"\tnext_load\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\bnextLoad\x12?\n" +
+	"\vswap_sample\x18o \x01(\v2\x1e.gulmora.control.v1.SwapSampleR\n" +
+	"swapSample\"\xf7\x03\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -824,7 +861,9 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"wire_bytes\x18\x0e \x01(\x03R\twireBytes\x12.\n" +
 	"\x13loss_limited_source\x18\x0f \x01(\tR\x11lossLimitedSource\x12B\n" +
 	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
-	"\bdraining\x18\r \x01(\bR\bdraining\"\xc0\b\n" +
+	"\bdraining\x18\r \x01(\bR\bdraining\x12E\n" +
+	"\rload_forecast\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\floadForecast\x128\n" +
+	"\x06engine\x18o \x01(\v2 .gulmora.control.v1.EngineReportR\x06engine\"\xc0\b\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
@@ -911,31 +950,38 @@ var file_gulmora_control_v1_report_proto_goTypes = []any{
 	nil,                         // 10: gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
 	nil,                         // 11: gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
 	(*EpochRecord)(nil),         // 12: gulmora.control.v1.EpochRecord
-	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
-	(*EpochSamples)(nil),        // 14: gulmora.control.v1.EpochSamples
-	(*TrafficReport)(nil),       // 15: gulmora.control.v1.TrafficReport
+	(*LoadForecast)(nil),        // 13: gulmora.control.v1.LoadForecast
+	(*SwapSample)(nil),          // 14: gulmora.control.v1.SwapSample
+	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
+	(*EngineReport)(nil),        // 16: gulmora.control.v1.EngineReport
+	(*EpochSamples)(nil),        // 17: gulmora.control.v1.EpochSamples
+	(*TrafficReport)(nil),       // 18: gulmora.control.v1.TrafficReport
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
 	7,  // 1: gulmora.control.v1.WorkerReport.binary:type_name -> gulmora.control.v1.Binary
 	12, // 2: gulmora.control.v1.WorkerReport.epoch_record:type_name -> gulmora.control.v1.EpochRecord
 	8,  // 3: gulmora.control.v1.WorkerReport.process:type_name -> gulmora.control.v1.Process
-	0,  // 4: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
-	13, // 5: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
-	1,  // 6: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
-	9,  // 7: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	4,  // 8: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
-	14, // 9: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	15, // 10: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
-	10, // 11: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
-	11, // 12: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
-	5,  // 13: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
-	13, // 14: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 4: gulmora.control.v1.WorkerReport.next_load:type_name -> gulmora.control.v1.LoadForecast
+	14, // 5: gulmora.control.v1.WorkerReport.swap_sample:type_name -> gulmora.control.v1.SwapSample
+	0,  // 6: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
+	15, // 7: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
+	13, // 8: gulmora.control.v1.WorkerVersion.load_forecast:type_name -> gulmora.control.v1.LoadForecast
+	16, // 9: gulmora.control.v1.WorkerVersion.engine:type_name -> gulmora.control.v1.EngineReport
+	1,  // 10: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
+	9,  // 11: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	4,  // 12: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
+	17, // 13: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	18, // 14: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
+	10, // 15: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
+	11, // 16: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
+	5,  // 17: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	15, // 18: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }
@@ -946,6 +992,7 @@ func file_gulmora_control_v1_report_proto_init() {
 	file_gulmora_control_v1_bake_proto_init()
 	file_gulmora_control_v1_epoch_record_proto_init()
 	file_gulmora_control_v1_health_proto_init()
+	file_gulmora_control_v1_swap_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
