@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -76,6 +77,7 @@ func TestRouterFollowsReplacementOfEveryControlNode(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
 		keeper := c.startRouter()
 		c.rollOut("v1")
+		time.Sleep(2 * time.Second) // The router's watch, which was refused before the election, reconnects.
 		replacement := c.newNode("replacement", core.RoleControl)
 		require.NoError(t, c.operator.AddNodes(t.Context(), []core.Member{replacement}))
 		c.startControl(replacement.Name)

@@ -44,10 +44,12 @@ type renewalCall struct {
 	responses chan *controlv1.RenewResponse
 }
 
-func newFixture(t *testing.T) *fixture {
-	t.Parallel()
+func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	nodetest.RunInMemory(t, func(t *testing.T, fleet *nodetest.Fleet) { test(t, startFixture(t, fleet)) })
+}
+
+func startFixture(t *testing.T, fleet *nodetest.Fleet) *fixture {
 	f := &fixture{t: t, calls: make(chan renewalCall), updates: make(chan *controlv1.WatchResponse)}
-	fleet := nodetest.NewFleet(t)
 	control, member := fleet.NewNode("control", core.RoleControl, "east")
 	path, handler := controlv1connect.NewNodeServiceHandler(nodeService{fixture: f})
 	control.Server.HandleHTTP(path, []core.Role{core.RoleRouter}, handler)
@@ -148,65 +150,69 @@ func (f *fixture) checkAdmission() error {
 }
 
 func TestKeeperAdmitsFromPersistingTheEpochUntilTheExpiry(t *testing.T) {
-	f := newFixture(t)
-	require.ErrorIs(t, f.checkAdmission(), lease.ErrNoLease)
-	admission := f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE), 0)
-	require.EqualValues(t, 7, admission.Epoch)
-	file, err := epochfile.Open(f.router.Config.DataDir, f.router.Logger)
-	require.NoError(t, err)
-	require.EqualValues(t, 7, file.GetRecord().GetEpoch())
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.ErrorIs(t, f.checkAdmission(), lease.ErrNoLease)
+		admission := f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE), 0)
+		require.EqualValues(t, 7, admission.Epoch)
+		file, err := epochfile.Open(f.router.Config.DataDir, f.router.Logger)
+		require.NoError(t, err)
+		require.EqualValues(t, 7, file.GetRecord().GetEpoch())
 
-	f.elapsed.Add(int64(testTTL) - 1)
-	require.NoError(t, f.checkAdmission())
-	f.elapsed.Add(1)
-	require.ErrorIs(t, f.checkAdmission(), lease.ErrNoLease)
+		f.elapsed.Add(int64(testTTL) - 1)
+		require.NoError(t, f.checkAdmission())
+		f.elapsed.Add(1)
+		require.ErrorIs(t, f.checkAdmission(), lease.ErrNoLease)
+	})
 }
 
 func TestPushedActivationEndsTheHoldOfAFirstByte(t *testing.T) {
-	f := newFixture(t)
-	admission := f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED), testTTL/2)
-	require.True(t, admission.IsHeld)
-	waitWithTimeout := func(timeout time.Duration) error {
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		defer cancel()
-		return f.WaitUntilVisible(ctx, core.DefaultCohort, admission.Epoch)
-	}
-	require.ErrorIs(t, waitWithTimeout(20*time.Millisecond), context.DeadlineExceeded)
-	f.updates <- &controlv1.WatchResponse{DesiredState: f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE)}
-	require.NoError(t, waitWithTimeout(testTimeout))
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		admission := f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED), testTTL/2)
+		require.True(t, admission.IsHeld)
+		waitWithTimeout := func(timeout time.Duration) error {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			return f.WaitUntilVisible(ctx, core.DefaultCohort, admission.Epoch)
+		}
+		require.ErrorIs(t, waitWithTimeout(20*time.Millisecond), context.DeadlineExceeded)
+		f.updates <- &controlv1.WatchResponse{DesiredState: f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE)}
+		require.NoError(t, waitWithTimeout(testTimeout))
+	})
 }
 
 func TestKeeperPausesAdmissionBeforeItAcknowledgesAnEarlyRelease(t *testing.T) {
-	f := newFixture(t)
-	f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE), 0)
-	f.updates <- &controlv1.WatchResponse{DesiredState: f.newState(8, controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING)}
-	f.receiveRenewal(func(renewal *controlv1.Renewal) bool { return renewal.GetReleasedBelowEpoch() == 8 })
-	require.ErrorIs(t, f.checkAdmission(), lease.ErrPaused)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE), 0)
+		f.updates <- &controlv1.WatchResponse{DesiredState: f.newState(8, controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING)}
+		f.receiveRenewal(func(renewal *controlv1.Renewal) bool { return renewal.GetReleasedBelowEpoch() == 8 })
+		require.ErrorIs(t, f.checkAdmission(), lease.ErrPaused)
+	})
 }
 
 func TestKeeperEndsAdmissionBeforeItRelinquishesTheLease(t *testing.T) {
-	f := newFixture(t)
-	f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE), 0)
-	f.relinquishTimeout = testTimeout
-	go f.stop()
-	call := f.receiveRenewal((*controlv1.Renewal).GetRelinquished)
-	require.ErrorIs(t, f.checkAdmission(), lease.ErrNoLease)
-	call.responses <- &controlv1.RenewResponse{}
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE), 0)
+		go f.stop()
+		call := f.receiveRenewal((*controlv1.Renewal).GetRelinquished)
+		require.ErrorIs(t, f.checkAdmission(), lease.ErrNoLease)
+		call.responses <- &controlv1.RenewResponse{}
+	})
 }
 
 func TestRestartedKeeperReportsItsDiskToARecoveringGroup(t *testing.T) {
-	f := newFixture(t)
-	f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE), 0)
-	f.stop()
-	f.startKeeper()
-	first := f.receiveRenewal(isFirstRenewal)
-	require.EqualValues(t, 3, first.GetPersistedTtlLimitIndex())
-	first.responses <- &controlv1.RenewResponse{LogIndex: 1000, WorkersHash: first.GetWorkersHash()}
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE), 0)
+		f.stop()
+		f.startKeeper()
+		first := f.receiveRenewal(isFirstRenewal)
+		require.EqualValues(t, 3, first.GetPersistedTtlLimitIndex())
+		first.responses <- &controlv1.RenewResponse{LogIndex: 1000, WorkersHash: first.GetWorkersHash()}
 
-	report := f.receiveRenewal(func(renewal *controlv1.Renewal) bool { return renewal.GetSeenIndex() == 1000 })
-	require.EqualValues(t, 7, report.GetRenewal().GetEpochRecord().GetEpoch())
-	require.Nil(t, report.GetRenewal().GetEpochRecord().GetRegistry())
-	require.Len(t, report.GetRecordedRegistry().GetMembers(), 1)
-	require.Len(t, report.GetReport().GetWorkers(), 1)
-	require.False(t, report.GetHasHeldLease())
+		report := f.receiveRenewal(func(renewal *controlv1.Renewal) bool { return renewal.GetSeenIndex() == 1000 })
+		require.EqualValues(t, 7, report.GetRenewal().GetEpochRecord().GetEpoch())
+		require.Nil(t, report.GetRenewal().GetEpochRecord().GetRegistry())
+		require.Len(t, report.GetRecordedRegistry().GetMembers(), 1)
+		require.Len(t, report.GetReport().GetWorkers(), 1)
+		require.False(t, report.GetHasHeldLease())
+	})
 }
