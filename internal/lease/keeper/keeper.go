@@ -24,8 +24,8 @@ import (
 
 const (
 	// clockPollInterval bounds the delay of a renewal after a suspend or a clock step.
-	clockPollInterval        = 50 * time.Millisecond
-	defaultRelinquishTimeout = 2 * time.Second
+	clockPollInterval = 50 * time.Millisecond
+	relinquishTimeout = 2 * time.Second
 )
 
 // Callbacks connect a Keeper to its router. Run calls them, one at a
@@ -48,8 +48,6 @@ type Keeper struct {
 	published     atomic.Pointer[publishedLease]
 	reportChanged wakeup.Signal
 	lapseCount    prometheus.Counter
-	// relinquishTimeout is read only after the end of Run's context.
-	relinquishTimeout time.Duration
 
 	// Run's goroutine owns the remaining fields.
 	holder       *lease.Holder
@@ -86,7 +84,6 @@ func New(router *node.Node, callbacks Callbacks) (*Keeper, error) {
 			Name: "gulmora_router_lease_lapses_total",
 			Help: "Times that the router's lease expired.",
 		}),
-		relinquishTimeout: defaultRelinquishTimeout,
 	}
 	keeper.published.Store(&publishedLease{Lease: keeper.holder.GetLease(), replaced: make(chan struct{})})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
@@ -217,7 +214,7 @@ func (k *Keeper) logLeaseChange() {
 func (k *Keeper) relinquishLease(ctx context.Context) {
 	k.holder.Relinquish()
 	k.publishLease()
-	ctx, cancel := context.WithTimeout(ctx, k.relinquishTimeout)
+	ctx, cancel := context.WithTimeout(ctx, relinquishTimeout)
 	defer cancel()
 	if result := k.sendRenewal(ctx, k.newRequest()); result.err != nil {
 		k.node.Logger.Warn("lease not relinquished; it will expire", "error", result.err)
