@@ -73,8 +73,13 @@ type Capacity struct {
 	// Streams of this link whose worker drains, and for which the site has no other
 	// slot. The receiver should migrate them. Only in an answer to a Probe.
 	EvictedStreamIds []uint64 `protobuf:"varint,5,rep,packed,name=evicted_stream_ids,json=evictedStreamIds,proto3" json:"evicted_stream_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The slots for migrations: those that the site's own drains do not need, and
+	// whose prefills its engines could start soon. Absent below cluster version 4.
+	MigrationVersions []*VersionCapacity `protobuf:"bytes,6,rep,name=migration_versions,json=migrationVersions,proto3" json:"migration_versions,omitempty"`
+	// The queues of the versions in `versions`, only while a rollout limits the capacity.
+	Queues        []*VersionQueue `protobuf:"bytes,7,rep,name=queues,proto3" json:"queues,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Capacity) Reset() {
@@ -142,6 +147,20 @@ func (x *Capacity) GetEvictedStreamIds() []uint64 {
 	return nil
 }
 
+func (x *Capacity) GetMigrationVersions() []*VersionCapacity {
+	if x != nil {
+		return x.MigrationVersions
+	}
+	return nil
+}
+
+func (x *Capacity) GetQueues() []*VersionQueue {
+	if x != nil {
+		return x.Queues
+	}
+	return nil
+}
+
 // VersionCapacity is the free stream slots of the workers that have one version ready.
 type VersionCapacity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -195,22 +214,92 @@ func (x *VersionCapacity) GetSpareSlots() int64 {
 	return 0
 }
 
+// VersionQueue lets a router send its oldest requests to a site whose requests wait less.
+type VersionQueue struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// All slots of the healthy workers that have the version ready.
+	SlotCount int64 `protobuf:"varint,2,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	// The wait of the oldest queued request, or 0.
+	WaitMilliseconds uint32 `protobuf:"varint,3,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *VersionQueue) Reset() {
+	*x = VersionQueue{}
+	mi := &file_gulmora_router_v1_spill_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionQueue) ProtoMessage() {}
+
+func (x *VersionQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_router_v1_spill_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionQueue.ProtoReflect.Descriptor instead.
+func (*VersionQueue) Descriptor() ([]byte, []int) {
+	return file_gulmora_router_v1_spill_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VersionQueue) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *VersionQueue) GetSlotCount() int64 {
+	if x != nil {
+		return x.SlotCount
+	}
+	return 0
+}
+
+func (x *VersionQueue) GetWaitMilliseconds() uint32 {
+	if x != nil {
+		return x.WaitMilliseconds
+	}
+	return 0
+}
+
 var File_gulmora_router_v1_spill_proto protoreflect.FileDescriptor
 
 const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\n" +
 	"\x1dgulmora/router/v1/spill.proto\x12\x11gulmora.router.v1\"\r\n" +
-	"\x05ProbeJ\x04\b\x01\x10\x02\"\x99\x02\n" +
+	"\x05ProbeJ\x04\b\x01\x10\x02\"\xa5\x03\n" +
 	"\bCapacity\x12#\n" +
 	"\ranswers_probe\x18\x01 \x01(\bR\fanswersProbe\x12>\n" +
 	"\bversions\x18\x02 \x03(\v2\".gulmora.router.v1.VersionCapacityR\bversions\x12Q\n" +
 	"\x12resumable_versions\x18\x03 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11resumableVersions\x12'\n" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12,\n" +
-	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\"J\n" +
+	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\x12Q\n" +
+	"\x12migration_versions\x18\x06 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11migrationVersions\x127\n" +
+	"\x06queues\x18\a \x03(\v2\x1f.gulmora.router.v1.VersionQueueR\x06queues\"J\n" +
 	"\x0fVersionCapacity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vspare_slots\x18\x02 \x01(\x03R\n" +
-	"spareSlotsB2Z0github.com/gulmora/gulmora/internal/gen/routerv1b\x06proto3"
+	"spareSlots\"r\n" +
+	"\fVersionQueue\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"slot_count\x18\x02 \x01(\x03R\tslotCount\x12+\n" +
+	"\x11wait_milliseconds\x18\x03 \x01(\rR\x10waitMillisecondsB2Z0github.com/gulmora/gulmora/internal/gen/routerv1b\x06proto3"
 
 var (
 	file_gulmora_router_v1_spill_proto_rawDescOnce sync.Once
@@ -224,20 +313,23 @@ func file_gulmora_router_v1_spill_proto_rawDescGZIP() []byte {
 	return file_gulmora_router_v1_spill_proto_rawDescData
 }
 
-var file_gulmora_router_v1_spill_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_gulmora_router_v1_spill_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_gulmora_router_v1_spill_proto_goTypes = []any{
 	(*Probe)(nil),           // 0: gulmora.router.v1.Probe
 	(*Capacity)(nil),        // 1: gulmora.router.v1.Capacity
 	(*VersionCapacity)(nil), // 2: gulmora.router.v1.VersionCapacity
+	(*VersionQueue)(nil),    // 3: gulmora.router.v1.VersionQueue
 }
 var file_gulmora_router_v1_spill_proto_depIdxs = []int32{
 	2, // 0: gulmora.router.v1.Capacity.versions:type_name -> gulmora.router.v1.VersionCapacity
 	2, // 1: gulmora.router.v1.Capacity.resumable_versions:type_name -> gulmora.router.v1.VersionCapacity
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: gulmora.router.v1.Capacity.migration_versions:type_name -> gulmora.router.v1.VersionCapacity
+	3, // 3: gulmora.router.v1.Capacity.queues:type_name -> gulmora.router.v1.VersionQueue
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_router_v1_spill_proto_init() }
@@ -251,7 +343,7 @@ func file_gulmora_router_v1_spill_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_router_v1_spill_proto_rawDesc), len(file_gulmora_router_v1_spill_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

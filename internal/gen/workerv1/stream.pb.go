@@ -257,9 +257,15 @@ type Request struct {
 	// The request may have crashed an engine. A worker starts one such request at a time.
 	NeedsIsolation bool `protobuf:"varint,22,opt,name=needs_isolation,json=needsIsolation,proto3" json:"needs_isolation,omitempty"`
 	// Between routers only: another attempt still serves the stream, so a draining worker must not take it.
-	IsMigration   bool `protobuf:"varint,30,opt,name=is_migration,json=isMigration,proto3" json:"is_migration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsMigration bool `protobuf:"varint,30,opt,name=is_migration,json=isMigration,proto3" json:"is_migration,omitempty"`
+	// To a worker only: if no other worker could continue this stream, end it with
+	// ERROR_CODE_NOT_RESUMABLE before its prefill. A worker may ignore this.
+	OnlyIfResumable bool `protobuf:"varint,60,opt,name=only_if_resumable,json=onlyIfResumable,proto3" json:"only_if_resumable,omitempty"`
+	// Between routers only: the time that the request has waited at the sender. Above 0,
+	// it may wait briefly in the receiver's queue, ahead of the requests that have waited less.
+	QueuedMilliseconds uint32 `protobuf:"varint,61,opt,name=queued_milliseconds,json=queuedMilliseconds,proto3" json:"queued_milliseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -444,6 +450,20 @@ func (x *Request) GetIsMigration() bool {
 		return x.IsMigration
 	}
 	return false
+}
+
+func (x *Request) GetOnlyIfResumable() bool {
+	if x != nil {
+		return x.OnlyIfResumable
+	}
+	return false
+}
+
+func (x *Request) GetQueuedMilliseconds() uint32 {
+	if x != nil {
+		return x.QueuedMilliseconds
+	}
+	return 0
 }
 
 // Accept labels a spilled stream before its first token. Workers do not send it.
@@ -786,7 +806,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xfa\x05\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xd7\x06\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -821,7 +841,9 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\vclient_hash\x18\x15 \x01(\x06R\n" +
 	"clientHash\x12'\n" +
 	"\x0fneeds_isolation\x18\x16 \x01(\bR\x0eneedsIsolation\x12!\n" +
-	"\fis_migration\x18\x1e \x01(\bR\visMigrationJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
+	"\fis_migration\x18\x1e \x01(\bR\visMigration\x12*\n" +
+	"\x11only_if_resumable\x18< \x01(\bR\x0fonlyIfResumable\x12/\n" +
+	"\x13queued_milliseconds\x18= \x01(\rR\x12queuedMillisecondsJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
