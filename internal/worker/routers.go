@@ -57,7 +57,7 @@ func (r *routerSet) getSilence() time.Duration {
 	defer r.mutex.Unlock()
 	silence := time.Since(r.lastReceivedAt)
 	for _, session := range r.sessions {
-		silence = min(silence, session.SinceLastReceive())
+		silence = min(silence, session.GetSilence())
 	}
 	return silence
 }

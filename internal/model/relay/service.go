@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/starvation"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/model/blockcoder"
@@ -25,6 +26,8 @@ const (
 	protocolName = "gulmora-relay/5"
 	// idleTickInterval is the period of the scheduler's Tick between downloads.
 	idleTickInterval = 500 * time.Millisecond
+	// stallMargin keeps a busy machine's ordinary delays from slowing a transfer under a bandwidth cap.
+	stallMargin = 100 * time.Millisecond
 )
 
 // DesiredState is what a node is asked to fetch and seed.
@@ -52,6 +55,8 @@ type Service struct {
 	metrics *metrics
 	// startTime is the origin of the scheduler's clock.
 	startTime time.Time
+	// clock keeps this process's own stalls out of the scheduler's timeouts. Run ticks it.
+	clock starvation.Clock
 	// tickRequested makes Run tick at once.
 	tickRequested wakeup.Signal
 	tasks         sync.WaitGroup
@@ -136,7 +141,10 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-timer.C:
 		case <-s.tickRequested:
 		}
-		s.update(func(now time.Duration) { timer.Reset(s.tick(now)) })
+		var delay time.Duration
+		s.update(func(now time.Duration) { delay = s.tick(now) })
+		timer.Reset(delay)
+		s.clock.Tick(delay + stallMargin)
 	}
 }
 
@@ -170,7 +178,7 @@ func (s *Service) tick(now time.Duration) time.Duration {
 func (s *Service) update(change func(now time.Duration)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Since(s.startTime)
+	now := s.clock.Now().Sub(s.startTime)
 	change(now)
 	for _, effect := range s.scheduler.TakeEffects() {
 		switch effect.Kind {

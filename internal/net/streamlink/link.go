@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core/starvation"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/frame"
@@ -47,6 +48,8 @@ type link struct {
 	// startCount is the streams that the peer has started since the last frame to it.
 	startCount atomic.Uint32
 	source     activityReader
+	// monitorPeer ticks clock.
+	clock starvation.Clock
 
 	// hasWritten is set by each frame, and cleared by monitorPeer.
 	hasWritten atomic.Bool

@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
 )
 
 // A Session whose load is 0 only answers frames, which its Client sends every
@@ -33,15 +35,25 @@ type liveness struct {
 	sendsPings     bool
 }
 
-// SinceLastReceive returns the time since bytes last arrived from the peer.
+// SinceLastReceive returns the time since this end last read bytes from the peer, which
+// bounds the age of what it knows. A failure detector uses GetSilence.
 func (l *link) SinceLastReceive() time.Duration {
 	return time.Since(l.source.getLastReadTime())
 }
 
-// IsSilent reports whether no byte has arrived for timeout, plus the longer
-// heartbeat interval of a peer whose load is 0.
+// GetSilence returns the time for which this end was ready to read and the peer sent nothing.
+func (l *link) GetSilence() time.Duration {
+	if rawsocket.PeekInput(l.conn) == rawsocket.InputUnread || l.source.isBetweenReads.Load() {
+		return 0
+	}
+	return l.clock.Since(l.source.getLastReadTime())
+}
+
+// IsSilent reports whether GetSilence exceeds timeout, plus the longer heartbeat interval
+// of a peer whose load is 0. It makes no system call for a peer that has sent in time.
 func (l *link) IsSilent(now time.Time, timeout time.Duration) bool {
-	return now.Sub(l.source.getLastReadTime()) > timeout+l.getIdleAllowance()
+	timeout += l.getIdleAllowance()
+	return now.Sub(l.source.getLastReadTime()) > timeout && l.GetSilence() > timeout
 }
 
 func (l *link) getIdleAllowance() time.Duration {
@@ -56,19 +68,20 @@ func (l *link) sendHeartbeat() {
 	l.flushSignal.Notify()
 }
 
-// monitorPeer returns when the link must close. It measures silence in checks,
-// not elapsed time, so a pause of this process counts as one check and does not
-// close links to healthy peers.
+// monitorPeer returns when the link must close.
 func (l *link) monitorPeer(ctx context.Context) error {
 	interval := l.liveness.checkInterval
-	var silence, sincePing, sinceWrite time.Duration
-	var previousReadOffset int64
+	var sincePing, sinceWrite time.Duration
 	for {
 		// Checks and pings fall on multiples of their interval, so that one
 		// wake-up serves all links of a process. Any wall clock keeps the delay
 		// between 0.5 and 1.5 intervals.
 		now := time.Now()
 		checkTime := now.Round(interval).Add(interval)
+		l.clock.Tick(checkTime.Sub(now))
+		if l.IsSilent(now, l.liveness.silenceTimeout) {
+			return fmt.Errorf("%w for %v", ErrPeerSilent, l.SinceLastReceive().Round(time.Millisecond))
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -76,13 +89,7 @@ func (l *link) monitorPeer(ctx context.Context) error {
 			return l.closeCause
 		case <-time.After(checkTime.Sub(now)):
 		}
-		silence, sincePing = silence+interval, sincePing+interval
-		if readOffset := l.source.lastReadOffset.Load(); readOffset != previousReadOffset || l.source.isBetweenReads.Load() {
-			previousReadOffset, silence = readOffset, 0
-		}
-		if silence >= l.liveness.silenceTimeout+l.getIdleAllowance() {
-			return fmt.Errorf("%w for %v", ErrPeerSilent, silence)
-		}
+		sincePing += interval
 		if sinceWrite += interval; l.hasWritten.Swap(false) {
 			sinceWrite = interval
 		}

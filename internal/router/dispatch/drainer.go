@@ -94,7 +94,7 @@ func (d *drainer) migrateStreams(now time.Time) {
 	for _, source := range d.listSources(now) {
 		visitStreams(source.upstream, func(stream *Stream) {
 			if stream.attempt.upstream == source.upstream && slices.Contains(source.digests, stream.getDigest()) {
-				evictIfStuck(stream, source.age, isRolledBack(desired, stream.getDigest()), now)
+				evictIfStuck(stream, source.age, isRolledBack(desired, stream.getDigest()))
 			}
 		})
 		startedCount, limit := 0, migrationsPerPass

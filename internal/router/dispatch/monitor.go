@@ -43,6 +43,7 @@ func (m *monitor) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-upstreamChecks:
+			m.clock.Tick(upstreamCheckInterval)
 			m.checkPeers(time.Now())
 		case <-sweeps:
 			m.spillServer.announceOffer()
@@ -82,7 +83,7 @@ func (m *monitor) sweepStreams(now time.Time) {
 			stream.trial.RecordProgress(stream.getProgress(now))
 			m.checkTimeouts(stream, desired, now)
 		}
-		if isStalled(stream, now) {
+		if isStalled(stream) {
 			stalledCount++
 		}
 		stream.mutex.Unlock()
@@ -91,13 +92,13 @@ func (m *monitor) sweepStreams(now time.Time) {
 }
 
 // isStalled is false for an attempt at a peer, which counts it itself.
-func isStalled(stream *Stream, now time.Time) bool {
+func isStalled(stream *Stream) bool {
 	source := stream.attempt.upstream
-	return source != nil && now.Sub(stream.lastProgressAt) > traffic.StallThreshold && stream.request.GetIsStreamed() && !source.isPeer()
+	return source != nil && stream.getIdleDuration() > traffic.StallThreshold && stream.request.GetIsStreamed() && !source.isPeer()
 }
 
 func (m *monitor) checkTimeouts(stream *Stream, desired *controlv1.DesiredState, now time.Time) {
-	idleDuration, client := now.Sub(stream.lastProgressAt), &stream.response
+	idleDuration, client := stream.getIdleDuration(), &stream.response
 	isDelayed := idleDuration > backlogTimeout && stream.isInTransit()
 	switch {
 	case now.Sub(stream.startedAt) > m.config.StreamTimeout:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/bake"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/starvation"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/router/suspect"
@@ -39,6 +40,8 @@ type services struct {
 	// streams has each Stream from its start until it is done.
 	streams    lockedSet[*Stream]
 	isStopping atomic.Bool
+	// The monitor ticks clock, which measures how long an upstream has kept a stream waiting.
+	clock starvation.Clock
 }
 
 func newServices(config Config, site core.SiteName, lease Lease, logger *slog.Logger, metrics *metrics) *services {

@@ -31,6 +31,7 @@ type link interface {
 	SendSuspects(updates *workerv1.SuspectUpdates)
 	PeerLoad() int
 	SinceLastReceive() time.Duration
+	GetSilence() time.Duration
 	IsSilent(now time.Time, timeout time.Duration) bool
 	Run(ctx context.Context, receiver streamlink.Receiver) error
 }
@@ -66,8 +67,8 @@ func (u *upstream) CountStreams() int { return int(u.streamCount.Load()) }
 // HasBacklog implements spill.Connection.
 func (u *upstream) HasBacklog() bool { return u.client.HasBacklog() }
 
-// SinceLastReceive implements spill.Connection.
-func (u *upstream) SinceLastReceive() time.Duration { return u.client.SinceLastReceive() }
+// GetSilence implements spill.Connection.
+func (u *upstream) GetSilence() time.Duration { return u.client.GetSilence() }
 
 func (u *upstream) addStream(streamID streamlink.StreamID, stream *Stream) {
 	u.mutex.Lock()

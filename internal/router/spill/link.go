@@ -24,7 +24,7 @@ type Connection interface {
 	CountStreams() int
 	// HasBacklog reports whether a request waits for the connection to accept earlier ones.
 	HasBacklog() bool
-	SinceLastReceive() time.Duration
+	GetSilence() time.Duration
 }
 
 // LinkState is the condition of one connection, from best to worst.
@@ -77,7 +77,7 @@ func (l *Link[C]) GetState(now time.Time) LinkState {
 		probeAge = now.Sub(l.probeSentAt)
 	}
 	switch silenceTimeout := max(l.silenceTimeout, 2*l.minRoundTrip); {
-	case l.roundTrip == 0 || probeAge > silenceTimeout && l.Connection.SinceLastReceive() > silenceTimeout:
+	case l.roundTrip == 0 || probeAge > silenceTimeout && l.Connection.GetSilence() > silenceTimeout:
 		return LinkSilent
 	case l.path.isSaturated(now) && l.Connection.HasBacklog():
 		return LinkFull

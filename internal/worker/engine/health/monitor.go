@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/starvation"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/node/subprocess"
 	"github.com/gulmora/gulmora/internal/worker/engine"
@@ -39,6 +40,8 @@ type Monitor struct {
 	failed  chan error
 	cancel  context.CancelFunc
 	stopped chan struct{}
+	// clock times the observations.
+	clock starvation.Clock
 
 	// Each observation resets these.
 	hasOutput, hasError, hasDemand atomic.Bool
@@ -104,8 +107,9 @@ func (m *Monitor) waitForFailure(ctx context.Context) error {
 		}
 		observed := m.takeObservation(m.takeProbeEnd())
 		if observed.hasOutput {
-			m.lastOutputAt.Store(&observed.time)
+			m.lastOutputAt.Store(new(time.Now()))
 		}
+		m.clock.Tick(m.options.getSampleInterval())
 		result := judge.evaluateObservation(observed)
 		if result.failure != nil {
 			return result.failure
@@ -149,7 +153,7 @@ func (m *Monitor) takeProbeEnd() *workerv1.End {
 // takeObservation includes probeEnd, which is nil unless a probe has just ended.
 func (m *Monitor) takeObservation(probeEnd *workerv1.End) observation {
 	observed := observation{
-		time: time.Now(), hasOutput: m.hasOutput.Swap(false), hasError: m.hasError.Swap(false),
+		time: m.clock.Now(), hasOutput: m.hasOutput.Swap(false), hasError: m.hasError.Swap(false),
 		hasOpenRequest: m.openRequestCount.Load() > 0, hasOpenStream: m.openStreamCount.Load() > 0,
 	}
 	observed.hasDemand = m.hasDemand.Swap(false) || observed.hasOpenRequest
