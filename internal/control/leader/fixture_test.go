@@ -209,7 +209,9 @@ func (s *site) newStaticReport(workerCount int) *controlv1.SiteReport {
 	if desired == nil {
 		return &controlv1.SiteReport{} // A router connects to its workers once it has a registry.
 	}
-	report := &controlv1.SiteReport{ActiveStreams: s.streamCount, Load: &controlv1.LoadReport{CohortStreamCounts: []uint32{uint32(s.streamCount)}}}
+	streamCounts := []uint32{uint32(s.streamCount)}
+	load := &controlv1.LoadReport{CohortStreamCounts: streamCounts, YoungerStreamCounts: slices.Repeat(streamCounts, controlapi.AgeLimitCount)}
+	report := &controlv1.SiteReport{ActiveStreams: s.streamCount, Load: load}
 	for index := range workerCount {
 		current := &controlv1.WorkerVersion{Digest: desired.GetCurrent().GetDigest(), State: ready}
 		target := &controlv1.WorkerVersion{Digest: desired.GetTarget().GetDigest(), State: s.getTargetState(index)}
