@@ -80,14 +80,17 @@ func createToken(command *cobra.Command, control *client.Client, directory, site
 func newJoinCommand() *cobra.Command {
 	var entry provision.Node
 	var directory, tokenPath string
-	var skipStart bool
+	var skipStart, isEphemeral bool
 	command := &cobra.Command{
 		Use:   "join --token-file FILE",
 		Short: "Join a fleet as a worker, and run that worker",
 		Long: `Join a fleet as a worker, and run that worker.
 
 "gulmora node token" prints the token. If --dir already has a configuration, the
-command only runs it, and reads no token.`,
+command only runs it, and reads no token.
+
+The name may be that of a dead worker of the token's site. The command then waits
+about 10 s to confirm that the worker is gone, and takes its entry.`,
 		Example: "  gulmora join --token-file eu-west.token --address 192.0.2.17:7400 --slots 256",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -95,7 +98,7 @@ command only runs it, and reads no token.`,
 			config, err := launch.LoadConfig(configPath)
 			outcome := "The worker has joined."
 			if errors.Is(err, fs.ErrNotExist) {
-				err = joinFleet(command, tokenPath, entry, directory)
+				err = joinFleet(command, tokenPath, entry, isEphemeral, directory)
 			} else if err == nil {
 				outcome = "The worker joined earlier; if it was removed since, join with an empty --dir."
 				err = checkSameWorker(command, entry.Member, config.GetMember(), configPath)
@@ -121,6 +124,7 @@ command only runs it, and reads no token.`,
 	flags.StringVar(&entry.Address, "address", "", "`host:port` at which other nodes reach it (default the host name and port "+defaultNodePort+")")
 	flags.IntVar(&entry.SlotCount, "slots", launch.DefaultConfig().Worker.SlotCount, "the worker's stream slots")
 	flags.BoolVar(&skipStart, "no-start", false, "exit after the join, for a service manager to start the worker")
+	flags.BoolVar(&isEphemeral, "ephemeral", false, "leave the registry at each clean stop, and return at each start")
 	addMachineFlags(flags, &entry)
 	return command
 }
@@ -135,7 +139,7 @@ func checkSameWorker(command *cobra.Command, requested, existing core.Member, co
 	return nil
 }
 
-func joinFleet(command *cobra.Command, tokenPath string, entry provision.Node, directory string) error {
+func joinFleet(command *cobra.Command, tokenPath string, entry provision.Node, isEphemeral bool, directory string) error {
 	if host, _, err := net.SplitHostPort(entry.Address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		return cliutil.NewUsageError("--address is %q, expected a host that other nodes can dial; --listen takes a wildcard address", entry.Address)
 	}
@@ -153,7 +157,7 @@ func joinFleet(command *cobra.Command, tokenPath string, entry provision.Node, d
 	}
 	entry.Name = cmp.Or(entry.Name, core.NodeName(hostName))
 	entry.Address = cmp.Or(entry.Address, net.JoinHostPort(hostName, defaultNodePort))
-	return provision.Join(command.Context(), token, entry, directory)
+	return provision.Join(command.Context(), token, entry, isEphemeral, directory)
 }
 
 func readToken(command *cobra.Command, path string) (string, error) {

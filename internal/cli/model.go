@@ -25,9 +25,9 @@ func newModelCommand() *cobra.Command {
 func newModelRemoveCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "remove NAME|DIGEST...",
-		Short: "Unregister versions and delete them from the origins",
-		Long: `Unregister versions and delete them from the origins. The current, previous and
-target versions cannot be removed. A removed name can be pushed again only with
+		Short: "Unregister versions and delete them from origins and workers",
+		Long: `Unregister versions and delete them from origins and workers. The current, previous
+and target versions cannot be removed. A removed name can be pushed again only with
 the same content.
 
 A digest of 64 hexadecimal digits selects an unregistered copy in 'model list'.`,

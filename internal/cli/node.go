@@ -19,8 +19,9 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	return cliutil.NewGroup("node", "List, add, drain and remove nodes",
-		newNodeListCommand(), newNodeAddCommand(), newNodeTokenCommand(), newNodeDrainCommand(), newNodeUndrainCommand(), newNodeWaitCommand(), newNodeRemoveCommand())
+	return cliutil.NewGroup("node", "List, add, update, drain and remove nodes",
+		newNodeListCommand(), newNodeAddCommand(), newNodeTokenCommand(), newNodeDrainCommand(), newNodeUndrainCommand(), newNodeWaitCommand(),
+		newNodeUpdateCommand(), newNodeRenderConfigCommand(), newNodeRemoveCommand())
 }
 
 func newNodeAddCommand() *cobra.Command {
@@ -71,7 +72,7 @@ func newNodeListCommand() *cobra.Command {
 	var site string
 	command := &cobra.Command{
 		Use:     "list",
-		Short:   "List nodes, with each worker's speed, versions and errors",
+		Short:   "List nodes, with each worker's speed, settings, versions and errors",
 		Example: "  gulmora node list --site eu-west",
 		Args:    cobra.NoArgs,
 		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
@@ -79,18 +80,20 @@ func newNodeListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			values, rows := []any{}, [][]string{}
+			values, rows, isDiffering := []any{}, [][]string{}, findDifferingWorkers(command, status.Nodes)
 			for _, node := range status.Nodes {
 				if site == "" || node.Site == site {
-					values = append(values, controlapi.ToJSONValue(node))
+					value := controlapi.ToJSONValue(node).(map[string]any)
+					value["settings_differ"] = isDiffering[node.Name]
+					values = append(values, value)
 					rows = append(rows, []string{
 						node.Name, node.Role, node.Site, node.Address, fmt.Sprint(node.Slots), describeNodeState(node, status), cmp.Or(health.DescribeSpeed(node), absentFigure),
-						cmp.Or(node.GetBinary().GetVersion(), "-"), describeWorkerVersions(node, status),
+						cmp.Or(node.GetBinary().GetVersion(), "-"), describeSettings(node, isDiffering[node.Name]), describeWorkerVersions(node, status),
 					})
 				}
 			}
 			return cliutil.PrintResult(command, map[string]any{"nodes": values}, func(output io.Writer) error {
-				return cliutil.PrintTable(output, []string{"NAME", "ROLE", "SITE", "ADDRESS", "SLOTS", "STATE", "SPEED", "BINARY", "VERSIONS"}, rows)
+				return cliutil.PrintTable(output, []string{"NAME", "ROLE", "SITE", "ADDRESS", "SLOTS", "STATE", "SPEED", "BINARY", "SETTINGS", "VERSIONS"}, rows)
 			})
 		}),
 	}
@@ -115,6 +118,9 @@ func describeNodeState(node *controlv1.NodeStatus, status *controlv1.Status) str
 	}
 	if node.DuplicateAddress != "" {
 		states = append(states, "duplicated")
+	}
+	if node.Ephemeral {
+		states = append(states, "ephemeral")
 	}
 	if node.Drained {
 		states = append(states, "drained")

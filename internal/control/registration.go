@@ -27,6 +27,9 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 			return nil, connect.NewError(connect.CodePermissionDenied, err)
 		}
 	}
+	if !isForwarded(ctx) || string(transport.PeerFromContext(ctx).Name) == request.GetMember().GetName() {
+		request.HasOtherProcess = s.hasOtherProcess(ctx, request)
+	}
 	// Signing stays off the coordinator's goroutine. Only the leader's result is sent.
 	response, signingError := s.signWorkerCertificate(request)
 	return leaderCall[controlv1.RegisterResponse]{
@@ -35,7 +38,11 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 				reply(nil, leader.NewRejectionError(signingError))
 				return
 			}
-			s.coordinator.Register(newRegisterCommand(request), func(_ *controlv1.ExecuteResponse, err error) { reply(response, err) })
+			caller := leader.Registrant{Incarnation: request.GetIncarnation(), HasOtherProcess: request.GetHasOtherProcess()}
+			s.coordinator.Register(newRegisterCommand(request), caller, func(entry *controlv1.Member, err error) {
+				response.Ephemeral = entry.GetEphemeral()
+				reply(response, err)
+			})
 		},
 		forward: func(httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.RegisterResponse], error) {
 			return controlv1connect.NewNodeServiceClient(httpClient, baseURL).Register(ctx, connect.NewRequest(request))
@@ -61,6 +68,18 @@ func (s *server) ReportRevocations(ctx context.Context, call *connect.Request[co
 	}.serve(ctx, s)
 }
 
+// hasOtherProcess probes the registered address. A caller of cluster version 3 sends no incarnation to compare.
+func (s *server) hasOtherProcess(ctx context.Context, request *controlv1.RegisterRequest) bool {
+	if request.GetToken() == "" && request.GetIncarnation() == 0 {
+		return false
+	}
+	var existing *controlv1.Member
+	err := s.group.Do(ctx, func() {
+		existing = controlapi.FindMember(s.coordinator.GetState().GetDesiredState().GetRegistry(), request.GetMember().GetName())
+	})
+	return err == nil && existing != nil && s.node.HasOtherProcess(ctx, controlapi.DecodeMember(existing), core.Incarnation(request.GetIncarnation()))
+}
+
 // bindRegistration checks request against the caller's certificate, and sets the fields that come from it.
 func bindRegistration(ctx context.Context, request *controlv1.RegisterRequest) error {
 	caller, certificate := transport.PeerFromContext(ctx), transport.CertificateFromContext(ctx)
@@ -69,6 +88,7 @@ func bindRegistration(ctx context.Context, request *controlv1.RegisterRequest) e
 	case caller.Role == core.RoleJoiner && len(request.GetPublicKey()) == 0:
 		return errors.New("a join needs a public_key")
 	case caller.Role == core.RoleJoiner:
+		request.Incarnation, request.Leave = 0, false
 		request.Token, permitted = string(caller.Name), pki.Identity{Name: requested.Name, Role: core.RoleWorker, Site: caller.Site}
 	case pki.IsJoined(certificate):
 		request.Token, request.PublicKey = "", certificate.RawSubjectPublicKeyInfo
@@ -87,7 +107,8 @@ func newRegisterCommand(request *controlv1.RegisterRequest) *controlv1.ExecuteRe
 	if len(request.GetPublicKey()) > 0 {
 		member.KeySha256 = new(sha256.Sum256(request.GetPublicKey()))[:]
 	}
-	register := &controlv1.RegisterNode{Member: member, Join: request.GetToken() != ""}
+	register := &controlv1.RegisterNode{Member: member, Join: request.GetToken() != "", Leave: request.GetLeave()}
+	member.Ephemeral = register.GetJoin() && request.GetMember().GetEphemeral()
 	return &controlv1.ExecuteRequest{
 		Actor:   cmp.Or(request.GetToken(), member.GetName()),
 		Command: &controlv1.Command{IdempotencyKey: rand.Text(), Operation: &controlv1.Command_RegisterNode{RegisterNode: register}},

@@ -33,3 +33,10 @@ func ListVersionsByUrgency(state *controlv1.DesiredState) (versions []*controlv1
 	}
 	return versions
 }
+
+// IsVersionRemoved reports whether digest has a tombstone, and no registered name.
+func IsVersionRemoved(registry *controlv1.Registry, digest core.Digest) bool {
+	hasDigest := func(version *controlv1.Version) bool { return GetDigest(version) == digest }
+	return !slices.ContainsFunc(registry.GetVersions(), hasDigest) &&
+		slices.ContainsFunc(registry.GetRemovedVersions(), func(removed *controlv1.RemovedVersion) bool { return hasDigest(removed.GetVersion()) })
+}

@@ -44,6 +44,8 @@ type Node struct {
 	Dialer      *transport.Dialer
 	Server      *transport.Server
 	Revocations *revocation.Store
+	// Process is nil unless the node is a worker that was started from a configuration file.
+	Process *controlv1.Process
 
 	listener      net.Listener
 	adminListener net.Listener // Nil without Config.AdminListen.
@@ -132,6 +134,7 @@ func (n *Node) registerDiagnostics() {
 	for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
 		n.Server.HandleHTTP(path, core.ListViewerRoles(core.RoleControl), n.AdminHandler())
 	}
+	n.Server.HandleHTTP(incarnationPath, []core.Role{core.RoleControl}, http.HandlerFunc(n.serveIncarnation))
 	n.Server.HandleHTTP("/debug/pprof/", operators, http.HandlerFunc(pprof.Index))
 	n.Server.HandleHTTP("/debug/pprof/profile", operators, http.HandlerFunc(pprof.Profile))
 	n.Server.HandleHTTP("/debug/pprof/trace", operators, http.HandlerFunc(pprof.Trace))

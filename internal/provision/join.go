@@ -6,9 +6,11 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/disk"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
@@ -16,7 +18,7 @@ import (
 // Join registers entry as a worker of the token's site, and writes its certificate
 // and configuration file to nodeDirectory. The private key never leaves that
 // directory. A call that failed can be repeated.
-func Join(ctx context.Context, token Token, entry Node, nodeDirectory string) error {
+func Join(ctx context.Context, token Token, entry Node, isEphemeral bool, nodeDirectory string) error {
 	credentials, err := pki.Parse(token.Credential)
 	if err != nil {
 		return fmt.Errorf("the join token is not valid: %w", err)
@@ -44,9 +46,14 @@ func Join(ctx context.Context, token Token, entry Node, nodeDirectory string) er
 		if err != nil {
 			return err
 		}
-		response, err := client.New(dialer, controls).Register(ctx, entry.Member, publicKey)
+		request := &controlv1.RegisterRequest{Member: controlapi.EncodeMembers([]core.Member{entry.Member})[0], PublicKey: publicKey}
+		request.Member.Ephemeral = isEphemeral
+		response, err := client.New(dialer, controls).SendRegistration(ctx, request)
 		if err != nil {
 			return err
+		}
+		if isEphemeral && !response.GetEphemeral() {
+			return fmt.Errorf("%s is registered, but not as ephemeral, which needs cluster version 4: join without --ephemeral, or run `gulmora node remove %[1]s`", entry.Name)
 		}
 		if err := files.SaveCertificate(response.GetCertificate(), response.GetAuthorities()); err != nil {
 			return err

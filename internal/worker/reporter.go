@@ -51,6 +51,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 	report := &controlv1.WorkerReport{
 		Name:            string(r.self.Config.Name),
 		Binary:          controlapi.EncodeBinary(core.GetBinary()),
+		Process:         r.self.Process,
 		EpochRecord:     r.epochs.GetRecord(),
 		DiskError:       r.disk.getFailure(),
 		SingleResident:  current.singleResident,

@@ -124,7 +124,7 @@ func (s *stager) removeOldVersions(order *stagingOrder) error {
 	var retained []core.Digest
 	for _, digest := range candidates {
 		_, isStored := s.versions.Lookup(digest)
-		isSpare := isStored && !needsSpace && len(retained) < retainedLimit
+		isSpare := isStored && !needsSpace && len(retained) < retainedLimit && !controlapi.IsVersionRemoved(order.desired.GetRegistry(), digest)
 		if (isSpare || slices.Contains(required, digest)) && !slices.Contains(retained, digest) {
 			retained = append(retained, digest)
 		}

@@ -202,6 +202,19 @@ func TestDeploymentGuide(t *testing.T) {
 				assert.ErrorContains(collect, w.requestCompletion(url, revokedKey), "status 401")
 			}, labtest.Timeout, 100*time.Millisecond)
 		},
+		"gulmora node update": func() {
+			require.NotContains(t, w.runScript("gulmora node list"), "differs")
+			require.Contains(t, readFile(t, w.getPath("machines/east-worker-1/etc/gulmora/worker/config.yaml")), "retained_versions: 4")
+		},
+		"--name east-worker-3": func() {
+			require.Regexp(t, `east-worker-3 .*differs`, w.runScript(`gulmora node wait east-worker-3
+				sed -i 's/retained_versions: 4/retained_versions: 3/' fleet/provisioned.yaml
+				gulmora init fleet/provisioned.yaml --dir fleet
+				until gulmora node list | grep 'east-worker-3 .*ready'; do sleep 0.2; done`))
+			require.Contains(t, w.runScript("gulmora node update"), "updated: 3, failed: 0")
+			require.Contains(t, readFile(t, w.getPath("machines/east-worker-3/etc/gulmora/worker/config.yaml")), "retained_versions: 3")
+		},
+		"--ephemeral":             func() { require.NotContains(t, w.runScript("gulmora node list"), "east-spot-1") },
 		"node add south-router-1": func() { w.waitUntilServing("south-router-1", apiKey) },
 	}
 	for _, block := range shellBlockPattern.FindAllStringSubmatch(readFile(t, "../../docs/deployment.md")+readFile(t, "../../docs/access.md"), -1) {

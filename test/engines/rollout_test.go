@@ -1,6 +1,7 @@
 package engines
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"strings"
@@ -32,7 +33,8 @@ func TestRolloutAndRollbackUnderLoadOnRealServers(t *testing.T) {
 
 func TestPreloadOfAnInvalidModelFailsNoRequest(t *testing.T) {
 	lab := startFleet(t, fleetOptions{server: enginetest.GetLlamaServer(t), residentVersionLimit: 1})
-	lab.Run(t, "model", "push", enginetest.Files{enginetest.LlamaModelFile: []byte("not a model")}.WriteDirectory(t), "--name", "invalid")
+	unknownArchitecture := bytes.ReplaceAll(enginetest.GenerateLlamaModel(2)[enginetest.LlamaModelFile], []byte("llama"), []byte("other"))
+	lab.Run(t, "model", "push", enginetest.Files{enginetest.LlamaModelFile: unknownArchitecture}.WriteDirectory(t), "--name", "invalid")
 	waitForResponses := startLoad(t, lab.clients)
 	lab.Run(t, "rollout", "start", "invalid", "--detach")
 	for deadline := time.Now().Add(labtest.Timeout); !strings.Contains(lab.Run(t, "rollout", "status"), "engine process ended"); {

@@ -1,6 +1,7 @@
 package engines
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"os"
@@ -42,11 +43,11 @@ func TestFaultsOfVLLM(t *testing.T) {
 		lab.pushVersion(t, "no-template", files)
 		lab.requireBlockedRollout(t, "no-template", "chat template")
 	})
-	t.Run("a truncated file shows the loader's error", func(t *testing.T) {
+	t.Run("an unknown element type shows the loader's error", func(t *testing.T) {
 		files := server.GenerateModel(3)
-		files[enginetest.VLLMWeightsFile] = files[enginetest.VLLMWeightsFile][:300000]
-		lab.pushVersion(t, "truncated", files)
-		lab.requireBlockedRollout(t, "truncated", "exit status 1: SafetensorError: Error while deserializing header")
+		files[enginetest.VLLMWeightsFile] = bytes.Replace(files[enginetest.VLLMWeightsFile], []byte(`"F32"`), []byte(`"F33"`), 1)
+		lab.pushVersion(t, "unloadable", files)
+		lab.requireBlockedRollout(t, "unloadable", "exit status 1: SafetensorError: Error while deserializing header")
 	})
 	t.Run("a request that crashes engines costs at most two", func(t *testing.T) {
 		startCount := lab.countEngineStarts(t)

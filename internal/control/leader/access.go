@@ -28,21 +28,6 @@ func (c *Coordinator) GetChanges() ([]*controlv1.Change, error) {
 	return slices.Clone(c.state.ListChanges()), nil
 }
 
-// Register is Execute for a RegisterNode command. It logs nothing if the registry
-// is current or the node is refused, because every node calls it at each start.
-func (c *Coordinator) Register(request *controlv1.ExecuteRequest, reply func(*controlv1.ExecuteResponse, error)) {
-	switch isCurrent, err := c.state.CheckRegistration(request.GetCommand().GetRegisterNode()); {
-	case c.leader == nil:
-		reply(nil, consensus.ErrNotLeader)
-	case err != nil:
-		reply(nil, RejectionError{err})
-	case isCurrent:
-		reply(&controlv1.ExecuteResponse{}, nil)
-	default:
-		c.Execute(request, reply)
-	}
-}
-
 // restoreAccess logs the keys and revocations that only the renewing router still has.
 // Recovery waits for every router's renewal, so they apply before any lease is granted.
 func (c *Coordinator) restoreAccess(request *controlv1.RenewRequest) {

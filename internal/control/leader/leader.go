@@ -45,6 +45,8 @@ type leader struct {
 	// bakeReview is nil unless a rollout is baking.
 	bakeReview *bakeReview
 
+	identities identityTracker
+
 	demand fleetDemand
 	plan   *capacityPlan
 	// assignedAt has, by worker name, when this leader last changed its version.
@@ -83,6 +85,7 @@ type step struct {
 
 func newLeader(coordinator *Coordinator) *leader {
 	return &leader{
+		identities:            newIdentityTracker(),
 		Coordinator:           coordinator,
 		electedAt:             coordinator.readClock(),
 		routers:               map[string]*routerView{},

@@ -160,6 +160,8 @@ func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []s
 		if report != nil {
 			status.InterTokenSeconds = sites[member.GetSite()].computeInterTokenSeconds(member.GetName())
 		}
+		status.Process, status.Joined, status.Ephemeral = report.GetProcess(), len(member.GetKeySha256()) > 0, member.GetEphemeral()
+		status.DuplicateAddress = l.identities.getDuplicateAddress(member.GetName(), now)
 		nodeState, reason := l.getNodeState(member, report, sites[member.GetSite()], now)
 		controlapi.SetNodeState(status, nodeState, reason)
 		statuses = append(statuses, status)

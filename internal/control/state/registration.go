@@ -2,8 +2,11 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -11,29 +14,81 @@ import (
 )
 
 // CheckRegistration returns why a node may not register itself. isCurrent
-// reports that the registry already has the requested entry.
+// reports that the registry needs no change.
 func (s *State) CheckRegistration(register *controlv1.RegisterNode) (isCurrent bool, err error) {
-	registry, member := s.desired.GetRegistry(), register.GetMember()
-	existing := controlapi.FindMember(registry, member.GetName())
+	member := register.GetMember()
+	existing := controlapi.FindMember(s.desired.GetRegistry(), member.GetName())
+	isOwner := existing != nil && existing.GetRole() == member.GetRole() && bytes.Equal(existing.GetKeySha256(), member.GetKeySha256())
 	switch {
-	case existing == nil && register.GetJoin():
-		if other := find(registry.GetMembers(), func(other *controlv1.Member) bool { return other.GetAddress() == member.GetAddress() }); other != nil {
-			return false, fmt.Errorf("node %s has the address %s: choose another, or run `gulmora node remove %[1]s` first", other.GetName(), other.GetAddress())
-		}
+	case register.GetLeave():
+		return !isOwner || !existing.GetEphemeral(), nil
 	case existing == nil:
-		if slices.Contains(s.snapshot.GetRemovedNodes(), member.GetName()) {
-			return false, fmt.Errorf("node %s was removed: it returns only through `gulmora node add` or a new join", member.GetName())
-		}
-	case existing.GetRole() != member.GetRole() || !bytes.Equal(existing.GetKeySha256(), member.GetKeySha256()):
-		return false, fmt.Errorf("the name %s belongs to another machine, a %s at %s: choose another, or run `gulmora node remove %[1]s` first",
-			existing.GetName(), existing.GetRole(), existing.GetAddress())
+		err = s.checkNewMember(register)
+	case !isOwner && register.GetReplaced() != nil:
+		err = s.checkReplacement(register, existing)
+	case !isOwner:
+		err = NewNameError(existing)
 	case controlapi.DecodeMember(existing) == controlapi.DecodeMember(member):
 		return true, nil
 	case register.GetJoin():
 		// A join does not prove possession of the private key, so it changes no entry.
-		return false, newConflictError(controlapi.DecodeMember(existing))
+		err = newConflictError(controlapi.DecodeMember(existing))
 	}
-	return false, ValidateMember(controlapi.DecodeMember(member))
+	if err == nil && member.GetEphemeral() {
+		err = s.RequireClusterVersion(core.ClusterVersion4, "an ephemeral worker")
+	}
+	return false, cmp.Or(err, ValidateMember(controlapi.DecodeMember(member)))
+}
+
+// NewNameError refuses the name of existing to another machine.
+func NewNameError(existing *controlv1.Member) error {
+	return fmt.Errorf("the name %s belongs to another machine, a %s at %s: choose another, or run `gulmora node remove %[1]s` first",
+		existing.GetName(), existing.GetRole(), existing.GetAddress())
+}
+
+func (s *State) checkNewMember(register *controlv1.RegisterNode) error {
+	member := register.GetMember()
+	switch {
+	case register.GetJoin() || s.hasDeparted(member):
+		return s.checkAddressIsFree(member)
+	case slices.Contains(s.snapshot.GetRemovedNodes(), member.GetName()):
+		return fmt.Errorf("node %s was removed: it returns only through `gulmora node add` or a new join", member.GetName())
+	}
+	return nil
+}
+
+func (s *State) checkAddressIsFree(member *controlv1.Member) error {
+	other := find(s.desired.GetRegistry().GetMembers(), func(other *controlv1.Member) bool {
+		return other.GetAddress() == member.GetAddress() && other.GetName() != member.GetName()
+	})
+	if other != nil {
+		return fmt.Errorf("node %s has the address %s: choose another, or run `gulmora node remove %[1]s` first", other.GetName(), other.GetAddress())
+	}
+	return nil
+}
+
+// checkReplacement keeps a token from lowering the capacity that the gate requires of a site.
+// That the replaced worker is dead is the leader's judgement.
+func (s *State) checkReplacement(register *controlv1.RegisterNode, existing *controlv1.Member) error {
+	member := register.GetMember()
+	switch {
+	case !register.GetJoin() || !hasRole(existing, core.RoleWorker) || existing.GetSite() != member.GetSite() || !proto.Equal(existing, register.GetReplaced()):
+		return NewNameError(existing)
+	case member.GetSlots() < existing.GetSlots():
+		return fmt.Errorf("worker %s has %d slots, and its replacement only %d: join with --slots %[2]d or more, or run `gulmora node remove %[1]s` first",
+			existing.GetName(), existing.GetSlots(), member.GetSlots())
+	case member.GetEphemeral() && !existing.GetEphemeral():
+		return fmt.Errorf("worker %s is not ephemeral: join without --ephemeral, or run `gulmora node remove %[1]s` first", existing.GetName())
+	}
+	return cmp.Or(s.checkAddressIsFree(member), s.RequireClusterVersion(core.ClusterVersion4, "the replacement of a worker"))
+}
+
+func (s *State) hasDeparted(member *controlv1.Member) bool {
+	return slices.ContainsFunc(s.snapshot.GetDepartedKeys(), matchKey(member))
+}
+
+func matchKey(member *controlv1.Member) func([]byte) bool {
+	return func(key []byte) bool { return bytes.Equal(key, member.GetKeySha256()) }
 }
 
 func (t transition) registerNode(register *controlv1.RegisterNode) error {
@@ -41,15 +96,28 @@ func (t transition) registerNode(register *controlv1.RegisterNode) error {
 		return err
 	}
 	member := register.GetMember()
-	return t.editRegistry(func(registry *controlv1.Registry) error {
+	if register.GetLeave() {
+		t.snapshot.DepartedKeys = appendBounded(t.snapshot.GetDepartedKeys(), member.GetKeySha256(), MaxMemberCount)
+		return t.removeNodes(member.GetName())
+	}
+	member.Ephemeral = member.GetEphemeral() || t.hasDeparted(member) && !register.GetJoin()
+	err := t.editRegistry(func(registry *controlv1.Registry) error {
 		existing := controlapi.FindMember(registry, member.GetName())
 		if existing == nil {
 			return insertMember(registry, member)
+		}
+		// A replacement keeps the drain, and counts in the gate from the start.
+		if register.GetReplaced() != nil {
+			existing.KeySha256, existing.Ephemeral = member.GetKeySha256(), member.GetEphemeral()
 		}
 		existing.Site, existing.Address, existing.Slots = member.GetSite(), member.GetAddress(), member.GetSlots()
 		undrainEmptySites(registry)
 		return nil
 	})
+	if err == nil {
+		t.snapshot.DepartedKeys = slices.DeleteFunc(t.snapshot.GetDepartedKeys(), matchKey(member))
+	}
+	return err
 }
 
 // recordRemovedNodes keeps the nodes that only previous lists from registering themselves again.

@@ -13,7 +13,11 @@ import (
 
 // Register makes member the caller's registry entry. publicKey is required with a join token, and otherwise nil.
 func (c *Client) Register(ctx context.Context, member core.Member, publicKey []byte) (*controlv1.RegisterResponse, error) {
-	request := &controlv1.RegisterRequest{Member: controlapi.EncodeMembers([]core.Member{member})[0], PublicKey: publicKey}
+	return c.SendRegistration(ctx, &controlv1.RegisterRequest{Member: controlapi.EncodeMembers([]core.Member{member})[0], PublicKey: publicKey})
+}
+
+// SendRegistration is Register for a request with further fields.
+func (c *Client) SendRegistration(ctx context.Context, request *controlv1.RegisterRequest) (*controlv1.RegisterResponse, error) {
 	return callWithRetry(ctx, c, 0, func(ctx context.Context, httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.RegisterResponse], error) {
 		return controlv1connect.NewNodeServiceClient(httpClient, baseURL).Register(ctx, connect.NewRequest(request))
 	})

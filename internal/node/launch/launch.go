@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"sync"
 
 	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/node"
+	"github.com/gulmora/gulmora/internal/node/fingerprint"
 	"github.com/gulmora/gulmora/internal/node/heapbudget"
 	"github.com/gulmora/gulmora/internal/node/registration"
 	"github.com/gulmora/gulmora/internal/origin"
@@ -45,14 +45,20 @@ func Run(ctx context.Context, role core.Role, configPath string, dependencies De
 	defer self.Close()
 	slog.SetDefault(self.Logger)
 	ignoreHangups(ctx)
-	if config.Node.Address != "" {
-		var registering sync.WaitGroup
-		defer registering.Wait()
-		registrationContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		registering.Go(func() { registration.Maintain(registrationContext, self, config.GetMember()) })
+	if role == core.RoleWorker {
+		if self.Process, err = fingerprint.DescribeProcess(self.Incarnation, configPath); err != nil {
+			self.Logger.Warn("cannot hash the binary or the settings", "error", err)
+		}
 	}
-	switch role {
+	serve := func() error { return runRole(ctx, self, config, dependencies) }
+	if config.Node.Address == "" {
+		return serve()
+	}
+	return registration.Maintain(ctx, self, config.GetMember(), serve)
+}
+
+func runRole(ctx context.Context, self *node.Node, config Config, dependencies Dependencies) error {
+	switch config.Role {
 	case core.RoleControl:
 		return control.Run(ctx, self, config.Control, dependencies.Control)
 	case core.RoleRouter:

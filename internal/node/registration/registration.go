@@ -1,5 +1,6 @@
 // Package registration keeps a node's registry entry equal to its configuration,
-// and renews the certificate of a worker that joined with a token.
+// renews the certificate of a worker that joined with a token, and removes the
+// entry of an ephemeral worker that stops.
 package registration
 
 import (
@@ -7,41 +8,94 @@ import (
 	"errors"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/node"
 )
 
-// renewalInterval is short beside a certificate's lifetime, because a renewal
-// also delivers each step of a rotation of the authority.
-const renewalInterval = 4 * time.Minute
+const (
+	// renewalInterval is short beside a certificate's lifetime, because a renewal
+	// also delivers each step of a rotation of the authority.
+	renewalInterval = 4 * time.Minute
+	// leaveTimeout covers an election.
+	leaveTimeout = 10 * time.Second
+)
 
-// Maintain registers member, with retries. For a joined worker it then repeats
-// the call, which returns a new certificate, until ctx ends.
-func Maintain(ctx context.Context, self *node.Node, member core.Member) {
+// registrar calls the control group for one node.
+type registrar struct {
+	self   *node.Node
+	member core.Member
+	// mayBeEphemeral is true for a joined worker until a response says otherwise.
+	mayBeEphemeral bool
+}
+
+// Maintain keeps member registered while serve runs, and returns serve's result.
+// An ephemeral worker then leaves the registry, unless serve has failed.
+func Maintain(ctx context.Context, self *node.Node, member core.Member, serve func() error) error {
+	r := &registrar{self: self, member: member, mayBeEphemeral: self.Credentials.IsJoined()}
+	renewalContext, cancel := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		r.renewPeriodically(renewalContext)
+	}()
+	err := serve()
+	cancel()
+	<-stopped
+	if err == nil && r.mayBeEphemeral {
+		r.leave(context.WithoutCancel(ctx))
+	}
+	return err
+}
+
+// renewPeriodically repeats the call, which returns a joined worker's new certificate
+// and reveals another machine with this identity.
+func (r *registrar) renewPeriodically(ctx context.Context) {
 	retry := backoff.Backoff{Min: time.Second, Max: time.Minute}
-	for ctx.Err() == nil {
-		err := register(ctx, self, member)
+	for isRegistered := false; ctx.Err() == nil; {
+		var err error
+		// After its start, a provisioned node does not undo an operator's change to its entry.
+		if !isRegistered || r.self.Credentials.IsJoined() || r.self.IsRegisteredAs(r.member) {
+			err = r.register(ctx)
+		}
 		switch {
-		case errors.Is(ctx.Err(), context.Canceled), err == nil && !self.Credentials.IsJoined():
-			return
+		case errors.Is(ctx.Err(), context.Canceled):
 		case err != nil:
-			self.Logger.Warn("registration failed", "error", err)
+			r.self.Logger.Warn("registration failed", "error", err)
 			_ = retry.Wait(ctx)
 		default:
+			isRegistered = true
 			retry.Reset()
-			_ = backoff.Sleep(ctx, backoff.Jitter(min(renewalInterval, max(time.Until(self.Credentials.Expiry())/4, time.Second))))
+			_ = backoff.Sleep(ctx, backoff.Jitter(min(renewalInterval, max(time.Until(r.self.Credentials.Expiry())/4, time.Second))))
 		}
 	}
 }
 
-func register(ctx context.Context, self *node.Node, member core.Member) error {
-	return self.CallControl(func(control *client.Client) error {
-		response, err := control.Register(ctx, member, nil)
-		if err != nil || len(response.GetCertificate()) == 0 {
-			return err
-		}
-		return self.Config.TLS.SaveCertificate(response.GetCertificate(), response.GetAuthorities())
+func (r *registrar) sendRequest(ctx context.Context, isLeaving bool) (response *controlv1.RegisterResponse, err error) {
+	request := &controlv1.RegisterRequest{Member: controlapi.EncodeMembers([]core.Member{r.member})[0], Incarnation: uint64(r.self.Incarnation), Leave: isLeaving}
+	err = r.self.CallControl(func(control *client.Client) error {
+		response, err = control.SendRegistration(ctx, request)
+		return err
 	})
+	return response, err
+}
+
+func (r *registrar) register(ctx context.Context) error {
+	response, err := r.sendRequest(ctx, false)
+	if err != nil || len(response.GetCertificate()) == 0 {
+		return err
+	}
+	r.mayBeEphemeral = response.GetEphemeral()
+	return r.self.Config.TLS.SaveCertificate(response.GetCertificate(), response.GetAuthorities())
+}
+
+func (r *registrar) leave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
+	defer cancel()
+	if _, err := r.sendRequest(ctx, true); err != nil {
+		r.self.Logger.Warn("cannot leave the registry: an ephemeral worker now needs `gulmora node remove`", "error", err)
+	}
 }

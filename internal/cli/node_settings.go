@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gulmora/gulmora/internal/cli/cliutil"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/provision"
+)
+
+const shortHashLength = 6
+
+func newNodeRenderConfigCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "render-config",
+		Short:   "Read a joined worker's configuration file, and print it with the fleet directory's settings",
+		Example: "  ssh eu-west-worker-7 sudo cat /etc/gulmora/worker/config.yaml | gulmora node render-config",
+		Args:    cobra.NoArgs,
+		RunE: withFleetDirectory(func(command *cobra.Command, directory string, _ []string) error {
+			content, err := io.ReadAll(command.InOrStdin())
+			if err == nil {
+				content, err = provision.RenderJoinedConfig(directory, content)
+			}
+			if err == nil {
+				_, err = command.OutOrStdout().Write(content)
+			}
+			return err
+		}),
+	}
+}
+
+// hasOtherSettings is false for a worker that the fleet directory does not describe.
+func hasOtherSettings(expected provision.ExpectedWorkers, worker *controlv1.NodeStatus) bool {
+	member := controlapi.GetStatusMember(worker)
+	member.SlotCount = int(worker.GetSlots())
+	goal, isDescribed := expected.FindWorker(member, worker.GetJoined())
+	return isDescribed && (goal.SettingsHash != worker.GetProcess().GetSettingsHash() || goal.Member != member)
+}
+
+// findDifferingWorkers returns the running workers whose settings are not the fleet
+// directory's or, for a credential without that directory, not the most common ones.
+func findDifferingWorkers(command *cobra.Command, nodes []*controlv1.NodeStatus) map[string]bool {
+	workers := slices.DeleteFunc(slices.Clone(nodes), func(node *controlv1.NodeStatus) bool { return node.GetProcess() == nil })
+	commonHash := findMostCommonSettings(workers)
+	isDifferent := func(worker *controlv1.NodeStatus) bool { return worker.GetProcess().GetSettingsHash() != commonHash }
+	if cluster, err := cliutil.LoadCluster(command); err == nil && cluster.FleetDirectory != "" {
+		expected, err := provision.LoadExpectedWorkers(cluster.FleetDirectory)
+		if err == nil {
+			isDifferent = func(worker *controlv1.NodeStatus) bool { return hasOtherSettings(expected, worker) }
+		} else {
+			command.PrintErrf("Settings are compared with the most common ones: %v\n", err)
+		}
+	}
+	differing := map[string]bool{}
+	for _, worker := range workers {
+		differing[worker.GetName()] = isDifferent(worker)
+	}
+	return differing
+}
+
+func findMostCommonSettings(workers []*controlv1.NodeStatus) (commonHash string) {
+	counts := map[string]int{}
+	for _, worker := range workers {
+		counts[worker.GetProcess().GetSettingsHash()]++
+	}
+	for _, hash := range slices.Sorted(maps.Keys(counts)) {
+		if counts[hash] > counts[commonHash] {
+			commonHash = hash
+		}
+	}
+	return commonHash
+}
+
+func describeSettings(node *controlv1.NodeStatus, isDifferent bool) string {
+	hash := node.GetProcess().GetSettingsHash()
+	switch {
+	case len(hash) < shortHashLength:
+		return "-"
+	case isDifferent:
+		return hash[:shortHashLength] + ",differs"
+	default:
+		return hash[:shortHashLength]
+	}
+}

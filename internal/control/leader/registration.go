@@ -1,0 +1,143 @@
+package leader
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// replacementDelay is how long a worker must be absent before a join takes its name. It outlasts a restart.
+	replacementDelay = 10 * time.Second
+	// maxAbsenceCheckGap exceeds the time between two attempts of one join.
+	maxAbsenceCheckGap = 5 * time.Second
+	// duplicateLifetime exceeds the time between two attempts of a refused registration.
+	duplicateLifetime = 90 * time.Second
+)
+
+// identityTracker has, by node name, the evidence that a name has no running process, or two.
+type identityTracker struct {
+	absences   map[string]absence
+	duplicates map[string]duplicate
+}
+
+// absence is a period in which every check found no sign of a worker.
+type absence struct{ startedAt, checkedAt clock.Instant }
+
+type duplicate struct {
+	address     string
+	incarnation uint64
+	refusedAt   clock.Instant
+}
+
+// Registrant is what the control node that received a registration knows of its caller.
+type Registrant struct {
+	Incarnation uint64
+	// HasOtherProcess means that another process with the name answers at the registered address.
+	HasOtherProcess bool
+}
+
+// Register is Execute for a RegisterNode command, and replies with the node's entry. It logs
+// nothing if the registry is current or the node is refused, because every node repeats the call.
+func (c *Coordinator) Register(request *controlv1.ExecuteRequest, caller Registrant, reply func(*controlv1.Member, error)) {
+	if c.leader == nil {
+		reply(nil, consensus.ErrNotLeader)
+		return
+	}
+	register := request.GetCommand().GetRegisterNode()
+	findEntry := func() *controlv1.Member {
+		return controlapi.FindMember(c.state.GetDesiredState().GetRegistry(), register.GetMember().GetName())
+	}
+	isCurrent, err := c.leader.checkRegistration(register, findEntry(), caller)
+	if isCurrent || err != nil {
+		reply(findEntry(), err)
+		return
+	}
+	c.Execute(request, func(_ *controlv1.ExecuteResponse, err error) { reply(findEntry(), err) })
+}
+
+// checkRegistration sets register.Replaced if a join names existing.
+func (l *leader) checkRegistration(register *controlv1.RegisterNode, existing *controlv1.Member, caller Registrant) (isCurrent bool, err error) {
+	isReplacement := register.GetJoin() && existing != nil && !slices.Equal(existing.GetKeySha256(), register.GetMember().GetKeySha256())
+	if isReplacement && !caller.HasOtherProcess {
+		register.Replaced = existing
+	}
+	now := l.readClock()
+	isCurrent, err = l.state.CheckRegistration(register)
+	switch {
+	case isReplacement && caller.HasOtherProcess:
+		delete(l.identities.absences, existing.GetName())
+		return false, RejectionError{fmt.Errorf("%w; it is running, and a join replaces only a dead worker", state.NewNameError(existing))}
+	case err != nil:
+		return false, RejectionError{err}
+	case isReplacement:
+		return false, l.checkAbsence(existing, now)
+	case register.GetJoin():
+		return isCurrent, nil
+	}
+	return isCurrent, l.identities.checkDuplicate(register.GetMember(), existing, caller, now)
+}
+
+// checkAbsence returns nil once no router has reported worker for replacementDelay. The caller repeats it meanwhile.
+func (l *leader) checkAbsence(worker *controlv1.Member, now clock.Instant) error {
+	name := worker.GetName()
+	observed, isTracked := l.identities.absences[name]
+	delete(l.identities.absences, name)
+	var hasWitness bool
+	for router := range l.routers {
+		view := l.findRunningView(router, now)
+		if view == nil || controlapi.FindMember(l.getRegistry(), router).GetSite() != worker.GetSite() {
+			continue
+		}
+		if slices.ContainsFunc(view.workers, func(report *controlv1.WorkerReport) bool { return report.GetName() == name }) {
+			return fmt.Errorf("router %s reports that worker %s is running", router, name)
+		}
+		hasWitness = true
+	}
+	switch {
+	case !hasWitness && l.awaitsFirstReports(now):
+		return errReportsPending
+	case !hasWitness:
+		return RejectionError{fmt.Errorf("no router of site %s reports, so worker %s may be running: start one, or run `gulmora node remove %[2]s` first", worker.GetSite(), name)}
+	case !isTracked || now.Sub(observed.checkedAt) > maxAbsenceCheckGap:
+		observed.startedAt = now
+	case now.Sub(observed.startedAt) >= replacementDelay:
+		return nil
+	}
+	l.identities.absences[name] = absence{observed.startedAt, now}
+	return errAbsenceUnconfirmed
+}
+
+var errAbsenceUnconfirmed = errors.New("waiting to confirm that the worker of this name is dead")
+
+// checkDuplicate refuses a second running process with one identity, so that it cannot take the first one's traffic.
+func (t identityTracker) checkDuplicate(member, existing *controlv1.Member, caller Registrant, now clock.Instant) error {
+	name := member.GetName()
+	if caller.HasOtherProcess {
+		t.duplicates[name] = duplicate{member.GetAddress(), caller.Incarnation, now}
+		return RejectionError{fmt.Errorf("another process with the identity of %s is running at %s: stop one of the two machines, and give it its own name",
+			name, existing.GetAddress())}
+	}
+	if t.duplicates[name].incarnation == caller.Incarnation {
+		delete(t.duplicates, name)
+	}
+	return nil
+}
+
+func (t identityTracker) getDuplicateAddress(name string, now clock.Instant) string {
+	if now.Sub(t.duplicates[name].refusedAt) > duplicateLifetime {
+		return ""
+	}
+	return t.duplicates[name].address
+}
+
+func newIdentityTracker() identityTracker {
+	return identityTracker{absences: map[string]absence{}, duplicates: map[string]duplicate{}}
+}

@@ -1,0 +1,85 @@
+package leader_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// registerWorker registers s0-w0 at a new address. A join has a new key.
+func (f *fleet) registerWorker(isJoin bool, caller leader.Registrant) (result error) {
+	member := &controlv1.Member{Name: "s0-w0", Role: "worker", Site: "s0", Address: "new:1", Slots: slotsPerWorker}
+	if isJoin {
+		member.KeySha256 = []byte("key")
+	}
+	operation := &controlv1.Command_RegisterNode{RegisterNode: &controlv1.RegisterNode{Member: member, Join: isJoin}}
+	result = errors.New("no reply")
+	f.Register(&controlv1.ExecuteRequest{Command: &controlv1.Command{IdempotencyKey: fmt.Sprint(f.now.Boot), Operation: operation}}, caller,
+		func(_ *controlv1.Member, err error) { result = err })
+	f.runFor(time.Second)
+	return result
+}
+
+func (f *fleet) requireJoinFails(attemptCount int, expected string) {
+	f.t.Helper()
+	for range attemptCount {
+		require.ErrorContains(f.t, f.registerWorker(true, leader.Registrant{}), expected)
+	}
+}
+
+func TestJoinReplacesOnlyAWorkerThatStaysAbsent(t *testing.T) {
+	f := newFleet(t, true)
+	s := f.sites[0]
+	setWorkerReported := func(isReported bool) {
+		s.sampleReport = func() *controlv1.SiteReport {
+			report := s.newStaticReport(workersPerSite)
+			report.Workers = slices.DeleteFunc(report.Workers, func(worker *controlv1.WorkerReport) bool { return !isReported && worker.Name == "s0-w0" })
+			return report
+		}
+		f.runFor(2 * time.Second)
+	}
+	f.requireJoinFails(15, "is running")
+
+	setWorkerReported(false)
+	f.requireJoinFails(8, "waiting to confirm")
+	require.ErrorContains(t, f.registerWorker(true, leader.Registrant{HasOtherProcess: true}), "it is running")
+	f.requireJoinFails(8, "waiting to confirm")
+	setWorkerReported(true)
+	f.requireJoinFails(1, "is running")
+
+	setWorkerReported(false)
+	s.isPartitioned = true
+	f.runFor(15 * time.Second)
+	f.requireJoinFails(1, "no router of site s0")
+	s.isPartitioned = false
+	f.runFor(5 * time.Second)
+	f.requireJoinFails(10, "waiting to confirm")
+	require.NoError(t, f.registerWorker(true, leader.Registrant{}))
+	require.Equal(t, "new:1", controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "s0-w0").GetAddress())
+}
+
+func TestSecondProcessOfAnIdentityIsRefusedAndReported(t *testing.T) {
+	f := newFleet(t, true)
+	getDuplicateAddress := func() string {
+		status, err := f.GetStatus(&controlv1.GetStatusRequest{IncludeNodes: true})
+		require.NoError(t, err)
+		return status.Nodes[slices.IndexFunc(status.Nodes, func(node *controlv1.NodeStatus) bool { return node.Name == "s0-w0" })].DuplicateAddress
+	}
+	clone := leader.Registrant{Incarnation: 2, HasOtherProcess: true}
+	require.ErrorContains(t, f.registerWorker(false, clone), "another process")
+	require.Equal(t, "new:1", getDuplicateAddress())
+	f.runFor(2 * time.Minute)
+	require.Empty(t, getDuplicateAddress())
+
+	require.Error(t, f.registerWorker(false, clone))
+	require.NoError(t, f.registerWorker(false, leader.Registrant{Incarnation: 2}))
+	require.Empty(t, getDuplicateAddress())
+}

@@ -1,0 +1,88 @@
+package state_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+func newServingMachine(t *testing.T) *machine {
+	m := newMachine(t)
+	m.rollOut("v1")
+	return m
+}
+
+func (m *machine) findMember(name string) *controlv1.Member {
+	return controlapi.FindMember(m.GetDesiredState().GetRegistry(), name)
+}
+
+func (m *machine) registerWorker(name, memberFields, fields string) error {
+	return m.execute(`register_node {member {name: %q role: "worker" address: "new:1" %s} %s}`, name, memberFields, fields)
+}
+
+func TestReplacementCannotLowerTheGate(t *testing.T) {
+	m := newServingMachine(t)
+	require.NoError(t, m.execute(`drain_node {name: "a-worker" drained: true}`))
+	replace := fmt.Sprintf("join: true replaced {%s}", prototext.Format(m.findMember("a-worker")))
+	for fields, expected := range map[string]string{
+		`site: "a" slots: 99`:                  "--slots 100 or more",
+		`site: "a" slots: 100 ephemeral: true`: "is not ephemeral",
+		`site: "b" slots: 100`:                 "belongs to another machine",
+	} {
+		require.ErrorContains(t, m.registerWorker("a-worker", fields+` key_sha256: "first"`, replace), expected)
+	}
+	const first = `site: "a" slots: 100 key_sha256: "first"`
+	require.ErrorContains(t, m.registerWorker("a-worker", first, "join: true"), "belongs to another machine")
+	require.ErrorContains(t, m.registerWorker("a1", first, fmt.Sprintf("join: true replaced {%s}", prototext.Format(m.findMember("a1")))), "belongs to another machine")
+
+	m.stage("v2")
+	require.NoError(t, m.registerWorker("a-worker", first, replace))
+	require.True(t, m.findMember("a-worker").GetDrained())
+	require.EqualValues(t, 100, m.ListSites()[0].RegisteredSlots)
+	require.Error(t, m.commit(), "the reports are of the dead worker")
+
+	require.ErrorContains(t, m.registerWorker("a-worker", `site: "a" slots: 100 key_sha256: "second"`, replace), "belongs to another machine")
+	require.ErrorContains(t, m.registerWorker("a-worker", `site: "a" slots: 100`, ""), "belongs to another machine")
+	require.NoError(t, m.registerWorker("a-worker", first, "leave: true"))
+	require.NotNil(t, m.findMember("a-worker"))
+}
+
+func TestEphemeralWorkerLeavesAndReturnsWithItsOwnKeyOnly(t *testing.T) {
+	m := newServingMachine(t)
+	const owner, other = `site: "a" slots: 100 key_sha256: "owner"`, `site: "a" slots: 100 key_sha256: "other"`
+	require.NoError(t, m.registerWorker("spot", owner+" ephemeral: true", "join: true"))
+	for range 2 {
+		require.NoError(t, m.apply(`complete_join {workers: "spot"}`))
+		require.NoError(t, m.registerWorker("spot", other, "leave: true"))
+		require.EqualValues(t, 200, m.ListSites()[0].RegisteredSlots)
+		require.NoError(t, m.registerWorker("spot", owner, "leave: true"))
+		require.EqualValues(t, 100, m.ListSites()[0].RegisteredSlots)
+		require.ErrorContains(t, m.registerWorker("spot", other, ""), "was removed")
+		require.NoError(t, m.registerWorker("spot", owner, ""))
+	}
+	require.NoError(t, m.execute(`remove_node {name: "spot"}`))
+	require.NoError(t, m.registerWorker("spot", owner, "leave: true"))
+	require.ErrorContains(t, m.registerWorker("spot", owner, ""), "was removed")
+}
+
+func TestMachineChurnNeedsClusterVersion4(t *testing.T) {
+	m := newMachine(t)
+	encoded, err := m.EncodeSnapshot()
+	require.NoError(t, err)
+	// Concatenated messages merge, and the later value of a field wins.
+	override, err := proto.Marshal(&controlv1.Snapshot{StateMachineVersion: core.ClusterVersion3})
+	require.NoError(t, err)
+	m.State, err = state.DecodeSnapshot(append(encoded, override...))
+	require.NoError(t, err)
+	const fields = `site: "a" slots: 100 key_sha256: "key"`
+	require.ErrorContains(t, m.registerWorker("spot", fields+" ephemeral: true", "join: true"), "an ephemeral worker")
+	require.ErrorContains(t, m.registerWorker("a-worker", fields, fmt.Sprintf("join: true replaced {%s}", prototext.Format(m.findMember("a-worker")))), "the replacement of a worker")
+}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const (
+	incarnationPath = "/incarnation"
+	// processProbeTimeout covers a TLS handshake and a request between any two sites.
+	processProbeTimeout = 2 * time.Second
+)
+
+func (n *Node) serveIncarnation(writer http.ResponseWriter, _ *http.Request) {
+	fmt.Fprint(writer, uint64(n.Incarnation))
+}
+
+// HasOtherProcess reports whether a process with member's identity, other than incarnation, answers at member's address.
+func (n *Node) HasOtherProcess(ctx context.Context, member core.Member, incarnation core.Incarnation) bool {
+	dialer, err := transport.NewDialer(n.Credentials, n.Config.Network)
+	if err != nil {
+		return false
+	}
+	defer dialer.Close()
+	ctx, cancel := context.WithTimeout(ctx, processProbeTimeout)
+	defer cancel()
+	httpClient, baseURL := dialer.HTTPClient(member)
+	body, err := transport.FetchBody(ctx, httpClient, baseURL+incarnationPath)
+	// A binary of cluster version 3 lacks the path.
+	_, isRefusal := errors.AsType[transport.StatusError](err)
+	return isRefusal || err == nil && string(body) != fmt.Sprint(uint64(incarnation))
+}
+
+// IsRegisteredAs reports whether the latest registry has member unchanged.
+func (n *Node) IsRegisteredAs(member core.Member) bool {
+	return controlapi.DecodeMember(controlapi.FindMember(n.registry.Load(), string(member.Name))) == member
+}

@@ -1,0 +1,101 @@
+package rolling
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// demandWindow is the period over which the count of open streams is averaged.
+	demandWindow = 10 * time.Second
+	// spareDeviations is the headroom for random arrivals, in standard deviations. It matters for small fleets.
+	spareDeviations = 2
+)
+
+// demandMeter averages the fleet's open streams.
+type demandMeter struct{ samples []demandSample }
+
+type demandSample struct {
+	takenAt     time.Time
+	streamCount int64
+}
+
+// addSample returns the recent mean.
+func (m *demandMeter) addSample(status *controlv1.Status, now time.Time) float64 {
+	sample := demandSample{takenAt: now}
+	for _, site := range status.GetSites() {
+		sample.streamCount += site.GetActiveStreams()
+	}
+	m.samples = append(slices.DeleteFunc(m.samples, func(old demandSample) bool { return now.Sub(old.takenAt) > demandWindow }), sample)
+	var total int64
+	for _, s := range m.samples {
+		total += s.streamCount
+	}
+	return float64(total) / float64(len(m.samples))
+}
+
+// capacity tracks the slots that stay in service while workers restart.
+type capacity struct {
+	requiredSlots float64
+	servingSlots  int64
+	sites         map[string]*siteCapacity
+	// isServing has the workers that count in servingSlots.
+	isServing map[string]bool
+}
+
+type siteCapacity struct{ servingSlots, restartingSlots int64 }
+
+func measureCapacity(status *controlv1.Status, tasks map[string]*task, demand, maxUtilization float64) *capacity {
+	c := &capacity{
+		requiredSlots: max(demand/maxUtilization, demand+spareDeviations*math.Sqrt(demand), 1),
+		sites:         map[string]*siteCapacity{}, isServing: map[string]bool{},
+	}
+	isSiteServing := map[string]bool{}
+	for _, site := range status.GetSites() {
+		c.sites[site.GetName()], isSiteServing[site.GetName()] = &siteCapacity{}, site.GetLive() && !site.GetDrained()
+	}
+	for _, worker := range listWorkers(status) {
+		switch site, t := c.sites[worker.GetSite()], tasks[worker.GetName()]; {
+		case t != nil && t.isRestarting():
+			site.restartingSlots += worker.GetSlots()
+		case hasLoadedEngine(worker) && !worker.GetDrained() && isSiteServing[worker.GetSite()] && status.GetEpoch() > 0:
+			c.isServing[worker.GetName()] = true
+			site.servingSlots += worker.GetSlots()
+			c.servingSlots += worker.GetSlots()
+		}
+	}
+	return c
+}
+
+// getRestartingShare returns the share of a site's slots that is restarting.
+func (c *capacity) getRestartingShare(worker *controlv1.NodeStatus) float64 {
+	site := c.sites[worker.GetSite()]
+	return float64(site.restartingSlots) / float64(max(site.restartingSlots+site.servingSlots, 1))
+}
+
+// canSpare reports whether the fleet carries its load without worker, and
+// the worker's site keeps half of its slots. One worker of a site may always go.
+func (c *capacity) canSpare(worker *controlv1.NodeStatus) bool {
+	site, slots := c.sites[worker.GetSite()], worker.GetSlots()
+	return !c.isServing[worker.GetName()] ||
+		float64(c.servingSlots-slots) >= c.requiredSlots && (site.restartingSlots == 0 || site.restartingSlots+slots <= site.servingSlots-slots)
+}
+
+// countSpareWorkers returns how many workers of the mean size the fleet can do without.
+func (c *capacity) countSpareWorkers() int {
+	spareShare := min(1-c.requiredSlots/float64(max(c.servingSlots, 1)), 0.5)
+	return int(spareShare * float64(len(c.isServing)))
+}
+
+func (c *capacity) withdrawWorker(worker *controlv1.NodeStatus) {
+	site := c.sites[worker.GetSite()]
+	site.restartingSlots += worker.GetSlots()
+	if c.isServing[worker.GetName()] {
+		delete(c.isServing, worker.GetName())
+		site.servingSlots -= worker.GetSlots()
+		c.servingSlots -= worker.GetSlots()
+	}
+}

@@ -1,0 +1,213 @@
+package rolling_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/provision/rolling"
+)
+
+const (
+	loadTime  = 180 * time.Second
+	drainTime = 5 * time.Second
+	slotCount = 64
+
+	stateRunning     = controlv1.NodeState_NODE_STATE_RUNNING
+	stateLoading     = controlv1.NodeState_NODE_STATE_LOADING
+	stateFailed      = controlv1.NodeState_NODE_STATE_FAILED
+	stateUnreachable = controlv1.NodeState_NODE_STATE_UNREACHABLE
+)
+
+// fleet simulates workers under a constant load.
+type fleet struct {
+	options rolling.Options
+	goal    string
+	// failureDelay, if set, is when an engine with the settings "bad" fails.
+	failureDelay time.Duration
+	timers       sync.WaitGroup
+
+	mutex         sync.Mutex
+	status        *controlv1.Status
+	restartCounts map[string]int
+	// peakUtilization is over the whole fleet, and peakSiteShare is the most of one site that was out of service.
+	peakUtilization, peakSiteShare float64
+}
+
+func runWithFleet(t *testing.T, siteCount, workersPerSite int, utilization float64, test func(*testing.T, *fleet)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fleet{goal: "new", restartCounts: map[string]int{}, status: &controlv1.Status{Epoch: 1, Phase: controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE}}
+		defer f.timers.Wait()
+		for siteIndex := range siteCount {
+			site := fmt.Sprint("site", siteIndex)
+			f.status.Sites = append(f.status.Sites, &controlv1.SiteStatus{Name: site, Live: true, ActiveStreams: new(int64(utilization * float64(slotCount*workersPerSite)))})
+			for index := range workersPerSite {
+				worker := &controlv1.NodeStatus{
+					Name: fmt.Sprint(site, "-", index), Role: "worker", Site: site, Slots: slotCount, Process: &controlv1.Process{Incarnation: "0", SettingsHash: "old"},
+				}
+				controlapi.SetNodeState(worker, stateRunning, "")
+				f.status.Nodes = append(f.status.Nodes, worker)
+			}
+		}
+		f.options = rolling.Options{
+			IsSelected: func(*controlv1.NodeStatus) bool { return true }, ReportEvent: func(string) {}, MaxUtilization: 0.95, Timeout: 30 * time.Minute,
+			FindDifference: func(worker *controlv1.NodeStatus) string {
+				if worker.GetProcess().GetSettingsHash() == f.goal {
+					return ""
+				}
+				return "settings"
+			},
+		}
+		test(t, f)
+	})
+}
+
+func (f *fleet) GetStatus(context.Context) (*controlv1.Status, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return proto.CloneOf(f.status), nil
+}
+
+func (f *fleet) editStatus(edit func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	edit()
+	var streamCount, servingSlots float64
+	outCounts := map[string]float64{}
+	for _, worker := range f.status.Nodes {
+		if worker.State == stateRunning {
+			servingSlots += slotCount
+		} else {
+			outCounts[worker.Site]++
+		}
+	}
+	for _, site := range f.status.Sites {
+		streamCount += float64(site.GetActiveStreams())
+		f.peakSiteShare = max(f.peakSiteShare, outCounts[site.Name]*float64(len(f.status.Sites))/float64(len(f.status.Nodes)))
+	}
+	f.peakUtilization = max(f.peakUtilization, streamCount/servingSlots)
+}
+
+func (f *fleet) setState(name string, state controlv1.NodeState, settings string) {
+	f.editStatus(func() {
+		for _, worker := range f.status.Nodes {
+			if worker.Name == name {
+				controlapi.SetNodeState(worker, state, "unknown flag")
+				worker.Process = &controlv1.Process{Incarnation: fmt.Sprint(f.restartCounts[name]), SettingsHash: settings}
+			}
+		}
+	})
+}
+
+func (f *fleet) RunStep(_ context.Context, step rolling.Step, worker *controlv1.NodeStatus) error {
+	if worker.State == stateUnreachable {
+		time.Sleep(2 * time.Minute)
+		return errors.New("connection timed out")
+	}
+	if step == rolling.StepStage {
+		time.Sleep(1100 * time.Millisecond)
+		return nil
+	}
+	f.setState(worker.Name, stateLoading, "old")
+	time.Sleep(drainTime)
+	f.editStatus(func() { f.restartCounts[worker.Name]++ })
+	goal, delay, outcome := f.goal, loadTime, stateRunning
+	if goal == "bad" {
+		delay, outcome = f.failureDelay, stateFailed
+	}
+	f.setState(worker.Name, stateLoading, goal)
+	f.timers.Go(func() {
+		time.Sleep(delay)
+		f.setState(worker.Name, outcome, goal)
+	})
+	return nil
+}
+
+func (f *fleet) runUpdate(t *testing.T) (rolling.Result, error) {
+	return rolling.Run(t.Context(), f, f.options)
+}
+
+func TestUpdateIsAsFastAsTheLoadAllows(t *testing.T) {
+	for _, c := range []struct {
+		siteCount, workersPerSite int
+		utilization, maxLoadCount float64
+	}{{12, 10, 0.65, 4.5}, {2, 60, 0.65, 4.5}, {1, 120, 0.67, 4.5}, {3, 20, 0.1, 3.5}, {3, 20, 0.8, 8.5}, {2, 1, 0.3, 2.5}} {
+		runWithFleet(t, c.siteCount, c.workersPerSite, c.utilization, func(t *testing.T, f *fleet) {
+			startedAt := time.Now()
+			result, err := f.runUpdate(t)
+			require.NoError(t, err)
+			require.Len(t, result.Updated, c.siteCount*c.workersPerSite)
+			require.LessOrEqual(t, float64(time.Since(startedAt))/float64(loadTime), c.maxLoadCount, "%+v", c)
+			require.LessOrEqual(t, f.peakUtilization, 0.95)
+			require.LessOrEqual(t, f.peakSiteShare, max(0.5, 1/float64(c.workersPerSite)))
+
+			result, err = f.runUpdate(t)
+			require.NoError(t, err)
+			require.Empty(t, result.Updated)
+		})
+	}
+}
+
+func TestBadSettingsStopTheUpdateAndCanBeRepaired(t *testing.T) {
+	for failureDelay, brokenCount := range map[time.Duration]int{500 * time.Millisecond: 1, loadTime: 6} {
+		runWithFleet(t, 2, 20, 0.65, func(t *testing.T, f *fleet) {
+			f.goal, f.failureDelay = "bad", failureDelay
+			for range 2 {
+				result, err := f.runUpdate(t)
+				require.ErrorContains(t, err, "the update stopped")
+				require.Contains(t, result.Failed["site0-0"], "unknown flag")
+				f.timers.Wait()
+				require.Len(t, f.restartCounts, brokenCount)
+			}
+			f.goal = "old"
+			result, err := f.runUpdate(t)
+			require.NoError(t, err)
+			require.Len(t, result.Updated, brokenCount)
+		})
+	}
+}
+
+func TestDeadWorkerIsReportedButStopsNothing(t *testing.T) {
+	runWithFleet(t, 2, 5, 0.3, func(t *testing.T, f *fleet) {
+		f.setState("site0-0", stateUnreachable, "")
+		result, err := f.runUpdate(t)
+		require.ErrorContains(t, err, "failed on 1 of 10")
+		require.Contains(t, result.Failed["site0-0"], "connection timed out")
+		require.Len(t, result.Updated, 9)
+	})
+}
+
+func TestWorkersMayJoinAndLeaveDuringAnUpdate(t *testing.T) {
+	runWithFleet(t, 1, 10, 0.5, func(t *testing.T, f *fleet) {
+		time.AfterFunc(time.Minute, func() { f.editStatus(func() { f.status.Nodes[9].Name = "late" }) })
+		result, err := f.runUpdate(t)
+		require.NoError(t, err)
+		require.Contains(t, result.Updated, "late")
+		require.NotContains(t, result.Updated, "site0-9")
+	})
+}
+
+func TestUpdateWaitsForCapacityAndForRollouts(t *testing.T) {
+	runWithFleet(t, 1, 1, 0, func(t *testing.T, f *fleet) {
+		_, err := f.runUpdate(t)
+		require.ErrorContains(t, err, "waiting for spare capacity")
+		f.options.AcceptsOutage, f.status.Rollout = true, &controlv1.Rollout{State: controlv1.RolloutState_ROLLOUT_STATE_STAGING}
+		_, err = f.runUpdate(t)
+		require.ErrorContains(t, err, "waiting for the rollout")
+		require.Empty(t, f.restartCounts)
+
+		f.status.Rollout.State = controlv1.RolloutState_ROLLOUT_STATE_STALLED
+		result, err := f.runUpdate(t)
+		require.NoError(t, err)
+		require.Len(t, result.Updated, 1)
+	})
+}

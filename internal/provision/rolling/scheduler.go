@@ -1,0 +1,277 @@
+package rolling
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// maxStagingCount bounds the copies that share the operator's link.
+const maxStagingCount = 16
+
+type command struct {
+	step   Step
+	worker *controlv1.NodeStatus
+}
+
+// scheduler decides when each worker is staged and restarted. Restarts begin with
+// one worker, widen to the first batch once its engine is starting, and are limited
+// only by the load once a worker serves again.
+type scheduler struct {
+	options Options
+	tasks   map[string]*task
+	// order has the tasks with the sites interleaved, so that every site has staged workers early.
+	order  []*task
+	demand demandMeter
+
+	firstBatchSize     int
+	maxConcurrentCount int
+	// waitReason is why no worker is restarting, since waitStartedAt. It is empty while one is.
+	waitReason    string
+	waitStartedAt time.Time
+}
+
+func newScheduler(options Options) *scheduler {
+	return &scheduler{options: options, tasks: map[string]*task{}, firstBatchSize: options.FirstBatchSize}
+}
+
+func listWorkers(status *controlv1.Status) []*controlv1.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(status.GetNodes()), func(node *controlv1.NodeStatus) bool { return core.Role(node.GetRole()) != core.RoleWorker })
+}
+
+// ListPending returns the workers that an update would restart now.
+func ListPending(status *controlv1.Status, options Options) []*controlv1.NodeStatus {
+	return slices.DeleteFunc(listWorkers(status), func(worker *controlv1.NodeStatus) bool {
+		return !options.IsSelected(worker) || !options.IsForced && worker.GetRunning() && options.FindDifference(worker) == ""
+	})
+}
+
+// advance returns the commands to start. After an error or isFinished, it must not be called again.
+func (s *scheduler) advance(status *controlv1.Status, now time.Time) (commands []command, isFinished bool, err error) {
+	if len(s.demand.samples) == 0 {
+		s.adoptEarlierFailures(status)
+	}
+	demand := s.demand.addSample(status, now)
+	s.addTasks(status)
+	s.observeWorkers(status, now)
+	if failureCount := s.countTasks(func(t *task) bool { return t.state == stateFailed && !t.wasBroken }); failureCount > s.options.MaxFailureCount {
+		return nil, false, fmt.Errorf("the update stopped, because the count of failed workers is %d and --max-failures is %d", failureCount, s.options.MaxFailureCount)
+	}
+	if s.countTasks((*task).hasEnded) == len(s.order) {
+		return nil, true, nil
+	}
+	commands = s.stageWorkers(now)
+	waitReason := findRolloutConflict(status)
+	if waitReason == "" {
+		available := measureCapacity(status, s.tasks, demand, s.options.MaxUtilization)
+		commands = append(commands, s.activateWorkers(available, now)...)
+		waitReason = fmt.Sprintf("waiting for spare capacity: %.0f streams need %.0f of the %d serving slots; see --max-utilization and --accept-outage",
+			demand, available.requiredSlots, available.servingSlots)
+	}
+	return commands, false, s.recordWait(waitReason, now)
+}
+
+// adoptEarlierFailures counts the workers that already fail with the goal, unless another serves with
+// the same binary and settings. Otherwise each repetition of a bad update would break another batch.
+func (s *scheduler) adoptEarlierFailures(status *controlv1.Status) {
+	current := slices.DeleteFunc(listWorkers(status), func(worker *controlv1.NodeStatus) bool {
+		return s.options.IsForced || !s.options.IsSelected(worker) || !worker.GetRunning() || s.options.FindDifference(worker) != ""
+	})
+	for _, worker := range current {
+		isProven := slices.ContainsFunc(current, func(other *controlv1.NodeStatus) bool {
+			return hasLoadedEngine(other) && other.GetProcess().GetSettingsHash() == worker.GetProcess().GetSettingsHash()
+		})
+		if worker.GetState() == controlv1.NodeState_NODE_STATE_FAILED && !isProven {
+			t := &task{worker: worker}
+			s.tasks[worker.GetName()], s.order = t, append(s.order, t)
+			s.failTask(t, fmt.Errorf("it has this binary and these settings already, and cannot load its version: %s", worker.GetReason()))
+		}
+	}
+}
+
+// addTasks also finds the workers that join with old settings during the update.
+func (s *scheduler) addTasks(status *controlv1.Status) {
+	var added []*task
+	ranks, siteCounts := map[*task]int{}, map[string]int{}
+	for _, worker := range ListPending(status, s.options) {
+		// A worker that goes silent later was current when it was last seen.
+		isLateAndSilent := len(s.order) > 0 && !worker.GetRunning()
+		if s.tasks[worker.GetName()] == nil && !isLateAndSilent {
+			t := &task{worker: worker, wasBroken: isBroken(worker)}
+			s.tasks[worker.GetName()], added = t, append(added, t)
+			ranks[t] = siteCounts[worker.GetSite()]
+			siteCounts[worker.GetSite()]++
+		}
+	}
+	slices.SortStableFunc(added, func(a, b *task) int { return cmp.Compare(ranks[a], ranks[b]) })
+	s.order = append(s.order, added...)
+}
+
+func (s *scheduler) observeWorkers(status *controlv1.Status, now time.Time) {
+	registered := map[string]*controlv1.NodeStatus{}
+	for _, worker := range listWorkers(status) {
+		registered[worker.GetName()] = worker
+	}
+	for name, t := range s.tasks {
+		t.worker = cmp.Or(registered[name], t.worker)
+		// An ephemeral worker is not registered for a moment of its own restart.
+		hasLeft := registered[name] == nil && t.state != stateActivating && t.state != stateStarting
+		switch {
+		case t.hasEnded():
+		case hasLeft:
+			delete(s.tasks, name)
+			s.order = slices.DeleteFunc(s.order, func(other *task) bool { return other == t })
+		case t.state == stateStarting || t.state == stateLoading:
+			s.observeRestart(t, now)
+		case !t.isRestarting():
+			t.wasBroken = isBroken(t.worker)
+		}
+	}
+}
+
+func (s *scheduler) observeRestart(t *task, now time.Time) {
+	if err := t.observeRestart(s.options, now); err != nil {
+		s.failTask(t, err)
+	} else if t.state == stateUpdated {
+		s.options.ReportEvent(fmt.Sprintf("%s serves again (%d of %d)", t.worker.GetName(), s.countTasks(isUpdated), len(s.order)))
+	}
+}
+
+func isUpdated(t *task) bool { return t.state == stateUpdated }
+
+func (s *scheduler) failTask(t *task, cause error) {
+	t.state, t.failure = stateFailed, cause.Error()
+	s.options.ReportEvent(fmt.Sprintf("%s failed: %v", t.worker.GetName(), cause))
+}
+
+func (s *scheduler) finishCommand(c command, err error, now time.Time) {
+	switch t := s.tasks[c.worker.GetName()]; {
+	case t == nil || t.state != stateStaging && t.state != stateActivating: // The worker has left.
+	case err != nil:
+		s.failTask(t, fmt.Errorf("%s: %w", c.step, err))
+	case c.step == StepStage:
+		t.setState(stateStaged, now)
+	default:
+		t.reportedAt = now
+		t.setState(stateStarting, now)
+	}
+}
+
+func (s *scheduler) countTasks(matches func(*task) bool) (count int) {
+	for _, t := range s.order {
+		if matches(t) {
+			count++
+		}
+	}
+	return count
+}
+
+// stageWorkers does not count broken workers against the limit, because SSH to a dead machine takes minutes to fail.
+func (s *scheduler) stageWorkers(now time.Time) (commands []command) {
+	stagingCounts := map[bool]int{}
+	for _, t := range s.order {
+		if t.state == statePending && stagingCounts[t.wasBroken] < maxStagingCount {
+			t.setState(stateStaging, now)
+			commands = append(commands, command{StepStage, t.worker})
+		}
+		if t.state == stateStaging {
+			stagingCounts[t.wasBroken]++
+		}
+	}
+	return commands
+}
+
+// findRolloutConflict returns why the fleet's spare capacity is taken. A rollout that
+// has stalled before its first wave may need this update, as for a missing engine.
+func findRolloutConflict(status *controlv1.Status) string {
+	state := status.GetRollout().GetState()
+	isMovingClients := status.GetEpoch() > 0 && status.GetPhase() != controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE
+	if isMovingClients || state == controlv1.RolloutState_ROLLOUT_STATE_STAGING || state == controlv1.RolloutState_ROLLOUT_STATE_COMMITTED {
+		return "waiting for the rollout in progress to end"
+	}
+	return ""
+}
+
+// getRestartLimit returns how many workers that were not broken may be restarting.
+func (s *scheduler) getRestartLimit(available *capacity, now time.Time) int {
+	if s.countTasks(isUpdated) > 0 {
+		return len(s.order)
+	}
+	if s.countTasks(func(t *task) bool { return t.state == stateLoading && now.Sub(t.enteredAt) >= startObservationTime }) == 0 {
+		return 1
+	}
+	s.firstBatchSize = cmp.Or(s.firstBatchSize, max((available.countSpareWorkers()+1)/2, 1))
+	return s.firstBatchSize
+}
+
+func (s *scheduler) activateWorkers(available *capacity, now time.Time) (commands []command) {
+	restartingCount, limit := s.countTasks(func(t *task) bool { return t.isRestarting() && !t.wasBroken }), s.getRestartLimit(available, now)
+	isAllowed := func(t *task) bool {
+		// A worker's state is unknown while its site has no router, or the leader is new.
+		if t.state != stateStaged || t.worker.GetState() == controlv1.NodeState_NODE_STATE_UNKNOWN {
+			return false
+		}
+		return t.wasBroken || restartingCount < limit && (available.canSpare(t.worker) || s.options.AcceptsOutage && restartingCount == 0)
+	}
+	for {
+		candidates := slices.DeleteFunc(slices.Clone(s.order), func(t *task) bool { return !isAllowed(t) })
+		if len(candidates) == 0 {
+			break
+		}
+		t := slices.MinFunc(candidates, func(a, b *task) int {
+			return cmp.Compare(available.getRestartingShare(a.worker), available.getRestartingShare(b.worker))
+		})
+		t.oldIncarnation = t.worker.GetProcess().GetIncarnation()
+		t.setState(stateActivating, now)
+		available.withdrawWorker(t.worker)
+		if !t.wasBroken {
+			restartingCount++
+		}
+		commands = append(commands, command{StepActivate, t.worker})
+		s.options.ReportEvent("restarting " + t.worker.GetName())
+	}
+	s.maxConcurrentCount = max(s.maxConcurrentCount, s.countTasks((*task).isRestarting))
+	return commands
+}
+
+// recordWait returns an error once nothing has been in progress for the timeout.
+func (s *scheduler) recordWait(reason string, now time.Time) error {
+	if s.countTasks(func(t *task) bool { return t.isRestarting() || t.state == stateStaging }) > 0 {
+		s.waitReason = ""
+		return nil
+	}
+	if s.countTasks(func(t *task) bool {
+		return !t.hasEnded() && t.worker.GetState() != controlv1.NodeState_NODE_STATE_UNKNOWN
+	}) == 0 {
+		reason = "waiting for a router of the remaining workers' site to report them"
+	}
+	if s.waitReason == "" {
+		s.waitStartedAt = now
+		s.options.ReportEvent(reason)
+	}
+	s.waitReason = reason
+	if now.Sub(s.waitStartedAt) > s.options.Timeout {
+		return fmt.Errorf("the update stopped after %v of %s", s.options.Timeout, reason)
+	}
+	return nil
+}
+
+func (s *scheduler) getResult() Result {
+	result := Result{Updated: []string{}, Failed: map[string]string{}, Remaining: []string{}, MaxConcurrentCount: s.maxConcurrentCount}
+	for _, name := range slices.Sorted(maps.Keys(s.tasks)) {
+		switch t := s.tasks[name]; t.state {
+		case stateUpdated:
+			result.Updated = append(result.Updated, name)
+		case stateFailed:
+			result.Failed[name] = t.failure
+		default:
+			result.Remaining = append(result.Remaining, name)
+		}
+	}
+	return result
+}
