@@ -37,6 +37,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	var mutex sync.Mutex
 	total, failures := Statistics{}, map[uint64]error{}
 	runs, ctx := errgroup.WithContext(t.Context())
@@ -86,6 +87,7 @@ func requireCoverage(t *testing.T, total Statistics) {
 }
 
 func TestReplay(t *testing.T) {
+	t.Parallel()
 	if *replaySeed != 0 {
 		_, err := Run(*replaySeed, t.Output())
 		require.NoError(t, err)
@@ -107,6 +109,7 @@ func TestReplay(t *testing.T) {
 // TestFailoverTime measures virtual time from the leader's crash until a new
 // leader has committed an entry, with the default configuration.
 func TestFailoverTime(t *testing.T) {
+	t.Parallel()
 	for _, minRoundTrip := range []time.Duration{80 * time.Millisecond, 250 * time.Millisecond} {
 		var durations []time.Duration
 		for seed := range *seedCount {
@@ -136,6 +139,7 @@ func startStableFleet(t *testing.T, seed uint64, controlCount int, minRoundTrip 
 // TestRestartWhileAnotherNodeIsDown measures virtual time from the start of a
 // process, one of the two that run in a group of three, until the group has a leader.
 func TestRestartWhileAnotherNodeIsDown(t *testing.T) {
+	t.Parallel()
 	var durations []time.Duration
 	for seed := range *seedCount {
 		w := startStableFleet(t, seed, 3, 80*time.Millisecond)

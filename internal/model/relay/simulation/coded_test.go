@@ -13,6 +13,7 @@ import (
 
 // The fleet of scenarios/performance/site-cap.yaml, whose plain floor is 112 s.
 func TestCodedRolloutStaysNearItsWireFloor(t *testing.T) {
+	t.Parallel()
 	const blockCount, blockBytes, siteBandwidth = 4273, 64 << 10, 20 * units.Mbit
 	for name, getWireBytes := range map[string]func(block int) int{
 		"plain":           func(int) int { return blockBytes },

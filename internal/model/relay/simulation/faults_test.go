@@ -166,6 +166,7 @@ func injectRandomFault(random *rand.Rand, fleet *simulation.Fleet, node *simulat
 }
 
 func TestTransferCompletesAfterRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range 40 * *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()

@@ -24,6 +24,7 @@ func newIdleFleet(workerCount int) *simulation.Fleet {
 }
 
 func TestEmptyOriginsRefillFromAnySingleWorker(t *testing.T) {
+	t.Parallel()
 	for _, holder := range []struct{ siteIndex, rank int }{{0, 0}, {0, 19}, {3, 2}, {3, 17}} {
 		t.Run(fmt.Sprintf("%+v", holder), func(t *testing.T) {
 			t.Parallel()
@@ -54,6 +55,7 @@ func TestOriginsExchangeTheirPartsWithoutWaitingForWorkers(t *testing.T) {
 // Once every block has left the origins' sites, those sites still read the blocks that they
 // lack. Their links were idle meanwhile, because all requests waited for an unsent block.
 func TestOriginSitesKeepSendingWhileTheyReadExportedBlocks(t *testing.T) {
+	t.Parallel()
 	const linkBandwidth, sampleInterval = 47.6 * units.Mbit, 2 * time.Second
 	sizes := makeSizes(4, 4)
 	sizes[0].OriginCount, sizes[1].OriginCount = 1, 1

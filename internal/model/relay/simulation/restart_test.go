@@ -53,6 +53,7 @@ func requireSingleExport(t *testing.T, fleet *simulation.Fleet) {
 }
 
 func TestRestartOfRelayWorkersCostsAboutOneSecond(t *testing.T) {
+	t.Parallel()
 	type role struct {
 		name      string
 		siteIndex int

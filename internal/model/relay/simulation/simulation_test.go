@@ -204,6 +204,7 @@ var rolloutCases = []rolloutCase{
 
 // Simulated time does not depend on the machine, so these ratios are reproducible.
 func TestRolloutStaysNearFloor(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range rolloutCases {
 		for seed := range *seedCount {
 			t.Run(fmt.Sprintf("%s/seed=%d", testCase.name, seed), func(t *testing.T) {

@@ -95,6 +95,7 @@ func measureRandomTopology(t *testing.T, seed uint64) float64 {
 }
 
 func TestRandomTopologiesStayNearTheMinimumCut(t *testing.T) {
+	t.Parallel()
 	ratios := make([]float64, 40**seedCount)
 	t.Run("topologies", func(t *testing.T) {
 		for seed := range ratios {
