@@ -157,3 +157,15 @@ The fifth audit's model read three changes that it had not written. 025d4d9 only
 so both are stricter. 6383b3c keeps every assertion, but is less strict: it restores the declared 65% load on a busy machine, and its crash test
 no longer bounds the quarantine's delay. Its change to the pacer was therefore reverted, and the peak test needs free cores. The wait for the
 quarantine stays, because a test on a virtual clock checks the refusal's delay.
+
+## Spill tests in 453c9d2 and 29e4912
+
+A model that wrote neither commit read them, ran the removed tests on later code, and disabled each rule at d2754fa.
+
+| Change | Evidence | Verdict |
+| --- | --- | --- |
+| 453c9d2 deleted `TestStreamFailsAfterTwoBackloggedLinks`, with the closing of a link whose probe is 10 s late. | Its replacements cover only a request that is still in the send queue. A request at a peer that receives nothing no longer moved, which 29e4912 had to repair, with a test for new requests only. | Less strict: the test had found a real loss. Restored as `TestResumptionFailsAfterTwoPeersThatAnswerNoProbe`. The first move may take one sweep (500 ms) after the timeout, not one check (100 ms). |
+| 453c9d2 raised the prompts of three tests from 64 KiB to 2 MiB, or added such prompts. | A link now also needs delivered bytes. `TestRetriesOpenNoLinks` fails when retries count as new requests. `TestLinkDemandFollowsTheBytesOfARoundTrip` keeps its limits for ordinary sizes. | As strict |
+| 453c9d2 derived `linkLifetime` from another constant. | It is still 9 s. | As strict |
+| 29e4912 replaced `TestRequestThatNoProbeConfirmsFailsAtSpillTimeout` by two tests. | The deadline's assertions remain. Each test fails when its rule is disabled. | Stricter |
+| 29e4912 made the silent peer stop reading, where it had answered pings. | The old peer passed 40 of 40 runs in virtual time, without the 5 s silence margin that the test then had. | The test was not wrong, and the change dropped a case. It now runs with both peers. |

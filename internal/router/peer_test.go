@@ -19,19 +19,28 @@ import (
 	"github.com/gulmora/gulmora/internal/router/routertest"
 )
 
+// peerFault is what an unresponsivePeer does after its first request.
+type peerFault string
+
+const (
+	peerStopsReading peerFault = "stops reading"
+	peerAnswersPings peerFault = "answers only pings"
+	// peerSendsHeartbeats looks like a peer behind a long queue, not a dead one.
+	peerSendsHeartbeats peerFault = "sends heartbeats"
+)
+
 // unresponsivePeer is another site's router that offers many slots, and answers
 // nothing after its first request. Its link stays open.
 type unresponsivePeer struct {
-	// sendsHeartbeats makes it look like a peer behind a long queue, not a dead one.
-	sendsHeartbeats bool
+	fault           peerFault
 	testEnded       <-chan struct{}
 	session         atomic.Pointer[streamlink.Session]
 	requestCount    atomic.Int64
 	hasIgnoredProbe atomic.Bool
 }
 
-func (f *testFleet) addUnresponsivePeer(site core.SiteName, sendsHeartbeats bool) *unresponsivePeer {
-	peer := &unresponsivePeer{sendsHeartbeats: sendsHeartbeats, testEnded: f.test.Context().Done()}
+func (f *testFleet) addUnresponsivePeer(site core.SiteName, fault peerFault) *unresponsivePeer {
+	peer := &unresponsivePeer{fault: fault, testEnded: f.test.Context().Done()}
 	self, member := f.nodes.NewNode(f.newNodeName(site, core.RoleRouter), core.RoleRouter, site)
 	self.Server.HandleProtocol(dispatch.SpillProtocol, []core.Role{core.RoleRouter}, func(ctx context.Context, conn *transport.Conn) {
 		session := streamlink.NewSession(conn)
@@ -44,10 +53,12 @@ func (f *testFleet) addUnresponsivePeer(site core.SiteName, sendsHeartbeats bool
 }
 
 func (p *unresponsivePeer) HandleStart(streamlink.StreamID, *workerv1.Request) {
-	if p.requestCount.Add(1); p.sendsHeartbeats {
+	p.requestCount.Add(1)
+	switch p.fault {
+	case peerSendsHeartbeats:
 		p.session.Load().SetLoad(1)
-	} else {
-		<-p.testEnded // A session that reads would answer pings.
+	case peerStopsReading:
+		<-p.testEnded
 	}
 }
 
@@ -64,24 +75,28 @@ func (p *unresponsivePeer) HandleState([]byte) error {
 }
 
 func TestRequestLeavesSilentSiteWithoutTryingItsOtherRouter(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
-		first, second := fleet.addUnresponsivePeer("north", false), fleet.addUnresponsivePeer("north", false)
-		east := fleet.addRouter("east")
-		fleet.addWorker("west", 1)
-		fleet.addRouter("west")
-		east.waitForMetric("connected_peers", 3)
-		east.waitForMetric("spill_targets", 3)
+	for _, fault := range []peerFault{peerStopsReading, peerAnswersPings} {
+		t.Run(string(fault), func(t *testing.T) {
+			runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+				first, second := fleet.addUnresponsivePeer("north", fault), fleet.addUnresponsivePeer("north", fault)
+				east := fleet.addRouter("east")
+				fleet.addWorker("west", 1)
+				fleet.addRouter("west")
+				east.waitForMetric("connected_peers", 3)
+				east.waitForMetric("spill_targets", 3)
 
-		stream, response := fleet.openStream(east)
-		response.requireLabel("1", "v1", "west")
-		finishStream(stream, response)
-		require.EqualValues(t, 1, first.requestCount.Load()+second.requestCount.Load())
-	})
+				stream, response := fleet.openStream(east)
+				response.requireLabel("1", "v1", "west")
+				finishStream(stream, response)
+				require.EqualValues(t, 1, first.requestCount.Load()+second.requestCount.Load())
+			})
+		})
+	}
 }
 
 func TestCongestedLinkGetsNoMoreRequests(t *testing.T) {
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
-		congested := fleet.addUnresponsivePeer("north", true)
+		congested := fleet.addUnresponsivePeer("north", peerSendsHeartbeats)
 		east := fleet.addRouter("east")
 		east.startChat(streamedChat)
 		waitUntil(t, "the peer has ignored a probe", congested.hasIgnoredProbe.Load)

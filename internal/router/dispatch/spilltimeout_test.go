@@ -131,6 +131,22 @@ func TestRequestLeavesAPeerThatAnswersNoProbe(t *testing.T) {
 	})
 }
 
+func TestResumptionFailsAfterTwoPeersThatAnswerNoProbe(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		local := f.addWorker(1, digest1)
+		client, _ := f.openStream()
+		for _, site := range []core.SiteName{"north", "south", "west"} {
+			f.addPeerLink(site, 0, 1)
+		}
+		local.disconnect()
+		first := f.receiveAttempt(0)
+		second := f.receiveAttempt(answerTimeout + sweepInterval)
+		require.NotSame(t, first.worker, second.worker)
+		f.requireNoAttempt(answerTimeout)
+		client.requireReceived("epoch1 a worker_failed")
+	})
+}
+
 func TestRequestOnASlowLinkOfAResponsivePeerFailsAtSpillTimeout(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.addPeerLink("west", 0, 1)
