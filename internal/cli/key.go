@@ -10,6 +10,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/provision"
@@ -43,25 +44,30 @@ func newKeyCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "create NAME",
 		Short:   "Create an API key and print its secret, which is not stored",
-		Example: "  gulmora key create mobile-app --rate 500 --client-ids",
+		Example: "  gulmora key create mobile-app --rate 500 --client-ids\n  gulmora key create batch --priority low --max-streams 2000",
 		Args:    cobra.ExactArgs(1),
 		PreRunE: func(*cobra.Command, []string) error {
 			if options.Burst > 0 && options.RequestsPerSecond == 0 {
 				return cliutil.NewUsageError("--burst %d limits nothing without --rate", options.Burst)
 			}
+			if options.MaxStreamCount < 0 {
+				return cliutil.NewUsageError("--max-streams is %d, expected 0 or more", options.MaxStreamCount)
+			}
 			return nil
 		},
 		RunE: withControlClient(func(command *cobra.Command, control *client.Client, arguments []string) error {
-			secret, key := apikey.Generate(arguments[0])
-			key.RequestsPerSecond, key.Burst, key.ClientIDs = options.RequestsPerSecond, options.Burst, options.ClientIDs
-			if err := changeKeys(command, control, &controlv1.Command{Operation: &controlv1.Command_CreateKey{CreateKey: apikey.EncodeKeys(key)[0]}}); err != nil {
+			secret, generated := apikey.Generate(arguments[0])
+			options.Name, options.SHA256 = generated.Name, generated.SHA256
+			if err := changeKeys(command, control, &controlv1.Command{Operation: &controlv1.Command_CreateKey{CreateKey: apikey.EncodeKeys(options)[0]}}); err != nil {
 				return err
 			}
-			return printMessage(command, map[string]string{"name": key.Name, "api_key": secret}, "%s", secret)
+			return printMessage(command, map[string]string{"name": options.Name, "api_key": secret}, "%s", secret)
 		}),
 	}
 	command.Flags().Float64Var(&options.RequestsPerSecond, "rate", 0, "limit in requests per second at each router (default unlimited)")
 	command.Flags().IntVar(&options.Burst, "burst", 0, "requests that may arrive at once (default one second at --rate)")
+	command.Flags().TextVar(&options.Priority, "priority", core.PriorityNormal, "`level` under overload: low, normal or high; low uses only idle capacity")
+	command.Flags().IntVar(&options.MaxStreamCount, "max-streams", 0, "limit on open requests at each router (default unlimited)")
 	command.Flags().BoolVar(&options.ClientIDs, "client-ids", false, "require each request to name its end user, in Gulmora-Client-Id or the body's safety_identifier or user")
 	return command
 }
@@ -96,16 +102,22 @@ func newKeyListCommand() *cobra.Command {
 			return cliutil.PrintResult(command, map[string]any{"keys": keys}, func(output io.Writer) error {
 				var rows [][]string
 				for _, key := range keys {
-					rate := "unlimited"
-					if key.RequestsPerSecond > 0 {
-						rate = strconv.FormatFloat(key.RequestsPerSecond, 'f', -1, 64)
-					}
-					rows = append(rows, []string{key.Name, key.SHA256.Short(), rate, strconv.FormatBool(key.ClientIDs)})
+					rows = append(rows, []string{
+						key.Name, key.SHA256.Short(), formatLimit(key.RequestsPerSecond), strconv.FormatBool(key.ClientIDs),
+						key.Priority.String(), formatLimit(float64(key.MaxStreamCount)),
+					})
 				}
-				return cliutil.PrintTable(output, []string{"NAME", "SHA256", "REQUESTS/S", "CLIENT IDS"}, rows)
+				return cliutil.PrintTable(output, []string{"NAME", "SHA256", "REQUESTS/S", "CLIENT IDS", "PRIORITY", "MAX STREAMS"}, rows)
 			})
 		}),
 	}
+}
+
+func formatLimit(limit float64) string {
+	if limit == 0 {
+		return "unlimited"
+	}
+	return strconv.FormatFloat(limit, 'f', -1, 64)
 }
 
 func newKeyRevokeCommand() *cobra.Command {

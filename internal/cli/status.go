@@ -95,8 +95,23 @@ func printStatus(output io.Writer, status *controlv1.Status) error {
 		}
 	}
 	fmt.Fprintln(output)
-	return cliutil.PrintTable(output, []string{"CLIENTS OF", "ROUTERS", "REQUESTS/S", "ERRORS/S", "4XX/S", "FIRST TOKEN P50/P95", "INTER-TOKEN P50/P95"},
+	err := cliutil.PrintTable(output, []string{"CLIENTS OF", "ROUTERS", "REQUESTS/S", "ERRORS/S", "4XX/S", "FIRST TOKEN P50/P95", "INTER-TOKEN P50/P95"},
 		append(rows, formatTrafficRow("all sites", status.Traffic)))
+	return cmp.Or(err, printRefusals(output, status.Sites))
+}
+
+func printRefusals(output io.Writer, sites []*controlv1.SiteStatus) error {
+	var rows [][]string
+	for _, site := range sites {
+		for _, refusal := range site.GetTraffic().GetRefusals() {
+			rows = append(rows, []string{site.Name, cmp.Or(refusal.Key, "(new connections)"), refusal.Code, fmt.Sprintf("%.1f", refusal.Rate)})
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	fmt.Fprintln(output)
+	return cliutil.PrintTable(output, []string{"REFUSED AT", "KEY", "REASON", "REQUESTS/S"}, rows)
 }
 
 func printRolloutAndSites(output io.Writer, status *controlv1.Status) error {

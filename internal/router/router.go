@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease/keeper"
 	"github.com/gulmora/gulmora/internal/node"
@@ -83,6 +84,8 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 		Logger:    self.Logger,
 		Metrics:   self.Metrics,
 		Usage:     recorder,
+
+		RequestMemory: memorybudget.New(config.Limits.RequestMemory),
 	}
 	var err error
 	if options.Keys, err = keyring.Open(self.Config.DataDir, config.APIKeysFile, self.Logger); err != nil {
@@ -103,7 +106,7 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 	if err != nil {
 		return nil, err
 	}
-	role.dispatcher = dispatch.New(self, config.Routing, role.keeper)
+	role.dispatcher = dispatch.New(self, config.Routing, role.keeper, options.RequestMemory)
 	quarantineService{role.dispatcher.GetSuspects(), self.Logger}.registerHandlers(self.Server)
 	options.Dispatcher, options.IsWithdrawn = role.dispatcher, role.isWithdrawn
 	options.HasClientIDsOnAnyKey = role.hasClientIDsOnAnyKey.Load

@@ -36,12 +36,16 @@ const (
 	OutcomeRejected
 	// OutcomeFailed is a 5xx status or an error event.
 	OutcomeFailed
+	// OutcomeShed is a request of low priority that found no idle capacity, which is no error.
+	OutcomeShed
 )
 
 // Meter is safe for concurrent use.
 type Meter struct {
 	mutex  sync.Mutex
 	totals counters
+	// refusalCounts is since the latest snapshot.
+	refusalCounts map[refusalKey]float64
 	// snapshots are oldest first. The first one starts the window.
 	snapshots               []snapshot
 	sampledAt, warmUpEndsAt time.Time
@@ -58,6 +62,8 @@ type snapshot struct {
 	counters
 	takenAt       time.Time
 	receivedBytes map[string]int64
+	// refusalCounts is since the previous snapshot, so that no key is kept for longer than a window.
+	refusalCounts map[refusalKey]float64
 }
 
 // NewMeter returns a Meter whose first window starts at now.
@@ -65,6 +71,8 @@ func NewMeter(now time.Time) *Meter {
 	return &Meter{
 		totals:    counters{errorCounts: map[string]uint64{}, rejectionCounts: map[string]uint64{}},
 		snapshots: []snapshot{{takenAt: now}},
+
+		refusalCounts: map[refusalKey]float64{},
 	}
 }
 
@@ -124,13 +132,15 @@ func (m *Meter) SampleReport(now time.Time, receivedBytes map[string]int64) *con
 	if now.Before(m.warmUpEndsAt) || now.Sub(m.snapshots[len(m.snapshots)-1].takenAt) < snapshotInterval {
 		return m.report
 	}
-	latest := snapshot{m.totals, now, receivedBytes}
+	latest := snapshot{m.totals, now, receivedBytes, m.refusalCounts}
+	m.refusalCounts = map[refusalKey]float64{}
 	latest.errorCounts, latest.rejectionCounts = maps.Clone(latest.errorCounts), maps.Clone(latest.rejectionCounts)
 	m.snapshots = append(m.snapshots, latest)
 	for now.Sub(m.snapshots[1].takenAt) >= Window {
 		m.snapshots = m.snapshots[1:]
 	}
 	m.report = latest.encodeIncrease(&m.snapshots[0])
+	m.report.Refusals = encodeRefusals(m.snapshots[1:], m.report.GetWindow().AsDuration())
 	return m.report
 }
 

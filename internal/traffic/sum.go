@@ -11,6 +11,7 @@ func IsWarmingUp(report *controlv1.TrafficReport) bool {
 func SumReports(reports []*controlv1.TrafficReport) *controlv1.Traffic {
 	sum := &controlv1.Traffic{RouterCount: int64(len(reports)), ErrorRates: map[string]float64{}, RejectionRates: map[string]float64{}}
 	var firstToken, interToken histogram
+	refusalRates := map[refusalKey]float64{}
 	for _, report := range reports {
 		seconds := report.GetWindow().AsDuration().Seconds()
 		if seconds <= 0 {
@@ -21,10 +22,14 @@ func SumReports(reports []*controlv1.TrafficReport) *controlv1.Traffic {
 		sum.ErrorRate = new(sum.GetErrorRate() + addRates(sum.ErrorRates, report.GetErrorCounts(), seconds))
 		sum.RejectionRate = new(sum.GetRejectionRate() + addRates(sum.RejectionRates, report.GetRejectionCounts(), seconds))
 		sum.LostUsageRecordCount += report.GetLostUsageRecordCount()
+		for _, refusal := range report.GetRefusals() {
+			refusalRates[refusalKey{refusal.GetKey(), refusal.GetCode()}] += refusal.GetRate()
+		}
 		firstToken.addCounts(report.GetFirstTokenCounts())
 		interToken.addCounts(report.GetInterTokenCounts())
 	}
 	sum.FirstToken, sum.InterToken = firstToken.computeLatency(), interToken.computeLatency()
+	sum.Refusals = listHighestRates(refusalRates)
 	return sum
 }
 

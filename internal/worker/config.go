@@ -32,6 +32,8 @@ func (t *EngineType) UnmarshalText(text []byte) error {
 type Config struct {
 	// SlotCount limits concurrent streams, over all versions.
 	SlotCount int `yaml:"slots"`
+	// RequestMemory bounds the sum of the bodies of open streams.
+	RequestMemory units.Bytes `yaml:"request_memory"`
 	// ResidentVersionLimit is the number of versions that may be loaded at once.
 	ResidentVersionLimit int `yaml:"resident_version_limit"`
 	// MemoryLimit bounds the total file size of the loaded versions. 0 is unlimited.
@@ -75,6 +77,7 @@ type Dependencies struct {
 func DefaultConfig() Config {
 	return Config{
 		SlotCount:            256,
+		RequestMemory:        512 * units.MiB,
 		ResidentVersionLimit: 2,
 		RetainedVersionCount: 3,
 		ScrubInterval:        24 * time.Hour,
@@ -93,6 +96,8 @@ func DefaultConfig() Config {
 // Validate reports the first invalid key.
 func (c Config) Validate() error {
 	switch {
+	case c.RequestMemory < minRequestMemory:
+		return fmt.Errorf("request_memory %v must be at least %v", c.RequestMemory, minRequestMemory)
 	case c.SlotCount < 1:
 		return fmt.Errorf("slots %d must be positive", c.SlotCount)
 	case c.ResidentVersionLimit < 1:

@@ -22,9 +22,9 @@ type routerSet struct {
 	mutex    sync.Mutex
 	sessions []*streamlink.Session
 	// subscribers is the sessions that have sent suspect updates, and so can receive them.
-	subscribers map[*streamlink.Session]struct{}
-	status      *workerv1.Status
-	streamCount int
+	subscribers                   map[*streamlink.Session]struct{}
+	status                        *workerv1.Status
+	streamCount, preemptibleCount int
 	// lastReceivedAt covers the process start and the sessions that have closed.
 	lastReceivedAt time.Time
 }
@@ -37,7 +37,7 @@ func (r *routerSet) addSession(session *streamlink.Session) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.sessions = append(r.sessions, session)
-	session.SetLoad(r.streamCount)
+	session.SetLoads(r.streamCount, r.preemptibleCount)
 	if r.status != nil {
 		session.SendState(r.status)
 	}
@@ -62,12 +62,12 @@ func (r *routerSet) getSilence() time.Duration {
 	return silence
 }
 
-func (r *routerSet) setLoad(streamCount int) {
+func (r *routerSet) setLoad(streamCount, preemptibleCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.streamCount = streamCount
+	r.streamCount, r.preemptibleCount = streamCount, preemptibleCount
 	for _, session := range r.sessions {
-		session.SetLoad(streamCount)
+		session.SetLoads(streamCount, preemptibleCount)
 	}
 }
 

@@ -30,12 +30,14 @@ func (i hungInstance) GetSilence() health.Silence {
 
 // connectStreamTable returns a table that has instance for digest, and a router that is linked to it.
 func connectStreamTable(t *testing.T, digest core.Digest, instance engine.Instance) (*streamTable, *testRouter) {
-	streams := newStreamTable(8, func(int) {}, wakeup.NewSignal(), newMetrics(prometheus.NewRegistry(), 8), slog.New(slog.DiscardHandler))
+	streams := newStreamTable(DefaultConfig(), func(int, int) {}, wakeup.NewSignal(), newMetrics(prometheus.NewRegistry(), 8), slog.New(slog.DiscardHandler))
 	streams.addInstance(digest, instance)
 	routerEnd, workerEnd := net.Pipe()
 	router, session := &testRouter{client: streamlink.NewClient(routerEnd, time.Minute)}, streamlink.NewSession(workerEnd)
 	go func() { _ = router.client.Run(t.Context(), router) }()
-	go func() { _ = session.Run(t.Context(), &linkHandler{server: &linkServer{streams: streams}, session: session}) }()
+	go func() {
+		_ = session.Run(t.Context(), &linkHandler{server: &linkServer{streams: streams}, session: session})
+	}()
 	return streams, router
 }
 

@@ -1,12 +1,14 @@
 package worker
 
 import (
+	"container/list"
 	"context"
 	"fmt"
 	"log/slog"
 	"sync"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -29,7 +31,8 @@ type loadedInstance struct {
 // streamTable owns the worker's slots, which all versions share.
 type streamTable struct {
 	slotCount   int
-	publishLoad func(streamCount int)
+	publishLoad func(streamCount, preemptibleCount int)
+	memory      *memorybudget.Budget
 	// changed is notified when shutdown begins.
 	changed wakeup.Signal
 	metrics *metrics
@@ -38,13 +41,15 @@ type streamTable struct {
 	mutex     sync.Mutex
 	instances map[core.Digest]*loadedInstance
 	// Each open stream occupies one slot, and leaves only by releaseLocked.
-	open         map[streamKey]*stream
+	open map[streamKey]*stream
+	// preemptible has the open streams of low priority, oldest first.
+	preemptible  list.List
 	shuttingDown bool
 }
 
-func newStreamTable(slotCount int, publishLoad func(int), changed wakeup.Signal, metrics *metrics, logger *slog.Logger) *streamTable {
+func newStreamTable(config Config, publishLoad func(int, int), changed wakeup.Signal, metrics *metrics, logger *slog.Logger) *streamTable {
 	return &streamTable{
-		slotCount: slotCount, publishLoad: publishLoad, changed: changed, metrics: metrics, logger: logger,
+		slotCount: config.SlotCount, memory: memorybudget.New(config.RequestMemory), publishLoad: publishLoad, changed: changed, metrics: metrics, logger: logger,
 		instances: map[core.Digest]*loadedInstance{}, open: map[streamKey]*stream{},
 	}
 }
@@ -92,6 +97,10 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 		return
 	}
 	instance, refusal := t.selectInstanceLocked(request)
+	var memory memorybudget.Reservation
+	if refusal == nil {
+		memory, refusal = t.reserveLocked(request)
+	}
 	if refusal != nil {
 		t.metrics.countStream(refusal)
 		key.session.SendEnd(key.streamID, refusal)
@@ -99,7 +108,10 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &stream{streamKey: key, table: t, instance: instance, candidate: candidate, cancel: cancel, isStreamed: request.IsStreamed}
+	started := &stream{streamKey: key, table: t, instance: instance, candidate: candidate, cancel: cancel, isStreamed: request.IsStreamed, memory: memory}
+	if core.Priority(request.Priority) == core.PriorityLow {
+		started.preemptibleElement = t.preemptible.PushBack(started)
+	}
 	if request.NeedsIsolation {
 		instance.isolated = candidate
 	}
@@ -120,7 +132,7 @@ func (t *streamTable) selectInstanceLocked(request *workerv1.Request) (*loadedIn
 	case instance == nil:
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_LOADED,
 			fmt.Sprintf("digest %s of epoch %d is not loaded", digest.Short(), request.Epoch))
-	case len(t.open) >= t.slotCount:
+	case !t.hasSlotLocked(request):
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, fmt.Sprintf("all %d slots are in use", t.slotCount))
 	case request.NeedsIsolation && instance.isIsolating():
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, "another request is in isolation")
@@ -158,6 +170,10 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 	}
 	released.instance.recordRelease(released.candidate, end == nil)
 	delete(t.open, released.streamKey)
+	released.memory.Release()
+	if released.preemptibleElement != nil {
+		t.preemptible.Remove(released.preemptibleElement)
+	}
 	released.instance.streamCount--
 	released.cancel()
 	t.publishLoadLocked()
@@ -169,7 +185,7 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 }
 
 func (t *streamTable) publishLoadLocked() {
-	t.publishLoad(len(t.open))
+	t.publishLoad(len(t.open), t.preemptible.Len())
 	t.metrics.openStreams.Set(float64(len(t.open)))
 }
 
@@ -200,6 +216,9 @@ type stream struct {
 	candidate  *crashCandidate
 	cancel     context.CancelFunc
 	isStreamed bool
+	// table.mutex guards memory and preemptibleElement, which is nil unless the stream has low priority.
+	memory             memorybudget.Reservation
+	preemptibleElement *list.Element
 }
 
 func (s *stream) WriteOutput(output openaiwire.Output) {

@@ -100,7 +100,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		disk:      &diskMonitor{fileSystem: fileSystem, directory: self.Config.DataDir, changed: changed, logger: self.Logger},
 		transfers: relay.NewService(self, versions, config.Relay),
 	}
-	c.streams = newStreamTable(config.SlotCount, c.routers.setLoad, changed, counters, self.Logger)
+	c.streams = newStreamTable(config, c.routers.setLoad, changed, counters, self.Logger)
 	c.links = &linkServer{site: self.Config.Site, routers: c.routers, streams: c.streams, desired: c.desired, logger: self.Logger, reportRevocations: self.Revocations.RequestReport}
 	c.stager = &stager{
 		retainedCount: config.RetainedVersionCount, versions: versions, transfers: c.transfers, epochs: epochs,

@@ -68,8 +68,8 @@ func TestConcurrentKeyCommandsReachEveryRouter(t *testing.T) {
 	}
 	f.waitForKey(f.File.APIKey, false)
 	f.requireFailure("same name", "key create key-0")
-	f.run("key create web --client-ids --rate 5")
-	require.Regexp(t, `web +\w+ +5 +true`, f.run("key list"))
+	f.run("key create web --client-ids --rate 5 --priority LOW --max-streams 7")
+	require.Regexp(t, `web +\w+ +5 +true +low +7`, f.run("key list"))
 
 	router := f.File.NodesWithRole(core.RoleRouter)[0]
 	f.killAndErase(router)

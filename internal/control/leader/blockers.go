@@ -98,12 +98,12 @@ func (a assessment) listLapsedSites() []string {
 
 func (a assessment) newSiteBlocker(site state.SiteGate) blocker {
 	result := blocker{sites: []string{site.Name}, since: a.getSiteProgress(site.Name).advancedAt}
-		for _, router := range site.Routers {
+	for _, router := range site.Routers {
 		if err := a.findDivergence(router, a.now); err != nil {
 			result.reason, result.remedy = fmt.Sprintf("router %s %v", router, err), divergenceRemedy
-				return result
-			}
+			return result
 		}
+	}
 	if site.Capacity == nil {
 		result.reason = fmt.Sprintf("%s holds a lease but has no fresh report", site.Name)
 		result.remedy = fmt.Sprintf("check its routers' links to the control nodes, or run `gulmora site drain %s`", site.Name)

@@ -26,6 +26,10 @@ func (c *Coordinator) Execute(request *controlv1.ExecuteRequest, reply func(*con
 		reply(nil, err)
 		return
 	}
+	if err := c.state.CheckKeySupport(request.GetCommand()); err != nil {
+		reply(nil, RejectionError{err})
+		return
+	}
 	command, err := c.leader.completeCommand(request.GetCommand())
 	if err != nil {
 		reply(nil, RejectionError{err})

@@ -60,6 +60,30 @@ func (t transition) importKeys(keys []*controlv1.ApiKey) error {
 	})
 }
 
+// CheckKeySupport returns an error if a node would ignore a priority or a stream limit of command's keys. The
+// leader calls it before it logs command, because members of cluster version 3 would accept the entry.
+func (s *State) CheckKeySupport(command *controlv1.Command) error {
+	keys := append([]*controlv1.ApiKey{command.GetCreateKey()}, command.GetImportKeys().GetKeys()...)
+	for _, key := range keys {
+		if priority := core.Priority(key.GetPriority()); !priority.IsValid() || key.GetMaxStreams() < 0 {
+			return fmt.Errorf("key %q: the priority is %v and max_streams is %d, expected low, normal or high, and 0 or more", key.GetName(), priority, key.GetMaxStreams())
+		}
+	}
+	if slices.ContainsFunc(keys, needsClusterVersion4) {
+		return s.RequireRouterVersion(core.ClusterVersion4, "a key with a priority or a stream limit")
+	}
+	return nil
+}
+
+func needsClusterVersion4(key *controlv1.ApiKey) bool {
+	return key.GetPriority() != 0 || key.GetMaxStreams() != 0
+}
+
+// hasKeyOfVersion4 reports whether a router of cluster version 3 would ignore part of a key.
+func (s *State) hasKeyOfVersion4() bool {
+	return s.GetClusterVersion() >= core.ClusterVersion4 && slices.ContainsFunc(s.GetAccess().GetApiKeys().GetKeys(), needsClusterVersion4)
+}
+
 func validateKeys(keys []*controlv1.ApiKey) error {
 	for _, key := range keys {
 		if err := core.ValidateName(key.GetName()); err != nil {

@@ -34,6 +34,8 @@ func (s *State) CheckGrant(renewal *controlv1.Renewal) error {
 		return fmt.Errorf("router %s or its site %s is drained", router.GetName(), router.GetSite())
 	case controlapi.AreCohortsSplit(s.desired) && s.desired.GetClientIdsOnAnyKey() && renewal.GetClusterVersion() < core.ClusterVersion4:
 		return fmt.Errorf("a rollout in waves is in progress, and router %s runs a binary that ignores client IDs on some API keys: upgrade it", router.GetName())
+	case renewal.GetClusterVersion() < core.ClusterVersion4 && s.hasKeyOfVersion4():
+		return fmt.Errorf("router %s runs a binary that ignores the priorities and stream limits of API keys: upgrade it", router.GetName())
 	case !IsLive(s.findHolder(renewal.GetRouter(), renewal.GetIncarnation())):
 		return fmt.Errorf("incarnation %d of router %s has relinquished its lease", renewal.GetIncarnation(), router.GetName())
 	default:

@@ -5,6 +5,7 @@ package apikey
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -28,8 +29,14 @@ type Key struct {
 	// Burst is the size of the limit's token bucket. 0 is one second of requests.
 	Burst int `json:"burst" yaml:"burst,omitempty"`
 	// ClientIDs requires each request to name its end user.
-	ClientIDs bool `json:"client_ids" yaml:"client_ids,omitempty"`
+	ClientIDs bool          `json:"client_ids" yaml:"client_ids,omitempty"`
+	Priority  core.Priority `json:"priority" yaml:"priority,omitempty"`
+	// MaxStreamCount limits the key's open requests at each router. 0 is unlimited.
+	MaxStreamCount int `json:"max_streams" yaml:"max_streams,omitempty"`
 }
+
+// GetHash identifies the key to other nodes. It is too short to stand for the digest.
+func (k Key) GetHash() uint64 { return binary.BigEndian.Uint64(k.SHA256[:]) }
 
 // File is the content of a key file.
 type File struct {
@@ -66,8 +73,8 @@ func (f File) Validate() error {
 			return fmt.Errorf("key %q: sha256 is required", key.Name)
 		case names[key.Name] || digests[key.SHA256]:
 			return fmt.Errorf("key %q: another key has the same name or sha256", key.Name)
-		case !(key.RequestsPerSecond >= 0) || key.Burst < 0:
-			return fmt.Errorf("key %q: requests_per_second and burst must be 0 or more", key.Name)
+		case !(key.RequestsPerSecond >= 0) || key.Burst < 0 || key.MaxStreamCount < 0:
+			return fmt.Errorf("key %q: requests_per_second, burst and max_streams must be 0 or more", key.Name)
 		}
 		names[key.Name], digests[key.SHA256] = true, true
 	}

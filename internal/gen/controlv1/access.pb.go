@@ -147,8 +147,12 @@ type ApiKey struct {
 	RequestsPerSecond float64                `protobuf:"fixed64,3,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	Burst             int64                  `protobuf:"varint,4,opt,name=burst,proto3" json:"burst,omitempty"`
 	ClientIds         bool                   `protobuf:"varint,5,opt,name=client_ids,json=clientIds,proto3" json:"client_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A core.Priority. It and max_streams are 0 below cluster version 4.
+	Priority int32 `protobuf:"zigzag32,6,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The limit on the key's open requests at each router, or 0 for none.
+	MaxStreams    int64 `protobuf:"varint,7,opt,name=max_streams,json=maxStreams,proto3" json:"max_streams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApiKey) Reset() {
@@ -214,6 +218,20 @@ func (x *ApiKey) GetClientIds() bool {
 		return x.ClientIds
 	}
 	return false
+}
+
+func (x *ApiKey) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *ApiKey) GetMaxStreams() int64 {
+	if x != nil {
+		return x.MaxStreams
+	}
+	return 0
 }
 
 // Credential describes the operator certificates, or the join token, of one name.
@@ -307,14 +325,17 @@ const file_gulmora_control_v1_access_proto_rawDesc = "" +
 	"\tApiKeySet\x12.\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1a.gulmora.control.v1.ApiKeyR\x04keys\x12%\n" +
 	"\x0erevoked_sha256\x18\x02 \x03(\fR\rrevokedSha256\x12#\n" +
-	"\rrevoked_names\x18\x03 \x03(\tR\frevokedNames\"\x99\x01\n" +
+	"\rrevoked_names\x18\x03 \x03(\tR\frevokedNames\"\xd6\x01\n" +
 	"\x06ApiKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12.\n" +
 	"\x13requests_per_second\x18\x03 \x01(\x01R\x11requestsPerSecond\x12\x14\n" +
 	"\x05burst\x18\x04 \x01(\x03R\x05burst\x12\x1d\n" +
 	"\n" +
-	"client_ids\x18\x05 \x01(\bR\tclientIds\"\x9c\x01\n" +
+	"client_ids\x18\x05 \x01(\bR\tclientIds\x12\x1a\n" +
+	"\bpriority\x18\x06 \x01(\x11R\bpriority\x12\x1f\n" +
+	"\vmax_streams\x18\a \x01(\x03R\n" +
+	"maxStreams\"\x9c\x01\n" +
 	"\n" +
 	"Credential\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

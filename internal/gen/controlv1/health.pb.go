@@ -167,8 +167,10 @@ type TrafficReport struct {
 	// Wide-area bytes that the site's workers received, by sending site.
 	ReceivedBytes        map[string]int64 `protobuf:"bytes,7,rep,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	LostUsageRecordCount uint64           `protobuf:"varint,8,opt,name=lost_usage_record_count,json=lostUsageRecordCount,proto3" json:"lost_usage_record_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The most frequent combinations of a key and an error code.
+	Refusals      []*Refusal `protobuf:"bytes,60,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrafficReport) Reset() {
@@ -257,6 +259,76 @@ func (x *TrafficReport) GetLostUsageRecordCount() uint64 {
 	return 0
 }
 
+func (x *TrafficReport) GetRefusals() []*Refusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+// Refusal is the requests of one API key that were refused or ended for one limit.
+type Refusal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for connections that were closed before their first request.
+	Key  string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Code string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	// Per second.
+	Rate          float64 `protobuf:"fixed64,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refusal) Reset() {
+	*x = Refusal{}
+	mi := &file_gulmora_control_v1_health_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusal) ProtoMessage() {}
+
+func (x *Refusal) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_health_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
+func (*Refusal) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_health_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Refusal) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Refusal) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Refusal) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
 // Traffic is the sum of some routers' latest TrafficReports. Rates are per second.
 type Traffic struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -275,13 +347,15 @@ type Traffic struct {
 	// Each sample is one response's mean time between tokens.
 	InterToken           *Latency `protobuf:"bytes,9,opt,name=inter_token,json=interToken,proto3" json:"inter_token,omitempty"`
 	LostUsageRecordCount uint64   `protobuf:"varint,10,opt,name=lost_usage_record_count,json=lostUsageRecordCount,proto3" json:"lost_usage_record_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The most frequent first.
+	Refusals      []*Refusal `protobuf:"bytes,60,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_gulmora_control_v1_health_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_health_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +367,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_health_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_health_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +380,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_health_proto_rawDescGZIP(), []int{1}
+	return file_gulmora_control_v1_health_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Traffic) GetRouterCount() int64 {
@@ -379,6 +453,13 @@ func (x *Traffic) GetLostUsageRecordCount() uint64 {
 	return 0
 }
 
+func (x *Traffic) GetRefusals() []*Refusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
 type Latency struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SampleCount   int64                  `protobuf:"varint,1,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
@@ -390,7 +471,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_gulmora_control_v1_health_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_health_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +483,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_health_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_health_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +496,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_health_proto_rawDescGZIP(), []int{2}
+	return file_gulmora_control_v1_health_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Latency) GetSampleCount() int64 {
@@ -449,7 +530,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_gulmora_control_v1_health_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_health_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +542,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_health_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_health_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +555,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_health_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_health_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Health) GetProblems() []*Problem {
@@ -500,7 +581,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_gulmora_control_v1_health_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_health_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +593,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_health_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_health_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +606,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_health_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_health_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Problem) GetCode() string {
@@ -574,7 +655,7 @@ var File_gulmora_control_v1_health_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/health.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xd7\x05\n" +
+	"\x1fgulmora/control/v1/health.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\x90\x06\n" +
 	"\rTrafficReport\x121\n" +
 	"\x06window\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06window\x12#\n" +
 	"\rrequest_count\x18\x02 \x01(\x04R\frequestCount\x12U\n" +
@@ -583,7 +664,8 @@ const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"\x12first_token_counts\x18\x05 \x03(\rR\x10firstTokenCounts\x12,\n" +
 	"\x12inter_token_counts\x18\x06 \x03(\rR\x10interTokenCounts\x12[\n" +
 	"\x0ereceived_bytes\x18\a \x03(\v24.gulmora.control.v1.TrafficReport.ReceivedBytesEntryR\rreceivedBytes\x125\n" +
-	"\x17lost_usage_record_count\x18\b \x01(\x04R\x14lostUsageRecordCount\x1a>\n" +
+	"\x17lost_usage_record_count\x18\b \x01(\x04R\x14lostUsageRecordCount\x127\n" +
+	"\brefusals\x18< \x03(\v2\x1b.gulmora.control.v1.RefusalR\brefusals\x1a>\n" +
 	"\x10ErrorCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aB\n" +
@@ -592,7 +674,11 @@ const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xea\x05\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"C\n" +
+	"\aRefusal\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
+	"\x04code\x18\x02 \x01(\tR\x04code\x12\x12\n" +
+	"\x04rate\x18\x03 \x01(\x01R\x04rate\"\xa3\x06\n" +
 	"\aTraffic\x12!\n" +
 	"\frouter_count\x18\x01 \x01(\x03R\vrouterCount\x124\n" +
 	"\x16reporting_router_count\x18\x02 \x01(\x03R\x14reportingRouterCount\x12&\n" +
@@ -608,7 +694,8 @@ const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"\vinter_token\x18\t \x01(\v2\x1b.gulmora.control.v1.LatencyR\n" +
 	"interToken\x125\n" +
 	"\x17lost_usage_record_count\x18\n" +
-	" \x01(\x04R\x14lostUsageRecordCount\x1a=\n" +
+	" \x01(\x04R\x14lostUsageRecordCount\x127\n" +
+	"\brefusals\x18< \x03(\v2\x1b.gulmora.control.v1.RefusalR\brefusals\x1a=\n" +
 	"\x0fErrorRatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aA\n" +
@@ -662,38 +749,41 @@ func file_gulmora_control_v1_health_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_health_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gulmora_control_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_gulmora_control_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_gulmora_control_v1_health_proto_goTypes = []any{
 	(Severity)(0),               // 0: gulmora.control.v1.Severity
 	(NodeState)(0),              // 1: gulmora.control.v1.NodeState
 	(*TrafficReport)(nil),       // 2: gulmora.control.v1.TrafficReport
-	(*Traffic)(nil),             // 3: gulmora.control.v1.Traffic
-	(*Latency)(nil),             // 4: gulmora.control.v1.Latency
-	(*Health)(nil),              // 5: gulmora.control.v1.Health
-	(*Problem)(nil),             // 6: gulmora.control.v1.Problem
-	nil,                         // 7: gulmora.control.v1.TrafficReport.ErrorCountsEntry
-	nil,                         // 8: gulmora.control.v1.TrafficReport.RejectionCountsEntry
-	nil,                         // 9: gulmora.control.v1.TrafficReport.ReceivedBytesEntry
-	nil,                         // 10: gulmora.control.v1.Traffic.ErrorRatesEntry
-	nil,                         // 11: gulmora.control.v1.Traffic.RejectionRatesEntry
-	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
+	(*Refusal)(nil),             // 3: gulmora.control.v1.Refusal
+	(*Traffic)(nil),             // 4: gulmora.control.v1.Traffic
+	(*Latency)(nil),             // 5: gulmora.control.v1.Latency
+	(*Health)(nil),              // 6: gulmora.control.v1.Health
+	(*Problem)(nil),             // 7: gulmora.control.v1.Problem
+	nil,                         // 8: gulmora.control.v1.TrafficReport.ErrorCountsEntry
+	nil,                         // 9: gulmora.control.v1.TrafficReport.RejectionCountsEntry
+	nil,                         // 10: gulmora.control.v1.TrafficReport.ReceivedBytesEntry
+	nil,                         // 11: gulmora.control.v1.Traffic.ErrorRatesEntry
+	nil,                         // 12: gulmora.control.v1.Traffic.RejectionRatesEntry
+	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
 }
 var file_gulmora_control_v1_health_proto_depIdxs = []int32{
-	12, // 0: gulmora.control.v1.TrafficReport.window:type_name -> google.protobuf.Duration
-	7,  // 1: gulmora.control.v1.TrafficReport.error_counts:type_name -> gulmora.control.v1.TrafficReport.ErrorCountsEntry
-	8,  // 2: gulmora.control.v1.TrafficReport.rejection_counts:type_name -> gulmora.control.v1.TrafficReport.RejectionCountsEntry
-	9,  // 3: gulmora.control.v1.TrafficReport.received_bytes:type_name -> gulmora.control.v1.TrafficReport.ReceivedBytesEntry
-	10, // 4: gulmora.control.v1.Traffic.error_rates:type_name -> gulmora.control.v1.Traffic.ErrorRatesEntry
-	11, // 5: gulmora.control.v1.Traffic.rejection_rates:type_name -> gulmora.control.v1.Traffic.RejectionRatesEntry
-	4,  // 6: gulmora.control.v1.Traffic.first_token:type_name -> gulmora.control.v1.Latency
-	4,  // 7: gulmora.control.v1.Traffic.inter_token:type_name -> gulmora.control.v1.Latency
-	6,  // 8: gulmora.control.v1.Health.problems:type_name -> gulmora.control.v1.Problem
-	0,  // 9: gulmora.control.v1.Problem.severity:type_name -> gulmora.control.v1.Severity
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 0: gulmora.control.v1.TrafficReport.window:type_name -> google.protobuf.Duration
+	8,  // 1: gulmora.control.v1.TrafficReport.error_counts:type_name -> gulmora.control.v1.TrafficReport.ErrorCountsEntry
+	9,  // 2: gulmora.control.v1.TrafficReport.rejection_counts:type_name -> gulmora.control.v1.TrafficReport.RejectionCountsEntry
+	10, // 3: gulmora.control.v1.TrafficReport.received_bytes:type_name -> gulmora.control.v1.TrafficReport.ReceivedBytesEntry
+	3,  // 4: gulmora.control.v1.TrafficReport.refusals:type_name -> gulmora.control.v1.Refusal
+	11, // 5: gulmora.control.v1.Traffic.error_rates:type_name -> gulmora.control.v1.Traffic.ErrorRatesEntry
+	12, // 6: gulmora.control.v1.Traffic.rejection_rates:type_name -> gulmora.control.v1.Traffic.RejectionRatesEntry
+	5,  // 7: gulmora.control.v1.Traffic.first_token:type_name -> gulmora.control.v1.Latency
+	5,  // 8: gulmora.control.v1.Traffic.inter_token:type_name -> gulmora.control.v1.Latency
+	3,  // 9: gulmora.control.v1.Traffic.refusals:type_name -> gulmora.control.v1.Refusal
+	7,  // 10: gulmora.control.v1.Health.problems:type_name -> gulmora.control.v1.Problem
+	0,  // 11: gulmora.control.v1.Problem.severity:type_name -> gulmora.control.v1.Severity
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_health_proto_init() }
@@ -701,14 +791,14 @@ func file_gulmora_control_v1_health_proto_init() {
 	if File_gulmora_control_v1_health_proto != nil {
 		return
 	}
-	file_gulmora_control_v1_health_proto_msgTypes[1].OneofWrappers = []any{}
+	file_gulmora_control_v1_health_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_health_proto_rawDesc), len(file_gulmora_control_v1_health_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,6 +73,8 @@ type Capacity struct {
 	// Streams of this link whose worker drains, and for which the site has no other
 	// slot. The receiver should migrate them. Only in an answer to a Probe.
 	EvictedStreamIds []uint64 `protobuf:"varint,5,rep,packed,name=evicted_stream_ids,json=evictedStreamIds,proto3" json:"evicted_stream_ids,omitempty"`
+	// The slots for low priority. The other counts include those that low-priority streams occupy.
+	IdleVersions []*VersionCapacity `protobuf:"bytes,60,rep,name=idle_versions,json=idleVersions,proto3" json:"idle_versions,omitempty"`
 	// The slots for migrations: those that the site's own drains do not need, and
 	// whose prefills its engines could start soon. Absent below cluster version 4.
 	MigrationVersions []*VersionCapacity `protobuf:"bytes,6,rep,name=migration_versions,json=migrationVersions,proto3" json:"migration_versions,omitempty"`
@@ -143,6 +145,13 @@ func (x *Capacity) GetClusterVersion() uint32 {
 func (x *Capacity) GetEvictedStreamIds() []uint64 {
 	if x != nil {
 		return x.EvictedStreamIds
+	}
+	return nil
+}
+
+func (x *Capacity) GetIdleVersions() []*VersionCapacity {
+	if x != nil {
+		return x.IdleVersions
 	}
 	return nil
 }
@@ -282,13 +291,14 @@ var File_gulmora_router_v1_spill_proto protoreflect.FileDescriptor
 const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\n" +
 	"\x1dgulmora/router/v1/spill.proto\x12\x11gulmora.router.v1\"\r\n" +
-	"\x05ProbeJ\x04\b\x01\x10\x02\"\xa5\x03\n" +
+	"\x05ProbeJ\x04\b\x01\x10\x02\"\xee\x03\n" +
 	"\bCapacity\x12#\n" +
 	"\ranswers_probe\x18\x01 \x01(\bR\fanswersProbe\x12>\n" +
 	"\bversions\x18\x02 \x03(\v2\".gulmora.router.v1.VersionCapacityR\bversions\x12Q\n" +
 	"\x12resumable_versions\x18\x03 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11resumableVersions\x12'\n" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12,\n" +
-	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\x12Q\n" +
+	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\x12G\n" +
+	"\ridle_versions\x18< \x03(\v2\".gulmora.router.v1.VersionCapacityR\fidleVersions\x12Q\n" +
 	"\x12migration_versions\x18\x06 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11migrationVersions\x127\n" +
 	"\x06queues\x18\a \x03(\v2\x1f.gulmora.router.v1.VersionQueueR\x06queues\"J\n" +
 	"\x0fVersionCapacity\x12\x16\n" +
@@ -323,13 +333,14 @@ var file_gulmora_router_v1_spill_proto_goTypes = []any{
 var file_gulmora_router_v1_spill_proto_depIdxs = []int32{
 	2, // 0: gulmora.router.v1.Capacity.versions:type_name -> gulmora.router.v1.VersionCapacity
 	2, // 1: gulmora.router.v1.Capacity.resumable_versions:type_name -> gulmora.router.v1.VersionCapacity
-	2, // 2: gulmora.router.v1.Capacity.migration_versions:type_name -> gulmora.router.v1.VersionCapacity
-	3, // 3: gulmora.router.v1.Capacity.queues:type_name -> gulmora.router.v1.VersionQueue
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 2: gulmora.router.v1.Capacity.idle_versions:type_name -> gulmora.router.v1.VersionCapacity
+	2, // 3: gulmora.router.v1.Capacity.migration_versions:type_name -> gulmora.router.v1.VersionCapacity
+	3, // 4: gulmora.router.v1.Capacity.queues:type_name -> gulmora.router.v1.VersionQueue
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_router_v1_spill_proto_init() }

@@ -95,18 +95,24 @@ const (
 	ErrorCode_ERROR_CODE_INVALID_REQUEST ErrorCode = 5
 	// The engine cannot continue exactly from resume_token_count. A retry fails too.
 	ErrorCode_ERROR_CODE_NOT_RESUMABLE ErrorCode = 6
+	// The stream has low priority, and lost its slot. Another worker may resume it.
+	ErrorCode_ERROR_CODE_PREEMPTED ErrorCode = 60
+	// The body exceeds its key's share of the node's memory. Another node may serve the request.
+	ErrorCode_ERROR_CODE_NO_MEMORY ErrorCode = 61
 )
 
 // Enum value maps for ErrorCode.
 var (
 	ErrorCode_name = map[int32]string{
-		0: "ERROR_CODE_UNSPECIFIED",
-		1: "ERROR_CODE_NO_CAPACITY",
-		2: "ERROR_CODE_NOT_LOADED",
-		3: "ERROR_CODE_UNAVAILABLE",
-		4: "ERROR_CODE_ENGINE_FAILED",
-		5: "ERROR_CODE_INVALID_REQUEST",
-		6: "ERROR_CODE_NOT_RESUMABLE",
+		0:  "ERROR_CODE_UNSPECIFIED",
+		1:  "ERROR_CODE_NO_CAPACITY",
+		2:  "ERROR_CODE_NOT_LOADED",
+		3:  "ERROR_CODE_UNAVAILABLE",
+		4:  "ERROR_CODE_ENGINE_FAILED",
+		5:  "ERROR_CODE_INVALID_REQUEST",
+		6:  "ERROR_CODE_NOT_RESUMABLE",
+		60: "ERROR_CODE_PREEMPTED",
+		61: "ERROR_CODE_NO_MEMORY",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":     0,
@@ -116,6 +122,8 @@ var (
 		"ERROR_CODE_ENGINE_FAILED":   4,
 		"ERROR_CODE_INVALID_REQUEST": 5,
 		"ERROR_CODE_NOT_RESUMABLE":   6,
+		"ERROR_CODE_PREEMPTED":       60,
+		"ERROR_CODE_NO_MEMORY":       61,
 	}
 )
 
@@ -258,6 +266,10 @@ type Request struct {
 	NeedsIsolation bool `protobuf:"varint,22,opt,name=needs_isolation,json=needsIsolation,proto3" json:"needs_isolation,omitempty"`
 	// Between routers only: another attempt still serves the stream, so a draining worker must not take it.
 	IsMigration bool `protobuf:"varint,30,opt,name=is_migration,json=isMigration,proto3" json:"is_migration,omitempty"`
+	// The API key's core.Priority. A worker ends a stream of low priority to start any other.
+	Priority int32 `protobuf:"zigzag32,90,opt,name=priority,proto3" json:"priority,omitempty"`
+	// Identifies the API key, for its share of a node's memory.
+	KeyHash uint64 `protobuf:"fixed64,91,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
 	// To a worker only: if no other worker could continue this stream, end it with
 	// ERROR_CODE_NOT_RESUMABLE before its prefill. A worker may ignore this.
 	OnlyIfResumable bool `protobuf:"varint,60,opt,name=only_if_resumable,json=onlyIfResumable,proto3" json:"only_if_resumable,omitempty"`
@@ -450,6 +462,20 @@ func (x *Request) GetIsMigration() bool {
 		return x.IsMigration
 	}
 	return false
+}
+
+func (x *Request) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Request) GetKeyHash() uint64 {
+	if x != nil {
+		return x.KeyHash
+	}
+	return 0
 }
 
 func (x *Request) GetOnlyIfResumable() bool {
@@ -806,7 +832,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xd7\x06\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\x8e\a\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -841,7 +867,9 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\vclient_hash\x18\x15 \x01(\x06R\n" +
 	"clientHash\x12'\n" +
 	"\x0fneeds_isolation\x18\x16 \x01(\bR\x0eneedsIsolation\x12!\n" +
-	"\fis_migration\x18\x1e \x01(\bR\visMigration\x12*\n" +
+	"\fis_migration\x18\x1e \x01(\bR\visMigration\x12\x1a\n" +
+	"\bpriority\x18Z \x01(\x11R\bpriority\x12\x19\n" +
+	"\bkey_hash\x18[ \x01(\x06R\akeyHash\x12*\n" +
 	"\x11only_if_resumable\x18< \x01(\bR\x0fonlyIfResumable\x12/\n" +
 	"\x13queued_milliseconds\x18= \x01(\rR\x12queuedMillisecondsJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
 	"\x06Accept\x12\x14\n" +
@@ -888,7 +916,7 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x19ENDPOINT_CHAT_COMPLETIONS\x10\x01\x12\x18\n" +
 	"\x14ENDPOINT_COMPLETIONS\x10\x02\x12\x16\n" +
 	"\x12ENDPOINT_RESPONSES\x10\x03\x12\x17\n" +
-	"\x13ENDPOINT_EMBEDDINGS\x10\x04*\xd6\x01\n" +
+	"\x13ENDPOINT_EMBEDDINGS\x10\x04*\x8a\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ERROR_CODE_NO_CAPACITY\x10\x01\x12\x19\n" +
@@ -896,7 +924,9 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x03\x12\x1c\n" +
 	"\x18ERROR_CODE_ENGINE_FAILED\x10\x04\x12\x1e\n" +
 	"\x1aERROR_CODE_INVALID_REQUEST\x10\x05\x12\x1c\n" +
-	"\x18ERROR_CODE_NOT_RESUMABLE\x10\x06B2Z0github.com/gulmora/gulmora/internal/gen/workerv1b\x06proto3"
+	"\x18ERROR_CODE_NOT_RESUMABLE\x10\x06\x12\x18\n" +
+	"\x14ERROR_CODE_PREEMPTED\x10<\x12\x18\n" +
+	"\x14ERROR_CODE_NO_MEMORY\x10=B2Z0github.com/gulmora/gulmora/internal/gen/workerv1b\x06proto3"
 
 var (
 	file_gulmora_worker_v1_stream_proto_rawDescOnce sync.Once

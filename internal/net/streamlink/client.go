@@ -95,7 +95,10 @@ func (c *Client) HasBacklog() bool {
 
 // PeerLoad returns the value of the peer's SetLoad as of its latest frame: for
 // a worker, its open streams from all routers.
-func (c *Client) PeerLoad() int { return int(c.peerLoad.Load()) }
+func (c *Client) PeerLoad() int { return int(c.peerLoad.Load() & maxLoad) }
+
+// PeerPreemptibleLoad returns the part of PeerLoad that has low priority.
+func (c *Client) PeerPreemptibleLoad() int { return int(c.peerLoad.Load() >> loadBitCount) }
 
 // Run serves the link until it fails or ctx ends. The error is never nil.
 func (c *Client) Run(ctx context.Context, receiver Receiver) error {

@@ -20,6 +20,12 @@ const (
 	// sessionSilenceTimeout is long, because closing only frees slots, whereas a
 	// router that was merely paused can still finish its streams.
 	sessionSilenceTimeout = 30 * time.Second
+
+	// A frame's load has the stream count in its low bits, and the low-priority streams above them.
+	// No key has low priority while a router of cluster version 3, which reads one number, holds a lease.
+	loadBitCount       = 19
+	maxLoad            = 1<<loadBitCount - 1
+	maxPreemptibleLoad = 1<<(32-loadBitCount) - 1
 )
 
 // Handler handles what a Client sends.
@@ -55,8 +61,11 @@ func NewSession(conn net.Conn) *Session {
 // SetLoad sets the stream count that every later frame carries to PeerLoad.
 // If no frame is sent within loadFlushDelay, an empty one carries it, unless it
 // has only grown by streams that the Client itself started.
-func (s *Session) SetLoad(streamCount int) {
-	s.localLoad.Store(uint32(streamCount))
+func (s *Session) SetLoad(streamCount int) { s.SetLoads(streamCount, 0) }
+
+// SetLoads is SetLoad with the part of the streams that has low priority, for PeerPreemptibleLoad.
+func (s *Session) SetLoads(streamCount, preemptibleCount int) {
+	s.localLoad.Store(uint32(min(preemptibleCount, maxPreemptibleLoad))<<loadBitCount | uint32(min(streamCount, maxLoad)))
 	if s.loadFlushScheduled.CompareAndSwap(false, true) {
 		time.AfterFunc(loadFlushDelay, s.flushLoad)
 	}

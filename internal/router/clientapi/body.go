@@ -67,7 +67,7 @@ func readWithinLimits(reader io.Reader, size, sizeLimit units.Bytes, sink *respo
 	for err == nil {
 		if len(body) == cap(body) {
 			capacity := min(max(size, 2*units.Bytes(len(body))), sizeLimit)
-			if !sink.reserveMemory(capacity + requestOverhead) {
+			if !sink.memory.TryResize(capacity + requestOverhead) {
 				return nil, errMemoryLimit
 			}
 			body = append(make([]byte, 0, capacity+1), body...) // The extra byte detects the end.

@@ -33,7 +33,8 @@ type call struct {
 	// responseID is always generated. requestID is the client's, if it sent one.
 	responseID, requestID string
 	traceParent           string
-	keyName               string
+	// key is the zero value unless the client is authenticated.
+	key apikey.Key
 	// clientHash is 0 without a client ID.
 	clientHash      uint64
 	clientPseudonym apikey.Pseudonym
@@ -98,7 +99,7 @@ func isShortText(text string, sizeLimit int) bool {
 // describeUsage requires a call that has ended. failure is nil after success.
 func (c *call) describeUsage(failure *apiError) usage.Request {
 	request := usage.Request{
-		ID: c.requestID, KeyName: c.keyName, Client: c.clientPseudonym, Epoch: c.label.Epoch, Version: c.label.Version, Site: c.label.Site, Worker: c.label.Worker,
+		ID: c.requestID, KeyName: c.key.Name, Priority: c.key.Priority, Client: c.clientPseudonym, Epoch: c.label.Epoch, Version: c.label.Version, Site: c.label.Site, Worker: c.label.Worker,
 		Code: usage.CodeSuccess, QueueDuration: c.queueDuration,
 		PromptTokenCount: c.usage.PromptTokenCount, CachedTokenCount: c.usage.CachedTokenCount, OutputTokenCount: c.usage.OutputTokenCount,
 		ReceivedAt: c.receivedAt, FirstTokenAt: c.firstTokenAt, EndedAt: time.Now(),
@@ -107,11 +108,14 @@ func (c *call) describeUsage(failure *apiError) usage.Request {
 	case failure == nil:
 	case failure.Code == string(dispatch.CodeCanceled):
 		request.Code = failure.Code
+	case c.key.Priority == core.PriorityLow && failure.isForLimit():
+		request.Code, request.Outcome = failure.Code, traffic.OutcomeShed
 	case failure.status < http.StatusInternalServerError:
 		request.Code, request.Outcome = failure.Code, traffic.OutcomeRejected
 	default:
 		request.Code, request.Outcome = failure.Code, traffic.OutcomeFailed
 	}
+	request.IsForLimit = failure != nil && failure.isForLimit()
 	return request
 }
 
@@ -125,7 +129,7 @@ func (s *Server) recordOutcome(call *call, failure *apiError) {
 	if !s.options.Logger.Enabled(context.Background(), level) {
 		return
 	}
-	attributes := []any{"request_id", call.requestID, "key", call.keyName, "code", request.Code, "duration", time.Since(call.receivedAt)}
+	attributes := []any{"request_id", call.requestID, "key", call.key.Name, "code", request.Code, "duration", time.Since(call.receivedAt)}
 	if call.traceParent != "" {
 		attributes = append(attributes, "traceparent", call.traceParent)
 	}

@@ -15,13 +15,13 @@ const headerMinEpoch = "Gulmora-Min-Epoch"
 
 func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandler {
 	return func(writer http.ResponseWriter, request *http.Request, call *call, key apikey.Key) *apiError {
-		if refusal := s.rateLimits.takeToken(key); refusal != nil {
+		if refusal := s.keyLimits.openStream(key); refusal != nil {
 			return refusal
 		}
-		sink := &response{server: s, call: call, endpoint: endpoint}
+		sink := &response{server: s, call: call, endpoint: endpoint, memory: s.options.RequestMemory.NewReservation(key.GetHash(), key.Priority)}
 		upstreamRequest, refusal := s.readCompletionRequest(request, key, sink)
 		if refusal != nil {
-			sink.reserveMemory(0)
+			sink.releaseLimits()
 			return refusal
 		}
 		s.startStream(writer, request, upstreamRequest, sink)
@@ -63,6 +63,8 @@ func (s *Server) readCompletionRequest(request *http.Request, key apikey.Key, si
 		TraceState:    sink.call.readTraceState(request),
 		MinEpoch:      minEpoch,
 		AffinityKey:   parsed.GetAffinityKey(sink.call.clientHash),
+		Priority:      int32(key.Priority),
+		KeyHash:       key.GetHash(),
 		ResponseId:    sink.call.responseID,
 		ModelName:     s.options.ModelName,
 		CreatedAt:     sink.call.receivedAt.Unix(),

@@ -15,7 +15,12 @@ import (
 // unavailableRetryDelay is the mean delay that a 429 or a 503 asks of a client.
 const unavailableRetryDelay = 500 * time.Millisecond
 
-const codeTooManyConnections = "too_many_connections"
+const (
+	codeTooManyConnections = "too_many_connections"
+	codeTooManyStreams     = "too_many_streams"
+	codeRateLimit          = "rate_limit_exceeded"
+	codeOverloaded         = "router_overloaded"
+)
 
 // apiError is a refusal or a failure, as a client sees it.
 type apiError struct {
@@ -59,6 +64,17 @@ func convertFailure(result dispatch.Result) *apiError {
 		status = http.StatusBadRequest
 	}
 	return newAPIError(status, string(failure.Code), "%s", failure.Message)
+}
+
+// isForLimit reports whether the cause is a limit on load, and not a fault of the request or of a node.
+func (e *apiError) isForLimit() bool {
+	switch dispatch.FailureCode(e.Code) {
+	case codeTooManyConnections, codeTooManyStreams, codeRateLimit, codeOverloaded,
+		dispatch.CodeNoCapacity, dispatch.CodeNoIdleCapacity, dispatch.CodePreempted, dispatch.CodeClientTooSlow:
+		return true
+	default:
+		return false
+	}
 }
 
 // encodeResponse sets the headers of a refusal in header, and returns its body.

@@ -34,7 +34,7 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 		call := newCall(request)
 		keysErr := s.options.Keys.CheckLoaded()
 		key, isAuthenticated := s.authenticateClient(request)
-		call.keyName = key.Name
+		call.key = key
 		var refusal *apiError
 		switch {
 		case s.sockets.countSockets() > s.sockets.limit:

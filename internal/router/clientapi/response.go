@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/bufferpool"
@@ -34,22 +34,16 @@ type response struct {
 	server        *Server
 	hasSentHeader bool
 
-	isStreamed   bool
-	endpoint     workerv1.Endpoint
-	call         *call
-	reservedSize units.Bytes
+	isStreamed bool
+	endpoint   workerv1.Endpoint
+	call       *call
+	memory     memorybudget.Reservation
 }
 
-// reserveMemory changes the response's share of Limits.RequestMemory to size. A
-// reduction always succeeds.
-func (r *response) reserveMemory(size units.Bytes) bool {
-	if increase := int64(size - r.reservedSize); increase < 0 {
-		r.server.requestMemory.Release(-increase)
-	} else if !r.server.requestMemory.TryAcquire(increase) {
-		return false
-	}
-	r.reservedSize = size
-	return true
+// releaseLimits ends the request's part in the limits of its key and of the router.
+func (r *response) releaseLimits() {
+	r.memory.Release()
+	r.server.keyLimits.closeStream(r.call.key)
 }
 
 func (r *response) Begin(label dispatch.Label) { r.call.label = label }
@@ -124,7 +118,7 @@ func (r *response) End(result dispatch.Result) {
 			r.server.options.Usage.RecordFirstToken(r.call.label.Version, r.call.receivedAt, time.Now())
 		}
 	}
-	r.reserveMemory(0)
+	r.releaseLimits()
 	r.call.usage, r.call.queueDuration = result.Usage, result.QueueDuration
 	r.server.recordOutcome(r.call, failure)
 	switch {

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/http1server"
@@ -43,6 +43,8 @@ type Options struct {
 	ModelName string
 	Limits    Limits
 	Keys      *keyring.Keyring
+	// RequestMemory has the limit Limits.RequestMemory.
+	RequestMemory *memorybudget.Budget
 	// TLS is nil for plaintext.
 	TLS        *tls.Config
 	Dispatcher *dispatch.Dispatcher
@@ -64,9 +66,8 @@ type Server struct {
 	warningLimiter *rate.Limiter
 	model          []byte // The model's description in JSON.
 
-	rateLimits    rateLimits
-	requestMemory *semaphore.Weighted
-	parser        requestParser
+	keyLimits keyLimits
+	parser    requestParser
 
 	sockets *socketSet
 
@@ -86,9 +87,8 @@ func NewServer(options Options) (*Server, error) {
 		options:        options,
 		warningLimiter: rate.NewLimiter(warningsPerSecond, warningsPerSecond),
 		model:          openaiwire.EncodeModel(options.ModelName, time.Now()),
-		requestMemory:  semaphore.NewWeighted(int64(options.Limits.RequestMemory)),
 		parser:         newRequestParser(options.Limits.MaxTokens),
-		rateLimits:     rateLimits{limiters: map[string]*rate.Limiter{}},
+		keyLimits:      keyLimits{limiters: map[string]*rate.Limiter{}, streamCounts: map[string]int{}},
 		sockets:        sockets,
 	}, nil
 }

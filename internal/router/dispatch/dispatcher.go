@@ -37,6 +37,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -59,8 +60,10 @@ type Dispatcher struct {
 }
 
 // New returns a Dispatcher, and registers its metrics and the spill protocol on router.
-func New(router *node.Node, config Config, lease Lease) *Dispatcher {
+// The bodies that other sites send count against requestMemory.
+func New(router *node.Node, config Config, lease Lease, requestMemory *memorybudget.Budget) *Dispatcher {
 	dispatcher := newDispatcher(config, router.Identity.Site, lease, router.Logger, router.Metrics)
+	dispatcher.requestMemory = requestMemory
 	dispatcher.connector.dialer = router.Dialer
 	router.Server.HandleProtocol(SpillProtocol, []core.Role{core.RoleRouter}, dispatcher.spillServer.serveConnection)
 	return dispatcher
@@ -109,7 +112,9 @@ func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 func (d *Dispatcher) Start(request *workerv1.Request, sink Sink) *Stream {
 	stream := &Stream{services: d.services, request: request, response: response{sink: sink}}
 	stream.trial = suspect.NewTrial(d.suspects, d.publishSuspect, request)
-	stream.loadEntry = d.load.OpenStream(stream.getCohort(), time.Now())
+	if !isLowPriority(request) { // A rollout need not carry low priority.
+		stream.loadEntry = d.load.OpenStream(stream.getCohort(), time.Now())
+	}
 	stream.start()
 	return stream
 }

@@ -85,8 +85,8 @@ func (d *drainer) listSources(now time.Time) (sources []drainSource) {
 
 func (d *drainer) migrateStreams(now time.Time) {
 	type streamClass struct {
-		digest     core.Digest
-		mayUsePeer bool
+		digest                    core.Digest
+		mayUsePeer, isLowPriority bool
 	}
 	lacksSlots := map[streamClass]bool{}
 	drainBudget := max(d.streams.countElements()*drainPercentPerPass/100, minDrainMigrationsPerPass)
@@ -94,6 +94,10 @@ func (d *drainer) migrateStreams(now time.Time) {
 	for _, source := range d.listSources(now) {
 		visitStreams(source.upstream, func(stream *Stream) {
 			if stream.attempt.upstream == source.upstream && slices.Contains(source.digests, stream.getDigest()) {
+				if isLowPriority(stream.request) && len(desired.GetAssignments()) > 0 {
+					stream.preempt() // The planner has not counted it, and waits for the worker.
+					return
+				}
 				evictIfStuck(stream, source.age, isRolledBack(desired, stream.getDigest()))
 			}
 		})
@@ -102,7 +106,7 @@ func (d *drainer) migrateStreams(now time.Time) {
 			limit = min(limit, drainBudget)
 		}
 		visitStreams(source.upstream, func(stream *Stream) {
-			class := streamClass{stream.getDigest(), source.mayUsePeer && !stream.isFromPeer}
+			class := streamClass{stream.getDigest(), source.mayUsePeer && !stream.isFromPeer, isLowPriority(stream.request)}
 			if startedCount >= limit || !source.includesStream(stream) || !canMigrate(stream, now) {
 				return
 			}

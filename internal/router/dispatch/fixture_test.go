@@ -104,6 +104,7 @@ func (w *testWorker) Cancel(streamID streamlink.StreamID)  { w.canceled.Store(st
 func (*testWorker) SendState(proto.Message)                {}
 func (*testWorker) SendSuspects(*workerv1.SuspectUpdates)  {}
 func (*testWorker) PeerLoad() int                          { return 0 }
+func (*testWorker) PeerPreemptibleLoad() int               { return 0 }
 func (*testWorker) GetSilence() time.Duration              { return 0 }
 func (*testWorker) SinceLastReceive() time.Duration        { return 0 }
 func (*testWorker) IsSilent(time.Time, time.Duration) bool { return false }

@@ -15,6 +15,7 @@ const (
 	retryEngineFailed   retryReason = "engine_failed"
 	retryEngineCrashed  retryReason = "engine_crashed"
 	retryConnectionLost retryReason = "connection_lost"
+	retryPreempted      retryReason = "preempted"
 	retryPeerSilent     retryReason = "peer_silent"
 	retryPeerBacklog    retryReason = "peer_backlog"
 	retryTokenTimeout   retryReason = "token_timeout"

@@ -49,7 +49,10 @@ func canMigrate(stream *Stream, now time.Time) bool {
 
 func newMigrationRequest(stream *Stream, now time.Time, mayUsePeer bool) *slotRequest {
 	request := stream.newSlotRequest(now)
-	request.purpose, request.mayUsePeer, request.needsIsolation = spill.PurposeMigration, mayUsePeer, false
+	request.mayUsePeer, request.needsIsolation = mayUsePeer, false
+	if request.purpose != spill.PurposeLowPriority {
+		request.purpose = spill.PurposeMigration
+	}
 	return request
 }
 

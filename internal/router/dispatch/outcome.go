@@ -35,6 +35,11 @@ func (s *Stream) handleEnd(end *workerv1.End) {
 		} else {
 			s.handleEngineError(source, end)
 		}
+	case workerv1.ErrorCode_ERROR_CODE_PREEMPTED:
+		s.handlePreemption(source)
+	case workerv1.ErrorCode_ERROR_CODE_NO_MEMORY:
+		s.services.scheduler.recordMemoryRefusal(source, len(s.request.GetBody()))
+		s.handleRefusal(source)
 	default:
 		s.handleRefusal(source)
 	}

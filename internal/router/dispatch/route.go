@@ -138,7 +138,7 @@ func (s *Stream) getCutoverQueue() waitqueue.Key {
 }
 
 func (s *Stream) getSlotQueue() waitqueue.Key {
-	key := waitqueue.Key{Reason: waitqueue.Capacity, Digest: s.getDigest()}
+	key := waitqueue.Key{Reason: waitqueue.Capacity, Priority: core.Priority(s.request.GetPriority()), Digest: s.getDigest()}
 	switch {
 	case s.request.GetNeedsIsolation():
 		key.Reason = waitqueue.Isolation
@@ -166,13 +166,7 @@ func (s *Stream) waitInQueue(key waitqueue.Key, now time.Time) {
 	}
 }
 
-func (s *Stream) failWithoutSlot() {
-	if s.response.isPinned() {
-		s.fail(failureNoResumption)
-	} else {
-		s.fail(failureNoCapacity)
-	}
-}
+func (s *Stream) failWithoutSlot() { s.fail(s.getSlotFailure()) }
 
 // startAttempt leaves stateRouting if an upstream has a free slot, and no stream in the queue for key is older.
 func (s *Stream) startAttempt(key waitqueue.Key, now time.Time) {
@@ -203,6 +197,8 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 		hasFailedAtPeer: s.retry.hasFailedAtPeer, avoidsDraining: s.retry.avoidsDraining, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
 	}
 	switch {
+	case isLowPriority(s.request):
+		request.purpose = spill.PurposeLowPriority
 	case s.request.GetIsMigration():
 		request.purpose = spill.PurposeMigration
 	case s.response.isPinned():

@@ -201,7 +201,7 @@ func (s *scheduler) sampleOffer() spill.Offer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	offer := s.workers.sampleOffer(time.Now())
-	for _, spare := range []spill.SpareSlots{offer.Start, offer.Resumption} {
+	for _, spare := range []spill.SpareSlots{offer.Start, offer.Resumption, offer.Idle} {
 		for digest := range spare {
 			if s.queue.IsSlotAwaited(digest) {
 				spare[digest] = 0

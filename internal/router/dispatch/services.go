@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/bake"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/core/starvation"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -35,6 +36,8 @@ type services struct {
 	recorder  *bake.Recorder
 	scheduler *scheduler
 	suspects  *suspect.Table
+	// requestMemory bounds the bodies that peers send. It is nil in tests.
+	requestMemory *memorybudget.Budget
 	// publishSuspect is scheduler.sendSuspectUpdate. One value saves each request an allocation.
 	publishSuspect func(*workerv1.SuspectUpdate)
 	// streams has each Stream from its start until it is done.

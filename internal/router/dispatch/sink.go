@@ -72,6 +72,8 @@ const (
 	CodeNoLease         FailureCode = "no_lease"
 	CodeNoVersion       FailureCode = "no_version"
 	CodeNoCapacity      FailureCode = "no_capacity"
+	CodeNoIdleCapacity  FailureCode = "no_idle_capacity"
+	CodePreempted       FailureCode = "preempted"
 	CodeEpochNotReached FailureCode = "epoch_not_reached"
 	CodeShuttingDown    FailureCode = "shutting_down"
 	CodeInvalidRequest  FailureCode = "invalid_request"
@@ -114,9 +116,11 @@ func newUnresumableFailure(tokenCount uint32) *Failure {
 func (f *Failure) Error() string { return string(f.Code) + ": " + f.Message }
 
 var (
-	failureNoCapacity    = newFailure(CodeNoCapacity, "no reachable worker has a free slot for the current version")
-	failureNoResumption  = newFailure(CodeWorkerFailed, "the worker failed, and no other worker has a free slot for the response's version")
-	failureShuttingDown  = newFailure(CodeShuttingDown, "the router is shutting down")
-	failureClientTooSlow = newFailure(CodeClientTooSlow, "the client does not read the response as fast as it is produced")
-	failureCanceled      = newFailure(CodeCanceled, "the client closed the connection")
+	failureNoCapacity     = newFailure(CodeNoCapacity, "no reachable worker has a free slot for the current version")
+	failureNoIdleCapacity = newFailure(CodeNoIdleCapacity, "the API key has low priority, and no reachable worker has an idle slot")
+	failurePreempted      = newFailure(CodePreempted, "the API key has low priority, and the response lost its slot and could not continue")
+	failureNoResumption   = newFailure(CodeWorkerFailed, "the worker failed, and no other worker has a free slot for the response's version")
+	failureShuttingDown   = newFailure(CodeShuttingDown, "the router is shutting down")
+	failureClientTooSlow  = newFailure(CodeClientTooSlow, "the client does not read the response as fast as it is produced")
+	failureCanceled       = newFailure(CodeCanceled, "the client closed the connection")
 )

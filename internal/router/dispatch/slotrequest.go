@@ -30,5 +30,5 @@ func (r *slotRequest) acceptsUpstream(candidate *upstream) bool {
 	isExcluded := slices.ContainsFunc(r.excluded, func(tried *upstream) bool {
 		return tried == candidate || candidate.isPeer() && tried.member.Site == candidate.member.Site
 	})
-	return !isExcluded && (!r.needsIsolation || !r.now.Before(candidate.nextIsolationAt))
+	return !isExcluded && !candidate.memoryLimit.excludesRequest(r) && (!r.needsIsolation || !r.now.Before(candidate.nextIsolationAt))
 }

@@ -11,6 +11,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/memorybudget"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -66,7 +69,7 @@ func sampleOffer(router *services) spill.Offer {
 	}
 	offer := router.scheduler.sampleOffer()
 	if _, err := router.lease.ListAdmissions(); err != nil {
-		offer.Start = nil
+		offer.Start, offer.Idle = nil, nil
 	}
 	return offer
 }
@@ -107,7 +110,13 @@ type spillSession struct {
 
 // HandleStart implements streamlink.Handler. A request with an epoch is a resumption.
 func (s *spillSession) HandleStart(streamID streamlink.StreamID, request *workerv1.Request) {
-	stream := &Stream{services: s.services, request: request, isFromPeer: true, response: response{sink: &spillSink{session: s, streamID: streamID}}}
+	sink := &spillSink{session: s, streamID: streamID, memory: s.services.requestMemory.NewReservation(request.GetKeyHash(), core.Priority(request.GetPriority()))}
+	isReserved := sink.memory.TryResize(units.Bytes(len(request.GetBody()) + len(request.GetCheckpoint())))
+	if !isReserved {
+		sink.End(Result{End: streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_MEMORY, "the body exceeds its key's share of request_memory")})
+		return
+	}
+	stream := &Stream{services: s.services, request: request, isFromPeer: true, response: response{sink: sink}}
 	if request.GetEpoch() != 0 {
 		stream.response.restoreCheckpoint(request)
 	}
@@ -153,6 +162,7 @@ func (s *spillSession) HandleSuspects(updates *workerv1.SuspectUpdates) {
 type spillSink struct {
 	session  *spillSession
 	streamID streamlink.StreamID
+	memory   memorybudget.Reservation
 }
 
 // requestMigration asks the ingress router to move the stream.
@@ -181,6 +191,7 @@ func (s *spillSink) Flush() bool {
 }
 
 func (s *spillSink) End(result Result) {
+	s.memory.Release()
 	end := result.End
 	if end == nil {
 		end = encodeFailure(result.Failure)
@@ -199,6 +210,8 @@ func encodeFailure(failure *Failure) *workerv1.End {
 	switch failure.Code {
 	case CodeNotResumable:
 		code = workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE
+	case CodePreempted:
+		code = workerv1.ErrorCode_ERROR_CODE_PREEMPTED
 	case CodeWorkerFailed:
 		code = workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED
 	}

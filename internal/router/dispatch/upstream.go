@@ -30,6 +30,7 @@ type link interface {
 	SendState(message proto.Message)
 	SendSuspects(updates *workerv1.SuspectUpdates)
 	PeerLoad() int
+	PeerPreemptibleLoad() int
 	SinceLastReceive() time.Duration
 	GetSilence() time.Duration
 	IsSilent(now time.Time, timeout time.Duration) bool
@@ -44,11 +45,12 @@ type upstream struct {
 	// streamCount is len(streams).
 	streamCount atomic.Int64
 
-	// scheduler.mutex guards spillLink and nextIsolationAt.
+	// scheduler.mutex guards spillLink, nextIsolationAt and memoryLimit.
 	// spillLink is nil for a worker.
 	spillLink *spill.Link[*upstream]
 	// nextIsolationAt is the earliest time for the next request that needs isolation.
 	nextIsolationAt time.Time
+	memoryLimit     memoryLimit
 
 	mutex        sync.Mutex
 	streams      map[streamlink.StreamID]*Stream

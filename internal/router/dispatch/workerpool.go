@@ -76,14 +76,25 @@ func (p *workerPool) chooseLastResort(request *slotRequest, areDrainsAssigned bo
 	})
 }
 
+// chooseWorker prefers a free slot to one that it must preempt.
 func (p *workerPool) chooseWorker(request *slotRequest, isEligible func(*worker) bool) *upstream {
+	if request.purpose == spill.PurposeLowPriority {
+		return p.chooseInView(request, viewIdle, func(candidate *worker) bool { return isEligible(candidate) && candidate.supportsPreemption() })
+	}
+	if chosen := p.chooseInView(request, viewFree, isEligible); chosen != nil {
+		return chosen
+	}
+	return p.chooseInView(request, viewPreemptible, isEligible)
+}
+
+func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligible func(*worker) bool) *upstream {
 	p.candidates, p.candidateLoads = p.candidates[:0], p.candidateLoads[:0]
 	for _, candidate := range p.members {
 		if isEligible(candidate) && request.acceptsUpstream(candidate.upstream) {
 			p.candidates = append(p.candidates, candidate)
 			p.candidateLoads = append(p.candidateLoads, balance.Worker{
 				NameHash:  candidate.nameHash,
-				Load:      candidate.getLoad(),
+				Load:      candidate.getOccupiedSlotCount(view),
 				SlotCount: candidate.getSlotCount(),
 				Weight:    candidate.health.GetWeight(request.now),
 			})
@@ -101,14 +112,14 @@ func (p *workerPool) chooseWorker(request *slotRequest, isEligible func(*worker)
 	return nil
 }
 
-// countSpareSlots counts each worker's free slots for the versions of listDigests, less reservedShare of all slots.
-func (p *workerPool) countSpareSlots(now time.Time, reservedShare float64, listDigests func(workerStatus) []core.Digest) spill.SpareSlots {
+// countSpareSlots counts each worker's slots in view for the versions of listDigests, less reservedShare of all slots.
+func (p *workerPool) countSpareSlots(now time.Time, view slotView, reservedShare float64, listDigests func(workerStatus) []core.Digest) spill.SpareSlots {
 	spare, slotCounts := spill.SpareSlots{}, map[core.Digest]int{}
 	for _, listed := range p.members {
 		if !listed.isAccepting() {
 			continue
 		}
-		freeSlotCount := max(listed.getSlotCount()-listed.getLoad(), 0)
+		freeSlotCount := max(listed.getSlotCount()-listed.getOccupiedSlotCount(view), 0)
 		if !listed.isHealthy(now) {
 			freeSlotCount = 0
 		}
@@ -124,9 +135,11 @@ func (p *workerPool) countSpareSlots(now time.Time, reservedShare float64, listD
 }
 
 func (p *workerPool) sampleOffer(now time.Time) spill.Offer {
+	listReady := func(status workerStatus) []core.Digest { return status.readyDigests }
 	return spill.Offer{
-		Start: p.countSpareSlots(now, localReserve, func(status workerStatus) []core.Digest { return status.readyDigests }),
-		Resumption: p.countSpareSlots(now, 0, func(status workerStatus) []core.Digest {
+		Start: p.countSpareSlots(now, viewPreemptible, localReserve, listReady),
+		Idle:  p.countSpareSlots(now, viewIdle, 0, listReady),
+		Resumption: p.countSpareSlots(now, viewPreemptible, 0, func(status workerStatus) []core.Digest {
 			return slices.Concat(status.readyDigests, status.drainingDigests)
 		}),
 	}

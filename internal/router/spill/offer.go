@@ -18,22 +18,27 @@ const (
 	PurposeResumption
 	// PurposeMigration is a response that another attempt still serves.
 	PurposeMigration
+	// PurposeLowPriority is any attempt that may use only idle slots.
+	PurposeLowPriority
 )
 
 // SpareSlots counts slots by version. A version with 0 is served, but full.
 type SpareSlots map[core.Digest]int64
 
 // Offer is what a site can serve for other sites.
-type Offer struct{ Start, Resumption SpareSlots }
+type Offer struct{ Start, Resumption, Idle SpareSlots }
 
 // EncodeCapacity returns the message that carries the offer.
 func (o Offer) EncodeCapacity() *routerv1.Capacity {
-	return &routerv1.Capacity{Versions: o.Start.encodeVersions(), ResumableVersions: o.Resumption.encodeVersions(), ClusterVersion: core.LatestClusterVersion}
+	return &routerv1.Capacity{
+		Versions: o.Start.encodeVersions(), ResumableVersions: o.Resumption.encodeVersions(), IdleVersions: o.Idle.encodeVersions(),
+		ClusterVersion: core.LatestClusterVersion,
+	}
 }
 
 // IsSimilar reports whether both offers have the same versions, with counts within a factor of 2.
 func (o Offer) IsSimilar(other Offer) bool {
-	return o.Start.isSimilar(other.Start) && o.Resumption.isSimilar(other.Resumption)
+	return o.Start.isSimilar(other.Start) && o.Resumption.isSimilar(other.Resumption) && o.Idle.isSimilar(other.Idle)
 }
 
 func (s SpareSlots) isSimilar(other SpareSlots) bool {
@@ -50,8 +55,11 @@ func (s SpareSlots) encodeVersions() []*routerv1.VersionCapacity {
 
 func findOfferedVersion(capacity *routerv1.Capacity, digest core.Digest, purpose Purpose) *routerv1.VersionCapacity {
 	versions := capacity.GetVersions()
-	if purpose == PurposeResumption {
+	switch purpose {
+	case PurposeResumption:
 		versions = capacity.GetResumableVersions()
+	case PurposeLowPriority:
+		versions = capacity.GetIdleVersions()
 	}
 	for _, version := range versions {
 		if slices.Equal(version.GetDigest(), digest[:]) {

@@ -19,6 +19,7 @@ func appendRecord(line []byte, request *Request, router pki.Identity) []byte {
 	line = appendField(line, "request_id", true, request.ID, appendText)
 	line = appendField(line, "key", true, request.KeyName, appendText)
 	line = appendField(line, "client", request.Client != apikey.Pseudonym{}, request.Client, appendPseudonym)
+	line = appendField(line, "priority", true, request.Priority.String(), appendText)
 	line = appendField(line, "router", true, router.Name, appendText)
 	line = appendField(line, "ingress_site", true, router.Site, appendText)
 	line = appendField(line, "site", isAnswered, request.Site, appendText)

@@ -22,7 +22,8 @@ const CodeSuccess = "ok"
 type Request struct {
 	ID string
 	// KeyName is empty without a valid key.
-	KeyName string
+	KeyName  string
+	Priority core.Priority
 	// Client is zero without a client ID.
 	Client apikey.Pseudonym
 	// Epoch, Version, Site and Worker are zero unless an engine has answered.
@@ -32,6 +33,8 @@ type Request struct {
 	Worker  core.NodeName
 	Outcome traffic.Outcome
 	Code    string
+	// IsForLimit means that Code names a limit on load.
+	IsForLimit bool
 	// PromptTokenCount is 0 if the engine has not reported it.
 	PromptTokenCount, CachedTokenCount, OutputTokenCount uint32
 	// FirstTokenAt is zero unless output was streamed.
@@ -89,6 +92,9 @@ func (r *Recorder) RecordFirstToken(version core.VersionName, receivedAt, now ti
 // requests cannot rotate the others out of the log.
 func (r *Recorder) RecordRequest(request Request) {
 	r.meter.CountRequest(request.Outcome, request.Code)
+	if request.IsForLimit {
+		r.meter.CountRefusal(request.KeyName, request.Code)
+	}
 	if latency, exists := request.computeInterTokenLatency(); exists {
 		r.meter.ObserveInterToken(latency)
 	}

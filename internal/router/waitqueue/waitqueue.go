@@ -32,12 +32,22 @@ const (
 	FirstEpoch
 )
 
-// slotReasons compete for the same slots, in order of priority.
-var slotReasons = []Reason{Resumption, Retry, Capacity}
+// slotClasses compete for the same slots, in this order. Work that has begun precedes
+// new work, except that low priority follows everything else.
+var slotClasses = []Key{
+	{Reason: Resumption, Priority: core.PriorityHigh}, {Reason: Resumption},
+	{Reason: Retry, Priority: core.PriorityHigh}, {Reason: Retry},
+	{Reason: Capacity, Priority: core.PriorityHigh}, {Reason: Capacity},
+	{Reason: Resumption, Priority: core.PriorityLow}, {Reason: Retry, Priority: core.PriorityLow}, {Reason: Capacity, Priority: core.PriorityLow},
+}
+
+// firstLowClassIndex is the start of low priority in slotClasses.
+const firstLowClassIndex = 6
 
 // Key groups requests that wait for the same condition, so that none can proceed if the first cannot.
 type Key struct {
-	Reason Reason
+	Reason   Reason
+	Priority core.Priority
 	// At most one of these is set, depending on Reason.
 	Digest  core.Digest
 	Cohort  core.Cohort
@@ -149,18 +159,24 @@ func (q *Queue[Item]) HasPredecessor(entry *Entry[Item], position Position) bool
 	if len(q.lists) == 0 {
 		return false
 	}
-	if rank := slices.Index(slotReasons, position.Key.Reason); rank > 0 && q.hasList(position.Key.Digest, slotReasons[:rank]) {
+	rank := slices.Index(slotClasses, Key{Reason: position.Key.Reason, Priority: position.Key.Priority})
+	if rank > 0 && q.hasList(position.Key.Digest, slotClasses[:rank]) {
 		return true
 	}
 	first := q.findFirstEntry(position.Key)
 	return first != nil && first != entry && !first.position.StartedAt.After(position.StartedAt)
 }
 
-// IsSlotAwaited reports whether any request waits for a free slot for digest.
-func (q *Queue[Item]) IsSlotAwaited(digest core.Digest) bool { return q.hasList(digest, slotReasons) }
+// IsSlotAwaited reports whether any request above low priority waits for a free slot for digest.
+func (q *Queue[Item]) IsSlotAwaited(digest core.Digest) bool {
+	return q.hasList(digest, slotClasses[:firstLowClassIndex])
+}
 
-func (q *Queue[Item]) hasList(digest core.Digest, reasons []Reason) bool {
-	return slices.ContainsFunc(reasons, func(reason Reason) bool { return q.lists[Key{Reason: reason, Digest: digest}] != nil })
+func (q *Queue[Item]) hasList(digest core.Digest, classes []Key) bool {
+	return slices.ContainsFunc(classes, func(class Key) bool {
+		class.Digest = digest
+		return q.lists[class] != nil
+	})
 }
 
 // ListKeys returns the keys that requests wait for, in order of priority.
@@ -169,7 +185,8 @@ func (q *Queue[Item]) ListKeys() (keys []Key) {
 		keys = append(keys, key)
 	}
 	slices.SortFunc(keys, func(a, b Key) int {
-		return cmp.Or(cmp.Compare(a.Reason, b.Reason), q.findFirstEntry(a).position.StartedAt.Compare(q.findFirstEntry(b).position.StartedAt))
+		return cmp.Or(cmp.Compare(a.Reason, b.Reason), cmp.Compare(b.Priority, a.Priority),
+			q.findFirstEntry(a).position.StartedAt.Compare(q.findFirstEntry(b).position.StartedAt))
 	})
 	return keys
 }

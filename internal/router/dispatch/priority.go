@@ -1,0 +1,104 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+)
+
+const (
+	// Low priority leaves one in headroomDivisor of each worker's slots free, so that
+	// ordinary variation of the other traffic preempts nothing and keeps its affinity.
+	headroomDivisor = 20
+	// memoryRetryInterval is how long an upstream that lacked the memory for a body gets none as large.
+	memoryRetryInterval = 500 * time.Millisecond
+)
+
+// slotView is how a request counts a worker's slots.
+type slotView uint8
+
+const (
+	// viewFree has the slots without a stream.
+	viewFree slotView = iota
+	// viewIdle is viewFree less the headroom.
+	viewIdle
+	// viewPreemptible adds the slots of low-priority streams, which the worker ends to start another.
+	viewPreemptible
+)
+
+// getOccupiedSlotCount returns the slots that view does not have.
+func (w *worker) getOccupiedSlotCount(view slotView) int {
+	switch view {
+	case viewIdle:
+		return w.getLoad() + w.getSlotCount()/headroomDivisor
+	case viewPreemptible:
+		return max(w.getLoad()-w.getPreemptibleLoad(), 0)
+	default:
+		return w.getLoad()
+	}
+}
+
+// getPreemptibleLoad may be too high until the worker's next frame. Each preemption then still raises getLoad.
+func (w *worker) getPreemptibleLoad() int { return w.client.PeerPreemptibleLoad() }
+
+// supportsPreemption is false for a worker that would serve a low-priority stream to its end.
+func (w *worker) supportsPreemption() bool {
+	return w.status.GetClusterVersion() >= core.ClusterVersion4
+}
+
+func isLowPriority(request *workerv1.Request) bool {
+	return core.Priority(request.GetPriority()) == core.PriorityLow
+}
+
+// memoryLimit is an upstream's latest refusal of a body. scheduler.mutex guards it.
+type memoryLimit struct {
+	byteCount int
+	expiresAt time.Time
+}
+
+func (l memoryLimit) excludesRequest(request *slotRequest) bool {
+	return request.byteCount >= l.byteCount && request.now.Before(l.expiresAt)
+}
+
+// recordMemoryRefusal keeps queued requests from sending large bodies again at each poll.
+func (s *scheduler) recordMemoryRefusal(source *upstream, byteCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	source.memoryLimit = memoryLimit{byteCount: max(byteCount, int(units.MiB)), expiresAt: time.Now().Add(memoryRetryInterval)}
+}
+
+// handlePreemption applies the loss of a low-priority stream's slot on source. It is no failed attempt.
+func (s *Stream) handlePreemption(source *upstream) {
+	if s.isFromPeer || s.response.phase == phaseUnresumable {
+		s.fail(failurePreempted)
+		return
+	}
+	s.retry.avoidsDraining = true
+	s.retry.budget.Renew(time.Now())
+	s.retryElsewhere(source, retryPreempted)
+}
+
+// preempt ends the attempt of a low-priority stream.
+func (s *Stream) preempt() {
+	source := s.attempt.upstream
+	s.migration.cancel()
+	s.attempt.cancel()
+	s.state = stateRouting
+	s.handlePreemption(source)
+}
+
+// getSlotFailure returns the failure of a stream that found no slot in time.
+func (s *Stream) getSlotFailure() *Failure {
+	switch isPinned := s.response.isPinned(); {
+	case isLowPriority(s.request) && isPinned:
+		return failurePreempted
+	case isLowPriority(s.request):
+		return failureNoIdleCapacity
+	case isPinned:
+		return failureNoResumption
+	default:
+		return failureNoCapacity
+	}
+}

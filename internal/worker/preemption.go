@@ -1,0 +1,37 @@
+package worker
+
+import (
+	"fmt"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/memorybudget"
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+)
+
+// minRequestMemory holds the largest body that a router accepts, with its checkpoint.
+const minRequestMemory = 64 * units.MiB
+
+// hasSlotLocked reports whether a slot is free, or held by a stream that request may preempt.
+func (t *streamTable) hasSlotLocked(request *workerv1.Request) bool {
+	return len(t.open) < t.slotCount || core.Priority(request.Priority) > core.PriorityLow && t.preemptible.Len() > 0
+}
+
+// reserveLocked requires hasSlotLocked. It reserves the memory for request's body and then frees
+// a slot, or returns the refusal.
+func (t *streamTable) reserveLocked(request *workerv1.Request) (memorybudget.Reservation, *workerv1.End) {
+	size := units.Bytes(len(request.Body) + len(request.Checkpoint))
+	memory := t.memory.NewReservation(request.KeyHash, core.Priority(request.Priority))
+	isReserved := memory.TryResize(size)
+	if !isReserved {
+		return memory, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_MEMORY, fmt.Sprintf("a body of %v exceeds its key's share of request_memory", size))
+	}
+	if len(t.open) >= t.slotCount {
+		// The newest stream has the least work to lose.
+		preempted := t.preemptible.Back().Value.(*stream)
+		t.releaseLocked(preempted, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_PREEMPTED, "a request of higher priority needs the slot"))
+		preempted.Flush()
+	}
+	return memory, nil
+}
