@@ -39,6 +39,7 @@ func getStatePosition(desired *controlv1.DesiredState) *controlv1.HistoryPositio
 		LeaderId:      FindBranch(lineage, desired.GetLogIndex()).GetLeaderId(),
 		LogIndex:      desired.GetLogIndex(),
 		Epoch:         desired.GetEpoch(),
+		WaveIndex:     desired.GetWaveIndex(),
 		Digest:        desired.GetCurrent().GetDigest(),
 	}
 }
@@ -90,7 +91,7 @@ func getLowestAdmittedEpoch(desired *controlv1.DesiredState) uint64 {
 }
 
 // ComparePositions orders positions by when clients were served from them, also across
-// groups. The epoch precedes the log index, which a group that was founded again can outrun.
+// groups. Epoch and wave precede the log index, which a group that lost entries can outrun.
 func ComparePositions(a, b *controlv1.HistoryPosition) int {
 	switch {
 	case a.GetEpoch() > 0 && a.GetRecoveryIndex() > b.GetLogIndex():
@@ -98,6 +99,6 @@ func ComparePositions(a, b *controlv1.HistoryPosition) int {
 	case b.GetEpoch() > 0 && b.GetRecoveryIndex() > a.GetLogIndex():
 		return -1
 	default:
-		return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetLogIndex(), b.GetLogIndex()))
+		return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetWaveIndex(), b.GetWaveIndex()), cmp.Compare(a.GetLogIndex(), b.GetLogIndex()))
 	}
 }

@@ -30,13 +30,26 @@ func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 			view.divergentWorkers[worker.GetName()] = err
 		}
 	}
-	// A router of cluster version 3 sends no position.
-	view.divergence = controlapi.CheckContinuity(cmp.Or(request.GetPosition(), &controlv1.HistoryPosition{LogIndex: request.GetStateIndex()}), desired)
+	view.divergence = l.checkPosition(request)
 	if view.divergence == nil && 2*len(view.divergentWorkers) > len(view.workers) {
 		// The router's own disk may be empty.
 		view.divergence = fmt.Errorf("reaches %d workers, of which %d have a history that the control group does not continue", len(view.workers), len(view.divergentWorkers))
 	}
 	return view.divergence
+}
+
+func (l *leader) checkPosition(request *controlv1.RenewRequest) error {
+	// A router of cluster version 3 sends no position.
+	position := cmp.Or(request.GetPosition(), &controlv1.HistoryPosition{LogIndex: request.GetStateIndex()})
+	return controlapi.CheckContinuity(position, l.state.GetDesiredState())
+}
+
+// discardDivergentCapacity keeps the site of a router with another history below the
+// gate. A group that has lost entries therefore commits no wave of its own.
+func (l *leader) discardDivergentCapacity(request *controlv1.RenewRequest) {
+	if view := l.routers[request.GetRenewal().GetRouter()]; l.checkPosition(request) != nil || view != nil && view.divergence != nil {
+		request.Renewal.Capacity = nil
+	}
 }
 
 // findDivergence returns why the running router or worker called node refuses this log, or nil.

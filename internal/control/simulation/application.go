@@ -41,21 +41,34 @@ func (a *checkedApplication) Apply(entry consensus.Entry) error {
 	if entry.Index > a.node.world.checker.highestIndex {
 		residents = a.node.world.listResidentVersions(before)
 	}
-	if err := a.Coordinator.Apply(entry); err != nil || a.isOverridden {
+	w, wasRecovering := a.node.world, a.GetState().IsRecovering()
+	if err := a.Coordinator.Apply(entry); err != nil || a.cursor.Generation <= w.checker.abandonedGeneration {
 		return err
 	}
+	after := a.GetState().GetDesiredState()
+	isNewWave := after.GetEpoch() != previousEpoch || after.GetWaveIndex() != previousWaveIndex
+	if a.isOverridden {
+		if isNewWave && entry.Index > w.checker.lastWaveIndex {
+			w.checker.recordWave(after)
+		}
+		return nil
+	}
 	a.cursor.EntryCount++
-	w := a.node.world
 	if isNewest := w.checker.checkEntry(a.node, a.cursor, entry); !isNewest {
 		return nil
 	}
 	w.checker.checkEntryPosition(entry)
 	w.checker.checkLiveSet(a.GetState())
-	after := a.GetState().GetDesiredState()
+	if wasRecovering && !a.GetState().IsRecovering() {
+		w.checker.checkRecoveredVersions(after, a.cursor.Generation)
+	}
+	if isNewWave {
+		w.checker.recordWave(after)
+	}
 	if after.GetEpoch() != previousEpoch {
 		w.checker.checkCommit(a.GetState(), a.cursor.Generation)
 	}
-	if (after.GetEpoch() != previousEpoch || after.GetWaveIndex() != previousWaveIndex) && controlapi.IsWavePending(after) {
+	if isNewWave && controlapi.IsWavePending(after) {
 		w.checker.checkWave(a.GetState(), entry.Position)
 	}
 	if after.GetLogIndex() == entry.Index {

@@ -35,6 +35,15 @@ type checker struct {
 	cohortEpochs    [clientCohortCount]core.Epoch
 	visibleVersions map[core.Epoch]core.VersionName
 
+	// lastWaveIndex is the log index of the last wave or the end of the last recovery.
+	lastWaveIndex uint64
+	// lastVersions has the versions that a recovery may give each cohort.
+	lastVersions [clientCohortCount][]string
+	// isQuorumLost is true from the loss until the end of its recovery.
+	isQuorumLost bool
+	// Logs up to abandonedGeneration were replaced by older copies, so only what routers admit is checked for them.
+	abandonedGeneration uint64
+
 	rolloutIDsByKey map[generationKey[string]]uint64
 	// isAbortedByRollout has each rollout that is aborted or committed.
 	isAbortedByRollout map[generationKey[uint64]]bool
@@ -85,6 +94,9 @@ func (c *checker) checkEntry(node *controlNode, cursor historyCursor, entry cons
 }
 
 func (c *checker) checkLeader(node *controlNode, generation, term uint64) {
+	if generation <= c.abandonedGeneration {
+		return
+	}
 	leader := processID{node.Name, node.incarnation}
 	first, isNew := recordOnce(c.leaders, generationKey[uint64]{generation, term}, leader)
 	if first != leader {
@@ -202,6 +214,9 @@ func (c *checker) checkGate(desired *controlv1.DesiredState, proposedAt time.Dur
 
 // checkCommandResult checks a definite result. rollout is nil for a rejection.
 func (c *checker) checkCommandResult(generation uint64, command *controlv1.Command, rollout *controlv1.Rollout) {
+	if generation <= c.abandonedGeneration {
+		return
+	}
 	key := command.GetIdempotencyKey()
 	if first, _ := recordOnce(c.rolloutIDsByKey, generationKey[string]{generation, key}, rollout.GetId()); first != rollout.GetId() {
 		reportViolation(InvariantCommands, "%s returned rollout %d, and then rollout %d", key, first, rollout.GetId())

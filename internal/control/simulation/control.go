@@ -20,8 +20,9 @@ const (
 // controlNode stands in for package control and consensus.Group.
 type controlNode struct {
 	*machine
-	disk    *disk
-	markers consensus.MemoryMarkerStore
+	disk          *disk
+	markers       consensus.MemoryMarkerStore
+	foundingImage consensus.MemoryStorage
 	// catchUpIndex is nonzero from a loss of the node's data or membership until
 	// the node is ready and has applied this index.
 	catchUpIndex uint64
@@ -107,7 +108,13 @@ func (c *controlNode) sendToPeer(recipient core.Member, message consensus.Messag
 	if message.Raft.GetType() == raftpb.MsgVoteResp && !message.Raft.GetReject() {
 		c.world.triggerFault(c.machine, peer.machine)
 	}
-	c.world.network.sendMessage(c.machine, peer.machine, func() { peer.finishInput(peer.replica.Step(message)) })
+	replacementCount := c.world.diskReplacementCount
+	c.world.network.sendMessage(c.machine, peer.machine, func() {
+		// No connection outlives the replacement of every disk.
+		if replacementCount == c.world.diskReplacementCount {
+			peer.finishInput(peer.replica.Step(message))
+		}
+	})
 }
 
 func (w *world) findControl(name core.NodeName) *controlNode {

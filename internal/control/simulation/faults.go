@@ -46,6 +46,9 @@ func listFaultKinds() []faultKind {
 		{"quorum loss", core.RoleControl, fault.loseQuorum},
 		{"quorum loss with a stale survivor", core.RoleControl, fault.loseQuorumExceptStaleSite},
 		{"quorum loss after a TTL raise", core.RoleControl, fault.loseQuorumAfterTTLRaise},
+		{"quorum loss in a rollout phase", core.RoleControl, fault.loseQuorumInRolloutPhase},
+		{"founding data reinstalled", core.RoleControl, fault.reinstallFoundingData},
+		{"every control disk restored", core.RoleControl, fault.restoreEveryControlDisk},
 		{"lease TTL change", core.RoleControl, fault.changeLeaseTTL},
 		{"replaced router disk", core.RoleRouter, fault.replaceRouterDisk},
 		{"router shutdown", core.RoleRouter, fault.shutDownRouter},
@@ -222,7 +225,10 @@ func (f fault) removeRouter() bool {
 		return false
 	}
 	f.getRouter().isUnreliable = true
-	f.executeThenUndo(newRemoveCommand(f.target.Name), func() { f.operator.executeCommand(newAddCommand(f.target.Member), nil) })
+	f.operator.pendingRemovalCount++
+	f.executeThenUndo(newRemoveCommand(f.target.Name), func() {
+		f.operator.executeCommand(newAddCommand(f.target.Member), func() { f.operator.pendingRemovalCount-- })
+	})
 	return true
 }
 

@@ -12,6 +12,8 @@ const (
 	// InvariantUniqueEpoch requires that an epoch which clients can see has one
 	// version and is not committed again, across overrides and restores too.
 	InvariantUniqueEpoch Invariant = "unique epoch"
+	// InvariantRecoveredVersion requires that an override or a restore gives each cohort the version of its last wave.
+	InvariantRecoveredVersion Invariant = "recovered version"
 	// InvariantCommitGate requires that, within the report lifetime before a commit,
 	// each site with a lease had 70% of its slots verified, and that such sites
 	// hold half of the undrained slots.

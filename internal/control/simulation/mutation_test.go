@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	"encoding/json"
+	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,12 @@ import (
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 )
 
-var mutationSeedCount = flag.Uint64("mutation-seeds", 0, "number of seeds within which TestMutations must detect each mutation; 0 only checks that the edits apply")
+const (
+	sourceRoot        = "../.."
+	simulationPackage = "control/simulation"
+)
+
+var mutationSeedCount = flag.Uint64("mutation-seeds", 5000, "number of seeds within which TestMutations must detect each mutation")
 
 var violationPattern = regexp.MustCompile(`seed (\d+) at \S+: violated "([^"]+)"`)
 
@@ -25,6 +31,8 @@ type mutation struct {
 	Name  string       `yaml:"name"`
 	Rule  string       `yaml:"rule"`
 	Edits []sourceEdit `yaml:"edits"`
+	// Faults, if set, are the only kinds that TestSeeds injects. They shorten the search.
+	Faults []string `yaml:"faults"`
 	// UnitTest, if set, must detect the mutation instead of TestSeeds.
 	UnitTest *unitTest `yaml:"unit_test"`
 }
@@ -43,56 +51,54 @@ type sourceEdit struct {
 func TestMutations(t *testing.T) {
 	var mutations []mutation
 	require.NoError(t, yamlfile.Load("testdata/mutations.yaml", &mutations))
+	overlayPath := writeOverlay(t, mutations)
+	if testing.Short() {
+		t.Skip("every edit applies, and -short runs no mutant")
+	}
+	binaries := newTestBinaries(t, overlayPath)
 	for _, mutated := range mutations {
 		t.Run(mutated.Name, func(t *testing.T) {
-			overlayPath := writeOverlay(t, mutated.Edits)
-			if *mutationSeedCount == 0 {
-				return
-			}
+			t.Parallel()
 			if test := mutated.UnitTest; test != nil {
-				require.Contains(t, runMutatedTest(t, overlayPath, test.Name, "../../"+test.Package), "--- FAIL: "+test.Name)
-				t.Logf("%s: %s failed", mutated.Name, test.Name)
+				require.Contains(t, binaries.runTest(t, "", *test), "--- PASS: "+test.Name)
+				require.Contains(t, binaries.runTest(t, mutated.Name, *test), "--- FAIL: "+test.Name, "no failure without the rule %q", mutated.Rule)
 				return
 			}
-			output := runMutatedTest(t, overlayPath, "TestSeeds", ".", "-ignore-liveness", "-seeds", fmt.Sprint(*mutationSeedCount))
+			seeds := unitTest{Package: simulationPackage, Name: "TestSeeds"}
+			flags := []string{"-test.cpu=2", "-ignore-liveness", "-faults", strings.Join(mutated.Faults, ",")}
+			output := binaries.runTest(t, mutated.Name, seeds, append(flags, "-seeds", fmt.Sprint(*mutationSeedCount))...)
 			match := violationPattern.FindStringSubmatch(output)
 			require.NotNil(t, match, "no violation without the rule %q:\n%.2000s", mutated.Rule, output)
+			require.Contains(t, binaries.runTest(t, "", seeds, append(flags, "-seeds=1", "-first-seed", match[1])...), "--- PASS: TestSeeds", "the seed fails without the mutation too")
 			t.Logf("%s: seed %s violated %q", mutated.Name, match[1], match[2])
 		})
 	}
 }
 
-// runMutatedTest returns the output of `go test`. arguments are a package and its flags.
-func runMutatedTest(t *testing.T, overlayPath, testName string, arguments ...string) string {
-	arguments = append([]string{"test", "-overlay", overlayPath, "-vet=off", "-timeout=0", "-run", "^" + testName + "$"}, arguments...)
-	output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
-	return string(output)
+// testBinaries builds each package's tests once, with every mutation.
+type testBinaries struct {
+	ctx                    context.Context
+	directory, overlayPath string
+	// builds maps a package to the function that builds it and returns the compiler's error.
+	builds sync.Map
 }
 
-// writeOverlay writes edited copies of source files, and returns the argument of `go test -overlay`.
-func writeOverlay(t *testing.T, edits []sourceEdit) string {
-	contents := map[string]string{}
-	for _, edit := range edits {
-		path := filepath.Join("../..", edit.File)
-		if contents[path] == "" {
-			original, err := os.ReadFile(path)
-			require.NoError(t, err)
-			contents[path] = string(original)
+func newTestBinaries(t *testing.T, overlayPath string) *testBinaries {
+	return &testBinaries{ctx: t.Context(), directory: t.TempDir(), overlayPath: overlayPath}
+}
+
+// runTest returns the output of test under the mutation called mutationName, or under none if that is empty.
+func (b *testBinaries) runTest(t *testing.T, mutationName string, test unitTest, flags ...string) string {
+	path, packageDirectory := filepath.Join(b.directory, strings.ReplaceAll(test.Package, "/", "-")), filepath.Join(sourceRoot, test.Package)
+	build, _ := b.builds.LoadOrStore(test.Package, sync.OnceValue(func() error {
+		if output, err := exec.CommandContext(b.ctx, "go", "test", "-c", "-o", path, "-overlay", b.overlayPath, "-vet=off", packageDirectory).CombinedOutput(); err != nil {
+			return fmt.Errorf("build %s: %w\n%s", test.Package, err, output)
 		}
-		require.Equal(t, 1, strings.Count(contents[path], edit.Old), "occurrences of %q in %s: update testdata/mutations.yaml", edit.Old, edit.File)
-		contents[path] = strings.Replace(contents[path], edit.Old, edit.New, 1)
-	}
-	replacements := map[string]string{}
-	for path, content := range contents {
-		replacements[path] = writeTemporaryFile(t, filepath.Base(path), []byte(content))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	require.NoError(t, err)
-	return writeTemporaryFile(t, "overlay.json", overlay)
-}
-
-func writeTemporaryFile(t *testing.T, name string, content []byte) string {
-	path := filepath.Join(t.TempDir(), name)
-	require.NoError(t, os.WriteFile(path, content, 0o600))
-	return path
+		return nil
+	}))
+	require.NoError(t, build.(func() error)())
+	command := exec.CommandContext(t.Context(), path, append([]string{"-test.v", "-test.run", "^" + test.Name + "$"}, flags...)...)
+	command.Dir, command.Env = packageDirectory, append(os.Environ(), mutationVariable+"="+mutationName)
+	output, _ := command.CombinedOutput()
+	return string(output)
 }

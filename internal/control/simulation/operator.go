@@ -31,6 +31,8 @@ func newVersion(name string) *controlv1.Version {
 type operator struct {
 	*machine
 	commandCount, pendingCount int
+	// pendingRemovalCount counts the routers whose removal is not undone yet.
+	pendingRemovalCount int
 	// backup is the latest output of `quorum backup`.
 	backup []byte
 	// recoveryIndexes has the recovery, if any, during which a command may exclude routers.
@@ -59,12 +61,19 @@ func (o *operator) scheduleRandomCommand() {
 		}
 		o.scheduleRandomCommand()
 		o.executeCommand(o.drawCommand(), nil)
-		if leader := o.world.findLeader(); leader != nil && (o.backup == nil || o.world.drawBoolean(0.05)) {
-			backup, err := leader.replica.EncodeBackup()
-			requireSuccess(err)
-			o.backup = backup
+		if o.backup == nil || o.world.drawBoolean(0.05) {
+			o.takeBackup()
 		}
 	})
+}
+
+// takeBackup keeps the previous backup if there is no leader.
+func (o *operator) takeBackup() {
+	if leader := o.world.findLeader(); leader != nil {
+		backup, err := leader.replica.EncodeBackup()
+		requireSuccess(err)
+		o.backup = backup
+	}
 }
 
 func (o *operator) drawCommand() *controlv1.Command {

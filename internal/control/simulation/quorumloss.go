@@ -92,18 +92,17 @@ func (f fault) stopUntil(routers []*router, condition func() bool, next func()) 
 	})
 }
 
-// loseQuorumExcept needs one disk in witnessSite that knows the last epoch. Whether recovery reads it is left to the code under test.
+// loseQuorumExcept needs one disk in witnessSite that knows the last wave. Whether recovery reads it is left to the code under test.
 func (f fault) loseQuorumExcept(survivors []*controlNode, witnessSite *site) bool {
 	leader := f.findLeader()
 	witnesses := slices.DeleteFunc(witnessSite.listRecordDisks(), func(disk *recordDisk) bool {
-		return disk.isUnreliable || core.Epoch(disk.record.GetEpoch()) < f.checker.committedEpoch
+		return disk.isUnreliable || !disk.knowsWave(f.checker.lastWaveIndex)
 	})
 	if f.countRecoveringControls() > 0 || f.operator.backup == nil || leader == nil || f.checker.visibleEpoch == 0 || len(witnesses) == 0 {
 		return false
 	}
 	chooseOne(f.random, witnesses...).isWitness = true
-	loss := &quorumLoss{world: f.world, lostGeneration: leader.replica.GetStatus().Generation, witnessSite: witnessSite}
-	f.latestLoss = loss
+	loss := f.beginQuorumLoss(leader, witnessSite)
 	missingCount := 1 + f.random.IntN(len(f.controls)/2+1)
 	erasureRate := chooseOne(f.random, 0, 0.5, 1)
 	for _, index := range f.random.Perm(len(f.controls)) {
@@ -134,6 +133,17 @@ func (f fault) loseQuorumExcept(survivors []*controlNode, witnessSite *site) boo
 	}
 	loss.attemptOverride()
 	return true
+}
+
+func (w *world) beginQuorumLoss(leader *controlNode, witnessSite *site) *quorumLoss {
+	for _, phase := range listRolloutPhases() {
+		if phase.matches(leader.application.GetState()) {
+			w.recordEvent("quorum lost in phase: " + phase.name)
+		}
+	}
+	w.latestLoss = &quorumLoss{world: w, lostGeneration: leader.replica.GetStatus().Generation, witnessSite: witnessSite}
+	w.checker.isQuorumLost = true
+	return w.latestLoss
 }
 
 // damageSite cuts a site off, or restarts some of its nodes on replaced disks.

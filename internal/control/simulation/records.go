@@ -30,6 +30,10 @@ func (d *recordDisk) saveRecord(record *controlv1.EpochRecord) {
 	}
 }
 
+func (d *recordDisk) knowsWave(logIndex uint64) bool {
+	return d.record.GetServing().GetPosition().GetLogIndex() >= logIndex
+}
+
 // replaceRecordDisk erases disk or restores an earlier image, and reports whether it did.
 func (w *world) replaceRecordDisk(disk *recordDisk) bool {
 	if disk.isWitness || len(disk.images) == 0 {
@@ -78,8 +82,10 @@ func (s *site) advanceRecord(member *worker) {
 }
 
 func (w *worker) acceptState(desired *controlv1.DesiredState) {
-	if controlapi.CheckContinuity(controlapi.GetPosition(w.record, nil), desired) == nil {
+	isKnown := desired.GetLogIndex() <= w.acceptedIndex && w.record == w.acceptedRecord
+	if !isKnown && controlapi.CheckContinuity(controlapi.GetPosition(w.record, nil), desired) == nil {
 		w.saveRecord(controlapi.AdvanceEpochRecord(w.record, desired, w.Name))
+		w.acceptedIndex, w.acceptedRecord = desired.GetLogIndex(), w.record
 	}
 }
 

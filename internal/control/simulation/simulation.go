@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
@@ -48,13 +49,22 @@ type world struct {
 	checker  *checker
 	// latestLoss is nil until a quorum is lost.
 	latestLoss *quorumLoss
+	// diskReplacementCount is how often every control disk was replaced at once.
+	diskReplacementCount int
 }
 
 // Run simulates seed. It returns the first Violation, if any, and writes the
-// run's events to trace unless that is nil.
-func Run(seed uint64, trace io.Writer) (Statistics, error) {
+// run's events to trace unless that is nil. faultNames, if given, replace the seed's own choice of faults.
+func Run(seed uint64, trace io.Writer, faultNames ...string) (Statistics, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	w := newWorld(random, drawParameters(random), trace)
+	drawn := drawParameters(random)
+	if len(faultNames) > 0 {
+		drawn.faultKinds = slices.DeleteFunc(listFaultKinds(), func(kind faultKind) bool { return !slices.Contains(faultNames, kind.name) })
+		if len(drawn.faultKinds) != len(faultNames) {
+			return nil, fmt.Errorf("faultNames %q has an unknown or repeated name", faultNames)
+		}
+	}
+	w := newWorld(random, drawn, trace)
 	err := catchViolation(func() {
 		w.startFleet()
 		w.operator.scheduleRandomCommand()
@@ -122,6 +132,7 @@ func (w *world) startFleet() {
 	requireSuccess(err)
 	for _, control := range w.controls {
 		requireSuccess(consensus.BootstrapStorage(control.disk, control.Name, controlMembers, state))
+		control.foundingImage = control.disk.MemoryStorage
 	}
 	for _, started := range w.machines {
 		started.startProcess()

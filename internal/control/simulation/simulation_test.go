@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -27,6 +28,7 @@ var (
 	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of seeds that TestSeeds runs")
 	firstSeed       = flag.Uint64("first-seed", 1, "first seed that TestSeeds runs")
 	ignoresLiveness = flag.Bool("ignore-liveness", false, "let TestSeeds fail only on a violation of safety")
+	faultNames      = flag.String("faults", "", "comma-separated fault kinds that replace each seed's own choice")
 	replaySeed      = flag.Uint64("replay", 0, "seed whose trace TestReplay prints")
 )
 
@@ -36,15 +38,35 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+func listFaultNames() []string {
+	return strings.FieldsFunc(*faultNames, func(character rune) bool { return character == ',' })
+}
+
 func TestSeeds(t *testing.T) {
 	t.Parallel()
+	total := runSeeds(t, *seedCount, listFaultNames())
+	if *seedCount >= defaultSeedCount && *faultNames == "" {
+		requireCoverage(t, total)
+	}
+}
+
+func TestQuorumLossInEveryRolloutPhase(t *testing.T) {
+	t.Parallel()
+	total := runSeeds(t, defaultSeedCount/2, []string{"quorum loss in a rollout phase", "every control disk restored"})
+	for _, phase := range listRolloutPhases() {
+		require.Positive(t, total["quorum lost in phase: "+phase.name], phase.name)
+	}
+}
+
+// runSeeds fails at the first violation, and otherwise returns the sum of the runs' statistics.
+func runSeeds(t *testing.T, count uint64, faults []string) Statistics {
 	var mutex sync.Mutex
 	total, failures := Statistics{}, map[uint64]error{}
 	runs, ctx := errgroup.WithContext(t.Context())
 	runs.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count && ctx.Err() == nil; seed++ {
 		runs.Go(func() error {
-			statistics, err := Run(seed, nil)
+			statistics, err := Run(seed, nil, faults...)
 			if violation, _ := errors.AsType[Violation](err); *ignoresLiveness && violation.Invariant == InvariantLiveness {
 				err = nil
 			}
@@ -61,14 +83,12 @@ func TestSeeds(t *testing.T) {
 	}
 	if runs.Wait() != nil {
 		seed := slices.Min(slices.Collect(maps.Keys(failures)))
-		t.Fatalf("%v\nreplay: go test ./internal/control/simulation -v -run TestReplay -replay %d", failures[seed], seed)
+		t.Fatalf("%v\nreplay: go test ./internal/control/simulation -v -run TestReplay -replay %d -faults %q", failures[seed], seed, strings.Join(faults, ","))
 	}
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%10d %s", total[name], name)
 	}
-	if *seedCount >= defaultSeedCount {
-		requireCoverage(t, total)
-	}
+	return total
 }
 
 // requireCoverage fails if the runs passed only because they avoided a fault or a protocol path.
@@ -76,7 +96,7 @@ func requireCoverage(t *testing.T, total Statistics) {
 	names := []string{
 		"commit: rollout", "commit: rollback", "commit: recovery", "override", "restore from backup", "control node recovered",
 		"cutover: scheduled to active", "cutover: releasing to active", "cutover: release_canceled to active",
-		"cutover: released in a later attempt", "wave: later", "wave: interrupting",
+		"cutover: released in a later attempt", "wave: later", "wave: interrupting", "every control disk replaced",
 	}
 	for _, kind := range listFaultKinds() {
 		names = append(names, "fault: "+kind.name)
@@ -89,7 +109,7 @@ func requireCoverage(t *testing.T, total Statistics) {
 func TestReplay(t *testing.T) {
 	t.Parallel()
 	if *replaySeed != 0 {
-		_, err := Run(*replaySeed, t.Output())
+		_, err := Run(*replaySeed, t.Output(), listFaultNames()...)
 		require.NoError(t, err)
 		return
 	}

@@ -29,7 +29,10 @@ type site struct {
 type worker struct {
 	core.Member
 	recordDisk
-	nextPollAt time.Duration
+	// acceptedRecord was the record after the state of acceptedIndex.
+	acceptedIndex  uint64
+	acceptedRecord *controlv1.EpochRecord
+	nextPollAt     time.Duration
 	// advanceRate is the probability that a version advances in one stagingInterval.
 	advanceRate float64
 	downUntil   time.Duration

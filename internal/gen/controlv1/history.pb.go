@@ -151,6 +151,7 @@ type HistoryPosition struct {
 	Epoch         uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The digest of the version of `epoch`, if it is known.
 	Digest        []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	WaveIndex     uint32 `protobuf:"varint,7,opt,name=wave_index,json=waveIndex,proto3" json:"wave_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +228,13 @@ func (x *HistoryPosition) GetDigest() []byte {
 	return nil
 }
 
+func (x *HistoryPosition) GetWaveIndex() uint32 {
+	if x != nil {
+		return x.WaveIndex
+	}
+	return 0
+}
+
 var File_gulmora_control_v1_history_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_history_proto_rawDesc = "" +
@@ -239,14 +247,16 @@ const file_gulmora_control_v1_history_proto_rawDesc = "" +
 	"\x06Branch\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex\"\xbb\x01\n" +
+	"firstIndex\"\xda\x01\n" +
 	"\x0fHistoryPosition\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12%\n" +
 	"\x0erecovery_index\x18\x02 \x01(\x04R\rrecoveryIndex\x12\x1b\n" +
 	"\tleader_id\x18\x03 \x01(\x06R\bleaderId\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digestB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"wave_index\x18\a \x01(\rR\twaveIndexB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_history_proto_rawDescOnce sync.Once

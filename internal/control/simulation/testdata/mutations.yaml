@@ -1,5 +1,5 @@
 # Each mutation removes one safety rule from the production code. Paths are
-# relative to internal/, and each `old` text must occur exactly once in its file.
+# relative to internal/, and each `old` text must occur exactly once in its file, inside a function.
 
 # Leases.
 - name: grant-before-commit
@@ -116,8 +116,8 @@
   rule: Each live site needs 70% of its slots.
   edits:
     - file: controlapi/capacity.go
-      old: "GatePercent = 70"
-      new: "GatePercent = 69"
+      old: "return verifiedSlots*100 >= registeredSlots*GatePercent"
+      new: "return verifiedSlots*100 >= registeredSlots*(GatePercent-1)"
 - name: dead-workers-not-counted
   rule: Dead workers stay in the denominator.
   edits:
@@ -361,8 +361,8 @@
   rule: Cohorts keep their own epochs until the first wave of a rollback is active.
   edits:
     - file: control/state/waves.go
-      old: "func (t transition) splitCohorts() {"
-      new: "func (t transition) splitCohorts() { t.desired.LaggingGroups = nil"
+      old: "cohorts := core.GetAllCohorts().Subtract("
+      new: "t.desired.LaggingGroups = nil; cohorts := core.GetAllCohorts().Subtract("
 - name: third-version-commits
   rule: At most two versions admit requests.
   edits:
@@ -512,8 +512,8 @@
       old: "c.leader.collectWorkerRecord(string(node), record)"
       new: ""
     - file: control/leader/recovery.go
-      old: "needsWorkerRecords() bool {"
-      new: "needsWorkerRecords() bool { if true { return false }"
+      old: "return l.state.GetRecovery().GetHasRemovedRouter() || slices"
+      new: "return false && slices"
 - name: stopped-workers-not-awaited
   rule: If a router is lost or has restarted, recovery waits for every worker.
   edits:
@@ -552,6 +552,41 @@
     - file: control/leader/leasettl.go
       old: "s.longGrantExpiry.Sub(s.now)"
       new: "0"
+- name: serving-state-ignored
+  rule: Recovery restores each cohort's version, not one version for all.
+  faults: [quorum loss in a rollout phase]
+  edits:
+    - file: control/state/recovery.go
+      old: "if finish.GetServing() != nil {"
+      new: "if false {"
+- name: pending-wave-not-recorded
+  rule: A record counts a pending wave as active.
+  faults: [quorum loss in a rollout phase]
+  edits:
+    - file: controlapi/epochrecord.go
+      old: ".Subtract(GetMovingCohorts(desired))"
+      new: ""
+- name: surviving-state-preferred
+  rule: Recovery takes the newest reported state.
+  faults: [quorum loss in a rollout phase]
+  edits:
+    - file: control/state/servingstate.go
+      old: "controlapi.ComparePositions(reported.GetPosition(), known.GetPosition()) <= 0"
+      new: "controlapi.ComparePositions(reported.GetPosition(), known.GetPosition()) <= 1"
+- name: history-not-checked
+  rule: A node refuses a group that does not continue its history.
+  faults: [founding data reinstalled, crash]
+  edits:
+    - file: controlapi/history.go
+      old: "switch branch := FindBranch(lineage, position.GetLogIndex()); {"
+      new: "switch branch := FindBranch(lineage, position.GetLogIndex()); { case true:"
+- name: branch-not-checked
+  rule: A node refuses a group that has reused the log index of its last state.
+  unit_test: {package: controlapi, name: TestContinuityOfAHistory}
+  edits:
+    - file: controlapi/history.go
+      old: "case areDifferentIDs(position.GetLeaderId(), branch.GetLeaderId()):"
+      new: "case branch == nil && false:"
 
 # Code that the simulation does not run. The named unit test must fail instead.
 - name: silent-workers-reported
