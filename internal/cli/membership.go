@@ -20,7 +20,7 @@ import (
 const acceptOutageFlag = "accept-outage"
 
 func addAcceptOutageFlag(command *cobra.Command) *cobra.Command {
-	command.Flags().Bool(acceptOutageFlag, false, "proceed even if the fleet is left with no serving capacity")
+	command.Flags().Bool(acceptOutageFlag, false, "proceed even if the fleet is left with no serving capacity, or with a control group that tolerates no failure")
 	return command
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/health/overview"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
@@ -56,7 +57,13 @@ func newQuorumStatusCommand() *cobra.Command {
 						fmt.Sprint(status.Term), fmt.Sprint(status.LastPosition.Index), status.Reason,
 					})
 				}
-				return cliutil.PrintTable(output, []string{"NODE", "SITE", "PHASE", "LEADER", "TERM", "INDEX", "REASON"}, rows)
+				if err := cliutil.PrintTable(output, []string{"NODE", "SITE", "PHASE", "LEADER", "TERM", "INDEX", "REASON"}, rows); err != nil {
+					return err
+				}
+				if problem := overview.DiagnoseMembers(statuses); problem != nil {
+					fmt.Fprintf(output, "\nIf this lasts over 10 s: %s\n%s\n", problem.GetMessage(), problem.GetAdvice())
+				}
+				return nil
 			})
 		}),
 	}
@@ -85,7 +92,7 @@ func newQuorumOverrideCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "override",
 		Short:   "Recover a lost quorum from the newest log among the reachable control nodes",
-		Long:    "Recover a lost quorum from the newest log among the reachable control nodes.\n\n" + overrideWarning,
+		Long:    "Recover a lost quorum, or from control_state_lost, with the newest log among the reachable control nodes.\n\n" + overrideWarning,
 		Example: "  gulmora quorum status\n  gulmora quorum override",
 		Args:    cobra.NoArgs,
 		RunE: withQuorumClient(func(command *cobra.Command, client consensus.Client, _ []string) error {

@@ -16,7 +16,7 @@ func newSiteCommand() *cobra.Command {
 	return cliutil.NewGroup("site", "Take sites out of service and back",
 		addAcceptOutageFlag(newSiteDrainCommand("drain", true, "Stop renewing a site's leases, so that it refuses requests and blocks no rollout")),
 		newSiteDrainCommand("undrain", false, "Return a drained site to service"),
-		newSiteSubcommand("remove", "Unregister every node of a drained site", removeSite),
+		addAcceptOutageFlag(newSiteSubcommand("remove", "Unregister every node of a drained site", removeSite)),
 	)
 }
 

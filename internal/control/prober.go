@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	probeInterval = time.Second
-	probeTimeout  = 3 * time.Second
+	probeInterval  = time.Second
+	probeTimeout   = 3 * time.Second
+	timerTolerance = 250 * time.Millisecond
 )
 
 // prober polls /readyz of the origins and the other control nodes, which no router
@@ -41,10 +42,19 @@ func (p *prober) run(ctx context.Context) {
 		var probes sync.WaitGroup
 		for _, member := range controlapi.ListMembers(p.registry.Load(), core.RoleControl, core.RoleOrigin) {
 			if member.Name != p.node.Config.Name {
-				probes.Go(func() { p.results.Store(string(member.Name), p.probeMember(ctx, member)) })
+				probes.Go(func() { p.updateResult(ctx, member) })
 			}
 		}
 		probes.Wait()
+	}
+}
+
+// updateResult keeps the previous result if the timeout fired late, because this process was then starved.
+func (p *prober) updateResult(ctx context.Context, member core.Member) {
+	start := time.Now()
+	result := p.probeMember(ctx, member)
+	if time.Since(start) < probeTimeout+timerTolerance {
+		p.results.Store(string(member.Name), result)
 	}
 }
 

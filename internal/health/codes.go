@@ -31,25 +31,27 @@ var (
 	errorRateHigh      = Code{"error_rate_high", critical, "This clears 10 s after its cause, which may be listed too. If errors other than no_lease began with a rollout, run `gulmora rollout undo`."}
 	streamsStalled     = Code{"streams_stalled", critical, "If this began with a rollout, run `gulmora rollout undo`. Otherwise engines hang or are overloaded: check the workers' logs."}
 
-	healthUnknown      = Code{"health_unknown", warning, "Run the command again in a few seconds. If this persists, finish upgrading the fleet."}
-	controlNodeDown    = Code{"control_node_down", warning, "Start them or repair their network, and restart no other control node meanwhile."}
-	originDown         = Code{"origin_down", warning, "Start them or repair their network. Serving is not affected."}
-	routerDown         = Code{"router_down", warning, "Start them, or run `gulmora node remove`."}
-	workerDown         = Code{"worker_down", warning, "Start them, or run `gulmora node remove`."}
-	workerFailed       = Code{"worker_failed", warning, "`gulmora node list` has each error. Workers retry by themselves. If this began with a rollout, run `gulmora rollout undo`."}
-	engineStalled      = Code{"engine_stalled", warning, "Routers avoid them, and a worker restarts an engine that does not recover. A long prefill also causes this."}
-	workerSlow         = Code{"worker_slow", warning, "`gulmora node list` has each worker's speed. If the same workers recur, run `gulmora node drain` and check their hardware."}
-	workerDiskFailed   = Code{"worker_disk_failed", warning, "They serve what they have, but cannot take a release. Free space, or repair the disk."}
-	identityShared     = Code{"identity_shared", warning, "Stop the copy, and give its machine an identity of its own with `gulmora node add` or a join token."}
-	capacityLow        = Code{"capacity_low", warning, "Wait for loading workers, and repair, undrain or remove the others. Below 70%, rollouts and rollbacks stall."}
-	utilizationHigh    = Code{"utilization_high", warning, "Add workers, or limit the busiest keys."}
-	rejectionRateHigh  = Code{"rejection_rate_high", warning, "If this began with a rollout, run `gulmora rollout undo`. Otherwise the routers' usage records name the key."}
-	firstTokenSlow     = Code{"first_token_slow", warning, latencyAdvice}
-	interTokenSlow     = Code{"inter_token_slow", warning, latencyAdvice}
-	rolloutStalled     = Code{"rollout_stalled", warning, "Remove the cause, or run `gulmora rollout abort`. After the first wave, run `gulmora rollout undo` instead."}
-	transferPacketLoss = Code{"transfer_packet_loss", warning, "The rollout continues meanwhile, at a lower rate."}
-	leaseTTLLimited    = Code{"lease_ttl_limited", warning, "Start or remove the nodes that it waits for."}
-	usageRecordsLost   = Code{"usage_records_lost", warning, "Free space on the routers' disks. Their logs have the error."}
+	healthUnknown       = Code{"health_unknown", warning, "Run the command again in a few seconds. If this persists, finish upgrading the fleet."}
+	controlNodeDown     = Code{"control_node_down", warning, "Start them or repair their network, and restart no other control node meanwhile."}
+	controlNotRedundant = Code{"control_not_redundant", warning, "Add control nodes in other sites with `gulmora node add`, until there are three or five."}
+	originDown          = Code{"origin_down", warning, "Start them or repair their network. Serving is not affected."}
+	routerDown          = Code{"router_down", warning, "Start them, or run `gulmora node remove`."}
+	routerDiskFailed    = Code{"router_disk_failed", warning, "They keep serving, but a restart would lose their latest epoch. Free space, or repair the disk."}
+	workerDown          = Code{"worker_down", warning, "Start them, or run `gulmora node remove`."}
+	workerFailed        = Code{"worker_failed", warning, "`gulmora node list` has each error. Workers retry by themselves. If this began with a rollout, run `gulmora rollout undo`."}
+	engineStalled       = Code{"engine_stalled", warning, "Routers avoid them, and a worker restarts an engine that does not recover. A long prefill also causes this."}
+	workerSlow          = Code{"worker_slow", warning, "`gulmora node list` has each worker's speed. If the same workers recur, run `gulmora node drain` and check their hardware."}
+	workerDiskFailed    = Code{"worker_disk_failed", warning, "They serve what they have, but cannot take a release. Free space, or repair the disk."}
+	identityShared      = Code{"identity_shared", warning, "Stop the copy, and give its machine an identity of its own with `gulmora node add` or a join token."}
+	capacityLow         = Code{"capacity_low", warning, "Wait for loading workers, and repair, undrain or remove the others. Below 70%, rollouts and rollbacks stall."}
+	utilizationHigh     = Code{"utilization_high", warning, "Add workers, or limit the busiest keys."}
+	rejectionRateHigh   = Code{"rejection_rate_high", warning, "If this began with a rollout, run `gulmora rollout undo`. Otherwise the routers' usage records name the key."}
+	firstTokenSlow      = Code{"first_token_slow", warning, latencyAdvice}
+	interTokenSlow      = Code{"inter_token_slow", warning, latencyAdvice}
+	rolloutStalled      = Code{"rollout_stalled", warning, "Remove the cause, or run `gulmora rollout abort`. After the first wave, run `gulmora rollout undo` instead."}
+	transferPacketLoss  = Code{"transfer_packet_loss", warning, "The rollout continues meanwhile, at a lower rate."}
+	leaseTTLLimited     = Code{"lease_ttl_limited", warning, "Start or remove the nodes that it waits for."}
+	usageRecordsLost    = Code{"usage_records_lost", warning, "Free space on the routers' disks. Their logs have the error."}
 )
 
 const latencyAdvice = "If this began with a rollout, run `gulmora rollout undo`. `gulmora node list --site SITE` has each worker's speed. If it is normal for the model, raise the limit under `control.health`."
@@ -59,7 +61,7 @@ const latencyAdvice = "If this began with a rollout, run `gulmora rollout undo`.
 func ListFleetCodes() []Code {
 	return []Code{
 		recovering, controlStateLost, noVersion, siteLost, streamsStalled, errorRateHigh,
-		healthUnknown, controlNodeDown, originDown, routerDown, identityShared, workerDown, workerFailed, workerDiskFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
+		healthUnknown, controlNodeDown, controlNotRedundant, originDown, routerDown, routerDiskFailed, identityShared, workerDown, workerFailed, workerDiskFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
 		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, transferPacketLoss, leaseTTLLimited, usageRecordsLost,
 	}
 }

@@ -40,6 +40,8 @@ func TestDiagnoseFleet(t *testing.T) {
 		{`sites {name: "a" live: true traffic {reporting_router_count: 2}}` + formatNodes("router", "RUNNING", "NOT_READY"), `control_state_lost: .*router1\.`},
 		{`sites {name: "a" traffic {reporting_router_count: 1}}` + formatNodes("router", "RUNNING"), `site_lost: .*a \(no lease\)\.`},
 		{`recovery: "waiting" sites {name: "a" traffic {reporting_router_count: 1}}` + formatNodes("router", "RUNNING"), `recovering: .*waiting`},
+		{formatNodes("control", "RUNNING", "RUNNING"), `control_not_redundant: .*control0, control1\.`},
+		{`nodes {name: "r" role: "router" disk_error: "a write has taken 9s"}`, `router_disk_failed: .*r: "a write has taken 9s"`},
 		{`sites {name: "a" worker_count: 1}`, `site_lost: .*no undrained router.*`},
 		{`sites {name: "a" drained: true}` + formatNodes("router", "UNREACHABLE") + formatNodes("worker", "UNREACHABLE"), ``},
 		{`nodes {name: "w" role: "worker" state: NODE_STATE_FAILED reason: "out of\n\x1b[31mmemory"}`, `worker_failed: .* w: "out of \\x1b\[31mmemory"`},
@@ -75,8 +77,10 @@ func TestDiagnoseMissingLeader(t *testing.T) {
 		"quorum_lost":         {"UNREACHABLE", "UNREACHABLE", "NOT_READY", "NOT_READY"},
 		"no_leader":           {"UNREACHABLE", "NOT_READY", "NOT_READY"},
 	} {
-		require.Equal(t, expected, DiagnoseMissingLeader(parseStatus(t, formatNodes("control", states...)).GetNodes()).GetCode())
+		require.Equal(t, expected, DiagnoseMissingLeader(parseStatus(t, formatNodes("control", states...)).GetNodes(), false).GetCode())
 	}
+	rebooted := parseStatus(t, formatNodes("control", "UNREACHABLE", "NOT_READY", "NOT_READY")).GetNodes()
+	require.Contains(t, DiagnoseMissingLeader(rebooted, true).GetAdvice(), "run `gulmora quorum override`")
 }
 
 func TestEveryCodeIsDocumented(t *testing.T) {

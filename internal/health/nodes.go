@@ -12,8 +12,9 @@ import (
 
 const (
 	// minServingPercent leaves a margin above the commit gate.
-	minServingPercent     = 80
-	maxUtilizationPercent = 90
+	minServingPercent        = 80
+	maxUtilizationPercent    = 90
+	minRedundantControlCount = 3
 
 	stateUnknown     = controlv1.NodeState_NODE_STATE_UNKNOWN
 	stateUnreachable = controlv1.NodeState_NODE_STATE_UNREACHABLE
@@ -71,13 +72,16 @@ func CanHaveQuorum(controls []*controlv1.NodeStatus) bool {
 }
 
 // DiagnoseMissingLeader explains why no leader answers, from each control node's own answer to the operator.
-func DiagnoseMissingLeader(controls []*controlv1.NodeStatus) *controlv1.Problem {
+// needsEveryNode means that those which answer cannot vote until all do, because a majority has rebooted or lost its disks.
+func DiagnoseMissingLeader(controls []*controlv1.NodeStatus, needsEveryNode bool) *controlv1.Problem {
 	const effect = "Every site refuses requests once its lease lapses"
 	switch unreachable := nodeList(controls).selectStates(stateUnreachable); {
 	case len(unreachable) == len(controls):
 		return controlUnreachable.newNodeProblem("The fleet's state is unknown. No control node answers this machine", controls)
 	case !CanHaveQuorum(controls):
 		return quorumLost.newNodeProblem(fmt.Sprintf("%s. %d of %d control nodes do not answer", effect, len(unreachable), len(controls)), unreachable)
+	case needsEveryNode && len(unreachable) > 0:
+		return quorumLost.newNodeProblem(effect+". After a reboot or a loss of disks, the others cannot form a quorum without", unreachable)
 	default:
 		return noLeader.newNodeProblem(effect+". These control nodes answer this machine, but have elected no leader", nodeList(controls).selectStates(stateNotReady))
 	}
@@ -96,6 +100,9 @@ func (d *diagnosis) checkControlGroup() {
 		margin = fmt.Sprintf("The quorum survives the loss of %d more", spareCount)
 	}
 	d.addNodeProblem(controlNodeDown, margin+". "+describePart(down, controls, "control node")+" unreachable or not ready", down)
+	if len(down) == 0 && len(controls) < minRedundantControlCount {
+		d.addNodeProblem(controlNotRedundant, "The failure of one control node stops every site, because the group has only", controls)
+	}
 	if recovery := d.status.GetRecovery(); recovery != "" {
 		d.addProblem(recovering, "No lease is granted until the recovery ends: %s", recovery)
 	}
@@ -148,6 +155,7 @@ func (d *diagnosis) checkSites() {
 	})
 	d.addNodeProblem(routerDown, "These routers do not reach the leader, so their traffic is unknown",
 		routers.selectStates(stateUnreachable).selectNodes(func(router *controlv1.NodeStatus) bool { return !isSiteLost[router.GetSite()] }))
+	d.addNodeProblem(routerDiskFailed, "The disk is slow or accepts no writes on", routers.selectReasons((*controlv1.NodeStatus).GetDiskError))
 }
 
 func (d *diagnosis) checkWorkers() {

@@ -8,8 +8,8 @@
 //     overlap, and may be lost, duplicated or reordered.
 //  2. Pass each response to HandleResponse, with a reading from after it arrived.
 //  3. Pass each state that any control node pushes to HandleDesiredState.
-//  4. After steps 2 and 3, persist GetEpochRecord. The next Lease may be used
-//     once a record whose HighestEpoch covers its epoch is on disk. Set each
+//  4. After steps 2 and 3, persist GetEpochRecord. Before using the next Lease, wait a
+//     bounded time for a record whose HighestEpoch covers its epoch. Set each
 //     request's PersistedTtlLimitIndex from the record on disk.
 //  5. Call Lease.Admit for each client request, with a reading from after the
 //     request was read, and send no byte until Lease.GetHoldDuration is 0.

@@ -94,6 +94,9 @@ func (h *Holder) RequestRenewal() { h.nextRenewal = clock.Deadline{} }
 // RestartPause keeps requests queued for another pause timeout, because the control group is slow but running.
 func (h *Holder) RestartPause(now clock.Reading) { h.lease.pause.Start = now }
 
+// ExtendPause keeps requests queued for longer, because the router itself could not run for duration.
+func (h *Holder) ExtendPause(duration time.Duration) { h.lease.ExtendPause(duration) }
+
 // ObserveReport makes a renewal due if report could change the gate's decision.
 func (h *Holder) ObserveReport(report *controlv1.SiteReport) {
 	capacity := controlapi.SumCapacity(h.desired, h.site, report.GetWorkers())

@@ -139,6 +139,16 @@ func (l *Lease) GetRemaining(now clock.Reading) time.Duration {
 	return l.expiry.GetRemaining(now)
 }
 
+// IsPauseTimed reports whether the timeout of an attempt at early release is running.
+func (l *Lease) IsPauseTimed() bool { return l.isReleasing() && l.pause.Duration > 0 }
+
+// ExtendPause postpones ErrPauseTimeout by duration.
+func (l *Lease) ExtendPause(duration time.Duration) {
+	if l.IsPauseTimed() {
+		l.pause.Duration += duration
+	}
+}
+
 // startPause starts the timeout of the current attempt at early release, unless it is running.
 func (l *Lease) startPause(now clock.Reading) {
 	if l.pause.Duration == 0 {

@@ -30,6 +30,8 @@ type electionTimer struct {
 	// leader, granted a vote or campaigned.
 	silentTickCount int
 	lastLeaderID    uint64
+	// deferredPreVote is the last request since the leader's last message. It is answered if the leader stays silent.
+	deferredPreVote *raftpb.Message
 	// votesExpiry ends the vote lifetime of this member's latest vote requests.
 	votesExpiry clock.Deadline
 	// votesRequestedTerm is the term of those requests.
@@ -54,21 +56,33 @@ func (r *Replica) tickElection() error {
 	}
 	r.election.silentTickCount++
 	timeoutTickCount := countTicks(r.options.Config.ElectionTimeout)
-	if r.leadership.Leader != "" && r.options.Application.IsFailoverUrgent() &&
-		r.election.silentTickCount > urgentHeartbeatCount*countTicks(r.options.Config.HeartbeatInterval) {
-		r.election.silentTickCount = max(r.election.silentTickCount, timeoutTickCount)
+	isUrgent, marginTickCount := r.options.Application.IsFailoverUrgent(), campaignMarginTickCount
+	if isUrgent {
+		marginTickCount = 0
+		r.hastenElection()
 	}
 	overdueTickCount := r.election.silentTickCount - timeoutTickCount
 	if overdueTickCount == 0 {
-		return r.raft.ForgetLeader()
+		if err := r.forgetLeader(); err != nil {
+			return err
+		}
 	}
 	if overdueTickCount < 0 || !r.isVoting() || !r.hasReachedFloor() ||
-		overdueTickCount < campaignMarginTickCount+r.getCampaignSlot()*timeoutTickCount/campaignSlotsPerTimeout {
+		overdueTickCount < marginTickCount+r.getCampaignSlot()*timeoutTickCount/campaignSlotsPerTimeout {
 		return nil
 	}
 	// A restarted voter knows no last leader, so two voters can share a slot. Retries use the plain name order.
 	r.election.silentTickCount, r.election.lastLeaderID = 0, 0
 	return r.raft.Campaign()
+}
+
+func (r *Replica) forgetLeader() error {
+	request := r.election.deferredPreVote
+	r.election.deferredPreVote = nil
+	if err := r.raft.ForgetLeader(); err != nil || request == nil {
+		return err
+	}
+	return r.stepRaft(request)
 }
 
 // getCampaignSlot counts the voters that campaign before this one. The last

@@ -8,6 +8,30 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// hastenElection shortens the timeout of a follower whose leader is silent. The first candidate requests
+// pre-votes after one missed heartbeat, so that their round trip overlaps the wait for the second. That
+// changes nothing under a live leader: the candidate remains a follower, and the others do not answer.
+func (r *Replica) hastenElection() {
+	switch heartbeatTickCount := countTicks(r.options.Config.HeartbeatInterval); {
+	case r.leadership.Leader == "":
+	case r.election.silentTickCount > urgentHeartbeatCount*heartbeatTickCount:
+		r.election.silentTickCount = max(r.election.silentTickCount, countTicks(r.options.Config.ElectionTimeout))
+	case r.election.silentTickCount == heartbeatTickCount+1 && r.isVoting() && r.hasReachedFloor() && r.getCampaignSlot() == 0:
+		r.requestPreVotes()
+	}
+}
+
+func (r *Replica) requestPreVotes() {
+	for _, member := range r.membership.GetMembers() {
+		if raftID := member.GetRaftId(); member.GetIsVoter() && raftID != r.raftID && raftID != r.election.lastLeaderID {
+			r.sendRaftMessage(&raftpb.Message{
+				Type: raftpb.MsgPreVote.Enum(), From: new(r.raftID), To: &raftID,
+				Term: new(r.raft.BasicStatus().GetTerm() + 1), LogTerm: new(r.lastPosition.Term), Index: new(r.lastPosition.Index),
+			})
+		}
+	}
+}
+
 // proposeFailoverEntry must run as soon as this member has won an election.
 func (r *Replica) proposeFailoverEntry() error {
 	if !r.options.Application.IsFailoverUrgent() {

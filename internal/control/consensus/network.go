@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -152,15 +154,24 @@ func (n *network) readFrames(ctx context.Context, connection *transport.Conn) er
 	}
 }
 
-// idleTimeoutReader fails a Read that receives nothing within timeout.
+// idleTimeoutReader fails a Read that receives nothing within timeout. It waits in
+// steps, so that a pause of this process, with input unread, counts as one step.
 type idleTimeoutReader struct {
 	connection net.Conn
 	timeout    time.Duration
 }
 
-func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
-	if err := r.connection.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
-		return 0, err
+const idleTimeoutStepCount = 4
+
+func (r idleTimeoutReader) Read(buffer []byte) (byteCount int, err error) {
+	for range idleTimeoutStepCount {
+		if err := r.connection.SetReadDeadline(time.Now().Add(r.timeout / idleTimeoutStepCount)); err != nil {
+			return 0, err
+		}
+		byteCount, err = r.connection.Read(buffer)
+		if byteCount > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
 	}
-	return r.connection.Read(buffer)
+	return byteCount, err
 }

@@ -42,6 +42,7 @@ type pendingOverride struct {
 //
 // An error means that nothing changed, and the Replica remains usable.
 func (r *Replica) Override(backupData []byte) error {
+	r.discountStarvation()
 	override := &pendingOverride{controls: slices.Sorted(maps.Keys(r.reports)), deadline: r.readClock().Add(r.options.Config.getOverrideDelay())}
 	source := r.lastPosition
 	if len(backupData) > 0 {
@@ -68,6 +69,19 @@ func (r *Replica) Override(backupData []byte) error {
 	}
 	r.override = override
 	return nil
+}
+
+// discountStarvation keeps a pause of this process from counting as the absence of a leader, or
+// as the silence of a control node during an override. Election timers need no such care: they count ticks.
+func (r *Replica) discountStarvation() {
+	now := r.readClock()
+	if gap := now.Sub(r.tickedAt); gap > r.options.Config.ElectionTimeout {
+		r.leaderSeenAt = now
+		if r.override != nil {
+			r.override.deadline = r.override.deadline.Add(gap)
+		}
+	}
+	r.tickedAt = now
 }
 
 func (r *Replica) checkQuorumLost() error {

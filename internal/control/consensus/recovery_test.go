@@ -116,7 +116,7 @@ func TestWholeClusterRestartWaitsForEveryControl(t *testing.T) {
 	cluster.runFor(30 * time.Second)
 	require.Nil(t, cluster.findLeader())
 	require.Contains(t, cluster.getStatus("a").Reason, "[e] did not answer")
-	require.Contains(t, cluster.getStatus("a").Reason, "gulmora quorum override")
+	require.Contains(t, cluster.getStatus("a").Reason, "gulmora quorum status")
 	cluster.eraseDisks("e")
 	cluster.startNodes("e")
 	cluster.requireValues("x")

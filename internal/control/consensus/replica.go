@@ -43,6 +43,7 @@ type Replica struct {
 	incarnation uint64
 	startedAt   clock.Instant
 	tickCount   int
+	tickedAt    clock.Instant
 
 	// identity is always durable. Its RaftID is 0 exactly while joining.
 	identity Identity
@@ -104,6 +105,7 @@ func NewReplica(options ReplicaOptions) (*Replica, error) {
 		earliestPollTime:    now.Add(options.Config.getPollDelay()),
 		controlIncarnations: map[core.NodeName]uint64{},
 		leaderSeenAt:        now,
+		tickedAt:            now,
 		startedAt:           now,
 		identity:            state.Identity,
 		reports:             map[core.NodeName]*consensusv1.Report{},
@@ -161,6 +163,7 @@ func (r *Replica) startRaft(appliedIndex uint64) error {
 
 // Tick advances the timers by TickInterval.
 func (r *Replica) Tick() error {
+	r.discountStarvation()
 	if r.leadership.Leader != "" {
 		r.leaderSeenAt = r.readClock()
 	}
@@ -204,11 +207,14 @@ func (r *Replica) stepRaft(message *raftpb.Message) error {
 	if r.raft == nil || message.GetTo() != r.raftID || !r.isElectionMessageAllowed(message) {
 		return nil
 	}
+	if message.GetType() == raftpb.MsgPreVote && r.raft.BasicStatus().Lead != raft.None {
+		r.election.deferredPreVote = message // Raft ignores it while it has a leader.
+	}
 	if isFromLeader(message) && message.GetTerm() >= r.raft.BasicStatus().GetTerm() {
 		if r.hasLostEntries(message) {
 			return r.rejoin(r.identity.Generation, fmt.Sprintf("the disk lacks acknowledged entry %d", message.GetIndex()))
 		}
-		r.election.silentTickCount, r.election.lastLeaderID = 0, message.GetFrom()
+		r.election.silentTickCount, r.election.lastLeaderID, r.election.deferredPreVote = 0, message.GetFrom(), nil
 	}
 	wasCandidate := r.raft.BasicStatus().RaftState == raft.StateCandidate
 	if err := r.raft.Step(message); err != nil {

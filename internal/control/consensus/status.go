@@ -21,7 +21,8 @@ const (
 	PhaseOverriding Phase = "overriding"
 )
 
-const overrideAdvice = "start the missing control nodes, or run `gulmora quorum override` if they or their disks are lost"
+// diagnosisAdvice is all that one member can advise: it cannot tell a lost node from one that only it does not reach.
+const diagnosisAdvice = "`gulmora quorum status` has the next step"
 
 // LogPosition identifies a log entry across generations.
 type LogPosition struct {
@@ -108,11 +109,11 @@ func (r *Replica) explainPhase(phase Phase) string {
 	case r.leadership.Leader == "" && r.readClock().Sub(r.leaderSeenAt) < r.options.Config.getOverrideDelay():
 		return fmt.Sprintf("%s, and waiting for a leader", phase)
 	case phase == PhasePolling:
-		return fmt.Sprintf("the start-up poll needs a voting majority or every other control node, and %v did not answer: %s", r.listMissingControls(), overrideAdvice)
+		return fmt.Sprintf("the start-up poll needs a voting majority or every other control node, and %v did not answer: %s", r.listMissingControls(), diagnosisAdvice)
 	case phase == PhaseJoining && (r.findControlWithLeader() != "" || len(r.reports) == 0):
 		return "waiting for a leader to add this node: it must be reachable, and registered by `gulmora node add`"
 	case r.leadership.Leader == "":
-		return fmt.Sprintf("no majority can elect a leader, and %v did not answer: %s", r.listMissingControls(), overrideAdvice)
+		return fmt.Sprintf("no majority can elect a leader, and %v did not answer: %s", r.listMissingControls(), diagnosisAdvice)
 	case phase == PhaseLearning || !r.hasReachedFloor():
 		return fmt.Sprintf("catching up with leader %s from index %d", r.leadership.Leader, r.lastPosition.Index)
 	default:

@@ -20,7 +20,11 @@ func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 	}
 	view.divergence, view.divergentWorkers = nil, nil
 	if l.state.IsRecovering() {
-		return nil
+		// A recovery follows every history, unless it is itself an older copy.
+		if request.GetPosition().GetLogIndex() > desired.GetLogIndex() {
+			view.divergence = controlapi.ErrOlderState
+		}
+		return view.divergence
 	}
 	for _, worker := range view.workers {
 		if err := controlapi.CheckContinuity(controlapi.GetPosition(worker.GetEpochRecord(), nil), desired); err != nil {

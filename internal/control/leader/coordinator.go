@@ -218,7 +218,14 @@ func (c *Coordinator) encodeEntry(entry *controlv1.Entry) ([]byte, error) {
 	return c.state.EncodeEntry(entry)
 }
 
-func (c *Coordinator) readClock() clock.Instant { return c.options.Clock.Now().Boot }
+// readClock first accounts for any starvation, so that no comparison with its result blames a peer for that.
+func (c *Coordinator) readClock() clock.Instant {
+	now := c.options.Clock.Now().Boot
+	if c.leader != nil {
+		c.leader.discountStarvation(now)
+	}
+	return now
+}
 
 func (c *Coordinator) getRegistry() *controlv1.Registry {
 	return c.state.GetDesiredState().GetRegistry()

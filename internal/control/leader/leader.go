@@ -24,7 +24,8 @@ var ErrOverloaded = errors.New("the leader has too many uncommitted requests")
 // leader is the state of one term's leadership.
 type leader struct {
 	*Coordinator
-	electedAt clock.Instant
+	// electedAt is postponed by starvation. ranAt is the latest reading of the clock.
+	electedAt, ranAt clock.Instant
 
 	queuedRenewals  []queuedRenewal
 	queuedCommands  []proposal
@@ -88,6 +89,7 @@ func newLeader(coordinator *Coordinator) *leader {
 		identities:            newIdentityTracker(),
 		Coordinator:           coordinator,
 		electedAt:             coordinator.readClock(),
+		ranAt:                 coordinator.readClock(),
 		routers:               map[string]*routerView{},
 		assignedAt:            map[string]clock.Instant{},
 		persistedLimitIndexes: map[string]uint64{},

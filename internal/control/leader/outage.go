@@ -11,7 +11,7 @@ import (
 
 var (
 	errLastCapacity   = errors.New("this would take the fleet's last serving capacity out of service, and every request would be refused: repeat the command with --accept-outage to confirm")
-	errReportsPending = errors.New("the new leader is waiting for the routers' reports")
+	errReportsPending = errors.New("the new leader is waiting for the other nodes' reports")
 )
 
 // withdrawal is the nodes and sites that some commands drain or remove.
@@ -36,20 +36,24 @@ func newWithdrawal(commands ...*controlv1.Command) withdrawal {
 	return withdrawn
 }
 
-// CheckOutage refuses a command after which a serving fleet would serve nothing,
-// unless it has AcceptOutage. Commands that are not applied yet count too.
-// A fleet in recovery serves nothing, so its drains need no confirmation.
+// CheckOutage refuses a command after which a serving fleet would serve nothing, or the control group would
+// tolerate no failure, unless it has AcceptOutage. Commands that are not applied yet count too.
+// A fleet in recovery serves nothing, so its commands need no confirmation.
 func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
-	l, withdrawn := c.leader, newWithdrawal(command)
-	if l == nil || command.GetAcceptOutage() || len(withdrawn.nodes)+len(withdrawn.sites) == 0 || c.state.IsRecovering() {
+	l := c.leader
+	if l == nil || command.GetAcceptOutage() || c.state.IsRecovering() {
 		return nil
 	}
-	commands := []*controlv1.Command{command}
-	for _, unapplied := range slices.Concat(l.pending, l.queuedCommands) {
-		commands = append(commands, unapplied.entry.GetCommand())
+	var unapplied []*controlv1.Command
+	for _, proposal := range slices.Concat(l.pending, l.queuedCommands) {
+		unapplied = append(unapplied, proposal.entry.GetCommand())
 	}
+	if err := l.checkControlRedundancy(command, unapplied); err != nil {
+		return err
+	}
+	withdrawn := newWithdrawal(command)
 	switch {
-	case l.isServingWithout(newWithdrawal(commands...)):
+	case len(withdrawn.nodes)+len(withdrawn.sites) == 0, l.isServingWithout(newWithdrawal(append(unapplied, command)...)):
 		return nil
 	case len(c.state.ListHolders()) > 0 && l.awaitsFirstReports(l.readClock()):
 		return errReportsPending

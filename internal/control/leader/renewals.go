@@ -43,8 +43,9 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 		reply(nil, RejectionError{fmt.Errorf("router %s runs a binary below cluster version %d: upgrade it", renewal.GetRouter(), core.ClusterVersion3)})
 		return
 	}
-	c.leader.discardDivergentCapacity(request)
 	queued := queuedRenewal{request, c.options.Clock.Now(), reply}
+	c.leader.discountStarvation(queued.receivedAt.Boot)
+	c.leader.discardDivergentCapacity(request)
 	c.leader.queuedRenewals = append(c.leader.queuedRenewals, queued)
 	c.leader.updateRouterView(queued)
 	c.restoreAccess(request)

@@ -16,6 +16,7 @@ type routerView struct {
 	renewal    *controlv1.Renewal
 	receivedAt clock.Instant
 	report     *controlv1.SiteReport
+	diskError  string
 	roundTrip  time.Duration
 	// divergence is why the router's history forbids a lease. divergentWorkers has the same by worker name.
 	divergence       error
@@ -52,7 +53,7 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 		l.plan = nil // It lacks this router's load.
 	}
 	view.renewal, view.receivedAt, view.report = renewal, queued.receivedAt.Boot, queued.request.GetReport()
-	view.roundTrip = queued.request.GetRoundTrip().AsDuration()
+	view.roundTrip, view.diskError = queued.request.GetRoundTrip().AsDuration(), queued.request.GetDiskError()
 	if hash := queued.request.GetWorkersHash(); hash != 0 {
 		view.workers, view.workersHash, view.workersReceivedAt = view.report.GetWorkers(), hash, view.receivedAt
 	}

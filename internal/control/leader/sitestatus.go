@@ -162,6 +162,9 @@ func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []s
 		}
 		status.Process, status.Joined, status.Ephemeral = report.GetProcess(), len(member.GetKeySha256()) > 0, member.GetEphemeral()
 		status.DuplicateAddress = l.identities.getDuplicateAddress(member.GetName(), now)
+		if view := l.findRunningView(member.GetName(), now); view != nil {
+			status.DiskError = view.diskError
+		}
 		nodeState, reason := l.getNodeState(member, report, sites[member.GetSite()], now)
 		controlapi.SetNodeState(status, nodeState, reason)
 		statuses = append(statuses, status)

@@ -39,7 +39,10 @@ func (f *fleet) requireHealth(expectedStates map[string]int, expectedCodes ...st
 	require.NoError(f.t, err)
 	var codes []string
 	for _, problem := range health.DiagnoseFleet(status, health.DefaultLimits()).GetProblems() {
-		codes = append(codes, problem.GetCode())
+		// The fixture has one control node.
+		if problem.GetCode() != "control_not_redundant" {
+			codes = append(codes, problem.GetCode())
+		}
 	}
 	require.Equal(f.t, expectedCodes, codes)
 	states := map[string]int{}

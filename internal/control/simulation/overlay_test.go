@@ -1,3 +1,6 @@
+// The mutants run in other processes, so the race detector would add nothing.
+//go:build !race
+
 package simulation
 
 import (

@@ -19,6 +19,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
 )
 
@@ -140,6 +141,34 @@ func TestFailoverTime(t *testing.T) {
 			minRoundTrip, durations[len(durations)/2], durations[len(durations)*99/100], slices.Max(durations))
 		require.Less(t, slices.Max(durations), leader.DefaultConfig().LeaseTTL/2)
 	}
+}
+
+// TestUrgentFailoverTime measures virtual time from the leader's crash in an early release until a new leader has canceled it.
+func TestUrgentFailoverTime(t *testing.T) {
+	t.Parallel()
+	var durations []time.Duration
+	for seed := range *seedCount / 4 {
+		w := startStableFleet(t, seed, 5, 250*time.Millisecond)
+		countControls := func(phase controlv1.CutoverPhase) (count int) {
+			for _, control := range w.controls {
+				if control.application != nil && control.application.GetState().GetDesiredState().GetPhase() == phase {
+					count++
+				}
+			}
+			return count
+		}
+		w.operator.executeCommand(newStartCommand("v1", nil), nil)
+		require.True(t, w.runUntil(2*time.Minute, func() bool { return w.checker.visibleEpoch == 1 }))
+		w.operator.executeCommand(newStartCommand("v2", nil), nil)
+		require.True(t, w.runUntil(3*time.Minute, func() bool { return countControls(controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING) == len(w.controls) }))
+		crashedAt := w.now
+		w.findLeader().crashProcess()
+		require.True(t, w.runUntil(4*time.Minute, func() bool { return countControls(controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING) < len(w.controls)-1 }))
+		durations = append(durations, w.now-crashedAt)
+	}
+	slices.Sort(durations)
+	t.Logf("round trips of 250ms: median %v, maximum %v", durations[len(durations)/2], slices.Max(durations))
+	require.Less(t, slices.Max(durations), 1200*time.Millisecond)
 }
 
 func (w *world) hasLeader() bool { return w.findLeader() != nil }

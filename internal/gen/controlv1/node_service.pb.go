@@ -177,6 +177,8 @@ type RenewRequest struct {
 	RecordedServing *ServingState `protobuf:"bytes,70,opt,name=recorded_serving,json=recordedServing,proto3" json:"recorded_serving,omitempty"`
 	// The leader grants no lease unless its state continues this position.
 	Position *HistoryPosition `protobuf:"bytes,71,opt,name=position,proto3" json:"position,omitempty"`
+	// Why the caller's disk lacks its latest epoch record, if a write has failed or is slow.
+	DiskError string `protobuf:"bytes,72,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// The router's stored copy. Set only if the control group may have lost part of it.
 	Access        *Access `protobuf:"bytes,40,opt,name=access,proto3" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -288,6 +290,13 @@ func (x *RenewRequest) GetPosition() *HistoryPosition {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *RenewRequest) GetDiskError() string {
+	if x != nil {
+		return x.DiskError
+	}
+	return ""
 }
 
 func (x *RenewRequest) GetAccess() *Access {
@@ -880,7 +889,7 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x0frelease_attempt\x18\t \x01(\rR\x0ereleaseAttempt\x12\"\n" +
 	"\frelinquished\x18\a \x01(\bR\frelinquished\x12B\n" +
 	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x90\x05\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\xaf\x05\n" +
 	"\fRenewRequest\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1e.gulmora.control.v1.SiteReportR\x06report\x12!\n" +
@@ -894,7 +903,9 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x11recorded_registry\x18\x15 \x01(\v2\x1c.gulmora.control.v1.RegistryR\x10recordedRegistry\x12$\n" +
 	"\x0ehas_held_lease\x18\x16 \x01(\bR\fhasHeldLease\x12K\n" +
 	"\x10recorded_serving\x18F \x01(\v2 .gulmora.control.v1.ServingStateR\x0frecordedServing\x12?\n" +
-	"\bposition\x18G \x01(\v2#.gulmora.control.v1.HistoryPositionR\bposition\x122\n" +
+	"\bposition\x18G \x01(\v2#.gulmora.control.v1.HistoryPositionR\bposition\x12\x1d\n" +
+	"\n" +
+	"disk_error\x18H \x01(\tR\tdiskError\x122\n" +
 	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\xac\x03\n" +
 	"\rRenewResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +

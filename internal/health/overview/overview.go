@@ -5,7 +5,6 @@ package overview
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
@@ -72,18 +71,30 @@ func (r *Reader) waitForDiagnosis(ctx context.Context) error {
 		queryContext, cancel := context.WithTimeout(ctx, memberQueryTimeout)
 		members := r.members.ListStatuses(queryContext)
 		cancel()
-		// The cluster file can list replaced nodes, so a minority of them can know a leader.
-		knowsLeader := slices.ContainsFunc(members, func(member consensus.NodeStatus) bool { return member.Leader != "" })
-		if controls := convertMembers(members); !knowsLeader && (!health.CanHaveQuorum(controls) || time.Since(start) >= electionTimeout) {
-			return NoLeaderError{health.DiagnoseMissingLeader(controls)}
+		if problem := DiagnoseMembers(members); problem != nil && (!health.CanHaveQuorum(convertMembers(members)) || time.Since(start) >= electionTimeout) {
+			return NoLeaderError{problem}
 		}
 	}
+}
+
+// DiagnoseMembers returns why the control group has no leader and what to do, or nil if a member knows one.
+func DiagnoseMembers(members []consensus.NodeStatus) *controlv1.Problem {
+	votingCount := 0
+	for _, member := range members {
+		// The cluster file can list replaced nodes, so a minority of them can know a leader.
+		if member.Leader != "" {
+			return nil
+		}
+		if member.Phase == consensus.PhaseVoting {
+			votingCount++
+		}
+	}
+	return health.DiagnoseMissingLeader(convertMembers(members), 2*votingCount <= len(members))
 }
 
 func convertMembers(members []consensus.NodeStatus) []*controlv1.NodeStatus {
 	controls := make([]*controlv1.NodeStatus, len(members))
 	for index, member := range members {
-		// A running member's own reason suggests an override, because it cannot tell that the others run too.
 		state, reason := controlv1.NodeState_NODE_STATE_NOT_READY, ""
 		if member.Phase == consensus.PhaseUnreachable {
 			state, reason = controlv1.NodeState_NODE_STATE_UNREACHABLE, member.Reason

@@ -79,13 +79,13 @@ func New(router *node.Node, callbacks Callbacks) (*Keeper, error) {
 		callbacks:     callbacks,
 		reportChanged: wakeup.NewSignal(),
 		holder:        lease.NewHolder(router.Identity.Name, router.Identity.Site, router.Incarnation, file.GetRecord()),
-		records:       &recordWriter{file: file, logger: router.Logger},
+		records:       newRecordWriter(file, router.Logger),
 		lapseCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "gulmora_router_lease_lapses_total",
 			Help: "Times that the router's lease expired.",
 		}),
 	}
-	keeper.published.Store(&publishedLease{Lease: keeper.holder.GetLease(), replaced: make(chan struct{})})
+	keeper.published.Store(newPublishedLease(keeper.holder.GetLease()))
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "gulmora_router_lease_remaining_seconds",
 		Help: "Time until the router's lease expires.",
@@ -101,7 +101,10 @@ func (k *Keeper) NotifyReportChanged() {
 
 // Run renews the lease until ctx ends. It then stops admission, relinquishes the lease and returns nil.
 func (k *Keeper) Run(ctx context.Context) error {
-	defer k.records.close()
+	writerContext, stopWriter := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWriter()
+	go k.records.run(writerContext)
+	defer k.records.waitForFlush(maxWriteWait)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	updates := make(chan *controlv1.WatchResponse)
@@ -120,6 +123,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 			k.relinquishLease(context.WithoutCancel(ctx))
 			return nil
 		case <-ticks:
+			if k.published.Load().IsPauseTimed() {
+				k.publishLease()
+			}
 		case <-k.reportChanged:
 			k.holder.ObserveReport(k.callbacks.SampleReport())
 		case update := <-updates:
@@ -139,6 +145,7 @@ func (k *Keeper) newRequest() *controlv1.RenewRequest {
 	k.publishLease() // An acknowledgement starts the timeout of the pause.
 	request.RoundTrip = durationpb.New(k.release.getRoundTrip())
 	request.PersistedTtlLimitIndex = k.records.file.GetRecord().GetTtlLimit().GetLogIndex()
+	request.DiskError = k.records.describeFault()
 	if k.callbacks.GetAccess != nil {
 		request.Access = k.callbacks.GetAccess(request.GetRenewal().GetEpochRecord() != nil)
 	}
@@ -192,11 +199,20 @@ func (k *Keeper) publishLease() {
 	if desired := k.holder.GetDesiredState(); desired != k.desired {
 		k.desired = desired
 		k.callbacks.OnDesiredState(desired)
-		k.records.save(k.holder.GetEpochRecord())
+		k.records.saveRecord(k.holder.GetEpochRecord(), k.getWriteTimeout())
 		k.node.Logger.Info("desired state received", "log_index", desired.GetLogIndex(), "epoch", desired.GetEpoch(),
 			"phase", controlapi.FormatEnum(desired.GetPhase()), "target", desired.GetTarget().GetName())
 	}
-	close(k.published.Swap(&publishedLease{Lease: k.holder.GetLease(), replaced: make(chan struct{})}).replaced)
+	k.holder.ExtendPause(k.published.Load().getStarvation())
+	close(k.published.Swap(newPublishedLease(k.holder.GetLease())).replaced)
+}
+
+// getWriteTimeout leaves time to renew a lease that is about to expire.
+func (k *Keeper) getWriteTimeout() time.Duration {
+	if remaining := k.published.Load().GetRemaining(k.node.Clock.Now()); remaining > 0 {
+		return min(maxWriteWait, remaining/2)
+	}
+	return maxWriteWait
 }
 
 func (k *Keeper) logLeaseChange() {

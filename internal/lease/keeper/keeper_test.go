@@ -13,6 +13,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -214,5 +215,25 @@ func TestRestartedKeeperReportsItsDiskToARecoveringGroup(t *testing.T) {
 		require.Len(t, report.GetRecordedRegistry().GetMembers(), 1)
 		require.Len(t, report.GetReport().GetWorkers(), 1)
 		require.False(t, report.GetHasHeldLease())
+	})
+}
+
+func TestStarvedRouterKeepsItsQueueButNotItsLease(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := &fixture{router: &node.Node{}}
+		holder := lease.NewHolder("router", "east", 1, nil)
+		grant := &controlv1.Grant{Expiry: durationpb.New(10 * time.Second), PauseTimeout: durationpb.New(3 * time.Second)}
+		holder.NewRequest(f.Now(), nil)
+		holder.HandleResponse(f.Now(), &controlv1.RenewResponse{Incarnation: 1, Sequence: 1, Grant: grant, DesiredState: f.newState(1, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE)})
+		holder.HandleDesiredState(f.newState(2, controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING))
+		holder.NewRequest(f.Now(), nil)
+		f.Keeper = &Keeper{node: &node.Node{Clock: f}}
+		f.published.Store(newPublishedLease(holder.GetLease()))
+
+		for _, expected := range []error{lease.ErrPaused, lease.ErrNoLease} {
+			f.elapsed.Add(int64(5 * time.Second))
+			time.Sleep(5 * time.Second)
+			require.ErrorIs(t, f.checkAdmission(), expected)
+		}
 	})
 }

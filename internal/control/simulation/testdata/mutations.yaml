@@ -120,6 +120,7 @@
       new: "return verifiedSlots*100 >= registeredSlots*(GatePercent-1)"
 - name: dead-workers-not-counted
   rule: Dead workers stay in the denominator.
+  faults: [worker loss]
   edits:
     - file: control/state/gate.go
       old: "g.Capacity.GetVerifiedSlots(), g.RegisteredSlots"
@@ -132,6 +133,7 @@
       new: ""
 - name: stale-reports-counted
   rule: The commit entry names the oldest index that is fresh.
+  faults: [site outage]
   edits:
     - file: control/state/gate.go
       old: "max(oldestFreshIndex, "
@@ -144,6 +146,7 @@
       new: "g.Capacity == nil ||"
 - name: reports-added-up
   rule: Two routers' reports are never added up.
+  faults: [worker link loss, worker loss]
   edits:
     - file: control/state/gate.go
       old: "siteGate.Capacity = capacity"
@@ -256,6 +259,7 @@
 # Early release.
 - name: activation-without-releases
   rule: An early activation applies only if every holder has released or expired.
+  faults: [isolation]
   edits:
     - file: control/state/cutover.go
       old: "holder.MustRelease = IsLive(holder)"
@@ -286,6 +290,7 @@
       new: ""
 - name: release-survives-cancel
   rule: Each attempt needs a new release from every holder.
+  faults: [delayed release, isolation]
   edits:
     - file: control/state/cutover.go
       old: "holder.MustRelease = IsLive(holder)"
@@ -316,6 +321,10 @@
     - file: lease/holder.go
       old: "if desired.GetLogIndex() <= h.stateIndex {"
       new: "if desired == nil || desired.GetLogIndex() == h.stateIndex {"
+    - file: lease/holder.go
+      old: "controlapi.CheckContinuity(controlapi.GetPosition(h.record, h.desired), desired)"
+      new: "error(nil)"
+  # The last edit removes a second guard: an older state does not continue the router's history.
 - name: lower-index-grant
   rule: A grant with a lower log index extends only the epoch at which it was issued.
   edits:
@@ -341,6 +350,7 @@
       new: "if commit.GetWaveIndex() > 0 { return }; s.fence = fence{"
 - name: release-names-no-wave
   rule: A release counts only for the wave that it names.
+  faults: [delayed release, isolation]
   edits:
     - file: control/state/cutover.go
       old: " && renewal.GetReleasedWaveIndex() == s.desired.GetWaveIndex()"
@@ -445,6 +455,7 @@
       new: "false"
 - name: poll-spans-control-restart
   rule: A poll starts over when a control node restarts.
+  faults: [restored disk, erased disk, forgotten acknowledgement, forgotten quorum membership, crash]
   edits:
     - file: control/consensus/poll.go
       old: "r.earliestPollTime = max(r.earliestPollTime, r.readClock())"
@@ -495,6 +506,7 @@
       new: ""
 - name: no-wait-after-override
   rule: After an override, nothing is granted for one TTL.
+  faults: [quorum loss]
   edits:
     - file: control/leader/recovery.go
       old: "s.getLeaseWait(s.now) <= 0 && "
@@ -507,6 +519,7 @@
       new: "known.GetHighestEpoch()"
 - name: polling-workers-ignored
   rule: Recovery reads the record of a worker that no router reports, and waits for it.
+  faults: [quorum loss with a stale survivor, quorum loss]
   edits:
     - file: control/leader/coordinator.go
       old: "c.leader.collectWorkerRecord(string(node), record)"
@@ -516,6 +529,7 @@
       new: "return false && slices"
 - name: stopped-workers-not-awaited
   rule: If a router is lost or has restarted, recovery waits for every worker.
+  faults: [quorum loss with a stale survivor, quorum loss]
   edits:
     - file: control/leader/recovery.go
       old: "return l.listUnreportedMembers(core.RoleWorker)"
@@ -536,18 +550,21 @@
       new: "true"
 - name: recorded-ttl-ignored
   rule: Recovery waits for the longest TTL limit that any node has persisted.
+  faults: [quorum loss after a TTL raise]
   edits:
     - file: control/leader/recovery.go
       old: ", reportedTTL)"
       new: ", 0*reportedTTL)"
 - name: ttl-granted-before-persisted
   rule: A longer TTL is granted only after every router and worker has persisted it.
+  faults: [quorum loss after a TTL raise]
   edits:
     - file: control/leader/leasettl.go
       old: "case len(s.listNodesWithoutLimit()) > 0:"
       new: "case false:"
 - name: lowered-ttl-shortens-earlier-grants
   rule: A lowered TTL applies to a holder only once its longer grants have expired.
+  faults: [lease TTL change, isolation]
   edits:
     - file: control/leader/leasettl.go
       old: "s.longGrantExpiry.Sub(s.now)"
