@@ -5,15 +5,19 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 // rolloutPhase is a state of the fleet in which a quorum can be lost.
 type rolloutPhase struct {
-	name    string
-	matches func(*state.State) bool
+	name      string
+	matches   func(*state.State) bool
+	needsUndo bool
 }
 
 func listRolloutPhases() []rolloutPhase {
@@ -21,21 +25,35 @@ func listRolloutPhases() []rolloutPhase {
 	isRollingBack := func(s *state.State) bool { return state.IsRollback(s.GetUnfinishedRollout()) }
 	isSplit := func(s *state.State) bool { return controlapi.AreCohortsSplit(s.GetDesiredState()) }
 	return []rolloutPhase{
-		{"bake", (*state.State).IsBakePending},
-		{"pending wave", func(s *state.State) bool { return isWavePending(s) && isSplit(s) }},
-		{"between waves", func(s *state.State) bool { return !isWavePending(s) && isSplit(s) }},
-		{"staging rollback", func(s *state.State) bool { return state.IsRollback(s.GetStagingRollout()) && isSplit(s) }},
-		{"rollback wave", isRollingBack},
+		{"bake", (*state.State).IsBakePending, false},
+		{"pending wave", func(s *state.State) bool { return isWavePending(s) && isSplit(s) }, false},
+		{"between waves", func(s *state.State) bool { return !isWavePending(s) && isSplit(s) }, false},
+		{"staging rollback", func(s *state.State) bool { return state.IsRollback(s.GetStagingRollout()) && isSplit(s) }, true},
+		{"rollback wave", isRollingBack, true},
 	}
 }
 
-// loseQuorumInRolloutPhase waits for a random phase. Half of the time it takes the backup
-// there instead, and loses the quorum after a later wave.
+// loseQuorumInRolloutPhase starts a canary, and waits for a random phase of it or of its rollback. Half
+// of the time it takes the backup there instead, and loses the quorum after a later wave.
 func (f fault) loseQuorumInRolloutPhase() bool {
+	if f.checker.visibleEpoch == 0 {
+		return false
+	}
 	phase, isBackupInPhase := chooseOne(f.random, listRolloutPhases()...), f.drawBoolean(0.5)
-	isInPhase := func() bool {
-		leader := f.findLeader()
-		return leader != nil && phase.matches(leader.application.GetState())
+	matchLeader := func(matches func(*state.State) bool) func() bool {
+		return func() bool {
+			leader := f.findLeader()
+			return leader != nil && matches(leader.application.GetState())
+		}
+	}
+	canary := &controlv1.RolloutOptions{CanaryShare: new(0.01), Bake: durationpb.New(3 * time.Second), Force: true}
+	f.operator.executeCommand(newStartCommand(chooseOne(f.random, modelVersions[1:]...).GetName(), canary), nil)
+	if phase.needsUndo {
+		f.waitUntil(faultDuration/2, matchLeader((*state.State).IsBakePending), func() {
+			if f.now < faultDuration {
+				f.operator.executeCommand(newUndoCommand(""), nil)
+			}
+		})
 	}
 	loseQuorum := func() {
 		f.runAfter(f.drawLogUniform(10*time.Millisecond, 2*time.Second), func() {
@@ -44,7 +62,7 @@ func (f fault) loseQuorumInRolloutPhase() bool {
 			}
 		})
 	}
-	f.waitUntil(faultDuration/2, isInPhase, func() {
+	f.waitUntil(faultDuration/2, matchLeader(phase.matches), func() {
 		if !isBackupInPhase {
 			loseQuorum()
 			return

@@ -25,7 +25,10 @@ const (
 	simulationPackage = "control/simulation"
 )
 
-var mutationSeedCount = flag.Uint64("mutation-seeds", 5000, "number of seeds within which TestMutations must detect each mutation")
+var (
+	mutationSeedCount     = flag.Uint64("mutation-seeds", 5000, "number of seeds within which TestMutations must detect each mutation")
+	searchesRareMutations = flag.Bool("rare-mutations", false, "let TestSeeds detect the rare mutations too, instead of their unit tests")
+)
 
 var violationPattern = regexp.MustCompile(`seed (\d+) at \S+: violated "([^"]+)"`)
 
@@ -38,6 +41,8 @@ type mutation struct {
 	Faults []string `yaml:"faults"`
 	// UnitTest, if set, must detect the mutation instead of TestSeeds.
 	UnitTest *unitTest `yaml:"unit_test"`
+	// IsRare means that TestSeeds detects the mutation too, but needs hundreds of seeds.
+	IsRare bool `yaml:"rare"`
 }
 
 type unitTest struct {
@@ -62,7 +67,7 @@ func TestMutations(t *testing.T) {
 	for _, mutated := range mutations {
 		t.Run(mutated.Name, func(t *testing.T) {
 			t.Parallel()
-			if test := mutated.UnitTest; test != nil {
+			if test := mutated.UnitTest; test != nil && (!mutated.IsRare || !*searchesRareMutations) {
 				require.Contains(t, binaries.runTest(t, "", *test), "--- PASS: "+test.Name)
 				require.Contains(t, binaries.runTest(t, mutated.Name, *test), "--- FAIL: "+test.Name, "no failure without the rule %q", mutated.Rule)
 				return

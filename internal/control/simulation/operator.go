@@ -86,8 +86,7 @@ func (o *operator) drawCommand() *controlv1.Command {
 			CanaryShare: new(chooseOne(w.random, 0, 0.01)), Bake: durationpb.New(chooseOne(w.random, 0, 0, 3*time.Second)),
 		})
 	case draw < 0.7:
-		undo := &controlv1.UndoRollout{Version: chooseOne(w.random, "", version)}
-		return &controlv1.Command{Operation: &controlv1.Command_UndoRollout{UndoRollout: undo}}
+		return newUndoCommand(chooseOne(w.random, "", version))
 	case draw < 0.73:
 		return &controlv1.Command{Operation: &controlv1.Command_PauseRollout{PauseRollout: &controlv1.PauseRollout{}}}
 	case draw < 0.76:
@@ -97,6 +96,10 @@ func (o *operator) drawCommand() *controlv1.Command {
 	default:
 		return newAbortCommand()
 	}
+}
+
+func newUndoCommand(version string) *controlv1.Command {
+	return &controlv1.Command{Operation: &controlv1.Command_UndoRollout{UndoRollout: &controlv1.UndoRollout{Version: version}}}
 }
 
 func newResumeCommand() *controlv1.Command {

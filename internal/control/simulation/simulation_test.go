@@ -53,7 +53,7 @@ func TestSeeds(t *testing.T) {
 
 func TestQuorumLossInEveryRolloutPhase(t *testing.T) {
 	t.Parallel()
-	total := runSeeds(t, defaultSeedCount/2, []string{"quorum loss in a rollout phase", "every control disk restored"})
+	total := runSeeds(t, defaultSeedCount/2, []string{"quorum loss in a rollout phase"})
 	for _, phase := range listRolloutPhases() {
 		require.Positive(t, total["quorum lost in phase: "+phase.name], phase.name)
 	}

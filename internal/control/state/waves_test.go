@@ -205,3 +205,16 @@ func TestRecoveryBetweenWavesKeepsAStagingRollback(t *testing.T) {
 	m.runWave()
 	m.requireCurrent(6, "v1")
 }
+
+func TestReleaseCountsOnlyForItsWave(t *testing.T) {
+	m := newSplitMachine(t, "")
+	require.NoError(t, m.commitWave())
+	require.NoError(t, m.apply("begin_release {epoch: 2 wave_index: 1}"))
+	for _, waveIndex := range []string{"0", "1"} {
+		require.ErrorContains(t, m.apply("activate {epoch: 2 wave_index: 1 early: true}"), "has not released")
+		for _, site := range siteNames {
+			m.renew(site+"1", "cluster_version: 3 released_below_epoch: 2 released_wave_index: "+waveIndex)
+		}
+	}
+	require.NoError(t, m.apply("activate {epoch: 2 wave_index: 1 early: true}"))
+}

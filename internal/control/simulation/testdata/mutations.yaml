@@ -64,6 +64,8 @@
       new: "0"
 - name: no-boot-clock
   rule: Deadlines use the boot clock, which never steps backward.
+  rare: true
+  unit_test: {package: lease, name: TestWallClockStepNeverExtendsLease}
   edits:
     - file: core/clock/deadline.go
       old: "now.Boot.Sub(d.Start.Boot)"
@@ -76,6 +78,7 @@
       new: "if holder.GetGrantIndex() == committed.Index && c.leader != nil {"
 - name: no-start-time-bound
   rule: After a restart or a snapshot, the node's own start time is the bound.
+  faults: [whole group restart, isolation]
   edits:
     - file: control/consensus/snapshot.go
       old: ", AppendedAt: r.readClock()"
@@ -108,6 +111,8 @@
 # Commit gate.
 - name: gate-outside-state-machine
   rule: The gate is evaluated when the commit entry applies.
+  rare: true
+  unit_test: {package: control/state, name: TestStaleReportBlocksCommit}
   edits:
     - file: control/state/cutover.go
       old: "if !gate.Passes() {"
@@ -200,6 +205,9 @@
       new: ""
 - name: proposals-forwarded
   rule: A deposed leader's proposal never reaches its successor's log.
+  rare: true
+  unit_test: {package: control/consensus, name: TestOnlyLeaderAcceptsProposals}
+  faults: [leadership transfer, pause]
   edits:
     - file: control/consensus/replica.go
       old: "DisableProposalForwarding: true"
@@ -272,6 +280,8 @@
       new: "case true:"
 - name: activation-after-cancel
   rule: The first of Cancel and Activate wins.
+  rare: true
+  unit_test: {package: control/state, name: TestReleaseCountsOnlyForItsAttempt}
   edits:
     - file: control/state/cutover.go
       old: "t.requirePhase(activate.GetEpoch(), controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING)"
@@ -291,6 +301,8 @@
 - name: release-survives-cancel
   rule: Each attempt needs a new release from every holder.
   faults: [delayed release, isolation]
+  rare: true
+  unit_test: {package: control/state, name: TestReleaseCountsOnlyForItsAttempt}
   edits:
     - file: control/state/cutover.go
       old: "holder.MustRelease = IsLive(holder)"
@@ -351,6 +363,8 @@
 - name: release-names-no-wave
   rule: A release counts only for the wave that it names.
   faults: [delayed release, isolation]
+  rare: true
+  unit_test: {package: control/state, name: TestReleaseCountsOnlyForItsWave}
   edits:
     - file: control/state/cutover.go
       old: " && renewal.GetReleasedWaveIndex() == s.desired.GetWaveIndex()"
@@ -407,6 +421,7 @@
 # Control storage and recovery.
 - name: empty-disk-bootstraps
   rule: An empty data directory never bootstraps a group.
+  faults: [erased disk]
   edits:
     - file: control/consensus/replica.go
       old: "now := options.Clock.Now().Boot"
@@ -431,6 +446,8 @@
       new: "hasLeaderAnswered"
 - name: poll-without-leader
   rule: That majority includes the leader of the highest term.
+  rare: true
+  unit_test: {package: control/consensus, name: TestPollMajorityMustIncludeLeader}
   edits:
     - file: control/consensus/poll.go
       old: "votingCount > voterCount/2 && hasLeaderAnswered"
@@ -443,6 +460,7 @@
       new: "len(r.listMissingControls()) <= 1"
 - name: poll-accepts-old-reports
   rule: A poll counts only the answers to this process.
+  faults: [crash loop, restored disk, forgotten acknowledgement, forgotten quorum membership, forgotten vote, forgotten term]
   edits:
     - file: control/consensus/poll.go
       old: "report.GetPoll().GetIncarnation() != r.incarnation || r.isExpired(report)"
@@ -456,6 +474,8 @@
 - name: poll-spans-control-restart
   rule: A poll starts over when a control node restarts.
   faults: [restored disk, erased disk, forgotten acknowledgement, forgotten quorum membership, crash]
+  rare: true
+  unit_test: {package: control/consensus, name: TestPollRepeatsAfterControlRestart}
   edits:
     - file: control/consensus/poll.go
       old: "r.earliestPollTime = max(r.earliestPollTime, r.readClock())"
@@ -474,6 +494,8 @@
       new: "r.floor.term = floor.term"
 - name: votes-never-expire
   rule: A candidate counts a vote only for a time shorter than a restart.
+  rare: true
+  unit_test: {package: control/consensus, name: TestCandidateIgnoresExpiredVotes}
   edits:
     - file: control/consensus/election.go
       old: "!r.election.votesExpiry.HasPassed(r.options.Clock.Now())"
@@ -506,7 +528,9 @@
       new: ""
 - name: no-wait-after-override
   rule: After an override, nothing is granted for one TTL.
-  faults: [quorum loss]
+  faults: [quorum loss after a TTL raise]
+  rare: true
+  unit_test: {package: control/leader, name: TestRecoveryOutlastsLeasesThatTheBackupDoesNotKnow}
   edits:
     - file: control/leader/recovery.go
       old: "s.getLeaseWait(s.now) <= 0 && "
@@ -551,6 +575,8 @@
 - name: recorded-ttl-ignored
   rule: Recovery waits for the longest TTL limit that any node has persisted.
   faults: [quorum loss after a TTL raise]
+  rare: true
+  unit_test: {package: control/leader, name: TestRecoveryOutlastsLeasesThatTheBackupDoesNotKnow}
   edits:
     - file: control/leader/recovery.go
       old: ", reportedTTL)"
@@ -558,6 +584,8 @@
 - name: ttl-granted-before-persisted
   rule: A longer TTL is granted only after every router and worker has persisted it.
   faults: [quorum loss after a TTL raise]
+  rare: true
+  unit_test: {package: control/leader, name: TestRaisedTTLIsGrantedOnceEveryNodeHasPersistedIt}
   edits:
     - file: control/leader/leasettl.go
       old: "case len(s.listNodesWithoutLimit()) > 0:"
