@@ -74,8 +74,10 @@ func newRolloutStartCommand() *cobra.Command {
 		Short: "Stage a version on every site, then commit it as a new epoch",
 		Long: `Stage a version on every site, then commit it as a new epoch.
 
-Clients move in waves if one step does not fit. With --bake, the control group
-compares the version with the current one, and rolls it back if it is worse. A
+All clients move at once, unless that would delay requests by more than --max-delay.
+They then move in waves if they have client IDs, and otherwise with the least delay.
+With --bake, the control group compares the version with the current one, and rolls
+it back if it is worse. A
 bake that lacks evidence holds until it has some, or until promote or the deadline.
 
 The exit status is 0 once the epoch is active for every client and the bake has
@@ -90,7 +92,11 @@ the same rollout. Before the first wave, that also replaces its options, except
 	var canary units.Share
 	command.Flags().Var(&canary, "canary", "move only this share of the clients, such as 1%, until the bake has passed (default the control nodes' canary)")
 	bakeTime := command.Flags().Duration("bake", 0, "compare the versions for this long; 0 skips it (default the control nodes' bake, or 2m with a canary)")
+	maxDelay := command.Flags().Duration("max-delay", 0, "use waves if one step would delay requests for longer (default the control nodes' max_delay, 3s)")
 	flags.bind(command, func(ctx context.Context, client *client.Client, arguments []string) (*controlv1.Rollout, error) {
+		if *maxDelay < 0 {
+			return nil, cliutil.NewUsageError("--max-delay is %v, expected 0 or a positive duration", *maxDelay)
+		}
 		if *bakeTime < 0 {
 			return nil, cliutil.NewUsageError("--bake is %v, expected 0 or a positive duration", *bakeTime)
 		}
@@ -103,6 +109,9 @@ the same rollout. Before the first wave, that also replaces its options, except
 		}
 		if command.Flags().Changed("bake") {
 			options.Bake = durationpb.New(*bakeTime)
+		}
+		if command.Flags().Changed("max-delay") {
+			options.MaxDelay = durationpb.New(*maxDelay)
 		}
 		return client.StartRollout(ctx, core.VersionName(arguments[0]), options)
 	})

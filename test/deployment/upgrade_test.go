@@ -59,9 +59,11 @@ func installRelease(t *testing.T, releaseDirectory string, residentVersionLimit 
 	f.writeFile("fleet.yaml", []byte(f.localize(description)))
 	f.environment = append(f.environment, "GULMORA_CLUSTER="+f.getPath("fleet/cluster.json"), "RELEASE="+releaseDirectory)
 	f.runWithRelease(`gulmora init fleet.yaml --dir fleet
-		gulmora key create web > web.secret
+		# Below cluster version 3 this edits a file that the routers get when they are installed.
+		if [[ -e fleet/api-keys.yaml ]]; then gulmora key create web > web.secret; fi
 		for router in fleet/nodes/*-router-*; do cp client.crt client.key "$router"; done
-		for node in $(ls fleet/nodes); do "$RELEASE/deploy/install-node" fleet "$node"; done`)
+		for node in $(ls fleet/nodes); do "$RELEASE/deploy/install-node" fleet "$node"; done
+		[[ -e web.secret ]] || gulmora key create web > web.secret`)
 	for range 2 {
 		f.runWithRelease(f.newRolloutScript())
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/control/planner"
@@ -33,18 +34,18 @@ func (a assessment) newCapacityBlocker() blocker {
 	})
 	const urgentRemedy = "`gulmora rollout promote --urgent` moves all clients now, and refuses those that do not fit"
 	switch {
-	case plan.Obstacle != planner.ObstacleNone && len(failed.names) > 0:
+	case plan.StallReason != planner.StallNone && len(failed.names) > 0:
 		return blocker{
 			sites: failed.sites, since: a.progress.feasibleAt,
 			reason: fmt.Sprintf("%s has failed on %s, and %s reports %.300q", version, joinFirst(failed.names, ", "), failed.names[0], a.getWorkerError(failed.names[0])),
 			remedy: "fix the reported errors, or run `gulmora rollout " + a.getCancelCommand() + "` if the version is at fault",
 		}
-	case plan.Obstacle != planner.ObstacleNone:
+	case plan.StallReason != planner.StallNone:
 		return a.newLoadBlocker()
 	case len(loading.names) > 0:
 		return blocker{
 			sites: loading.sites, since: a.progress.capacityAdvancedAt.Add(reloadStallTimeout),
-			reason: fmt.Sprintf("%d workers are draining or loading %s, and %d have it loaded", len(loading.names), version, len(ready.names)),
+			reason: fmt.Sprintf("draining or loading %s on %s, with %d ready", version, english.Plural(len(loading.names), "worker", ""), len(ready.names)),
 			remedy: fmt.Sprintf("check the engines of %s; %s", joinFirst(loading.names, ", "), urgentRemedy),
 		}
 	case len(incomplete.names) > 0:
@@ -58,7 +59,7 @@ func (a assessment) newCapacityBlocker() blocker {
 	}
 }
 
-// newLoadBlocker explains planner.ObstacleLoad.
+// newLoadBlocker explains planner.StallLoad.
 func (a assessment) newLoadBlocker() blocker {
 	fleet := a.getPlan().fleet
 	all := a.selectWorkers(func(*planner.Worker) bool { return true })
@@ -75,9 +76,10 @@ func (a assessment) newLoadBlocker() blocker {
 	}
 	return blocker{
 		sites: all.sites, since: a.progress.feasibleAt,
-		reason: fmt.Sprintf("%.0f open streams use %.0f%% of %.0f slots, which leaves too few workers to load %s for the %.0f streams %s, which must move together",
-			streamCount, 100*streamCount/max(all.slots, 1), all.slots, a.rollout.GetVersion(), groupCount, group),
-		remedy: fmt.Sprintf("%s, add workers or wait until under %.0f%% of the slots are used, or run `gulmora rollout promote --accept-shedding`",
+		reason: fmt.Sprintf("%.0f open streams use %.0f%% of %.0f slots, which leaves too few workers to load %s for the %.0f streams %s, which must move together "+
+			"and would wait too long for the routers' rollout_queue_timeout of %v",
+			streamCount, 100*streamCount/max(all.slots, 1), all.slots, a.rollout.GetVersion(), groupCount, group, fleet.QueueTimeout),
+		remedy: fmt.Sprintf("%s, let the engines swap weights, add workers or wait until under %.0f%% of the slots are used, or run `gulmora rollout promote --accept-shedding`",
 			remedy, 100*streamCount/max(streamCount+groupCount, 1)/(1+a.config.CapacitySlack)),
 	}
 }
@@ -125,7 +127,7 @@ func (a assessment) estimateProgress() *controlv1.WaveProgress {
 	if streamCount := plan.fleet.SumDemand(core.GetAllCohorts()).Smoothed; streamCount >= 1 {
 		progress.MovedShare = plan.fleet.SumDemand(moved).Smoothed / streamCount
 	}
-	if plan.Obstacle != planner.ObstacleNone || a.rollout.GetEpoch() == 0 && !a.gate.Passes() {
+	if plan.StallReason != planner.StallNone || a.rollout.GetEpoch() == 0 && !a.gate.Passes() {
 		return progress
 	}
 	timeLeft := plan.TimeLeft + a.estimateBakeTime()

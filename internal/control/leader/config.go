@@ -31,6 +31,8 @@ type Config struct {
 	RolloutDeadline time.Duration `yaml:"rollout_deadline"`
 	// CapacitySlack is the share by which each version's loaded slots should exceed its open streams during a rollout.
 	CapacitySlack float64 `yaml:"capacity_slack"`
+	// MaxDelay applies to rollouts that do not set it: the longest wait of a request for which all clients move in one step.
+	MaxDelay time.Duration `yaml:"max_delay"`
 	// CapacityGrowthTimeout is how long a first wave that fits the fleet waits for one more worker to load.
 	CapacityGrowthTimeout time.Duration `yaml:"capacity_growth_timeout"`
 	// Canary and Bake apply to rollouts that do not set them.
@@ -48,6 +50,7 @@ func DefaultConfig() Config {
 		StallTimeout:          15 * time.Second,
 		RolloutDeadline:       2 * time.Hour,
 		CapacitySlack:         0.15,
+		MaxDelay:              3 * time.Second,
 		CapacityGrowthTimeout: 5 * time.Second,
 	}
 }
@@ -67,6 +70,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("stall_timeout %v must be positive", c.StallTimeout)
 	case c.RolloutDeadline <= 0:
 		return fmt.Errorf("rollout_deadline %v must be positive", c.RolloutDeadline)
+	case c.MaxDelay < 0:
+		return fmt.Errorf("max_delay %v must not be negative", c.MaxDelay)
 	case c.Bake < 0:
 		return fmt.Errorf("bake %v must not be negative", c.Bake)
 	case c.CapacityGrowthTimeout < 0:

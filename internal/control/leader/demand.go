@@ -6,51 +6,42 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/planner"
 	"github.com/gulmora/gulmora/internal/control/state"
-	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 // fleetDemand is the load of all running routers.
 type fleetDemand struct {
+	planner.Load
 	sampledAt clock.Instant
-	cohorts   planner.Demands
-	ages      planner.AgeDistribution
 }
 
-func (l *leader) listLoadReports(site state.Site, now clock.Instant) []*controlv1.LoadReport {
-	var reports []*controlv1.LoadReport
+// listRouterReports returns the reports of site's running routers.
+func (l *leader) listRouterReports(site state.Site, now clock.Instant) []*controlv1.SiteReport {
+	var reports []*controlv1.SiteReport
 	for _, router := range site.Routers {
 		if view := l.findRunningView(router, now); view != nil {
-			reports = append(reports, view.report.GetLoad())
+			reports = append(reports, view.report)
 		}
 	}
 	return reports
 }
 
 func (l *leader) sampleDemand(now clock.Instant) {
-	var cohortCounts [core.CohortCount]float64
-	var streamCount float64
-	ages := make(planner.AgeDistribution, controlapi.AgeLimitCount)
+	var sample planner.LoadSample
 	for _, site := range l.state.ListSites() {
-		for _, report := range l.listLoadReports(site, now) {
-			streamCount += addCounts(cohortCounts[:], report.GetCohortStreamCounts())
-			addCounts(ages, report.GetYoungerStreamCounts())
+		for _, report := range l.listRouterReports(site, now) {
+			addCounts(sample.CohortCounts[:], report.GetLoad().GetCohortStreamCounts())
+			addCounts(sample.YoungerCounts[:], report.GetLoad().GetYoungerStreamCounts())
+			sample.QueuedCount += float64(report.GetLoad().GetQueuedCount())
 		}
-	}
-	if streamCount == 0 {
-		ages = nil
-	}
-	for index := range ages {
-		ages[index] /= streamCount
 	}
 	elapsed := now.Sub(l.demand.sampledAt)
 	if l.awaitsFirstReports(now) {
 		elapsed = math.MaxInt64 // The earlier samples were incomplete.
 	}
-	l.demand.cohorts.AddSample(&cohortCounts, elapsed)
-	l.demand.sampledAt, l.demand.ages = now, ages
+	l.demand.AddSample(&sample, elapsed)
+	l.demand.sampledAt = now
 }
 
 // awaitsFirstReports reports whether running routers may not have found this leader yet.
@@ -58,23 +49,18 @@ func (l *leader) awaitsFirstReports(now clock.Instant) bool {
 	return now.Sub(l.electedAt) < reportLifetime
 }
 
-// addCounts adds each count to the sum with its index, and returns their total.
-func addCounts(sums []float64, counts []uint32) float64 {
-	var total float64
+// addCounts adds each count to the sum with its index.
+func addCounts(sums []float64, counts []uint32) {
 	for index, count := range counts[:min(len(counts), len(sums))] {
 		sums[index] += float64(count)
-		total += float64(count)
 	}
-	return total
 }
 
-func countVersionStreams(reports []*controlv1.LoadReport, version *controlv1.Version) float64 {
+func countVersionStreams(report *controlv1.LoadReport, version *controlv1.Version) float64 {
 	var streamCount float64
-	for _, report := range reports {
-		for _, load := range report.GetVersions() {
-			if bytes.Equal(load.GetDigest(), version.GetDigest()) {
-				streamCount += float64(load.GetStreamCount())
-			}
+	for _, load := range report.GetVersions() {
+		if bytes.Equal(load.GetDigest(), version.GetDigest()) {
+			streamCount += float64(load.GetStreamCount())
 		}
 	}
 	return streamCount

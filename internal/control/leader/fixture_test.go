@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
@@ -210,7 +211,7 @@ func (s *site) newStaticReport(workerCount int) *controlv1.SiteReport {
 		return &controlv1.SiteReport{} // A router connects to its workers once it has a registry.
 	}
 	streamCounts := []uint32{uint32(s.streamCount)}
-	load := &controlv1.LoadReport{CohortStreamCounts: streamCounts, YoungerStreamCounts: slices.Repeat(streamCounts, controlapi.AgeLimitCount)}
+	load := &controlv1.LoadReport{CohortStreamCounts: streamCounts, YoungerStreamCounts: slices.Repeat(streamCounts, controlapi.AgeLimitCount), QueueTimeout: durationpb.New(modelQueueTimeout)}
 	report := &controlv1.SiteReport{ActiveStreams: s.streamCount, Load: load}
 	for index := range workerCount {
 		current := &controlv1.WorkerVersion{Digest: desired.GetCurrent().GetDigest(), State: ready}

@@ -2,8 +2,9 @@ package leader
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
-	"time"
 
 	"github.com/gulmora/gulmora/internal/control/planner"
 	"github.com/gulmora/gulmora/internal/control/state"
@@ -12,21 +13,12 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-const (
-	// assignmentDelay is the typical time from a change of load until a worker has the assignment that it causes.
-	assignmentDelay = 600 * time.Millisecond
-	// arrivalTolerance is how much later than expected a loading worker may become ready.
-	arrivalTolerance = 2 * time.Second
-)
-
 // measuredFleet is the planner's input, with the names that its indexes refer to.
 type measuredFleet struct {
 	planner.Fleet
 	// versions have distinct digests, or are nil.
 	versions    [planner.RoleCount]*controlv1.Version
 	workerNames []string
-	// reloadDurations has what the workers have measured, for each role.
-	reloadDurations [planner.RoleCount][]time.Duration
 	// lacksReport means that the workers of a live site are unknown.
 	lacksReport bool
 }
@@ -34,42 +26,52 @@ type measuredFleet struct {
 func (a assessment) measureFleet() *measuredFleet {
 	desired := a.state.GetDesiredState()
 	a.sampleDemand(a.now)
-	fleet := &measuredFleet{Fleet: planner.Fleet{Demands: a.demand.cohorts, Ages: a.demand.ages, RegisteredSlots: float64(a.gate.FleetSlots)}}
+	fleet := &measuredFleet{Fleet: planner.Fleet{Load: a.demand.Load, QueueTimeout: math.MaxInt64}}
 	fleet.assignRoles(desired)
 	for _, site := range a.gate.Sites {
 		workers := a.listSiteWorkers(site.Site, a.now)
+		slices.SortFunc(workers, func(first, second siteWorker) int {
+			return cmp.Compare(first.member.GetName(), second.member.GetName())
+		})
 		fleet.lacksReport = fleet.lacksReport || !a.hasFreshWorkers(a.getSiteView(site.Site, a.now), a.now)
+		firstIndex := len(fleet.Workers)
 		for _, worker := range workers {
 			if !controlapi.IsDrained(desired.GetRegistry(), worker.member) && !worker.member.GetJoining() {
 				fleet.addWorker(worker, desired)
 			}
 		}
 		fleet.applyNewerCapacity(site)
-		measured := planner.Site{OccupiedSlots: float64(a.getSiteView(site.Site, a.now).report.GetActiveStreams())}
-		for role, version := range fleet.versions {
-			measured.StreamCounts[role] = countVersionStreams(a.listLoadReports(site.Site, a.now), version)
-		}
+		measured := fleet.applyRouterReports(firstIndex, a.listRouterReports(site.Site, a.now))
+		measured.OccupiedSlots = float64(a.getSiteView(site.Site, a.now).report.GetActiveStreams())
 		fleet.Sites = append(fleet.Sites, measured)
 	}
-	fleet.estimateReload(state.IsRollback(a.rollout))
-	a.estimateArrivals(fleet)
+	a.progress.reloads.updateWorkers(fleet, a.now)
 	return fleet
 }
 
-// estimateArrivals distrusts the measured reloads while many others take longer,
-// as they do if workers must wait for their longest streams.
-func (a assessment) estimateArrivals(fleet *measuredFleet) {
-	overdueCount := 0
-	for index, name := range fleet.workerNames {
-		if assignedAt, isKnown := a.assignedAt[name]; isKnown {
-			worker := &fleet.Workers[index]
-			worker.TimeUntilReady = fleet.ReloadDuration - a.now.Sub(assignedAt)
-			if worker.IsLoading() && worker.TimeUntilReady < -arrivalTolerance {
-				overdueCount++
+// applyRouterReports adds what the routers of one site have measured. Its workers start at firstIndex.
+func (f *measuredFleet) applyRouterReports(firstIndex int, reports []*controlv1.SiteReport) (site planner.Site) {
+	workers := f.Workers[firstIndex:]
+	var prefillBacklog float64
+	for _, report := range reports {
+		prefillBacklog += report.GetPrefillBacklog()
+		f.QueueTimeout = min(f.QueueTimeout, report.GetLoad().GetQueueTimeout().AsDuration())
+		for role, version := range f.versions {
+			site.StreamCounts[role] += countVersionStreams(report.GetLoad(), version)
+		}
+		for index := range workers {
+			streamCount := float64(report.GetUnmovableStreamCounts()[f.workerNames[firstIndex+index]])
+			if report.GetLoad().GetQueueTimeout() == nil {
+				streamCount = workers[index].Slots // A router of cluster version 3 does not count them.
 			}
+			workers[index].UnmovableStreamCount += streamCount
 		}
 	}
-	fleet.IsReloadMeasured = fleet.IsReloadMeasured && 10*overdueCount <= len(fleet.reloadDurations[planner.Incoming])
+	// An engine with a mean backlog of L prompts is busy for L / (1 + L) of the time, as in an M/M/1 queue.
+	for _, worker := range workers {
+		f.PrefillSlots += worker.Slots * prefillBacklog / (float64(len(workers)) + prefillBacklog)
+	}
+	return site
 }
 
 // assignRoles sets the versions and their cohorts.
@@ -132,16 +134,15 @@ func (f *measuredFleet) addWorker(reported siteWorker, desired *controlv1.Desire
 	} else if role, hasRole := f.findRole(controlapi.FindAssignment(desired, name)); hasRole && role == planner.Retired {
 		worker.Assignment = role
 	}
+	var versions [planner.RoleCount]*controlv1.WorkerVersion
 	for role, version := range f.versions {
 		staged := controlapi.FindWorkerVersion(reported.report, version.GetDigest())
-		worker.States[role] = convertVersionState(staged)
+		versions[role], worker.States[role] = staged, convertVersionState(staged)
 		if worker.IsSingleResident && controlapi.IsReady(staged) && planner.Role(role) != worker.Assignment {
 			worker.HasStaleReport = true
 		}
-		if duration := staged.GetReloadDuration(); duration != nil {
-			f.reloadDurations[role] = append(f.reloadDurations[role], duration.AsDuration())
-		}
 	}
+	worker.LoadDuration = getLoadDuration(versions)
 	f.Workers, f.workerNames = append(f.Workers, worker), append(f.workerNames, name)
 }
 
@@ -182,20 +183,5 @@ func (f *measuredFleet) applyNewerCapacity(site state.SiteGate) {
 		} else if site.Capacity.GetVerifiedSlots() == site.Capacity.GetRunningSlots() {
 			worker.States[planner.Incoming] = planner.StateVerified
 		}
-	}
-}
-
-// estimateReload uses the outgoing version's durations until the incoming one has
-// some. A rollback uses both, because its own may be from starts without a drain.
-func (f *measuredFleet) estimateReload(isRollback bool) {
-	incoming, outgoing := f.reloadDurations[planner.Incoming], f.reloadDurations[planner.Outgoing]
-	slices.Sort(incoming)
-	slices.Sort(outgoing)
-	if f.IsReloadMeasured = len(incoming) > 0; f.IsReloadMeasured {
-		f.ReloadDuration, f.MedianReloadDuration = incoming[len(incoming)*9/10]+assignmentDelay, incoming[len(incoming)/2]+assignmentDelay
-	}
-	if len(outgoing) > 0 && (isRollback || !f.IsReloadMeasured) {
-		f.MedianReloadDuration = max(f.MedianReloadDuration, outgoing[len(outgoing)/2]+assignmentDelay)
-		f.ReloadDuration = max(f.ReloadDuration, f.MedianReloadDuration)
 	}
 }

@@ -48,10 +48,8 @@ type leader struct {
 
 	identities identityTracker
 
-	demand fleetDemand
-	plan   *capacityPlan
-	// assignedAt has, by worker name, when this leader last changed its version.
-	assignedAt                               map[string]clock.Instant
+	demand                                   fleetDemand
+	plan                                     *capacityPlan
 	reviewedAt, lastAssignmentAt, lastJoinAt clock.Instant
 }
 
@@ -91,7 +89,6 @@ func newLeader(coordinator *Coordinator) *leader {
 		electedAt:             coordinator.readClock(),
 		ranAt:                 coordinator.readClock(),
 		routers:               map[string]*routerView{},
-		assignedAt:            map[string]clock.Instant{},
 		persistedLimitIndexes: map[string]uint64{},
 		records:               newRecordCollection(),
 	}

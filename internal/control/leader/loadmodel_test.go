@@ -2,12 +2,8 @@ package leader_test
 
 import (
 	"cmp"
-	"errors"
-	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -18,14 +14,13 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/router/loadmeter"
 )
 
 const (
 	modelInterval      = 100 * time.Millisecond
 	meanStreamDuration = 10550 * time.Millisecond
-	maxStreamDuration  = 90 * time.Second
+	restartTime        = 180 * time.Second
 	// drainDelay covers the delivery of an assignment, and a worker's grace period.
 	drainDelay = 600 * time.Millisecond
 )
@@ -42,14 +37,24 @@ type loadOptions struct {
 	anonymousShare, busyClientShare float64
 	// dualResidentCount is how many workers of each site hold two versions.
 	dualResidentCount int
-	cannotResume      bool
+	// restartingCount is how many workers of each site take restartTime instead of loadTime.
+	restartingCount int
+	// pinnedShare is the share of the streams that cannot migrate.
+	pinnedShare float64
+	// prefillShare is how busy prefill keeps an engine before the rollout. It prefills one prompt at a time.
+	prefillShare float64
+	// meanDuration and durationSigma replace the mean and the shape of the streams' log-normal durations.
+	meanDuration  time.Duration
+	durationSigma float64
+	// zipfExponent replaces the skew of the clients.
+	zipfExponent float64
 	// slowVersion's streams take 5 times as long.
 	slowVersion string
 	seed        uint64
 }
 
 // loadedFleet adds a queueing model to a fleet: Poisson arrivals from Zipf-distributed
-// clients, and log-normal stream durations. A request without a free slot is refused at once.
+// clients, and log-normal stream durations. A request without a free slot waits for up to modelQueueTimeout.
 type loadedFleet struct {
 	*fleet
 	loadOptions
@@ -66,7 +71,12 @@ type loadedFleet struct {
 	totalSlotCount int
 	nextArrival    clock.Instant
 	refusalCount   int
-	cohortEpochs   [core.CohortCount]core.Epoch
+	migrationCount int
+	// longestDelay is the longest time to a first token.
+	longestDelay time.Duration
+	// prefillBacklogs has each site's SiteReport.PrefillBacklog.
+	prefillBacklogs []float64
+	cohortEpochs    [core.CohortCount]core.Epoch
 }
 
 type modelWorker struct {
@@ -76,14 +86,14 @@ type modelWorker struct {
 	// restartsAt is when a crashed worker runs again.
 	restartsAt       clock.Instant
 	holdsTwoVersions bool
-	extraLoadTime    time.Duration
+	// loadTime is what the worker forecasts, and extraLoadTime what it then takes in addition.
+	loadTime, extraLoadTime time.Duration
+	prefillEndsAt           clock.Instant
+	pinnedCount             int
 	// failingVersion never loads.
 	failingVersion string
 	instances      []*modelInstance
-	// plannedAt is when each version that is not ready yet was first planned.
-	plannedAt       map[string]clock.Instant
-	reloadDurations map[string]*durationpb.Duration
-	streamCount     int
+	streamCount    int
 }
 
 type modelInstance struct {
@@ -95,14 +105,6 @@ type modelInstance struct {
 	isLoaded, fails bool
 }
 
-type modelStream struct {
-	siteIndex int
-	cohort    core.Cohort
-	entry     loadmeter.Entry
-	instance  *modelInstance // Nil until the admission.
-	endsAt    clock.Instant
-}
-
 // newLoadedFleet returns a fleet that serves v1 at a steady load.
 func newLoadedFleet(t testing.TB, options loadOptions) *loadedFleet {
 	slotCounts := make([]int, len(options.workerCounts))
@@ -112,14 +114,18 @@ func newLoadedFleet(t testing.TB, options loadOptions) *loadedFleet {
 	f := &loadedFleet{fleet: newFleetWithLayout(t, true, options.workerCounts, slotCounts), loadOptions: options}
 	f.stagedAt = make([]clock.Instant, len(f.sites))
 	f.random = rand.New(rand.NewPCG(options.seed, 1))
-	f.clients = rand.NewZipf(f.random, 1.01, 10, 100_000)
+	f.clients = rand.NewZipf(f.random, cmp.Or(options.zipfExponent, 1.01), 10, 100_000)
+	f.meanDuration, f.durationSigma = cmp.Or(f.meanDuration, meanStreamDuration), cmp.Or(f.durationSigma, 1)
+	f.prefillBacklogs = make([]float64, len(f.sites))
 	f.meters, f.reports = make([]loadmeter.Meter, len(f.sites)), make([]*controlv1.SiteReport, len(f.sites))
 	for siteIndex, s := range f.sites {
 		s.sampleReport = func() *controlv1.SiteReport { return f.reports[siteIndex] }
 		for index := range options.workerCounts[siteIndex] {
-			worker := &modelWorker{name: s.getWorkerName(index), siteIndex: siteIndex, holdsTwoVersions: index < options.dualResidentCount, plannedAt: map[string]clock.Instant{}}
+			worker := &modelWorker{name: s.getWorkerName(index), siteIndex: siteIndex, holdsTwoVersions: index < options.dualResidentCount}
 			worker.instances = []*modelInstance{{worker: worker, version: "v1", isLoaded: true}}
-			worker.reloadDurations = map[string]*durationpb.Duration{"v1": durationpb.New(options.loadTime)}
+			if worker.loadTime = options.loadTime; index >= options.workerCounts[siteIndex]-options.restartingCount {
+				worker.loadTime = restartTime
+			}
 			worker.slotCount = slotCounts[siteIndex]
 			f.workers, f.totalSlotCount = append(f.workers, worker), f.totalSlotCount+worker.slotCount
 		}
@@ -127,7 +133,8 @@ func newLoadedFleet(t testing.TB, options loadOptions) *loadedFleet {
 	}
 	f.nextArrival, f.stepInterval, f.beforeStep = f.now.Boot, modelInterval, f.advanceModel
 	f.waitTimeout = 20 * time.Minute // A rollout in waves takes several loads.
-	f.runFor(40 * time.Second)
+	f.runFor(max(40*time.Second, 4*f.meanDuration))
+	f.longestDelay = 0
 	return f
 }
 
@@ -140,98 +147,12 @@ func (f *loadedFleet) advanceModel() {
 	for f.nextArrival <= f.now.Boot {
 		f.addArrival()
 	}
-	f.streams = slices.DeleteFunc(f.streams, func(stream *modelStream) bool {
-		isOpen := f.advanceStream(stream)
-		if !isOpen {
-			stream.entry.Close()
-			stream.moveTo(nil)
-		}
-		return !isOpen
-	})
+	f.advanceStreams()
+	f.startMigrations()
 	for siteIndex, s := range f.sites {
 		if s.holder.IsRenewalDue(f.now) {
 			f.sampleSite(siteIndex)
 		}
-	}
-}
-
-func (f *loadedFleet) addArrival() {
-	meanInterval := float64(meanStreamDuration) / (f.utilization * float64(f.totalSlotCount))
-	f.nextArrival = f.nextArrival.Add(time.Duration(min(f.random.ExpFloat64()*meanInterval, float64(time.Hour))))
-	stream := &modelStream{siteIndex: f.workers[f.random.IntN(len(f.workers))].siteIndex}
-	for f.sites[stream.siteIndex].isPartitioned {
-		stream.siteIndex = f.random.IntN(len(f.sites))
-	}
-	if draw := f.random.Float64(); draw >= f.anonymousShare+f.busyClientShare {
-		stream.cohort = core.SelectCohort(core.HashClientID(strconv.FormatUint(f.clients.Uint64(), 10)))
-	} else if draw >= f.anonymousShare {
-		stream.cohort = 1
-	}
-	stream.entry = f.meters[stream.siteIndex].OpenStream(stream.cohort, f.now.Wall)
-	duration := time.Duration(float64(meanStreamDuration) * math.Exp(f.random.NormFloat64()-0.5))
-	stream.endsAt = f.now.Boot.Add(min(duration, maxStreamDuration))
-	f.streams = append(f.streams, stream)
-}
-
-func (f *loadedFleet) advanceStream(stream *modelStream) (isOpen bool) {
-	switch source := stream.instance; {
-	case stream.endsAt <= f.now.Boot || f.sites[stream.siteIndex].isPartitioned:
-		return false
-	case source == nil:
-		return f.admitStream(stream)
-	case (source.drainStart != 0 || f.sites[source.worker.siteIndex].isPartitioned) && !f.cannotResume:
-		stream.moveTo(cmp.Or(f.findFreeInstance(source.version, stream.siteIndex), source))
-	}
-	return true
-}
-
-func (f *loadedFleet) admitStream(stream *modelStream) (isOpen bool) {
-	admission, err := f.sites[stream.siteIndex].holder.GetLease().Admit(f.now, stream.cohort)
-	if errors.Is(err, lease.ErrPaused) || admission.IsHeld {
-		return true
-	}
-	if stream.moveTo(f.findFreeInstance(string(admission.Version), stream.siteIndex)); stream.instance == nil {
-		f.refusalCount++
-		return false
-	}
-	if admission.Epoch < f.cohortEpochs[stream.cohort] {
-		f.t.Fatalf("cohort %d has epoch %d after epoch %d", stream.cohort, admission.Epoch, f.cohortEpochs[stream.cohort])
-	}
-	f.cohortEpochs[stream.cohort] = admission.Epoch
-	stream.entry.SetVersion(admission.Digest)
-	if string(admission.Version) == f.slowVersion {
-		stream.endsAt = f.now.Boot.Add(5 * stream.endsAt.Sub(f.now.Boot))
-	}
-	return true
-}
-
-// findFreeInstance prefers the site with siteIndex, and then the least loaded worker.
-func (f *loadedFleet) findFreeInstance(version string, siteIndex int) *modelInstance {
-	var best *modelInstance
-	lowestCost := math.MaxInt
-	for _, worker := range f.workers {
-		cost := worker.streamCount
-		if worker.siteIndex != siteIndex {
-			cost += f.slotCount
-		}
-		if cost >= lowestCost || worker.streamCount == worker.slotCount || f.sites[worker.siteIndex].isPartitioned {
-			continue
-		}
-		if instance := worker.findInstance(version); instance != nil && instance.isLoaded && instance.drainStart == 0 {
-			best, lowestCost = instance, cost
-		}
-	}
-	return best
-}
-
-func (s *modelStream) moveTo(instance *modelInstance) {
-	if s.instance != nil {
-		s.instance.streamCount--
-		s.instance.worker.streamCount--
-	}
-	if s.instance = instance; instance != nil {
-		instance.streamCount++
-		instance.worker.streamCount++
 	}
 }
 
@@ -266,17 +187,15 @@ func (f *loadedFleet) reconcileWorker(worker *modelWorker) {
 		instance.drainStart = cmp.Or(instance.drainStart, now)
 		return !instance.isLoaded || instance.streamCount == 0 && now.Sub(instance.drainStart) >= drainDelay
 	})
-	maps.DeleteFunc(worker.plannedAt, func(version string, _ clock.Instant) bool { return !slices.Contains(planned, version) })
 	for _, version := range planned {
 		switch instance := worker.findInstance(version); {
 		case instance == nil:
-			worker.plannedAt[version] = cmp.Or(worker.plannedAt[version], now)
 			if len(worker.instances) < len(planned) {
-				instance = &modelInstance{worker: worker, version: version, readyAt: now.Add(f.loadTime + worker.extraLoadTime), fails: version == worker.failingVersion}
+				instance = &modelInstance{worker: worker, version: version, readyAt: now.Add(worker.loadTime + worker.extraLoadTime), fails: version == worker.failingVersion}
 				worker.instances = append(worker.instances, instance)
 			}
 		case !instance.isLoaded && !instance.fails && now >= instance.readyAt:
-			instance.isLoaded, worker.reloadDurations[version] = true, durationpb.New(now.Sub(worker.plannedAt[version]))
+			instance.isLoaded = true
 		}
 	}
 }
@@ -287,13 +206,14 @@ func (f *loadedFleet) crashWorker(worker *modelWorker, downtime time.Duration) {
 		instance.drainStart = f.now.Boot
 	}
 	worker.instances, worker.restartsAt = nil, f.now.Boot.Add(downtime)
-	clear(worker.plannedAt)
-	clear(worker.reloadDurations)
 }
 
 func (f *loadedFleet) sampleSite(siteIndex int) {
 	desired := f.sites[siteIndex].holder.GetDesiredState()
-	report := &controlv1.SiteReport{Load: f.meters[siteIndex].SampleReport(f.now.Wall)}
+	report := &controlv1.SiteReport{
+		Load: f.meters[siteIndex].SampleReport(f.now.Wall), PrefillBacklog: f.prefillBacklogs[siteIndex], UnmovableStreamCounts: map[string]uint32{},
+	}
+	report.Load.QueuedCount, report.Load.QueueTimeout = f.countQueuedStreams(siteIndex), durationpb.New(modelQueueTimeout)
 	for _, worker := range f.workers {
 		if worker.siteIndex != siteIndex || f.now.Boot < worker.restartsAt {
 			continue
@@ -306,13 +226,14 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 			}
 		}
 		report.Workers = append(report.Workers, reported)
+		report.UnmovableStreamCounts[worker.name] = uint32(worker.pinnedCount)
 		report.ActiveStreams += int64(worker.streamCount)
 	}
 	f.reports[siteIndex] = report
 }
 
 func (f *loadedFleet) describeVersion(worker *modelWorker, version *controlv1.Version) *controlv1.WorkerVersion {
-	described := &controlv1.WorkerVersion{Digest: version.GetDigest(), State: verified, ReloadDuration: worker.reloadDurations[version.GetName()]}
+	described := &controlv1.WorkerVersion{Digest: version.GetDigest(), State: verified, LoadForecast: &controlv1.LoadForecast{Duration: durationpb.New(worker.loadTime)}}
 	switch instance := worker.findInstance(version.GetName()); {
 	case instance == nil:
 		if version.GetName() != "v1" && f.now.Boot < f.stagedAt[worker.siteIndex] {

@@ -51,12 +51,16 @@ func (a assessment) newPolicy() planner.Policy {
 	policy := planner.Policy{
 		Seed:              a.rollout.GetId(),
 		SlackShare:        a.config.CapacitySlack,
+		MaxDelay:          a.config.MaxDelay,
 		IsBlocked:         !a.gate.Passes() || options.GetStageOnly(),
 		ShouldWithdraw:    a.progress.isStalled || options.GetStageOnly(),
-		IsBaking:          a.state.IsRolloutHeld(),
+		IsHeld:            a.state.IsRolloutHeld(),
 		IsRollback:        state.IsRollback(a.rollout),
 		AcceptsShedding:   options.GetAcceptShedding() || options.GetUrgent(),
 		IsCapacityGrowing: a.now.Sub(a.progress.grownAt) < a.config.CapacityGrowthTimeout,
+	}
+	if maxDelay := options.GetMaxDelay(); maxDelay != nil {
+		policy.MaxDelay = maxDelay.AsDuration()
 	}
 	if !policy.IsRollback {
 		policy.CanaryShare = options.GetCanaryShare()
@@ -106,12 +110,13 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 		return
 	}
 	changes, isSettled := fleet.reassignAbsentWorkers(desired), s.state.GetIncomingRollout() == nil
-	var reassigned []string
+	reassignedCount := 0
 	for index, worker := range plan.Workers {
 		name, version := fleet.workerNames[index], fleet.versions[worker.Assignment]
 		isSettled = isSettled && worker.Assignment == planner.Incoming
 		if worker.Assignment != fleet.Workers[index].Assignment {
-			changes[name], reassigned = version.GetName(), append(reassigned, name)
+			changes[name] = version.GetName()
+			reassignedCount++
 		} else if worker.IsSingleResident && controlapi.FindAssignment(desired, name) == nil {
 			changes[name] = version.GetName()
 		}
@@ -119,23 +124,14 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 	switch hasAssignments := len(desired.GetAssignments()) > 0; {
 	case isSettled && hasAssignments:
 		clear(changes)
-	case len(changes) == 0 || len(reassigned) == 0 && !hasAssignments && !isCommitNext:
+	case len(changes) == 0 || reassignedCount == 0 && !hasAssignments && !isCommitNext:
 		return
 	}
 	s.lastAssignmentAt = s.now
-	s.options.Logger.Info("assignments proposed", "version", fleet.versions[planner.Incoming].GetName(), "worker_count", len(reassigned),
-		"reload_duration", fleet.ReloadDuration.String())
+	s.options.Logger.Info("assignments proposed", "version", fleet.versions[planner.Incoming].GetName(), "worker_count", reassignedCount,
+		"round_count", plan.RoundCount, "predicted_delay", plan.Delay.Round(time.Millisecond).String())
 	assign := &controlv1.AssignWorkers{RolloutId: s.state.GetIncomingRollout().GetId(), Changes: changes}
-	s.propose(proposal{
-		entry: &controlv1.Entry{Operation: &controlv1.Entry_AssignWorkers{AssignWorkers: assign}},
-		onApplied: func(outcome outcome) {
-			for _, name := range reassigned {
-				if outcome.rejection == nil {
-					s.assignedAt[name] = s.now
-				}
-			}
-		},
-	})
+	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_AssignWorkers{AssignWorkers: assign}}})
 }
 
 // proposeJoins adds the joining workers that have loaded a version to the gate.

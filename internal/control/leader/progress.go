@@ -19,9 +19,10 @@ type rolloutProgress struct {
 	grownAt clock.Instant
 	// capacityAdvancedAt is when any worker last advanced, or a commit was last not permitted.
 	capacityAdvancedAt clock.Instant
-	// feasibleAt is when the planner last found no obstacle, or a commit was last not permitted.
+	// feasibleAt is when the planner last found no stall reason, or a commit was last not permitted.
 	feasibleAt clock.Instant
 	isStalled  bool
+	reloads    reloadTracker
 }
 
 type siteProgress struct {
@@ -74,7 +75,7 @@ func (a assessment) recordCapacity() {
 
 // recordStaging records the progress that the workers' reports show.
 func (a assessment) recordStaging() {
-	if a.isCommitPermitted() && a.getPlan().Obstacle == planner.ObstacleNone {
+	if a.isCommitPermitted() && a.getPlan().StallReason == planner.StallNone {
 		a.progress.feasibleAt = a.now
 	}
 	for _, site := range a.gate.Sites {

@@ -39,7 +39,7 @@ func (l *leader) listVersionShares() (shares []*controlv1.VersionShare) {
 
 func (l *leader) sumSmoothedStreams(cohorts core.CohortSet) (streamCount float64) {
 	for cohort := range cohorts.All() {
-		streamCount += l.demand.cohorts[cohort].Smoothed
+		streamCount += l.demand.Demands[cohort].Smoothed
 	}
 	return streamCount
 }

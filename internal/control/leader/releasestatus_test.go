@@ -54,6 +54,7 @@ func TestTheHistoryGivesEveryCohortsEpochAtEveryTime(t *testing.T) {
 	f.runUntilMoved(0.5)
 	f.runRollout(undo)
 	f.runRollout(`start_rollout {version: "v3"}`)
+	f.runFor(time.Minute)
 	rollouts, err := f.GetHistory()
 	require.NoError(t, err)
 	certainCount := 0

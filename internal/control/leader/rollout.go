@@ -26,7 +26,6 @@ func (l *leader) assessRollout(now clock.Instant) assessment {
 	rollout := l.state.GetIncomingRollout()
 	if l.progress == nil || l.progress.rolloutID != rollout.GetId() {
 		l.progress = newRolloutProgress(rollout.GetId(), now)
-		clear(l.assignedAt)
 	}
 	return assessment{leader: l, now: now, rollout: rollout, gate: l.state.EvaluateGate(l.getOldestFreshIndex(now), l.getLatestRenewal)}
 }

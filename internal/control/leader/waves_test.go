@@ -44,7 +44,7 @@ func TestWavesRefuseNothing(t *testing.T) {
 		"one site":               func(o *loadOptions) { o.workerCounts = []int{20} },
 		"one very busy client":   func(o *loadOptions) { o.busyClientShare = 0.25 },
 		"keys with and without":  func(o *loadOptions) { o.anonymousShare = 0.25 },
-		"streams cannot migrate": func(o *loadOptions) { o.cannotResume = true },
+		"streams cannot migrate": func(o *loadOptions) { o.pinnedShare = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -97,11 +97,6 @@ func TestShortLoadCutsOverInOneStepAboveHalfUtilization(t *testing.T) {
 	require.Less(t, f.runRollout(startV2), 5*time.Second)
 	f.requireSettled("v2")
 
-	options.cannotResume = true
-	f = newLoadedFleet(t, options)
-	f.execute(startV2)
-	f.runUntilState("stalled")
-	require.Zero(t, f.refusalCount)
 }
 
 func TestCommandsAtAnyInstantRefuseNothing(t *testing.T) {
@@ -201,7 +196,9 @@ func TestSiteThatStillLoadsTheCurrentVersionGivesUpOnlyItsShare(t *testing.T) {
 }
 
 func TestLoadThatFitsNoPlanStallsWithAdvice(t *testing.T) {
-	f := newLoadedFleet(t, newLoadOptions(0.6, 1))
+	options := newLoadOptions(0.6, 1)
+	options.loadTime = restartTime
+	f := newLoadedFleet(t, options)
 	f.execute(startV2)
 	f.runUntilState("stalled")
 	for _, expected := range []string{"without a client ID", "--client-ids", "under 43% of the slots", "--accept-shedding"} {

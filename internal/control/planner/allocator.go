@@ -41,8 +41,7 @@ func (a allocator) growIncoming(slotLimit float64, isShedding bool) {
 	if !a.Cohorts[Outgoing].IsEmpty() {
 		// Workers that hold both versions have one set of slots.
 		sharedSlots := a.sumSlots(func(worker *Worker) bool { return worker.isReady(Incoming) && worker.isReady(Outgoing) })
-		exclusiveSlots := a.sumSlots(matchReady(Incoming)) - sharedSlots
-		neededSlots += min(max(a.getNeededSlots(Incoming)-exclusiveSlots, 0), sharedSlots)
+		neededSlots += getSharedNeed(a.getNeededSlots(Incoming), a.sumSlots(matchReady(Incoming)), sharedSlots)
 	}
 	if isShedding {
 		neededSlots = 0
@@ -60,8 +59,13 @@ func (a allocator) growIncoming(slotLimit float64, isShedding bool) {
 	}
 }
 
-// assignTrialWorker keeps Incoming on one worker, which measures the reload and serves previews.
-func (a allocator) assignTrialWorker() {
+// getSharedNeed returns the part of Incoming's neededSlots that only the sharedSlots among its readySlots can cover.
+func getSharedNeed(neededSlots, readySlots, sharedSlots float64) float64 {
+	return min(max(neededSlots-max(readySlots-sharedSlots, 0), 0), sharedSlots)
+}
+
+// assignPreviewWorker keeps Incoming on one worker, which measures the load time and serves previews.
+func (a allocator) assignPreviewWorker() {
 	assignedCount := len(a.listWorkers(func(worker *Worker) bool { return worker.Assignment == Incoming }))
 	if assignedCount == 0 {
 		a.growIncoming(math.SmallestNonzeroFloat64, false)
@@ -77,14 +81,14 @@ func (a allocator) assignTrialWorker() {
 	}
 }
 
-// restoreOutgoing returns spare workers if the load has outgrown Outgoing. It starts at
-// half of the required margin, so that noise in the load does not make workers reload.
+// restoreOutgoing returns spare workers if the load has outgrown Outgoing. It starts
+// below the margin, so that noise in the load does not make workers reload.
 func (a allocator) restoreOutgoing(isEligible func(*Worker) bool) {
 	if a.Cohorts[Outgoing].IsEmpty() {
 		return
 	}
 	streamCount := a.SumDemand(a.Cohorts[Outgoing]).GetStreamCount()
-	deficit := (streamCount+newRequiredMargin(a.SlackShare).getSlots(streamCount))/2 - a.sumSlots(matchPlanned(Outgoing))
+	deficit := max(streamCount*(1+minSlackShare)*getSufficientShare(a.getDividedDuration(), routineDelay), 1) - a.sumSlots(matchPlanned(Outgoing))
 	for worker := range a.newPool(Incoming, a.getNeededSlots(Incoming), isEligible).releaseWorkers {
 		if deficit <= 0 {
 			return
@@ -97,7 +101,7 @@ func (a allocator) restoreOutgoing(isEligible func(*Worker) bool) {
 func matchSingleResident(worker *Worker) bool { return worker.IsSingleResident }
 
 func (a allocator) assignIncoming(worker *Worker) {
-	worker.Assignment, worker.TimeUntilReady = Incoming, a.ReloadDuration
+	worker.Assignment, worker.PhaseDuration = Incoming, 0
 }
 
 func (a allocator) listWorkers(matches func(*Worker) bool) []*Worker {

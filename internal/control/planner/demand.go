@@ -10,13 +10,8 @@ import (
 
 const (
 	smoothingTimeConstant = 15 * time.Second
-	// minTurnover applies when a pause in the arrivals has left no young streams.
-	minTurnover = 0.05
-	// The margins for random arrivals, in standard deviations of a Poisson count. The
-	// preferred one also covers the error of a demand that is measured for a few cohorts.
-	preferredDeviationCount, requiredDeviationCount = 5, 3
-	// minSlackShare covers the free slots that routers cannot find in time, because they are in other sites.
-	minSlackShare = 0.05
+	// minAgeShare is the least share of the streams from which their mean duration is estimated.
+	minAgeShare = 0.1
 )
 
 // Demand is the number of concurrent streams that some clients need.
@@ -24,93 +19,110 @@ type Demand struct {
 	Current, Smoothed float64
 }
 
-// Demands is indexed by cohort.
-type Demands [core.CohortCount]Demand
-
-// AddSample records the open streams, elapsed after the previous sample. The sum of the smoothed
-// demands never lags behind a rise. Workers would otherwise leave a version at each dip of a rising load.
-func (d *Demands) AddSample(streamCounts *[core.CohortCount]float64, elapsed time.Duration) {
-	weight := -math.Expm1(-elapsed.Seconds() / smoothingTimeConstant.Seconds())
-	var sum Demand
-	for cohort, streamCount := range streamCounts {
-		d[cohort] = Demand{Current: streamCount, Smoothed: d[cohort].Smoothed + weight*(streamCount-d[cohort].Smoothed)}
-		sum = sum.add(d[cohort])
-	}
-	if sum.Current > sum.Smoothed && sum.Smoothed > 0 {
-		for cohort := range d {
-			d[cohort].Smoothed = d[cohort].Smoothed / sum.Smoothed * sum.Current
-		}
-	}
-}
-
-// GetStreamCount follows a rise at once, and a fall slowly.
+// GetStreamCount follows a rise at once, and a fall slowly, so that no plan depends on a dip.
 func (d Demand) GetStreamCount() float64 { return max(d.Current, d.Smoothed) }
 
 func (d Demand) add(other Demand) Demand {
 	return Demand{Current: d.Current + other.Current, Smoothed: d.Smoothed + other.Smoothed}
 }
 
-// AgeDistribution has the share of the open streams that are younger than each
-// controlapi.GetAgeLimit. It is empty if the ages are unknown.
-type AgeDistribution []float64
+// LoadSample is the sum of the routers' reports at one instant.
+type LoadSample struct {
+	// CohortCounts and YoungerCounts count the open requests, including the queued ones.
+	CohortCounts  [core.CohortCount]float64
+	YoungerCounts [controlapi.AgeLimitCount]float64
+	QueuedCount   float64
+}
 
-// getTurnover returns the share of a steady load's streams that are replaced within duration.
-func (a AgeDistribution) getTurnover(duration time.Duration) float64 {
-	var lowerLimit time.Duration
-	var lowerShare float64
-	for index, share := range a {
-		limit := controlapi.GetAgeLimit(index)
-		if duration <= limit {
-			return max(lowerShare+(share-lowerShare)*float64(duration-lowerLimit)/float64(limit-lowerLimit), minTurnover)
+// Load is the traffic that the fleet would carry if no request waited. The zero value has no samples.
+type Load struct {
+	// Demands is indexed by cohort.
+	Demands [core.CohortCount]Demand
+	// Backlog is the number of requests that are open only because they have waited.
+	Backlog float64
+	// youngerCounts and openCount are smoothed.
+	youngerCounts [controlapi.AgeLimitCount]float64
+	openCount     float64
+}
+
+// AddSample records sample, elapsed after the previous one.
+func (l *Load) AddSample(sample *LoadSample, elapsed time.Duration) {
+	var openCount float64
+	for _, count := range sample.CohortCounts {
+		openCount += count
+	}
+	l.Backlog = min(advanceBacklog(l.Backlog, sample.QueuedCount, elapsed.Seconds(), l.getMeanDuration()), openCount)
+	demandShare := 1 - l.Backlog/max(openCount, 1)
+	weight := -math.Expm1(-elapsed.Seconds() / smoothingTimeConstant.Seconds())
+	for cohort, count := range sample.CohortCounts {
+		demand := &l.Demands[cohort]
+		demand.Current = demandShare * count
+		demand.Smoothed += weight * (demand.Current - demand.Smoothed)
+	}
+	for index, count := range sample.YoungerCounts {
+		l.youngerCounts[index] += weight * (min(count, demandShare*openCount) - l.youngerCounts[index])
+	}
+	l.openCount += weight * (demandShare*openCount - l.openCount)
+}
+
+// advanceBacklog returns the backlog after some seconds with queuedCount requests waiting. A request
+// that waits does not approach its end, so the backlog tends to queuedCount at the rate at which streams end.
+func advanceBacklog(backlog, queuedCount, seconds, meanDuration float64) float64 {
+	return queuedCount + (backlog-queuedCount)*math.Exp(-seconds/meanDuration)
+}
+
+// SumDemand adds up the demands of cohorts.
+func (l *Load) SumDemand(cohorts core.CohortSet) Demand {
+	var sum Demand
+	for cohort := range cohorts.All() {
+		sum = sum.add(l.Demands[cohort])
+	}
+	return sum
+}
+
+// getAgeShare returns an age limit in seconds, and the share of the streams that are younger. Without streams it is 1.
+func (l *Load) getAgeShare(index int) (limit, share float64) {
+	if share = 1; l.openCount > 0 {
+		share = l.youngerCounts[index] / l.openCount
+	}
+	return controlapi.GetAgeLimit(index).Seconds(), share
+}
+
+// getTurnover returns the share of a steady load's streams that are replaced within some seconds.
+// That equals the share that is younger.
+func (l *Load) getTurnover(seconds float64) float64 {
+	var lowerLimit, lowerShare float64
+	for index := range l.youngerCounts {
+		limit, share := l.getAgeShare(index)
+		if seconds <= limit {
+			return lowerShare + (share-lowerShare)*(seconds-lowerLimit)/(limit-lowerLimit)
 		}
 		lowerLimit, lowerShare = limit, share
 	}
 	return 1
 }
 
-// margin converts between streams and the slots that they need. The spare slots
-// are deviationCount standard deviations, kept between two shares of the streams.
-type margin struct {
-	deviationCount, minShare, maxShare float64
-}
-
-// newPreferredMargin has slack for the loss of a site. Reloading uses the slots that are neither
-// occupied nor slack, so it covers only the sites whose loss takes at most half of the idle ones.
-// Registered slots that are not running consume that slack, instead of the slots that reload.
-func newPreferredMargin(fleet *Fleet, streamCount, configuredShare float64) margin {
-	runningSlots := fleet.sumSlots(matchAll)
-	totalSlots := max(fleet.RegisteredSlots, runningSlots)
-	idleShare := (totalSlots - streamCount) / max(streamCount, 1)
-	share := max(minSlackShare, min(configuredShare, idleShare/4))
-	for _, siteSlots := range fleet.sumSlotsBySite(matchAll) {
-		if lossShare := siteSlots / (totalSlots - siteSlots); lossShare <= idleShare/2 {
-			share = max(share, lossShare)
+// findAgeLimit returns the first age limit, in seconds, below which are minShare of the streams, and their share.
+func (l *Load) findAgeLimit(minShare float64) (limit, share float64) {
+	for index := range l.youngerCounts {
+		if limit, share = l.getAgeShare(index); share >= minShare {
+			break
 		}
 	}
-	unusedShare := max(1-(totalSlots-runningSlots)/(share*max(streamCount, 1)), 0)
-	return margin{
-		deviationCount: requiredDeviationCount + unusedShare*(preferredDeviationCount-requiredDeviationCount),
-		minShare:       max(unusedShare*share, minSlackShare),
-		maxShare:       preferredDeviationCount,
+	return limit, share
+}
+
+// getMeanDuration returns the seconds for which a mean stream is open.
+func (l *Load) getMeanDuration() float64 {
+	limit, share := l.findAgeLimit(minAgeShare)
+	return -limit / math.Log1p(-min(max(share, minAgeShare), 1-minAgeShare))
+}
+
+// getDrainTime returns the seconds until streamCount open streams have probably all ended.
+func (l *Load) getDrainTime(streamCount float64) float64 {
+	if streamCount = min(streamCount, l.openCount); streamCount < 1 {
+		return 0
 	}
-}
-
-// newRequiredMargin applies if no cohort can move with the preferred one.
-func newRequiredMargin(configuredShare float64) margin {
-	return margin{deviationCount: requiredDeviationCount, minShare: min(minSlackShare, configuredShare), maxShare: configuredShare}
-}
-
-// getSlots is at least 1, because idle clients can send a request at any time.
-func (m margin) getSlots(streamCount float64) float64 {
-	spareSlots := max(m.minShare*streamCount, min(m.deviationCount*math.Sqrt(streamCount), m.maxShare*streamCount))
-	return max(streamCount+spareSlots, 1)
-}
-
-// getStreamLimit is the inverse of getSlots. It is negative without a slot.
-func (m margin) getStreamLimit(slots float64) float64 {
-	if slots < 1 {
-		return -1
-	}
-	root := math.Sqrt(slots+m.deviationCount*m.deviationCount/4) - m.deviationCount/2
-	return min(slots/(1+m.minShare), max(root*root, slots/(1+m.maxShare)))
+	limit, _ := l.findAgeLimit(1 - 0.5/streamCount)
+	return limit
 }

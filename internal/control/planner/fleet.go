@@ -6,6 +6,9 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 )
 
+// overdueDrainTime is the time after which a drain probably waits for streams that do not migrate.
+const overdueDrainTime = 5 * time.Second
+
 // Role is the part that a version has in a cutover.
 type Role int
 
@@ -37,17 +40,13 @@ type Fleet struct {
 	// Workers are the running, undrained workers of the live sites.
 	Workers []Worker
 	Sites   []Site
-	// RegisteredSlots is the slots of all undrained workers, including those that are not running.
-	RegisteredSlots float64
 	// Cohorts has the cohorts that each version admits. Those of a pending wave are in two sets.
 	Cohorts [RoleCount]core.CohortSet
-	Demands Demands
-	Ages    AgeDistribution
-	// ReloadDuration is the 90th percentile of the time from an assignment until
-	// the worker is ready. It and the median are 0 if they are unknown.
-	ReloadDuration, MedianReloadDuration time.Duration
-	// IsReloadMeasured is false while ReloadDuration is that of another version, or is often exceeded.
-	IsReloadMeasured bool
+	Load
+	// PrefillSlots is the slots of as many workers as the prefill of all requests keeps busy.
+	PrefillSlots float64
+	// QueueTimeout is how long every router lets a request wait for a slot.
+	QueueTimeout time.Duration
 }
 
 // Site is one live site.
@@ -71,8 +70,12 @@ type Worker struct {
 	// HasStaleReport means that States predates the assignment. The worker keeps that assignment,
 	// because after a change back, the report would show a version that may have been unloaded.
 	HasStaleReport bool
-	// TimeUntilReady is the rest of Fleet.ReloadDuration since the assignment, or 0 if its time is unknown.
-	TimeUntilReady time.Duration
+	// UnmovableStreamCount is the number of its streams that cannot migrate.
+	UnmovableStreamCount float64
+	// LoadDuration is the expected time from the end of a drain until the worker is ready for Incoming.
+	LoadDuration time.Duration
+	// PhaseDuration is how long the worker has been draining for Incoming, or loading it.
+	PhaseDuration time.Duration
 }
 
 func (w *Worker) isReady(role Role) bool {
@@ -91,8 +94,15 @@ func (w *Worker) isPlanned(role Role) bool {
 // IsLoading reports whether the worker is expected to become ready for Incoming.
 func (w *Worker) IsLoading() bool { return w.isPlanned(Incoming) && !w.isReady(Incoming) }
 
-// isArriving reports whether the worker is loading, and is not overdue.
-func (w *Worker) isArriving() bool { return w.IsLoading() && w.TimeUntilReady > 0 }
+// IsDraining reports whether the worker must unload another version before it loads Incoming.
+func (w *Worker) IsDraining() bool {
+	return w.IsSingleResident && w.IsLoading() && max(w.States[Outgoing], w.States[Retired]) >= StateDraining
+}
+
+// isArriving reports whether the worker is loading, and its drain is not overdue.
+func (w *Worker) isArriving() bool {
+	return w.IsLoading() && !(w.IsDraining() && w.PhaseDuration > overdueDrainTime)
+}
 
 func (f *Fleet) sumSlots(matches func(*Worker) bool) float64 {
 	var slots float64
@@ -134,13 +144,4 @@ func (f *Fleet) countStreams(role Role) float64 {
 		streamCount += site.StreamCounts[role]
 	}
 	return streamCount
-}
-
-// SumDemand adds up the demands of cohorts.
-func (f *Fleet) SumDemand(cohorts core.CohortSet) Demand {
-	var sum Demand
-	for cohort := range cohorts.All() {
-		sum = sum.add(f.Demands[cohort])
-	}
-	return sum
 }

@@ -1,8 +1,19 @@
 // Package planner decides which version each worker holds, and which cohorts
-// move in the next wave, so that each version has loaded capacity for the load
-// that it admits. It is a pure function of the leader's measurements, and keeps no
-// state: after a failover, a fault or an operator's command, the next plan
-// starts from what is loaded then.
+// move in the next wave. It is a pure function of the leader's measurements, and
+// keeps no state: after a failover, a fault or an operator's command, the next
+// plan starts from what is loaded then.
+//
+// Every decision comes from one queueing model, the projection, which predicts the
+// longest wait of a request after a wave. A plan has four steps:
+//
+//  1. The forecast projects all remaining waves with the preferred margin. If that
+//     delays requests by more than Policy.MaxDelay, it does so with the minimal margin.
+//  2. If that exceeds the routers' queue too, the rollout stalls.
+//  3. The allocator gives Incoming every worker that Outgoing does not need with that margin.
+//  4. All remaining cohorts move if their delay is within its limit, and waiting would not
+//     shorten it much. Otherwise those move that Incoming admits without a delay.
+//
+// So swaps of seconds yield one step, and restarts of minutes yield waves.
 package planner
 
 import (
@@ -14,9 +25,9 @@ import (
 )
 
 const (
-	// packingLead starts a drain before the other workers have room for its streams. They
-	// have room by the time that it takes effect, and until then the streams stay where they are.
-	packingLead         = 800 * time.Millisecond
+	// packingLead is the seconds by which a drain starts before the reports show room for its streams.
+	// There is room by the time that it takes effect, and until then the streams stay where they are.
+	packingLead         = 0.8
 	maxPackingLeadShare = 0.1
 )
 
@@ -26,30 +37,32 @@ type Policy struct {
 	Seed uint64
 	// SlackShare is the share by which a version's slots should exceed its streams.
 	SlackShare float64
+	// MaxDelay is the longest wait of a request for which all clients move in one step.
+	MaxDelay time.Duration
 	// IsBlocked means that no wave can commit, whatever the capacity.
 	IsBlocked bool
 	// ShouldWithdraw returns all but one of the preloaded workers to Outgoing, if no wave can commit.
 	ShouldWithdraw bool
 	// CanaryShare limits the first wave, unless it is 0.
 	CanaryShare float64
-	// IsBaking defers further waves, and keeps capacity for a rollback.
-	IsBaking        bool
+	// IsHeld defers further waves, and keeps capacity for a rollback.
+	IsHeld          bool
 	IsRollback      bool
 	AcceptsShedding bool
 	// IsCapacityGrowing means that a worker has recently become ready for Incoming.
 	IsCapacityGrowing bool
 }
 
-// Obstacle is why no sequence of waves moves all cohorts.
-type Obstacle int
+// StallReason is why no sequence of waves moves all cohorts.
+type StallReason int
 
 const (
-	// ObstacleNone means that the waves only wait for workers to load.
-	ObstacleNone Obstacle = iota
-	// ObstacleLoad means that the idle slots are too few for the largest cohort.
-	ObstacleLoad
-	// ObstacleFailure means that Incoming has failed on every worker that tried to load it.
-	ObstacleFailure
+	// StallNone means that the waves only wait for workers to load.
+	StallNone StallReason = iota
+	// StallLoad means that every plan would delay requests for longer than routers queue them.
+	StallLoad
+	// StallFailure means that Incoming has failed on every worker that tried to load it.
+	StallFailure
 )
 
 // Plan is the next step of a cutover.
@@ -57,12 +70,14 @@ type Plan struct {
 	// Workers is Fleet.Workers with the new assignments.
 	Workers []Worker
 	// Wave has the cohorts that should move from Outgoing to Incoming now.
-	Wave     core.CohortSet
-	Obstacle Obstacle
+	Wave        core.CohortSet
+	StallReason StallReason
 	// RoundCount is how many times workers must load before the last cohort can move.
 	RoundCount int
 	// TimeLeft is the expected time until then.
 	TimeLeft time.Duration
+	// Delay is the longest wait of a request that the remaining waves are expected to cause.
+	Delay time.Duration
 }
 
 // planner computes one Plan.
@@ -74,39 +89,41 @@ type planner struct {
 	order     cohortOrder
 	// totalStreams is the demand of all cohorts.
 	totalStreams float64
-	margin       margin
+	// meanDuration is the seconds of a mean stream, and reloadTime those of one round of reloads.
+	meanDuration, reloadTime float64
+	stepTurnovers            [stepCount]float64
+	margin                   margin
 }
 
 // ComputePlan does not modify fleet.
 func ComputePlan(fleet *Fleet, policy Policy) Plan {
-	p := &planner{Fleet: *fleet, Policy: policy, remaining: fleet.Cohorts[Outgoing].Subtract(fleet.Cohorts[Incoming])}
-	p.Workers = slices.Clone(fleet.Workers)
-	p.totalStreams = p.SumDemand(core.GetAllCohorts()).GetStreamCount()
-	p.order = p.orderCohorts()
-	p.margin = newPreferredMargin(fleet, p.totalStreams, p.SlackShare)
-
-	forecast, obstacle := p.chooseMargin()
-	isShedding := obstacle == ObstacleLoad && (p.AcceptsShedding || p.totalStreams < 1)
+	p := newPlanner(fleet, policy)
+	forecast, stallReason := p.chooseMargin()
+	isShedding := stallReason == StallLoad && (p.AcceptsShedding || p.totalStreams < 1)
 	if isShedding {
-		forecast.roundCount, obstacle = 1, ObstacleNone
+		forecast.roundCount, forecast.seconds, stallReason = 1, p.reloadTime, StallNone
 	}
 	allocator := allocator{p}
 	allocator.packRetiredVersion()
 	allocator.keepReserve(Retired)
-	plan := Plan{Workers: p.Workers, Obstacle: obstacle, RoundCount: forecast.roundCount}
+	plan := Plan{
+		Workers: p.Workers, StallReason: stallReason,
+		RoundCount: forecast.roundCount, TimeLeft: toDuration(forecast.seconds), Delay: toDuration(forecast.delay),
+	}
 	switch {
-	case p.IsBaking:
-		allocator.growIncoming(p.getBakeSlotLimit(), false)
+	case p.IsHeld:
+		allocator.growIncoming(p.getHoldSlotLimit(), false)
 		allocator.restoreOutgoing(matchSingleResident)
 	case p.remaining.IsEmpty():
 		allocator.growIncoming(math.Inf(1), false)
 		allocator.keepReserve(Outgoing)
-	case p.IsBlocked || obstacle != ObstacleNone:
+	case p.IsBlocked || stallReason != StallNone:
 		if !p.isFirstWave() {
-			p.margin = newRequiredMargin(p.SlackShare)
+			p.margin = p.newMinimalMargin(routineDelay)
 			allocator.growIncoming(p.getNeededSlots(Incoming), false)
+			plan.Wave = p.selectPartialWave(0)
 		} else if p.ShouldWithdraw || !p.IsBlocked {
-			allocator.assignTrialWorker()
+			allocator.assignPreviewWorker()
 		}
 		allocator.restoreOutgoing(matchSingleResident)
 	case isShedding:
@@ -117,39 +134,55 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 		allocator.restoreOutgoing(func(worker *Worker) bool { return worker.IsSingleResident && worker.States[Outgoing] == StateDraining })
 		plan.Wave = p.selectWave(forecast)
 	}
-	plan.TimeLeft = p.estimateTimeLeft(forecast.roundCount)
 	return plan
 }
 
-// chooseMargin lowers p.margin if the preferred one lets no cohort move.
-func (p *planner) chooseMargin() (forecast, Obstacle) {
+func newPlanner(fleet *Fleet, policy Policy) *planner {
+	p := &planner{Fleet: *fleet, Policy: policy, remaining: fleet.Cohorts[Outgoing].Subtract(fleet.Cohorts[Incoming])}
+	p.Workers = slices.Clone(fleet.Workers)
+	p.totalStreams = p.SumDemand(core.GetAllCohorts()).GetStreamCount()
+	p.order, p.meanDuration, p.stepTurnovers = p.orderCohorts(), p.getMeanDuration(), p.computeStepTurnovers()
+	p.reloadTime = p.estimateReloadTime()
+	p.margin = p.newPreferredMargin()
+	return p
+}
+
+// estimateReloadTime returns the seconds that the slowest worker takes, among the fastest ones that together carry the load.
+func (p *planner) estimateReloadTime() float64 {
+	reloads := make([]reload, len(p.Workers))
+	for index := range p.Workers {
+		reloads[index] = p.newReload(&p.Workers[index])
+	}
+	slices.SortFunc(reloads, compareReloads)
+	seconds, slots := float64(assignmentDelay), 0.0
+	for index := 0; index < len(reloads) && slots <= p.totalStreams; index++ {
+		seconds, slots = reloads[index].getDuration(), slots+reloads[index].slots
+	}
+	return seconds
+}
+
+// chooseMargin lowers p.margin if the preferred one delays requests by more than the policy permits.
+func (p *planner) chooseMargin() (forecast, StallReason) {
 	if p.remaining.IsEmpty() {
-		return forecast{}, ObstacleNone
+		return forecast{}, StallNone
 	}
 	hasFailed := func(worker *Worker) bool { return worker.States[Incoming] == StateFailed }
 	if p.sumSlots(hasFailed) > 0 && p.sumSlots(matchPlanned(Incoming)) == 0 {
-		return forecast{}, ObstacleFailure
+		return forecast{}, StallFailure
 	}
-	preferred := p.forecastWaves(p.margin)
-	if preferred.isComplete {
-		if p.isFirstWave() && preferred.roundCount == 1 && preferred.firstStreamLimit < p.totalStreams {
-			// The wave depends on later reloads, so Incoming needs the spare slots more than Outgoing does.
-			p.margin = newRequiredMargin(p.SlackShare)
-		}
-		return preferred, ObstacleNone
+	if preferred := p.forecastWaves(p.margin); preferred.delay <= p.getDelayLimit(p.totalStreams) {
+		return preferred, StallNone
 	}
-	required := p.forecastWaves(newRequiredMargin(p.SlackShare))
-	switch {
-	case !required.isComplete:
-		return forecast{}, ObstacleLoad
-	case preferred.roundCount == 0:
-		p.margin = newRequiredMargin(p.SlackShare)
-		return required, ObstacleNone
-	default:
-		preferred.roundCount = max(preferred.roundCount+1, required.roundCount)
-		return preferred, ObstacleNone
+	minimalMargin := p.newMinimalMargin(p.getQueueLimit() / 2)
+	minimal := p.forecastWaves(minimalMargin)
+	if math.IsInf(minimal.delay, 1) {
+		return forecast{}, StallLoad
 	}
+	p.margin = minimalMargin
+	return minimal, StallNone
 }
+
+func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 
 func (p *planner) isFirstWave() bool { return p.Cohorts[Incoming].IsEmpty() }
 
@@ -163,8 +196,8 @@ func (p *planner) getPreloadSlotLimit() float64 {
 	return max(p.sumSlots(matchAll)-singleResidentSlots/2, p.margin.getSlots(p.totalStreams))
 }
 
-// getBakeSlotLimit leaves Outgoing enough for all cohorts, unless Incoming needs those slots itself.
-func (p *planner) getBakeSlotLimit() float64 {
+// getHoldSlotLimit leaves Outgoing enough for all cohorts, unless Incoming needs those slots itself.
+func (p *planner) getHoldSlotLimit() float64 {
 	return max(p.getNeededSlots(Incoming), p.sumSlots(matchAll)-p.margin.getSlots(p.totalStreams)-p.getLargestWorkerSlots(matchAll))
 }
 
@@ -175,9 +208,9 @@ func (p *planner) getNeededSlots(role Role) float64 {
 		return p.countStreams(role) * (1 + minSlackShare)
 	}
 	if p.Cohorts[role].IsEmpty() {
-		return p.countStreams(role) * (1 - min(p.Ages.getTurnover(packingLead), maxPackingLeadShare))
+		return p.countStreams(role) * (1 - min(p.getTurnover(packingLead), maxPackingLeadShare))
 	}
-	return max(p.margin.getSlots(p.SumDemand(p.Cohorts[role]).GetStreamCount()), newRequiredMargin(p.SlackShare).getSlots(p.countStreams(role)))
+	return p.margin.getSlotsForOpenStreams(p.SumDemand(p.Cohorts[role]).GetStreamCount(), p.countStreams(role))
 }
 
 func (p *planner) getLargestWorkerSlots(matches func(*Worker) bool) float64 {
@@ -188,19 +221,4 @@ func (p *planner) getLargestWorkerSlots(matches func(*Worker) bool) float64 {
 		}
 	}
 	return slots
-}
-
-func (p *planner) estimateTimeLeft(roundCount int) time.Duration {
-	if roundCount == 0 {
-		return 0
-	}
-	var sum time.Duration
-	loadingCount := 0
-	for _, worker := range p.Workers {
-		if worker.IsLoading() {
-			sum += max(worker.TimeUntilReady, 0)
-			loadingCount++
-		}
-	}
-	return sum/time.Duration(max(loadingCount, 1)) + time.Duration(roundCount-1)*p.ReloadDuration
 }

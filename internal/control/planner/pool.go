@@ -2,8 +2,12 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
+
+// slowReloadRatio separates workers that restart, or wait for their streams, from those that only swap.
+const slowReloadRatio = 2
 
 // pool is the workers of one version, while some are taken from it.
 type pool struct {
@@ -16,6 +20,8 @@ type pool struct {
 	siteSlots, sitePlannedSlots        []float64
 	// siteIncomingSlots has the slots that are ready for Incoming, or expected to be.
 	siteIncomingSlots []float64
+	// slowReloadTime is slowReloadRatio times the seconds that the fastest candidate takes.
+	slowReloadTime float64
 	// siteCandidates has the workers that each site can give up, in order of preference.
 	siteCandidates [][]*Worker
 }
@@ -30,16 +36,32 @@ func (a allocator) newPool(role Role, neededSlots float64, isEligible func(*Work
 		siteSlots:         a.sumSlotsBySite(matchAll),
 		sitePlannedSlots:  a.sumSlotsBySite(matchPlanned(role)),
 		siteIncomingSlots: a.sumSlotsBySite(matchReadyOrArriving),
+		slowReloadTime:    math.Inf(1),
 		siteCandidates:    make([][]*Worker, len(a.Sites)),
 	}
 	candidates := a.listWorkers(func(worker *Worker) bool {
 		return worker.Assignment == role && !worker.HasStaleReport && isEligible(worker)
 	})
-	slices.SortStableFunc(candidates, func(first, second *Worker) int { return cmp.Compare(p.getReleaseCost(first), p.getReleaseCost(second)) })
+	for _, worker := range candidates {
+		p.slowReloadTime = min(p.slowReloadTime, slowReloadRatio*p.newReload(worker).getDuration())
+	}
+	// Routers put migrations on a site's first workers, so releasing the last ones moves no stream twice.
+	slices.Reverse(candidates)
+	slices.SortStableFunc(candidates, func(first, second *Worker) int {
+		return cmp.Or(p.compareReleaseCosts(first, second), cmp.Compare(first.UnmovableStreamCount, second.UnmovableStreamCount))
+	})
 	for _, worker := range candidates {
 		p.siteCandidates[worker.SiteIndex] = append(p.siteCandidates[worker.SiteIndex], worker)
 	}
 	return p
+}
+
+// compareReleaseCosts puts a worker that takes several times as long to reload after the others.
+func (p *pool) compareReleaseCosts(first, second *Worker) int {
+	isSlow := func(worker *Worker) float64 {
+		return min(math.Floor(p.newReload(worker).getDuration()/p.slowReloadTime), 1)
+	}
+	return cmp.Or(cmp.Compare(p.getReleaseCost(first), p.getReleaseCost(second)), cmp.Compare(isSlow(first), isSlow(second)))
 }
 
 // getReleaseCost is lowest for a worker whose drain can be revoked. It is highest
@@ -120,7 +142,7 @@ func (p *pool) compareCandidates(first, second *Worker) int {
 		return -1
 	}
 	return cmp.Or(
-		cmp.Compare(p.getReleaseCost(first), p.getReleaseCost(second)),
+		p.compareReleaseCosts(first, second),
 		cmp.Compare(p.getSiteShare(second.SiteIndex), p.getSiteShare(first.SiteIndex)),
 		cmp.Compare(min(p.siteIncomingSlots[first.SiteIndex], 1), min(p.siteIncomingSlots[second.SiteIndex], 1)),
 		cmp.Compare(p.getFreeSlots(second.SiteIndex), p.getFreeSlots(first.SiteIndex)),

@@ -3,7 +3,6 @@ package planner
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 )
@@ -47,7 +46,7 @@ func TestPackedStreamsSurviveTheLossOfASiteOrAWorker(t *testing.T) {
 func TestPackingGivesEverySiteAWorkerOfTheNewVersion(t *testing.T) {
 	for _, streamCount := range []float64{10, 60, 100} {
 		for overdueSiteIndex := range 3 {
-			fleet := &Fleet{Sites: make([]Site, 3), ReloadDuration: time.Second}
+			fleet := &Fleet{Sites: make([]Site, 3)}
 			fleet.Cohorts[Incoming] = core.GetAllCohorts()
 			fleet.Demands[core.DefaultCohort].Current = streamCount
 			fleet.Sites[overdueSiteIndex].StreamCounts[Outgoing] = streamCount

@@ -1,105 +1,43 @@
 package planner
 
 import (
-	"cmp"
-	"math"
-	"math/rand/v2"
-	"slices"
-	"time"
-
 	"github.com/gulmora/gulmora/internal/core"
 )
 
 const (
-	// A large cohort has at least this share of the demand, and too many streams for that to be chance.
-	largeCohortShare       = 0.02
-	largeCohortStreamCount = 5
-	// minWaveShare is the least share of the demand that a wave moves, unless it is a canary or the last.
-	minWaveShare = 0.02
-	// lastWaveAllowance is the share of the demand for which the last wave uses slack instead of waiting for another load.
-	lastWaveAllowance = 0.04
-	// lastWaveShare is the size of the last wave, as a share of the most that can be deferred to it.
-	// The remainder frees the last necessary workers before all of the moved streams have ended.
-	lastWaveShare = 0.8
-	spillHorizon  = 3 * time.Second
+	// activationDelay is the seconds from a plan until routers admit its wave.
+	activationDelay = 0.7
+	// minDelayReduction is the least reduction of the delay, in seconds, for which a wave waits
+	// a second. Near 1, an earlier wave would only make requests wait for the same workers.
+	minDelayReduction = 0.75
+	// spillHorizon is the seconds of a first wave's requests for which a site should have slots of its own.
+	spillHorizon = 3
 )
 
-// cohortOrder lists cohorts in the order in which they move.
-type cohortOrder struct {
-	// large is sorted by decreasing demand. These cohorts move whenever they fit.
-	large []core.Cohort
-	// small is shuffled. None is skipped, because a choice by measured demand would underestimate the chosen ones.
-	small []core.Cohort
-}
-
-func (p *planner) orderCohorts() cohortOrder {
-	var order cohortOrder
-	for _, index := range rand.New(rand.NewPCG(p.Seed, 0)).Perm(core.CohortCount) {
-		if cohort := core.Cohort(index); p.Demands[cohort].GetStreamCount() >= max(largeCohortShare*p.totalStreams, largeCohortStreamCount) {
-			order.large = append(order.large, cohort)
-		} else {
-			order.small = append(order.small, cohort)
-		}
-	}
-	slices.SortStableFunc(order.large, func(first, second core.Cohort) int {
-		return cmp.Compare(p.Demands[second].GetStreamCount(), p.Demands[first].GetStreamCount())
-	})
-	return order
-}
-
-// selectCohorts returns the next of candidates that can join moved within streamLimit.
-func (p *planner) selectCohorts(candidates core.CohortSet, moved Demand, streamLimit float64) core.CohortSet {
-	var wave core.CohortSet
-	for index, cohort := range slices.Concat(p.order.large, p.order.small) {
-		switch sum := moved.add(p.Demands[cohort]); {
-		case !candidates.Contains(cohort):
-		case sum.GetStreamCount() <= streamLimit:
-			moved = sum
-			wave.Add(cohort)
-		case index >= len(p.order.large):
-			return wave
-		}
-	}
-	return wave
-}
-
-func (p *planner) isNegligible(wave core.CohortSet) bool {
-	return p.SumDemand(wave).GetStreamCount() <= minWaveShare*p.totalStreams
-}
-
-// canMoveAll reports whether the next wave can be the last. streamLimit is the result of getStreamLimit.
-func (p *planner) canMoveAll(forecast forecast, streamLimit float64) bool {
-	readySlots := p.sumSlots(matchReady(Incoming))
-	switch {
-	case p.totalStreams <= streamLimit, p.isMoveFree(matchReady(Incoming)):
-		return true
-	case p.IsReloadMeasured && p.canReloadKeepUp(p.margin, readySlots, p.countStreams(Incoming)):
-		return true
-	case p.totalStreams > newRequiredMargin(p.SlackShare).getStreamLimit(readySlots):
-		return false
-	default:
-		// Only the preferred margin is missing.
-		awaitsOnlySlowWorkers := p.isFirstWave() && forecast.roundCount == 1 && !p.IsCapacityGrowing
-		return p.IsRollback || awaitsOnlySlowWorkers || p.totalStreams*(1-lastWaveAllowance) <= streamLimit
-	}
-}
-
+// selectWave returns the cohorts that should move now. It requires a forecast that fits the queue.
 func (p *planner) selectWave(forecast forecast) core.CohortSet {
-	streamLimit := p.getStreamLimit()
-	canMoveAll := p.canMoveAll(forecast, streamLimit)
+	// A new version may fail to load. An earlier one's requests would only wait for its first worker.
+	if p.sumSlots(matchReady(Incoming)) == 0 && (!p.IsRollback || p.sumSlots((*Worker).IsLoading) > 0) {
+		return core.CohortSet{}
+	}
+	state := p.newProjection(p.margin, false).wait(activationDelay)
 	var wave core.CohortSet
-	switch canary := p.selectCanary(forecast.firstStreamLimit); {
+	switch canary := p.selectCanary(forecast.firstDemandLimit); {
 	case !canary.IsEmpty():
-		if canMoveAll || p.SumDemand(canary).GetStreamCount() <= streamLimit {
+		if p.isWaveDue(state, canary, negligibleDelay) {
 			wave = canary
 		}
-	case canMoveAll:
+	case p.isLastWaveDue(state, forecast):
 		wave = p.remaining
-	case forecast.roundCount > 1 || !p.isFirstWave() || p.IsRollback:
-		streamLimit = min(streamLimit, p.getPartialWaveLimit())
-		if selected := p.selectCohorts(p.remaining, p.SumDemand(p.Cohorts[Incoming]), streamLimit); !p.isNegligible(selected) {
-			wave = selected
+	case !forecast.queuedWave.IsEmpty():
+		if p.isWaveDue(state, forecast.queuedWave, p.getQueueLimit().Seconds()) {
+			wave = forecast.queuedWave
 		}
+	case forecast.roundCount > 1 || p.IsRollback:
+		wave = p.selectPartialWave(state.findDemandLimit())
+	default:
+		// The workers for the last wave are loading. Filling the ready slots would keep it from starting before they arrive.
+		wave = p.selectPartialWave(0)
 	}
 	if p.isFirstWave() && (p.hasFullyRetainedSite() || !p.IsRollback && p.IsCapacityGrowing && p.hasAvoidableSpill(wave)) {
 		return core.CohortSet{}
@@ -107,14 +45,40 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 	return wave
 }
 
-// getPartialWaveLimit returns the demand that must move to free the workers for all of it. Moving more
-// would fill Incoming's ready slots, which the last wave needs while the last of those workers load.
-func (p *planner) getPartialWaveLimit() float64 {
-	if p.IsRollback || !p.IsReloadMeasured || p.sumSlots((*Worker).isArriving) == 0 {
-		return math.Inf(1)
+// isLastWaveDue gives up the preferred margin if that lacks only workers whose time is unknown. A rollout first waits while they arrive.
+func (p *planner) isLastWaveDue(state projection, forecast forecast) bool {
+	if len(state.arrivals)+len(state.candidates) == 0 && (p.IsRollback || forecast.roundCount == 1 && !p.IsCapacityGrowing) {
+		state.margin = p.newMinimalMargin(p.getQueueLimit() / 2)
 	}
-	outgoingSlots := p.sumSlots(matchUsable) - p.margin.getSlots(p.totalStreams) - p.getLargestWorkerSlots(matchAll)
-	return p.totalStreams - lastWaveShare*p.margin.getStreamLimit(outgoingSlots)
+	return p.isWaveDue(state, p.remaining, p.getDelayLimit(p.SumDemand(p.remaining).GetStreamCount()))
+}
+
+// isWaveDue reports whether wave delays requests by at most delayLimit seconds, and would not delay them much less after a short wait.
+func (p *planner) isWaveDue(state projection, wave core.CohortSet, delayLimit float64) bool {
+	demand := p.getMovedDemand(p.remaining.Subtract(wave))
+	delay := state.withDemand(demand).predictDelay(delayLimit)
+	if delay > delayLimit {
+		return false
+	}
+	for seconds := 0.5; minDelayReduction*seconds < delay; seconds *= 2 {
+		if state.wait(seconds).withDemand(demand).predictDelay(delay) < delay-minDelayReduction*seconds {
+			return false
+		}
+	}
+	return true
+}
+
+// selectPartialWave returns the cohorts that fit within demandLimit. If Outgoing has too few slots, as after
+// the loss of a site or in a burst, it returns at least those that give both versions the same utilization.
+func (p *planner) selectPartialWave(demandLimit float64) core.CohortSet {
+	incomingSlots, outgoingSlots := p.sumSlots(matchReady(Incoming)), p.sumSlots(matchReady(Outgoing))
+	if p.SumDemand(p.remaining).GetStreamCount() > outgoingSlots {
+		demandLimit = max(demandLimit, p.totalStreams*incomingSlots/max(incomingSlots+outgoingSlots, 1))
+	}
+	if wave := p.selectCohorts(p.remaining, demandLimit); !p.isNegligible(wave) {
+		return wave
+	}
+	return core.CohortSet{}
 }
 
 // hasFullyRetainedSite reports whether a site of workers that hold two versions has none ready. It passes
@@ -129,14 +93,14 @@ func (p *planner) hasFullyRetainedSite() bool {
 	return false
 }
 
-// hasAvoidableSpill reports whether a site lacks slots for the part of wave that
-// reaches it within spillHorizon, and is about to have more.
+// hasAvoidableSpill reports whether a site lacks slots for the part of wave that reaches it within
+// spillHorizon, and has workers that load Incoming beside Outgoing, so that waiting costs no capacity.
 func (p *planner) hasAvoidableSpill(wave core.CohortSet) bool {
-	waveShare := p.SumDemand(wave).GetStreamCount() / max(p.totalStreams, 1) * p.Ages.getTurnover(spillHorizon)
+	waveShare := p.SumDemand(wave).GetStreamCount() / max(p.totalStreams, 1) * p.getTurnover(spillHorizon)
 	readySlots := p.sumSlotsBySite(matchReady(Incoming))
-	plannedSlots := p.sumSlotsBySite(func(worker *Worker) bool { return worker.isPlanned(Incoming) && worker.TimeUntilReady < time.Second })
+	loadingSlots := p.sumSlotsBySite(func(worker *Worker) bool { return !worker.IsSingleResident && worker.IsLoading() })
 	for index, site := range p.Sites {
-		if readySlots[index] < min(plannedSlots[index], waveShare*site.OccupiedSlots*(1+p.SlackShare)) {
+		if loadingSlots[index] > 0 && readySlots[index] < waveShare*site.OccupiedSlots*(1+p.SlackShare) {
 			return true
 		}
 	}
@@ -149,31 +113,4 @@ func (p *planner) selectSheddingWave() core.CohortSet {
 		return p.remaining
 	}
 	return core.CohortSet{}
-}
-
-// selectCanary prefers cohorts of average demand, so that the canary has about
-// CanaryShare of both the clients and the traffic. It is empty if no request has a client ID.
-func (p *planner) selectCanary(streamLimit float64) core.CohortSet {
-	var canary, anonymous core.CohortSet
-	anonymous.Add(core.DefaultCohort)
-	clientStreams := p.SumDemand(p.remaining.Subtract(anonymous)).GetStreamCount()
-	if p.CanaryShare == 0 || !p.isFirstWave() || clientStreams < minWaveShare*p.totalStreams {
-		return canary
-	}
-	getDistanceFromMean := func(cohort core.Cohort) float64 {
-		return math.Round(math.Abs(math.Log2(p.Demands[cohort].GetStreamCount() * core.ClientCohortCount / clientStreams)))
-	}
-	candidates := slices.DeleteFunc(slices.Concat(p.order.small, p.order.large), anonymous.Contains)
-	slices.SortStableFunc(candidates, func(first, second core.Cohort) int {
-		return cmp.Compare(getDistanceFromMean(first), getDistanceFromMean(second))
-	})
-	var demand Demand
-	for _, cohort := range candidates[:max(int(p.CanaryShare*core.ClientCohortCount), 1)] {
-		sum := demand.add(p.Demands[cohort])
-		if sum.GetStreamCount() <= streamLimit && (canary.IsEmpty() || sum.GetStreamCount() <= 2*p.CanaryShare*clientStreams) {
-			demand = sum
-			canary.Add(cohort)
-		}
-	}
-	return canary
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 )
@@ -13,7 +14,7 @@ func TestRollbackReturnsAllClientsThatTheLoadedSlotsCarry(t *testing.T) {
 		fleet := &Fleet{Sites: []Site{{StreamCounts: [RoleCount]float64{Outgoing: streamCount}}}}
 		fleet.Cohorts[Outgoing] = core.GetAllCohorts()
 		for role, count := range map[Role]int{Incoming: loadedCount, Outgoing: workerCount - loadedCount} {
-			worker := Worker{Slots: workerSlots, IsSingleResident: true, Assignment: role, States: [RoleCount]VersionState{StateVerified, StateVerified}}
+			worker := Worker{Slots: workerSlots, IsSingleResident: true, LoadDuration: time.Minute, Assignment: role, States: [RoleCount]VersionState{StateVerified, StateVerified}}
 			worker.States[role] = StateReady
 			fleet.Workers = append(fleet.Workers, slices.Repeat([]Worker{worker}, count)...)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -52,7 +53,11 @@ func (r *router) handlePoll() {
 
 func (r *router) sampleReport() *controlv1.SiteReport {
 	cohortStreamCount := uint32(r.world.parameters.siteStreamCount / len(r.site.routers) / clientCohortCount)
-	report := &controlv1.SiteReport{Load: &controlv1.LoadReport{CohortStreamCounts: slices.Repeat([]uint32{cohortStreamCount}, clientCohortCount)}}
+	// The streams are short and no request queues, so a wave needs all of its slots at once.
+	report := &controlv1.SiteReport{Load: &controlv1.LoadReport{
+		CohortStreamCounts:  slices.Repeat([]uint32{cohortStreamCount}, clientCohortCount),
+		YoungerStreamCounts: slices.Repeat([]uint32{cohortStreamCount * clientCohortCount}, controlapi.AgeLimitCount),
+	}}
 	for _, reported := range r.site.workers {
 		if r.isConnectedTo(reported) {
 			report.Workers = append(report.Workers, reported.report)

@@ -178,6 +178,9 @@ func validateOptions(options *controlv1.RolloutOptions) error {
 	if bake := options.GetBake().AsDuration(); bake < 0 {
 		return fmt.Errorf("bake %v must not be negative", bake)
 	}
+	if maxDelay := options.GetMaxDelay().AsDuration(); maxDelay < 0 {
+		return fmt.Errorf("max_delay %v must not be negative", maxDelay)
+	}
 	if limit := options.GetSiteBandwidthLimit(); limit < 0 {
 		return fmt.Errorf("site_bandwidth_limit %d must not be negative", limit)
 	}

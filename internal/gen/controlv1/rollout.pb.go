@@ -687,7 +687,9 @@ type RolloutOptions struct {
 	// The operator's reason for a rollback.
 	Reason string `protobuf:"bytes,50,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Start the version even if it was rolled back.
-	Force         bool `protobuf:"varint,8,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,8,opt,name=force,proto3" json:"force,omitempty"`
+	// The longest wait of a request for which all clients move in one step. Absent means the leader's max_delay.
+	MaxDelay      *durationpb.Duration `protobuf:"bytes,9,opt,name=max_delay,json=maxDelay,proto3" json:"max_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +785,13 @@ func (x *RolloutOptions) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *RolloutOptions) GetMaxDelay() *durationpb.Duration {
+	if x != nil {
+		return x.MaxDelay
+	}
+	return nil
 }
 
 // Action records who did something, and when by the leader's wall clock.
@@ -954,7 +963,7 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\vmoved_share\x18\x01 \x01(\x01R\n" +
 	"movedShare\x120\n" +
 	"\x14estimated_wave_count\x18\x02 \x01(\rR\x12estimatedWaveCount\x126\n" +
-	"\ttime_left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\xef\x02\n" +
+	"\ttime_left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\xa7\x03\n" +
 	"\x0eRolloutOptions\x12\x1d\n" +
 	"\n" +
 	"stage_only\x18\x01 \x01(\bR\tstageOnly\x12\x16\n" +
@@ -965,7 +974,8 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\fcanary_share\x18\x06 \x01(\x01H\x00R\vcanaryShare\x88\x01\x01\x12-\n" +
 	"\x04bake\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04bake\x12\x16\n" +
 	"\x06reason\x182 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05force\x18\b \x01(\bR\x05forceB\x0f\n" +
+	"\x05force\x18\b \x01(\bR\x05force\x126\n" +
+	"\tmax_delay\x18\t \x01(\v2\x19.google.protobuf.DurationR\bmaxDelayB\x0f\n" +
 	"\r_canary_share\"N\n" +
 	"\x06Action\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12.\n" +
@@ -1040,12 +1050,13 @@ var file_gulmora_control_v1_rollout_proto_depIdxs = []int32{
 	11, // 20: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
 	11, // 21: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
 	11, // 22: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
-	12, // 23: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	11, // 23: gulmora.control.v1.RolloutOptions.max_delay:type_name -> google.protobuf.Duration
+	12, // 24: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_rollout_proto_init() }

@@ -45,6 +45,8 @@ type RolloutExpectation struct {
 	// 0 is no limit.
 	Deadline      time.Duration `yaml:"deadline"`
 	MaxFloorRatio float64       `yaml:"max_floor_ratio"`
+	// CutoverDeadline limits RolloutResult.CutoverTime; 0 is no limit.
+	CutoverDeadline time.Duration `yaml:"cutover_deadline"`
 	// MaxBaselineRatio limits the ratio of the rollout time to that of the latest earlier rollout of Baseline.
 	Baseline         core.VersionName `yaml:"baseline"`
 	MaxBaselineRatio float64          `yaml:"max_baseline_ratio"`
@@ -73,8 +75,9 @@ func (e RolloutExpectation) Validate() error {
 	if (e.Baseline != "" || e.MaxBaselineRatio != 0) && (e.Baseline == "" || !(e.MaxBaselineRatio > 0)) {
 		return fmt.Errorf("baseline is %q and max_baseline_ratio is %v, expected a version and a positive ratio, or neither", e.Baseline, e.MaxBaselineRatio)
 	}
-	if e.Deadline < 0 || !(e.MaxFloorRatio >= 0) || !(e.MaxWireRatio >= 0) {
-		return fmt.Errorf("deadline (%v), max_floor_ratio (%v) and max_wire_ratio (%v) must not be negative", e.Deadline, e.MaxFloorRatio, e.MaxWireRatio)
+	if min(e.Deadline, e.CutoverDeadline) < 0 || !(e.MaxFloorRatio >= 0) || !(e.MaxWireRatio >= 0) {
+		return fmt.Errorf("deadline (%v), cutover_deadline (%v), max_floor_ratio (%v) and max_wire_ratio (%v) must not be negative",
+			e.Deadline, e.CutoverDeadline, e.MaxFloorRatio, e.MaxWireRatio)
 	}
 	return nil
 }
@@ -110,6 +113,8 @@ type RolloutResult struct {
 	PushTime  Seconds     `json:"push_seconds,omitempty"`
 	// ReplicationTime ends when every healthy worker has the version.
 	ReplicationTime Seconds `json:"all_workers_seconds,omitempty"`
+	// CutoverTime is the part of Time after ReplicationTime.
+	CutoverTime Seconds `json:"cutover_seconds,omitempty"`
 	// SiteTimes holds each site's first token from its own workers.
 	SiteTimes map[core.SiteName]Seconds `json:"site_seconds,omitempty"`
 	// MissingSites lists the required sites that returned no such token.
@@ -154,6 +159,7 @@ func measureRollout(rollout Rollout, allSites []core.SiteName, evidence *checker
 	if len(result.MissingSites) > 0 {
 		result.Time = 0
 	}
+	result.CutoverTime = max(result.Time-result.ReplicationTime, 0)
 	if result.Floor > 0 {
 		result.FloorRatio = float64(result.Time / result.Floor)
 	}
@@ -217,6 +223,9 @@ func (e RolloutExpectation) evaluate(result RolloutResult, earlier []RolloutResu
 	}
 	if e.Deadline > 0 {
 		checks.addMaxDuration("deadline", &e.Deadline, result.Time)
+	}
+	if e.CutoverDeadline > 0 {
+		checks.addMaxDuration("cutover_deadline", &e.CutoverDeadline, result.CutoverTime)
 	}
 	if e.MaxWireRatio > 0 {
 		wireRatio := float64(result.WireBytes) / float64(max(result.NewBytes, 1))

@@ -101,6 +101,9 @@ func (r *run) submitRollout(ctx context.Context, step scenario.Step) (*controlv1
 	if arguments.AbortAfter > 0 {
 		options.Deadline = durationpb.New(arguments.AbortAfter)
 	}
+	if arguments.MaxDelay != nil {
+		options.MaxDelay = durationpb.New(*arguments.MaxDelay)
+	}
 	if arguments.Bake != nil {
 		options.Bake = durationpb.New(*arguments.Bake)
 	}

@@ -125,9 +125,10 @@ type Rollout struct {
 	Bandwidth      units.Bandwidth `yaml:"bandwidth"`
 	// AbortAfter is the deadline at which the control group aborts the rollout.
 	AbortAfter time.Duration `yaml:"abort_after"`
-	// Canary and Bake replace the fleet's defaults when they are set.
-	Canary *units.Share   `yaml:"canary"`
-	Bake   *time.Duration `yaml:"bake"`
+	// MaxDelay, Canary and Bake replace the fleet's defaults when they are set.
+	MaxDelay *time.Duration `yaml:"max_delay"`
+	Canary   *units.Share   `yaml:"canary"`
+	Bake     *time.Duration `yaml:"bake"`
 }
 
 // Surge multiplies the request rate at the sites of the step's targets.

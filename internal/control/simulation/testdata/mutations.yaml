@@ -396,9 +396,9 @@
 - name: loading-workers-counted
   rule: A wave needs workers that have loaded its version.
   edits:
-    - file: control/planner/forecast.go
-      old: "p.sumSlots(matchReady(Incoming))"
-      new: "p.sumSlots(matchPlanned(Incoming))"
+    - file: control/planner/projection.go
+      old: "case worker.isReady(Incoming) ||"
+      new: "case worker.isPlanned(Incoming) ||"
 - name: rollback-ignores-load
   rule: A rollback sheds load only if the operator accepts that.
   edits:

@@ -1,0 +1,69 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/planner"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// reportDelay is the typical time from a change of a worker's state until the leader has it.
+	reportDelay = 400 * time.Millisecond
+	// unknownLoadDuration applies to a worker that has measured no load.
+	unknownLoadDuration = 3 * time.Minute
+)
+
+// reloadTracker times the drains and loads of one rollout, as this leader sees them.
+type reloadTracker struct {
+	// phases has the workers that are draining for the incoming version or loading it, by name.
+	phases map[string]reloadPhase
+	// excesses has the time by which each finished load exceeded its forecast, in ascending order.
+	excesses []time.Duration
+}
+
+type reloadPhase struct {
+	isDraining bool
+	startedAt  clock.Instant
+	forecast   time.Duration
+}
+
+// updateWorkers sets each worker's PhaseDuration. It also corrects the workers' own forecasts
+// by the median error so far, because a new version can take longer to load than they have measured.
+func (t *reloadTracker) updateWorkers(fleet *measuredFleet, now clock.Instant) {
+	phases := map[string]reloadPhase{}
+	for index, name := range fleet.workerNames {
+		worker := &fleet.Workers[index]
+		phase, wasReloading := t.phases[name]
+		switch {
+		case worker.IsLoading() && worker.States[planner.Incoming] == planner.StateVerified:
+			if !wasReloading || phase.isDraining != worker.IsDraining() {
+				phase = reloadPhase{worker.IsDraining(), now, worker.LoadDuration}
+			}
+			phases[name], worker.PhaseDuration = phase, now.Sub(phase.startedAt)+reportDelay
+		case wasReloading && !phase.isDraining && worker.States[planner.Incoming] == planner.StateReady:
+			excess := now.Sub(phase.startedAt) - phase.forecast
+			position, _ := slices.BinarySearch(t.excesses, excess)
+			t.excesses = slices.Insert(t.excesses, position, excess)
+		}
+	}
+	if t.phases = phases; len(t.excesses) > 0 {
+		for index := range fleet.Workers {
+			fleet.Workers[index].LoadDuration += max(t.excesses[len(t.excesses)/2], 0)
+		}
+	}
+}
+
+// getLoadDuration returns a worker's forecast for the first of versions that has one. Without
+// any, as from a worker of cluster version 3, it returns a measured reload, which includes a drain.
+func getLoadDuration(versions [planner.RoleCount]*controlv1.WorkerVersion) time.Duration {
+	var forecast, reload time.Duration
+	for _, version := range versions {
+		forecast = cmp.Or(forecast, version.GetLoadForecast().GetDuration().AsDuration())
+		reload = cmp.Or(reload, version.GetReloadDuration().AsDuration())
+	}
+	return cmp.Or(forecast, reload, unknownLoadDuration)
+}
