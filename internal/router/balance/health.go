@@ -58,6 +58,9 @@ func (o *Observations) RecordTokenIntervals(elapsed time.Duration, tokenCount in
 	o[TokenInterval].merge(window{count: tokenCount, sum: elapsed})
 }
 
+// Discard forgets the observations of signal.
+func (o *Observations) Discard(signal Signal) { o[signal] = window{} }
+
 // MoveTo adds the observations to destination, and empties o.
 func (o *Observations) MoveTo(destination *Observations) {
 	for signal := range o {
@@ -129,7 +132,10 @@ func EjectOutliers(now time.Time, workers []*Health, factor float64) (ejected []
 			}
 			if worker.estimates[signal] <= limit || worker.IsEjected(now) {
 				worker.slowWindowCounts[signal] = 0
-			} else if worker.slowWindowCounts[signal]++; worker.slowWindowCounts[signal] == slowWindowLimit {
+				continue
+			}
+			worker.slowWindowCounts[signal]++
+			if worker.slowWindowCounts[signal] == slowWindowLimit {
 				worker.eject(now)
 				ejected = append(ejected, index)
 			}

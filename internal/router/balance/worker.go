@@ -2,11 +2,21 @@
 // slow workers. It has no I/O and reads no clock.
 package balance
 
-import "math/rand/v2"
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
 
-// lightUtilization is the utilization up to which affinity ignores the site's
-// mean, which is too small at low load to be a useful bound.
-const lightUtilization = 0.25
+const (
+	// lightUtilization is the utilization up to which affinity ignores the site's
+	// mean, which is too small at low load to be a useful bound.
+	lightUtilization = 0.25
+	// defaultLoadFactor bounds a pool's utilization if affinity has no higher bound.
+	defaultLoadFactor = 1.25
+	// backlogTolerance is the difference in prefill backlog that does not affect a choice.
+	backlogTolerance = 100 * time.Millisecond
+)
 
 // Worker is a candidate for a request.
 type Worker struct {
@@ -18,6 +28,8 @@ type Worker struct {
 	SlotCount int
 	// Weight, in (0, 1], scales the worker's share of requests.
 	Weight float64
+	// Backlog is the estimated prefill of this router's streams that have no token yet.
+	Backlog time.Duration
 }
 
 func (w Worker) hasFreeSlot() bool { return w.Load < w.SlotCount }
@@ -33,10 +45,7 @@ func (w Worker) getNextUtilization() float64 { return float64(w.Load+1) / w.getW
 // does not grow with the number of conversations.
 func ChooseByAffinity(workers []Worker, affinityKey uint64, loadFactor float64) (index int, ok bool) {
 	var bestScore uint64
-	var totalLoad, totalSlots float64
 	for candidate, worker := range workers {
-		totalLoad += float64(worker.Load + 1)
-		totalSlots += worker.getWeightedSlots()
 		if score := mixBits(worker.NameHash ^ affinityKey); score >= bestScore {
 			index, bestScore = candidate, score
 		}
@@ -44,21 +53,37 @@ func ChooseByAffinity(workers []Worker, affinityKey uint64, loadFactor float64) 
 	if len(workers) == 0 || !workers[index].hasFreeSlot() {
 		return 0, false
 	}
-	return index, workers[index].getNextUtilization() <= max(lightUtilization, loadFactor*totalLoad/totalSlots)
+	return index, workers[index].getNextUtilization() <= getUtilizationLimit(workers, loadFactor)
+}
+
+func getUtilizationLimit(workers []Worker, loadFactor float64) float64 {
+	var totalLoad, totalSlots float64
+	for _, worker := range workers {
+		totalLoad += float64(worker.Load + 1)
+		totalSlots += worker.getWeightedSlots()
+	}
+	return max(lightUtilization, loadFactor*totalLoad/totalSlots)
 }
 
 // ChooseByLoad returns the index of the less utilized of two random workers
-// that have a free slot. ok is false if every worker is full.
+// that have a free slot and about the least backlog. ok is false if every worker is full.
 func ChooseByLoad(workers []Worker) (index int, ok bool) {
+	leastBacklog := time.Duration(math.MaxInt64)
+	for _, worker := range workers {
+		if worker.hasFreeSlot() {
+			leastBacklog = min(leastBacklog, worker.Backlog)
+		}
+	}
 	var sample [2]int
 	freeCount := 0
 	for candidate, worker := range workers {
-		if !worker.hasFreeSlot() {
+		if !worker.hasFreeSlot() || worker.Backlog-leastBacklog > backlogTolerance {
 			continue
 		}
 		// Reservoir sampling.
 		position := freeCount
-		if freeCount++; position >= len(sample) {
+		freeCount++
+		if position >= len(sample) {
 			position = rand.IntN(freeCount)
 		}
 		if position < len(sample) {

@@ -26,7 +26,8 @@ func ChoosePeer(peers []Peer) (index int, ok bool) {
 		}
 		seconds := max(peer.RoundTrip, minRoundTrip).Seconds()
 		weight := float64(peer.SpareSlotCount) / (seconds * seconds)
-		if totalWeight += weight; rand.Float64()*totalWeight <= weight {
+		totalWeight += weight
+		if rand.Float64()*totalWeight <= weight {
 			index, ok = candidate, true
 		}
 	}

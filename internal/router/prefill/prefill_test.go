@@ -1,0 +1,46 @@
+package prefill
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const tokenInterval = 50 * time.Millisecond
+
+var startTime = time.Unix(1e9, 0)
+
+// recordTraffic adds ten prompts a second, whose uncached bytes take 100 µs each, and returns the end.
+func recordTraffic(meter *Meter, duration time.Duration, cachedShare float64) time.Time {
+	for index := range int(duration / (100 * time.Millisecond)) {
+		byteCount := 1000 + index%3*1000
+		meter.RecordDecoding(10, 10*tokenInterval)
+		meter.RecordUsage(uint32(byteCount), uint32(cachedShare*float64(byteCount)))
+		latency := tokenInterval + time.Duration(float64(byteCount)*(1-cachedShare))*100*time.Microsecond
+		meter.RecordFirstToken(startTime.Add(time.Duration(index)*100*time.Millisecond), byteCount, latency, false)
+	}
+	return startTime.Add(duration)
+}
+
+func TestEstimateIsForAnUncachedPrompt(t *testing.T) {
+	for _, cachedShare := range []float64{0, 0.5, 0.9} {
+		var meter Meter
+		now := recordTraffic(&meter, time.Minute, cachedShare)
+		meter.RecordFirstToken(now, 1000, time.Hour, true)
+		estimate := meter.GetEstimate()
+		require.InEpsilon(t, 10*time.Second, estimate.GetDuration(100_000), 0.02)
+		require.InEpsilon(t, 200*time.Millisecond, estimate.MeanDuration, 0.02)
+		require.Equal(t, cachedShare > 0, estimate.HasPrefixCache)
+	}
+}
+
+func TestMeanBacklogFollowsLittlesLawFromTheStart(t *testing.T) {
+	require.Zero(t, new(Meter).GetMeanBacklog(startTime))
+	for _, duration := range []time.Duration{3 * time.Second, time.Minute} {
+		var meter Meter
+		now := recordTraffic(&meter, duration, 0)
+		require.InEpsilon(t, 10*0.2, meter.GetMeanBacklog(now), 0.02)
+		require.Less(t, meter.GetMeanBacklog(now.Add(2*time.Minute)), 0.01)
+	}
+}
