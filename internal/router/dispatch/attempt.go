@@ -14,11 +14,20 @@ type attempt struct {
 	sample *bake.Attempt
 	// samplesTokens is sample.NeedsTokens(). The copy saves each token a cache miss.
 	samplesTokens bool
+	// onlyIfResumable means that the worker must refuse a stream that could not migrate.
+	onlyIfResumable bool
+	// isTransfer means that the request may wait in the peer's queue.
+	isTransfer bool
+	// hadBacklog means that the worker had another prefill of this router.
+	hadBacklog bool
+	// prefillByteCount is the attempt's part of upstream.prefillByteCount, until its first token.
+	prefillByteCount int32
 }
 
 // release frees the slot of an attempt that has ended.
 func (a *attempt) release() {
 	a.sample.End(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED)
+	a.upstream.prefillByteCount.Add(-int64(a.prefillByteCount))
 	a.upstream.removeStream(a.id)
 	*a = attempt{}
 }

@@ -11,8 +11,8 @@ type Config struct {
 	QueueLimit int `yaml:"queue_limit"`
 	// QueueTimeout bounds a request's wait for a free slot.
 	QueueTimeout time.Duration `yaml:"queue_timeout"`
-	// RolloutQueueTimeout raises QueueTimeout while a rollout divides the workers between
-	// versions. A burst that the whole fleet absorbs can then fill one version's slots.
+	// RolloutQueueTimeout raises QueueTimeout and ResumeTimeout while a rollout takes workers
+	// out of service. The control leader plans cutovers whose delay fits it.
 	RolloutQueueTimeout time.Duration `yaml:"rollout_queue_timeout"`
 	// ResumeTimeout bounds an interrupted stream's wait for another worker.
 	ResumeTimeout time.Duration `yaml:"resume_timeout"`
@@ -36,7 +36,7 @@ func DefaultConfig() Config {
 	return Config{
 		QueueLimit:          2048,
 		QueueTimeout:        750 * time.Millisecond,
-		RolloutQueueTimeout: 12 * time.Second,
+		RolloutQueueTimeout: 20 * time.Second,
 		ResumeTimeout:       5 * time.Second,
 		TokenTimeout:        time.Minute,
 		StreamTimeout:       time.Hour,

@@ -9,7 +9,7 @@
 //	upstream's link → receiver → Stream → response → Sink
 //
 // The connector, the monitor and the drainer drive those types, which know none of the three.
-// The decisions that need no I/O are in packages balance, retry, spill, suspect and waitqueue.
+// The decisions that need no I/O are in packages balance, pacing, prefill, retry, spill, suspect and waitqueue.
 //
 // A stream has no goroutine. Each upstream's receiver buffers tokens in their
 // streams and passes those streams to the flusher, which writes once for
@@ -34,6 +34,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
@@ -131,6 +132,8 @@ func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
 	}
 	d.scheduler.mutex.Lock()
 	defer d.scheduler.mutex.Unlock()
+	report.Load.QueuedCount = uint32(d.scheduler.queue.CountAboveLowPriority())
+	report.Load.QueueTimeout = durationpb.New(max(d.config.QueueTimeout, d.config.RolloutQueueTimeout))
 	d.scheduler.workers.completeReport(report, now)
 	return report
 }
@@ -140,7 +143,7 @@ func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
 // would withdraw the whole fleet.
 func (d *Dispatcher) CheckReadiness() error {
 	admissions, err := d.lease.ListAdmissions()
-	canServe := func(admission lease.Admission) bool { return d.scheduler.hasUpstream(admission.Digest) }
+	canServe := func(admission lease.Admission) bool { return d.scheduler.canServe(admission.Digest) }
 	switch {
 	case d.isStopping.Load():
 		return failureShuttingDown

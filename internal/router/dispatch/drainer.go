@@ -3,125 +3,211 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/router/prefill"
 )
 
 const (
-	// migrationsPerPass bounds the prefills that a router starts every upstreamCheckInterval for one worker's streams.
-	migrationsPerPass = 32
-	// All drains together start migrations for this percentage of the router's streams in one pass, or for the
-	// minimum. A rollout drains a quarter of a site at once, and that many prefills would delay every other stream.
-	drainPercentPerPass, minDrainMigrationsPerPass = 4, 8
-	// remoteMigrationDelay is how long a drain uses only this site's slots. Other sites start to drain the same
-	// version at the same time, and until their reports show that, they appear to have room for every stream.
-	remoteMigrationDelay = 500 * time.Millisecond
+	// drainPassInterval applies while any stream waits for a target that has a slot.
+	drainPassInterval = 20 * time.Millisecond
+	// maxStartsPerPass bounds the burst of migrations to engines whose prefill costs little.
+	maxStartsPerPass = 32
+	// A reserve covers a margin, the stream's own prefill with a factor, and queuedPromptCount mean prompts
+	// of all routers. Too large a reserve costs only a sixth of its coverage in drain time. Too small a one costs a prefill.
+	coverageMargin    = 150 * time.Millisecond
+	ownPrefillFactor  = 1.5
+	queuedPromptCount = 6
+	// A prefill above warmUpThreshold runs first without a reserve, if the engines cache it.
+	warmUpThreshold = 2 * time.Second
+	// minDrainDuration is about what a worker's drain takes anyway. No stream that ends earlier migrates.
+	minDrainDuration = 400 * time.Millisecond
 )
 
-// drainer starts the migrations off workers that are draining, stopping or slow.
+// drainer moves streams off the workers that are draining, stopping or slow. It empties one
+// worker after another, as fast as the targets' prefill allows.
 type drainer struct{ *services }
 
-// drainSource is an upstream whose streams should leave.
-type drainSource struct {
-	upstream *upstream
-	// digests is the versions whose streams should leave, or nil for all.
-	digests []core.Digest
-	// evictedIDs is the only streams that should leave a peer.
-	evictedIDs  []uint64
-	streamCount int
-	mayUsePeer  bool
-	age         time.Duration
+// drainPass is the state of one pass over the sources.
+type drainPass struct {
+	*services
+	now      time.Time
+	desired  *controlv1.DesiredState
+	estimate prefill.Estimate
+	versions map[core.Digest]*versionDrain
+	// hasWaitingStreams means that the next pass can probably start a target.
+	hasWaitingStreams bool
+	startedCount      int
 }
 
-func (s drainSource) includesStream(stream *Stream) bool {
-	if s.upstream.isPeer() {
-		return slices.Contains(s.evictedIDs, uint64(stream.attempt.id))
-	}
-	return s.digests == nil || slices.Contains(s.digests, stream.getDigest())
+// versionDrain is a pass's state of one version.
+type versionDrain struct {
+	migrationTargets
+	// claimedCount is the free slots that earlier streams of the pass need.
+	claimedCount int
+	// precedingLoad is the streams of the current source and the earlier ones, from all routers.
+	precedingLoad int
+	// isBusy is indexed by whether a peer may serve. It means that the scheduler has declined a stream.
+	isBusy map[bool]bool
+}
+
+// drainCandidate is a stream that can migrate.
+type drainCandidate struct {
+	streamID streamlink.StreamID
+	// timeLeft is until its max_tokens.
+	timeLeft time.Duration
 }
 
 func (d *drainer) run(ctx context.Context) {
-	for passes := time.Tick(upstreamCheckInterval); ; {
+	for timer := time.NewTimer(upstreamCheckInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-passes:
-			d.migrateStreams(time.Now())
+		case <-d.scheduler.drainsChanged:
+		case <-timer.C:
+		}
+		pass := &drainPass{services: d.services, now: time.Now(), desired: d.scheduler.getDesiredState(), estimate: d.prefill.GetEstimate(), versions: map[core.Digest]*versionDrain{}}
+		for _, source := range d.scheduler.listDrainSources(pass.now) {
+			pass.drainSource(source)
+		}
+		timer.Reset(upstreamCheckInterval)
+		if pass.hasWaitingStreams {
+			_ = backoff.Sleep(ctx, drainPassInterval)
+			timer.Reset(0)
 		}
 	}
 }
 
-// listSources puts the workers with the fewest streams first. If free slots
-// are scarce, they then empty whole workers.
-func (d *drainer) listSources(now time.Time) (sources []drainSource) {
-	d.scheduler.mutex.Lock()
-	defer d.scheduler.mutex.Unlock()
-	for _, connected := range d.scheduler.workers.members {
-		digests := connected.status.drainingDigests
-		if !connected.isAccepting() || connected.health.IsEjected(now) {
-			digests = nil
-		} else if len(digests) == 0 {
-			connected.drainStartedAt = time.Time{}
-			continue
-		}
-		connected.drainStartedAt = cmp.Or(connected.drainStartedAt, now)
-		mayUsePeer := digests == nil || now.Sub(connected.drainStartedAt) >= remoteMigrationDelay
-		sources = append(sources, drainSource{upstream: connected.upstream, digests: digests, streamCount: connected.getLoad(), mayUsePeer: mayUsePeer, age: now.Sub(connected.drainStartedAt)})
+func (p *drainPass) getVersion(digest core.Digest) *versionDrain {
+	if p.versions[digest] == nil {
+		p.versions[digest] = &versionDrain{migrationTargets: p.scheduler.surveyMigrationTargets(digest, p.now), isBusy: map[bool]bool{}}
 	}
-	for _, listed := range d.scheduler.peers.members {
-		for _, connected := range listed.path.ListLinks() {
-			if evictedIDs := connected.ListEvictedStreams(); len(evictedIDs) > 0 {
-				sources = append(sources, drainSource{upstream: connected.Connection, evictedIDs: evictedIDs, streamCount: len(evictedIDs), mayUsePeer: true})
-			}
+	return p.versions[digest]
+}
+
+// drainSource begins with the longest streams, so that the shortest may end while they wait.
+func (p *drainPass) drainSource(source drainSource) {
+	var candidates []drainCandidate
+	visitStreams(source.upstream, func(stream *Stream) {
+		if !source.includesStream(stream) {
+			return
 		}
-	}
-	slices.SortFunc(sources, func(a, b drainSource) int {
-		return cmp.Or(cmp.Compare(a.streamCount, b.streamCount), cmp.Compare(a.upstream.member.Name, b.upstream.member.Name))
+		if stream.attempt.upstream != source.upstream {
+			stream.migration.avoidTarget(source.upstream, p.now)
+			return
+		}
+		switch {
+		case source.digests == nil:
+		case isLowPriority(stream.request) && len(p.desired.GetAssignments()) > 0:
+			stream.preempt() // The planner has not counted it, and waits for the worker.
+		default:
+			evictIfStuck(stream, source.age, isRolledBack(p.desired, stream.getDigest()))
+		}
+		if stream.attempt.upstream == source.upstream && canMigrate(stream, p.now) {
+			candidates = append(candidates, drainCandidate{stream.attempt.id, estimateTimeLeft(stream)})
+		}
 	})
-	return sources
-}
-
-func (d *drainer) migrateStreams(now time.Time) {
-	type streamClass struct {
-		digest                    core.Digest
-		mayUsePeer, isLowPriority bool
+	for _, digest := range source.digests {
+		p.getVersion(digest).precedingLoad += source.streamCount
 	}
-	lacksSlots := map[streamClass]bool{}
-	drainBudget := max(d.streams.countElements()*drainPercentPerPass/100, minDrainMigrationsPerPass)
-	desired := d.scheduler.getDesiredState()
-	for _, source := range d.listSources(now) {
-		visitStreams(source.upstream, func(stream *Stream) {
-			if stream.attempt.upstream == source.upstream && slices.Contains(source.digests, stream.getDigest()) {
-				if isLowPriority(stream.request) && len(desired.GetAssignments()) > 0 {
-					stream.preempt() // The planner has not counted it, and waits for the worker.
-					return
-				}
-				evictIfStuck(stream, source.age, isRolledBack(desired, stream.getDigest()))
+	slices.SortStableFunc(candidates, func(a, b drainCandidate) int { return cmp.Compare(b.timeLeft, a.timeLeft) })
+	for _, candidate := range candidates {
+		visitStream(source.upstream, candidate.streamID, func(stream *Stream) {
+			if canMigrate(stream, p.now) && candidate.timeLeft > p.estimateDrainDuration(stream) {
+				p.advanceMigration(stream)
 			}
 		})
-		startedCount, limit := 0, migrationsPerPass
-		if source.digests != nil {
-			limit = min(limit, drainBudget)
-		}
-		visitStreams(source.upstream, func(stream *Stream) {
-			class := streamClass{stream.getDigest(), source.mayUsePeer && !stream.isFromPeer, isLowPriority(stream.request)}
-			if startedCount >= limit || !source.includesStream(stream) || !canMigrate(stream, now) {
-				return
-			}
-			var target attempt
-			if !lacksSlots[class] {
-				target = d.scheduler.assignMigrationSlot(newMigrationRequest(stream, now, class.mayUsePeer))
-			}
-			lacksSlots[class] = target.upstream == nil
-			if target.upstream != nil {
-				startedCount++
-				startMigration(stream, target)
-			} else if sink, isSpilled := stream.response.sink.(*spillSink); isSpilled && source.mayUsePeer {
+	}
+}
+
+func canMigrate(stream *Stream, now time.Time) bool {
+	return stream.state == stateStreaming && stream.response.phase == phaseResumable && !stream.isUnmovable() &&
+		stream.migration.needsTarget(now) && !stream.trial.IsRunning()
+}
+
+func estimateTimeLeft(stream *Stream) time.Duration {
+	limit, interval := stream.request.GetMaxTokens(), stream.getMeanTokenInterval()
+	if limit <= stream.response.tokenCount || interval == 0 {
+		return math.MaxInt64
+	}
+	return time.Duration(limit-stream.response.tokenCount) * interval
+}
+
+// estimateDrainDuration errs low, because the drain then lasts until the streams that it has skipped end.
+func (p *drainPass) estimateDrainDuration(stream *Stream) time.Duration {
+	version := p.getVersion(stream.getDigest())
+	queueDuration := p.estimate.MeanDuration * time.Duration(version.precedingLoad) / time.Duration(2*max(version.workerCount, 1))
+	return minDrainDuration + max(queueDuration, p.estimate.GetDuration(stream.countPrefillBytes()))
+}
+
+// advanceMigration fills the stream's reserve if a slot is left for it, and then starts its target.
+func (p *drainPass) advanceMigration(stream *Stream) {
+	version, warmed := p.getVersion(stream.getDigest()), stream.migration.getWarmedTarget()
+	mayUsePeer := !stream.isFromPeer && warmed == nil && (version.spareSlotCount < 0 || version.localSlotCount == 0 || stream.attempt.upstream.isPeer())
+	if warmed == nil {
+		isClaimed := version.claimSlot(mayUsePeer)
+		if !isClaimed {
+			if sink, isSpilled := stream.response.sink.(*spillSink); isSpilled {
 				sink.requestMigration()
 			}
-		})
-		drainBudget -= startedCount
+			return
+		}
 	}
+	if stream.migration == nil {
+		stream.migration = &migration{stream: stream}
+	}
+	p.hasWaitingStreams = true
+	moved, ownDuration := stream.migration, p.estimate.GetDuration(stream.countPrefillBytes())
+	isWarmUp := ownDuration > warmUpThreshold && p.estimate.HasPrefixCache && !moved.hasWarmedUp && version.localSlotCount > 0
+	coverage := coverageMargin + p.estimate.TokenInterval + queuedPromptCount*p.estimate.MeanDuration
+	switch {
+	case isWarmUp:
+		coverage, mayUsePeer = 0, false
+	case warmed == nil:
+		coverage += time.Duration(ownPrefillFactor * float64(ownDuration))
+	}
+	if mayUsePeer {
+		coverage += version.longestRoundTrip
+	}
+	isReady := moved.fillReserve(coverage, p.now)
+	if !isReady || p.startedCount == maxStartsPerPass || warmed == nil && version.isBusy[mayUsePeer] {
+		return
+	}
+	target := p.assignTarget(stream, warmed, mayUsePeer)
+	if target.upstream == nil {
+		// What one stream avoids says nothing about the others.
+		version.isBusy[mayUsePeer] = len(moved.listAvoided(p.now)) == 1 && !isLowPriority(stream.request)
+		return
+	}
+	p.startedCount++
+	moved.startTarget(target, isWarmUp, p.now)
+}
+
+func (v *versionDrain) claimSlot(mayUsePeer bool) (isClaimed bool) {
+	slotCount := v.localSlotCount
+	if mayUsePeer {
+		slotCount += v.remoteSlotCount
+	}
+	if v.claimedCount >= slotCount {
+		return false
+	}
+	v.claimedCount++
+	return true
+}
+
+func (p *drainPass) assignTarget(stream *Stream, warmed *upstream, mayUsePeer bool) attempt {
+	request := stream.newSlotRequest(p.now)
+	request.setMigration(mayUsePeer, stream.migration.listAvoided(p.now))
+	if warmed == nil {
+		return p.scheduler.assignMigrationSlot(request)
+	}
+	stream.migration.target.cancel()
+	request.prefillByteCount = 0 // The prompt is cached.
+	return p.scheduler.reserveSlot(request, warmed)
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -80,8 +81,17 @@ func (f *fixture) WaitUntilVisible(ctx context.Context, _ core.Cohort, _ core.Ep
 func (f *fixture) advanceTime(duration time.Duration) {
 	time.Sleep(duration)
 	synctest.Wait()
-	for len(f.flusher.queue) > 0 {
-		f.flusher.flushStreams(<-f.flusher.queue)
+	f.flushQueuedStreams()
+}
+
+func (f *fixture) flushQueuedStreams() {
+	for {
+		select {
+		case list := <-f.flusher.queue:
+			f.flusher.flushStreams(list)
+		default:
+			return
+		}
 	}
 }
 
@@ -119,18 +129,24 @@ func (w *testWorker) Run(ctx context.Context, receiver streamlink.Receiver) erro
 }
 
 func (f *fixture) addWorker(slotCount uint32, digest core.Digest) *testWorker {
+	added := &testWorker{}
+	f.connectWorker(added, added, slotCount, digest)
+	return added
+}
+
+// connectWorker initializes added, which is client or a part of it.
+func (f *fixture) connectWorker(added *testWorker, client link, slotCount uint32, digest core.Digest) {
 	f.requestCount++
 	name := fmt.Sprint("worker", f.requestCount)
 	versions := []*controlv1.WorkerVersion{{Digest: digest[:], State: controlv1.VersionState_VERSION_STATE_READY}}
 	ctx, cancel := context.WithCancel(f.t.Context())
-	added := &testWorker{fixture: f, disconnect: cancel}
+	added.fixture, added.disconnect = f, cancel
 	added.status = &workerv1.Status{ClusterVersion: core.LatestClusterVersion, SlotCount: slotCount, Report: &controlv1.WorkerReport{Name: name, Versions: versions}}
 	go func() {
-		_ = f.connector.runWorkerLink(ctx, core.Member{Name: core.NodeName(name), Role: core.RoleWorker}, added)
+		_ = f.connector.runWorkerLink(ctx, core.Member{Name: core.NodeName(name), Role: core.RoleWorker}, client)
 	}()
 	synctest.Wait()
 	added.sendStatus()
-	return added
 }
 
 func (w *testWorker) sendStatus() {
@@ -205,6 +221,9 @@ type testClient struct {
 	expander         openaiwire.Expander
 	unsent, received []byte
 	usage            Usage
+	// These describe the flushes that had output.
+	firstTokenAt, lastTokenAt time.Time
+	longestGap                time.Duration
 }
 
 func (c *testClient) Begin(label Label) { c.unsent = fmt.Appendf(c.unsent, "epoch%d ", label.Epoch) }
@@ -215,6 +234,9 @@ func (c *testClient) AppendOutput(output openaiwire.Output, mayMerge bool) {
 }
 
 func (c *testClient) Flush() bool {
+	if now := time.Now(); len(c.unsent) > 0 {
+		c.firstTokenAt, c.longestGap, c.lastTokenAt = cmp.Or(c.firstTokenAt, now), max(c.longestGap, now.Sub(cmp.Or(c.lastTokenAt, now))), now
+	}
 	c.received, c.unsent = append(c.received, c.unsent...), nil
 	return true
 }

@@ -33,13 +33,7 @@ func registerGauges(registry prometheus.Registerer, router *services) {
 		return peerCount
 	})
 	addGauge("gulmora_router_queued_requests", "Requests that wait for a slot or for a cutover.", slots.queue.CountEntries)
-	addGauge("gulmora_router_ready_slots", "Slots of the site's healthy workers that have the current version ready.", func() (slotCount int) {
-		now, digest := time.Now(), controlapi.GetDigest(slots.desired.GetCurrent())
-		for _, connected := range slots.workers.members {
-			if connected.isReady(digest) && connected.isHealthy(now) {
-				slotCount += connected.getSlotCount()
-			}
-		}
-		return slotCount
+	addGauge("gulmora_router_ready_slots", "Slots of the site's healthy workers that have the current version ready.", func() int {
+		return slots.workers.countReadySlots(controlapi.GetDigest(slots.desired.GetCurrent()), time.Now())
 	})
 }

@@ -32,6 +32,7 @@ func (r retryReason) getCause() retry.Cause {
 
 type metrics struct {
 	tokens, flushes, attempts, spills, resumptions, migrations, affinityMatches, ejections prometheus.Counter
+	migrationOverruns, repeatedPrefillTokens                                               prometheus.Counter
 
 	retries      *prometheus.CounterVec
 	holdDuration prometheus.Histogram
@@ -43,14 +44,16 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &metrics{
-		tokens:          newCounter("gulmora_router_tokens_total", "Tokens received from workers and other sites."),
-		flushes:         newCounter("gulmora_router_flushes_total", "Writes of tokens after a stream's first. Fewer than tokens when writes coalesce."),
-		attempts:        newCounter("gulmora_router_attempts_total", "Requests sent to a worker or to another site."),
-		spills:          newCounter("gulmora_router_spills_total", "Attempts sent to another site."),
-		resumptions:     newCounter("gulmora_router_resumptions_total", "Attempts that continue an interrupted or migrating response."),
-		migrations:      newCounter("gulmora_router_migrations_total", "Streams moved off a draining or slow worker."),
-		affinityMatches: newCounter("gulmora_router_affinity_matches_total", "Attempts sent to the conversation's own worker."),
-		ejections:       newCounter("gulmora_router_ejections_total", "Ejections of slow workers."),
+		tokens:                newCounter("gulmora_router_tokens_total", "Tokens received from workers and other sites."),
+		flushes:               newCounter("gulmora_router_flushes_total", "Writes of tokens after a stream's first. Fewer than tokens when writes coalesce."),
+		attempts:              newCounter("gulmora_router_attempts_total", "Requests sent to a worker or to another site."),
+		spills:                newCounter("gulmora_router_spills_total", "Attempts sent to another site."),
+		resumptions:           newCounter("gulmora_router_resumptions_total", "Attempts that continue an interrupted or migrating response."),
+		migrations:            newCounter("gulmora_router_migrations_total", "Streams moved off a draining or slow worker."),
+		migrationOverruns:     newCounter("gulmora_router_migration_overruns_total", "Targets of migrations that had no token before the stream's reserve ran out."),
+		repeatedPrefillTokens: newCounter("gulmora_router_repeated_prefill_tokens_total", "Prompt and response tokens that this site's engines read again for migrations and resumptions."),
+		affinityMatches:       newCounter("gulmora_router_affinity_matches_total", "Attempts sent to the conversation's own worker."),
+		ejections:             newCounter("gulmora_router_ejections_total", "Ejections of slow workers."),
 		retries: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "gulmora_router_retries_total",
 			Help: "Attempts that were retried, by reason.",

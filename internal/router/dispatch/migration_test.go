@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/router/pacing"
 )
 
-// beginMigration returns a stream in stateMigrating, whose source has sent "b" after the checkpoint "a".
+// beginMigration returns a stream in migrationStarting, whose source has sent "b" after the checkpoint "a".
 func (f *fixture) beginMigration() (client *testClient, source, target *testAttempt) {
 	f.addWorker(1, digest1)
 	client, source = f.openStream()
@@ -51,6 +51,7 @@ func TestFailedMigrationLeavesTheStreamOnItsSource(t *testing.T) {
 		runWithFixture(t, func(_ *testing.T, f *fixture) {
 			client, source, target := f.beginMigration()
 			failTarget(target)
+			f.advanceTime(pacing.MaxGap)
 			client.requireReceived("epoch1 a b")
 			source.sendTokens("c")
 			source.finish()
@@ -59,7 +60,7 @@ func TestFailedMigrationLeavesTheStreamOnItsSource(t *testing.T) {
 	}
 }
 
-func TestEndOrLossOfTheSourceCancelsTheMigration(t *testing.T) {
+func TestEndOfTheSourceCancelsTheMigrationAndItsLossCompletesIt(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		client, source, target := f.beginMigration()
 		source.finish()
@@ -69,25 +70,27 @@ func TestEndOrLossOfTheSourceCancelsTheMigration(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		client, source, target := f.beginMigration()
 		source.worker.disconnect()
-		resumed := f.receiveAttempt(0)
-		require.Equal(t, "ab", resumed.getCheckpointText())
+		f.requireNoAttempt(time.Second)
 		target.sendTokens("B")
-		resumed.sendTokens("c")
-		client.requireReceived("epoch1 a b c")
+		client.requireReceived("epoch1 a B")
+		f.addWorker(1, digest1)
+		target.worker.disconnect()
+		require.Equal(t, "aB", f.receiveAttempt(0).getCheckpointText())
 	})
 }
 
 func TestSlowPrefillBoundsTheGapAndRepeatsOnTheSameWorker(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.prefill.RecordUsage(2, 1)
 		client, source, target := f.beginMigration()
 		f.addWorker(8, digest1)
-		f.advanceTime(maxMigrationGap - upstreamCheckInterval)
+		f.advanceTime(pacing.MaxGap)
 		client.requireReceived("epoch1 a b")
 		source.sendTokens("c")
 		f.requireNoAttempt(5 * time.Second)
 
 		target.sendTokens("obsolete")
-		repetition := f.receiveAttempt(0)
+		repetition := f.receiveAttempt(time.Second)
 		require.Same(t, target.worker, repetition.worker)
 		require.Equal(t, "abc", repetition.getCheckpointText())
 		repetition.sendTokens("D")
@@ -108,7 +111,7 @@ func TestStreamStaysWithoutAFreeSlotOrACheckpoint(t *testing.T) {
 		f.requireNoAttempt(30 * time.Second)
 
 		f.addWorker(8, digest1)
-		require.Equal(t, resumable.request.Body, f.receiveAttempt(upstreamCheckInterval).request.Body)
+		require.Equal(t, resumable.request.Body, f.receiveAttempt(time.Second).request.Body)
 		f.requireNoAttempt(10 * time.Second)
 	})
 }
@@ -123,7 +126,7 @@ func TestScarceSlotsEmptyTheWorkerWithTheFewestStreams(t *testing.T) {
 		busy.drainVersion()
 		only.worker.drainVersion()
 		f.addWorker(1, digest1)
-		require.Equal(t, only.request.Body, f.receiveAttempt(upstreamCheckInterval).request.Body)
+		require.Equal(t, only.request.Body, f.receiveAttempt(time.Second).request.Body)
 	})
 }
 
@@ -142,25 +145,6 @@ func TestStreamsLeaveAnEjectedWorker(t *testing.T) {
 		moved := f.receiveAttempt(0)
 		require.Equal(t, slow.request.Body, moved.request.Body)
 		require.Same(t, fast.worker, moved.worker)
-	})
-}
-
-func TestDrainsSpreadTheirMigrationsOverSeveralPasses(t *testing.T) {
-	runWithFixture(t, func(_ *testing.T, f *fixture) {
-		sources := []*testWorker{f.addWorker(minDrainMigrationsPerPass, digest1), f.addWorker(minDrainMigrationsPerPass, digest1)}
-		for range len(sources) * minDrainMigrationsPerPass {
-			f.openStream()
-		}
-		for _, source := range sources {
-			source.drainVersion()
-		}
-		f.addWorker(100, digest1)
-		for range sources {
-			for range minDrainMigrationsPerPass {
-				f.receiveAttempt(upstreamCheckInterval).sendTokens("B")
-			}
-			f.requireNoAttempt(upstreamCheckInterval / 2)
-		}
 	})
 }
 
@@ -183,22 +167,4 @@ func TestSpilledStreamLeavesASiteThatHasNoOtherSlot(t *testing.T) {
 		remote.advanceTime(upstreamCheckInterval)
 		require.True(t, spilled.isCanceled())
 	})
-}
-
-func TestOnlyARolledBackVersionGetsALongerGapAfterATimeout(t *testing.T) {
-	for rolledBackDigest, expected := range map[core.Digest]string{digest1: "epoch1 a b C", digest2: "epoch1 a b"} {
-		runWithFixture(t, func(_ *testing.T, f *fixture) {
-			f.scheduler.mutex.Lock()
-			f.scheduler.desired = &controlv1.DesiredState{RolledBackDigests: [][]byte{rolledBackDigest[:]}}
-			f.scheduler.mutex.Unlock()
-			client, _, target := f.beginMigration()
-			f.advanceTime(time.Second)
-			target.sendTokens("obsolete")
-			f.receiveAttempt(0)
-			retried := f.receiveAttempt(time.Second)
-			f.advanceTime(maxMigrationGap + upstreamCheckInterval)
-			retried.sendTokens("C")
-			client.requireReceived(expected)
-		})
-	}
 }

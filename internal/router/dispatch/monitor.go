@@ -45,8 +45,10 @@ func (m *monitor) run(ctx context.Context) {
 		case <-upstreamChecks:
 			m.clock.Tick(upstreamCheckInterval)
 			m.checkPeers(time.Now())
-		case <-sweeps:
 			m.spillServer.announceOffer()
+		case <-m.scheduler.workersChanged:
+			m.spillServer.announceOffer()
+		case <-sweeps:
 			now := time.Now()
 			m.ejectSlowWorkers(now)
 			m.recorder.Sweep()
@@ -58,7 +60,7 @@ func (m *monitor) run(ctx context.Context) {
 // checkPeers retries the streamed requests of a silent peer that have no token yet. Others wait for the
 // link's timeout: not every stream can resume, and an unstreamed request may have run for minutes.
 func (m *monitor) checkPeers(now time.Time) {
-	for _, silent := range callWithLock(m.scheduler, func() []*upstream { return m.scheduler.peers.probePeers(now) }) {
+	for _, silent := range m.scheduler.checkUpstreams(now) {
 		visitStreams(silent, func(stream *Stream) {
 			if !stream.response.isPinned() && stream.request.GetIsStreamed() {
 				stream.abandonAttempt(retryPeerSilent)
@@ -76,7 +78,7 @@ func (m *monitor) ejectSlowWorkers(now time.Time) {
 
 func (m *monitor) sweepStreams(now time.Time) {
 	var stalledCount int64
-	desired := m.scheduler.getDesiredState()
+	desired, unmovableCounts := m.scheduler.getDesiredState(), map[*upstream]int{}
 	for _, stream := range m.streams.listElements() {
 		stream.mutex.Lock()
 		if stream.state != stateDone {
@@ -86,9 +88,15 @@ func (m *monitor) sweepStreams(now time.Time) {
 		if isStalled(stream) {
 			stalledCount++
 		}
+		if source := stream.attempt.upstream; source != nil && stream.isUnmovable() && !isLowPriority(stream.request) {
+			unmovableCounts[source]++
+		}
 		stream.mutex.Unlock()
 	}
 	m.stalledStreamCount.Store(stalledCount)
+	m.scheduler.mutex.Lock()
+	defer m.scheduler.mutex.Unlock()
+	m.scheduler.workers.recordUnmovableStreams(unmovableCounts)
 }
 
 // isStalled is false for an attempt at a peer, which counts it itself.

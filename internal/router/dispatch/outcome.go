@@ -16,7 +16,7 @@ const announcementMargin = 100 * time.Millisecond
 // handleEnd applies the last event of the current attempt.
 func (s *Stream) handleEnd(end *workerv1.End) {
 	s.migration.cancel()
-	source, hadTokens := s.attempt.upstream, s.state == stateStreaming
+	source, hadTokens, onlyIfResumable := s.attempt.upstream, s.state == stateStreaming, s.attempt.onlyIfResumable
 	s.attempt.sample.End(classifyEnd(end))
 	s.attempt.release()
 	s.state = stateRouting
@@ -27,7 +27,12 @@ func (s *Stream) handleEnd(end *workerv1.End) {
 		}
 		s.forwardEnd(end)
 	case workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE:
-		s.fail(newUnresumableFailure(s.response.tokenCount))
+		if onlyIfResumable && s.response.phase == phaseEmpty {
+			s.isNeverResumable = true
+			s.route()
+		} else {
+			s.fail(newUnresumableFailure(s.response.tokenCount))
+		}
 	case workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED:
 		s.services.logger.Warn("engine failed", "request_id", s.request.GetRequestId(), "upstream", source.member.Name, "error", end.GetErrorMessage())
 		if end.GetHasCrashed() {
@@ -100,6 +105,10 @@ func (s *Stream) handleRefusal(source *upstream) {
 func (s *Stream) abandonAttempt(reason retryReason) {
 	source, wasDelivered := s.attempt.upstream, !s.isInTransit()
 	s.attempt.sample.End(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED)
+	isReplaced := s.migration.replaceFailedSource()
+	if isReplaced {
+		return
+	}
 	s.migration.cancel()
 	s.attempt.cancel()
 	s.state = stateRouting

@@ -33,7 +33,7 @@ func (f *fixture) openPeerLink(site core.SiteName, index int) *testWorker {
 
 func (w *testWorker) answerProbe(spareSlotCount int64) {
 	versions := []*routerv1.VersionCapacity{{Digest: digest1[:], SpareSlots: spareSlotCount}}
-	encoded, err := proto.Marshal(&routerv1.Capacity{AnswersProbe: true, ClusterVersion: core.LatestClusterVersion, Versions: versions, ResumableVersions: versions})
+	encoded, err := proto.Marshal(&routerv1.Capacity{AnswersProbe: true, ClusterVersion: core.LatestClusterVersion, Versions: versions, ResumableVersions: versions, MigrationVersions: versions})
 	require.NoError(w.fixture.t, err)
 	require.NoError(w.fixture.t, w.receiver.HandleState(encoded))
 }
@@ -84,7 +84,7 @@ func TestStreamDoesNotMigrateOverACongestedLink(t *testing.T) {
 		f.receiveAttempt(0)
 		f.advanceTime(2 * spill.MaxQueueingDelay)
 		local.drainVersion()
-		f.requireNoAttempt(remoteMigrationDelay + time.Second)
+		f.requireNoAttempt(2 * time.Second)
 		idle := f.addPeerLink("north", 0, 1)
 		require.Same(t, idle, f.receiveAttempt(time.Second).worker)
 	})

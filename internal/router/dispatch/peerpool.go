@@ -64,16 +64,13 @@ func (p *peerPool) choosePeer(request *slotRequest) *upstream {
 	if !request.mayUsePeer {
 		return nil
 	}
-	isEligible := func(candidate *spill.Link[*upstream]) bool {
-		return request.acceptsUpstream(candidate.Connection) && candidate.GetRoundTrip() <= request.maxRoundTrip
-	}
 	p.candidates, p.candidateOffers = p.candidates[:0], p.candidateOffers[:0]
 	for _, listed := range p.members {
 		spareSlotCount, _ := listed.path.GetSpareSlots(request.now, request.digest, request.purpose)
 		if spareSlotCount <= 0 {
 			continue
 		}
-		if eligible := listed.path.ChooseLink(request.now, getWorstLinkState(request), isEligible); eligible != nil {
+		if eligible := listed.chooseLink(request); eligible != nil {
 			p.candidates = append(p.candidates, eligible)
 			p.candidateOffers = append(p.candidateOffers, spill.Peer{SpareSlotCount: spareSlotCount, RoundTrip: eligible.GetRoundTrip()})
 		}
@@ -82,7 +79,39 @@ func (p *peerPool) choosePeer(request *slotRequest) *upstream {
 	if !ok {
 		return nil
 	}
-	chosen := p.candidates[index]
+	return p.useLink(p.candidates[index], request)
+}
+
+// chooseShorterQueue returns a link to the full peer whose requests wait least, if that is well below waitDuration, or nil.
+func (p *peerPool) chooseShorterQueue(request *slotRequest, waitDuration time.Duration) *upstream {
+	if !request.mayUsePeer || request.purpose != spill.PurposeStart || request.maxRoundTrip < 2*spill.TransferTimeout {
+		return nil
+	}
+	var chosen *spill.Link[*upstream]
+	var highestGain time.Duration
+	for _, listed := range p.members {
+		gain := listed.path.GetTransferGain(request.now, request.digest, waitDuration)
+		if gain <= highestGain {
+			continue
+		}
+		if eligible := listed.chooseLink(request); eligible != nil {
+			chosen, highestGain = eligible, gain
+		}
+	}
+	if chosen == nil {
+		return nil
+	}
+	chosen.GetPath().RecordTransfer(request.now, request.digest, len(p.members))
+	return p.useLink(chosen, request)
+}
+
+func (p *peer) chooseLink(request *slotRequest) *spill.Link[*upstream] {
+	return p.path.ChooseLink(request.now, getWorstLinkState(request), func(candidate *spill.Link[*upstream]) bool {
+		return request.acceptsUpstream(candidate.Connection) && candidate.GetRoundTrip() <= request.maxRoundTrip
+	})
+}
+
+func (p *peerPool) useLink(chosen *spill.Link[*upstream], request *slotRequest) *upstream {
 	effects := chosen.RecordRequest(request.now, request.byteCount, request.isRetry)
 	if effects.SendsProbe {
 		sendProbe(chosen.Connection)
@@ -106,10 +135,10 @@ func getWorstLinkState(request *slotRequest) spill.LinkState {
 }
 
 // probePeers sends the probes that are due, closes unused links, and returns the links of silent peers.
-func (p *peerPool) probePeers(now time.Time) (silent []*upstream) {
+func (p *peerPool) probePeers(now time.Time, needsFreshOffers bool) (silent []*upstream) {
 	for _, listed := range p.members {
 		isSilent := listed.path.GetState(now) == spill.PathSilent
-		for _, probed := range listed.path.Tick(now) {
+		for _, probed := range listed.path.Tick(now, needsFreshOffers) {
 			sendProbe(probed)
 		}
 		for _, connected := range listed.path.ListLinks() {

@@ -122,7 +122,7 @@ func (r *receiver) deliverOutput(event *outputEvent) (needsFlush bool) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	if stream.migration.hasTarget(event.streamID) {
-		stream.migration.handleTargetOutput()
+		stream.migration.handleTargetOutput(r.receivedAt)
 	}
 	if stream.attempt.id != event.streamID {
 		return false
@@ -132,15 +132,19 @@ func (r *receiver) deliverOutput(event *outputEvent) (needsFlush bool) {
 	if stream.attempt.samplesTokens {
 		stream.attempt.sample.ObserveTokens(tokenCount)
 	}
-	if stream.migration.isWithholding() {
-		stream.migration.withholdOutput(event.output)
-		return false
+	if stream.migration.isBuffering() {
+		stream.migration.appendOutput(event.output, r.receivedAt)
+	} else {
+		stream.forwardOutput(event.output, event.mayMerge)
 	}
-	stream.forwardOutput(event.output, event.mayMerge)
 	switch elapsed := r.receivedAt.Sub(stream.lastProgressAt); {
 	case tokenCount == 0:
 	case stream.state == stateStarting:
-		r.observations.Record(balance.FirstToken, elapsed)
+		if !stream.attempt.hadBacklog && !stream.request.GetIsResumption() {
+			r.observations.Record(balance.FirstToken, elapsed)
+		}
+		stream.endPrefill(&stream.attempt, r.receivedAt)
+		stream.firstTokenAt, stream.firstTokenCount = r.receivedAt, max(stream.response.tokenCount, uint32(tokenCount))
 		stream.state, stream.retry, stream.lastProgressAt = stateStreaming, retryState{}, r.receivedAt
 		stream.flush(false)
 		return false
@@ -158,6 +162,7 @@ func (r *receiver) HandleAccept(streamID streamlink.StreamID, accept *workerv1.A
 	visitStream(r.upstream, streamID, func(stream *Stream) {
 		if !stream.response.isPinned() {
 			stream.needsHold, stream.response.label = false, decodeLabel(accept)
+			stream.loadEntry.SetVersion(stream.getDigest())
 		}
 	})
 }
@@ -196,7 +201,7 @@ func (r *receiver) handleClose() {
 		if stream.attempt.upstream == r.upstream {
 			stream.abandonAttempt(retryConnectionLost)
 		} else {
-			stream.migration.postpone(refusedMigrationDelay)
+			stream.migration.avoidTarget(r.upstream, time.Now())
 		}
 	})
 }

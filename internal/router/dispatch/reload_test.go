@@ -7,9 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/lease"
 )
 
 func TestWorkersAreComparedOnlyWithThoseOfTheSameVersion(t *testing.T) {
@@ -31,36 +28,4 @@ func TestWorkersAreComparedOnlyWithThoseOfTheSameVersion(t *testing.T) {
 			require.Equal(t, expected, f.scheduler.workers.members[index].health.IsEjected(time.Now()), "worker %d", index)
 		}
 	})
-}
-
-func TestSlowStreamGetsALongerGapWhileTheNewVersionLacksSlots(t *testing.T) {
-	for _, test := range []struct {
-		tokenInterval time.Duration
-		isQueued      bool
-		expected      string
-	}{
-		{250 * time.Millisecond, true, "epoch1 a b c D"},
-		{250 * time.Millisecond, false, "epoch1 a b c"},
-		{50 * time.Millisecond, true, "epoch1 a b c"},
-	} {
-		runWithFixture(t, func(_ *testing.T, f *fixture) {
-			f.addWorker(1, digest1)
-			client, source := f.openStream()
-			f.advanceTime(3 * test.tokenInterval)
-			source.sendTokens("b", "c")
-			f.addWorker(1, digest1)
-			f.admissions.Store(core.DefaultCohort, lease.Admission{Epoch: 2, Digest: digest2})
-			f.scheduler.mutex.Lock()
-			f.scheduler.desired = &controlv1.DesiredState{Current: &controlv1.Version{Digest: digest2[:]}}
-			f.scheduler.mutex.Unlock()
-			if test.isQueued {
-				f.startRequest(&workerv1.Request{})
-			}
-			source.worker.drainVersion()
-			target := f.receiveAttempt(upstreamCheckInterval)
-			f.advanceTime(maxMigrationGap + upstreamCheckInterval/2)
-			target.sendTokens("D")
-			client.requireReceived(test.expected)
-		})
-	}
 }

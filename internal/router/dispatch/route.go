@@ -8,6 +8,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/retry"
 	"github.com/gulmora/gulmora/internal/router/spill"
 	"github.com/gulmora/gulmora/internal/router/suspect"
@@ -25,6 +26,9 @@ type retryState struct {
 	hasFailedAtPeer bool
 	// avoidsDraining means that the stream was evicted from a draining worker.
 	avoidsDraining bool
+	// isPeerMigration and ingressWait are the is_migration and queued_milliseconds of a peer's request.
+	isPeerMigration bool
+	ingressWait     time.Duration
 	// engineError is the End of an attempt that a running engine failed, or nil.
 	engineError *workerv1.End
 }
@@ -53,7 +57,7 @@ func (s *Stream) route() {
 	case s.retry.engineError.GetStatus() != 0:
 		s.services.scheduler.dequeue(&s.queueEntry)
 		s.forwardEnd(s.retry.engineError)
-	case s.isFromPeer:
+	case s.isFromPeer && s.retry.ingressWait == 0:
 		// The ingress router has other sites to try, and its own queue.
 		s.fail(failureNoCapacity)
 	default:
@@ -64,8 +68,10 @@ func (s *Stream) route() {
 
 func (s *Stream) getSlotTimeout(now time.Time) time.Duration {
 	switch resumeTimeout := s.services.config.ResumeTimeout; {
+	case s.retry.ingressWait > 0:
+		return spill.TransferTimeout
 	case s.response.isPinned():
-		return resumeTimeout
+		return max(s.services.scheduler.getResumptionTimeout(s.getDigest(), now), resumeTimeout)
 	case s.retry.budget.HasFailed():
 		return max(s.services.scheduler.getQueueTimeout(now), resumeTimeout)
 	default:
@@ -151,7 +157,7 @@ func (s *Stream) getSlotQueue() waitqueue.Key {
 }
 
 func (s *Stream) getQueuePosition(key waitqueue.Key) waitqueue.Position {
-	return waitqueue.Position{Key: key, StartedAt: s.retry.budget.GetStartTime(), Deadline: s.retry.budget.GetDeadline()}
+	return waitqueue.Position{Key: key, StartedAt: s.retry.budget.GetStartTime().Add(-s.retry.ingressWait), Deadline: s.retry.budget.GetDeadline()}
 }
 
 // waitInQueue fails the stream instead if its budget has expired or the queue refuses it.
@@ -159,6 +165,9 @@ func (s *Stream) waitInQueue(key waitqueue.Key, now time.Time) {
 	if s.retry.budget.HasExpired(now) {
 		s.failWithoutSlot()
 		return
+	}
+	if !s.response.isPinned() {
+		s.loadEntry.SetVersion(core.Digest{})
 	}
 	isQueued := s.services.scheduler.enqueue(s, &s.queueEntry, s.getQueuePosition(key))
 	if !isQueued {
@@ -176,7 +185,7 @@ func (s *Stream) startAttempt(key waitqueue.Key, now time.Time) {
 			return
 		}
 		tried := assigned.upstream
-		err := s.sendRequest(&assigned)
+		err := s.sendRequest(&assigned, nil, false)
 		if err == nil {
 			s.state, s.attempt, s.lastProgressAt = stateStarting, assigned, time.Now()
 			s.loadEntry.SetVersion(s.getDigest())
@@ -199,19 +208,29 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 	switch {
 	case isLowPriority(s.request):
 		request.purpose = spill.PurposeLowPriority
-	case s.request.GetIsMigration():
-		request.purpose = spill.PurposeMigration
 	case s.response.isPinned():
 		request.purpose = spill.PurposeResumption
 	case s.queueEntry.IsQueued() || len(s.retry.excluded) > 0:
 		// A refusal must come back before the deadline, except from the first attempt.
 		request.maxRoundTrip = s.retry.budget.GetDeadline().Sub(now)
 	}
+	if s.retry.isPeerMigration {
+		request.isPeerMigration = true
+		request.setMigration(false, request.excluded)
+	}
+	if s.request.GetIsStreamed() {
+		request.prefillByteCount = s.countPrefillBytes()
+	}
+	// A drain preempts low priority.
+	if request.purpose == spill.PurposeStart {
+		request.isUnmovable = s.isUnmovable()
+		request.mayBeUnmovable = s.request.GetIsStreamed() && !request.isUnmovable && !request.needsIsolation
+	}
 	return request
 }
 
-// sendRequest starts assigned, an attempt that has a slot. If it fails, it releases assigned.
-func (s *Stream) sendRequest(assigned *attempt) error {
+// sendRequest starts assigned, an attempt that has a slot, after the response and reserve. If it fails, it releases assigned.
+func (s *Stream) sendRequest(assigned *attempt, reserve []openaiwire.Output, isMigration bool) error {
 	request, target, label, isPinned := s.request, assigned.upstream, &s.response.label, s.response.isPinned()
 	request.Epoch, request.Digest = uint64(label.Epoch), label.Digest[:]
 	if target.isPeer() && !isPinned {
@@ -219,6 +238,16 @@ func (s *Stream) sendRequest(assigned *attempt) error {
 		request.Epoch, request.Digest = 0, nil
 	}
 	request.IsResumption, request.ResumeTokenCount, request.Checkpoint = isPinned, s.response.tokenCount, s.response.encodeCheckpoint()
+	for _, output := range reserve {
+		if output.Kind == openaiwire.OutputText {
+			request.ResumeTokenCount, request.Checkpoint = request.ResumeTokenCount+uint32(output.TokenCount), append(request.Checkpoint, output.Data...)
+		}
+	}
+	request.IsMigration, request.OnlyIfResumable, request.QueuedMilliseconds = isMigration, assigned.onlyIfResumable, 0
+	request.NeedsIsolation = request.NeedsIsolation && !isMigration
+	if assigned.isTransfer {
+		request.QueuedMilliseconds = uint32(time.Since(s.retry.budget.GetStartTime()).Milliseconds())
+	}
 	s.services.metrics.countAttempt(target.isPeer(), isPinned)
 	err := target.client.Start(assigned.id, request)
 	request.Checkpoint = nil

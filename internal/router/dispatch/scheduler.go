@@ -1,17 +1,20 @@
 package dispatch
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/router/prefill"
 	"github.com/gulmora/gulmora/internal/router/spill"
 	"github.com/gulmora/gulmora/internal/router/waitqueue"
 )
@@ -28,7 +31,8 @@ type queueEntry = waitqueue.Entry[*Stream]
 // scheduler gives out the slots of the upstreams, in the order of the wait queue.
 // It never reads or locks a Stream. Its methods lock it, unless their names end in Locked.
 type scheduler struct {
-	streamQueued wakeup.Signal
+	// drainsChanged wakes the drainer, and workersChanged the monitor.
+	streamQueued, drainsChanged, workersChanged wakeup.Signal
 
 	mutex        sync.Mutex
 	desired      *controlv1.DesiredState
@@ -36,14 +40,18 @@ type scheduler struct {
 	peers        peerPool
 	queue        *waitqueue.Queue[*Stream]
 	lastStreamID streamlink.StreamID
+	// isDrainingStreams means that the latest listDrainSources found streams of this router.
+	isDrainingStreams bool
 }
 
-func newScheduler(config Config, metrics *metrics) *scheduler {
+func newScheduler(config Config, metrics *metrics, meter *prefill.Meter) *scheduler {
 	return &scheduler{
-		streamQueued: wakeup.NewSignal(),
-		workers:      workerPool{config: config, metrics: metrics, receivedBytes: map[string]int64{}},
-		peers:        peerPool{linksChanged: wakeup.NewSignal()},
-		queue:        waitqueue.New[*Stream](waitqueue.Limits{Length: config.QueueLimit, Timeout: config.QueueTimeout, RolloutTimeout: config.RolloutQueueTimeout}),
+		streamQueued:   wakeup.NewSignal(),
+		drainsChanged:  wakeup.NewSignal(),
+		workersChanged: wakeup.NewSignal(),
+		workers:        workerPool{config: config, metrics: metrics, prefill: meter, restarts: restartTracker{}, receivedBytes: map[string]int64{}},
+		peers:          peerPool{linksChanged: wakeup.NewSignal()},
+		queue:          waitqueue.New[*Stream](waitqueue.Limits{Length: config.QueueLimit, Timeout: config.QueueTimeout, RolloutTimeout: config.RolloutQueueTimeout}),
 	}
 }
 
@@ -63,8 +71,13 @@ func (s *scheduler) applyDesiredState(desired *controlv1.DesiredState) {
 	} else {
 		s.peers.linksChanged.Notify()
 	}
-	s.desired = desired
-	s.queue.SetRolloutActive(len(desired.GetAssignments()) > 0, time.Now())
+	if s.desired.GetEpoch() != 0 && s.desired.GetEpoch() != desired.GetEpoch() {
+		// An urgent cutover may have ended before this router learned of it.
+		s.queue.SetRolloutActive(true, time.Now())
+	}
+	s.desired, s.workers.areDrainsAssigned = desired, len(desired.GetAssignments()) > 0
+	s.updateRolloutWindowLocked(time.Now())
+	s.drainsChanged.Notify()
 	for _, connected := range s.workers.members {
 		connected.applyRegistry(desired.GetRegistry())
 		connected.client.SendState(update)
@@ -72,6 +85,19 @@ func (s *scheduler) applyDesiredState(desired *controlv1.DesiredState) {
 	for _, connected := range s.peers.members {
 		connected.applyRegistry(desired.GetRegistry())
 	}
+}
+
+func (s *scheduler) updateRolloutWindowLocked(now time.Time) {
+	s.queue.SetRolloutActive(isRolloutLimitingCapacity(s.desired, &s.workers, now), now)
+}
+
+// checkUpstreams does the periodic work, and returns the links of silent peers.
+func (s *scheduler) checkUpstreams(now time.Time) (silent []*upstream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateRolloutWindowLocked(now)
+	isWaiting := s.queue.IsRolloutLimitingCapacity(now) && s.queue.CountAboveLowPriority() > 0
+	return s.peers.probePeers(now, isWaiting || s.isDrainingStreams)
 }
 
 func (s *scheduler) addWorker(added *worker) {
@@ -92,6 +118,8 @@ func (s *scheduler) applyWorkerStatus(sender *worker, status workerStatus) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.workers.applyStatus(sender, status, time.Now())
+	s.drainsChanged.Notify()
+	s.workersChanged.Notify()
 }
 
 func (s *scheduler) addPeerLink(added *upstream, index int) {
@@ -112,58 +140,71 @@ func (s *scheduler) applyPeerCapacity(sender *upstream, capacity *routerv1.Capac
 	sender.spillLink.RecordCapacity(time.Now(), capacity)
 }
 
-// assignSlot prefers a healthy worker, then a peer, then any worker that can serve request. It returns the
-// zero attempt if all are full, or if a queued stream precedes position. Otherwise it dequeues entry.
+// assignSlot prefers a healthy worker, then a peer, then any worker that can serve request, and then the queue of a peer.
+// It returns the zero attempt if there is none, or if a queued stream precedes position. Otherwise it dequeues entry.
 func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position waitqueue.Position) attempt {
+	if request.isMigration {
+		return s.assignMigrationSlot(request)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.queue.HasPredecessor(entry, position) {
 		return attempt{}
 	}
 	chosen := s.choosePreferredLocked(request)
-	if chosen == nil {
-		chosen = s.workers.chooseLastResort(request, len(s.desired.GetAssignments()) > 0)
+	if chosen.upstream == nil {
+		chosen = s.workers.chooseLastResort(request)
 	}
-	if chosen != nil {
+	if chosen.upstream == nil && entry.IsQueued() {
+		chosen = placement{upstream: s.peers.chooseShorterQueue(request, request.now.Sub(position.StartedAt)), isTransfer: true}
+	}
+	if chosen.upstream != nil {
 		s.queue.Remove(entry, request.now)
 	}
 	return s.reserveSlotLocked(request, chosen)
 }
 
 // assignMigrationSlot returns the zero attempt unless a slot is free that no queued stream needs.
+// A stream that comes from another site also yields to this site's drains.
 func (s *scheduler) assignMigrationSlot(request *slotRequest) attempt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queue.IsSlotAwaited(request.digest) {
+	if s.queue.IsSlotAwaited(request.digest) || request.isPeerMigration && s.workers.surveyMigrationTargets(request.digest, request.now).spareSlotCount <= 0 {
 		return attempt{}
 	}
 	return s.reserveSlotLocked(request, s.choosePreferredLocked(request))
 }
 
-func (s *scheduler) choosePreferredLocked(request *slotRequest) *upstream {
-	if chosen := s.workers.chooseHealthyWorker(request); chosen != nil {
+func (s *scheduler) choosePreferredLocked(request *slotRequest) placement {
+	if chosen := s.workers.chooseHealthyWorker(request); chosen.upstream != nil {
 		return chosen
 	}
-	return s.peers.choosePeer(request)
+	return placement{upstream: s.peers.choosePeer(request)}
 }
 
 func (s *scheduler) reserveSlot(request *slotRequest, chosen *upstream) attempt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.reserveSlotLocked(request, chosen)
+	return s.reserveSlotLocked(request, placement{upstream: chosen})
 }
 
-// reserveSlotLocked returns the zero attempt if chosen is nil.
-func (s *scheduler) reserveSlotLocked(request *slotRequest, chosen *upstream) attempt {
-	if chosen == nil {
+// reserveSlotLocked returns the zero attempt if chosen has no upstream.
+func (s *scheduler) reserveSlotLocked(request *slotRequest, chosen placement) attempt {
+	target := chosen.upstream
+	if target == nil {
 		return attempt{}
 	}
 	s.lastStreamID++
-	chosen.addStream(s.lastStreamID, request.stream)
+	target.addStream(s.lastStreamID, request.stream)
 	if request.needsIsolation {
-		chosen.nextIsolationAt = request.now.Add(isolationRetryInterval)
+		target.nextIsolationAt = request.now.Add(isolationRetryInterval)
 	}
-	return attempt{id: s.lastStreamID, upstream: chosen}
+	reserved := attempt{id: s.lastStreamID, upstream: target, onlyIfResumable: chosen.onlyIfResumable, isTransfer: chosen.isTransfer}
+	if !target.isPeer() {
+		reserved.prefillByteCount, reserved.hadBacklog = int32(request.prefillByteCount), target.prefillByteCount.Load() > 0
+		target.prefillByteCount.Add(int64(request.prefillByteCount))
+	}
+	return reserved
 }
 
 // enqueue is waitqueue.Queue.Put.
@@ -189,19 +230,45 @@ func (s *scheduler) getQueueTimeout(now time.Time) time.Duration {
 	return s.queue.GetTimeout(now)
 }
 
-// hasUpstream reports whether any upstream, full or not, can serve digest.
-func (s *scheduler) hasUpstream(digest core.Digest) bool {
+// getResumptionTimeout returns the queue's timeout if waiting for a slot for digest can help, and otherwise 0.
+func (s *scheduler) getResumptionTimeout(digest core.Digest, now time.Time) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.workers.hasVersion(digest) || s.peers.hasVersion(digest, time.Now())
+	if !s.hasUpstreamLocked(digest, now) {
+		return 0
+	}
+	return s.queue.GetTimeout(now)
+}
+
+func (s *scheduler) hasUpstreamLocked(digest core.Digest, now time.Time) bool {
+	return s.workers.hasVersion(digest) || s.peers.hasVersion(digest, now)
+}
+
+// canServe reports whether any upstream, full or not, has digest, or a request would wait for a worker that loads it.
+func (s *scheduler) canServe(digest core.Digest) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	isLoading := func(listed *worker) bool {
+		version := controlapi.FindWorkerVersion(listed.status.GetReport(), digest[:])
+		return listed.isAccepting() && controlapi.HasCompleteCopy(version) && version.GetError() == ""
+	}
+	return s.hasUpstreamLocked(digest, now) || s.queue.IsShortagePlanned(digest, now) && slices.ContainsFunc(s.workers.members, isLoading)
 }
 
 // sampleOffer withholds the slots that this router's queue needs.
 func (s *scheduler) sampleOffer() spill.Offer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	offer := s.workers.sampleOffer(time.Now())
-	for _, spare := range []spill.SpareSlots{offer.Start, offer.Resumption, offer.Idle} {
+	now := time.Now()
+	offer := s.workers.sampleOffer(now)
+	offer.Queues = map[core.Digest]spill.QueueState{}
+	for digest := range offer.Start {
+		if s.queue.IsShortagePlanned(digest, now) {
+			offer.Queues[digest] = spill.QueueState{SlotCount: s.workers.countReadySlots(digest, now), WaitDuration: s.queue.GetLongestWait(digest, now)}
+		}
+	}
+	for _, spare := range []spill.SpareSlots{offer.Start, offer.Resumption, offer.Migration, offer.Idle} {
 		for digest := range spare {
 			if s.queue.IsSlotAwaited(digest) {
 				spare[digest] = 0

@@ -15,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/starvation"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
+	"github.com/gulmora/gulmora/internal/router/prefill"
 	"github.com/gulmora/gulmora/internal/router/suspect"
 )
 
@@ -35,6 +36,7 @@ type services struct {
 	metrics   *metrics
 	recorder  *bake.Recorder
 	scheduler *scheduler
+	prefill   *prefill.Meter
 	suspects  *suspect.Table
 	// requestMemory bounds the bodies that peers send. It is nil in tests.
 	requestMemory *memorybudget.Budget
@@ -48,10 +50,11 @@ type services struct {
 }
 
 func newServices(config Config, site core.SiteName, lease Lease, logger *slog.Logger, metrics *metrics) *services {
-	scheduler := newScheduler(config, metrics)
+	meter := &prefill.Meter{}
+	scheduler := newScheduler(config, metrics, meter)
 	return &services{
 		config: config, site: site, lease: lease, logger: logger, metrics: metrics, recorder: newRecorder(),
-		scheduler: scheduler, suspects: suspect.NewTable(), publishSuspect: scheduler.sendSuspectUpdate,
+		scheduler: scheduler, prefill: meter, suspects: suspect.NewTable(), publishSuspect: scheduler.sendSuspectUpdate,
 	}
 }
 

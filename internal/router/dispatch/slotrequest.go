@@ -16,12 +16,32 @@ type slotRequest struct {
 	purpose     spill.Purpose
 	digest      core.Digest
 	affinityKey uint64
-	byteCount   int
-	excluded    []*upstream
+	// prefillByteCount is 0 unless a first token will show the end of the prefill.
+	prefillByteCount int
+	byteCount        int
+	excluded         []*upstream
 	// maxRoundTrip limits the distance of a peer.
 	maxRoundTrip time.Duration
 
 	needsIsolation, mayUsePeer, isRetry, hasFailedAtPeer, avoidsDraining bool
+	// isMigration is also set with spill.PurposeLowPriority. isPeerMigration means that another site has sent it.
+	isMigration, isPeerMigration bool
+	// Of a new stream, at most one is set. mayBeUnmovable means that only an engine can tell.
+	isUnmovable, mayBeUnmovable bool
+}
+
+func (r *slotRequest) setMigration(mayUsePeer bool, excluded []*upstream) {
+	r.isMigration, r.mayUsePeer, r.needsIsolation, r.excluded = true, mayUsePeer, false, excluded
+	if r.purpose != spill.PurposeLowPriority {
+		r.purpose = spill.PurposeMigration
+	}
+}
+
+// placement is the pools' answer to a slotRequest. upstream is nil if there is no slot.
+type placement struct {
+	upstream *upstream
+	// These become the fields of the attempt.
+	onlyIfResumable, isTransfer bool
 }
 
 // acceptsUpstream requires scheduler.mutex. It excludes a peer's whole site, whose

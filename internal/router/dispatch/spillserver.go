@@ -69,7 +69,7 @@ func sampleOffer(router *services) spill.Offer {
 	}
 	offer := router.scheduler.sampleOffer()
 	if _, err := router.lease.ListAdmissions(); err != nil {
-		offer.Start, offer.Idle = nil, nil
+		offer.Start, offer.Idle, offer.Queues = nil, nil, nil
 	}
 	return offer
 }
@@ -117,6 +117,7 @@ func (s *spillSession) HandleStart(streamID streamlink.StreamID, request *worker
 		return
 	}
 	stream := &Stream{services: s.services, request: request, isFromPeer: true, response: response{sink: sink}}
+	stream.retry.isPeerMigration, stream.retry.ingressWait = request.GetIsMigration(), time.Duration(request.GetQueuedMilliseconds())*time.Millisecond
 	if request.GetEpoch() != 0 {
 		stream.response.restoreCheckpoint(request)
 	}

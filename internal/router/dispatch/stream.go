@@ -53,7 +53,12 @@ type Stream struct {
 	loadEntry loadmeter.Entry
 	// needsHold means that this router admitted the stream before clients could see its epoch.
 	needsHold bool
-	retry     retryState
+	// isNeverResumable means that a worker has refused the stream because of onlyIfResumable.
+	isNeverResumable bool
+	// The response had firstTokenCount tokens at firstTokenAt, which is zero before an attempt's first token.
+	firstTokenCount uint32
+	firstTokenAt    time.Time
+	retry           retryState
 	// trial is the zero value if isFromPeer.
 	trial suspect.Trial
 	// A change of queueEntry also needs scheduler.mutex.
@@ -176,6 +181,7 @@ func (s *Stream) finish(result Result) {
 	s.trial.End(s.getProgress(time.Now()))
 	s.services.scheduler.dequeue(&s.queueEntry)
 	result.QueueDuration = s.queueEntry.GetWaitDuration()
+	s.recordDecoding(result.Usage)
 	s.response.end(result)
 	s.loadEntry.Close()
 	s.state, s.request, s.retry = stateDone, nil, retryState{}

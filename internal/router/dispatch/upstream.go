@@ -44,6 +44,8 @@ type upstream struct {
 	silenceTimeout time.Duration
 	// streamCount is len(streams).
 	streamCount atomic.Int64
+	// prefillByteCount is the prompts of the streamed attempts on a worker that have no token yet.
+	prefillByteCount atomic.Int64
 
 	// scheduler.mutex guards spillLink, nextIsolationAt and memoryLimit.
 	// spillLink is nil for a worker.

@@ -30,6 +30,8 @@ type worker struct {
 	health    balance.Health
 	// drainStartedAt is zero unless streams should leave this worker.
 	drainStartedAt time.Time
+	// unmovableCount is this router's streams that cannot migrate, as of the latest sweep.
+	unmovableCount int
 }
 
 // workerStatus is a validated message. Status is nil before the first one arrives.
@@ -94,6 +96,9 @@ func (w *worker) isReady(digest core.Digest) bool {
 func (w *worker) isDrainingVersion(digest core.Digest) bool {
 	return w.isAccepting() && slices.Contains(w.status.drainingDigests, digest)
 }
+
+// isLeaving reports whether the streams of all versions should leave.
+func (w *worker) isLeaving(now time.Time) bool { return !w.isAccepting() || w.health.IsEjected(now) }
 
 func (w *worker) isHealthy(now time.Time) bool {
 	return !w.health.IsEjected(now) && !w.status.GetEngineStalled() && !w.client.IsSilent(now, w.silenceTimeout)

@@ -9,6 +9,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/router/balance"
+	"github.com/gulmora/gulmora/internal/router/prefill"
 	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
@@ -25,7 +26,13 @@ const (
 type workerPool struct {
 	config  Config
 	metrics *metrics
+	prefill *prefill.Meter
+	// members is in order of name.
 	members []*worker
+	// areDrainsAssigned means that the leader divides the workers between versions, and waits for their drains.
+	areDrainsAssigned bool
+	unmovable         unmovableShare
+	restarts          restartTracker
 	// receivedBytes is SiteReport.ReceivedBytes. It never decreases.
 	receivedBytes map[string]int64
 	// The buffers of chooseWorker.
@@ -33,7 +40,10 @@ type workerPool struct {
 	candidateLoads []balance.Worker
 }
 
-func (p *workerPool) addWorker(added *worker) { p.members = append(p.members, added) }
+func (p *workerPool) addWorker(added *worker) {
+	index, _ := slices.BinarySearchFunc(p.members, added, func(a, b *worker) int { return cmp.Compare(a.member.Name, b.member.Name) })
+	p.members = slices.Insert(p.members, index, added)
+}
 
 func (p *workerPool) removeWorker(removed *worker) {
 	p.members = slices.DeleteFunc(p.members, func(listed *worker) bool { return listed == removed })
@@ -50,6 +60,7 @@ func (p *workerPool) applyStatus(sender *worker, status workerStatus, now time.T
 		}
 	}
 	sender.status = status
+	p.restarts.applyStatus(sender.member.Name, status, now)
 }
 
 // hasVersion reports whether any worker, full or not, can serve digest.
@@ -57,19 +68,17 @@ func (p *workerPool) hasVersion(digest core.Digest) bool {
 	return slices.ContainsFunc(p.members, func(listed *worker) bool { return listed.isReady(digest) || listed.isDrainingVersion(digest) })
 }
 
-// chooseHealthyWorker returns nil if each is full.
-func (p *workerPool) chooseHealthyWorker(request *slotRequest) *upstream {
+func (p *workerPool) chooseHealthyWorker(request *slotRequest) placement {
 	return p.chooseWorker(request, func(candidate *worker) bool {
 		return candidate.isReady(request.digest) && candidate.isHealthy(request.now)
 	})
 }
 
-// chooseLastResort returns any worker that can serve request, or nil. areDrainsAssigned means
-// that the leader has planned for the loss of the draining workers, and waits for them.
-func (p *workerPool) chooseLastResort(request *slotRequest, areDrainsAssigned bool) *upstream {
+// chooseLastResort considers every worker that can serve request.
+func (p *workerPool) chooseLastResort(request *slotRequest) placement {
 	isReady := func(candidate *worker) bool { return candidate.isReady(request.digest) }
 	// New streams would keep a draining version loaded for as long as the site is full.
-	isOnlyChoice := request.purpose == spill.PurposeStart && !areDrainsAssigned && !slices.ContainsFunc(p.members, isReady)
+	isOnlyChoice := request.purpose == spill.PurposeStart && !p.areDrainsAssigned && !slices.ContainsFunc(p.members, isReady)
 	mayUseDraining := !request.avoidsDraining && (request.purpose == spill.PurposeResumption || isOnlyChoice)
 	return p.chooseWorker(request, func(candidate *worker) bool {
 		return isReady(candidate) || mayUseDraining && candidate.isDrainingVersion(request.digest)
@@ -77,17 +86,18 @@ func (p *workerPool) chooseLastResort(request *slotRequest, areDrainsAssigned bo
 }
 
 // chooseWorker prefers a free slot to one that it must preempt.
-func (p *workerPool) chooseWorker(request *slotRequest, isEligible func(*worker) bool) *upstream {
+func (p *workerPool) chooseWorker(request *slotRequest, isEligible func(*worker) bool) placement {
 	if request.purpose == spill.PurposeLowPriority {
 		return p.chooseInView(request, viewIdle, func(candidate *worker) bool { return isEligible(candidate) && candidate.supportsPreemption() })
 	}
-	if chosen := p.chooseInView(request, viewFree, isEligible); chosen != nil {
+	if chosen := p.chooseInView(request, viewFree, isEligible); chosen.upstream != nil {
 		return chosen
 	}
 	return p.chooseInView(request, viewPreemptible, isEligible)
 }
 
-func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligible func(*worker) bool) *upstream {
+func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligible func(*worker) bool) placement {
+	estimate := p.prefill.GetEstimate()
 	p.candidates, p.candidateLoads = p.candidates[:0], p.candidateLoads[:0]
 	for _, candidate := range p.members {
 		if isEligible(candidate) && request.acceptsUpstream(candidate.upstream) {
@@ -97,19 +107,38 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 				Load:      candidate.getOccupiedSlotCount(view),
 				SlotCount: candidate.getSlotCount(),
 				Weight:    candidate.health.GetWeight(request.now),
+				Backlog:   estimate.GetDuration(int(candidate.prefillByteCount.Load())),
 			})
 		}
 	}
-	if p.config.AffinityLoadFactor != 0 {
-		if index, ok := balance.ChooseByAffinity(p.candidateLoads, request.affinityKey, p.config.AffinityLoadFactor); ok {
-			p.metrics.affinityMatches.Inc()
-			return p.candidates[index].upstream
-		}
+	pools := balance.SplitPools(len(p.candidates), p.unmovable.getShare())
+	if request.isMigration {
+		return p.chooseMigrationCandidate(pools)
 	}
-	if index, ok := balance.ChooseByLoad(p.candidateLoads); ok {
-		return p.candidates[index].upstream
+	policy := balance.Policy{AffinityLoadFactor: p.config.AffinityLoadFactor, Pools: pools}
+	choice, ok := policy.ChooseWorker(p.candidateLoads, balance.Request{
+		AffinityKey: request.affinityKey, PrefillDuration: estimate.GetDuration(request.byteCount), IsUnmovable: request.isUnmovable,
+	})
+	if !ok {
+		return placement{}
 	}
-	return nil
+	if choice.HasAffinity {
+		p.metrics.affinityMatches.Inc()
+	}
+	p.unmovable.recordRequest(request)
+	return placement{upstream: p.candidates[choice.Index].upstream, onlyIfResumable: request.mayBeUnmovable && choice.Index >= pools.UnmovableEnd}
+}
+
+// chooseMigrationCandidate packs only during a rollout, in which further drains follow.
+func (p *workerPool) chooseMigrationCandidate(pools balance.Pools) placement {
+	index, ok := balance.ChooseByLoad(p.candidateLoads)
+	if p.areDrainsAssigned {
+		index, ok = pools.ChooseForPacking(p.candidateLoads)
+	}
+	if !ok || p.candidateLoads[index].Backlog > balance.MaxMigrationBacklog {
+		return placement{}
+	}
+	return placement{upstream: p.candidates[index].upstream}
 }
 
 // countSpareSlots counts each worker's slots in view for the versions of listDigests, less reservedShare of all slots.
@@ -134,15 +163,35 @@ func (p *workerPool) countSpareSlots(now time.Time, view slotView, reservedShare
 	return spare
 }
 
+// sampleOffer keeps no reserve during a rollout, whose plan needs every slot.
 func (p *workerPool) sampleOffer(now time.Time) spill.Offer {
 	listReady := func(status workerStatus) []core.Digest { return status.readyDigests }
-	return spill.Offer{
-		Start: p.countSpareSlots(now, viewPreemptible, localReserve, listReady),
-		Idle:  p.countSpareSlots(now, viewIdle, 0, listReady),
+	reservedShare := localReserve
+	if p.areDrainsAssigned {
+		reservedShare = 0
+	}
+	offer := spill.Offer{
+		Migration: spill.SpareSlots{},
+		Start:     p.countSpareSlots(now, viewPreemptible, reservedShare, listReady),
+		Idle:      p.countSpareSlots(now, viewIdle, 0, listReady),
 		Resumption: p.countSpareSlots(now, viewPreemptible, 0, func(status workerStatus) []core.Digest {
 			return slices.Concat(status.readyDigests, status.drainingDigests)
 		}),
 	}
+	for digest := range offer.Start {
+		offer.Migration[digest] = p.countMigrationOffer(digest, now)
+	}
+	return offer
+}
+
+// countReadySlots returns all slots of the healthy workers that have digest ready.
+func (p *workerPool) countReadySlots(digest core.Digest, now time.Time) (slotCount int) {
+	for _, listed := range p.members {
+		if listed.isReady(digest) && listed.isHealthy(now) {
+			slotCount += listed.getSlotCount()
+		}
+	}
+	return slotCount
 }
 
 // ejectSlowWorkers compares only workers of the same version, because versions differ in speed.
@@ -157,6 +206,10 @@ func (p *workerPool) ejectSlowWorkers(now time.Time) (ejected []core.NodeName) {
 		healths := make([]*balance.Health, len(workers))
 		for index, listed := range workers {
 			listed.moveObservationsTo(&listed.health.Observations)
+			if p.areDrainsAssigned {
+				// The targets of migrations have long prefill queues, and the drains need them.
+				listed.health.Observations.Discard(balance.FirstToken)
+			}
 			healths[index] = &listed.health
 		}
 		for _, index := range balance.EjectOutliers(now, healths, p.config.EjectionFactor) {
@@ -168,6 +221,7 @@ func (p *workerPool) ejectSlowWorkers(now time.Time) (ejected []core.NodeName) {
 
 func (p *workerPool) completeReport(report *controlv1.SiteReport, now time.Time) {
 	report.ReceivedBytes, report.TokenIntervalMicroseconds = maps.Clone(p.receivedBytes), map[string]uint32{}
+	report.UnmovableStreamCounts, report.PrefillBacklog = map[string]uint32{}, p.prefill.GetMeanBacklog(now)
 	for _, listed := range p.members {
 		if listed.status.Status == nil || listed.client.SinceLastReceive() > reportMaxSilence {
 			continue
@@ -179,6 +233,9 @@ func (p *workerPool) completeReport(report *controlv1.SiteReport, now time.Time)
 		}
 		if interval := listed.health.GetTokenInterval(now); interval > 0 {
 			report.TokenIntervalMicroseconds[string(listed.member.Name)] = uint32(interval.Microseconds())
+		}
+		if listed.unmovableCount > 0 {
+			report.UnmovableStreamCounts[string(listed.member.Name)] = uint32(listed.unmovableCount)
 		}
 		if listed.health.IsEjected(now) {
 			report.EjectedWorkers = append(report.EjectedWorkers, string(listed.member.Name))

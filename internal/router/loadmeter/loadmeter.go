@@ -47,15 +47,18 @@ func (m *Meter) OpenStream(cohort core.Cohort, now time.Time) Entry {
 	return entry
 }
 
-// SetVersion records the version that serves the stream. Only the first call has an effect.
+// SetVersion records the version that the stream occupies a slot of, or none with the zero digest.
 func (e *Entry) SetVersion(digest core.Digest) {
-	if e.meter == nil || !e.digest.IsZero() || digest.IsZero() {
+	if e.meter == nil || digest == e.digest {
 		return
 	}
-	e.digest = digest
 	e.meter.mutex.Lock()
 	defer e.meter.mutex.Unlock()
-	e.meter.versionCounts[digest]++
+	decrementCount(e.meter.versionCounts, e.digest)
+	e.digest = digest
+	if !digest.IsZero() {
+		e.meter.versionCounts[digest]++
+	}
 }
 
 // Close removes the stream, and resets e to the zero value.

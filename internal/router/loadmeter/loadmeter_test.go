@@ -14,6 +14,7 @@ func TestReportCountsOpenStreamsByCohortAgeAndVersion(t *testing.T) {
 	var meter loadmeter.Meter
 	start := time.Now()
 	oldest := meter.OpenStream(2, start)
+	oldest.SetVersion(core.Digest{2})
 	oldest.SetVersion(core.Digest{1})
 	oldest.SetVersion(core.Digest{1})
 	queued := meter.OpenStream(core.DefaultCohort, start.Add(900*time.Millisecond))

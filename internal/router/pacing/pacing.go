@@ -56,9 +56,11 @@ func NewBuffer(tokenInterval time.Duration, lastTokenAt, now time.Time) *Buffer 
 
 // SetCoverage sets the time to the target's first output that the reserve must hide.
 func (b *Buffer) SetCoverage(coverage time.Duration) {
-	// The gap that is in progress counts, so a short coverage needs no reserve.
 	b.coverage, b.reserveCount = coverage, int(math.Ceil(float64(coverage)/float64(b.gap)))
 }
+
+// GetCoverage returns the argument of SetCoverage.
+func (b *Buffer) GetCoverage() time.Duration { return b.coverage }
 
 // Append copies output.
 func (b *Buffer) Append(output openaiwire.Output) {
@@ -72,6 +74,7 @@ func (b *Buffer) Append(output openaiwire.Output) {
 // IsReady reports whether the reserve hides the coverage. It is also true once a source that
 // keeps its rate would have filled it twice, because a silent source has nothing to hide.
 func (b *Buffer) IsReady(now time.Time) bool {
+	// The gap that is in progress counts, so a short coverage needs no reserve.
 	remaining := max(b.GetDeadline().Sub(now), 0) + time.Duration(b.stepCount)*b.gap
 	// The source adds one step in each interval, and the client takes one in each gap.
 	fillDuration := float64(b.coverage) * float64(b.tokenInterval) / float64(b.gap-b.tokenInterval)

@@ -50,7 +50,7 @@ type Link[C Connection] struct {
 	path           *Path[C]
 	silenceTimeout time.Duration
 	assignedAt     time.Time
-	// evictedStreamIDs is the streams that the latest Capacity asks to migrate.
+	// evictedStreamIDs is the streams that the latest answer asks to migrate.
 	evictedStreamIDs []uint64
 	// probeSentAt is the time of the latest probe. At most one is pending.
 	probeSentAt    time.Time
@@ -126,8 +126,8 @@ func (l *Link[C]) RecordRequest(now time.Time, byteCount int, isRetry bool) (eff
 	return effects
 }
 
-func (l *Link[C]) isProbeDue(now time.Time) bool {
-	return !l.isProbePending && (l.Connection.CountStreams() > 0 || now.Sub(l.probeSentAt) > idleProbeInterval)
+func (l *Link[C]) isProbeDue(now time.Time, isUrgent bool) bool {
+	return !l.isProbePending && (isUrgent || l.Connection.CountStreams() > 0 || now.Sub(l.probeSentAt) > idleProbeInterval)
 }
 
 func (l *Link[C]) startProbe(now time.Time) {
@@ -139,10 +139,10 @@ func (l *Link[C]) startProbe(now time.Time) {
 func (l *Link[C]) RecordCapacity(now time.Time, capacity *routerv1.Capacity) {
 	path := l.path
 	path.capacity, path.reportedStreamCount = capacity, path.countStreams()
-	l.evictedStreamIDs = capacity.GetEvictedStreamIds()
 	if !capacity.GetAnswersProbe() {
 		return
 	}
+	l.evictedStreamIDs = capacity.GetEvictedStreamIds()
 	l.lastRoundTrip, l.isProbePending = max(now.Sub(l.probeSentAt), time.Nanosecond), false
 	l.answeredProbeSentAt, path.answeredAt = l.probeSentAt, now
 	if l.roundTrip == 0 {

@@ -26,19 +26,23 @@ const (
 type SpareSlots map[core.Digest]int64
 
 // Offer is what a site can serve for other sites.
-type Offer struct{ Start, Resumption, Idle SpareSlots }
+type Offer struct {
+	Start, Resumption, Migration, Idle SpareSlots
+	// Queues is empty unless requests may transfer.
+	Queues map[core.Digest]QueueState
+}
 
 // EncodeCapacity returns the message that carries the offer.
 func (o Offer) EncodeCapacity() *routerv1.Capacity {
 	return &routerv1.Capacity{
 		Versions: o.Start.encodeVersions(), ResumableVersions: o.Resumption.encodeVersions(), IdleVersions: o.Idle.encodeVersions(),
-		ClusterVersion: core.LatestClusterVersion,
+		MigrationVersions: o.Migration.encodeVersions(), Queues: encodeQueues(o.Queues), ClusterVersion: core.LatestClusterVersion,
 	}
 }
 
 // IsSimilar reports whether both offers have the same versions, with counts within a factor of 2.
 func (o Offer) IsSimilar(other Offer) bool {
-	return o.Start.isSimilar(other.Start) && o.Resumption.isSimilar(other.Resumption) && o.Idle.isSimilar(other.Idle)
+	return o.Start.isSimilar(other.Start) && o.Resumption.isSimilar(other.Resumption) && o.Migration.isSimilar(other.Migration) && o.Idle.isSimilar(other.Idle)
 }
 
 func (s SpareSlots) isSimilar(other SpareSlots) bool {
@@ -58,6 +62,10 @@ func findOfferedVersion(capacity *routerv1.Capacity, digest core.Digest, purpose
 	switch purpose {
 	case PurposeResumption:
 		versions = capacity.GetResumableVersions()
+	case PurposeMigration:
+		if capacity.GetClusterVersion() >= core.ClusterVersion4 {
+			versions = capacity.GetMigrationVersions()
+		}
 	case PurposeLowPriority:
 		versions = capacity.GetIdleVersions()
 	}

@@ -48,7 +48,8 @@ type Path[C Connection] struct {
 	// congestedAt is the last tick in PathCongested.
 	congestedAt time.Time
 	// answeredAt is the arrival of the last answer to a probe of any link.
-	answeredAt time.Time
+	answeredAt     time.Time
+	nextTransferAt time.Time
 }
 
 // AddLink adds the connection with index. The caller sends its first probe.
@@ -97,13 +98,14 @@ func (p *Path[C]) isSaturated(now time.Time) bool {
 func (p *Path[C]) HasAnsweredSince(instant time.Time) bool { return !p.answeredAt.Before(instant) }
 
 // Tick updates the saturation and the demand for links, and returns the connections that must send a probe.
-func (p *Path[C]) Tick(now time.Time) (probed []C) {
+// needsFreshOffer keeps the first link probing although it has no streams.
+func (p *Path[C]) Tick(now time.Time, needsFreshOffer bool) (probed []C) {
 	if p.GetState(now) == PathCongested {
 		p.congestedAt = now
 	}
 	p.demand.releaseLinks(now)
 	for _, listed := range p.links {
-		if listed.isProbeDue(now) {
+		if listed.isProbeDue(now, needsFreshOffer && listed.Index == 0) {
 			listed.startProbe(now)
 			probed = append(probed, listed.Connection)
 		}

@@ -1,9 +1,13 @@
 package waitqueue
 
-import "time"
+import (
+	"time"
 
-// New requests are refused at once while the oldest queued one has waited
-// for more than the timeout / overloadDelayDivisor.
+	"github.com/gulmora/gulmora/internal/core"
+)
+
+// In overload, new requests are refused at once while the oldest queued
+// one has waited for more than the timeout / overloadDelayDivisor.
 const overloadDelayDivisor = 4
 
 // Limits bounds the wait of new requests for a slot.
@@ -11,7 +15,7 @@ type Limits struct {
 	// Length applies to each version.
 	Length  int
 	Timeout time.Duration
-	// RolloutTimeout raises Timeout while a rollout limits the capacity.
+	// RolloutTimeout raises Timeout while a rollout limits the capacity, and Length by the same factor.
 	RolloutTimeout time.Duration
 }
 
@@ -20,14 +24,19 @@ type rolloutWindow struct {
 	isActive bool
 	// endedAt is when isActive last became false.
 	endedAt time.Time
+	// expiredAt is when a new request last waited for all of the RolloutTimeout, by version.
+	expiredAt map[core.Digest]time.Time
 }
 
-// SetRolloutActive records whether a rollout divides the workers between versions.
+// SetRolloutActive records whether a rollout takes workers out of service.
 func (q *Queue[Item]) SetRolloutActive(isActive bool, now time.Time) {
 	if !isActive && q.rollout.isActive {
 		q.rollout.endedAt = now
 	}
 	q.rollout.isActive = isActive
+	if !q.IsRolloutLimitingCapacity(now) {
+		q.rollout.expiredAt = nil
+	}
 }
 
 // IsRolloutLimitingCapacity outlasts the rollout, which ends when the last workers
@@ -44,7 +53,32 @@ func (q *Queue[Item]) GetTimeout(now time.Time) time.Duration {
 	return q.limits.Timeout
 }
 
+// IsShortagePlanned reports whether a lack of slots for digest is expected to end within the timeout.
+// That is so during a rollout, until a request has waited in vain.
+func (q *Queue[Item]) IsShortagePlanned(digest core.Digest, now time.Time) bool {
+	return q.IsRolloutLimitingCapacity(now) && q.limits.RolloutTimeout > q.limits.Timeout && now.Sub(q.rollout.expiredAt[digest]) > q.limits.RolloutTimeout
+}
+
+// recordDeparture notes whether entry, which is leaving the queue, has waited in vain.
+func (q *Queue[Item]) recordDeparture(entry *Entry[Item], now time.Time) {
+	position := entry.position
+	if position.Key.Reason != Capacity || position.Key.Priority == core.PriorityLow || now.Before(position.Deadline) || now.Sub(entry.queuedAt) < q.limits.RolloutTimeout/2 {
+		return
+	}
+	if q.rollout.expiredAt == nil {
+		q.rollout.expiredAt = map[core.Digest]time.Time{}
+	}
+	q.rollout.expiredAt[position.Key.Digest] = now
+}
+
 func (q *Queue[Item]) isOverloaded(key Key, now time.Time) bool {
-	first := q.findFirstEntry(key)
-	return first != nil && (q.lists[key].Len() >= q.limits.Length || now.Sub(first.queuedAt) > q.GetTimeout(now)/overloadDelayDivisor)
+	first, timeout := q.findFirstEntry(key), q.GetTimeout(now)
+	switch {
+	case first == nil:
+		return false
+	case key.Priority != core.PriorityLow && q.IsShortagePlanned(key.Digest, now):
+		return q.lists[key].Len() >= q.limits.Length*int(timeout/q.limits.Timeout)
+	default:
+		return q.lists[key].Len() >= q.limits.Length || now.Sub(first.queuedAt) > timeout/overloadDelayDivisor
+	}
 }

@@ -131,6 +131,7 @@ func (q *Queue[Item]) Remove(entry *Entry[Item], now time.Time) {
 	if !entry.IsQueued() {
 		return
 	}
+	q.recordDeparture(entry, now)
 	entries := q.lists[entry.position.Key]
 	entries.Remove(entry.element)
 	entry.element, entry.pastWaitDuration = nil, entry.pastWaitDuration+now.Sub(entry.queuedAt)
@@ -201,6 +202,27 @@ func (q *Queue[Item]) ListExpired(now time.Time) (expired []Item) {
 		}
 	}
 	return expired
+}
+
+// GetLongestWait returns the age of the oldest request above low priority that waits for a slot for digest, or 0.
+func (q *Queue[Item]) GetLongestWait(digest core.Digest, now time.Time) (longest time.Duration) {
+	for _, class := range slotClasses[:firstLowClassIndex] {
+		class.Digest = digest
+		if first := q.findFirstEntry(class); first != nil {
+			longest = max(longest, now.Sub(first.position.StartedAt))
+		}
+	}
+	return longest
+}
+
+// CountAboveLowPriority returns the part of CountEntries that a rollout must carry.
+func (q *Queue[Item]) CountAboveLowPriority() (entryCount int) {
+	for key, entries := range q.lists {
+		if key.Priority != core.PriorityLow {
+			entryCount += entries.Len()
+		}
+	}
+	return entryCount
 }
 
 // CountEntries returns the number of waiting requests.

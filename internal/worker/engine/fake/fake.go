@@ -11,10 +11,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
@@ -164,6 +164,11 @@ func (i *instance) runPrefill(ctx context.Context, request *workerv1.Request, si
 	}
 }
 
+// drawFraction returns a uniform value in [0, 1) that is equal for all attempts of request, as a property of its body would be.
+func drawFraction(request *workerv1.Request) float64 {
+	return float64(xxhash.Sum64String(request.ResponseId)>>11) / (1 << 53)
+}
+
 // newSequence returns the sequence of request, or the refusal.
 func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, sink engine.Sink) (*sequence, *workerv1.End) {
 	resumableFraction := i.engine.config.getResumableFraction()
@@ -173,6 +178,11 @@ func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, s
 	body, prompts, err := parseRequest(request.Endpoint, request.Body)
 	if err := cmp.Or(err, i.defect.checkMessages(body.Messages)); err != nil {
 		return nil, engine.NewEngineError(http.StatusBadRequest, openaiwire.Error{Message: err.Error(), Type: "invalid_request_error", Code: "invalid_request"}.EncodeBody())
+	}
+	isText := request.Endpoint != workerv1.Endpoint_ENDPOINT_EMBEDDINGS && request.Endpoint != workerv1.Endpoint_ENDPOINT_RESPONSES
+	isResumable := isText && body.ChoiceCount <= 1 && (request.IsResumption || drawFraction(request) < resumableFraction)
+	if request.OnlyIfResumable && !isResumable {
+		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, "the request has only_if_resumable, and its stream could not resume")
 	}
 	usage := &workerv1.End{}
 	seeds, cacheKeys := make([]seed, len(prompts)), make([][]uint64, len(prompts))
@@ -195,7 +205,6 @@ func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, s
 		relay.SetPromptUsage(usage.PromptTokenCount, usage.CachedTokenCount)
 		next.writer = &messageWriter{relay: relay, request: request, seed: seeds[0]}
 	default:
-		isResumable := choiceCount == 1 && (request.IsResumption || rand.Float64() < resumableFraction)
 		writer := newCompletionWriter(request, sink, seeds[0], choiceCount, isResumable)
 		writer.relay.SetPromptUsage(usage.PromptTokenCount, usage.CachedTokenCount)
 		next.writer = writer

@@ -2,6 +2,7 @@ package fake
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -91,6 +93,8 @@ func TestResumableFractionIsTheShareOfStreamsWithACheckpoint(t *testing.T) {
 		sinks := make([]preludeSink, streamCount)
 		synctest.Test(t, func(t *testing.T) {
 			for index := range sinks {
+				request := proto.CloneOf(request)
+				request.ResponseId = fmt.Sprint(index)
 				loaded.StartStream(t.Context(), request, &sinks[index])
 			}
 			time.Sleep(time.Second)

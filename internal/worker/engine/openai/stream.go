@@ -24,6 +24,8 @@ func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	resumption := c.selectDialect(body)
 	// A response without tokens restarts, because it may yet begin with reasoning.
 	switch hasCheckpoint := len(c.request.Checkpoint) > 0; {
+	case c.request.OnlyIfResumable && resumption == nil:
+		return newResumptionFailure("the request has only_if_resumable, and the engine reports no token IDs for it")
 	case !c.request.IsResumption:
 	case resumption == nil || !hasCheckpoint && c.request.ResumeTokenCount > 0:
 		return newResumptionFailure("the engine reports no token IDs for such a request")

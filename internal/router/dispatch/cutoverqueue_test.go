@@ -1,0 +1,98 @@
+package dispatch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+)
+
+func TestRequestsWaitThroughACutoverEvenIfNoWorkerHasTheVersion(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.commitEpoch(1, digest1, core.Digest{})
+		f.commitEpoch(2, digest2, digest1)
+		f.activateEpoch(2, digest2)
+		const requestCount = 19
+		for index := range requestCount {
+			f.startRequest(&workerv1.Request{RequestId: fmt.Sprint(index)})
+			f.advanceTime(time.Second)
+		}
+		load := f.SampleReport().GetLoad()
+		require.EqualValues(t, requestCount, load.GetQueuedCount())
+		require.Equal(t, 20*time.Second, load.GetQueueTimeout().AsDuration())
+		f.addWorker(requestCount, digest2)
+		for index := range requestCount {
+			require.Equal(t, fmt.Sprint(index), f.receiveAttempt(queuePollInterval).request.RequestId)
+		}
+	})
+}
+
+func TestShortageThatOutlastsTheTimeoutRefusesAtOnce(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.assignDrains()
+		first := f.startRequest(&workerv1.Request{})
+		f.advanceTime(10 * time.Second)
+		second := f.startRequest(&workerv1.Request{})
+		f.advanceTime(11 * time.Second)
+		first.requireReceived("no_capacity")
+		f.startRequest(&workerv1.Request{}).requireReceived("no_capacity")
+		second.requireReceived("")
+	})
+}
+
+func TestRequestsWaitWhileWorkersRestartTogether(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		restarted := f.addWorker(1, digest1)
+		f.ApplyDesiredState(&controlv1.DesiredState{Registry: &controlv1.Registry{Members: []*controlv1.Member{{Name: "worker1"}}}})
+		restarted.status.ShuttingDown = true
+		restarted.sendStatus()
+		restarted.disconnect()
+		f.advanceTime(3 * time.Minute)
+		waiting := f.startRequest(&workerv1.Request{})
+		f.advanceTime(10 * time.Second)
+		waiting.requireReceived("")
+		f.advanceTime(maxRestartDuration)
+		refused := f.startRequest(&workerv1.Request{})
+		f.advanceTime(time.Second)
+		refused.requireReceived("no_capacity")
+	})
+}
+
+func TestSiteWithoutTheVersionSharesTheSlotsOfAFullSite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		remote := newFixture(t, "west")
+		remote.addEngine(40, digest1)
+		f.assignDrains()
+		remote.assignDrains()
+		f.connectUpstream(core.RoleRouter, remote)
+		// Streams of 10 s free 4 slots a second. Both sites together need 5, and west alone 2.5.
+		var clients [2][]*testClient
+		for range 40 {
+			remote.startPrompt("", 10, 200)
+			f.advanceTime(250 * time.Millisecond)
+		}
+		for range 100 {
+			for index, ingress := range []*fixture{f, remote} {
+				clients[index] = append(clients[index], ingress.startPrompt("", 10, 200))
+			}
+			f.advanceTime(400 * time.Millisecond)
+		}
+		for range 400 {
+			f.advanceTime(100 * time.Millisecond)
+		}
+		var meanWaits [2]time.Duration
+		for index := range clients {
+			for _, client := range clients[index] {
+				client.requireConsistent(200)
+				meanWaits[index] += client.firstTokenAt.Sub(client.stream.startedAt) / time.Duration(len(clients[index]))
+			}
+		}
+		require.Greater(t, meanWaits[1], 3*time.Second)
+		require.InDelta(t, meanWaits[1], meanWaits[0], float64(2*time.Second))
+	})
+}

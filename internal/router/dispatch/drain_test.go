@@ -1,0 +1,151 @@
+package dispatch
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/router/pacing"
+)
+
+func (f *fixture) assignDrains() {
+	f.ApplyDesiredState(&controlv1.DesiredState{Assignments: map[string]string{"worker1": "v2"}})
+}
+
+func TestPromptOfAnyLengthMigratesWithOnePrefillAndNoGap(t *testing.T) {
+	const tokenCount = 2000
+	for _, hasPrefixCache := range []bool{false, true} {
+		for _, promptCount := range []int{1, 3, 10, 30, 200} {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				source := f.addEngine(1, digest1)
+				source.hasPrefixCache = hasPrefixCache
+				f.calibratePrefill()
+				client := f.startPrompt("", promptCount*testPromptSize, tokenCount)
+				prefillDuration := time.Duration(promptCount) * testPrefillDuration
+				time.Sleep(prefillDuration + time.Second)
+				target := f.addEngine(1, digest1)
+				target.hasPrefixCache = hasPrefixCache
+				source.drainVersion()
+				require.Less(t, waitUntilEmpty(source)[0], time.Second+prefillDuration*3/2)
+				waitUntilEmpty(target)
+				client.requireConsistent(tokenCount)
+				require.LessOrEqual(t, client.longestGap, pacing.MaxGap)
+				require.Equal(t, 1, target.countPrefills())
+				if hasPrefixCache && prefillDuration > warmUpThreshold {
+					require.Less(t, client.lastTokenAt.Sub(client.firstTokenAt), tokenCount*testTokenInterval+time.Second/2, "the source serves during the prefill")
+				}
+			})
+		}
+	}
+}
+
+func TestUnexpectedlySlowTargetCausesNoGapAndTheStreamStillMoves(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		source := f.addEngine(1, digest1)
+		client := f.startPrompt("", 20*testPromptSize, 1000)
+		time.Sleep(3 * time.Second)
+		for range 10_000 {
+			f.prefill.RecordFirstToken(time.Now(), testPromptSize, 0, false)
+		}
+		target := f.addEngine(1, digest1)
+		source.drainVersion()
+		require.Less(t, waitUntilEmpty(source)[0], 15*time.Second)
+		waitUntilEmpty(target)
+		client.requireConsistent(1000)
+		require.LessOrEqual(t, client.longestGap, pacing.MaxGap)
+		require.Greater(t, target.countPrefills(), 1)
+	})
+}
+
+func TestWorkersEmptyOneAfterAnotherAtTheRateOfTheTargetsPrefill(t *testing.T) {
+	const slotCount, tokenCount = 20, 600
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		sources := []*testEngine{f.addEngine(slotCount, digest1), f.addEngine(slotCount, digest1), f.addEngine(slotCount, digest1)}
+		f.calibratePrefill()
+		var clients []*testClient
+		for range len(sources) * slotCount {
+			clients = append(clients, f.startPrompt("", testPromptSize, tokenCount))
+			time.Sleep(testPrefillDuration)
+		}
+		time.Sleep(time.Second)
+		targets := []*testEngine{f.addEngine(2*slotCount, digest1), f.addEngine(2*slotCount, digest1)}
+		f.assignDrains()
+		for _, source := range sources {
+			source.drainVersion()
+		}
+		for index, duration := range slices.Sorted(slices.Values(waitUntilEmpty(sources...))) {
+			prefillFloor := time.Duration((index+1)*slotCount/len(targets)) * testPrefillDuration
+			require.Less(t, duration, prefillFloor+500*time.Millisecond, "worker %d", index)
+		}
+		waitUntilEmpty(targets...)
+		require.Equal(t, len(clients), targets[0].countPrefills()+targets[1].countPrefills())
+		for _, client := range clients {
+			client.requireConsistent(tokenCount)
+			require.LessOrEqual(t, client.longestGap, pacing.MaxGap)
+		}
+	})
+}
+
+func TestStreamThatEndsBeforeTheDrainDoesNotMigrate(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		source := f.addEngine(2, digest1)
+		f.calibratePrefill()
+		brief := f.startPrompt("", testPromptSize, 24)
+		f.startPrompt("", testPromptSize, 100)
+		time.Sleep(time.Second)
+		target := f.addEngine(2, digest1)
+		source.drainVersion()
+		waitUntilEmpty(source)
+		require.Equal(t, 1, target.countPrefills())
+		require.Equal(t, testTokenInterval, brief.longestGap)
+	})
+}
+
+func TestRevokedDrainReturnsTheReserveToTheClient(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		source := f.addEngine(1, digest1)
+		f.calibratePrefill()
+		client := f.startPrompt("", 10*testPromptSize, 100)
+		time.Sleep(2 * time.Second)
+		target, ready := f.addEngine(1, digest1), proto.CloneOf(source.status)
+		source.drainVersion()
+		time.Sleep(2 * testTokenInterval)
+		source.status = ready
+		source.deliver(source.sendStatus)
+		time.Sleep(2 * reserveLifetime)
+		client.stream.mutex.Lock()
+		require.False(t, client.stream.migration.isBuffering())
+		client.stream.mutex.Unlock()
+		waitUntilEmpty(source)
+		client.requireConsistent(100)
+		require.Zero(t, target.countPrefills())
+	})
+}
+
+func TestUnmovableStreamsGatherOnTheFirstWorkersAndAreReported(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var engines []*testEngine
+		for range 8 {
+			engines = append(engines, f.addEngine(32, digest1))
+		}
+		const requestCount = 600
+		for index := range requestCount {
+			f.startPrompt(map[bool]string{true: "unmovable"}[index%4 == 0], testPromptSize/4, 300)
+			time.Sleep(100 * time.Millisecond)
+		}
+		report, prefillCount := f.SampleReport(), 0
+		require.Subset(t, []string{"worker1", "worker2", "worker3"}, slices.Collect(maps.Keys(report.GetUnmovableStreamCounts())))
+		counts := report.GetUnmovableStreamCounts()
+		require.InDelta(t, 150/4, counts["worker1"]+counts["worker2"]+counts["worker3"], 3)
+		require.InDelta(t, 10*0.025, report.GetPrefillBacklog(), 0.05)
+		for _, engine := range engines {
+			prefillCount += engine.countPrefills()
+		}
+		require.Equal(t, requestCount, prefillCount)
+	})
+}

@@ -1,0 +1,118 @@
+package dispatch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/router/balance"
+	"github.com/gulmora/gulmora/internal/router/spill"
+)
+
+// drainSource is an upstream whose streams should leave.
+type drainSource struct {
+	upstream *upstream
+	// digests is the versions whose streams should leave, or nil for all.
+	digests []core.Digest
+	// evictedIDs is the only streams that should leave a peer.
+	evictedIDs []uint64
+	// streamCount includes the streams of other routers.
+	streamCount  int
+	hasUnmovable bool
+	age          time.Duration
+}
+
+func (s drainSource) includesStream(stream *Stream) bool {
+	if s.upstream.isPeer() {
+		return slices.Contains(s.evictedIDs, uint64(stream.attempt.id))
+	}
+	return s.digests == nil || slices.Contains(s.digests, stream.getDigest())
+}
+
+// migrationTargets is the slots to which the streams of one version can move.
+type migrationTargets struct {
+	localSlotCount, remoteSlotCount int
+	// workerCount is the workers that have the local slots.
+	workerCount int
+	// spareSlotCount is localSlotCount less what this site's drains need.
+	spareSlotCount   int
+	longestRoundTrip time.Duration
+}
+
+// listDrainSources puts the workers first that can be empty soonest. If free slots are scarce, they then empty whole workers.
+func (s *scheduler) listDrainSources(now time.Time) (sources []drainSource) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, connected := range s.workers.members {
+		source := drainSource{upstream: connected.upstream, streamCount: connected.getLoad(), hasUnmovable: connected.unmovableCount > 0}
+		if !connected.isLeaving(now) {
+			source.digests = connected.status.drainingDigests
+			if len(source.digests) == 0 {
+				connected.drainStartedAt = time.Time{}
+				continue
+			}
+		}
+		connected.drainStartedAt = cmp.Or(connected.drainStartedAt, now)
+		source.age = now.Sub(connected.drainStartedAt)
+		sources = append(sources, source)
+	}
+	for _, listed := range s.peers.members {
+		for _, connected := range listed.path.ListLinks() {
+			if evictedIDs := connected.ListEvictedStreams(); len(evictedIDs) > 0 {
+				sources = append(sources, drainSource{upstream: connected.Connection, evictedIDs: evictedIDs, streamCount: len(evictedIDs)})
+			}
+		}
+	}
+	getRank := func(source drainSource) int {
+		if source.hasUnmovable {
+			return math.MaxInt32 + source.streamCount
+		}
+		return source.streamCount
+	}
+	slices.SortFunc(sources, func(a, b drainSource) int {
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(b.upstream.member.Name, a.upstream.member.Name))
+	})
+	s.isDrainingStreams = slices.ContainsFunc(sources, func(source drainSource) bool { return source.upstream.CountStreams() > 0 })
+	return sources
+}
+
+// surveyMigrationTargets finds no local slot while a queued stream needs one.
+func (s *scheduler) surveyMigrationTargets(digest core.Digest, now time.Time) (targets migrationTargets) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.queue.IsSlotAwaited(digest) {
+		return targets
+	}
+	targets = s.workers.surveyMigrationTargets(digest, now)
+	for _, listed := range s.peers.members {
+		if slotCount, _ := listed.path.GetSpareSlots(now, digest, spill.PurposeMigration); slotCount > 0 {
+			targets.remoteSlotCount += slotCount
+			targets.longestRoundTrip = max(targets.longestRoundTrip, listed.path.ListLinks()[0].GetRoundTrip())
+		}
+	}
+	return targets
+}
+
+func (p *workerPool) surveyMigrationTargets(digest core.Digest, now time.Time) (targets migrationTargets) {
+	for _, listed := range p.members {
+		freeSlotCount := listed.getSlotCount() - listed.getOccupiedSlotCount(viewPreemptible)
+		switch {
+		case listed.isDrainingVersion(digest) || listed.isLeaving(now) && (listed.status.GetShuttingDown() || slices.Contains(listed.status.readyDigests, digest)):
+			targets.spareSlotCount -= listed.estimateMovableLoad()
+		case listed.isReady(digest) && listed.isHealthy(now) && freeSlotCount > 0:
+			targets.localSlotCount, targets.workerCount = targets.localSlotCount+freeSlotCount, targets.workerCount+1
+			targets.spareSlotCount += freeSlotCount
+		}
+	}
+	return targets
+}
+
+// countMigrationOffer returns the slots that other sites' migrations may take: those that this site's
+// drains do not need, and no more than its engines can prefill at once.
+func (p *workerPool) countMigrationOffer(digest core.Digest, now time.Time) int64 {
+	targets := p.surveyMigrationTargets(digest, now)
+	promptCount := 1 + int(balance.MaxMigrationBacklog/max(p.prefill.GetEstimate().MeanDuration, time.Millisecond))
+	return int64(max(min(targets.spareSlotCount, promptCount*targets.workerCount), 0))
+}

@@ -1,0 +1,48 @@
+package dispatch
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/router/prefill"
+)
+
+// minIntervalCount intervals give a stream its own mean token interval.
+const minIntervalCount = 8
+
+// countPrefillBytes returns the size of the prompt and of the response so far.
+func (s *Stream) countPrefillBytes() int {
+	return len(s.request.GetBody()) + int(s.response.tokenCount)*prefill.BytesPerToken
+}
+
+// getMeanTokenInterval returns the site's mean for a young stream, or 0 if that is unknown too.
+func (s *Stream) getMeanTokenInterval() time.Duration {
+	if intervalCount := int(s.response.tokenCount) - int(s.firstTokenCount); intervalCount >= minIntervalCount {
+		return s.lastProgressAt.Sub(s.firstTokenAt) / time.Duration(intervalCount)
+	}
+	return s.services.prefill.GetEstimate().TokenInterval
+}
+
+// endPrefill records the first token of started, which is the stream's attempt or its migration's target. It ignores later calls.
+func (s *Stream) endPrefill(started *attempt, now time.Time) {
+	byteCount := int(started.prefillByteCount)
+	if byteCount == 0 {
+		return
+	}
+	started.prefillByteCount = 0
+	started.upstream.prefillByteCount.Add(-int64(byteCount))
+	if s.request.GetIsResumption() {
+		promptTokenCount := cmp.Or(int(s.response.promptTokenCount), len(s.request.GetBody())/prefill.BytesPerToken)
+		s.services.metrics.repeatedPrefillTokens.Add(float64(promptTokenCount + int(s.request.GetResumeTokenCount())))
+	} else if !isLowPriority(s.request) {
+		s.services.prefill.RecordFirstToken(now, byteCount, now.Sub(s.lastProgressAt), started.hadBacklog)
+	}
+}
+
+// recordDecoding adds a stream that is ending to the site's estimate.
+func (s *Stream) recordDecoding(usage Usage) {
+	if intervalCount := int(s.response.tokenCount) - int(s.firstTokenCount); !s.firstTokenAt.IsZero() && intervalCount > 0 {
+		s.services.prefill.RecordDecoding(intervalCount, s.lastProgressAt.Sub(s.firstTokenAt))
+		s.services.prefill.RecordUsage(usage.PromptTokenCount, usage.CachedTokenCount)
+	}
+}
