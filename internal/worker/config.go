@@ -38,6 +38,9 @@ type Config struct {
 	ResidentVersionLimit int `yaml:"resident_version_limit"`
 	// MemoryLimit bounds the total file size of the loaded versions. 0 is unlimited.
 	MemoryLimit units.Bytes `yaml:"memory_limit"`
+	// HostMemoryLimit bounds the total file size of the versions that are locked in host
+	// memory for swaps. Nil is half of the memory that the worker can use.
+	HostMemoryLimit *units.Bytes `yaml:"host_memory_limit,omitempty"`
 	// RetainedVersionCount is the number of versions kept on disk. The current,
 	// previous and target versions are kept even if they exceed it.
 	RetainedVersionCount int `yaml:"retained_versions"`
@@ -57,6 +60,8 @@ type EngineConfig struct {
 	// ProbePrompt must yield a token within ProbeTimeout before a version serves.
 	ProbePrompt  string        `yaml:"probe_prompt"`
 	ProbeTimeout time.Duration `yaml:"probe_timeout"`
+	// SwapTimeout bounds a swap of weights, after which the engine restarts.
+	SwapTimeout time.Duration `yaml:"swap_timeout"`
 	// Health applies to engines that run as processes.
 	Health health.Config `yaml:"health"`
 	Fake   fake.Config   `yaml:"fake"`
@@ -85,6 +90,7 @@ func DefaultConfig() Config {
 		Engine: EngineConfig{
 			ProbePrompt:  "One, two, three,",
 			ProbeTimeout: time.Minute,
+			SwapTimeout:  5 * time.Minute,
 			Health:       health.DefaultConfig(),
 			Fake:         fake.DefaultConfig(),
 			OpenAI:       openai.DefaultConfig(),
@@ -117,8 +123,8 @@ func (c Config) Validate() error {
 
 // Validate reports the first invalid key.
 func (c EngineConfig) Validate() error {
-	if c.ProbeTimeout <= 0 {
-		return fmt.Errorf("probe_timeout %v must be positive", c.ProbeTimeout)
+	if min(c.ProbeTimeout, c.SwapTimeout) <= 0 {
+		return fmt.Errorf("probe_timeout %v and swap_timeout %v must be positive", c.ProbeTimeout, c.SwapTimeout)
 	}
 	if err := c.Health.Validate(); err != nil {
 		return fmt.Errorf("health: %w", err)
@@ -141,4 +147,11 @@ func (c EngineConfig) Validate() error {
 		return fmt.Errorf("%s: %w", c.Type, err)
 	}
 	return nil
+}
+
+func (c Config) getHostMemoryLimit() units.Bytes {
+	if c.HostMemoryLimit != nil {
+		return *c.HostMemoryLimit
+	}
+	return units.Bytes(disk.GetMemoryBytes() / 2)
 }

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
@@ -22,32 +26,73 @@ type loader struct {
 	engine  engine.Engine
 	stager  *stager
 	desired *desiredState
+	history *loadHistory
+	metrics *metrics
+	logger  *slog.Logger
+	changed wakeup.Signal
+	// lifetime ends when the worker stops.
+	lifetime context.Context
 }
 
-// loadInstance returns a validated instance of a verified and fsynced version.
-func (l *loader) loadInstance(ctx context.Context, digest core.Digest) (engine.Instance, error) {
-	weights, err := l.stager.waitForManifest(ctx, digest)
-	if err != nil {
-		return nil, err
-	}
+// engineState describes the running engine of a resident.
+type engineState struct {
+	inspection engine.Inspection
+	isSwapped  bool
+	// fingerprint is that of controlv1.EngineReport.
+	fingerprint *controlv1.Fingerprint
+}
+
+type loadedEngine struct {
+	engine.Instance
+	engineState
+}
+
+// startEngine returns a validated instance of a verified and fsynced version, in a new process.
+func (l *loader) startEngine(ctx context.Context, weights *store.Version) (*loadedEngine, error) {
+	getDuration := startLoadTimer(ctx, weights)
 	instance, err := l.engine.Load(ctx, weights)
 	if err != nil {
 		return nil, fmt.Errorf("load: %w", err)
 	}
+	started, digest := &loadedEngine{Instance: instance}, weights.Manifest().Digest()
 	// Validation comes first, so that it overlaps the last fsync.
-	if err = l.validateInstance(ctx, instance, weights); err == nil {
+	if err = l.validateInstance(ctx, started, weights); err == nil {
 		err = weights.WaitComplete(ctx)
+	}
+	if err == nil {
+		started.inspection, err = l.engine.Inspect(weights)
 	}
 	if err != nil {
 		instance.Close()
 		return nil, err
 	}
-	return instance, nil
+	duration := getDuration()
+	l.recordStart(duration)
+	l.logger.Info("engine started", "digest", digest, "seconds", duration.Seconds())
+	l.describeStart(ctx, started, digest[:])
+	return started, nil
+}
+
+func (l *loader) recordStart(duration time.Duration) {
+	l.history.recordStart(duration)
+	l.metrics.loads.WithLabelValues("start").Inc()
+}
+
+// startLoadTimer measures a load without its wait for the transfer. getDuration waits until weights are complete, or ctx ends.
+func startLoadTimer(ctx context.Context, weights *store.Version) (getDuration func() time.Duration) {
+	startTime := make(chan time.Time, 1)
+	go func() {
+		if !weights.IsReadable() {
+			_ = weights.WaitComplete(ctx) // The load fails too.
+		}
+		startTime <- time.Now()
+	}()
+	return func() time.Duration { return max(time.Since(<-startTime), time.Millisecond) }
 }
 
 // validateInstance runs the probes and the release's checks. Checks gate only a
 // rollout, so that one that fails by chance never takes a serving version away.
-func (l *loader) validateInstance(ctx context.Context, instance engine.Instance, weights *store.Version) error {
+func (l *loader) validateInstance(ctx context.Context, instance *loadedEngine, weights *store.Version) error {
 	settings, err := engine.ReadRelease(weights)
 	if err != nil {
 		return err
@@ -56,8 +101,8 @@ func (l *loader) validateInstance(ctx context.Context, instance engine.Instance,
 	probeCtx, cancel := context.WithTimeout(ctx, l.config.Engine.ProbeTimeout)
 	defer cancel()
 	var probes errgroup.Group
-	// A base model may have been committed before release files existed.
-	if !settings.IsBaseModel && (isCandidate || settings.HasFile()) {
+	// A base model may have been committed before release files existed. A swap keeps the chat template.
+	if !settings.IsBaseModel && (isCandidate || settings.HasFile()) && !instance.isSwapped {
 		probes.Go(func() error { return engine.ProbeChat(probeCtx, instance, l.config.Engine.ProbePrompt) })
 	}
 	if err := cmp.Or(engine.Probe(probeCtx, instance, l.config.Engine.ProbePrompt), probes.Wait()); err != nil || !isCandidate {

@@ -17,6 +17,8 @@ type metrics struct {
 	cachedTokens     prometheus.Counter
 	versions         *prometheus.GaugeVec
 	residentVersions prometheus.Gauge
+	loads            *prometheus.CounterVec
+	failedSwaps      prometheus.Counter
 	engineFailures   prometheus.Counter
 	engineStalled    prometheus.Gauge
 	highestEpoch     prometheus.Gauge
@@ -33,6 +35,8 @@ func newMetrics(registry prometheus.Registerer, slotCount int) *metrics {
 		cachedTokens:     factory.NewCounter(prometheus.CounterOpts{Name: "cached_prompt_tokens_total", Help: "Prompt tokens found in the prefix cache."}),
 		versions:         factory.NewGaugeVec(prometheus.GaugeOpts{Name: "versions", Help: "Current, previous and target versions in each state."}, []string{"state"}),
 		residentVersions: factory.NewGauge(prometheus.GaugeOpts{Name: "resident_versions", Help: "Versions that are loading, loaded or draining."}),
+		loads:            factory.NewCounterVec(prometheus.CounterOpts{Name: "loads_total", Help: "Completed starts of an engine, and swaps of its weights."}, []string{"method"}),
+		failedSwaps:      factory.NewCounter(prometheus.CounterOpts{Name: "failed_swaps_total", Help: "Swaps that ended in a restart."}),
 		engineFailures:   factory.NewCounter(prometheus.CounterOpts{Name: "engine_failures_total", Help: "Failed loads, failed probes and engine crashes."}),
 		engineStalled:    factory.NewGauge(prometheus.GaugeOpts{Name: "engine_stalled", Help: "1 while an engine produces no output or fails its probes, otherwise 0."}),
 		highestEpoch:     factory.NewGauge(prometheus.GaugeOpts{Name: "highest_epoch", Help: "The highest persisted epoch."}),

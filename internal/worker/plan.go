@@ -84,6 +84,15 @@ func (p plan) listFetched() []core.Digest {
 	return slices.DeleteFunc(slices.Clone(p.named), func(digest core.Digest) bool { return p.rejected[digest] != nil })
 }
 
+// listByLockPriority returns the fetched digests, first the one that a swap may need soonest.
+func (p plan) listByLockPriority(desired *controlv1.DesiredState, isLoaded func(core.Digest) bool) []core.Digest {
+	order := []core.Digest{controlapi.GetDigest(desired.GetTarget()), controlapi.GetDigest(desired.GetCurrent()), controlapi.GetDigest(desired.GetPrevious())}
+	if desired.GetTarget() == nil && isLoaded(order[1]) {
+		slices.Reverse(order)
+	}
+	return slices.SortedFunc(slices.Values(p.listFetched()), func(a, b core.Digest) int { return slices.Index(order, a) - slices.Index(order, b) })
+}
+
 // listByUrgency returns the versions of desired. Some may be nil or equal.
 func listByUrgency(desired *controlv1.DesiredState, isPreviousRetained bool) []*controlv1.Version {
 	if isPreviousRetained || controlapi.IsCutoverPending(desired) || desired.GetBaking() {

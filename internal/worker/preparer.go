@@ -2,26 +2,55 @@ package worker
 
 import (
 	"context"
-	"slices"
+	"errors"
+	"fmt"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/hostmemory"
 )
 
-const preparationRetryInterval = time.Second
+// preparationPollInterval is the time between retries, and between checks of the locked files.
+const preparationPollInterval = time.Second
 
 // preparation is the immutable result of the work that precedes a drain.
 type preparation struct {
+	engine.Inspection
+	inspectedAt time.Time
 	// failure is why the engine cannot run the version.
 	failure error
+	// isVerified means that the files were hashed for a swap.
+	isVerified bool
+	// locked is nil unless the hashed bytes are in host memory. lockProblem then says why not.
+	locked      *lockedFiles
+	lockProblem string
+	// canBeLocked means that at most other versions keep this one out of host memory.
+	canBeLocked bool
 }
 
-// preparations has the versions whose preparation has ended.
+// lockedFiles is a verified version in host memory.
+type lockedFiles struct {
+	snapshot   *store.Snapshot
+	memory     *hostmemory.Files
+	isUnlocked atomic.Bool
+}
+
+// isIntact reports whether a reader of the files gets the bytes that were hashed.
+func (f *lockedFiles) isIntact() bool {
+	return f != nil && !f.isUnlocked.Load() && f.memory.IsUnchanged() && f.snapshot.CheckLoaded() == nil
+}
+
+// preparations has the versions that have been inspected.
 type preparations map[core.Digest]*preparation
 
 func (p preparations) getFailure(digest core.Digest) error {
@@ -31,12 +60,15 @@ func (p preparations) getFailure(digest core.Digest) error {
 	return p[digest].failure
 }
 
-// preparer does everything for a version that needs no engine, so that a worker
-// gives up a loaded version only for one that it can load.
+// preparer does everything for a version that needs no engine, so that a worker gives
+// up a loaded version only for one that it can load, and swaps without reading a disk.
 type preparer struct {
 	engine  engine.Engine
 	stager  *stager
 	changed wakeup.Signal
+	// lockableBytes has the capacity memoryLimit.
+	memoryLimit   units.Bytes
+	lockableBytes *semaphore.Weighted
 
 	// jobs is owned by the reconciler's goroutine.
 	jobs  map[core.Digest]*preparationJob
@@ -45,25 +77,57 @@ type preparer struct {
 
 type preparationJob struct {
 	cancel context.CancelFunc
-	result atomic.Pointer[preparation]
+	// fitsInMemory means that the version's turn in host_memory_limit has come.
+	fitsInMemory atomic.Bool
+	fitChanged   wakeup.Signal
+	result       atomic.Pointer[preparation]
 }
 
-// setVersions prepares exactly digests, until ctx ends.
-func (p *preparer) setVersions(ctx context.Context, digests []core.Digest) {
-	for digest, job := range p.jobs {
-		if !slices.Contains(digests, digest) {
-			job.cancel()
-			delete(p.jobs, digest)
-		}
+func newPreparer(adapter engine.Engine, stager *stager, memoryLimit units.Bytes, changed wakeup.Signal) *preparer {
+	return &preparer{
+		engine: adapter, stager: stager, changed: changed, jobs: map[core.Digest]*preparationJob{},
+		memoryLimit: memoryLimit, lockableBytes: semaphore.NewWeighted(int64(memoryLimit)),
 	}
+}
+
+// setVersions prepares exactly digests, until ctx ends. Earlier ones have precedence in host memory.
+func (p *preparer) setVersions(ctx context.Context, digests []core.Digest, getSize func(core.Digest) int64) {
+	jobs, spareBytes := map[core.Digest]*preparationJob{}, int64(p.memoryLimit)
 	for _, digest := range digests {
-		if p.jobs[digest] == nil {
-			ctx, cancel := context.WithCancel(ctx)
-			job := &preparationJob{cancel: cancel}
-			p.jobs[digest] = job
-			p.group.Go(func() { p.runJob(ctx, digest, job) })
+		fits := getSize(digest) <= spareBytes
+		if fits {
+			spareBytes -= getSize(digest)
+		}
+		job := p.jobs[digest]
+		if job == nil {
+			job = p.startJob(ctx, digest, fits)
+		} else if job.fitsInMemory.Load() != fits {
+			job.fitsInMemory.Store(fits)
+			job.fitChanged.Notify()
+		}
+		jobs[digest] = job
+	}
+	for digest, job := range p.jobs {
+		if jobs[digest] == nil {
+			job.cancel()
 		}
 	}
+	p.jobs = jobs
+}
+
+// startJob repeats a failed inspection, because an operator may install the missing program.
+func (p *preparer) startJob(ctx context.Context, digest core.Digest, fitsInMemory bool) *preparationJob {
+	ctx, cancel := context.WithCancel(ctx)
+	job := &preparationJob{cancel: cancel, fitChanged: wakeup.NewSignal()}
+	job.fitsInMemory.Store(fitsInMemory)
+	p.group.Go(func() {
+		for ctx.Err() == nil {
+			if err := p.prepareVersion(ctx, digest, job); err != nil {
+				_ = backoff.Sleep(ctx, preparationPollInterval)
+			}
+		}
+	})
+	return job
 }
 
 func (p *preparer) getResults() preparations {
@@ -76,21 +140,94 @@ func (p *preparer) getResults() preparations {
 	return results
 }
 
-// runJob repeats a failed inspection, because an operator may install the missing program.
-func (p *preparer) runJob(ctx context.Context, digest core.Digest, job *preparationJob) {
-	for ctx.Err() == nil {
-		weights, err := p.stager.waitForManifest(ctx, digest)
-		if err == nil {
-			err = weights.WaitComplete(ctx)
-		}
-		if err == nil {
-			err = p.engine.Inspect(weights)
-			job.result.Store(&preparation{failure: err})
-			p.changed.Notify()
-		}
-		if err == nil {
-			return
-		}
-		_ = backoff.Sleep(ctx, preparationRetryInterval)
+func (p *preparer) publishResult(job *preparationJob, result preparation) {
+	job.result.Store(&result)
+	p.changed.Notify()
+}
+
+// prepareVersion returns when its result is outdated, or ctx ends.
+func (p *preparer) prepareVersion(ctx context.Context, digest core.Digest, job *preparationJob) error {
+	weights, err := p.stager.waitForManifest(ctx, digest)
+	if err != nil {
+		return err
 	}
+	if err := weights.WaitComplete(ctx); err != nil {
+		return err
+	}
+	result := preparation{inspectedAt: time.Now()}
+	result.Inspection, result.failure = p.engine.Inspect(weights)
+	if errors.Is(result.failure, store.ErrCorrupt) {
+		return result.failure // Peers repair the block.
+	}
+	if earlier := job.result.Load(); earlier == nil || earlier.failure != nil || result.failure != nil {
+		p.publishResult(job, result)
+	}
+	switch {
+	case result.failure != nil:
+		return result.failure
+	case result.SwapObstacle != "":
+		<-ctx.Done()
+		return nil
+	default:
+		return p.holdFiles(ctx, weights, job, result)
+	}
+}
+
+// holdFiles verifies weights, in host memory if they fit. It returns when they or their fit have changed.
+func (p *preparer) holdFiles(ctx context.Context, weights *store.Version, job *preparationJob, result preparation) error {
+	snapshot, err := weights.PrepareLoad(ctx)
+	if err != nil {
+		return err
+	}
+	fitsInMemory := job.fitsInMemory.Load()
+	result.lockProblem = fmt.Sprintf("the version does not fit in host_memory_limit %v", p.memoryLimit)
+	result.canBeLocked = weights.Manifest().TotalBytes() <= int64(p.memoryLimit)
+	if fitsInMemory {
+		locked, unlock, err := p.lockFiles(ctx, weights, snapshot)
+		if err != nil {
+			result.lockProblem, result.canBeLocked = err.Error(), false
+		} else {
+			defer unlock()
+			result.locked, result.lockProblem = locked, ""
+		}
+	}
+	// Files that are not locked are hashed again during each swap.
+	if result.locked != nil || !job.result.Load().isVerified {
+		if err := snapshot.Verify(ctx); err != nil {
+			return err
+		}
+	}
+	result.isVerified = true
+	p.publishResult(job, result)
+	for ctx.Err() == nil && job.fitsInMemory.Load() == fitsInMemory && (result.locked == nil || result.locked.isIntact()) {
+		select {
+		case <-ctx.Done():
+		case <-job.fitChanged:
+		case <-time.After(preparationPollInterval):
+		}
+	}
+	return nil
+}
+
+// lockFiles waits for the memory that other versions are giving up.
+func (p *preparer) lockFiles(ctx context.Context, weights *store.Version, snapshot *store.Snapshot) (_ *lockedFiles, unlock func(), _ error) {
+	sizeBytes := weights.Manifest().TotalBytes()
+	if err := p.lockableBytes.Acquire(ctx, sizeBytes); err != nil {
+		return nil, nil, err
+	}
+	var paths []string
+	for _, file := range weights.Files() {
+		paths = append(paths, filepath.Join(weights.Directory(), file.Path))
+	}
+	memory, err := hostmemory.Lock(ctx, paths)
+	if err != nil {
+		p.lockableBytes.Release(sizeBytes)
+		return nil, nil, err
+	}
+	locked := &lockedFiles{snapshot: snapshot, memory: memory}
+	return locked, func() {
+		locked.isUnlocked.Store(true)
+		memory.Unlock()
+		p.lockableBytes.Release(sizeBytes)
+	}, nil
 }

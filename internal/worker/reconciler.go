@@ -11,6 +11,8 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
 // Staging progress and corruption are polled. Every other change wakes the
@@ -31,13 +33,15 @@ type reconciler struct {
 	desired  *desiredState
 	stager   *stager
 	preparer *preparer
+	history  *loadHistory
 	runner   *residentRunner
 	reporter *reporter
 	changed  wakeup.Signal
 
-	// residents is owned by run's goroutine, and always satisfies config.canHold.
+	// residents is owned by run's goroutine. Together with idle, it always satisfies config.canHold.
 	residents     map[core.Digest]*resident
 	residentGroup sync.WaitGroup
+	idle          idleEngines
 	// nextStartTime is the earliest start of the next load.
 	nextStartTime time.Time
 	// targetFailure is the last load error of target. It outlasts the resident, so
@@ -50,8 +54,8 @@ type reconciler struct {
 // run returns after ctx ends and every instance is closed.
 func (r *reconciler) run(ctx context.Context) {
 	r.residents = map[core.Digest]*resident{}
-	defer r.preparer.group.Wait()
-	defer r.residentGroup.Wait()
+	r.runner.loader.lifetime = ctx
+	defer r.waitUntilStopped()
 	for ctx.Err() == nil {
 		pollInterval := idlePollInterval
 		if isStaging := r.reconcile(ctx); isStaging {
@@ -65,36 +69,104 @@ func (r *reconciler) run(ctx context.Context) {
 	}
 }
 
+func (r *reconciler) waitUntilStopped() {
+	r.residentGroup.Wait()
+	r.removeReleased()
+	r.idle.stopAll(r.changed)
+	r.idle.stops.Wait()
+	r.preparer.group.Wait()
+}
+
 func (r *reconciler) reconcile(ctx context.Context) (isStaging bool) {
-	desired, prepared := r.desired.getLatest(), r.preparer.getResults()
-	current := computePlan(desired, r.name, r.config, func(digest core.Digest) bool {
-		return r.residents[digest] != nil && r.residents[digest].getState().loaded
-	}, prepared)
-	r.preparer.setVersions(ctx, current.listFetched())
+	desired := r.desired.getLatest()
+	r.history.dropOutdatedSample(desired)
+	r.removeReleased()
+	view := r.newEngineView(desired)
+	current := computePlan(desired, r.name, r.config, r.isLoaded, view.prepared)
+	r.preparer.setVersions(ctx, current.listByLockPriority(desired, r.isLoaded), func(digest core.Digest) int64 { return findVersionSize(desired, digest) })
+	for _, version := range r.residents {
+		r.directResident(version, slices.Contains(current.resident, version.digest), view)
+	}
+	if awaitsPreparation := r.startPlanned(ctx, current, view); !awaitsPreparation {
+		r.idle.stopAll(r.changed)
+	}
+	r.stager.setOrder(stagingOrder{desired, current, slices.Collect(maps.Keys(r.residents))})
+
+	view.isSingleResident, view.idle = current.singleResident, r.idle.listRunning()
 	for digest, version := range r.residents {
-		version.setDraining(!slices.Contains(current.resident, digest))
-		if version.getState().released {
+		view.residents[digest] = version.getState()
+	}
+	r.retainTargetFailure(controlapi.GetDigest(desired.GetTarget()), view.residents)
+	r.reporter.metrics.residentVersions.Set(float64(len(r.residents)))
+	return slices.ContainsFunc(r.reporter.publishStatus(current, view).Report.Versions, isFetching)
+}
+
+func (r *reconciler) isLoaded(digest core.Digest) bool {
+	return r.residents[digest] != nil && r.residents[digest].getState().loaded
+}
+
+// newEngineView returns a view without the residents' states. A version that may
+// come by a swap counts as prepared only once its files are verified.
+func (r *reconciler) newEngineView(desired *controlv1.DesiredState) engineView {
+	prepared := r.preparer.getResults()
+	maps.DeleteFunc(prepared, func(digest core.Digest, result *preparation) bool {
+		return result.failure == nil && !result.isVerified && r.residents[digest] == nil && r.runner.canSwap(result.Inspection)
+	})
+	return engineView{
+		desired: desired, history: r.history, prepared: prepared, residents: map[core.Digest]residentState{},
+		check:      r.history.findPendingCheck(desired, r.name),
+		hasRoomFor: func(digest core.Digest) bool { return r.hasRoomFor(findVersionSize(desired, digest), nil) },
+	}
+}
+
+func (r *reconciler) removeReleased() {
+	for digest, version := range r.residents {
+		state := version.getState()
+		if state.released {
 			delete(r.residents, digest)
 		}
+		if state.idle != nil {
+			r.idle.engines = append(r.idle.engines, &idleEngine{Process: state.idle, inspection: state.inspection, sizeBytes: version.sizeBytes})
+		}
 	}
+	r.idle.removeStopped()
+}
+
+// directResident drains a version that is unplanned or due for a check, and stops a swapped engine that a verdict contradicts.
+func (r *reconciler) directResident(version *resident, isPlanned bool, view engineView) {
+	state := version.getState()
+	if state.loaded && state.isSwapped &&
+		controlapi.ContradictsSwap(r.history.findVerdict(view.desired, state.inspection), version.digest[:], state.fingerprint.GetParameterDigest()) {
+		r.runner.logger.Error("engine stopped", "digest", version.digest, "error", errSwapContradicted)
+		version.cancel()
+	}
+	switch check := view.findCheck(version.digest); {
+	case !isPlanned || check == nil || check.GetId() == version.check.GetId():
+		version.setDraining(!isPlanned, nil)
+	case check.GetIsAudit():
+		version.setDraining(state.isSwapped, check)
+	default:
+		version.setDraining(true, nil)
+	}
+}
+
+// startPlanned starts the residents that current lacks, and reports whether the next of them may still take an idle engine.
+func (r *reconciler) startPlanned(ctx context.Context, current plan, view engineView) (awaitsPreparation bool) {
 	for _, digest := range current.resident {
-		if r.residents[digest] == nil && !r.startResident(ctx, digest, findVersionSize(desired, digest)) {
-			break
+		if r.residents[digest] == nil {
+			if view.prepared[digest] == nil && len(r.idle.listRunning()) > 0 {
+				return true
+			}
+			if isStarted := r.startResident(ctx, digest, view); !isStarted {
+				break
+			}
 		}
 		// After a restart, the most urgent version gets the disk and the first engine start.
 		if r.stager.isRehashing(digest) {
 			break
 		}
 	}
-	r.stager.setOrder(stagingOrder{desired, current, slices.Collect(maps.Keys(r.residents))})
-
-	states := map[core.Digest]residentState{}
-	for digest, version := range r.residents {
-		states[digest] = version.getState()
-	}
-	r.retainTargetFailure(controlapi.GetDigest(desired.GetTarget()), states)
-	r.reporter.metrics.residentVersions.Set(float64(len(r.residents)))
-	return slices.ContainsFunc(r.reporter.publishStatus(current, states, prepared).Report.Versions, isFetching)
+	return false
 }
 
 // retainTargetFailure records the load error of target from states, or adds the
@@ -107,27 +179,51 @@ func (r *reconciler) retainTargetFailure(target core.Digest, states map[core.Dig
 	}
 }
 
-// startResident starts to load a version, unless memory is still occupied by
-// versions that are draining.
-func (r *reconciler) startResident(ctx context.Context, digest core.Digest, sizeBytes int64) bool {
-	totalBytes := sizeBytes
+// hasRoomFor reports whether a version of sizeBytes fits in memory, in place of replaced unless that is nil.
+func (r *reconciler) hasRoomFor(sizeBytes int64, replaced *idleEngine) bool {
+	versionCount, totalBytes := len(r.residents)+1, sizeBytes
 	for _, version := range r.residents {
 		totalBytes += version.sizeBytes
 	}
-	if !r.config.canHold(len(r.residents)+1, totalBytes) {
+	for _, idle := range r.idle.engines {
+		if idle != replaced {
+			versionCount, totalBytes = versionCount+1, totalBytes+idle.sizeBytes
+		}
+	}
+	return r.config.canHold(versionCount, totalBytes)
+}
+
+// startResident swaps an idle engine to a version or starts one, unless memory
+// is still occupied by engines that are draining or stopping.
+func (r *reconciler) startResident(ctx context.Context, digest core.Digest, view engineView) (isStarted bool) {
+	prepared := view.prepared[digest]
+	version := &resident{digest: digest, sizeBytes: findVersionSize(view.desired, digest), drainChanged: wakeup.NewSignal(), state: residentState{createdAt: time.Now()}}
+	var source *idleEngine
+	if check := view.findCheck(digest); check != nil && !check.GetIsAudit() {
+		version.check, version.state.restartReason = check, checkRestartReason
+	} else {
+		source = r.idle.findEngine(func(held engine.Inspection) bool {
+			return r.history.forecastLoad(view.desired, held, prepared.Inspection).GetSwaps()
+		})
+	}
+	if !r.hasRoomFor(version.sizeBytes, source) {
 		return false
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	version := &resident{digest: digest, sizeBytes: sizeBytes, cancel: cancel, drainChanged: wakeup.NewSignal()}
-	r.residents[digest] = version
-	delay := max(time.Until(r.nextStartTime), 0)
-	if r.config.Engine.Type == EngineOpenAI {
+	var process engine.Process
+	var delay time.Duration
+	if source != nil {
+		r.idle.removeEngine(source)
+		process, version.state.hasEngine, version.state.inspection = source.Process, true, prepared.Inspection
+	} else if r.config.Engine.Type == EngineOpenAI {
+		delay = max(time.Until(r.nextStartTime), 0)
 		r.nextStartTime = time.Now().Add(delay + serverStartSpacing)
 	}
+	ctx, version.cancel = context.WithCancel(ctx)
+	r.residents[digest] = version
 	r.residentGroup.Go(func() {
-		defer cancel()
+		defer version.cancel()
 		_ = backoff.Sleep(ctx, delay) // run handles the end of ctx.
-		r.runner.run(ctx, version)
+		r.runner.run(ctx, version, prepared, process)
 	})
 	return true
 }

@@ -37,8 +37,9 @@ type reporter struct {
 	reloads   reloadTimer
 }
 
-func (r *reporter) publishStatus(current plan, residents map[core.Digest]residentState, prepared preparations) *workerv1.Status {
-	status := r.buildStatus(current, residents, prepared)
+func (r *reporter) publishStatus(current plan, view engineView) *workerv1.Status {
+	status := r.buildStatus(current, view.residents, view.prepared)
+	view.addToReport(status.Report)
 	r.reloads.setDurations(status.Report, current.resident, time.Now())
 	r.gate.recordChanges(status.Report)
 	r.routers.publishStatus(status)
@@ -128,7 +129,7 @@ func describeLoad(state residentState, isResident, isPlanned bool, prepared *pre
 		return controlv1.VersionState_VERSION_STATE_FETCHING, nil
 	case prepared != nil && prepared.failure != nil && !state.loaded:
 		return controlv1.VersionState_VERSION_STATE_FAILED, prepared.failure
-	case !isPlanned:
+	case !isPlanned || state.loaded && state.draining:
 		return controlv1.VersionState_VERSION_STATE_VERIFIED, nil
 	case !isResident:
 		return controlv1.VersionState_VERSION_STATE_VERIFIED, errAwaitingDrain

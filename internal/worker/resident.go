@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/health"
 )
@@ -17,8 +19,10 @@ import (
 const (
 	// drainGracePeriod keeps an idle version loaded for requests that a router
 	// assigned before it learned of the drain.
-	drainGracePeriod  = 300 * time.Millisecond
-	drainPollInterval = 25 * time.Millisecond
+	drainGracePeriod = 300 * time.Millisecond
+	// swapGracePeriod replaces it where swaps make a load short. A router retries a request that comes later.
+	swapGracePeriod   = 30 * time.Millisecond
+	drainPollInterval = 5 * time.Millisecond
 	loadRetryMinDelay = 250 * time.Millisecond
 	loadRetryMaxDelay = 30 * time.Second
 )
@@ -28,7 +32,9 @@ const (
 type resident struct {
 	digest    core.Digest
 	sizeBytes int64
-	// cancel aborts a load, or the instance and its streams.
+	// check is the swap check that the first load performs, or nil.
+	check *controlv1.SwapCheck
+	// cancel aborts a start, or the instance and its streams.
 	cancel       context.CancelFunc
 	drainChanged wakeup.Signal
 
@@ -43,8 +49,18 @@ type residentState struct {
 	draining bool
 	// stalled means that the instance produces no output, or fails its probes.
 	stalled bool
-	// released means that the memory is free. It is final.
+	// released means that the memory is free, unless idle is set. It is final.
 	released bool
+	// idle is the process that the resident leaves behind, or nil.
+	idle engine.Process
+	// audit, unless nil, samples the engine after its drain.
+	audit     *controlv1.SwapCheck
+	createdAt time.Time
+	// hasEngine means that a process holds or swaps to the version. engineState is zero without one.
+	hasEngine bool
+	engineState
+	// restartReason is why the resident starts an engine although one was running, or "".
+	restartReason string
 	// failure is the last load, probe or engine error, until a load succeeds.
 	failure error
 }
@@ -62,9 +78,10 @@ func (r *resident) updateState(change func(*residentState)) {
 }
 
 // setDraining starts or revokes a drain. Draining a version that is not loaded
-// aborts its load, irrevocably.
-func (r *resident) setDraining(draining bool) {
+// aborts its load, irrevocably, although a swap finishes first. audit may be nil.
+func (r *resident) setDraining(draining bool, audit *controlv1.SwapCheck) {
 	r.updateState(func(state *residentState) {
+		state.audit = audit
 		if draining && !state.loaded {
 			r.cancel()
 		}
@@ -87,20 +104,25 @@ type residentRunner struct {
 	changed wakeup.Signal
 }
 
-// run keeps version loaded, through engine failures, until it has drained or ctx ends.
-func (r *residentRunner) run(ctx context.Context, version *resident) {
+// run keeps version loaded, through engine failures, until it has drained or ctx ends. It
+// takes ownership of process, which is nil or swaps to the version. prepared is set if
+// process or version.check is.
+func (r *residentRunner) run(ctx context.Context, version *resident, prepared *preparation, process engine.Process) {
 	retry := backoff.Backoff{Min: loadRetryMinDelay, Max: loadRetryMaxDelay}
-	for {
-		instance, err := r.loader.loadInstance(ctx, version.digest)
+	for check := version.check; ; check = nil {
+		loaded, err := r.loadEngine(ctx, version, prepared, process, check)
+		process = nil
 		if err == nil {
 			loadTime := time.Now()
-			instance = r.superviseInstance(version, instance)
-			err = r.serveInstance(ctx, version, instance)
-			instance.Close()
-			version.updateState(func(state *residentState) { state.stalled = false })
+			process, err = r.serveEngine(ctx, version, loaded)
 			if time.Since(loadTime) > loadRetryMaxDelay {
 				retry.Reset()
 			}
+		} else if loaded != nil {
+			process = loaded.getSwappable().Detach()
+		}
+		if process == nil {
+			version.updateState(func(state *residentState) { state.hasEngine, state.engineState = false, engineState{} })
 		}
 		if err == nil || ctx.Err() != nil {
 			break
@@ -114,8 +136,62 @@ func (r *residentRunner) run(ctx context.Context, version *resident) {
 		}
 	}
 	r.logger.Info("version unloaded", "digest", version.digest)
-	version.updateState(func(state *residentState) { state.released = true })
+	version.updateState(func(state *residentState) { state.released, state.idle = true, process })
 	r.changed.Notify()
+}
+
+// loadEngine starts an engine if neither a swap nor a check yields one. Its results are those of loader.swapEngine.
+func (r *residentRunner) loadEngine(ctx context.Context, version *resident, prepared *preparation, process engine.Process, check *controlv1.SwapCheck) (*loadedEngine, error) {
+	weights, err := r.loader.stager.waitForManifest(ctx, version.digest)
+	switch {
+	case err != nil:
+		if process != nil {
+			process.Close()
+		}
+		return nil, err
+	case process != nil:
+		loaded, err := r.loader.swapEngine(ctx, weights, prepared, process)
+		if loaded != nil {
+			return loaded, err
+		}
+		r.logger.Error("swap failed, so the engine restarts", "digest", version.digest, "error", err)
+		r.metrics.failedSwaps.Inc()
+		version.updateState(func(state *residentState) {
+			state.hasEngine, state.engineState, state.restartReason = false, engineState{}, strings.ToValidUTF8(err.Error(), "\uFFFD")
+		})
+		r.changed.Notify()
+	case check != nil:
+		if loaded := r.loader.checkSwap(ctx, weights, prepared, check); loaded != nil {
+			return loaded, nil
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return r.loader.startEngine(ctx, weights)
+}
+
+// serveEngine closes loaded. It returns the process if that has drained, and may swap.
+func (r *residentRunner) serveEngine(ctx context.Context, version *resident, loaded *loadedEngine) (engine.Process, error) {
+	version.updateState(func(state *residentState) { state.hasEngine, state.engineState = true, loaded.engineState })
+	instance := r.superviseInstance(version, loaded.Instance)
+	defer version.updateState(func(state *residentState) { state.stalled = false })
+	defer instance.Close()
+	switch wasOffered, err := r.serveInstance(ctx, version, instance); {
+	case wasOffered && err != nil:
+		return nil, err
+	case wasOffered && version.getState().audit != nil && loaded.isSwapped:
+		r.loader.auditSwap(r.loader.lifetime, loaded, version.getState().audit)
+		return nil, nil
+	case r.canSwap(loaded.inspection):
+		return loaded.getSwappable().Detach(), err
+	default:
+		return nil, err
+	}
+}
+
+func (r *residentRunner) canSwap(inspection engine.Inspection) bool {
+	return r.loader.history.forecastLoad(r.loader.desired.getLatest(), inspection, inspection).GetSwaps()
 }
 
 // superviseInstance adds a health monitor to an instance that can hang.
@@ -146,7 +222,7 @@ func (r *residentRunner) waitBeforeRetry(ctx context.Context, digest core.Digest
 }
 
 // serveInstance offers instance to streams. It returns nil once it has drained.
-func (r *residentRunner) serveInstance(ctx context.Context, version *resident, instance engine.Instance) (err error) {
+func (r *residentRunner) serveInstance(ctx context.Context, version *resident, instance engine.Instance) (wasOffered bool, err error) {
 	version.updateState(func(state *residentState) {
 		// Under the mutex, so that setDraining never cancels an instance that has streams.
 		if err = ctx.Err(); err == nil {
@@ -155,7 +231,7 @@ func (r *residentRunner) serveInstance(ctx context.Context, version *resident, i
 		}
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer r.previews.addInstance(version.digest, instance)()
 	r.logger.Info("version loaded", "digest", version.digest)
@@ -163,9 +239,13 @@ func (r *residentRunner) serveInstance(ctx context.Context, version *resident, i
 	defer r.changed.Notify()
 	if err = r.waitUntilDrained(ctx, version, instance); err != nil {
 		r.streams.abortInstance(version.digest)
-		version.updateState(func(state *residentState) { state.loaded, state.failure = false, err })
+		version.updateState(func(state *residentState) {
+			if state.loaded = false; ctx.Err() == nil {
+				state.failure = err
+			}
+		})
 	}
-	return err
+	return true, err
 }
 
 func (r *residentRunner) waitUntilDrained(ctx context.Context, version *resident, instance engine.Instance) error {
@@ -177,7 +257,11 @@ func (r *residentRunner) waitUntilDrained(ctx context.Context, version *resident
 		case err := <-instance.Failed():
 			return err
 		case <-version.drainChanged:
-			nextCheck = time.After(drainGracePeriod)
+			gracePeriod := drainGracePeriod
+			if r.canSwap(version.getState().inspection) {
+				gracePeriod = swapGracePeriod
+			}
+			nextCheck = time.After(gracePeriod)
 		case <-nextCheck:
 			version.updateState(func(state *residentState) {
 				if state.draining {

@@ -106,11 +106,15 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		retainedCount: config.RetainedVersionCount, versions: versions, transfers: c.transfers, epochs: epochs,
 		logger: self.Logger, orderChanged: wakeup.NewSignal(),
 	}
+	history := &loadHistory{}
 	c.reconciler = &reconciler{
 		name: self.Config.Name, config: config, desired: c.desired, stager: c.stager, changed: changed,
-		preparer: &preparer{engine: adapter, stager: c.stager, changed: changed, jobs: map[core.Digest]*preparationJob{}},
+		preparer: newPreparer(adapter, c.stager, config.getHostMemoryLimit(), changed), history: history,
 		runner: &residentRunner{
-			loader:   &loader{config: config, engine: adapter, stager: c.stager, desired: c.desired},
+			loader: &loader{
+				config: config, engine: adapter, stager: c.stager, desired: c.desired, history: history,
+				metrics: counters, logger: self.Logger, changed: changed,
+			},
 			previews: newPreviewServer(self.Server, c.desired, config.SlotCount),
 			streams:  c.streams, routers: c.routers, metrics: counters, logger: self.Logger, changed: changed,
 		},

@@ -36,6 +36,7 @@ func (s step) advanceRollout() {
 		s.reviewedAt = s.now
 		s.sampleDemand(s.now)
 		s.proposeJoins()
+		s.proposeSwapUpdate()
 	}
 	isIdle := s.state.GetIncomingRollout() == nil && len(s.state.GetDesiredState().GetAssignments()) == 0
 	// A plan is valid only for the assignments and cohorts from which it was computed.

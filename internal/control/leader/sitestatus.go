@@ -153,6 +153,7 @@ func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []s
 			Address:   member.GetAddress(),
 			Slots:     member.GetSlots(),
 			Drained:   member.GetDrained(),
+			NextLoad:  l.findNextLoad(report),
 			Versions:  report.GetVersions(),
 			DiskError: report.GetDiskError(),
 			Binary:    cmp.Or(report.GetBinary(), controlapi.EncodeBinary(l.binaries[core.NodeName(member.GetName())].Binary)),

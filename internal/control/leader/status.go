@@ -42,6 +42,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		Rollout:         l.copyRollout(rollout, now),
 		RolledBack:      l.describeRolledBack(rollout, now),
 		VersionShares:   l.listVersionShares(),
+		Swaps:           l.describeSwaps(now),
 		ClusterVersion:  c.state.GetClusterVersion(),
 		LeaseTtlWarning: l.describeTTLLimit(),
 		Recovery:        l.describeRecovery(now),

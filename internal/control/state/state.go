@@ -132,6 +132,8 @@ func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout,
 		return nil, t.completeJoin(operation.CompleteJoin)
 	case *controlv1.Entry_FinishRecovery:
 		return nil, t.finishRecovery(operation.FinishRecovery)
+	case *controlv1.Entry_UpdateSwaps:
+		return nil, t.updateSwaps(operation.UpdateSwaps)
 	case *controlv1.Entry_SetTtlLimit:
 		t.setTTLLimit(operation.SetTtlLimit)
 		return nil, nil
@@ -172,6 +174,8 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		Baking:             s.desired.GetBaking(),
 		PreviousQueued:     s.desired.GetPreviousQueued(),
 		ClientIdsOnAnyKey:  s.desired.GetClientIdsOnAnyKey(),
+		SwapCheck:          s.desired.GetSwapCheck(),
+		SwapVerdicts:       s.desired.GetSwapVerdicts(),
 		RolledBackDigests:  s.listRolledBackDigests(),
 	}
 	s.copyAssignments(desired, site)

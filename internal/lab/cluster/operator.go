@@ -140,8 +140,29 @@ func (o *Operator) RollOutVersion(ctx context.Context, name core.VersionName) (*
 	if rollout.GetState() != controlv1.RolloutState_ROLLOUT_STATE_ACTIVE {
 		return nil, fmt.Errorf("the rollout of version %s was aborted: %s", name, rollout.GetReason())
 	}
-	_, err = o.WaitUntilCurrent(ctx, o.file.Nodes)
+	if _, err = o.WaitUntilCurrent(ctx, o.file.Nodes); err == nil {
+		err = o.WaitForSwapChecks(ctx, o.file.Nodes)
+	}
 	return rollout, err
+}
+
+// WaitForSwapChecks waits until every profile has its verdict, and nodes are ready
+// again. The fleet must have spare capacity. A sole worker is not checked.
+func (o *Operator) WaitForSwapChecks(ctx context.Context, nodes []clusterfile.Node) error {
+	err := WaitUntil(ctx, func() error {
+		status, err := o.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true})
+		copies := ListWorkerCopies(status, core.VersionName(status.GetVersion()))
+		for name, held := range copies {
+			if held.GetEngine().GetNeedsCheck() && len(copies) > 1 {
+				return fmt.Errorf("the profile of %s has no verdict on swaps", name)
+			}
+		}
+		return err
+	})
+	if err == nil {
+		_, err = o.WaitUntilCurrent(ctx, nodes)
+	}
+	return err
 }
 
 // EnsureServing rolls out InitialVersion if the fleet has no epoch, unless

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/net/loopback"
@@ -109,8 +110,13 @@ func haveSameNodes(first, second topology.Topology) bool {
 	})
 }
 
+// getHostMemoryShare divides a quarter of the machine's memory among the workers.
+func getHostMemoryShare(fleetTopology topology.Topology) int64 {
+	return disk.GetMemoryBytes() / 4 / int64(max(len(fleetTopology.Nodes()), 1))
+}
+
 func buildSettings(fleetTopology topology.Topology) topology.Settings {
-	settings := topology.Settings{core.RoleWorker: yamlfile.Settings{}.With("engine.type", "fake")}
+	settings := topology.Settings{core.RoleWorker: yamlfile.Settings{}.With("engine.type", "fake").With("host_memory_limit", getHostMemoryShare(fleetTopology))}
 	if fleetTopology.LeaseTTL != 0 {
 		settings[core.RoleControl] = yamlfile.Settings{}.With("lease_ttl", fleetTopology.LeaseTTL)
 	}

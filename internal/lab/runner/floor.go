@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func (r *run) listRollouts() []report.Rollout {
 		if version, isPublished := r.cluster.Operator.GetVersion(rollout.Version); isPublished && !slices.Contains(earlier, version.Manifest) {
 			rollout.NewBytes = units.Bytes(version.Manifest.CountNewBytes(earlier...))
 			rollout.WireBytes, rollout.PushTime = tracker.wireBytes.computeMedian(), version.PushTime
-			rollout.LoadTime = r.scenario.Model.LoadDelay
+			rollout.LoadTime = *cmp.Or(r.scenario.Model.SwapDelay, &r.scenario.Model.LoadDelay)
 			earlier = append(earlier, version.Manifest)
 		}
 		rollouts = append(rollouts, rollout)

@@ -30,6 +30,9 @@ func checkEmpty(directory string) error {
 func buildTopology(plan scenario.Scenario) topology.Topology {
 	model := plan.Model
 	worker := yamlfile.Settings{}.With("engine.fake.load_delay", model.LoadDelay)
+	if model.SwapDelay != nil {
+		worker = worker.With("engine.fake.swap_delay", *model.SwapDelay)
+	}
 	for key, value := range map[string]int{
 		"disk_quota":             int(model.DiskQuota),
 		"retained_versions":      model.RetainedVersionCount,

@@ -41,6 +41,8 @@ type Model struct {
 	// Versions are all pushed, and the first is active, before the timeline starts.
 	Versions  []Version     `yaml:"versions"`
 	LoadDelay time.Duration `yaml:"load_delay"`
+	// SwapDelay replaces LoadDelay for a version of a running engine's profile. Nil means no swaps.
+	SwapDelay *time.Duration `yaml:"swap_delay,omitempty"`
 	// DiskQuota is the size of each worker's disk; 0 means the host's disk.
 	DiskQuota units.Bytes `yaml:"disk_quota"`
 	// RetainedVersionCount and ResidentVersionLimit replace the workers' limits

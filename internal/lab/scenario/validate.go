@@ -52,8 +52,8 @@ func (m Model) validate() error {
 	if m.Size <= 0 || m.ChunkSize <= 0 || len(m.Versions) == 0 {
 		return errors.New("size and chunk_size must be positive, and versions must not be empty")
 	}
-	if m.LoadDelay < 0 || m.RetainedVersionCount < 0 || m.ResidentVersionLimit < 0 {
-		return errors.New("load_delay, retained_versions and resident_version_limit must not be negative")
+	if m.LoadDelay < 0 || m.SwapDelay != nil && *m.SwapDelay < 0 || m.RetainedVersionCount < 0 || m.ResidentVersionLimit < 0 {
+		return errors.New("load_delay, swap_delay, retained_versions and resident_version_limit must not be negative")
 	}
 	for index, version := range m.Versions {
 		if err := version.validate(Model{IsBF16: m.IsBF16, Versions: m.Versions[:index]}); err != nil {

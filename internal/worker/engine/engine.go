@@ -14,10 +14,13 @@ import (
 type Engine interface {
 	// Inspect fails if the engine cannot run weights, whose blocks must be staged.
 	// It starts nothing, so a worker calls it before it unloads another version.
-	Inspect(weights *store.Version) error
+	Inspect(weights *store.Version) (Inspection, error)
 	// Load returns an instance that holds only verified bytes of weights. It may
 	// be called while the weights are still being staged. ctx bounds only the call.
 	Load(ctx context.Context, weights *store.Version) (Instance, error)
+	// LoadRandom starts an engine as for weights, but with random parameters. weights
+	// must be complete, and have no SwapObstacle.
+	LoadRandom(ctx context.Context, weights *store.Version) (Swappable, error)
 }
 
 // Instance is one loaded version. It shares neither weights nor caches with

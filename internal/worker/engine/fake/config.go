@@ -9,6 +9,8 @@ import (
 type Config struct {
 	// LoadDelay follows the last staged block of a version.
 	LoadDelay time.Duration `yaml:"load_delay"`
+	// SwapDelay replaces LoadDelay when a running engine changes to a version of its profile. Nil means no swaps.
+	SwapDelay *time.Duration `yaml:"swap_delay,omitempty"`
 	// LoadsAfterStaging delays reading a version until it is complete, as for a real engine.
 	LoadsAfterStaging bool `yaml:"load_after_staging"`
 	// IsResumable is false to model an engine that cannot continue another's response.
@@ -43,6 +45,8 @@ func (c Config) Validate() error {
 	switch {
 	case c.LoadDelay < 0:
 		return fmt.Errorf("load_delay %v must not be negative", c.LoadDelay)
+	case c.SwapDelay != nil && *c.SwapDelay < 0:
+		return fmt.Errorf("swap_delay %v must not be negative", *c.SwapDelay)
 	case c.FirstTokenDelay < 0:
 		return fmt.Errorf("first_token_delay %v must not be negative", c.FirstTokenDelay)
 	case !(c.PrefillRate >= 0):

@@ -46,17 +46,6 @@ func New(config Config, getSlowdown func() float64) *Engine {
 	return e
 }
 
-// Inspect implements engine.Engine.
-func (*Engine) Inspect(weights *store.Version) error {
-	if _, err := engine.ReadRelease(weights); err != nil {
-		return err
-	}
-	if _, err := readDefect(weights); err != nil {
-		return fmt.Errorf("%s: %w", DefectFileName, err)
-	}
-	return nil
-}
-
 // Load hashes each piece as soon as it is staged, so only the load delay
 // follows the last block, unless Config.LoadsAfterStaging is set.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
@@ -66,9 +55,9 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 		}
 	}
 	isStored, startTime := weights.IsReadable(), time.Now()
-	weightsDigest, err := hashWeights(ctx, weights)
+	loaded, err := e.readInstance(ctx, weights)
 	if err != nil {
-		return nil, fmt.Errorf("read weights: %w", err)
+		return nil, err
 	}
 	// As with a real engine, the verification of a stored version overlaps its load.
 	if !isStored {
@@ -77,13 +66,25 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 	if err := backoff.Sleep(ctx, e.config.LoadDelay-time.Since(startTime)); err != nil {
 		return nil, err
 	}
-	cache, err := newPrefixCache(int(e.config.PrefixCacheTokens))
+	return loaded, nil
+}
+
+func (e *Engine) readInstance(ctx context.Context, weights *store.Version) (*instance, error) {
+	weightsDigest, err := hashWeights(ctx, weights)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("read weights: %w", err)
 	}
 	defect, err := readDefect(weights)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", DefectFileName, err)
+	}
+	return e.newInstance(weightsDigest, defect)
+}
+
+func (e *Engine) newInstance(weightsDigest [sha256.Size]byte, defect Defect) (*instance, error) {
+	cache, err := newPrefixCache(int(e.config.PrefixCacheTokens))
+	if err != nil {
+		return nil, err
 	}
 	loaded := &instance{engine: e, weightsDigest: weightsDigest, cache: cache, defect: defect, decoder: &e.decoder, failed: make(chan error, 1)}
 	if defect == DefectSlow {

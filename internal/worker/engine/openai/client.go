@@ -44,6 +44,8 @@ type client struct {
 	model      modelEntry
 	defaults   serverDefaults
 	vocabulary vocabularyCache
+	// cacheSalt is nil until the first swap, and then differs for each version.
+	cacheSalt atomic.Pointer[string]
 	// hasPlugin means that the server has loaded package vllmplugin.
 	hasPlugin   bool
 	healthPath  string

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/model/release"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 )
 
 // Placeholders in Config.Command and Config.Environment.
@@ -92,8 +93,13 @@ func (c Config) validateCommand() error {
 	if !c.hasPlaceholder(directoryPlaceholder) || c.hasPlaceholder(portPlaceholder) == c.hasPlaceholder(socketPlaceholder) {
 		return fmt.Errorf("command or environment must contain %s, and either %s or %s", directoryPlaceholder, portPlaceholder, socketPlaceholder)
 	}
+	if c.canSwap() && !c.hasPlaceholder(socketPlaceholder) {
+		return fmt.Errorf("a command with %s must listen on --uds %s, because vLLM's control endpoints have no authentication", vllmplugin.SwapExtension, socketPlaceholder)
+	}
 	return nil
 }
+
+func (c Config) canSwap() bool { return strings.Contains(c.joinTemplates(), vllmplugin.SwapExtension) }
 
 // applyRelease returns c with the Command that settings select and extend.
 func (c Config) applyRelease(settings release.Release) (Config, error) {
@@ -106,6 +112,9 @@ func (c Config) applyRelease(settings release.Release) (Config, error) {
 		return Config{}, fmt.Errorf("%s: %w", release.FileName, err)
 	}
 	c.Command = slices.Concat(c.Command, []string(settings.Arguments))
+	if c.canSwap() {
+		return c, c.validateCommand()
+	}
 	return c, nil
 }
 

@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/node/subprocess"
+	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/health"
 )
 
@@ -18,14 +22,58 @@ type instance struct {
 	*server
 	files  *store.Snapshot
 	failed chan error
+	// lifetime ends when the instance gives up its server.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// requests is read-locked by each open request.
+	requests sync.RWMutex
 }
 
-var _ health.Server = (*instance)(nil)
+var (
+	_ health.Server    = (*instance)(nil)
+	_ engine.Swappable = (*instance)(nil)
+)
 
 func newInstance(loaded *server, files *store.Snapshot) *instance {
 	i := &instance{server: loaded, files: files, failed: make(chan error, 1)}
-	go func() { i.failed <- i.waitForFailure() }()
+	i.lifetime, i.endLifetime = context.WithCancel(context.Background())
+	go func() {
+		if err := i.waitForFailure(); err != nil {
+			i.failed <- err
+		}
+	}()
 	return i
+}
+
+// StartStream implements engine.Instance.
+func (i *instance) StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
+	go func() {
+		i.requests.RLock()
+		defer i.requests.RUnlock()
+		defer sink.Flush()
+		if i.lifetime.Err() != nil {
+			sink.End(streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_LOADED, "the engine no longer holds the version"))
+			return
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(i.lifetime, cancel)()
+		sink.End((&call{client: &i.client, request: request, sink: sink}).run(ctx))
+	}()
+}
+
+// Detach implements engine.Swappable.
+func (i *instance) Detach() engine.Process {
+	i.endLifetime()
+	i.requests.Lock()
+	defer i.requests.Unlock()
+	return i.server
+}
+
+func (i *instance) Close() {
+	if i.lifetime.Err() == nil {
+		i.server.Close()
+	}
 }
 
 func (i *instance) Failed() <-chan error { return i.failed }
@@ -37,13 +85,16 @@ func (i *instance) CheckHealth(ctx context.Context) error {
 
 func (i *instance) SampleActivity() subprocess.Activity { return i.process.SampleActivity() }
 
-// waitForFailure blocks until the server exits, or its files or listeners change, and returns the cause.
+// waitForFailure blocks until the server exits, or its files or listeners change, and
+// returns the cause. It returns nil after Detach.
 func (i *instance) waitForFailure() error {
 	var listenerError error
 	for {
 		select {
 		case <-i.process.Exited():
 			return i.process.describeExit()
+		case <-i.lifetime.Done():
+			return nil
 		case <-time.After(monitorInterval):
 		}
 		// A listener also closes shortly before an exit, which describes the failure better.

@@ -1,6 +1,7 @@
-// Package openai runs an OpenAI-compatible server as a child process for each
+// Package openai runs an OpenAI-compatible server as a child process for each loaded
 // version. Separate processes keep one version's weights and KV cache out of
-// another's responses, and let old streams finish during a cutover.
+// another's responses, and let old streams finish during a cutover. A drained
+// vLLM can swap to another version of its profile.
 package openai
 
 import (
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +18,8 @@ import (
 
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
+	"github.com/gulmora/gulmora/internal/worker/engine/profile"
 )
 
 const (
@@ -36,38 +40,66 @@ const (
 type Engine struct {
 	config Config
 	gate   *startGate
+	links  *linkDirectory
 	logger *slog.Logger
 }
 
-// New returns an Engine for a valid config. It keeps a lock file in dataDirectory.
+// New returns an Engine for a valid config. It keeps a lock file and symbolic links in dataDirectory.
 func New(config Config, dataDirectory string, logger *slog.Logger) *Engine {
-	return &Engine{config, newStartGate(dataDirectory), logger}
+	return &Engine{config, newStartGate(dataDirectory), newLinkDirectory(dataDirectory), logger}
 }
 
 // Inspect implements engine.Engine.
-func (e *Engine) Inspect(weights *store.Version) error {
-	config, err := e.selectConfig(weights)
-	if err != nil || strings.Contains(config.Command[0], directoryPlaceholder) {
-		return err
+func (e *Engine) Inspect(weights *store.Version) (engine.Inspection, error) {
+	config, computed, err := e.computeProfile(weights)
+	if err != nil {
+		return engine.Inspection{}, err
 	}
-	if _, err := exec.LookPath(config.Command[0]); err != nil {
-		return fmt.Errorf("the engine's program is missing: %w", err)
+	if _, err := exec.LookPath(config.Command[0]); err != nil && !strings.Contains(config.Command[0], directoryPlaceholder) {
+		return engine.Inspection{}, fmt.Errorf("the engine's program is missing: %w", err)
 	}
-	return nil
+	inspection := engine.Inspection{Profile: computed}
+	if !config.canSwap() {
+		inspection.SwapObstacle = "the engine's command lacks vLLM's --worker-extension-cls " + vllmplugin.SwapExtension
+	}
+	return inspection, nil
 }
 
-// selectConfig returns the configuration that the release file of weights selects.
-func (e *Engine) selectConfig(weights *store.Version) (Config, error) {
+// computeProfile also returns the configuration that the release file of weights selects.
+func (e *Engine) computeProfile(weights *store.Version) (Config, profile.Profile, error) {
 	settings, err := engine.ReadRelease(weights)
 	if err != nil {
-		return Config{}, err
+		return Config{}, profile.Profile{}, err
 	}
-	return e.config.applyRelease(settings)
+	config, err := e.config.applyRelease(settings)
+	if err != nil {
+		return Config{}, profile.Profile{}, err
+	}
+	command := slices.Concat(config.Command, config.Environment, []string{fmt.Sprint("base_model=", settings.IsBaseModel)})
+	computed, err := profile.Compute(weights, profile.Options{Command: command})
+	return config, computed, err
 }
 
 // Load starts a server on the staged directory, and hashes the files again
 // while the server reads them.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
+	return e.loadInstance(ctx, weights)
+}
+
+// LoadRandom implements engine.Engine with vLLM's dummy loader.
+func (e *Engine) LoadRandom(ctx context.Context, weights *store.Version) (engine.Swappable, error) {
+	loaded, err := e.loadInstance(ctx, weights, loadFormatFlag, "dummy")
+	if err != nil {
+		return nil, err
+	}
+	if err := loaded.(*instance).restoreLoadFormat(ctx); err != nil {
+		loaded.Close()
+		return nil, err
+	}
+	return loaded, nil
+}
+
+func (e *Engine) loadInstance(ctx context.Context, weights *store.Version, extraArguments ...string) (engine.Swappable, error) {
 	// A version that is still being staged must not hold the gate.
 	if _, err := weights.PrepareLoad(ctx); err != nil {
 		return nil, err
@@ -82,7 +114,7 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 	if err != nil {
 		return nil, fmt.Errorf("check the staged files: %w", err)
 	}
-	server, err := e.startServer(weights)
+	server, err := e.startServer(weights, extraArguments...)
 	if err != nil {
 		return nil, err
 	}

@@ -32,10 +32,14 @@ func newCountMember(name string, count uint32) openaiwire.Member {
 	return openaiwire.Member{Name: name, Value: strconv.FormatUint(uint64(count), 10)}
 }
 
-// listIdentityChanges sets the engine's name for the model. It removes the members
-// that vLLM and SGLang would use as the key of the request's output.
+// listIdentityChanges sets the engine's name for the model, and the salt of its prefix cache. It
+// removes the members that vLLM and SGLang would use as the key of the request's output.
 func (c *call) listIdentityChanges() []openaiwire.Member {
-	return []openaiwire.Member{{Name: "model", Value: openaiwire.QuoteString(c.model.Name)}, {Name: "request_id"}, {Name: "rid"}}
+	changes := []openaiwire.Member{{Name: "model", Value: openaiwire.QuoteString(c.model.Name)}, {Name: "request_id"}, {Name: "rid"}}
+	if salt := c.cacheSalt.Load(); salt != nil {
+		changes = append(changes, openaiwire.Member{Name: "cache_salt", Value: openaiwire.QuoteString(*salt + gjson.GetBytes(c.request.Body, "cache_salt").String())})
+	}
+	return changes
 }
 
 // listChanges returns how the engine's request differs from the client's.

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -24,6 +25,9 @@ type server struct {
 	// endpoint refuses to dial a port until the server is ready.
 	endpoint endpoint
 	client
+	// link is the server's {directory}. linkError is why that is the version's own directory instead.
+	link      string
+	linkError error
 
 	// cleanups free the server's port and directories after its exit.
 	cleanups  []func()
@@ -31,8 +35,8 @@ type server struct {
 }
 
 // startServer must be called between gate.beginStart and gate.endStart.
-func (e *Engine) startServer(weights *store.Version) (_ *server, err error) {
-	config, err := e.selectConfig(weights)
+func (e *Engine) startServer(weights *store.Version, extraArguments ...string) (_ *server, err error) {
+	config, computed, err := e.computeProfile(weights)
 	if err != nil {
 		return nil, err
 	}
@@ -50,9 +54,15 @@ func (e *Engine) startServer(weights *store.Version) (_ *server, err error) {
 		return nil, err
 	}
 	s.client = client{baseURL: "http://" + s.endpoint.getHost(), model: modelEntry{Name: modelName}, healthPath: config.HealthPath, idleTimeout: config.IdleTimeout}
-	replacer := strings.NewReplacer(directoryPlaceholder, weights.Directory(), addressPlaceholder, address, modelPlaceholder, modelName)
+	if s.link, s.linkError = e.links.createLink(computed, weights.Directory()); s.linkError == nil {
+		s.cleanups = append(s.cleanups, func() { e.links.removeLink(s.link) })
+	}
+	replacer := strings.NewReplacer(directoryPlaceholder, cmp.Or(s.link, weights.Directory()), addressPlaceholder, address, modelPlaceholder, modelName)
 	environment := buildEnvironment(expandTemplates(config.Environment, replacer), privateDirectory)
-	s.process, err = startProcess(e.gate, expandTemplates(config.Command, replacer), environment, s.logger.With("digest", digest))
+	if config.canSwap() {
+		environment = append(environment, "VLLM_SERVER_DEV_MODE=1") // It adds /collective_rpc.
+	}
+	s.process, err = startProcess(e.gate, append(expandTemplates(config.Command, replacer), extraArguments...), environment, s.logger.With("digest", digest))
 	return s, err
 }
 

@@ -18,6 +18,9 @@ const ModeUsage = "usage"
 // a usage object that describes the prompt.
 const UsageEvent = "gulmora.usage"
 
+// SwapExtension is the value of vLLM's --worker-extension-cls that adds the RPCs of a swap.
+const SwapExtension = "gulmora_vllm.swap.SwapExtension"
+
 //go:embed python/gulmora_vllm/*.py python/gulmora_vllm-1.dist-info
 var files embed.FS
 

@@ -5,6 +5,8 @@ import logging
 def register():
     """vLLM calls this once in each of its processes. After a failure vLLM serves without the plugin."""
     try:
+        from . import prefix_cache
+        prefix_cache.report_failed_resets()
         from . import serving
         serving.wrap_handlers()
     except Exception:

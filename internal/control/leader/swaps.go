@@ -1,0 +1,100 @@
+package leader
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/control/swapcheck"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// proposeSwapUpdate needs routers that pass every verdict on to their workers.
+func (s step) proposeSwapUpdate() {
+	if s.awaitsFirstReports(s.now) && s.state.GetDesiredState().GetEpoch() != 0 || isPending(s.leader, (*controlv1.Entry).GetUpdateSwaps) {
+		return
+	}
+	update := swapcheck.ComputeUpdate(s.measureSwapFleet(s.now))
+	if update == nil || s.state.RequireRouterVersion(core.ClusterVersion4, "a swap check") != nil {
+		return
+	}
+	if verdict := update.GetVerdict(); verdict != nil {
+		s.options.Logger.Info("swap verdict proposed", "result", controlapi.FormatEnum(verdict.GetResult()), "reason", verdict.GetReason(), "platform", verdict.GetScope().GetPlatform())
+	} else if check := update.GetCheck(); check != nil {
+		s.options.Logger.Info("swap check proposed", "worker", check.GetWorker(), "audit", check.GetIsAudit())
+	}
+	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_UpdateSwaps{UpdateSwaps: update}}})
+}
+
+func (l *leader) measureSwapFleet(now clock.Instant) swapcheck.Fleet {
+	desired := l.state.GetDesiredState()
+	fleet := swapcheck.Fleet{Desired: desired, IsRollingOut: l.state.GetIncomingRollout() != nil || len(desired.GetAssignments()) > 0}
+	fleet.IsAuditDue = !fleet.IsRollingOut && now.Sub(l.activationAppendedAt) >= l.config.SwapAuditDelay
+	var occupiedSlots float64
+	for _, site := range l.state.ListSites() {
+		occupiedSlots += float64(l.getSiteView(site, now).report.GetActiveStreams())
+		workers := l.listSiteWorkers(site, now)
+		for _, reported := range workers {
+			worker := swapcheck.Worker{Report: reported.report, SiteWorkerCount: len(workers)}
+			if !controlapi.IsDrained(desired.GetRegistry(), reported.member) {
+				worker.Slots = float64(reported.member.GetSlots())
+			}
+			if controlapi.IsReady(reported.newest) {
+				fleet.SpareSlots += worker.Slots
+			}
+			fleet.Workers = append(fleet.Workers, worker)
+		}
+	}
+	var streamCount float64
+	for _, demand := range l.demand.cohorts {
+		streamCount += demand.GetStreamCount()
+	}
+	fleet.SpareSlots -= max(streamCount, occupiedSlots) * (1 + l.config.CapacitySlack)
+	return fleet
+}
+
+// findNextLoad returns how worker loads the incoming version or, without one, the next release. It may be nil.
+func (l *leader) findNextLoad(worker *controlv1.WorkerReport) *controlv1.LoadForecast {
+	if l.state.GetIncomingRollout() == nil {
+		return worker.GetNextLoad()
+	}
+	return controlapi.FindWorkerVersion(worker, controlapi.GetIncomingVersion(l.state.GetDesiredState()).GetDigest()).GetLoadForecast()
+}
+
+// describeSwaps returns nil if no worker has a forecast or a check.
+func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
+	fleet := l.measureSwapFleet(now)
+	status := &controlv1.SwapStatus{
+		Version: l.state.GetIncomingRollout().GetVersion(), CheckingWorker: fleet.Desired.GetSwapCheck().GetWorker(), AwaitsAudit: swapcheck.AwaitsAudit(fleet),
+	}
+	reasonCounts, problemCounts := map[string]int{}, map[string]int{}
+	for _, worker := range fleet.Workers {
+		switch forecast := l.findNextLoad(worker.Report); {
+		case forecast == nil:
+		case !forecast.GetSwaps():
+			status.RestartWorkerCount++
+			reasonCounts[forecast.GetRestartReason()]++
+		case forecast.GetHostMemoryProblem() != "":
+			status.SwapWorkerCount++
+			status.UnlockedWorkerCount++
+			problemCounts[forecast.GetHostMemoryProblem()]++
+		default:
+			status.SwapWorkerCount++
+		}
+	}
+	if status.GetSwapWorkerCount()+status.GetRestartWorkerCount() == 0 && status.GetCheckingWorker() == "" {
+		return nil
+	}
+	status.RestartReason, status.HostMemoryProblem = findMostCommon(reasonCounts), findMostCommon(problemCounts)
+	return status
+}
+
+func findMostCommon(counts map[string]int) string {
+	if len(counts) == 0 {
+		return ""
+	}
+	return slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(first, second string) int { return cmp.Compare(counts[first], counts[second]) })
+}

@@ -1,0 +1,60 @@
+package controlapi
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// MatchesSwapScope reports whether two scopes may be the same. An unknown platform matches any.
+func MatchesSwapScope(first, second *controlv1.SwapScope) bool {
+	return bytes.Equal(first.GetProfile(), second.GetProfile()) &&
+		(first.GetPlatform() == second.GetPlatform() || first.GetPlatform() == "" || second.GetPlatform() == "")
+}
+
+// FindSwapVerdict returns the latest verdict on scope, or nil. One on scope's own platform has precedence.
+func FindSwapVerdict(desired *controlv1.DesiredState, scope *controlv1.SwapScope) (found *controlv1.SwapVerdict) {
+	for _, verdict := range slices.Backward(desired.GetSwapVerdicts()) {
+		if MatchesSwapScope(verdict.GetScope(), scope) && (found == nil || verdict.GetScope().GetPlatform() == scope.GetPlatform()) {
+			found = verdict
+		}
+	}
+	return found
+}
+
+// PermitsSwaps reports whether verdict, which may be nil, has passed.
+func PermitsSwaps(verdict *controlv1.SwapVerdict) bool {
+	return verdict.GetResult() == controlv1.SwapVerdict_RESULT_PASSED
+}
+
+// NeedsSwapCheck reports whether an engine of verdict's scope that holds the version with digest should be checked.
+func NeedsSwapCheck(verdict *controlv1.SwapVerdict, digest []byte) bool {
+	return verdict == nil || verdict.GetResult() == controlv1.SwapVerdict_RESULT_INCOMPLETE && !bytes.Equal(verdict.GetCheck().GetDigest(), digest)
+}
+
+// HasSwapVerdict reports whether desired has the verdict on sample.
+func HasSwapVerdict(desired *controlv1.DesiredState, sample *controlv1.SwapSample) bool {
+	return slices.ContainsFunc(desired.GetSwapVerdicts(), func(verdict *controlv1.SwapVerdict) bool {
+		return verdict.GetCheck().GetId() == sample.GetCheck().GetId()
+	})
+}
+
+// FindSwapReference returns the parameter digest of a fresh start of the version with digest, or nil.
+func FindSwapReference(verdict *controlv1.SwapVerdict, digest []byte) []byte {
+	for _, reference := range verdict.GetReferences() {
+		if bytes.Equal(reference.GetDigest(), digest) {
+			return reference.GetParameterDigest()
+		}
+	}
+	return nil
+}
+
+// ContradictsSwap reports whether an engine that has swapped to the version with digest must stop. After
+// a mismatch, only an engine whose parameters are known to equal a fresh start's keeps serving.
+func ContradictsSwap(verdict *controlv1.SwapVerdict, digest, parameterDigest []byte) bool {
+	if reference := FindSwapReference(verdict, digest); reference != nil {
+		return !bytes.Equal(reference, parameterDigest)
+	}
+	return verdict.GetResult() == controlv1.SwapVerdict_RESULT_MISMATCHED
+}

@@ -1,0 +1,76 @@
+package fake
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/profile"
+)
+
+// settingsExtensions are those of the files that a real engine reads only at its start. All other files are weights.
+var settingsExtensions = []string{".json", ".jinja", ".txt", ".model", ".tiktoken", ".yaml", ".py"}
+
+// Inspect implements engine.Engine.
+func (e *Engine) Inspect(weights *store.Version) (engine.Inspection, error) {
+	settings, err := engine.ReadRelease(weights)
+	if err != nil {
+		return engine.Inspection{}, err
+	}
+	if _, err := readDefect(weights); err != nil {
+		return engine.Inspection{}, fmt.Errorf("%s: %w", DefectFileName, err)
+	}
+	if e.config.SwapDelay == nil {
+		return engine.Inspection{SwapObstacle: "the fake engine has no swap_delay"}, nil
+	}
+	computed, err := profile.Compute(weights, profile.Options{
+		Command: append([]string{settings.Engine, fmt.Sprint(settings.IsBaseModel)}, settings.Arguments...), IgnoredPaths: []string{DefectFileName},
+		IsOpaqueWeights: func(file string) bool { return !slices.Contains(settingsExtensions, path.Ext(file)) },
+	})
+	return engine.Inspection{Profile: computed}, err
+}
+
+// LoadRandom implements engine.Engine.
+func (e *Engine) LoadRandom(ctx context.Context, _ *store.Version) (engine.Swappable, error) {
+	if err := backoff.Sleep(ctx, e.config.LoadDelay); err != nil {
+		return nil, err
+	}
+	return e.newInstance([sha256.Size]byte{}, "")
+}
+
+func (*instance) GetPlatform(context.Context) (string, error) { return "fake", nil }
+
+// TakeFingerprint has the IDs of an empty prompt's tokens in place of logprobs.
+func (i *instance) TakeFingerprint(context.Context) (*controlv1.Fingerprint, error) {
+	const tokenCount = 4
+	fingerprint, tokens := &controlv1.Fingerprint{ParameterDigest: i.weightsDigest[:]}, seed(sha256.Sum256(i.weightsDigest[:]))
+	for index := range uint32(tokenCount) {
+		_, tokenID := tokens.appendToken(nil, index)
+		fingerprint.Logprobs = append(fingerprint.Logprobs, -float32(tokenID))
+	}
+	return fingerprint, nil
+}
+
+// Detach has no request to end: each has its own seed, and its caller's context.
+func (i *instance) Detach() engine.Process { return process{i.engine} }
+
+type process struct{ engine *Engine }
+
+func (process) Close() {}
+
+// Swap reads the files during the swap delay.
+func (p process) Swap(ctx context.Context, weights *store.Version, _ *store.Snapshot) (engine.Swappable, []byte, error) {
+	endTime := time.Now().Add(*p.engine.config.SwapDelay)
+	swapped, err := p.engine.readInstance(ctx, weights)
+	if err != nil {
+		return nil, nil, err
+	}
+	return swapped, swapped.weightsDigest[:], backoff.Sleep(ctx, time.Until(endTime))
+}

@@ -1,0 +1,198 @@
+package openai
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+)
+
+const (
+	loadFormatFlag       = "--load-format"
+	maxResetAttemptCount = 100
+	resetRetryDelay      = 20 * time.Millisecond
+	// The fingerprint's prompt spans several blocks of the KV cache, and its output uses the decode kernels and graphs.
+	fingerprintPromptLength = 160
+	fingerprintOutputLength = 8
+	// Every vocabulary has the IDs below fingerprintTokenLimit.
+	fingerprintTokenLimit = 251
+)
+
+// rankReply is one rank's result of a method of vllmplugin.SwapExtension.
+type rankReply struct {
+	Nonce     string   `json:"nonce"`
+	Platform  string   `json:"platform"`
+	Obstacles []string `json:"obstacles"`
+	// These are digests.
+	Parameters string `json:"parameters"`
+	Derived    string `json:"derived"`
+	// These are names of parameters.
+	Unwritten []string `json:"unwritten"`
+	Moved     []string `json:"moved"`
+}
+
+func (s *server) postJSON(ctx context.Context, path string, body []byte) (string, error) {
+	response, failure := (&call{client: &s.client, request: &workerv1.Request{ResponseId: "swap"}}).fetchBody(ctx, path, body)
+	if failure != nil {
+		return "", s.process.output.annotateError(errors.New(engine.DescribeFailure(failure)))
+	}
+	return response, nil
+}
+
+// callExtension returns every rank's reply to this call, and never one to an earlier call.
+func (s *server) callExtension(ctx context.Context, method string) ([]rankReply, error) {
+	nonce := rand.Text()
+	response, err := s.postJSON(ctx, "/collective_rpc", fmt.Appendf(nil, `{"method":%q,"args":[%q]}`, method, nonce))
+	var decoded struct {
+		Results []rankReply `json:"results"`
+	}
+	if err == nil {
+		err = json.Unmarshal([]byte(response), &decoded)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", method, err)
+	}
+	if len(decoded.Results) == 0 || slices.ContainsFunc(decoded.Results, func(reply rankReply) bool { return reply.Nonce != nonce }) {
+		return nil, fmt.Errorf("%s: the engine's reply belongs to another call", method)
+	}
+	return decoded.Results, nil
+}
+
+func combineDigests(replies []rankReply, getDigest func(rankReply) string) []byte {
+	hash := sha256.New()
+	for _, reply := range replies {
+		hash.Write([]byte(getDigest(reply)))
+	}
+	return hash.Sum(nil)
+}
+
+func getParameters(reply rankReply) string { return reply.Parameters }
+
+// GetPlatform implements engine.Swappable.
+func (s *server) GetPlatform(ctx context.Context) (string, error) {
+	if s.linkError != nil {
+		return "", fmt.Errorf("the engine cannot swap without its symbolic link: %w", s.linkError)
+	}
+	replies, err := s.callExtension(ctx, "gulmora_describe")
+	if err != nil {
+		return "", fmt.Errorf("the engine does not support swaps: %w", err)
+	}
+	if obstacles := replies[0].Obstacles; len(obstacles) > 0 {
+		return replies[0].Platform, fmt.Errorf("the engine cannot swap: %s", strings.Join(obstacles, "; "))
+	}
+	return replies[0].Platform, nil
+}
+
+// restoreLoadFormat makes a server that has started with the dummy loader use that of its command.
+func (s *server) restoreLoadFormat(ctx context.Context) error {
+	format := "auto"
+	words := strings.FieldsFunc(strings.Join(s.config.Command, " "), func(r rune) bool { return r == ' ' || r == '=' })
+	for index, word := range words[:len(words)-1] {
+		if strings.ReplaceAll(word, "_", "-") == loadFormatFlag {
+			format = words[index+1]
+		}
+	}
+	body := fmt.Appendf(nil, `{"method":"update_config","args":[{"load_config":{"load_format":%s}}]}`, openaiwire.QuoteString(format))
+	if _, err := s.postJSON(ctx, "/collective_rpc", body); err != nil {
+		return fmt.Errorf("update_config: %w", err)
+	}
+	return nil
+}
+
+// Swap implements engine.Process.
+func (s *server) Swap(ctx context.Context, weights *store.Version, files *store.Snapshot) (engine.Swappable, []byte, error) {
+	if err := replaceLink(s.link, weights.Directory()); err != nil {
+		return nil, nil, err
+	}
+	replies, err := s.callExtension(ctx, "gulmora_swap")
+	if err != nil {
+		return nil, nil, err
+	}
+	for rank, reply := range replies {
+		if len(reply.Unwritten) > 0 {
+			return nil, nil, fmt.Errorf("the reload did not overwrite %s on rank %d (%d parameters in all)", reply.Unwritten[0], rank, len(reply.Unwritten))
+		}
+		if len(reply.Moved) > 0 {
+			return nil, nil, fmt.Errorf("the reload moved %s on rank %d, so compiled graphs may read its old memory", reply.Moved[0], rank)
+		}
+	}
+	if err := s.invalidatePrefixCache(ctx); err != nil {
+		return nil, nil, err
+	}
+	return newInstance(s, files), combineDigests(replies, getParameters), nil
+}
+
+// invalidatePrefixCache uses both a new salt and a reset. Beam search ignores the salt, and
+// without the plugin a reset fails silently while vLLM has yet to notice a cancellation.
+func (s *server) invalidatePrefixCache(ctx context.Context) error {
+	s.cacheSalt.Store(new(rand.Text()))
+	for attemptCount := 1; ; attemptCount++ {
+		_, err := s.postJSON(ctx, "/reset_prefix_cache", nil)
+		if err == nil {
+			return nil
+		}
+		if attemptCount == maxResetAttemptCount || ctx.Err() != nil {
+			return fmt.Errorf("reset the prefix cache: %w", err)
+		}
+		_ = backoff.Sleep(ctx, resetRetryDelay) // The next attempt fails too.
+	}
+}
+
+// TakeFingerprint implements engine.Swappable.
+func (s *server) TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, error) {
+	logprobs, err := s.computeLogprobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	replies, err := s.callExtension(ctx, "gulmora_get_digests")
+	if err != nil {
+		return nil, err
+	}
+	return &controlv1.Fingerprint{
+		ParameterDigest: combineDigests(replies, getParameters), Logprobs: logprobs,
+		DerivedDigest: combineDigests(replies, func(reply rankReply) string { return reply.Derived }),
+	}, nil
+}
+
+// computeLogprobs forces every token, so that a rounding error changes only its own logprob.
+func (s *server) computeLogprobs(ctx context.Context) (logprobs []float32, err error) {
+	prompt := make([]int, fingerprintPromptLength)
+	for index := range prompt {
+		prompt[index] = index * 37 % fingerprintTokenLimit
+	}
+	body, err := json.Marshal(map[string]any{
+		"model": s.model.Name, "prompt": prompt, "echo": true, "logprobs": 0, "cache_salt": rand.Text(), "temperature": 0,
+		"max_tokens": fingerprintOutputLength, "ignore_eos": true, "allowed_token_ids": []int{fingerprintTokenLimit - 1},
+	})
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.postJSON(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), body)
+	if err != nil {
+		return nil, err
+	}
+	for _, value := range gjson.Get(response, "choices.0.logprobs.token_logprobs").Array() {
+		if value.Type == gjson.Number {
+			logprobs = append(logprobs, float32(value.Num))
+		}
+	}
+	// The first token has no logprob.
+	if expected := fingerprintPromptLength - 1 + fingerprintOutputLength; len(logprobs) != expected {
+		return nil, fmt.Errorf("the engine returned %d logprobs, expected %d", len(logprobs), expected)
+	}
+	return logprobs, nil
+}
