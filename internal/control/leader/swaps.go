@@ -48,10 +48,7 @@ func (l *leader) measureSwapFleet(now clock.Instant) swapcheck.Fleet {
 			fleet.Workers = append(fleet.Workers, worker)
 		}
 	}
-	var streamCount float64
-	for _, demand := range l.demand.cohorts {
-		streamCount += demand.GetStreamCount()
-	}
+	streamCount := l.demand.SumDemand(core.GetAllCohorts()).GetStreamCount()
 	fleet.SpareSlots -= max(streamCount, occupiedSlots) * (1 + l.config.CapacitySlack)
 	return fleet
 }
