@@ -67,7 +67,7 @@ func (f *rolloutFollower) showStatus(status *controlv1.Status) {
 		}
 	}
 	hasNewState := rollout.GetState() != f.printed.GetState() || isPaused(rollout) != isPaused(f.printed) ||
-		!slices.Equal(rollout.GetBlockingSites(), f.printed.GetBlockingSites())
+		rollout.GetReason() != "" && !slices.Equal(rollout.GetBlockingSites(), f.printed.GetBlockingSites())
 	hasNewStep := rollout.GetWaveCount() != f.printed.GetWaveCount() || isBaking(rollout) != isBaking(f.printed)
 	isStaging := rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_STAGING
 	isDue := hasNewState && !isStaging || hasNewStep || time.Since(f.printedAt) >= progressLineInterval

@@ -87,6 +87,9 @@ func (c Code) newNodeProblem(summary string, nodes []*controlv1.NodeStatus) *con
 		}
 	}
 	problem := c.newProblem("%s: %s.%s", summary, joinFirst(names), example)
+	if len(names) == 1 && example != "" {
+		problem.Message = summary + ":" + example
+	}
 	problem.Nodes, problem.Sites = names, sites
 	return problem
 }

@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -45,7 +46,7 @@ func (l *leader) sumSmoothedStreams(cohorts core.CohortSet) (streamCount float64
 }
 
 // describeRolledBack returns the value of Status.RolledBack for a status about rollback.
-func (l *leader) describeRolledBack(rollback *controlv1.Rollout, now clock.Instant) *controlv1.Rollout {
+func (l *leader) describeRolledBack(rollback *controlv1.Rollout) *controlv1.Rollout {
 	if !state.IsRollback(rollback) || rollback.GetEpoch() == 0 && rollback.GetEnded() != nil {
 		return nil
 	}
@@ -54,7 +55,7 @@ func (l *leader) describeRolledBack(rollback *controlv1.Rollout, now clock.Insta
 		if earlier.GetEpoch() == 0 {
 			continue
 		}
-		replaced := l.copyRollout(earlier, now)
+		replaced := proto.CloneOf(earlier)
 		if hasFailedBake := earlier.GetBakeEvidence() != nil && earlier.GetBakePassed() == nil; !hasFailedBake {
 			replaced.Reason = "requested by " + rollback.GetStarted().GetActor()
 			if reason := rollback.GetOptions().GetReason(); reason != "" {

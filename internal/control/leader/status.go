@@ -40,7 +40,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		Leader:          string(c.options.Name),
 		ChangeIndex:     desired.GetLogIndex(),
 		Rollout:         l.copyRollout(rollout, now),
-		RolledBack:      l.describeRolledBack(rollout, now),
+		RolledBack:      l.describeRolledBack(rollout),
 		VersionShares:   l.listVersionShares(),
 		Swaps:           l.describeSwaps(now),
 		ClusterVersion:  c.state.GetClusterVersion(),
