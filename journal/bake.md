@@ -68,3 +68,7 @@ the earlier design, which gives the version to everyone first.
 
 The cost is time in a thin canary. With 8-16 s responses at 1-2 requests/s, 4 of 10 simulated good bakes of 25 s lacked answers
 at their end; at 45 s none did.
+
+Of the 10 cases of `TestAVersionThatDoesNotAnswerIsRolledBack`, 9 miss the defect with neither of the first two changes, and 5 with only the first.
+A version that fails half of the requests of a thin canary is still not always found in 25 s: of 30 seeds, 22 roll back, 7 now hold and 1 passes,
+where 8 had no regression before. In 120 s all 30 roll back.
