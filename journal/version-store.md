@@ -45,3 +45,10 @@ start on partial files, so for it only the fsync overlaps, and the rehash runs b
 All versions used to rehash together, and each load then read its version again: 49.7 s where one read takes 10 s. Now a
 version without holes is presumed intact, the engine starts at once, and the load's own verification resolves the pending
 blocks while other rehashes pause: 11.3 s. A wrong presumption costs one engine start, and never a request.
+
+## Splitting Version
+
+`Version` had 61 methods over 25 fields. It is now `blockTable` (the state, with no I/O), `durability` (what to fsync, and when),
+`faultRecorder`, `fileLayout`, `blockReader`, `blockWriter`, `blockScanner`, `spaceReservation`, `pendingResolver` and `syncLoop`.
+Each depends only on earlier ones. `durability` shares the table's mutex: completeness is one predicate over both, and two locks
+would let a reader see every block verified before the last one was dirty. No exported method changed, and the tests ran unchanged.

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// demandWindow is the period over which the count of open streams is averaged.
-	demandWindow = 10 * time.Second
+	// The demand is the higher of two means of the open streams. The short one follows a rise. The
+	// long one ignores a dip, because a worker that restarts in one stays out for minutes.
+	shortDemandWindow = 10 * time.Second
+	longDemandWindow  = 3 * time.Minute
 	// spareDeviations is the headroom for random arrivals, in standard deviations. It matters for small fleets.
 	spareDeviations = 2
 )
@@ -23,25 +25,32 @@ type demandSample struct {
 	streamCount int64
 }
 
-// addSample returns the recent mean.
+// addSample returns the demand.
 func (m *demandMeter) addSample(status *controlv1.Status, now time.Time) float64 {
 	sample := demandSample{takenAt: now}
 	for _, site := range status.GetSites() {
 		sample.streamCount += site.GetActiveStreams()
 	}
-	m.samples = append(slices.DeleteFunc(m.samples, func(old demandSample) bool { return now.Sub(old.takenAt) > demandWindow }), sample)
-	var total int64
-	for _, s := range m.samples {
-		total += s.streamCount
+	m.samples = append(slices.DeleteFunc(m.samples, func(old demandSample) bool { return now.Sub(old.takenAt) > longDemandWindow }), sample)
+	return max(m.computeMean(now.Add(-shortDemandWindow)), m.computeMean(now.Add(-longDemandWindow)))
+}
+
+func (m *demandMeter) computeMean(since time.Time) float64 {
+	var total, count float64
+	for _, sample := range m.samples {
+		if !sample.takenAt.Before(since) {
+			total, count = total+float64(sample.streamCount), count+1
+		}
 	}
-	return float64(total) / float64(len(m.samples))
+	return total / count
 }
 
 // capacity tracks the slots that stay in service while workers restart.
 type capacity struct {
-	requiredSlots float64
-	servingSlots  int64
-	sites         map[string]*siteCapacity
+	requiredSlots   float64
+	servingSlots    int64
+	restartingCount int
+	sites           map[string]*siteCapacity
 	// isServing has the workers that count in servingSlots.
 	isServing map[string]bool
 }
@@ -61,6 +70,7 @@ func measureCapacity(status *controlv1.Status, tasks map[string]*task, demand, m
 		switch site, t := c.sites[worker.GetSite()], tasks[worker.GetName()]; {
 		case t != nil && t.isRestarting():
 			site.restartingSlots += worker.GetSlots()
+			c.restartingCount++
 		case hasLoadedEngine(worker) && !worker.GetDrained() && isSiteServing[worker.GetSite()] && status.GetEpoch() > 0:
 			c.isServing[worker.GetName()] = true
 			site.servingSlots += worker.GetSlots()
@@ -84,10 +94,13 @@ func (c *capacity) canSpare(worker *controlv1.NodeStatus) bool {
 		float64(c.servingSlots-slots) >= c.requiredSlots && (site.restartingSlots == 0 || site.restartingSlots+slots <= site.servingSlots-slots)
 }
 
-// countSpareWorkers returns how many workers of the mean size the fleet can do without.
+// countSpareWorkers returns how many workers of the mean size the fleet can do without, the restarting ones included.
 func (c *capacity) countSpareWorkers() int {
-	spareShare := min(1-c.requiredSlots/float64(max(c.servingSlots, 1)), 0.5)
-	return int(spareShare * float64(len(c.isServing)))
+	slots, workerCount := c.servingSlots, len(c.isServing)+c.restartingCount
+	for _, site := range c.sites {
+		slots += site.restartingSlots
+	}
+	return int(min(1-c.requiredSlots/float64(max(slots, 1)), 0.5) * float64(workerCount))
 }
 
 func (c *capacity) withdrawWorker(worker *controlv1.NodeStatus) {

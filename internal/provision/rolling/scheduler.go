@@ -200,14 +200,18 @@ func findRolloutConflict(status *controlv1.Status) string {
 // getRestartLimit returns how many workers that were not broken may be restarting.
 func (s *scheduler) getRestartLimit(available *capacity, now time.Time) int {
 	if s.countTasks(isUpdated) > 0 {
-		return len(s.order)
+		// Equal batches take as many engine loads as the largest ones would, and leave more headroom.
+		remainingCount := max(len(s.order)-s.firstBatchSize, 1)
+		return divideRoundingUp(remainingCount, divideRoundingUp(remainingCount, max(available.countSpareWorkers(), 1)))
 	}
 	if s.countTasks(func(t *task) bool { return t.state == stateLoading && now.Sub(t.enteredAt) >= startObservationTime }) == 0 {
 		return 1
 	}
-	s.firstBatchSize = cmp.Or(s.firstBatchSize, max((available.countSpareWorkers()+1)/2, 1))
+	s.firstBatchSize = cmp.Or(s.firstBatchSize, divideRoundingUp(max(available.countSpareWorkers(), 1), 2))
 	return s.firstBatchSize
 }
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 func (s *scheduler) activateWorkers(available *capacity, now time.Time) (commands []command) {
 	restartingCount, limit := s.countTasks(func(t *task) bool { return t.isRestarting() && !t.wasBroken }), s.getRestartLimit(available, now)
