@@ -1,6 +1,9 @@
 package controlapi
 
 import (
+	"bytes"
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -48,6 +51,9 @@ func newServingState(desired *controlv1.DesiredState, node core.NodeName) *contr
 		StagingRollback:   desired.GetStagingRollback(),
 		AssignedVersion:   FindAssignment(desired, node).GetName(),
 	}
+	serving.IsPreviousRolledBack = slices.ContainsFunc(desired.GetRolledBackDigests(), func(digest []byte) bool {
+		return bytes.Equal(digest, desired.GetPrevious().GetDigest())
+	})
 	if serving.StagingRollback != nil {
 		serving.RollbackTarget = desired.GetTarget()
 	}

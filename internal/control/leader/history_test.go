@@ -110,6 +110,27 @@ func checkRestore(f *fleet, phases []rolloutPhase, backupIndex int) {
 	require.Equal(f.t, []core.VersionName{core.VersionName(loss.finalVersion)}, slices.Compact(actual))
 }
 
+func TestRolledBackVersionStaysWithdrawnAfterRestoreOfAnEarlierBackup(t *testing.T) {
+	for _, backupClusterVersion := range []uint32{core.ClusterVersion3, core.LatestClusterVersion} {
+		f := newFleet(t, true)
+		f.setClusterVersion(backupClusterVersion)
+		backup := f.takeBackup()
+		for _, command := range []string{startV2, `start_rollout {version: "v3"}`, `undo_rollout {}`} {
+			f.execute(command)
+			f.runUntilState("active")
+		}
+		f.restoreBackup(backup)
+		f.runUntilRecovered()
+		require.Equal(t, "v2", f.getStatus().GetVersion())
+
+		var rejection error
+		start := &controlv1.Command_StartRollout{StartRollout: &controlv1.StartRollout{Version: "v3"}}
+		f.Execute(&controlv1.ExecuteRequest{Command: &controlv1.Command{IdempotencyKey: "retry", Operation: start}}, func(_ *controlv1.ExecuteResponse, err error) { rejection = err })
+		f.runStep()
+		require.ErrorContains(t, rejection, "v3 was rolled back to v2")
+	}
+}
+
 func TestRestoreKeepsEachWorkersAssignment(t *testing.T) {
 	f := newFleet(t, true)
 	backup := f.takeBackup()

@@ -82,15 +82,19 @@ func (t transition) commit(commit *controlv1.Commit) error {
 // commitVersion makes version the next epoch. The rollout's bandwidth limit
 // remains, for the workers that are still fetching.
 func (t transition) commitVersion(rollout *controlv1.Rollout, version *controlv1.Version) {
-	if interrupted := t.GetUnfinishedRollout(); interrupted != nil {
-		interrupted.State, interrupted.Ended = controlv1.RolloutState_ROLLOUT_STATE_ABORTED, t.action
-		interrupted.Reason = cmp.Or(interrupted.GetReason(), fmt.Sprintf("superseded by a %s to %s", controlapi.FormatEnum(rollout.GetKind()), version.GetName()))
-	}
+	t.supersedeUnfinishedRollout(rollout)
 	epoch := t.GetNextEpoch()
 	t.snapshot.HighestEpoch = epoch
 	t.desired.Epoch, t.desired.Current, t.desired.Target = epoch, version, nil
 	t.desired.WaveIndex, t.desired.ReleaseAttempt = 0, 0
 	rollout.State, rollout.Epoch, rollout.Committed = controlv1.RolloutState_ROLLOUT_STATE_COMMITTED, epoch, t.action
+}
+
+func (t transition) supersedeUnfinishedRollout(rollout *controlv1.Rollout) {
+	if interrupted := t.GetUnfinishedRollout(); interrupted != nil {
+		interrupted.State, interrupted.Ended = controlv1.RolloutState_ROLLOUT_STATE_ABORTED, t.action
+		interrupted.Reason = cmp.Or(interrupted.GetReason(), fmt.Sprintf("superseded by a %s to %s", controlapi.FormatEnum(rollout.GetKind()), rollout.GetVersion()))
+	}
 }
 
 // beginRelease discards the releases of earlier attempts, because their senders have resumed admission.

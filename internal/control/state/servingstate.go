@@ -47,6 +47,9 @@ func (t transition) restoreServingState(finish *controlv1.FinishRecovery) error 
 		return err
 	}
 	assignments := maps.Clone(t.desired.GetAssignments())
+	if serving.GetIsPreviousRolledBack() {
+		t.restoreLostRollback(serving, finish.GetRecoveryIndex())
+	}
 	rollout := t.appendRollout(serving.GetCurrent().GetName())
 	rollout.Kind = controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY
 	if unfinished := serving.GetUnfinishedRollout(); unfinished != nil {
@@ -72,6 +75,22 @@ func (t transition) restoreServingState(finish *controlv1.FinishRecovery) error 
 	}
 	t.restoreAssignments(assignments, finish.GetAssignments())
 	return nil
+}
+
+// restoreLostRollback adds the last rollback and the rollout that it withdrew to a history
+// that lacks them, so that a repeated command cannot start the withdrawn version.
+func (t transition) restoreLostRollback(serving *controlv1.ServingState, recoveryIndex uint64) {
+	// A recovery skips many log indexes, so no rollout has these IDs.
+	for _, lost := range []*controlv1.Rollout{
+		{Id: recoveryIndex - 2, Kind: controlv1.RolloutKind_ROLLOUT_KIND_ROLLOUT, Version: serving.GetPrevious().GetName(), Epoch: serving.GetPreviousEpoch()},
+		{Id: recoveryIndex - 1, Kind: controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK, Version: serving.GetCurrent().GetName(), Epoch: serving.GetPosition().GetEpoch()},
+	} {
+		if lost.GetEpoch() > t.desired.GetEpoch() {
+			t.supersedeUnfinishedRollout(lost)
+			lost.State, lost.Reason, lost.Started = controlv1.RolloutState_ROLLOUT_STATE_ACTIVE, "known only from an epoch record", t.action
+			t.snapshot.Rollouts = append(t.snapshot.Rollouts, lost)
+		}
+	}
 }
 
 // bindVersions registers the versions that clients were getting. It replaces other

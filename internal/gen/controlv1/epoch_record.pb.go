@@ -128,8 +128,10 @@ type ServingState struct {
 	RollbackTarget *Version `protobuf:"bytes,8,opt,name=rollback_target,json=rollbackTarget,proto3" json:"rollback_target,omitempty"`
 	// Only on a worker's disk: the name of its version in DesiredState.assignments.
 	AssignedVersion string `protobuf:"bytes,9,opt,name=assigned_version,json=assignedVersion,proto3" json:"assigned_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// `current` replaced `previous` in a rollback.
+	IsPreviousRolledBack bool `protobuf:"varint,10,opt,name=is_previous_rolled_back,json=isPreviousRolledBack,proto3" json:"is_previous_rolled_back,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ServingState) Reset() {
@@ -225,6 +227,13 @@ func (x *ServingState) GetAssignedVersion() string {
 	return ""
 }
 
+func (x *ServingState) GetIsPreviousRolledBack() bool {
+	if x != nil {
+		return x.IsPreviousRolledBack
+	}
+	return false
+}
+
 var File_gulmora_control_v1_epoch_record_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_epoch_record_proto_rawDesc = "" +
@@ -236,7 +245,7 @@ const file_gulmora_control_v1_epoch_record_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x129\n" +
 	"\tttl_limit\x18\x04 \x01(\v2\x1c.gulmora.control.v1.TtlLimitR\bttlLimit\x128\n" +
 	"\bregistry\x18\x05 \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12:\n" +
-	"\aserving\x18\x06 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\"\x94\x04\n" +
+	"\aserving\x18\x06 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\"\xcb\x04\n" +
 	"\fServingState\x12?\n" +
 	"\bposition\x18\x01 \x01(\v2#.gulmora.control.v1.HistoryPositionR\bposition\x125\n" +
 	"\acurrent\x18\x02 \x01(\v2\x1b.gulmora.control.v1.VersionR\acurrent\x12%\n" +
@@ -246,7 +255,9 @@ const file_gulmora_control_v1_epoch_record_proto_rawDesc = "" +
 	"\x12unfinished_rollout\x18\x06 \x01(\v2\x1b.gulmora.control.v1.RolloutR\x11unfinishedRollout\x12F\n" +
 	"\x10staging_rollback\x18\a \x01(\v2\x1b.gulmora.control.v1.RolloutR\x0fstagingRollback\x12D\n" +
 	"\x0frollback_target\x18\b \x01(\v2\x1b.gulmora.control.v1.VersionR\x0erollbackTarget\x12)\n" +
-	"\x10assigned_version\x18\t \x01(\tR\x0fassignedVersionB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x10assigned_version\x18\t \x01(\tR\x0fassignedVersion\x125\n" +
+	"\x17is_previous_rolled_back\x18\n" +
+	" \x01(\bR\x14isPreviousRolledBackB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_epoch_record_proto_rawDescOnce sync.Once

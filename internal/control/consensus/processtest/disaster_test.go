@@ -149,3 +149,29 @@ func TestFleetRefusesAGroupThatWasFoundedAgain(t *testing.T) {
 		fleet.requireHigherEpoch()
 	})
 }
+
+func TestRestoreOfABackupFromABakeKeepsTheFinishedRollout(t *testing.T) {
+	t.Parallel()
+	runFleetOfSize(t, 2, 1, func(fleet *testFleet) {
+		backupPath := filepath.Join(t.TempDir(), "backup")
+		fleet.Run(t, "rollout", "start", string(fleet.publishNewVersion()), "--canary", "5%", "--bake", "1h", "--detach")
+		require.NoError(t, cluster.WaitUntil(fleet.newContext(), func() error {
+			status, err := fleet.Operator.GetStatus(t.Context(), &controlv1.GetStatusRequest{})
+			if err == nil && status.GetRollout().GetBakeStarted() == nil {
+				return fmt.Errorf("the rollout is %v", status.GetRollout())
+			}
+			return err
+		}))
+		fleet.Run(t, "quorum", "backup", backupPath)
+		fleet.Run(t, "rollout", "promote", "--urgent")
+		fleet.requireHigherEpoch()
+
+		fleet.restartNodes(erasedDisk, fleet.controls...)
+		fleet.waitForStatuses(func(statuses []consensus.NodeStatus) bool { return statuses[0].Phase == consensus.PhaseJoining })
+		fleet.Run(t, "quorum", "restore", backupPath)
+		fleet.requireHigherEpoch()
+		status, err := fleet.Operator.GetStatus(t.Context(), &controlv1.GetStatusRequest{})
+		require.NoError(t, err)
+		require.Equal(t, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE, status.GetPhase())
+	})
+}

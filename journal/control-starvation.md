@@ -1,0 +1,40 @@
+# Starvation, slow router disks and the urgent failover
+
+## A leader that could not run
+
+After a pause of 30 s, a leader's first step expired every lease, and showed every router as unreachable, although their renewals were
+waiting in its sockets. A pause of 1.5 s canceled an early release that every router had acknowledged.
+
+| Option | Result |
+| --- | --- |
+| Treat a stall like an election | Under writes that always take 2 s, the grace period never ends, and a dead site blocks the gate for ever. |
+| Stop the clock for expiries | The same writes stretch a TTL of 10 s to 90 s. |
+| Postpone each timeout by the stall, but leave a holder at most 2 s of running time | Chosen. A dead router expires within 28 s under those writes. |
+
+Fences, grants and report freshness keep strict time. Election timers already counted ticks. The Raft link's idle timeout, the wait before
+an override, the prober and a router's pause timeout now discount their own starvation too.
+
+## A router's slow disk
+
+A router waited for its epoch record without a bound whenever it was two epochs ahead of the disk. With an fsync of 40 s, a rollout and an undo made
+its lease lapse. A *failed* write had never stopped it, since every other router and worker has the record, so a slow one is now treated alike after 1 s.
+Queueing requests until the write ends was rejected: it turns one bad disk into an outage.
+
+## The urgent failover
+
+A leader's silent crash during an early release delayed first tokens by 1.56 s, against a limit of 1.5. Detection, a margin of two
+ticks, the pre-vote, the vote and the cancellation's commit ran one after another.
+
+| Option | Result |
+| --- | --- |
+| Skip the pre-vote | Not built: one follower's lost packet would depose a healthy leader in mid-release. |
+| Suspect the leader after one heartbeat | Not built: the same, for a leader that is 50 ms late. |
+| Request pre-votes after one missed heartbeat, and let each follower answer when its own timeout ends | Chosen. The margin is then unnecessary too. |
+
+From the crash until the cancellation commits, in virtual time with round trips of 250 ms, 100 seeds
+(`go test ./internal/control/simulation -v -run TestUrgentFailoverTime`):
+
+| | Median, s | Maximum, s |
+| --- | --- | --- |
+| Before | 1.27 | 1.34 |
+| After | 1.05 | 1.12 |
