@@ -43,10 +43,14 @@ func (l *link) SinceLastReceive() time.Duration {
 
 // GetSilence returns the time for which this end was ready to read and the peer sent nothing.
 func (l *link) GetSilence() time.Duration {
-	if rawsocket.PeekInput(l.conn) == rawsocket.InputUnread || l.source.isBetweenReads.Load() {
+	if rawsocket.PeekInput(l.conn) == rawsocket.InputUnread {
 		return 0
 	}
-	return l.clock.Since(l.source.getLastReadTime())
+	offset := l.source.readStartOffset.Load()
+	if offset == betweenReads {
+		return 0
+	}
+	return l.clock.Since(l.source.createdAt.Add(time.Duration(offset)))
 }
 
 // IsSilent reports whether GetSilence exceeds timeout, plus the longer heartbeat interval
@@ -109,18 +113,21 @@ type activityReader struct {
 	createdAt time.Time
 	// lastReadOffset is in nanoseconds after createdAt.
 	lastReadOffset atomic.Int64
-	// isBetweenReads is set while this end processes a frame, and so cannot see bytes arrive.
-	isBetweenReads atomic.Bool
+	// readStartOffset is likewise the start of the pending Read, or betweenReads.
+	readStartOffset atomic.Int64
 }
+
+// betweenReads means that this end processes a frame, and so cannot see bytes arrive.
+const betweenReads = -1
 
 func (r *activityReader) getLastReadTime() time.Time {
 	return r.createdAt.Add(time.Duration(r.lastReadOffset.Load()))
 }
 
 func (r *activityReader) Read(buffer []byte) (int, error) {
-	r.isBetweenReads.Store(false)
+	r.readStartOffset.Store(int64(time.Since(r.createdAt)))
 	byteCount, err := r.reader.Read(buffer)
-	r.isBetweenReads.Store(true)
+	r.readStartOffset.Store(betweenReads)
 	if byteCount > 0 {
 		r.lastReadOffset.Store(int64(time.Since(r.createdAt)))
 	}
