@@ -182,8 +182,12 @@ func (l *quorumLoss) attemptOverride() {
 		return
 	}
 	for _, control := range l.controls {
-		if control.replica != nil && !control.isPaused() && l.overrideOn(control) {
-			control.application.isOverridden = true
+		// docs/recovery.md requires a clock that is past every earlier override, even an abandoned one.
+		if control.replica == nil || control.isPaused() || uint64(control.Now().Wall.UnixMicro()) <= l.highestGeneration {
+			continue
+		}
+		if l.overrideOn(control) {
+			control.application.isOverridden, l.highestGeneration = true, control.replica.GetStatus().Generation
 			return
 		}
 	}

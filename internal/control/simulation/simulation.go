@@ -49,6 +49,8 @@ type world struct {
 	checker  *checker
 	// latestLoss is nil until a quorum is lost.
 	latestLoss *quorumLoss
+	// highestGeneration is that of the latest accepted override.
+	highestGeneration uint64
 	// diskReplacementCount is how often every control disk was replaced at once.
 	diskReplacementCount int
 }

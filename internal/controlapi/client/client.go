@@ -22,6 +22,7 @@ const (
 	// hedgeDelay is how long a call waits for the preferred control node before
 	// it also asks the others. It exceeds a wide-area round trip, a batch interval and a commit.
 	hedgeDelay     = time.Second
+	hedgeStepCount = 4
 	attemptTimeout = 5 * time.Second
 	// retryTimeout bounds a call with all its retries. It covers several elections.
 	retryTimeout = 30 * time.Second
@@ -102,7 +103,14 @@ type unaryCall[Response any] func(ctx context.Context, httpClient connect.HTTPCl
 // server may hold the request, and timeout how much longer the call may take.
 func callHedged[Response any](ctx context.Context, client *Client, serverWait, timeout time.Duration, call unaryCall[Response]) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, serverWait+timeout)
-	hedge, startHedge := context.WithTimeout(ctx, serverWait+hedgeDelay)
+	hedge, startHedge := context.WithCancel(ctx)
+	go func() {
+		// A pause of this process ends only one step, and so does not make the preferred node look slow.
+		for range hedgeStepCount {
+			_ = backoff.Sleep(hedge, (serverWait+hedgeDelay)/hedgeStepCount)
+		}
+		startHedge()
+	}()
 	defer startHedge()
 	defer cancel() // Runs first, so that calls that are still waiting never start.
 
