@@ -185,7 +185,7 @@ func (d *diagnosis) checkIdentities() {
 		if node.GetDuplicateAddress() == "" {
 			return ""
 		}
-		return fmt.Sprintf("registered at %s, and also running at %s", node.GetAddress(), node.GetDuplicateAddress())
+		return "a second process was refused, whose configured address is " + node.GetDuplicateAddress()
 	}))
 }
 

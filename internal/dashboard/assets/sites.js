@@ -19,7 +19,7 @@ function describeNode(node, version) {
   const staged = node.versions.find(({ digest }) => digest === version?.digest);
   let state = node.state;
   if (state === "running" || state === "loading") state = staged?.state ?? state;
-  const fault = node.disk_error || (node.duplicate_address && `also running at ${node.duplicate_address}`);
+  const fault = node.disk_error || (node.duplicate_address && `a second process has its identity, with the address ${node.duplicate_address}`);
   if (node.state === "running" && (fault || node.slow)) state = fault ? "faulty" : "slow";
   if (node.drained) state = "drained";
   const share = getPercent(staged?.staged_bytes ?? 0, version?.size_bytes);
