@@ -72,7 +72,7 @@ func newNodeListCommand() *cobra.Command {
 	var site string
 	command := &cobra.Command{
 		Use:     "list",
-		Short:   "List nodes, with each worker's speed, settings, versions and errors",
+		Short:   "List nodes, with each worker's speed, settings, versions, errors and next load",
 		Example: "  gulmora node list --site eu-west",
 		Args:    cobra.NoArgs,
 		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
@@ -88,12 +88,12 @@ func newNodeListCommand() *cobra.Command {
 					values = append(values, value)
 					rows = append(rows, []string{
 						node.Name, node.Role, node.Site, node.Address, fmt.Sprint(node.Slots), describeNodeState(node, status), cmp.Or(health.DescribeSpeed(node), absentFigure),
-						cmp.Or(node.GetBinary().GetVersion(), "-"), describeSettings(node, isDiffering[node.Name]), describeWorkerVersions(node, status),
+						cmp.Or(node.GetBinary().GetVersion(), "-"), describeSettings(node, isDiffering[node.Name]), describeWorkerVersions(node, status), describeNextLoad(node.NextLoad),
 					})
 				}
 			}
 			return cliutil.PrintResult(command, map[string]any{"nodes": values}, func(output io.Writer) error {
-				return cliutil.PrintTable(output, []string{"NAME", "ROLE", "SITE", "ADDRESS", "SLOTS", "STATE", "SPEED", "BINARY", "SETTINGS", "VERSIONS"}, rows)
+				return cliutil.PrintTable(output, []string{"NAME", "ROLE", "SITE", "ADDRESS", "SLOTS", "STATE", "SPEED", "BINARY", "SETTINGS", "VERSIONS", "NEXT LOAD"}, rows)
 			})
 		}),
 	}
@@ -148,4 +148,22 @@ func describeWorkerVersions(node *controlv1.NodeStatus, status *controlv1.Status
 		descriptions = append(descriptions, fmt.Sprintf("disk %q", node.DiskError))
 	}
 	return strings.Join(descriptions, ", ")
+}
+
+// describeNextLoad says whether a worker will swap, how long that takes, and what prevents or slows it.
+func describeNextLoad(forecast *controlv1.LoadForecast) string {
+	if forecast == nil {
+		return ""
+	}
+	description := "start"
+	if forecast.Swaps {
+		description = "swap"
+	}
+	if forecast.Duration != nil {
+		description += " in " + health.FormatSeconds(forecast.Duration.AsDuration().Seconds())
+	}
+	if reason := cmp.Or(forecast.RestartReason, forecast.HostMemoryProblem); reason != "" {
+		description += fmt.Sprintf(" %q", reason)
+	}
+	return description
 }

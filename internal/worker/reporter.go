@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -34,13 +33,11 @@ type reporter struct {
 	routers   *routerSet
 	gate      *gateRecorder
 	metrics   *metrics
-	reloads   reloadTimer
 }
 
 func (r *reporter) publishStatus(current plan, view engineView) *workerv1.Status {
 	status := r.buildStatus(current, view.residents, view.prepared)
 	view.addToReport(status.Report)
-	r.reloads.setDurations(status.Report, current.resident, time.Now())
 	r.gate.recordChanges(status.Report)
 	r.routers.publishStatus(status)
 	r.metrics.setVersions(status.Report)

@@ -2,8 +2,12 @@ package leader
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/gulmora/gulmora/internal/control/swapcheck"
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -86,7 +90,28 @@ func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
 		return nil
 	}
 	status.RestartReason, status.HostMemoryProblem = findMostCommon(reasonCounts), findMostCommon(problemCounts)
+	status.Description = formatSwapStatus(status)
 	return status
+}
+
+func formatSwapStatus(status *controlv1.SwapStatus) string {
+	countWorkers := func(count uint32) string { return english.Plural(int(count), "worker", "") }
+	var clauses []string
+	if count := status.GetSwapWorkerCount(); count > 0 {
+		clauses = append(clauses, countWorkers(count)+" will swap weights")
+	}
+	if count := status.GetUnlockedWorkerCount(); count > 0 {
+		clauses = append(clauses, fmt.Sprintf("%d of them may read the disk (%s)", count, status.GetHostMemoryProblem()))
+	}
+	if count := status.GetRestartWorkerCount(); count > 0 {
+		clauses = append(clauses, fmt.Sprintf("%s will start an engine (%s)", countWorkers(count), status.GetRestartReason()))
+	}
+	if worker := status.GetCheckingWorker(); worker != "" {
+		clauses = append(clauses, worker+" is checking a swap against a fresh start")
+	} else if status.GetAwaitsAudit() {
+		clauses = append(clauses, "the latest swap awaits its audit")
+	}
+	return fmt.Sprintf("For %s, %s.", cmp.Or(status.GetVersion(), "a release that changes only the weights' values"), strings.Join(clauses, "; "))
 }
 
 func findMostCommon(counts map[string]int) string {

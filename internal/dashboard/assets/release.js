@@ -62,6 +62,7 @@ export function renderRelease(status) {
   updateContent("rolled-back", ...(rolledBack ? createRollbackNotice() : []));
   updateFigures("rollout", rollout ? { [`Latest ${rollout.kind}`]: `to ${rollout.version}`, State: describeState(rollout, rollout.state === "active"), ...describeProgress(rollout) } : {});
   updateContent("rollout-reason", rollout ? rollout.reason : "No rollout has started.");
+  updateContent("swaps", ...(status.swaps ? [status.swaps.description] : []));
 }
 
 export function renderHistory({ status, history, omitted_rollout_count: omittedCount }) {

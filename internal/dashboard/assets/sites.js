@@ -15,6 +15,11 @@ function describeSpeed({ inter_token_seconds: seconds, relative_speed: relativeS
 }
 
 // Returns a node's own state if that is abnormal, and otherwise a worker's state of version.
+function describeNextLoad(forecast) {
+  if (!forecast) return "";
+  return forecast.swaps ? "will swap weights" : `will start an engine (${forecast.restart_reason})`;
+}
+
 function describeNode(node, version) {
   const staged = node.versions.find(({ digest }) => digest === version?.digest);
   let state = node.state;
@@ -23,7 +28,7 @@ function describeNode(node, version) {
   if (node.state === "running" && (fault || node.slow)) state = fault ? "faulty" : "slow";
   if (node.drained) state = "drained";
   const share = getPercent(staged?.staged_bytes ?? 0, version?.size_bytes);
-  const details = [state === "fetching" ? `fetching ${share}%` : state, describeSpeed(node), node.reason || staged?.error, fault];
+  const details = [state === "fetching" ? `fetching ${share}%` : state, describeSpeed(node), node.reason || staged?.error, fault, describeNextLoad(node.next_load)];
   return { state, share, text: `${node.name}: ${details.filter(Boolean).join(", ")}` };
 }
 

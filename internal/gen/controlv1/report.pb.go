@@ -231,6 +231,7 @@ type WorkerVersion struct {
 	// A node in another site that cannot use BBR, and whose connections to this worker lose packets.
 	LossLimitedSource string `protobuf:"bytes,15,opt,name=loss_limited_source,json=lossLimitedSource,proto3" json:"loss_limited_source,omitempty"`
 	// The latest time from being both verified and planned until READY, the drain of another version included.
+	// Only workers of cluster version 3 send it, in place of load_forecast.
 	ReloadDuration *durationpb.Duration `protobuf:"bytes,12,opt,name=reload_duration,json=reloadDuration,proto3" json:"reload_duration,omitempty"`
 	// The version is loaded, and is unloaded once its streams have ended.
 	Draining bool `protobuf:"varint,13,opt,name=draining,proto3" json:"draining,omitempty"`

@@ -713,7 +713,9 @@ type SwapStatus struct {
 	// The worker that is out of service for a check, or empty.
 	CheckingWorker string `protobuf:"bytes,7,opt,name=checking_worker,json=checkingWorker,proto3" json:"checking_worker,omitempty"`
 	// Workers have swapped to the current version, and no fresh start has been compared with them yet.
-	AwaitsAudit   bool `protobuf:"varint,8,opt,name=awaits_audit,json=awaitsAudit,proto3" json:"awaits_audit,omitempty"`
+	AwaitsAudit bool `protobuf:"varint,8,opt,name=awaits_audit,json=awaitsAudit,proto3" json:"awaits_audit,omitempty"`
+	// All of the above, for an operator.
+	Description   string `protobuf:"bytes,9,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +806,13 @@ func (x *SwapStatus) GetAwaitsAudit() bool {
 	return false
 }
 
+func (x *SwapStatus) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 var File_gulmora_control_v1_swap_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_swap_proto_rawDesc = "" +
@@ -860,7 +869,7 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\x10parameter_digest\x18\x02 \x01(\fR\x0fparameterDigest\"}\n" +
 	"\vUpdateSwaps\x123\n" +
 	"\x05check\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\x05check\x129\n" +
-	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\xdb\x02\n" +
+	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\xfd\x02\n" +
 	"\n" +
 	"SwapStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
@@ -870,7 +879,8 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\x15unlocked_worker_count\x18\x05 \x01(\rR\x13unlockedWorkerCount\x12.\n" +
 	"\x13host_memory_problem\x18\x06 \x01(\tR\x11hostMemoryProblem\x12'\n" +
 	"\x0fchecking_worker\x18\a \x01(\tR\x0echeckingWorker\x12!\n" +
-	"\fawaits_audit\x18\b \x01(\bR\vawaitsAuditB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\fawaits_audit\x18\b \x01(\bR\vawaitsAudit\x12 \n" +
+	"\vdescription\x18\t \x01(\tR\vdescriptionB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_swap_proto_rawDescOnce sync.Once
