@@ -29,7 +29,7 @@ import (
 
 func TestMain(m *testing.M) {
 	mockserver.RunIfRequested()
-	runPacerIfRequested()
+	runProxyIfRequested()
 	m.Run()
 }
 
@@ -37,6 +37,8 @@ type fleetOptions struct {
 	server enginetest.Server
 	// residentVersionLimit defaults to 1.
 	residentVersionLimit int
+	// slotCount defaults to enginetest.SlotCount.
+	slotCount int
 	// sites defaults to two sites of two workers.
 	sites []topology.Site
 	// removedWorker, if set, never loads an engine.
@@ -55,7 +57,7 @@ type fleet struct {
 
 func startFleet(t *testing.T, options fleetOptions) *fleet {
 	layout := labtest.NewTopology()
-	layout.SlotCount, layout.Sites = enginetest.SlotCount, options.sites
+	layout.SlotCount, layout.Sites = cmp.Or(options.slotCount, enginetest.SlotCount), options.sites
 	layout.Settings = topology.Settings{
 		core.RoleControl: yamlfile.Settings{}.With("stall_timeout", "2s"),
 		core.RoleWorker: yamlfile.Settings{}.

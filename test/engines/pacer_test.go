@@ -2,20 +2,10 @@ package engines
 
 import (
 	"bytes"
-	"context"
-	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"net/http/httputil"
-	"net/url"
-	"os"
-	"os/exec"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
@@ -30,44 +20,11 @@ const (
 // timing of a large model. Unpaced, the small model is bound by CPU, so any
 // number of streams saturates it and slots say nothing about its utilization.
 func getPacedLlamaServer(t *testing.T) enginetest.Server {
-	server := enginetest.GetLlamaServer(t)
-	executable, err := os.Executable()
-	require.NoError(t, err)
-	// The path of t.TempDir is too long for a socket.
-	socketDirectory, err := os.MkdirTemp("", "pacer")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(socketDirectory) })
-	server.Command = append([]string{executable, pacerSubcommand, "{port}", socketDirectory}, server.Command...)
-	return server
+	return addProxy(t, enginetest.GetLlamaServer(t), pacerSubcommand)
 }
 
-func runPacerIfRequested() {
-	if len(os.Args) > 1 && os.Args[1] == pacerSubcommand {
-		fmt.Fprintln(os.Stderr, runPacer(os.Args[2], os.Args[3], os.Args[4:]))
-		os.Exit(1)
-	}
-}
-
-func runPacer(port, socketDirectory string, command []string) error {
-	socketPath := fmt.Sprintf("%s/%d.sock", socketDirectory, os.Getpid())
-	if err := exec.Command(command[0], append(command[1:], "--host", socketPath)...).Start(); err != nil {
-		return err
-	}
-	time.Sleep(pacedLoadDelay)
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "localhost"})
-	proxy.Transport = &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
-		return net.Dial("unix", socketPath)
-	}}
-	proxy.ModifyResponse = func(response *http.Response) error {
-		if !strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream") {
-			return nil
-		}
-		defer response.Body.Close()
-		events, err := io.ReadAll(response.Body)
-		response.Body = io.NopCloser(&pacedReader{events, time.Now()})
-		return err
-	}
-	return http.ListenAndServe("127.0.0.1:"+port, proxy)
+func runPacer(proxy engineProxy) error {
+	return proxy.serve("--host", pacedLoadDelay, func(_ *http.Request, events []byte) io.Reader { return &pacedReader{events, time.Now()} })
 }
 
 // pacedReader yields one event in each pacedTokenInterval.

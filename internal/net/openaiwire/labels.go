@@ -52,8 +52,10 @@ func AppendEditedObject(buffer []byte, object string, members ...Member) []byte 
 
 // Labels are the members that the fleet sets in an engine's response.
 type Labels struct {
-	endpoint                      workerv1.Endpoint
-	id, model, fingerprint, epoch Member
+	endpoint  workerv1.Endpoint
+	id, epoch Member
+	// all is the labels of an object.
+	all []Member
 }
 
 // NewLabels returns the Labels of the response to request. Epoch 0 is omitted.
@@ -62,18 +64,19 @@ func NewLabels(request *workerv1.Request) Labels {
 	if request.GetEpoch() != 0 {
 		epoch.Value = strconv.FormatUint(request.GetEpoch(), 10)
 	}
-	return Labels{
-		endpoint:    request.GetEndpoint(),
-		id:          Member{"id", QuoteString(endpoints[request.GetEndpoint()].idPrefix + request.GetResponseId())},
-		model:       Member{"model", QuoteString(request.GetModelName())},
-		fingerprint: Member{"system_fingerprint", `"fp_` + hex.EncodeToString(digest[:min(len(digest), fingerprintSize)]) + `"`},
-		epoch:       epoch,
+	id := Member{"id", QuoteString(endpoints[request.GetEndpoint()].idPrefix + request.GetResponseId())}
+	fingerprint := Member{"system_fingerprint", `"fp_` + hex.EncodeToString(digest[:min(len(digest), fingerprintSize)]) + `"`}
+	all := []Member{id, {"model", QuoteString(request.GetModelName())}, fingerprint, epoch}
+	// All chunks of a stream have one creation time, even if the worker changes.
+	if request.GetIsStreamed() && request.GetEndpoint() != workerv1.Endpoint_ENDPOINT_RESPONSES && request.GetCreatedAt() != 0 {
+		all = append(all, Member{"created", strconv.FormatInt(request.GetCreatedAt(), 10)})
 	}
+	return Labels{endpoint: request.GetEndpoint(), id: id, epoch: epoch, all: all}
 }
 
 // AppendObject appends object, which is valid JSON, with the labels.
 func (l *Labels) AppendObject(buffer []byte, object string) []byte {
-	return AppendEditedObject(buffer, object, l.id, l.model, l.fingerprint, l.epoch)
+	return AppendEditedObject(buffer, object, l.all...)
 }
 
 // AppendEvent appends a server-sent event with the labels. data is a valid JSON

@@ -50,8 +50,17 @@ func NewTemplate(prefix, suffix []byte) Output {
 	return Output{Kind: OutputTemplate, Data: slices.Concat(prefix, []byte{textPlaceholder}, suffix)}
 }
 
+// NewEmptyTemplate returns the template under which the text of each record is one encoded event, a KeepAlive, or nothing.
+func NewEmptyTemplate() Output { return NewTemplate(nil, nil) }
+
+// CutRecordedEvent returns the data of such a record's event, or false if text can be the inside of a JSON string.
+func CutRecordedEvent(text []byte) (data []byte, isEvent bool) {
+	_, data, _ = bytes.Cut(text, []byte(eventPrefix))
+	return data, bytes.HasSuffix(text, []byte("\n"))
+}
+
 // AppendRecord appends the record of one event. text is the inside of a JSON
-// string. Only engine adapters interpret tokenIDs.
+// string, or a whole event. Only engine adapters interpret tokenIDs.
 func AppendRecord(buffer, text, tokenIDs []byte) []byte {
 	buffer = append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
 	return append(binary.AppendUvarint(buffer, uint64(len(tokenIDs))), tokenIDs...)

@@ -103,7 +103,8 @@ func (r *response) Flush() bool {
 	if r.writer.GetBacklogSize() > int(r.server.options.Limits.BacklogSize) {
 		return false
 	}
-	if r.unsent != nil {
+	// Outputs can expand to nothing, and some proxies close a connection that has empty HTTP/2 frames.
+	if r.unsent != nil && len(r.unsent.Data) > 0 {
 		r.writeUnsent(false)
 	}
 	return true

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidwall/gjson"
 )
@@ -11,6 +12,7 @@ const (
 	completionTextPath = choicePath + "text"
 	deltaPath          = choicePath + "delta."
 	contentPath        = deltaPath + "content"
+	argumentsPath      = deltaPath + "tool_calls.0.function.arguments"
 )
 
 func isAnswerPath(textPath string) bool {
@@ -42,7 +44,9 @@ func findDeltaTextPath(delta gjson.Result) (textPath string, isOnlyText bool) {
 	hasText := false
 	for name, value := range delta.ForEach {
 		switch isText := value.Type == gjson.String && (name.Str == "content" || name.Str == "reasoning_content" || name.Str == "reasoning"); {
-		case value.Type == gjson.Null || name.Str == "role" || isText && hasText && value.Str == "":
+		case value.Type == gjson.Null || name.Str == "role" || value.Raw == "[]" || isText && hasText && value.Str == "":
+		case name.Str == "tool_calls" && !hasText && hasOnlyArguments(value):
+			textPath, hasText = argumentsPath, true
 		case isText && !hasText:
 			textPath, hasText = deltaPath+name.Str, value.Str != ""
 		default:
@@ -50,6 +54,23 @@ func findDeltaTextPath(delta gjson.Result) (textPath string, isOnlyText bool) {
 		}
 	}
 	return textPath, true
+}
+
+// hasOnlyArguments reports whether toolCalls is one call that continues its arguments.
+func hasOnlyArguments(toolCalls gjson.Result) bool {
+	calls := toolCalls.Array()
+	if len(calls) != 1 || calls[0].Get("function.arguments").Type != gjson.String {
+		return false
+	}
+	hasOnlyMembers := func(object gjson.Result, names ...string) bool {
+		for name, value := range object.ForEach {
+			if value.Type != gjson.Null && !slices.Contains(names, name.Str) {
+				return false
+			}
+		}
+		return true
+	}
+	return hasOnlyMembers(calls[0], "index", "function") && hasOnlyMembers(calls[0].Get("function"), "arguments")
 }
 
 // eventPattern matches the data prefix + TEXT + middle + VALUE + suffix, in which

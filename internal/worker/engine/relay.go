@@ -12,6 +12,9 @@ import (
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
+// keepAliveTokenCount is the number of tokens without an event for each keep-alive, which is 3 s at 20 tokens/s.
+const keepAliveTokenCount = 64
+
 // Relay passes one response of an engine to a Sink. It sets the labels, reads the
 // usage and the end of the response, and changes nothing else. It is not safe for
 // concurrent use.
@@ -31,6 +34,12 @@ type Relay struct {
 	hasOutput bool
 	// isResumable means that the sink has only a prelude and records, if anything.
 	isResumable bool
+	// replaysEvents means that a checkpoint can hold any chunk, and not only the answer's text.
+	replaysEvents bool
+	// hasReplayMark means that a whole event's record has had the ReplayMark.
+	hasReplayMark bool
+	// consumedCount counts the calls of WriteConsumedTokens.
+	consumedCount int
 	// tail is the events from a finish_reason onward. They go with the End, so that
 	// a client never gets the finish_reason of a response that then fails.
 	tail []string
@@ -50,6 +59,17 @@ func NewRelay(request *workerv1.Request, sink Sink, tokenIDField *TokenIDField) 
 func (r *Relay) SetPromptUsage(tokenCount, cachedTokenCount uint32) {
 	r.end.PromptTokenCount, r.end.CachedTokenCount = tokenCount, cachedTokenCount
 }
+
+// EnableReplay declares that VLLMTokenIDs and WriteConsumedTokens together have all tokens, and
+// that another engine can restore its parsers from them. It has no effect after the first output.
+func (r *Relay) EnableReplay() {
+	if !r.hasOutput {
+		r.tokenIDField, r.isResumable, r.replaysEvents = VLLMTokenIDs, true, true
+	}
+}
+
+// HasOutput reports whether the sink has an output.
+func (r *Relay) HasOutput() bool { return r.hasOutput }
 
 // HasPromptUsage reports whether the prompt's token count is known.
 func (r *Relay) HasPromptUsage() bool { return r.end.PromptTokenCount > 0 }
@@ -176,9 +196,8 @@ func (r *Relay) writeDelta(chunk, choice gjson.Result, labeled []byte) {
 	}
 	pattern := newEventPattern(chunk, textPath, field)
 	text, value, isMatch := pattern.match([]byte(chunk.Raw))
-	// An engine omits the tokens that delimit reasoning, so a checkpoint cannot hold it.
-	if !isOnlyText || !isMatch || !r.parseTokenIDs(value) || r.isResumable && !isAnswerPath(textPath) {
-		r.writeLiteral(labeled, 1)
+	if !isOnlyText || !isMatch || !r.parseTokenIDs(value) || r.isResumable && !r.hasReplayMark && !isAnswerPath(textPath) {
+		r.writeWholeChunk(chunk, labeled)
 		return
 	}
 	r.pattern = pattern
@@ -187,6 +206,41 @@ func (r *Relay) writeDelta(chunk, choice gjson.Result, labeled []byte) {
 	textOffset := dataOffset + gjson.GetBytes(labeled[dataOffset:], textPath).Index + len(`"`)
 	r.sink.WriteOutput(openaiwire.NewTemplate(labeled[:textOffset], labeled[textOffset+len(text):]))
 	r.writeRecord(text)
+}
+
+// writeWholeChunk passes on a chunk that is more than the answer's text. Without a replay no checkpoint
+// can hold it, because an engine omits the tokens that its parsers consume.
+func (r *Relay) writeWholeChunk(chunk gjson.Result, labeled []byte) {
+	if !r.isResumable || !r.replaysEvents || !r.parseTokenIDs([]byte(chunk.Get(choicePath+r.tokenIDField.Name).Raw)) {
+		r.writeLiteral(labeled, 1)
+		return
+	}
+	r.hasReplayMark = true
+	r.writeMarkedRecord(labeled)
+}
+
+// WriteConsumedTokens takes the JSON array of the IDs of tokens for which a parser has no event. Some
+// withhold a whole tool call, and routers would take that time for a stall. The client gets only keep-alives.
+func (r *Relay) WriteConsumedTokens(tokenIDs []byte) {
+	if !r.isResumable || !r.replaysEvents {
+		return
+	}
+	if !r.parseTokenIDs(tokenIDs) {
+		r.writeLiteral(nil, 0)
+		return
+	}
+	var events []byte
+	if r.consumedCount++; r.consumedCount%keepAliveTokenCount == 0 {
+		events = []byte(openaiwire.KeepAlive)
+	}
+	r.writeMarkedRecord(events)
+}
+
+func (r *Relay) writeMarkedRecord(events []byte) {
+	r.pattern, r.tokenIDs = eventPattern{}, append(r.tokenIDs, ReplayMark...)
+	r.beginOutput()
+	r.sink.WriteOutput(openaiwire.NewEmptyTemplate())
+	r.writeRecord(events)
 }
 
 // parseTokenIDs sets r.tokenIDs from the value that a pattern matched, and reports whether it is valid.

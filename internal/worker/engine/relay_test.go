@@ -68,8 +68,10 @@ func TestChunksChangeOnlyInTheirLabels(t *testing.T) {
 			formatChunk(`"content":"\ud83d"`, unfinished), formatChunk(`"content":""`, unfinished),
 		}, "LMttLMtt"},
 		"tool calls": {[]string{
-			formatChunk(`"content":"a"`, unfinished), formatChunk(`"tool_calls":[{"index":0,"function":{"arguments":"{"}}]`, unfinished),
-		}, "MtL"},
+			formatChunk(`"content":"a"`, unfinished), formatChunk(`"tool_calls":[{"index":0,"function":{"name":"f","arguments":"{"}}]`, unfinished),
+			formatChunk(`"tool_calls":[{"index":0,"function":{"arguments":"\"a"}}]`, unfinished), formatChunk(`"tool_calls":[{"index":0,"function":{"arguments":"b"}}]`, unfinished),
+			formatChunk(`"tool_calls":[{"index":1,"function":{"arguments":"c"}}]`, unfinished),
+		}, "MtLMttMt"},
 		"equal log probabilities": {[]string{
 			formatChunk(`"content":"a"`, `"logprobs":{"content":[]}`), formatChunk(`"content":"a"`, `"logprobs":{"content":[]}`),
 		}, "LL"},
@@ -146,4 +148,15 @@ func TestResponseEventsKeepTheirNamesAndGetLabels(t *testing.T) {
 	require.Equal(t, `data: {"type":"response.completed","response":{"id":"resp_R","model":"public",`+usage+
 		`,"system_fingerprint":"fp_010203040506","epoch":7},"epoch":7}`+"\n\n", string(end.Body))
 	require.EqualValues(t, 3, end.CompletionTokenCount)
+}
+
+func TestConsumedTokensAdvanceTheCheckpointAndKeepTheStreamAlive(t *testing.T) {
+	var sink kindSink
+	relay := NewRelay(newTestRequest(workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS), &sink, nil)
+	relay.EnableReplay()
+	for range keepAliveTokenCount {
+		relay.WriteConsumedTokens([]byte("[5]"))
+	}
+	require.Equal(t, "P"+strings.Repeat("Mt", keepAliveTokenCount), string(sink.kinds))
+	require.Equal(t, openaiwire.KeepAlive, string(sink.body))
 }

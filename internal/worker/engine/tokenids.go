@@ -12,6 +12,11 @@ import (
 // vLLM fills together with token_ids.
 const promptTokenIDsName = "prompt_token_ids"
 
+// ReplayMark follows the token IDs of a record that only a replay can continue. It is not JSON, so a
+// worker that predates replays fails to detokenize it and refuses the checkpoint. That worker skips
+// detokenization for a text of spaces, so the first event that is not the answer's text is recorded whole.
+const ReplayMark = "replay"
+
 // TokenIDField is a member of each chunk's choice that holds the IDs of its
 // tokens. The adapter asked the engine for it, so the client does not get it. A nil
 // *TokenIDField stands for no such member.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
 // truncationMark, followed by a count, replaces a token ID in a record.
@@ -20,13 +21,19 @@ const truncationMark = "="
 
 // checkpoint is what the client has of a response.
 type checkpoint struct {
-	text string
+	// text joins the answer, the reasoning and the tool calls.
+	text        string
+	toolCallIDs []string
 	// tokenIDs are in decimal. They can be ahead of text, because vLLM withholds
 	// the text that a stop sequence could begin with. They can also have gaps,
 	// because llama-server sends no event for a token that completes no text.
 	tokenIDs []string
 	// lacksTokenIDs means that a record has text and no ID.
 	lacksTokenIDs bool
+	// hasTruncation means that a continuation wrote some records. It releases text before a stop sequence earlier than vLLM does.
+	hasTruncation bool
+	// needsReplay means that a parser produced some records.
+	needsReplay bool
 }
 
 // decodeCheckpoint looks up the text of a record without IDs in vocabulary, which may be nil.
@@ -36,6 +43,10 @@ func decodeCheckpoint(records []byte, vocabulary map[string]string) checkpoint {
 	for len(records) > 0 {
 		var text, tokenIDs []byte
 		text, tokenIDs, records = openaiwire.CutRecord(records)
+		if data, isEvent := openaiwire.CutRecordedEvent(text); isEvent {
+			chunkText, toolCallIDs := summarizeChunk(gjson.ParseBytes(data))
+			text, decoded.toolCallIDs = []byte(openaiwire.EscapeString(chunkText)), append(decoded.toolCallIDs, toolCallIDs...)
+		}
 		escaped = append(escaped, text...)
 		if len(tokenIDs) == 0 && len(text) > 0 {
 			decoded.lacksTokenIDs, tokenIDs = true, []byte(vocabulary[unescapeText(text)])
@@ -43,7 +54,9 @@ func decodeCheckpoint(records []byte, vocabulary map[string]string) checkpoint {
 		for tokenID := range strings.SplitSeq(string(tokenIDs), ",") {
 			if countText, isMark := strings.CutPrefix(tokenID, truncationMark); isMark {
 				count, _ := strconv.ParseUint(countText, 10, 31) // findPosition verifies whatever remains.
-				decoded.tokenIDs = decoded.tokenIDs[:min(int(count), len(decoded.tokenIDs))]
+				decoded.tokenIDs, decoded.hasTruncation = decoded.tokenIDs[:min(int(count), len(decoded.tokenIDs))], true
+			} else if tokenID == engine.ReplayMark {
+				decoded.needsReplay = true
 			} else if tokenID != "" {
 				decoded.tokenIDs = append(decoded.tokenIDs, tokenID)
 			}

@@ -44,10 +44,9 @@ type client struct {
 	model      modelEntry
 	defaults   serverDefaults
 	vocabulary vocabularyCache
+	plugin     pluginSupport
 	// cacheSalt is nil until the first swap, and then differs for each version.
-	cacheSalt atomic.Pointer[string]
-	// hasPlugin means that the server has loaded package vllmplugin.
-	hasPlugin   bool
+	cacheSalt   atomic.Pointer[string]
 	healthPath  string
 	idleTimeout time.Duration
 }

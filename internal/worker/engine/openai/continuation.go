@@ -18,13 +18,13 @@ import (
 
 // continueResponse generates the rest of another engine's response, as the
 // completion of the token IDs of its prompt and of its checkpoint.
-func (c *call) continueResponse(ctx context.Context, body clientBody, engineDialect *dialect) *workerv1.End {
+func (c *call) continueResponse(ctx context.Context, body clientBody, engineDialect *dialect, saved checkpoint) *workerv1.End {
 	prompt, failure := engineDialect.fetchPromptIDs(c, ctx, body)
 	promptIDs := listTokenIDs(prompt)
 	if failure != nil || len(promptIDs) == 0 {
 		return convertPreparationFailure(failure)
 	}
-	saved, failure := c.readCheckpoint(ctx, body)
+	saved, failure = c.restoreTokenIDs(ctx, body, saved)
 	if failure != nil {
 		return convertPreparationFailure(failure)
 	}
@@ -54,10 +54,7 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 		changes = append(changes, openaiwire.Member{Name: name, Value: body.members[name].Raw})
 	}
 	request := openaiwire.AppendEditedObject(nil, `{"stream":true,"stream_options":{"include_usage":true}}`, changes...)
-	end := c.streamEvents(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), request, rest.handleEvent)
-	if end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST && !c.isDown(ctx) {
-		return newResumptionFailure("the engine rejected the continuation")
-	}
+	end := c.convertRejection(ctx, c.streamEvents(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), request, rest.handleEvent))
 	if end != rest.end || rest.stoppingEvent == nil {
 		return end
 	}
@@ -80,6 +77,14 @@ func (c *call) getMaxTokens(body clientBody, promptTokenCount int) int {
 
 func newResumptionFailure(message string) *workerv1.End {
 	return streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, message)
+}
+
+// convertRejection keeps the client from getting the rejection of a continuation. vLLM reports its own death in the same way.
+func (c *call) convertRejection(ctx context.Context, end *workerv1.End) *workerv1.End {
+	if end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST && !c.isDown(ctx) {
+		return newResumptionFailure("the engine rejected the continuation")
+	}
+	return end
 }
 
 // convertPreparationFailure keeps the client from getting the rejection of a request that it did not make.

@@ -81,19 +81,27 @@ func cutOutputs(outputs []openaiwire.Output, index int) []openaiwire.Output {
 	return slices.Clip(outputs)
 }
 
-// resumeStream returns received followed by the rest of the response, as a router would get it.
-func resumeStream(t *testing.T, server streamStarter, request *workerv1.Request, received []openaiwire.Output) ([]openaiwire.Output, *workerv1.End) {
+// newResumption returns the request with which a router resumes a stream after received.
+func newResumption(request *workerv1.Request, received []openaiwire.Output) *workerv1.Request {
 	request = proto.CloneOf(request)
 	request.IsResumption = true
-	require.Equal(t, openaiwire.OutputPrelude, received[0].Kind)
 	for _, output := range received {
-		require.NotEqual(t, openaiwire.OutputLiteral, output.Kind, "%s", output.Data)
 		if output.Kind == openaiwire.OutputText {
 			request.Checkpoint = append(request.Checkpoint, output.Data...)
 			request.ResumeTokenCount += uint32(output.TokenCount)
 		}
 	}
-	rest, end := runStream(t, server, request)
+	return request
+}
+
+// resumeStream returns received followed by the rest of the response, as a router would get it.
+func resumeStream(t *testing.T, server streamStarter, request *workerv1.Request, received []openaiwire.Output) ([]openaiwire.Output, *workerv1.End) {
+	if len(received) == 0 {
+		return runStream(t, server, request) // vLLM lagged, and sent all tokens with the finish_reason.
+	}
+	require.Equal(t, openaiwire.OutputPrelude, received[0].Kind)
+	require.False(t, hasLiteral(received), "the stream cannot resume")
+	rest, end := runStream(t, server, newResumption(request, received))
 	require.Empty(t, end.ErrorMessage, "%s", end.Body)
 	return append(received, rest...), end
 }
@@ -102,36 +110,58 @@ func describeResponse(outputs []openaiwire.Output, end *workerv1.End) string {
 	return fmt.Sprintf("%q %s %d+%d", expandText(outputs, end), end.FinishReason, end.PromptTokenCount, end.CompletionTokenCount)
 }
 
+// listVariants returns loaded and, if it has the plugin, the same server as a worker without the plugin uses it.
+func listVariants(loaded *instance) []*client {
+	variants := []*client{&loaded.client}
+	if loaded.plugin.replays {
+		variants = append(variants, &client{
+			dial: loaded.dial, transport: loaded.transport, baseURL: loaded.baseURL, model: loaded.model, defaults: loaded.defaults,
+			healthPath: loaded.healthPath, idleTimeout: loaded.idleTimeout,
+		})
+	}
+	return variants
+}
+
 func TestContinuationEqualsTheUninterruptedResponseOnRealServers(t *testing.T) {
 	t.Parallel()
-	const tokenCount = 8
 	enginetest.RunOnRealServers(t, func(t *testing.T, server enginetest.Server) {
 		t.Parallel()
 		loaded := loadRealServer(t, server)
-		requirePromptUsageInPreludes(t, loaded)
-		for endpoint, prompt := range map[workerv1.Endpoint]string{chatEndpoint: `"messages":[{"role":"user","content":"m1w3"}]`, textEndpoint: `"prompt":"m1w3"`} {
-			newRequest := func(members string) *workerv1.Request {
-				return &workerv1.Request{Endpoint: endpoint, Body: []byte(`{"stream":true,` + prompt + `,` + members + `}`), IsStreamed: true, MaxTokens: tokenCount}
+		require.Equal(t, loaded.model.Owner == vllmOwner, loaded.plugin.replays)
+		for _, first := range listVariants(loaded) {
+			requirePromptUsageInPreludes(t, first)
+			for _, second := range listVariants(loaded) {
+				requireEqualContinuations(t, first, second)
 			}
-			words := strings.Fields(expandText(runStream(t, loaded, newRequest(`"temperature":0`))))
-			require.Len(t, words, tokenCount)
-			// The second stop sequence spans three tokens. The third begins to match, and then does not.
-			for _, stop := range []string{"null", fmt.Sprintf(`["%s %s m"]`, words[4][1:], words[5]), fmt.Sprintf(`[" %s %s never"]`, words[2], words[3])} {
-				request := newRequest(`"temperature":0,"stop":` + stop)
-				outputs, end := runStream(t, loaded, request)
-				expected := describeResponse(outputs, end)
-				for index := range tokenCount + 1 {
-					resumed, end := resumeStream(t, loaded, request, cutOutputs(outputs, index))
-					require.Equal(t, expected, describeResponse(resumed, end), "stop %s, interrupted at %d", stop, index)
-					require.Equal(t, expected, describeResponse(resumeStream(t, loaded, request, cutOutputs(resumed, index+1))), "stop %s, interrupted again at %d", stop, index+1)
-				}
-			}
-			sampled := newRequest(`"temperature":0.01`)
-			outputs, _ := runStream(t, loaded, sampled)
-			_, end := resumeStream(t, loaded, sampled, cutOutputs(outputs, 3))
-			require.EqualValues(t, tokenCount, end.CompletionTokenCount)
 		}
 	})
+}
+
+// requireEqualContinuations moves streams from first to second, and back.
+func requireEqualContinuations(t *testing.T, first, second *client) {
+	const tokenCount = 8
+	for endpoint, prompt := range map[workerv1.Endpoint]string{chatEndpoint: chatPrompt, textEndpoint: `"prompt":"m1w3"`} {
+		newRequest := func(members string) *workerv1.Request {
+			return &workerv1.Request{Endpoint: endpoint, Body: []byte(`{"stream":true,` + prompt + `,` + members + `}`), IsStreamed: true, MaxTokens: tokenCount}
+		}
+		words := strings.Fields(expandText(runStream(t, first, newRequest(`"temperature":0`))))
+		require.Len(t, words, tokenCount)
+		// The second stop sequence spans three tokens. The third begins to match, and then does not.
+		for _, stop := range []string{"null", fmt.Sprintf(`["%s %s m"]`, words[4][1:], words[5]), fmt.Sprintf(`[" %s %s never"]`, words[2], words[3])} {
+			request := newRequest(`"temperature":0,"stop":` + stop)
+			outputs, end := runStream(t, first, request)
+			expected := describeResponse(outputs, end)
+			for index := range tokenCount + 1 {
+				resumed, end := resumeStream(t, second, request, cutOutputs(outputs, index))
+				require.Equal(t, expected, describeResponse(resumed, end), "stop %s, interrupted at %d", stop, index)
+				require.Equal(t, expected, describeResponse(resumeStream(t, first, request, cutOutputs(resumed, index+1))), "stop %s, interrupted again at %d", stop, index+1)
+			}
+		}
+		sampled := newRequest(`"temperature":0.01`)
+		outputs, _ := runStream(t, first, sampled)
+		_, end := resumeStream(t, second, sampled, cutOutputs(outputs, 3))
+		require.EqualValues(t, tokenCount, end.CompletionTokenCount)
+	}
 }
 
 func loadRealServer(t *testing.T, server enginetest.Server) *instance {

@@ -51,8 +51,10 @@ func TestContinuationKeepsTheServersTokenLimitAndTemperature(t *testing.T) {
 			for maxTokens, expectedCount := range expectedCounts {
 				// The stop sequence makes llama-server omit token IDs, so that the default temperature matters.
 				body := `{"stream":true,"stop":["0 never","1 never","2 never","3 never","4 never"],` + prompt + `}`
-				description := requireEqualResumptions(t, loaded, &workerv1.Request{Endpoint: endpoint, Body: []byte(body), IsStreamed: true, MaxTokens: maxTokens, TokenLimit: 100})
-				require.Regexp(t, fmt.Sprintf(`length \d+\+%d$`, expectedCount), description, "max_tokens %d", maxTokens)
+				for _, variant := range listVariants(loaded) {
+					description := requireEqualResumptions(t, variant, &workerv1.Request{Endpoint: endpoint, Body: []byte(body), IsStreamed: true, MaxTokens: maxTokens, TokenLimit: 100})
+					require.Regexp(t, fmt.Sprintf(`length \d+\+%d$`, expectedCount), description, "max_tokens %d", maxTokens)
+				}
 			}
 		}
 	}

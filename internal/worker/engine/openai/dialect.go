@@ -100,9 +100,11 @@ func isDefaultValue(name string, value gjson.Result) bool {
 		return value.Num == 1
 	case "frequency_penalty", "presence_penalty", "min_tokens", "top_logprobs":
 		return value.Type == gjson.Number && value.Num == 0
-	case "logprobs", "echo":
+	case "logprobs", "echo", "return_token_ids", "use_beam_search":
 		return value.Type == gjson.False
-	case "tools", "functions":
+	case "tool_choice":
+		return value.Str == "none" || value.Str == "auto"
+	case "tools", "functions", "bad_words":
 		return value.IsArray() && len(value.Array()) == 0
 	case "response_format":
 		return value.Get("type").Str == "text"

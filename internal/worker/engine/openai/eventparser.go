@@ -14,6 +14,8 @@ import (
 // /v1/responses holds the whole response.
 const eventSizeLimit = 16 << 20
 
+var errEarlyEnd = errors.New("the stream ended before its last event")
+
 // eventHandler returns nil unless the event with name and data ends the response. It must not block.
 type eventHandler func(name string, data []byte) *workerv1.End
 
@@ -23,6 +25,8 @@ type eventHandler func(name string, data []byte) *workerv1.End
 type eventParser struct {
 	handle    eventHandler
 	isChunked bool
+	// remainingSize is the rest of the Content-Length, and not positive without one.
+	remainingSize int64
 	// chunkSize is the bytes that remain of the current chunk.
 	chunkSize int
 	// sizeLine and eventLine are the starts of lines that have not ended yet.
@@ -39,6 +43,7 @@ func (p *eventParser) isDone() bool { return p.end != nil || p.err != nil }
 
 // parseBody takes the body's next bytes.
 func (p *eventParser) parseBody(data []byte) (isDone bool) {
+	receivedSize := int64(len(data))
 	for len(data) > 0 && !p.isDone() {
 		if !p.isChunked {
 			p.chunkSize = len(data)
@@ -51,6 +56,10 @@ func (p *eventParser) parseBody(data []byte) (isDone bool) {
 		size := len(chunk) - len(p.cutLine(&p.eventLine, chunk, p.parseEventLine))
 		data, p.chunkSize = data[size:], p.chunkSize-size
 	}
+	if p.remainingSize > 0 && p.remainingSize <= receivedSize && !p.isDone() {
+		p.err = errEarlyEnd
+	}
+	p.remainingSize -= receivedSize
 	p.hasBodyEnded = p.end != nil && p.isChunked && bytes.HasSuffix(data, []byte("\r\n0\r\n\r\n"))
 	return p.isDone()
 }
@@ -82,7 +91,7 @@ func (p *eventParser) parseSizeLine(line []byte) {
 	case err != nil:
 		p.err = fmt.Errorf("a chunk's size line of %d bytes is invalid", len(line))
 	case size == 0:
-		p.err = errors.New("the stream ended before its last event")
+		p.err = errEarlyEnd
 	default:
 		p.chunkSize = int(size)
 	}

@@ -25,7 +25,11 @@ func (c *client) inspectServer(ctx context.Context, logger *slog.Logger) {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	inspection := &call{client: c, request: &workerv1.Request{ResponseId: "inspection"}}
-	c.hasPlugin = c.model.Owner == vllmOwner && inspection.detectPlugin(ctx)
+	if c.model.Owner == vllmOwner {
+		if c.plugin = inspection.detectPlugin(ctx); !c.plugin.replays {
+			logger.Warn("the gulmora plugin does not work in this vLLM, so streams with tools or reasoning cannot resume or migrate")
+		}
+	}
 	defaults, err := engineDialect.fetchDefaults(inspection, ctx)
 	if err != nil {
 		logger.Warn("the engine's default settings are unknown, so its streams cannot resume or migrate", "error", err)
@@ -37,11 +41,27 @@ func (c *client) inspectServer(ctx context.Context, logger *slog.Logger) {
 	c.defaults = defaults
 }
 
-// detectPlugin reports whether a short stream has the plugin's event.
-func (c *call) detectPlugin(ctx context.Context) bool {
-	c.pluginMode = vllmplugin.ModeUsage
+// pluginSupport is what package vllmplugin can do in a server.
+type pluginSupport struct{ reportsUsage, replays, replaysGrammars bool }
+
+// detectPlugin runs a short stream in each mode, because the plugin depends on internals of vLLM.
+func (c *call) detectPlugin(ctx context.Context) (support pluginSupport) {
 	defer func() { c.pluginMode = "" }()
-	body := openaiwire.AppendEditedObject(nil, `{"prompt":[0],"max_tokens":1,"stream":true}`, c.listIdentityChanges()...)
-	events, _ := c.fetchBody(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), body) // A failure has no events.
-	return strings.Contains(events, "event: "+vllmplugin.UsageEvent+"\n")
+	fetchEvents := func(mode string, changes ...openaiwire.Member) (early, start, later string) {
+		c.pluginMode = mode
+		const body = `{"prompt":[0],"max_tokens":3,"ignore_eos":true,"stream":true,"stream_options":{"include_usage":true}}`
+		request := openaiwire.AppendEditedObject(nil, body, append(c.listIdentityChanges(), changes...)...)
+		response, _ := c.fetchBody(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), request) // A failure has no events.
+		early, later, _ = strings.Cut(response, "event: "+vllmplugin.StartEvent+"\ndata: ")
+		start, later, _ = strings.Cut(later, "\n")
+		return early, start, later
+	}
+	const expectedUsage = `"completion_tokens":3`
+	_, _, later := fetchEvents(vllmplugin.ModeUsage)
+	support.reportsUsage = strings.Contains(later, expectedUsage)
+	early, encodedStart, later := fetchEvents(vllmplugin.ModeReplay, newReplayMember([]string{"0", "1"}))
+	start := vllmplugin.ParseStart([]byte(encodedStart))
+	support.replays = support.reportsUsage && start.IsReplayable && strings.Contains(early, `"token_ids":[0,1]`) && strings.Contains(later, expectedUsage)
+	support.replaysGrammars = support.replays && start.ReplaysGrammars
+	return support
 }

@@ -59,7 +59,6 @@ func TestRejectedImplicitLimitIsRemovedFromAStreamedResponse(t *testing.T) {
 	} {
 		mock := newMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
 			if body, _ := io.ReadAll(request.Body); gjson.GetBytes(body, "max_output_tokens").Exists() {
-				writer.Header().Set("Transfer-Encoding", "chunked")
 				fmt.Fprint(writer, rejection)
 			} else {
 				fmt.Fprint(writer, openingEvents, formatResponseEvent("response.completed", 2, `"response":{}`))
@@ -109,21 +108,25 @@ func TestContinuousUsageReachesOnlyThePrelude(t *testing.T) {
 }
 
 // requirePromptUsageInPreludes checks what a router records for a stream that is canceled after its first output.
-func requirePromptUsageInPreludes(t *testing.T, server *instance) {
+func requirePromptUsageInPreludes(t *testing.T, server *client) {
 	longPrompt := strings.Repeat("m1w3 ", 300)
 	requests := map[string]workerv1.Endpoint{
 		chatPrompt: chatEndpoint, chatPrompt + `,"frequency_penalty":1`: chatEndpoint, chatPrompt + `,"n":2`: chatEndpoint,
 		`"prompt":"` + longPrompt + `"`: textEndpoint, `"prompt":"m1w3","presence_penalty":1`: textEndpoint,
 	}
-	if server.hasPlugin {
+	if server.plugin.reportsUsage {
 		requests[`"input":"m1w3","max_output_tokens":2`] = responsesEndpoint
 	}
 	for members, endpoint := range requests {
-		request := &workerv1.Request{Endpoint: endpoint, Body: []byte("{" + members + "}"), IsStreamed: true, MaxTokens: 2}
+		request := &workerv1.Request{Endpoint: endpoint, Body: []byte("{" + members + "}"), IsStreamed: true, MaxTokens: 16}
 		outputs, end := runStream(t, server, request)
+		require.Empty(t, end.ErrorMessage, members)
+		if len(outputs) == 0 {
+			continue // vLLM lagged, and sent all tokens with the finish_reason.
+		}
 		require.Equal(t, []any{openaiwire.OutputPrelude, int(end.PromptTokenCount)}, []any{outputs[0].Kind, outputs[0].TokenCount}, members)
 		require.Positive(t, end.PromptTokenCount)
-		if strings.Contains(members, longPrompt) && (server.hasPlugin || server.model.Owner == llamaOwner) {
+		if strings.Contains(members, longPrompt) && (server.plugin.reportsUsage || server.model.Owner == llamaOwner) {
 			_, end = runStream(t, server, request)
 			require.Positive(t, end.CachedTokenCount)
 		}

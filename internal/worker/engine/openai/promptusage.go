@@ -2,6 +2,7 @@ package openai
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/tidwall/gjson"
@@ -22,9 +23,9 @@ func (c *call) requestPromptUsage(body clientBody, changes []openaiwire.Member) 
 	switch owner := c.model.Owner; {
 	case !c.request.IsStreamed:
 		return changes, nil
-	case c.hasPlugin:
-		c.pluginMode = vllmplugin.ModeUsage
-		return changes, extractPluginUsage
+	case c.plugin.reportsUsage:
+		c.pluginMode = cmp.Or(c.pluginMode, vllmplugin.ModeUsage)
+		return changes, extractPluginEvents
 	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES:
 		return changes, nil
 	case owner == llamaOwner && !body.members["return_progress"].Bool():
@@ -41,12 +42,19 @@ func setMember(changes []openaiwire.Member, member openaiwire.Member) []openaiwi
 	return append(slices.DeleteFunc(changes, func(change openaiwire.Member) bool { return change.Name == member.Name }), member)
 }
 
-func extractPluginUsage(relay *engine.Relay, name string, data []byte) []byte {
-	if name != vllmplugin.UsageEvent {
+func extractPluginEvents(relay *engine.Relay, name string, data []byte) []byte {
+	switch name {
+	case vllmplugin.StartEvent:
+		start := vllmplugin.ParseStart(data)
+		relay.SetPromptUsage(start.PromptTokenCount, start.CachedTokenCount)
+		if start.IsReplayable {
+			relay.EnableReplay()
+		}
+	case vllmplugin.TokensEvent:
+		relay.WriteConsumedTokens(data)
+	default:
 		return data
 	}
-	usage := gjson.ParseBytes(data)
-	relay.SetPromptUsage(uint32(usage.Get("prompt_tokens").Uint()), uint32(usage.Get("cached_tokens").Uint()))
 	return nil
 }
 

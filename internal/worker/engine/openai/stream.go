@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/rawsocket"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 )
 
 // A stream resets its idle timer at most idleTimerSteps times in each timeout.
@@ -21,36 +22,64 @@ var streamPoller rawsocket.Poller
 // forwardRequest sends the client's request to the engine, and the engine's response to the sink.
 func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	body := parseClientBody(c.request.Body)
-	resumption := c.selectDialect(body)
-	// A response without tokens restarts, because it may yet begin with reasoning.
+	engineDialect, canReplay := c.selectDialect(body), c.canReplay(body)
+	saved := decodeCheckpoint(c.request.Checkpoint, nil)
 	switch hasCheckpoint := len(c.request.Checkpoint) > 0; {
-	case c.request.OnlyIfResumable && resumption == nil:
+	case c.request.OnlyIfResumable && !canReplay && engineDialect == nil:
 		return newResumptionFailure("the request has only_if_resumable, and the engine reports no token IDs for it")
 	case !c.request.IsResumption:
-	case resumption == nil || !hasCheckpoint && c.request.ResumeTokenCount > 0:
+	case !hasCheckpoint && c.request.ResumeTokenCount == 0 && (canReplay || engineDialect != nil):
+		// A response without tokens restarts, because it may yet begin with reasoning.
+	case hasCheckpoint && canReplay && !saved.hasTruncation:
+		return c.replayResponse(ctx, body, saved)
+	case hasCheckpoint && engineDialect != nil && !saved.needsReplay:
+		return c.continueResponse(ctx, body, engineDialect, saved)
+	default:
 		return newResumptionFailure("the engine reports no token IDs for such a request")
-	case hasCheckpoint:
-		return c.continueResponse(ctx, body, resumption)
 	}
-	changes, extractUsage := c.requestPromptUsage(body, c.listChanges(body))
-	var tokenIDField *engine.TokenIDField
-	if resumption != nil {
-		tokenIDField, changes = resumption.tokenIDFields[c.request.Endpoint], append(changes, resumption.tokenIDMembers...)
+	switch {
+	case canReplay:
+		c.pluginMode = vllmplugin.ModeReplay
+	case engineDialect != nil:
+		return c.sendClientRequest(ctx, body, exchange{changes: engineDialect.tokenIDMembers, tokenIDField: engineDialect.tokenIDFields[c.request.Endpoint]})
 	}
-	newFilter := func() *openingFilter {
-		return &openingFilter{relay: engine.NewRelay(c.request, c.sink, tokenIDField), extractUsage: extractUsage}
+	return c.sendClientRequest(ctx, body, exchange{})
+}
+
+// exchange is what resumption adds to a request and its response.
+type exchange struct {
+	changes      []openaiwire.Member
+	tokenIDField *engine.TokenIDField
+	// wrapHandler may be nil.
+	wrapHandler func(eventHandler) eventHandler
+}
+
+// sendClientRequest sends body to the client's own endpoint.
+func (c *call) sendClientRequest(ctx context.Context, body clientBody, added exchange) *workerv1.End {
+	changes, extractUsage := c.requestPromptUsage(body, append(c.listChanges(body), added.changes...))
+	send := func(changes []openaiwire.Member, isRetryable func(*workerv1.End) bool) (_ *workerv1.End, hasOutput bool) {
+		path, encoded := openaiwire.GetPath(c.request.Endpoint), openaiwire.AppendEditedObject(nil, body.encoded, changes...)
+		relay := engine.NewRelay(c.request, c.sink, added.tokenIDField)
+		if !c.request.IsStreamed {
+			return c.relayBody(ctx, path, encoded, relay), false
+		}
+		filter := &openingFilter{relay: relay, extractUsage: extractUsage, isRetryable: isRetryable}
+		handle := filter.handleEvent
+		if added.wrapHandler != nil {
+			handle = added.wrapHandler(handle)
+		}
+		end := c.streamEvents(ctx, path, encoded, handle)
+		return end, relay.HasOutput()
 	}
 	// vLLM and SGLang reject a limit that exceeds what the prompt
 	// leaves of the context, which is then the lower limit.
 	if limit, needsLimit := c.getImplicitLimit(body); needsLimit {
-		filter := newFilter()
-		filter.isRetryable = c.mayBeLimitRejection
-		end := c.relayResponse(ctx, openaiwire.AppendEditedObject(nil, body.encoded, append(changes, limit)...), filter)
-		if filter.hasReleased || !filter.isRetryable(end) || ctx.Err() != nil {
+		if end, hasOutput := send(append(changes, limit), c.mayBeLimitRejection); hasOutput || !c.mayBeLimitRejection(end) || ctx.Err() != nil {
 			return end
 		}
 	}
-	return c.relayResponse(ctx, openaiwire.AppendEditedObject(nil, body.encoded, changes...), newFilter())
+	end, _ := send(changes, nil)
+	return end
 }
 
 // contextErrorPattern matches the messages with which engines reject a token limit that exceeds the context.
@@ -66,16 +95,12 @@ func (c *call) mayBeLimitRejection(end *workerv1.End) bool {
 		c.model.ContextLength > 0 && len(c.request.Body)+int(c.request.TokenLimit) > int(c.model.ContextLength)
 }
 
-func (c *call) relayResponse(ctx context.Context, body []byte, filter *openingFilter) *workerv1.End {
-	path := openaiwire.GetPath(c.request.Endpoint)
-	if c.request.IsStreamed {
-		return c.streamEvents(ctx, path, body, filter.handleEvent)
-	}
+func (c *call) relayBody(ctx context.Context, path string, body []byte, relay *engine.Relay) *workerv1.End {
 	response, failure := c.fetchBody(ctx, path, body)
 	if failure != nil {
 		return failure
 	}
-	return filter.relay.WriteBody(response)
+	return relay.WriteBody(response)
 }
 
 // streamEvents passes the events of the response to body to handle, and returns its result or the failure.
@@ -84,7 +109,10 @@ func (c *call) streamEvents(ctx context.Context, path string, body []byte, handl
 	if failure != nil {
 		return failure
 	}
-	parser := &eventParser{handle: handle, isChunked: len(opened.response.TransferEncoding) > 0}
+	parser := &eventParser{handle: handle, isChunked: len(opened.response.TransferEncoding) > 0, remainingSize: opened.response.ContentLength}
+	if opened.response.ContentLength == 0 {
+		parser.err = errEarlyEnd
+	}
 	var resetAt time.Time
 	consume := func(data []byte) (isDone bool) {
 		isDone = parser.parseBody(data)

@@ -44,9 +44,8 @@ func (c *call) getVocabulary(ctx context.Context) (map[string]string, *workerv1.
 	return c.vocabulary.tokenIDs, nil
 }
 
-// readCheckpoint decodes the request's checkpoint, with the IDs that the vocabulary can restore.
-func (c *call) readCheckpoint(ctx context.Context, body clientBody) (checkpoint, *workerv1.End) {
-	saved := decodeCheckpoint(c.request.Checkpoint, nil)
+// restoreTokenIDs returns saved, the request's checkpoint, with the IDs that the vocabulary can restore.
+func (c *call) restoreTokenIDs(ctx context.Context, body clientBody, saved checkpoint) (checkpoint, *workerv1.End) {
 	// With a stop sequence, one event can join tokens whose text is that of a single other
 	// token. A greedy engine generates them again instead.
 	if !saved.lacksTokenIDs || len(body.members["stop"].Array()) > 0 && c.isGreedy(body) {

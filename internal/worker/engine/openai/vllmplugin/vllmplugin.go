@@ -4,6 +4,7 @@ package vllmplugin
 
 import (
 	"embed"
+	"encoding/json"
 	"io/fs"
 	"os"
 )
@@ -11,12 +12,39 @@ import (
 // ModeHeader activates the plugin for one streamed request. Clients cannot set an engine's headers.
 const ModeHeader = "Gulmora-Plugin-Mode"
 
-// ModeUsage is the value of ModeHeader that adds a UsageEvent to the stream.
-const ModeUsage = "usage"
+// Values of ModeHeader.
+const (
+	// ModeUsage adds a StartEvent to the stream.
+	ModeUsage = "usage"
+	// ModeReplay also puts the ID of each token in token_ids or in a TokensEvent.
+	// The response begins with the tokens of TokenIDsArgument, and their events.
+	ModeReplay = "replay"
+)
 
-// UsageEvent is the name of the event that precedes the first token. Its data is
-// a usage object that describes the prompt.
-const UsageEvent = "gulmora.usage"
+// TokenIDsArgument is the member of a request's vllm_xargs whose string is a JSON array of token IDs.
+const TokenIDsArgument = "gulmora_token_ids"
+
+// StartEvent is the name of the event that precedes the first token that the engine generates.
+const StartEvent = "gulmora.start"
+
+// TokensEvent is the name of an event whose data is the JSON array of the IDs of tokens for which a parser has no event.
+const TokensEvent = "gulmora.tokens"
+
+// Start is the data of a StartEvent.
+type Start struct {
+	PromptTokenCount uint32 `json:"prompt_tokens"`
+	CachedTokenCount uint32 `json:"cached_tokens"`
+	// IsReplayable means that a replay continues this response exactly.
+	IsReplayable bool `json:"is_replayable"`
+	// ReplaysGrammars means that a grammar does not prevent that on this server.
+	ReplaysGrammars bool `json:"replays_grammars"`
+}
+
+// ParseStart returns the zero value for invalid data.
+func ParseStart(data []byte) (start Start) {
+	_ = json.Unmarshal(data, &start)
+	return start
+}
 
 // SwapExtension is the value of vLLM's --worker-extension-cls that adds the RPCs of a swap.
 const SwapExtension = "gulmora_vllm.swap.SwapExtension"

@@ -7,7 +7,8 @@ def register():
     try:
         from . import prefix_cache
         prefix_cache.report_failed_resets()
-        from . import serving
+        from . import grammar, serving
+        grammar.wrap_compilation()
         serving.wrap_handlers()
     except Exception:
         logging.getLogger(__name__).exception("the gulmora plugin does not support this version of vLLM")

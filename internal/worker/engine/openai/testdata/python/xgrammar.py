@@ -1,0 +1,8 @@
+"""The CPU installation of vLLM lacks xgrammar, whose one kernel it needs for every grammar backend."""
+import torch
+
+
+def apply_token_bitmask_inplace(logits, bitmask, indices=None):
+    token_ids = torch.arange(logits.shape[1])
+    for row in range(len(logits)) if indices is None else indices:
+        logits[row, (bitmask[row, token_ids // 32] >> (token_ids % 32)) & 1 == 0] = float("-inf")
