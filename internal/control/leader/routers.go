@@ -51,6 +51,7 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 	}
 	if l.findRunningView(renewal.GetRouter(), queued.receivedAt.Boot) == nil {
 		l.plan = nil // It lacks this router's load.
+		view.divergence, view.divergentWorkers = nil, nil
 	}
 	view.renewal, view.receivedAt, view.report = renewal, queued.receivedAt.Boot, queued.request.GetReport()
 	view.roundTrip, view.diskError = queued.request.GetRoundTrip().AsDuration(), queued.request.GetDiskError()

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
@@ -42,11 +43,18 @@ func (a *checkedApplication) Apply(entry consensus.Entry) error {
 		residents = a.node.world.listResidentVersions(before)
 	}
 	w, wasRecovering := a.node.world, a.GetState().IsRecovering()
-	if err := a.Coordinator.Apply(entry); err != nil || a.cursor.Generation <= w.checker.abandonedGeneration {
+	if err := a.Coordinator.Apply(entry); err != nil {
 		return err
 	}
 	after := a.GetState().GetDesiredState()
 	isNewWave := after.GetEpoch() != previousEpoch || after.GetWaveIndex() != previousWaveIndex
+	if a.cursor.Generation <= w.checker.abandonedGeneration {
+		// A copy from a recovery can finish it again, and then continues the routers' history.
+		if isNewWave && slices.ContainsFunc(w.routers, func(member *router) bool { return member.wouldAccept(after) }) {
+			w.checker.recordWave(after)
+		}
+		return nil
+	}
 	if a.isOverridden {
 		if isNewWave && entry.Index > w.checker.lastWaveIndex {
 			w.checker.recordWave(after)

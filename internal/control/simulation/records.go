@@ -34,6 +34,10 @@ func (d *recordDisk) knowsWave(logIndex uint64) bool {
 	return d.record.GetServing().GetPosition().GetLogIndex() >= logIndex
 }
 
+func (d *recordDisk) wouldAccept(desired *controlv1.DesiredState) bool {
+	return controlapi.CheckContinuity(controlapi.GetPosition(d.record, nil), desired) == nil
+}
+
 // replaceRecordDisk erases disk or restores an earlier image, and reports whether it did.
 func (w *world) replaceRecordDisk(disk *recordDisk) bool {
 	if disk.isWitness || len(disk.images) == 0 {
@@ -83,7 +87,7 @@ func (s *site) advanceRecord(member *worker) {
 
 func (w *worker) acceptState(desired *controlv1.DesiredState) {
 	isKnown := desired.GetLogIndex() <= w.acceptedIndex && w.record == w.acceptedRecord
-	if !isKnown && controlapi.CheckContinuity(controlapi.GetPosition(w.record, nil), desired) == nil {
+	if !isKnown && w.wouldAccept(desired) {
 		w.saveRecord(controlapi.AdvanceEpochRecord(w.record, desired, w.Name))
 		w.acceptedIndex, w.acceptedRecord = desired.GetLogIndex(), w.record
 	}
