@@ -38,3 +38,6 @@ From the crash until the cancellation commits, in virtual time with round trips 
 | --- | --- | --- |
 | Before | 1.27 | 1.34 |
 | After | 1.05 | 1.12 |
+
+On real processes, `gulmora lab run scenarios/faults/early-release.yaml --case released/silent-crash` in alternating runs on a busy
+32-core host delayed the slowest first token by 1.49, 1.49 and 1.47 s before, and by 1.18, 1.27 and 1.23 s after.

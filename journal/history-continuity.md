@@ -23,11 +23,14 @@ record deliberately names the previous epoch, so no seed ever lost a quorum in a
 | Each new leader logs a random ID | Changes the desired state at every election, which adds a round trip to the retry of an early release. |
 | Every entry carries its process's ID, and a change of the desired state appends it | Chosen: 10 bytes an entry, no extra entry. Disks change only while a process is stopped, so every fork starts a new branch. |
 
-Refusing was not enough. Three further rules came from the model and the simulation:
+Refusing was not enough. Four further rules came from the model and the simulation:
 
 - A refusing router still reported capacity, so the forked group could commit a wave that nobody served, and then win the recovery.
   The leader now discards those reports (`BROKEN_COUNT_DIVERGENT_REPORTS`).
 - Ordering records by epoch and log index let a fork at an earlier wave win. The wave now precedes the index (`BROKEN_ORDER_BY_LOG_INDEX`).
+- A branch first began at its own first change. Renewals take log indexes without changing the state, so a copy's new branch could begin
+  *after* the router's lost entry, which then seemed to be in the old branch. The model missed this, because its indexes had no gaps; 2 of about 9,000 seeds broke the epoch
+  order. A branch now begins right after the previous change (`BROKEN_BRANCH_BEGINS_AT_ITS_FIRST_CHANGE`).
 - Disks copied *during* a recovery, and restored after a later one, left a recovering group that every router ignored and
   no override could end. Found as a liveness violation within 200 focused seeds.
 

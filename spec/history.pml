@@ -43,6 +43,8 @@ DesiredState copy;
 /* The router's epoch record. */
 DesiredState record;
 bool has_fence_passed;
+/* Log entries since the last change of the desired state. */
+byte renewal_count;
 
 /* Not known to the protocol. */
 DesiredState accepted;
@@ -110,8 +112,17 @@ inline end_wave(state) {
 }
 
 inline stamp_state() {
-	group.log_index++;
-	group.fork_index = (era == REPLACED && group.fork_index == 0 -> group.log_index : group.fork_index)
+	if
+	:: era == REPLACED && group.fork_index == 0 ->
+#ifdef BROKEN_BRANCH_BEGINS_AT_ITS_FIRST_CHANGE
+		group.fork_index = group.log_index + renewal_count + 1
+#else
+		group.fork_index = group.log_index + 1
+#endif
+	:: else
+	fi;
+	group.log_index = group.log_index + renewal_count + 1;
+	renewal_count = 0
 }
 
 inline commit_wave(cohorts) {
@@ -155,6 +166,7 @@ active proctype Control() {
 	:: d_step { CAN_CHANGE && group.moving != 0 && has_fence_passed -> end_wave(group); stamp_state() }
 	/* Any other change, with which a copy outruns the router's log index. */
 	:: d_step { CAN_CHANGE && era == REPLACED -> stamp_state() }
+	:: d_step { era == REPLACED && group.log_index + renewal_count < LAST_INDEX -> renewal_count++ }
 	:: d_step { era == ORIGINAL -> assign(copy, group); skip }
 	:: d_step {
 		era == ORIGINAL ->

@@ -195,6 +195,18 @@ func TestRoutersRefuseAGroupThatLostTheirHistory(t *testing.T) {
 	}
 }
 
+func TestRoutersRefuseACopyThatLostOnlyALaterWave(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(`start_rollout {version: "v2" options {canary_share: 0.1 bake {seconds: 3600}}}`)
+	f.runFor(4 * time.Second)
+	olderDisk := f.takeBackup()
+	f.endBake(true)
+	f.runUntilState("active")
+	f.replaceControlDisks(olderDisk, `drain_node {name: "s0-w0" drained: true}`)
+	f.runFor(11 * time.Second)
+	require.Zero(t, f.getRemainingLease(0))
+}
+
 func TestRouterWithAnEmptyDiskGetsNoLeaseIfItsWorkersKnowALaterEpoch(t *testing.T) {
 	f := newFleet(t, true)
 	olderDisk := f.takeBackup()

@@ -13,16 +13,19 @@ import (
 // branches can compare only its group, its log index and its epoch.
 const maxBranchCount = 32
 
-// extendLineage attributes this entry's change of the desired state to its proposer.
+// extendLineage attributes this entry's change of the desired state to its proposer. It must run
+// before the state's log index changes. A branch begins right after the previous change, because
+// a lost log may have had changes at the indexes in between.
 func (t transition) extendLineage() {
 	lineage := t.desired.GetLineage()
 	if t.GetClusterVersion() < core.ClusterVersion4 || t.leaderID == 0 || controlapi.FindBranch(lineage, t.index).GetLeaderId() == t.leaderID {
 		return
 	}
+	branch := &controlv1.Branch{LeaderId: t.leaderID, FirstIndex: min(t.desired.GetLogIndex()+1, t.index)}
 	t.desired.Lineage = &controlv1.Lineage{
 		GroupId:       cmp.Or(lineage.GetGroupId(), t.leaderID),
 		RecoveryIndex: lineage.GetRecoveryIndex(),
-		Branches:      appendBounded(slices.Clone(lineage.GetBranches()), &controlv1.Branch{LeaderId: t.leaderID, FirstIndex: t.index}, maxBranchCount),
+		Branches:      appendBounded(slices.Clone(lineage.GetBranches()), branch, maxBranchCount),
 	}
 }
 

@@ -188,9 +188,9 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 
 // stampDesiredState records that this entry changed the desired state.
 func (t transition) stampDesiredState() {
+	t.extendLineage()
 	t.desired.LogIndex, t.desired.Baking = t.index, t.GetBakingRollout() != nil
 	t.desired.PreviousQueued = t.isPreviousQueued()
-	t.extendLineage()
 }
 
 // appendBounded appends element, and drops the oldest elements above maxLength.

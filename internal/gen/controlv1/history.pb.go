@@ -90,7 +90,8 @@ func (x *Lineage) GetBranches() []*Branch {
 type Branch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and new in each process.
-	LeaderId      uint64 `protobuf:"fixed64,1,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	LeaderId uint64 `protobuf:"fixed64,1,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	// The index after the previous branch's last change.
 	FirstIndex    uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -625,6 +625,15 @@
     - file: controlapi/history.go
       old: "switch branch := FindBranch(lineage, position.GetLogIndex()); {"
       new: "switch branch := FindBranch(lineage, position.GetLogIndex()); { case true:"
+- name: branch-begins-at-first-change
+  rule: A branch covers the log indexes since the previous change of the desired state.
+  rare: true
+  unit_test: {package: control/leader, name: TestRoutersRefuseACopyThatLostOnlyALaterWave}
+  faults: [every control disk restored, quorum loss in a rollout phase]
+  edits:
+    - file: control/state/lineage.go
+      old: "min(t.desired.GetLogIndex()+1, t.index)"
+      new: "t.index"
 - name: branch-not-checked
   rule: A node refuses a group that has reused the log index of its last state.
   unit_test: {package: controlapi, name: TestContinuityOfAHistory}
