@@ -77,6 +77,18 @@ func countCohorts(desired *controlv1.DesiredState) map[string]int {
 	return counts
 }
 
+// countMovingCohorts returns the cohorts with clients that the pending wave takes from version.
+func countMovingCohorts(desired *controlv1.DesiredState, version string) (count int) {
+	for _, group := range controlapi.ListLaggingGroups(desired) {
+		for cohort := range core.DecodeCohortSet(group.GetCohorts()).Intersect(controlapi.GetMovingCohorts(desired)).All() {
+			if cohort < clientCohortCount && group.GetVersion().GetName() == version {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // hasAcceptedShedding also covers an idle fleet, in which nothing is shed.
 func hasAcceptedShedding(rollout *controlv1.Rollout, proposal proposalRecord) bool {
 	return rollout.GetOptions().GetUrgent() || rollout.GetOptions().GetAcceptShedding() || proposal.cohortStreamCount == 0
@@ -108,12 +120,20 @@ func (c *checker) checkLoadedCapacity(state *state.State, proposal proposalRecor
 		loadedAt, wasLoaded := counted.loadedAt[version]
 		return wasLoaded && loadedAt >= c.getOldestSample(proposal.proposedAt)
 	})
-	// A fleet that is already overloaded may move to a version that has as many slots, and at least one.
-	previousSlotCount := c.world.sumAssignedSlots(desired, desired.GetPrevious().GetName(), func(counted *worker) bool {
-		hasLease := func(holder *router) bool { return holder.Site == counted.Site && holder.hasLease() }
-		return counted.getVersionState(desired.GetPrevious()) == controlv1.VersionState_VERSION_STATE_READY && slices.ContainsFunc(c.world.routers, hasLease)
+	// These slots were visible to the leader for as long as any of its reports can be old.
+	previous := desired.GetPrevious().GetName()
+	previousSlotCount := c.world.sumAssignedSlots(desired, previous, func(counted *worker) bool {
+		isDrained := slices.Contains(desired.GetRegistry().GetDrainedSites(), string(counted.Site))
+		return !isDrained && counted.unavailableAt[previous] < c.getOldestSample(proposal.proposedAt)
 	})
-	if streamCount := countCohorts(desired)[version] * proposal.cohortStreamCount; slotCount < streamCount && (slotCount < max(previousSlotCount, 1) || len(desired.GetAssignments()) > 0) {
+	countExcessStreams := func(cohortCount int) int {
+		return max(cohortCount*proposal.cohortStreamCount-slotCount, 0) + max((clientCohortCount-cohortCount)*proposal.cohortStreamCount-previousSlotCount, 0)
+	}
+	cohortCount := countCohorts(desired)[version]
+	isExcessGrowing := countExcessStreams(cohortCount) > countExcessStreams(cohortCount-countMovingCohorts(desired, previous))
+	// A fleet that is already overloaded may move to a version that has as many slots.
+	isLikeForLike := slotCount >= previousSlotCount && len(desired.GetAssignments()) == 0
+	if streamCount := cohortCount * proposal.cohortStreamCount; slotCount < streamCount && (slotCount == 0 || isExcessGrowing && !isLikeForLike) {
 		reportViolation(InvariantAvailability, "wave %d of epoch %d admits %d streams at %s, which has %d loaded slots",
 			desired.GetWaveIndex(), desired.GetEpoch(), streamCount, version, slotCount)
 	}

@@ -19,7 +19,7 @@ const (
 	// hold half of the undrained slots.
 	InvariantCommitGate Invariant = "commit gate"
 	// InvariantAvailability requires that no wave moves more load to a version than its
-	// loaded workers carry, that no entry takes a worker from a version that needs it,
+	// loaded workers carry if that increases the fleet's excess load, that no entry takes a worker from a version that needs it,
 	// unless the operator accepted either, and that at most two versions admit requests.
 	InvariantAvailability Invariant = "availability"
 	// InvariantLiveSet requires that a router with a lease is in the replicated live set.
