@@ -26,12 +26,13 @@ type Input struct {
 	Weights        map[core.VersionName]core.Digest `yaml:"-"`
 	SkipTokenCheck bool                             `yaml:"-"`
 
-	Facts    checker.Facts   `yaml:",inline"`
-	Rollouts []Rollout       `yaml:"rollouts"`
-	Windows  []Window        `yaml:"windows"`
-	Events   []Event         `yaml:"events"`
-	Links    []LinkBytes     `yaml:"-"`
-	Staging  []StagingSample `yaml:"-"`
+	Facts      checker.Facts   `yaml:",inline"`
+	Rollouts   []Rollout       `yaml:"rollouts"`
+	Windows    []Window        `yaml:"windows"`
+	Events     []Event         `yaml:"events"`
+	Links      []LinkBytes     `yaml:"-"`
+	Staging    []StagingSample `yaml:"-"`
+	Migrations Migrations      `yaml:"-"`
 	// Expectations holds those that the caller has evaluated itself.
 	Expectations []Expectation `yaml:"-"`
 }

@@ -47,6 +47,7 @@ type Report struct {
 	// InvalidOutcomes counts the requests that were invalid on purpose.
 	InvalidOutcomes map[string]int `json:"invalid_outcomes,omitempty"`
 	Links           []LinkBytes    `json:"links,omitempty"`
+	Migrations      Migrations     `json:"migrations,omitzero"`
 	Events          []Event        `json:"events,omitempty"`
 	Series          []Sample       `json:"series"`
 
@@ -91,6 +92,7 @@ func Build(ctx context.Context, input Input) (*Report, error) {
 		ConnectTime:     merged.Statistics.ConnectTime.computePercentiles(),
 		InvalidOutcomes: merged.Statistics.InvalidOutcomes,
 		Links:           input.Links,
+		Migrations:      input.Migrations,
 		Events:          input.Events,
 		Series:          merged.Statistics.computeSeries(),
 		summary:         merged,

@@ -79,7 +79,7 @@ func (r *Report) describeVerdict() string {
 func (r *Report) buildTables() []table {
 	return slices.DeleteFunc([]table{
 		r.buildLinkTable(), r.buildEpochTable(), r.buildThroughputTable(), r.buildTrafficTable(), r.buildLatencyTable(),
-		r.buildErrorTable(), r.buildRolloutTable(), r.buildTransferTable(), r.buildClientTable(), r.buildExpectationTable(), r.buildViolationTable(),
+		r.buildErrorTable(), r.buildRolloutTable(), r.buildTransferTable(), r.buildMigrationTable(), r.buildClientTable(), r.buildExpectationTable(), r.buildViolationTable(),
 	}, func(section table) bool { return len(section.Rows) == 1 })
 }
 

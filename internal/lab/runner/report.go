@@ -89,9 +89,10 @@ func (r *run) buildReport(ctx context.Context) (*report.Report, error) {
 	for _, tracker := range r.trackers {
 		input.Staging = append(input.Staging, tracker.samples...)
 	}
-	var err error
-	input.Facts, err = r.collectFacts(ctx)
-	if err := errors.Join(err, r.cluster.SaveMetrics(ctx), r.cluster.Close()); err != nil {
+	var factsErr, metricsErr error
+	input.Facts, factsErr = r.collectFacts(ctx)
+	input.Migrations, metricsErr = r.measureMigrations(ctx)
+	if err := errors.Join(factsErr, metricsErr, r.cluster.SaveMetrics(ctx), r.cluster.Close()); err != nil {
 		return nil, err
 	}
 	input.Expectations = r.failures
