@@ -8,8 +8,8 @@ import (
 const (
 	// Above maxSeparatedShare of unmovable streams, too few workers could be kept free of them.
 	maxSeparatedShare = 0.8
-	// maxPoolBacklog is the prefill backlog above which a request leaves its pool.
-	maxPoolBacklog = 300 * time.Millisecond
+	// MaxStartBacklog is the prefill backlog above which a new request is better served by another worker.
+	MaxStartBacklog = 300 * time.Millisecond
 	// MaxMigrationBacklog is the prefill backlog up to which a worker takes a router's migrations.
 	// It keeps the engine busy between the router's passes, and bounds the delay of new requests.
 	MaxMigrationBacklog = 200 * time.Millisecond
@@ -64,7 +64,7 @@ func (p Policy) ChooseWorker(workers []Worker, request Request) (choice Choice, 
 	}
 	maxUtilization := getUtilizationLimit(workers, max(p.AffinityLoadFactor, defaultLoadFactor))
 	isAcceptable := func(worker Worker) bool {
-		return worker.hasFreeSlot() && worker.getNextUtilization() <= maxUtilization && worker.Backlog <= maxPoolBacklog
+		return worker.hasFreeSlot() && worker.getNextUtilization() <= maxUtilization && worker.Backlog <= MaxStartBacklog
 	}
 	choice, ok = p.chooseAmong(workers[start:end], request)
 	choice.Index += start

@@ -96,3 +96,20 @@ func TestSiteWithoutTheVersionSharesTheSlotsOfAFullSite(t *testing.T) {
 		require.InDelta(t, meanWaits[1], meanWaits[0], float64(2*time.Second))
 	})
 }
+
+func TestCutoverQueuesAtTheRouterSoThatLaterWorkersShareThePrefill(t *testing.T) {
+	const requestCount = 30
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first := f.addEngine(requestCount, digest1)
+		f.calibratePrefill()
+		f.assignDrains()
+		calibrationCount := first.countPrefills()
+		for range requestCount {
+			f.startPrompt("", testPromptSize, 100)
+		}
+		time.Sleep(10 * testPrefillDuration)
+		second := f.addEngine(requestCount, digest1)
+		time.Sleep(12 * testPrefillDuration)
+		require.Equal(t, requestCount, first.countPrefills()-calibrationCount+second.countPrefills())
+	})
+}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
@@ -107,12 +106,4 @@ func (p *workerPool) surveyMigrationTargets(digest core.Digest, now time.Time) (
 		}
 	}
 	return targets
-}
-
-// countMigrationOffer returns the slots that other sites' migrations may take: those that this site's
-// drains do not need, and no more than its engines can prefill at once.
-func (p *workerPool) countMigrationOffer(digest core.Digest, now time.Time) int64 {
-	targets := p.surveyMigrationTargets(digest, now)
-	promptCount := 1 + int(balance.MaxMigrationBacklog/max(p.prefill.GetEstimate().MeanDuration, time.Millisecond))
-	return int64(max(min(targets.spareSlotCount, promptCount*targets.workerCount), 0))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/router/prefill"
 	"github.com/gulmora/gulmora/internal/router/spill"
 	"github.com/gulmora/gulmora/internal/router/waitqueue"
@@ -151,8 +152,9 @@ func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position
 	if s.queue.HasPredecessor(entry, position) {
 		return attempt{}
 	}
+	request.waitsForPrefill = request.purpose == spill.PurposeStart && s.queue.IsShortagePlanned(request.digest, request.now)
 	chosen := s.choosePreferredLocked(request)
-	if chosen.upstream == nil {
+	if chosen.upstream == nil && !chosen.isBusy {
 		chosen = s.workers.chooseLastResort(request)
 	}
 	if chosen.upstream == nil && entry.IsQueued() {
@@ -176,10 +178,11 @@ func (s *scheduler) assignMigrationSlot(request *slotRequest) attempt {
 }
 
 func (s *scheduler) choosePreferredLocked(request *slotRequest) placement {
-	if chosen := s.workers.chooseHealthyWorker(request); chosen.upstream != nil {
-		return chosen
+	chosen := s.workers.chooseHealthyWorker(request)
+	if chosen.upstream == nil {
+		chosen.upstream = s.peers.choosePeer(request)
 	}
-	return placement{upstream: s.peers.choosePeer(request)}
+	return chosen
 }
 
 func (s *scheduler) reserveSlot(request *slotRequest, chosen *upstream) attempt {
@@ -194,7 +197,7 @@ func (s *scheduler) reserveSlotLocked(request *slotRequest, chosen placement) at
 	if target == nil {
 		return attempt{}
 	}
-	s.lastStreamID++
+	s.lastStreamID, target.assignedAt = s.lastStreamID+1, request.now
 	target.addStream(s.lastStreamID, request.stream)
 	if request.needsIsolation {
 		target.nextIsolationAt = request.now.Add(isolationRetryInterval)
@@ -265,6 +268,7 @@ func (s *scheduler) sampleOffer() spill.Offer {
 	offer.Queues = map[core.Digest]spill.QueueState{}
 	for digest := range offer.Start {
 		if s.queue.IsShortagePlanned(digest, now) {
+			offer.Start[digest] = min(offer.Start[digest], int64(s.workers.countPrefillRoom(digest, balance.MaxStartBacklog, now)))
 			offer.Queues[digest] = spill.QueueState{SlotCount: s.workers.countReadySlots(digest, now), WaitDuration: s.queue.GetLongestWait(digest, now)}
 		}
 	}

@@ -28,6 +28,9 @@ type slotRequest struct {
 	isMigration, isPeerMigration bool
 	// Of a new stream, at most one is set. mayBeUnmovable means that only an engine can tell.
 	isUnmovable, mayBeUnmovable bool
+	// waitsForPrefill means that the request queues at the router, not behind an engine's backlog.
+	// It can then take a worker that is yet to finish loading, or one of another site.
+	waitsForPrefill bool
 }
 
 func (r *slotRequest) setMigration(mayUsePeer bool, excluded []*upstream) {
@@ -40,6 +43,8 @@ func (r *slotRequest) setMigration(mayUsePeer bool, excluded []*upstream) {
 // placement is the pools' answer to a slotRequest. upstream is nil if there is no slot.
 type placement struct {
 	upstream *upstream
+	// isBusy means that a healthy worker has a slot, but too long a backlog.
+	isBusy bool
 	// These become the fields of the attempt.
 	onlyIfResumable, isTransfer bool
 }

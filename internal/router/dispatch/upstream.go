@@ -47,9 +47,11 @@ type upstream struct {
 	// prefillByteCount is the prompts of the streamed attempts on a worker that have no token yet.
 	prefillByteCount atomic.Int64
 
-	// scheduler.mutex guards spillLink, nextIsolationAt and memoryLimit.
+	// scheduler.mutex guards spillLink, assignedAt, nextIsolationAt and memoryLimit.
 	// spillLink is nil for a worker.
 	spillLink *spill.Link[*upstream]
+	// assignedAt is the time of the latest attempt.
+	assignedAt time.Time
 	// nextIsolationAt is the earliest time for the next request that needs isolation.
 	nextIsolationAt time.Time
 	memoryLimit     memoryLimit

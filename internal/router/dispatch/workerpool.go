@@ -90,7 +90,7 @@ func (p *workerPool) chooseWorker(request *slotRequest, isEligible func(*worker)
 	if request.purpose == spill.PurposeLowPriority {
 		return p.chooseInView(request, viewIdle, func(candidate *worker) bool { return isEligible(candidate) && candidate.supportsPreemption() })
 	}
-	if chosen := p.chooseInView(request, viewFree, isEligible); chosen.upstream != nil {
+	if chosen := p.chooseInView(request, viewFree, isEligible); chosen.upstream != nil || chosen.isBusy {
 		return chosen
 	}
 	return p.chooseInView(request, viewPreemptible, isEligible)
@@ -107,7 +107,7 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 				Load:      candidate.getOccupiedSlotCount(view),
 				SlotCount: candidate.getSlotCount(),
 				Weight:    candidate.health.GetWeight(request.now),
-				Backlog:   estimate.GetDuration(int(candidate.prefillByteCount.Load())),
+				Backlog:   candidate.getBacklog(estimate),
 			})
 		}
 	}
@@ -122,11 +122,15 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 	if !ok {
 		return placement{}
 	}
+	chosen := p.candidates[choice.Index]
+	if request.waitsForPrefill && !choice.HasAffinity && chosen.countPrefillRoom(balance.MaxStartBacklog, estimate, request.now) == 0 {
+		return placement{isBusy: true}
+	}
 	if choice.HasAffinity {
 		p.metrics.affinityMatches.Inc()
 	}
 	p.unmovable.recordRequest(request)
-	return placement{upstream: p.candidates[choice.Index].upstream, onlyIfResumable: request.mayBeUnmovable && choice.Index >= pools.UnmovableEnd}
+	return placement{upstream: chosen.upstream, onlyIfResumable: request.mayBeUnmovable && choice.Index >= pools.UnmovableEnd}
 }
 
 // chooseMigrationCandidate packs only during a rollout, in which further drains follow.
@@ -179,9 +183,22 @@ func (p *workerPool) sampleOffer(now time.Time) spill.Offer {
 		}),
 	}
 	for digest := range offer.Start {
-		offer.Migration[digest] = p.countMigrationOffer(digest, now)
+		// Other sites' migrations get only what this site's drains do not need.
+		offer.Migration[digest] = int64(max(min(p.surveyMigrationTargets(digest, now).spareSlotCount, p.countPrefillRoom(digest, balance.MaxMigrationBacklog, now)), 0))
 	}
 	return offer
+}
+
+// countPrefillRoom returns the mean prompts that the workers of digest can start before each has maxBacklog.
+func (p *workerPool) countPrefillRoom(digest core.Digest, maxBacklog time.Duration, now time.Time) (promptCount int) {
+	estimate := p.prefill.GetEstimate()
+	for _, listed := range p.members {
+		if listed.isReady(digest) && listed.isHealthy(now) {
+			freeSlotCount := max(listed.getSlotCount()-listed.getOccupiedSlotCount(viewPreemptible), 0)
+			promptCount += min(freeSlotCount, listed.countPrefillRoom(maxBacklog, estimate, now))
+		}
+	}
+	return promptCount
 }
 
 // countReadySlots returns all slots of the healthy workers that have digest ready.
