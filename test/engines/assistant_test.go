@@ -16,6 +16,7 @@ import (
 
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
+	"github.com/openai/openai-go/v3/responses"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -88,6 +89,29 @@ func readAssistantResponse(t *testing.T, client openai.Client, prompt string, on
 	return fmt.Sprintf("%s %s %d+%d", description, choice.FinishReason, whole.Usage.PromptTokens, whole.Usage.CompletionTokens)
 }
 
+// readResponseEvents lists the events of /v1/responses. It calls onStart at the first.
+func readResponseEvents(t *testing.T, client openai.Client, prompt string, onStart func(), options ...option.RequestOption) (events string) {
+	parameters := responses.ResponseNewParams{Model: "gulmora", Input: responses.ResponseNewParamsInputUnion{OfString: openai.String(prompt)}, Temperature: openai.Float(0)}
+	stream := client.Responses.NewStreaming(t.Context(), parameters, options...)
+	defer stream.Close()
+	defer onStart()
+	var itemIDs []string
+	for stream.Next() {
+		onStart()
+		event := stream.Current()
+		if !slices.Contains(itemIDs, event.ItemID) {
+			itemIDs = append(itemIDs, event.ItemID)
+		}
+		events += fmt.Sprintf("%d %s item %d %q %d\n", event.SequenceNumber, event.Type, slices.Index(itemIDs, event.ItemID), event.Delta+event.Text, event.Response.Usage.OutputTokens)
+	}
+	assert.NoError(t, stream.Err())
+	return events
+}
+
+func stallAfter(eventCount int) []option.RequestOption {
+	return []option.RequestOption{option.WithHeader("Traceparent", traceParent), option.WithHeader("Tracestate", fmt.Sprint(withholdPrefix, eventCount))}
+}
+
 func TestReasoningAndToolCallsMigrateAndResumeAtEveryPosition(t *testing.T) {
 	const slotCount = 64
 	scripts := enginetest.Scripts{enginetest.NewScript(fmt.Sprintf(assistantScript, "Par|is", "Os|lo"))}
@@ -96,16 +120,25 @@ func TestReasoningAndToolCallsMigrateAndResumeAtEveryPosition(t *testing.T) {
 	lab := startFleet(t, fleetOptions{server: server, sites: newSites(1, 1), slotCount: slotCount})
 	expected := readAssistantResponse(t, lab.clients[0], scripts.GetPrompt(0), func() {})
 	require.Equal(t, `"\nTwo cities.\n" "\n\nLet me ask.\n" 2 IDs get_weather{"city":"Paris"} get_weather{"city":"Oslo"} tool_calls 1+`+fmt.Sprint(len(scripts[0])+1), expected)
+	expectedEvents := readResponseEvents(t, lab.clients[0], scripts.GetPrompt(0), func() {})
+	require.Regexp(t, `(?s)response.reasoning_text.delta.*response.output_text.delta.*response.completed`, expectedEvents)
 
 	// interruptStreams stalls one stream at each position from firstPosition to the finish_reason, and returns their number.
 	interruptStreams := func(client openai.Client, firstPosition int, interrupt func()) (streamCount float64) {
 		var started, ended sync.WaitGroup
+		// These stall in the reasoning and in the answer.
+		for _, position := range []int{12, 40} {
+			streamCount++
+			started.Add(1)
+			ended.Go(func() {
+				assert.Equal(t, expectedEvents, readResponseEvents(t, client, scripts.GetPrompt(0), sync.OnceFunc(started.Done), stallAfter(position)...))
+			})
+		}
 		for position := firstPosition; position <= 1+len(scripts[0]); position++ {
 			streamCount++
 			started.Add(1)
 			ended.Go(func() {
-				actual := readAssistantResponse(t, client, scripts.GetPrompt(0), sync.OnceFunc(started.Done),
-					option.WithHeader("Traceparent", traceParent), option.WithHeader("Tracestate", fmt.Sprint(withholdPrefix, position)))
+				actual := readAssistantResponse(t, client, scripts.GetPrompt(0), sync.OnceFunc(started.Done), stallAfter(position)...)
 				assert.Equal(t, expected, actual, "interrupted after %d events", position)
 			})
 		}

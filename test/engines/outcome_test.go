@@ -11,10 +11,10 @@ type jsonObject = map[string]any
 
 var (
 	// labelFields are those that the fleet sets.
-	labelFields = []string{"id", "model", "system_fingerprint", "epoch", "created"}
+	labelFields = []string{"id", "model", "system_fingerprint", "epoch", "created", "created_at"}
 	// variableFields differ between two equal calls to a real engine. The prefix
 	// cache changes the last digits of a logprob.
-	variableFields = []string{"id", "item_id", "created_at", "completed_at", "timings", "cached_tokens", "sequence_number", "content_index", "logprob"}
+	variableFields = []string{"id", "item_id", "completed_at", "timings", "cached_tokens", "sequence_number", "content_index", "logprob"}
 	// deltaFields hold the parts of a text.
 	deltaFields = []string{"content", "text", "delta"}
 )

@@ -9,11 +9,11 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
 
-var endpoints = map[workerv1.Endpoint]struct{ path, idPrefix string }{
-	workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: {"/v1/chat/completions", "chatcmpl-"},
-	workerv1.Endpoint_ENDPOINT_COMPLETIONS:      {"/v1/completions", "cmpl-"},
-	workerv1.Endpoint_ENDPOINT_RESPONSES:        {"/v1/responses", "resp_"},
-	workerv1.Endpoint_ENDPOINT_EMBEDDINGS:       {"/v1/embeddings", "embd-"},
+var endpoints = map[workerv1.Endpoint]struct{ path, idPrefix, creationTimeName string }{
+	workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: {"/v1/chat/completions", "chatcmpl-", "created"},
+	workerv1.Endpoint_ENDPOINT_COMPLETIONS:      {"/v1/completions", "cmpl-", "created"},
+	workerv1.Endpoint_ENDPOINT_RESPONSES:        {"/v1/responses", "resp_", "created_at"},
+	workerv1.Endpoint_ENDPOINT_EMBEDDINGS:       {"/v1/embeddings", "embd-", "created"},
 }
 
 // ListEndpoints returns the endpoints that engines serve.

@@ -67,9 +67,9 @@ func NewLabels(request *workerv1.Request) Labels {
 	id := Member{"id", QuoteString(endpoints[request.GetEndpoint()].idPrefix + request.GetResponseId())}
 	fingerprint := Member{"system_fingerprint", `"fp_` + hex.EncodeToString(digest[:min(len(digest), fingerprintSize)]) + `"`}
 	all := []Member{id, {"model", QuoteString(request.GetModelName())}, fingerprint, epoch}
-	// All chunks of a stream have one creation time, even if the worker changes.
-	if request.GetIsStreamed() && request.GetEndpoint() != workerv1.Endpoint_ENDPOINT_RESPONSES && request.GetCreatedAt() != 0 {
-		all = append(all, Member{"created", strconv.FormatInt(request.GetCreatedAt(), 10)})
+	// All events of a stream have one creation time, even if the worker changes.
+	if request.GetIsStreamed() && request.GetCreatedAt() != 0 {
+		all = append(all, Member{endpoints[request.GetEndpoint()].creationTimeName, strconv.FormatInt(request.GetCreatedAt(), 10)})
 	}
 	return Labels{endpoint: request.GetEndpoint(), id: id, epoch: epoch, all: all}
 }

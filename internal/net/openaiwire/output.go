@@ -107,6 +107,7 @@ func (e *Expander) AppendEvents(buffer []byte, output Output, mergesText bool) [
 	case OutputTemplate:
 		prefix, suffix, _ := bytes.Cut(output.Data, []byte{textPlaceholder})
 		e.template, e.textOffset = slices.Concat(prefix, suffix), uint32(len(prefix))
+		e.observeSequenceNumber(prefix)
 		return buffer
 	default:
 		e.observeSequenceNumber(output.Data)
@@ -114,12 +115,12 @@ func (e *Expander) AppendEvents(buffer []byte, output Output, mergesText bool) [
 	}
 }
 
-// observeSequenceNumber takes encoded events. In /v1/responses each has an Output of its own.
+// observeSequenceNumber reads the last of the encoded events.
 func (e *Expander) observeSequenceNumber(events []byte) {
 	if !bytes.Contains(events, []byte(`"sequence_number"`)) {
 		return
 	}
-	_, data, _ := bytes.Cut(events, []byte(eventPrefix))
+	data := events[bytes.LastIndex(events, []byte("\n"+eventPrefix))+1:]
 	if number := gjson.GetBytes(data, "sequence_number"); number.Exists() {
 		e.nextSequenceNumber = uint32(number.Uint()) + 1
 	}

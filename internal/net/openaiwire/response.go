@@ -16,6 +16,8 @@ const (
 	// KeepAlive is a comment line. It has no blank line after it, which some SDKs
 	// would decode as an empty event.
 	KeepAlive = ": ping\n"
+	// KeepAliveTokenCount is the number of tokens without an event for each KeepAlive, which is 3 s at 20 tokens/s.
+	KeepAliveTokenCount = 64
 	// DoneData is the data of DoneEvent.
 	DoneData = "[DONE]"
 	// DoneEvent ends the successful stream of a completion.
@@ -26,6 +28,14 @@ const (
 	eventPrefix = "data: "
 	eventSuffix = "\n\n"
 )
+
+// GetDueKeepAlive returns what a client gets for the last of silentCount tokens that have no event.
+func GetDueKeepAlive(silentCount int) []byte {
+	if silentCount%KeepAliveTokenCount != 0 {
+		return nil
+	}
+	return []byte(KeepAlive)
+}
 
 // QuoteString returns text as a JSON string. Invalid UTF-8 becomes U+FFFD.
 func QuoteString(text string) string {

@@ -12,9 +12,6 @@ import (
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
-// keepAliveTokenCount is the number of tokens without an event for each keep-alive, which is 3 s at 20 tokens/s.
-const keepAliveTokenCount = 64
-
 // Relay passes one response of an engine to a Sink. It sets the labels, reads the
 // usage and the end of the response, and changes nothing else. It is not safe for
 // concurrent use.
@@ -229,11 +226,8 @@ func (r *Relay) WriteConsumedTokens(tokenIDs []byte) {
 		r.writeLiteral(nil, 0)
 		return
 	}
-	var events []byte
-	if r.consumedCount++; r.consumedCount%keepAliveTokenCount == 0 {
-		events = []byte(openaiwire.KeepAlive)
-	}
-	r.writeMarkedRecord(events)
+	r.consumedCount++
+	r.writeMarkedRecord(openaiwire.GetDueKeepAlive(r.consumedCount))
 }
 
 func (r *Relay) writeMarkedRecord(events []byte) {

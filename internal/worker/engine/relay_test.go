@@ -154,9 +154,9 @@ func TestConsumedTokensAdvanceTheCheckpointAndKeepTheStreamAlive(t *testing.T) {
 	var sink kindSink
 	relay := NewRelay(newTestRequest(workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS), &sink, nil)
 	relay.EnableReplay()
-	for range keepAliveTokenCount {
+	for range openaiwire.KeepAliveTokenCount {
 		relay.WriteConsumedTokens([]byte("[5]"))
 	}
-	require.Equal(t, "P"+strings.Repeat("Mt", keepAliveTokenCount), string(sink.kinds))
+	require.Equal(t, "P"+strings.Repeat("Mt", openaiwire.KeepAliveTokenCount), string(sink.kinds))
 	require.Equal(t, openaiwire.KeepAlive, string(sink.body))
 }

@@ -15,15 +15,20 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
-// truncationMark, followed by a count, replaces a token ID in a record.
-// It discards the earlier IDs after that many.
-const truncationMark = "="
+// Marks replace a token ID in a record.
+const (
+	// truncationMark, followed by a count, discards the earlier IDs after that many.
+	truncationMark = "="
+	// checksumMark and itemIDMark precede the parts of a replaySummary that the records' text does not have.
+	checksumMark = "#"
+	itemIDMark   = "@"
+)
 
 // checkpoint is what the client has of a response.
 type checkpoint struct {
-	// text joins the answer, the reasoning and the tool calls.
-	text        string
-	toolCallIDs []string
+	// text is the answer, unless needsReplay.
+	text    string
+	summary replaySummary
 	// tokenIDs are in decimal. They can be ahead of text, because vLLM withholds
 	// the text that a stop sequence could begin with. They can also have gaps,
 	// because llama-server sends no event for a token that completes no text.
@@ -44,26 +49,40 @@ func decodeCheckpoint(records []byte, vocabulary map[string]string) checkpoint {
 		var text, tokenIDs []byte
 		text, tokenIDs, records = openaiwire.CutRecord(records)
 		if data, isEvent := openaiwire.CutRecordedEvent(text); isEvent {
-			chunkText, toolCallIDs := summarizeChunk(gjson.ParseBytes(data))
-			text, decoded.toolCallIDs = []byte(openaiwire.EscapeString(chunkText)), append(decoded.toolCallIDs, toolCallIDs...)
+			decoded.summary.addEvent(gjson.ParseBytes(data))
+		} else {
+			decoded.summary.addText(unescapeText(text))
+			escaped = append(escaped, text...)
 		}
-		escaped = append(escaped, text...)
 		if len(tokenIDs) == 0 && len(text) > 0 {
 			decoded.lacksTokenIDs, tokenIDs = true, []byte(vocabulary[unescapeText(text)])
 		}
-		for tokenID := range strings.SplitSeq(string(tokenIDs), ",") {
-			if countText, isMark := strings.CutPrefix(tokenID, truncationMark); isMark {
-				count, _ := strconv.ParseUint(countText, 10, 31) // findPosition verifies whatever remains.
-				decoded.tokenIDs, decoded.hasTruncation = decoded.tokenIDs[:min(int(count), len(decoded.tokenIDs))], true
-			} else if tokenID == engine.ReplayMark {
-				decoded.needsReplay = true
-			} else if tokenID != "" {
-				decoded.tokenIDs = append(decoded.tokenIDs, tokenID)
+		for entry := range strings.SplitSeq(string(tokenIDs), ",") {
+			if entry != "" {
+				decoded.applyEntry(entry)
 			}
 		}
 	}
 	decoded.text = unescapeText(escaped)
 	return decoded
+}
+
+// applyEntry takes a token ID or a mark. findPosition or a replay verifies the result, so it ignores invalid numbers.
+func (c *checkpoint) applyEntry(entry string) {
+	switch mark, argument := entry[:1], entry[1:]; {
+	case entry == engine.ReplayMark:
+		c.needsReplay = true
+	case mark == truncationMark:
+		count, _ := strconv.ParseUint(argument, 10, 31)
+		c.tokenIDs, c.hasTruncation = c.tokenIDs[:min(int(count), len(c.tokenIDs))], true
+	case mark == checksumMark:
+		checksum, _ := strconv.ParseUint(argument, 10, 32)
+		c.summary.checksum = uint32(checksum)
+	case mark == itemIDMark:
+		c.summary.itemIDs = append(c.summary.itemIDs, argument)
+	default:
+		c.tokenIDs = append(c.tokenIDs, entry)
+	}
 }
 
 func unescapeText(escaped []byte) string { return gjson.Parse(`"` + string(escaped) + `"`).Str }

@@ -3,6 +3,7 @@ package openai
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -119,9 +120,12 @@ func hasOneTextPrompt(body clientBody) bool {
 	if second := body.members["prompt"].Get("1"); body.members["prompt"].IsArray() && second.Exists() && second.Type != gjson.Number {
 		return false
 	}
-	for _, content := range body.members["messages"].Get("#.content").Array() {
-		if content.IsArray() && content.Get(`#(type!="text")`).Exists() {
-			return false
+	isOtherPart := func(part gjson.Result) bool { return !strings.HasSuffix(part.Get("type").Str, "text") }
+	for _, name := range []string{"messages", "input"} {
+		for _, message := range body.members[name].ForEach {
+			if content := message.Get("content"); content.IsArray() && slices.ContainsFunc(content.Array(), isOtherPart) {
+				return false
+			}
 		}
 	}
 	return true

@@ -2,11 +2,9 @@ package openai
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -29,74 +27,71 @@ var (
 // canReplay reports whether the plugin can continue the response to body.
 func (c *call) canReplay(body clientBody) bool {
 	isSet := func(name string) bool { return !isDefaultValue(name, body.members[name]) }
-	return c.plugin.replays && c.request.IsStreamed && c.request.Endpoint != workerv1.Endpoint_ENDPOINT_RESPONSES && hasOneTextPrompt(body) &&
+	hasGrammar := slices.ContainsFunc(grammarMembers, isSet) || !isDefaultValue("response_format", body.members["text"].Get("format"))
+	// The engine itself runs a tool that is not a function.
+	return c.plugin.replays && c.request.IsStreamed && hasOneTextPrompt(body) && !body.members["tools"].Get(`#(type!="function")`).Exists() &&
 		!body.members["stream_options"].Get("continuous_usage_stats").Bool() && !slices.ContainsFunc(unreplayableMembers, isSet) &&
-		(c.plugin.replaysGrammars || !slices.ContainsFunc(grammarMembers, isSet))
+		(c.plugin.replaysGrammars || !hasGrammar)
 }
 
 func newReplayMember(tokenIDs []string) openaiwire.Member {
 	return openaiwire.Member{Name: "vllm_xargs", Value: fmt.Sprintf(`{%q:%q}`, vllmplugin.TokenIDsArgument, formatTokenIDs(tokenIDs))}
 }
 
-// replayResponse generates the rest of another engine's response. It repeats the client's request, and
-// the plugin passes the checkpoint's tokens through vLLM's parsers before those that the engine generates.
+// replayResponse generates the rest of the response that saved describes, which may be empty. It repeats the client's
+// request, and the plugin passes the checkpoint's tokens through vLLM's parsers before those that the engine generates.
 func (c *call) replayResponse(ctx context.Context, body clientBody, saved checkpoint) *workerv1.End {
 	c.pluginMode = vllmplugin.ModeReplay
-	return c.convertRejection(ctx, c.sendClientRequest(ctx, body, exchange{
-		changes:     []openaiwire.Member{newReplayMember(saved.tokenIDs)},
-		wrapHandler: func(next eventHandler) eventHandler { return (&replayFilter{saved: saved, next: next}).handleEvent },
-	}))
+	var added exchange
+	if c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES {
+		recorder := &stepRecorder{Sink: c.sink, summary: saved.summary}
+		c.sink, added.wrappers = recorder, append(added.wrappers, recorder.wrapHandler)
+	}
+	if len(c.request.Checkpoint) == 0 {
+		return c.sendClientRequest(ctx, body, added)
+	}
+	expected := saved.summary
+	added.changes = []openaiwire.Member{newReplayMember(saved.tokenIDs)}
+	added.wrappers = append(added.wrappers, func(next eventHandler) eventHandler {
+		return (&replayFilter{expected: expected, next: next}).handleEvent
+	})
+	return c.convertRejection(ctx, c.sendClientRequest(ctx, body, added))
 }
 
 // replayFilter discards the events of the replayed tokens, once they have proved equal to the client's.
 type replayFilter struct {
-	saved checkpoint
-	next  eventHandler
-	// text and toolCallIDs are those of the replayed events.
-	text        strings.Builder
-	toolCallIDs []string
-	isVerified  bool
+	expected, replayed replaySummary
+	next               eventHandler
+	isVerified         bool
 }
 
 func (f *replayFilter) handleEvent(name string, data []byte) *workerv1.End {
 	switch {
 	case f.isVerified:
-		// A parser draws a new ID for each replayed call, and may repeat it in later events.
-		for index, toolCallID := range f.toolCallIDs {
-			if bytes.Contains(data, []byte(toolCallID)) {
-				data = bytes.ReplaceAll(data, []byte(`"id":`+toolCallID), []byte(`"id":`+f.saved.toolCallIDs[index]))
+		// The engine draws a new ID for each replayed item, and may repeat it in later events.
+		for index, itemID := range f.replayed.itemIDs {
+			if bytes.Contains(data, []byte(itemID)) {
+				data = bytes.ReplaceAll(data, []byte(itemID), []byte(f.expected.itemIDs[index]))
 			}
 		}
 		return f.next(name, data)
 	case name == vllmplugin.StartEvent:
-		if f.text.String() != f.saved.text || len(f.toolCallIDs) != len(f.saved.toolCallIDs) {
+		if f.replayed.checksum != f.expected.checksum || len(f.replayed.itemIDs) != len(f.expected.itemIDs) {
 			return newResumptionFailure("the replayed events differ from those that the client has")
 		}
-		f.isVerified, f.saved.text, f.saved.tokenIDs, f.text = true, "", nil, strings.Builder{}
+		f.isVerified = true
 		return f.next(name, data)
-	case string(data) == openaiwire.DoneData:
+	case string(data) == openaiwire.DoneData || name == "response.completed" || name == "response.incomplete":
 		return newResumptionFailure("the engine ended the response without a replay")
 	}
-	chunk := gjson.ParseBytes(data)
-	if !chunk.Get("choices").Exists() {
-		return engine.FindFailure(chunk)
-	}
-	text, toolCallIDs := summarizeChunk(chunk)
-	f.text.WriteString(text)
-	f.toolCallIDs = append(f.toolCallIDs, toolCallIDs...)
-	return nil
-}
-
-// summarizeChunk returns all generated text in chunk, and the IDs of its tool calls as JSON.
-func summarizeChunk(chunk gjson.Result) (text string, toolCallIDs []string) {
-	choice := chunk.Get("choices.0")
-	delta := choice.Get("delta")
-	text = choice.Get("text").Str + cmp.Or(delta.Get("reasoning_content").Str, delta.Get("reasoning").Str) + delta.Get("content").Str
-	for _, toolCall := range delta.Get("tool_calls").Array() {
-		text += toolCall.Get("function.name").Str + toolCall.Get("function.arguments").Str
-		if toolCallID := toolCall.Get("id"); toolCallID.Str != "" {
-			toolCallIDs = append(toolCallIDs, toolCallID.Raw)
+	event := gjson.ParseBytes(data)
+	if !event.Get("choices").Exists() {
+		if failure := engine.FindFailure(event); failure != nil {
+			// The client must not get a failed response without labels.
+			failure.Body = []byte(openaiwire.FindErrorObject(failure.Body).Raw)
+			return failure
 		}
 	}
-	return text, toolCallIDs
+	f.replayed.addEvent(event)
+	return nil
 }

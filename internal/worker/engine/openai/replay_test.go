@@ -127,8 +127,30 @@ func describeChat(t *testing.T, events string) string {
 	return fmt.Sprintf("%q %q %s %s", reasoningText.String(), whole.Choices[0].Message.Content, cmp.Or(strings.Join(calls, " "), "[]"), whole.Choices[0].FinishReason)
 }
 
-// toolCallIDPattern matches the random IDs of tool calls.
-var toolCallIDPattern = regexp.MustCompile(`("tool_calls":\[\{"id":)"[^"]+"`)
+// randomIDPattern matches the IDs of tool calls and of output items.
+var randomIDPattern = regexp.MustCompile(`("tool_calls":\[\{"id":|"item_id":)"[^"]+"|"id":"(msg_|rs_|[0-9a-f]{8}-)[^"]+"`)
+
+// variablePattern matches what depends on an engine's cache, or on where an attempt began.
+var variablePattern = regexp.MustCompile(`"cached_tokens":\d+|` + openaiwire.KeepAlive)
+
+// numberRandomIDs replaces each ID with the index of its first occurrence.
+func numberRandomIDs(events string) string {
+	var itemIDs []string
+	return randomIDPattern.ReplaceAllStringFunc(events, func(match string) string {
+		name, itemID, _ := strings.Cut(match, `id":`)
+		if !slices.Contains(itemIDs, itemID) {
+			itemIDs = append(itemIDs, itemID)
+		}
+		return fmt.Sprint(name, slices.Index(itemIDs, itemID))
+	})
+}
+
+func countTokens(outputs []openaiwire.Output) (tokenCount int) {
+	for _, output := range outputs {
+		tokenCount += output.CountNewTokens()
+	}
+	return tokenCount
+}
 
 func TestReplayEqualsTheUninterruptedStream(t *testing.T) {
 	t.Parallel()
@@ -147,30 +169,32 @@ func TestReplayEqualsTheUninterruptedStream(t *testing.T) {
 				request, requestError := engine.NewLocalRequest(chatEndpoint, []byte(body))
 				require.Nil(t, requestError)
 				request.TokenLimit = 200
-				t.Run(fmt.Sprint(index), func(t *testing.T) { requireEqualReplays(t, server, request, test.expected) })
+				t.Run(fmt.Sprint(index), func(t *testing.T) {
+					require.Contains(t, describeChat(t, requireEqualReplays(t, server, request)), test.expected)
+				})
 			}
+			t.Run("responses", func(t *testing.T) {
+				body := fmt.Appendf(nil, `{"stream":true,"temperature":0,"input":%q,"max_output_tokens":24}`, scripts.GetPrompt(0))
+				request, requestError := engine.NewLocalRequest(responsesEndpoint, body)
+				require.Nil(t, requestError)
+				require.Regexp(t, `(?s)^event: response.created.*\.delta.*event: response.completed`, requireEqualReplays(t, server, request))
+			})
 		})
 	}
 }
 
 // requireEqualReplays interrupts the response before each of its tokens, and again two tokens later.
-func requireEqualReplays(t *testing.T, server *instance, request *workerv1.Request, expectedDescription string) {
+// It returns the events of the uninterrupted response.
+func requireEqualReplays(t *testing.T, server *instance, request *workerv1.Request) string {
 	outputs, end := runStream(t, server, request)
 	require.Empty(t, end.ErrorMessage, "%s", end.Body)
-	require.Contains(t, describeChat(t, expandEvents(outputs, end)), expectedDescription)
 	formatComparable := func(outputs []openaiwire.Output, end *workerv1.End) string {
-		tokenCount := 0
-		for _, output := range outputs {
-			tokenCount += output.CountNewTokens()
-		}
-		events := strings.ReplaceAll(expandEvents(outputs, end), openaiwire.KeepAlive, "")
-		return fmt.Sprint(toolCallIDPattern.ReplaceAllString(events, `$1"ID"`), tokenCount, end.PromptTokenCount, end.CompletionTokenCount)
+		return fmt.Sprint(numberRandomIDs(variablePattern.ReplaceAllString(expandEvents(outputs, end), "")), countTokens(outputs), end.PromptTokenCount, end.CompletionTokenCount)
 	}
 	expected := formatComparable(outputs, end)
-	records := slices.DeleteFunc(slices.Clone(outputs), func(output openaiwire.Output) bool { return output.Kind != openaiwire.OutputText })
-	require.Len(t, records, int(end.CompletionTokenCount)-1, "each token but the last advances the checkpoint")
+	require.Equal(t, int(end.CompletionTokenCount)-1, countTokens(outputs), "each token but the last is in the checkpoint")
 	var positions sync.WaitGroup
-	for index := range len(records) + 1 {
+	for index := range int(end.CompletionTokenCount) {
 		positions.Go(func() {
 			t.Run(fmt.Sprint("token ", index), func(t *testing.T) {
 				resumed, end := resumeStream(t, server, request, cutOutputs(outputs, index))
@@ -180,6 +204,7 @@ func requireEqualReplays(t *testing.T, server *instance, request *workerv1.Reque
 		})
 	}
 	positions.Wait()
+	return expandEvents(outputs, end)
 }
 
 func TestReplayMustRepeatTheClientsEvents(t *testing.T) {
@@ -221,9 +246,12 @@ func TestReplayMustRepeatTheClientsEvents(t *testing.T) {
 func TestReplayIsPredictedFromTheRequest(t *testing.T) {
 	for members, expected := range map[string][2]bool{
 		weatherTool + `,"tool_choice":"auto","min_tokens":2,"stop_token_ids":[1],"unknown":1,"frequency_penalty":0`: {true, true},
-		weatherTool + `,"tool_choice":"required"`:          {false, true},
-		`"response_format":{"type":"json_object"}`:         {false, true},
-		`"presence_penalty":1`:                             {false, false},
+		weatherTool + `,"tool_choice":"required"`:  {false, true},
+		`"response_format":{"type":"json_object"}`: {false, true},
+		`"presence_penalty":1`:                     {false, false},
+		`"input":[{"content":[{"type":"input_text"}]}],"text":{"format":{"type":"json_schema"}}`: {false, true},
+		`"input":[{"content":[{"type":"input_image"}]}]`:                                         {false, false},
+		`"input":"a","tools":[{"type":"web_search"}]`:                                            {false, false},
 		`"logprobs":true`:                                  {false, false},
 		`"vllm_xargs":{"gulmora_token_ids":"[1]"}`:         {false, false},
 		`"messages":[{"content":[{"type":"image_url"}]}]`:  {false, false},

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"strconv"
+	"unsafe"
 
 	"github.com/tidwall/gjson"
 
@@ -23,8 +24,9 @@ type clientBody struct {
 	members map[string]gjson.Result
 }
 
+// parseClientBody does not copy encoded, which can be large and lives as long as the stream. It must not change.
 func parseClientBody(encoded []byte) clientBody {
-	object := gjson.ParseBytes(encoded)
+	object := gjson.Parse(unsafe.String(unsafe.SliceData(encoded), len(encoded)))
 	return clientBody{encoded: object.Raw, members: object.Map()}
 }
 

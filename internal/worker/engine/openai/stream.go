@@ -10,7 +10,6 @@ import (
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/rawsocket"
 	"github.com/gulmora/gulmora/internal/worker/engine"
-	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 )
 
 // A stream resets its idle timer at most idleTimerSteps times in each timeout.
@@ -31,7 +30,6 @@ func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	case !hasCheckpoint && c.request.ResumeTokenCount == 0 && (canReplay || engineDialect != nil):
 		// A response without tokens restarts, because it may yet begin with reasoning.
 	case hasCheckpoint && canReplay && !saved.hasTruncation:
-		return c.replayResponse(ctx, body, saved)
 	case hasCheckpoint && engineDialect != nil && !saved.needsReplay:
 		return c.continueResponse(ctx, body, engineDialect, saved)
 	default:
@@ -39,19 +37,20 @@ func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	}
 	switch {
 	case canReplay:
-		c.pluginMode = vllmplugin.ModeReplay
+		return c.replayResponse(ctx, body, saved)
 	case engineDialect != nil:
 		return c.sendClientRequest(ctx, body, exchange{changes: engineDialect.tokenIDMembers, tokenIDField: engineDialect.tokenIDFields[c.request.Endpoint]})
+	default:
+		return c.sendClientRequest(ctx, body, exchange{})
 	}
-	return c.sendClientRequest(ctx, body, exchange{})
 }
 
 // exchange is what resumption adds to a request and its response.
 type exchange struct {
 	changes      []openaiwire.Member
 	tokenIDField *engine.TokenIDField
-	// wrapHandler may be nil.
-	wrapHandler func(eventHandler) eventHandler
+	// wrappers apply to the handler of the events, the innermost first.
+	wrappers []func(eventHandler) eventHandler
 }
 
 // sendClientRequest sends body to the client's own endpoint.
@@ -65,8 +64,8 @@ func (c *call) sendClientRequest(ctx context.Context, body clientBody, added exc
 		}
 		filter := &openingFilter{relay: relay, extractUsage: extractUsage, isRetryable: isRetryable}
 		handle := filter.handleEvent
-		if added.wrapHandler != nil {
-			handle = added.wrapHandler(handle)
+		for _, wrapHandler := range added.wrappers {
+			handle = wrapHandler(handle)
 		}
 		end := c.streamEvents(ctx, path, encoded, handle)
 		return end, relay.HasOutput()

@@ -27,7 +27,8 @@ const TokenIDsArgument = "gulmora_token_ids"
 // StartEvent is the name of the event that precedes the first token that the engine generates.
 const StartEvent = "gulmora.start"
 
-// TokensEvent is the name of an event whose data is the JSON array of the IDs of tokens for which a parser has no event.
+// TokensEvent is the name of an event whose data is the JSON array of the IDs of the tokens that no
+// token_ids has had. It follows their events, if any. Its data is null if a replay has become impossible.
 const TokensEvent = "gulmora.tokens"
 
 // Start is the data of a StartEvent.

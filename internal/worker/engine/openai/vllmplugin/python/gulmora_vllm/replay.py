@@ -57,6 +57,11 @@ class ReplayClient(UsageClient):
         self.unreported_token_ids = []
 
     def generate(self, prompt, parameters, request_id, *arguments, **options):
+        if self.prompt_token_counts:
+            # The handler has run a built-in tool, whose output no checkpoint has.
+            self.queue_event(format_event("gulmora.tokens", None))
+            self.is_replayable = False
+            return self.engine_client.generate(prompt, parameters, request_id, *arguments, **options)
         self.is_replayable = is_replayable(prompt, parameters)
         if not self.is_replayable:
             if self.replayed_token_ids:

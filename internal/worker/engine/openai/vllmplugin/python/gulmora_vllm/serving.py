@@ -47,7 +47,8 @@ def create_client(mode, handler, request):
         return UsageClient(handler.engine_client)
     # The import fails for this request alone if vLLM's internals have changed.
     from .replay import ReplayClient
-    encoded_token_ids = (request.vllm_xargs or {}).pop(TOKEN_IDS_ARGUMENT, "")
-    is_chat = hasattr(request, "messages")
-    has_parser = is_chat and bool(request.tools or getattr(handler, "reasoning_parser", True) or getattr(handler, "use_harmony", True))
+    encoded_token_ids = (getattr(request, "vllm_xargs", None) or {}).pop(TOKEN_IDS_ARGUMENT, "")
+    # A handler whose attributes are unknown may have a parser. That of /v1/responses always has state.
+    has_parser = hasattr(handler, "create_responses") or hasattr(handler, "create_chat_completion") and bool(
+        request.tools or getattr(handler, "reasoning_parser", True) or getattr(handler, "use_harmony", True))
     return ReplayClient(handler.engine_client, json.loads(encoded_token_ids or "[]"), has_parser)
