@@ -14,6 +14,14 @@ const (
 	minAgeShare = 0.1
 )
 
+// ageLimits has each controlapi.GetAgeLimit in seconds.
+var ageLimits = func() (limits [controlapi.AgeLimitCount]float64) {
+	for index := range limits {
+		limits[index] = controlapi.GetAgeLimit(index).Seconds()
+	}
+	return limits
+}()
+
 // Demand is the number of concurrent streams that some clients need.
 type Demand struct {
 	Current, Smoothed float64
@@ -85,7 +93,7 @@ func (l *Load) getAgeShare(index int) (limit, share float64) {
 	if share = 1; l.openCount > 0 {
 		share = l.youngerCounts[index] / l.openCount
 	}
-	return controlapi.GetAgeLimit(index).Seconds(), share
+	return ageLimits[index], share
 }
 
 // getTurnover returns the share of a steady load's streams that are replaced within some seconds.

@@ -101,7 +101,7 @@ func (w *Worker) IsDraining() bool {
 
 // isArriving reports whether the worker is loading, and its drain is not overdue.
 func (w *Worker) isArriving() bool {
-	return w.IsLoading() && !(w.IsDraining() && w.PhaseDuration > overdueDrainTime)
+	return w.IsLoading() && (!w.IsDraining() || w.PhaseDuration <= overdueDrainTime)
 }
 
 func (f *Fleet) sumSlots(matches func(*Worker) bool) float64 {

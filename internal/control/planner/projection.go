@@ -76,11 +76,11 @@ func (p *planner) newProjection(margin margin, isOptimistic bool) projection {
 	var draining []*Worker
 	for index := range p.Workers {
 		worker := &p.Workers[index]
-		hasFiles := worker.States[Incoming] >= StateVerified
+		isTimeKnown := worker.States[Incoming] >= StateVerified && worker.IsSingleResident && worker.Assignment != Retired
 		switch {
 		case worker.isReady(Incoming) || worker.States[Incoming] == StateDraining && worker.Assignment == Incoming:
 			result.readySlots += worker.Slots
-		case worker.States[Incoming] == StateFailed, !isOptimistic && !(hasFiles && worker.IsSingleResident && worker.Assignment != Retired):
+		case worker.States[Incoming] == StateFailed, !isOptimistic && !isTimeKnown:
 		case worker.IsSingleResident && worker.isPlanned(Outgoing):
 			result.candidates = append(result.candidates, p.newReload(worker))
 		case worker.IsDraining():

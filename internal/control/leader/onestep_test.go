@@ -1,0 +1,183 @@
+package leader_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newSmallSwapOptions is newSwapOptions on half as many workers.
+func newSmallSwapOptions(utilization float64) loadOptions {
+	options := newSwapOptions(utilization)
+	options.workerCounts = slices.Repeat([]int{10}, 3)
+	return options
+}
+
+func TestSwapsMoveAllClientsInOneStep(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit                       func(*loadOptions)
+		maxDuration, maxFirstToken time.Duration
+	}{
+		"65%":                  {func(*loadOptions) {}, 7500 * time.Millisecond, 5 * time.Second},
+		"80%":                  {func(o *loadOptions) { o.utilization = 0.8 }, 7500 * time.Millisecond, 12 * time.Second},
+		"client IDs":           {func(o *loadOptions) { o.anonymousShare = 0 }, 7500 * time.Millisecond, 5 * time.Second},
+		"15 s swaps":           {func(o *loadOptions) { o.loadTime = 15 * time.Second }, 19 * time.Second, 15 * time.Second},
+		"some must restart":    {func(o *loadOptions) { o.restartingCount = 2 }, 7500 * time.Millisecond, 5 * time.Second},
+		"some streams pinned":  {func(o *loadOptions) { o.pinnedShare = 0.2 }, 7500 * time.Millisecond, 5 * time.Second},
+		"prefill limits slots": {func(o *loadOptions) { o.utilization, o.prefillShare = 0.2, 0.5 }, 9 * time.Second, 8 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := newSmallSwapOptions(0.65)
+			test.edit(&options)
+			f := newLoadedFleet(t, options)
+			for _, command := range []string{startV2, undo} {
+				result := f.measureCutover(command)
+				require.False(t, result.isStalled, command)
+				require.Zero(t, result.refusalCount, command)
+				require.Less(t, result.duration, test.maxDuration, command)
+				require.Less(t, result.longestDelay, test.maxFirstToken, command)
+				require.Less(t, result.migrationsPerStream, 1.3+4*options.prefillShare*(0.65-options.utilization), command)
+			}
+		})
+	}
+}
+
+func TestMaxDelayChoosesBetweenOneStepAndWaves(t *testing.T) {
+	t.Parallel()
+	options := newSmallSwapOptions(0.8)
+	options.anonymousShare = 0
+	waves := newLoadedFleet(t, options).measureCutover(startV2)
+	require.Greater(t, waves.waveCount, uint32(1))
+	require.Less(t, waves.longestDelay, 3*time.Second)
+
+	oneStep := newLoadedFleet(t, options).measureCutover(`start_rollout {version: "v2" options {max_delay {seconds: 15}}}`)
+	require.EqualValues(t, 1, oneStep.waveCount)
+	require.Less(t, oneStep.duration, waves.duration/2)
+	require.Zero(t, oneStep.refusalCount+waves.refusalCount)
+}
+
+func TestRollbackDuringTheBacklogOfItsRolloutIsAsFast(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, newSmallSwapOptions(0.8))
+	f.runRollout(startV2)
+	f.runFor(20 * time.Second)
+	result := f.measureCutover(undo)
+	require.Less(t, result.duration, 8*time.Second)
+	require.Zero(t, result.refusalCount)
+}
+
+func TestClientsFollowAPassedCanaryInOneStep(t *testing.T) {
+	t.Parallel()
+	options := newSmallSwapOptions(0.65)
+	options.anonymousShare = 0
+	f := newLoadedFleet(t, options)
+	f.execute(`start_rollout {version: "v2" options {canary_share: 0.05 bake {seconds: 600}}}`)
+	f.runFor(30 * time.Second)
+	result := f.measureCutover("promote_rollout {}")
+	require.EqualValues(t, 2, result.waveCount)
+	require.Less(t, result.duration, 7*time.Second)
+	require.Zero(t, result.refusalCount)
+}
+
+func TestVersionThatLoadsSlowerThanForecastRefusesNothing(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, newSmallSwapOptions(0.65))
+	for index, worker := range f.workers {
+		worker.extraLoadTime = time.Duration(60+index) * time.Second
+	}
+	require.True(t, f.measureCutover(startV2).isStalled)
+	require.Zero(t, f.refusalCount)
+}
+
+func TestRestartsOfThreeMinutesTakeThreeRounds(t *testing.T) {
+	t.Parallel()
+	options := newSwapOptions(0.65)
+	options.loadTime, options.anonymousShare, options.prefillShare = restartTime, 0, 0
+	f := newLoadedFleet(t, options)
+	require.Less(t, f.runRollout(startV2), 3*restartTime+30*time.Second)
+	require.Less(t, f.longestDelay, time.Second)
+}
+
+// cutoverFaults each last for the rest of a run, except the burst.
+var cutoverFaults = map[string]func(*loadedFleet){
+	"leader": func(f *loadedFleet) {
+		f.hasQuorum = false
+		f.runFor(2500 * time.Millisecond)
+		f.hasQuorum = true
+		f.electLeader()
+	},
+	"workers": func(f *loadedFleet) {
+		for index := 0; index < len(f.workers); index += 10 {
+			f.crashWorker(f.workers[len(f.workers)-1-index], time.Hour)
+		}
+	},
+	"largest site": func(f *loadedFleet) { f.sites[0].isPartitioned = true },
+	"burst": func(f *loadedFleet) {
+		f.utilization *= 1.4
+		f.runFor(40 * time.Second)
+		f.utilization /= 1.4
+	},
+}
+
+// runWithFault returns the time of a rollout in which fault begins after delay. The largest site has 30% of the slots.
+func runWithFault(t *testing.T, options loadOptions, fault string, delay time.Duration) (time.Duration, *loadedFleet) {
+	options.workerCounts = []int{12, 10, 10, 8}
+	f := newLoadedFleet(t, options)
+	start := f.now.Boot
+	f.execute(startV2)
+	f.runFor(delay)
+	cutoverFaults[fault](f)
+	f.runUntilState("active")
+	elapsed := f.now.Boot.Sub(start)
+	f.runFor(2*options.loadTime + 30*time.Second)
+	return elapsed, f
+}
+
+func listFaultCases(instantCount int) map[string]func(*testing.T, uint64) (time.Duration, *loadedFleet) {
+	cases := map[string]func(*testing.T, uint64) (time.Duration, *loadedFleet){}
+	waves := newSwapOptions(0.6)
+	waves.anonymousShare, waves.loadTime = 0, 30*time.Second
+	for plan, options := range map[string]loadOptions{"one step": newSwapOptions(0.6), "waves": waves} {
+		for fault := range cutoverFaults {
+			for index := range instantCount {
+				delay := (3 * options.loadTime * time.Duration(2*index+1) / time.Duration(2*instantCount)).Round(modelInterval)
+				cases[fmt.Sprintf("%s/%s/%05.1fs", plan, fault, delay.Seconds())] = func(t *testing.T, seed uint64) (time.Duration, *loadedFleet) {
+					seeded := options
+					seeded.seed = seed
+					return runWithFault(t, seeded, fault, delay)
+				}
+			}
+		}
+	}
+	return cases
+}
+
+func TestFaultDuringACutoverRefusesNothing(t *testing.T) {
+	for name, run := range listFaultCases(2) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, f := run(t, 0)
+			require.Zero(t, f.refusalCount)
+		})
+	}
+}
+
+// TestMeasureCutoverFaults prints the results of each fault at more instants.
+func TestMeasureCutoverFaults(t *testing.T) {
+	if *modelSeedCount == 0 {
+		t.Skip("needs -model-seeds")
+	}
+	for name, run := range listFaultCases(12) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(*modelSeedCount) {
+				elapsed, f := run(t, *firstModelSeed+seed)
+				t.Logf("%s: %.1f s, %.1f s delay, %d refused", name, elapsed.Seconds(), f.longestDelay.Seconds(), f.refusalCount)
+			}
+		})
+	}
+}
