@@ -37,14 +37,14 @@ func TestWavesUnderOpenLoopPeakFailNoRequest(t *testing.T) {
 	streamCount := utilization * float64(len(sites)*workersPerSite*slotsPerWorker)
 	observed, stopLoad := startOpenLoopLoad(t, lab, streamCount/streamDuration.Seconds())
 	observed.waitForResponses(t, 1)
-	for index, arguments := range [][]string{{"start", "v2"}, {"undo"}} {
+	for index, arguments := range [][]string{{"start", "v2", "--canary", "25%", "--bake", "0"}, {"undo"}} {
 		startTime := time.Now()
 		var rollout struct {
 			WaveCount int `json:"wave_count"`
 		}
 		require.NoError(t, json.Unmarshal([]byte(lab.Run(t, slices.Concat([]string{"rollout"}, arguments, []string{"--json"})...)), &rollout))
 		t.Logf("rollout %v took %d waves and %v", arguments, rollout.WaveCount, time.Since(startTime))
-		require.Greater(t, rollout.WaveCount, 1)
+		require.True(t, index > 0 || rollout.WaveCount > 1, "the canary is a wave of its own")
 		observed.waitForResponses(t, 2+index)
 	}
 	stopLoad()

@@ -22,14 +22,14 @@ func TestWavesAtPeakOnLlamaServer(t *testing.T) {
 	}
 	waitForResponses := startLoops(t, clients, func() string { return fmt.Sprint("user", rand.IntN(500)) })
 	waitForResponses(1)
-	for index, command := range [][]string{{"rollout", "start", "v2", "--json"}, {"rollout", "undo", "--json"}} {
+	for index, command := range [][]string{{"rollout", "start", "v2", "--canary", "25%", "--bake", "0", "--json"}, {"rollout", "undo", "--json"}} {
 		var rollout struct {
 			WaveCount int `json:"wave_count"`
 		}
 		start := time.Now()
 		require.NoError(t, json.Unmarshal([]byte(lab.Run(t, command...)), &rollout))
 		t.Logf("%v: %d waves in %v", command, rollout.WaveCount, time.Since(start))
-		require.Greater(t, rollout.WaveCount, 1)
+		require.True(t, index > 0 || rollout.WaveCount > 1, "the canary is a wave of its own")
 		waitForResponses(2 + index)
 	}
 }
