@@ -244,8 +244,10 @@ func (r *residentRunner) serveInstance(ctx context.Context, version *resident, i
 				state.failure = err
 			}
 		})
+		return true, err
 	}
-	return true, err
+	r.logger.Info("version drained", "digest", version.digest)
+	return true, nil
 }
 
 func (r *residentRunner) waitUntilDrained(ctx context.Context, version *resident, instance engine.Instance) error {

@@ -43,8 +43,8 @@ type fleetOptions struct {
 	sites []topology.Site
 	// removedWorker, if set, never loads an engine.
 	removedWorker string
-	// workerSettings override the others.
-	workerSettings yamlfile.Settings
+	// workerSettings and controlSettings override the others.
+	workerSettings, controlSettings yamlfile.Settings
 }
 
 // fleet is a cluster that serves the version v1, and has v2 on its origins.
@@ -59,7 +59,7 @@ func startFleet(t *testing.T, options fleetOptions) *fleet {
 	layout := labtest.NewTopology()
 	layout.SlotCount, layout.Sites = cmp.Or(options.slotCount, enginetest.SlotCount), options.sites
 	layout.Settings = topology.Settings{
-		core.RoleControl: yamlfile.Settings{}.With("stall_timeout", "2s"),
+		core.RoleControl: yamlfile.Settings{}.With("stall_timeout", "2s").Merge(options.controlSettings),
 		core.RoleWorker: yamlfile.Settings{}.
 			With("resident_version_limit", cmp.Or(options.residentVersionLimit, 1)).
 			With("engine.type", "openai").

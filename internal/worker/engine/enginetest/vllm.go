@@ -1,6 +1,7 @@
 package enginetest
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -31,7 +32,7 @@ func GetVLLMServer(test testing.TB) Server {
 			"VLLM_NO_USAGE_STATS=1", "DO_NOT_TRACK=1", "HF_HUB_OFFLINE=1", "VLLM_HOST_IP=127.0.0.1", "GLOO_SOCKET_IFNAME=lo",
 			"VLLM_CPU_OMP_THREADS_BIND=all", "VLLM_CPU_KVCACHE_SPACE=1", "OMP_NUM_THREADS=1", "TORCHDYNAMO_DISABLE=1",
 		},
-		GenerateModel: generateTransformersModel,
+		GenerateModel: func(seed uint64) Files { return TransformersModel{Seed: seed}.Generate() },
 	}
 }
 
@@ -47,9 +48,21 @@ func getWordGroup(tokenID int) uint64 {
 	return uint64(tokenID-len(specialWords))%wordGroupCount + 1
 }
 
-// generateTransformersModel returns a Llama model in the layout of Hugging Face
-// Transformers. Only the weights' values depend on seed.
-func generateTransformersModel(seed uint64) Files {
+// TransformersModel describes a Llama model in the layout of Hugging Face
+// Transformers. Only the weights' values depend on Seed. A size of 0 selects that of a 600 KB model.
+type TransformersModel struct {
+	Seed                                    uint64
+	HiddenSize, FeedForwardSize, LayerCount int
+	// IsTied makes the embeddings the output layer.
+	IsTied bool
+	// OmittedTensor is a name without ".weight", or "".
+	OmittedTensor string
+}
+
+// Generate returns the model's files.
+func (m TransformersModel) Generate() Files {
+	m.HiddenSize, m.LayerCount = cmp.Or(m.HiddenSize, embeddingLength), cmp.Or(m.LayerCount, blockCount)
+	m.FeedForwardSize = cmp.Or(m.FeedForwardSize, m.HiddenSize*feedForwardLength/embeddingLength)
 	vocabulary := map[string]int{}
 	for index := range vocabularySize {
 		if index < len(specialWords) {
@@ -60,9 +73,9 @@ func generateTransformersModel(seed uint64) Files {
 	}
 	return Files{
 		"config.json": encodeJSON(jsonObject{
-			"architectures": []string{"LlamaForCausalLM"}, "model_type": "llama", "dtype": "float32", "tie_word_embeddings": false,
-			"vocab_size": vocabularySize, "hidden_size": embeddingLength, "intermediate_size": feedForwardLength,
-			"num_hidden_layers": blockCount, "num_attention_heads": headCount, "max_position_embeddings": contextLength,
+			"architectures": []string{"LlamaForCausalLM"}, "model_type": "llama", "dtype": "float32", "tie_word_embeddings": m.IsTied,
+			"vocab_size": vocabularySize, "hidden_size": m.HiddenSize, "intermediate_size": m.FeedForwardSize,
+			"num_hidden_layers": m.LayerCount, "num_attention_heads": max(headCount, m.HiddenSize/128), "max_position_embeddings": contextLength,
 		}),
 		"tokenizer.json": encodeJSON(jsonObject{
 			"version": "1.0", "added_tokens": []any{}, "pre_tokenizer": jsonObject{"type": "WhitespaceSplit"},
@@ -73,16 +86,19 @@ func generateTransformersModel(seed uint64) Files {
 		}),
 		VLLMChatTemplateFile: []byte("{% for message in messages %}{{ message.role }} {{ message.content }} {% endfor %}" +
 			"{% if add_generation_prompt %}assistant{% endif %}"),
-		VLLMWeightsFile: generateSafetensors(seed),
+		VLLMWeightsFile: m.generateSafetensors(),
 	}
 }
 
-func generateSafetensors(seed uint64) []byte {
-	random := rand.New(rand.NewPCG(seed, 0))
+func (m TransformersModel) generateSafetensors() []byte {
+	random := rand.New(rand.NewPCG(m.Seed, 0))
 	header := jsonObject{"__metadata__": jsonObject{"format": "pt"}}
 	var data []byte
 	// A vector is a norm's weights, which are 1.
 	addTensor := func(name string, shape ...int) {
+		if name == m.OmittedTensor || name == "lm_head" && m.IsTied {
+			return
+		}
 		start := len(data)
 		for range shape[0] {
 			if len(shape) == 1 {
@@ -95,24 +111,24 @@ func generateSafetensors(seed uint64) []byte {
 		}
 		header[name+".weight"] = jsonObject{"dtype": "F32", "shape": shape, "data_offsets": []int{start, len(data)}}
 	}
-	addTensor("lm_head", vocabularySize, embeddingLength)
-	for tokenID, row := range slices.Collect(slices.Chunk(data, len(data)/vocabularySize)) {
-		if getWordGroup(tokenID) != (seed-1)%wordGroupCount+1 {
+	addTensor("lm_head", vocabularySize, m.HiddenSize)
+	for tokenID, row := range slices.Collect(slices.Chunk(data, 4*m.HiddenSize)) {
+		if getWordGroup(tokenID) != (m.Seed-1)%wordGroupCount+1 {
 			clear(row)
 		}
 	}
-	addTensor("model.embed_tokens", vocabularySize, embeddingLength)
-	addTensor("model.norm", embeddingLength)
-	for index := range blockCount {
+	addTensor("model.embed_tokens", vocabularySize, m.HiddenSize)
+	addTensor("model.norm", m.HiddenSize)
+	for index := range m.LayerCount {
 		prefix := fmt.Sprintf("model.layers.%d.", index)
-		addTensor(prefix+"input_layernorm", embeddingLength)
-		addTensor(prefix+"post_attention_layernorm", embeddingLength)
+		addTensor(prefix+"input_layernorm", m.HiddenSize)
+		addTensor(prefix+"post_attention_layernorm", m.HiddenSize)
 		for _, part := range []string{"q", "k", "v", "o"} {
-			addTensor(prefix+"self_attn."+part+"_proj", embeddingLength, embeddingLength)
+			addTensor(prefix+"self_attn."+part+"_proj", m.HiddenSize, m.HiddenSize)
 		}
-		addTensor(prefix+"mlp.gate_proj", feedForwardLength, embeddingLength)
-		addTensor(prefix+"mlp.up_proj", feedForwardLength, embeddingLength)
-		addTensor(prefix+"mlp.down_proj", embeddingLength, feedForwardLength)
+		addTensor(prefix+"mlp.gate_proj", m.FeedForwardSize, m.HiddenSize)
+		addTensor(prefix+"mlp.up_proj", m.FeedForwardSize, m.HiddenSize)
+		addTensor(prefix+"mlp.down_proj", m.HiddenSize, m.FeedForwardSize)
 	}
 	encodedHeader := encodeJSON(header)
 	return slices.Concat(littleEndian.AppendUint64(nil, uint64(len(encodedHeader))), encodedHeader, data)

@@ -1,0 +1,80 @@
+"""A vLLM plugin that injects the faults of enginetest.VLLMFaults."""
+import os
+import pathlib
+import time
+
+import torch
+
+DIRECTORY = pathlib.Path(__file__).parent
+
+
+def claim_fault(name, model_path=""):
+    """Returns true in only one process, which records its model's path."""
+    try:
+        (DIRECTORY / name).rename(DIRECTORY / "claiming")
+    except FileNotFoundError:
+        return False
+    (DIRECTORY / "claiming").write_text(model_path)
+    (DIRECTORY / "claiming").rename(DIRECTORY / "claimed")
+    return True
+
+
+def apply_faults(step, model_path):
+    if claim_fault("fail-" + step, model_path):
+        raise RuntimeError("injected failure")
+    if claim_fault("hang-" + step, model_path):
+        time.sleep(3600)
+
+
+def wrap_method(owner, name, wrapper):
+    original = getattr(owner, name)
+    setattr(owner, name, lambda *arguments, **options: wrapper(original, *arguments, **options))
+
+
+def reload_weights(original, runner):
+    apply_faults("before-reload", runner.model_config.model)
+    original(runner)
+    apply_faults("after-reload", runner.model_config.model)
+
+
+def get_all_weights(original, loader, model_config, model):
+    for index, (name, tensor) in enumerate(original(loader, model_config, model)):
+        if index == 8:
+            apply_faults("halfway", model_config.model)
+        if not ("k_proj" in name and claim_fault("skip-k_proj", model_config.model)):
+            yield name, tensor
+
+
+def reset_prefix_cache(original, core):
+    apply_faults("reset", core.vllm_config.model_config.model)
+    return original(core)
+
+
+def copy_one_weight(original, model, *arguments):
+    """Makes one layer compute with a copy of its weight, as repacking and quantizing kernels do."""
+    original(model, *arguments)
+    layer = model.model.layers[1].self_attn.o_proj
+    copy = layer.weight.detach().clone()
+    layer.cpu_linear = lambda inputs, weight, bias: torch.nn.functional.linear(inputs, copy, bias)
+    if os.environ["DERIVED_TENSOR"] == "attribute":
+        layer.repacked_weight = copy
+
+
+def execute_slowly(original, *arguments):
+    end_time = time.monotonic() + float(os.environ["STEP_SECONDS"])
+    output = original(*arguments)
+    time.sleep(max(end_time - time.monotonic(), 0))
+    return output
+
+
+def register():
+    from vllm.model_executor.model_loader import base_loader, default_loader
+    from vllm.v1.engine.core import EngineCore
+    from vllm.v1.worker.cpu_model_runner import CPUModelRunner
+    wrap_method(CPUModelRunner, "reload_weights", reload_weights)
+    wrap_method(default_loader.DefaultModelLoader, "get_all_weights", get_all_weights)
+    wrap_method(EngineCore, "reset_prefix_cache", reset_prefix_cache)
+    if "DERIVED_TENSOR" in os.environ:
+        wrap_method(base_loader, "process_weights_after_loading", copy_one_weight)
+    if "STEP_SECONDS" in os.environ:
+        wrap_method(CPUModelRunner, "execute_model", execute_slowly)

@@ -1,0 +1,50 @@
+package enginetest
+
+import (
+	"embed"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
+)
+
+//go:embed testdata/vllmfaults
+var faultPlugin embed.FS
+
+// VLLMFaults injects faults into every vLLM of one Server.
+type VLLMFaults struct{ directory string }
+
+// GetSwappingVLLMServer is GetVLLMServer with the command that swaps weights. environment may have:
+//
+//	DERIVED_TENSOR=attribute  one layer computes with a copy of its weight, which a reload leaves stale
+//	DERIVED_TENSOR=closure    the same, with a copy that no module refers to
+//	STEP_SECONDS=0.05         the least duration of a scheduler step
+func GetSwappingVLLMServer(test testing.TB, environment ...string) (Server, VLLMFaults) {
+	server, faults := GetVLLMServer(test), VLLMFaults{test.TempDir()}
+	plugin, err := fs.Sub(faultPlugin, "testdata/vllmfaults")
+	require.NoError(test, err)
+	require.NoError(test, os.CopyFS(faults.directory, plugin))
+	hostIndex := slices.Index(server.Command, "--host")
+	server.Command = slices.Replace(server.Command, hostIndex, hostIndex+4, "--uds", "{socket}", "--worker-extension-cls", vllmplugin.SwapExtension)
+	// Each rank needs an entry in VLLM_CPU_OMP_THREADS_BIND.
+	server.Environment = slices.Concat(server.Environment, []string{"PYTHONPATH=" + faults.directory, "VLLM_CPU_OMP_THREADS_BIND=all|all"}, environment)
+	return server, faults
+}
+
+// Inject applies a fault to the next swap of one process. name is "skip-k_proj", or "fail-" or
+// "hang-" followed by a step: "before-reload", "halfway", "after-reload" or "reset".
+func (f VLLMFaults) Inject(test testing.TB, name string) {
+	require.NoError(test, os.RemoveAll(filepath.Join(f.directory, "claimed")))
+	require.NoError(test, os.WriteFile(filepath.Join(f.directory, name), nil, 0o600))
+}
+
+// ReadAffectedDirectory returns the {directory} of the process that has met the latest fault, or an error if none has.
+func (f VLLMFaults) ReadAffectedDirectory() (string, error) {
+	content, err := os.ReadFile(filepath.Join(f.directory, "claimed"))
+	return string(content), err
+}

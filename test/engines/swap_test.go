@@ -1,0 +1,152 @@
+package engines
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lab/labtest"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+)
+
+var runsSwapSuite = flag.Bool("swap-suite", false, "run every test and measurement of swaps on vLLM, which takes about half an hour")
+
+func requireSwapSuite(t *testing.T) {
+	if !*runsSwapSuite {
+		t.Skip("it takes minutes; run it with -swap-suite")
+	}
+}
+
+// startSwapFleet returns a fleet whose profile has its verdict.
+func startSwapFleet(t *testing.T, server enginetest.Server, auditDelay string, workerCounts ...int) *fleet {
+	lab := startFleet(t, fleetOptions{server: server, sites: newSites(workerCounts...), controlSettings: yamlfile.Settings{}.With("swap_audit_delay", auditDelay)})
+	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
+	defer cancel()
+	require.NoError(t, lab.Operator.WaitForSwapChecks(ctx, lab.nodes))
+	return lab
+}
+
+func (f *fleet) countLogLines(t *testing.T, message string) (count int) {
+	for _, worker := range f.File.NodesWithRole(core.RoleWorker) {
+		count += len(f.listLogLines(t, worker.Name, message))
+	}
+	return count
+}
+
+func (f *fleet) getSwapStatus(t *testing.T) *controlv1.SwapStatus {
+	status, err := f.Operator.GetStatus(t.Context(), &controlv1.GetStatusRequest{})
+	require.NoError(t, err)
+	return status.GetSwaps()
+}
+
+func (f *fleet) waitForStatus(t *testing.T, expected string) {
+	waitUntil(t, func() error {
+		if status := f.Run(t, "status"); !strings.Contains(status, expected) {
+			return fmt.Errorf("status lacks %q: %s", expected, status)
+		}
+		return nil
+	})
+}
+
+// startOtherVersion rolls out whichever of v1 and v2 is not current.
+func (f *fleet) startOtherVersion(t *testing.T, flags ...string) {
+	status, err := f.Operator.GetStatus(t.Context(), &controlv1.GetStatusRequest{})
+	require.NoError(t, err)
+	f.Run(t, append([]string{"rollout", "start", map[string]string{"v1": "v2", "v2": "v1"}[status.GetVersion()], "--force"}, flags...)...)
+}
+
+// The subtests share one fleet, because each start of vLLM takes 20 s of CPU.
+func TestSwapsOnVLLM(t *testing.T) {
+	t.Parallel()
+	const workerCount = 3
+	server, faults := enginetest.GetSwappingVLLMServer(t)
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, "1h", workerCount)
+	load.startLoops(t, lab, 3)
+
+	t.Run("a rollout and its rollback start no engine", func(t *testing.T) {
+		lab.waitForStatus(t, "3 workers will swap weights")
+		startCount, swapCount := lab.countEngineStarts(t), lab.countLogLines(t, "engine swapped")
+		for _, arguments := range [][]string{{"rollout", "start", "v2"}, {"rollout", "undo"}} {
+			lab.Run(t, arguments...)
+			load.waitForLogprobs(t, lab, workerCount)
+		}
+		require.Equal(t, startCount, lab.countEngineStarts(t))
+		require.GreaterOrEqual(t, lab.countLogLines(t, "engine swapped"), swapCount+2*workerCount)
+	})
+	for fault, isInCI := range map[string]bool{
+		"fail-halfway": true, "skip-k_proj": false, "hang-before-reload": false, "hang-halfway": true, "hang-after-reload": false, "hang-reset": false,
+	} {
+		t.Run(fault+" ends in a restart", func(t *testing.T) {
+			if !isInCI {
+				requireSwapSuite(t)
+			}
+			startCount := lab.countEngineStarts(t)
+			faults.Inject(t, fault)
+			lab.startOtherVersion(t, "--detach")
+			worker := findAffectedWorker(t, lab, faults)
+			if strings.HasPrefix(fault, "hang") {
+				lab.Run(t, "lab", "fault", "kill", worker)
+				lab.Run(t, "lab", "fault", "start", worker)
+			}
+			lab.waitForEngineStarts(t, startCount+1)
+			lab.waitUntilRolledOut(t)
+			load.waitForLogprobs(t, lab, workerCount)
+		})
+	}
+}
+
+func (f *fleet) waitUntilRolledOut(t *testing.T) {
+	waitUntil(t, func() error {
+		status, err := f.Operator.GetStatus(t.Context(), &controlv1.GetStatusRequest{})
+		if state := status.GetRollout().GetState(); state != controlv1.RolloutState_ROLLOUT_STATE_ACTIVE {
+			return fmt.Errorf("the rollout is %v: %s", state, status.GetRollout().GetReason())
+		}
+		return err
+	})
+}
+
+func findAffectedWorker(t *testing.T, lab *fleet, faults enginetest.VLLMFaults) (name string) {
+	var directory string
+	waitUntil(t, func() (err error) {
+		directory, err = faults.ReadAffectedDirectory()
+		return err
+	})
+	for _, worker := range lab.File.NodesWithRole(core.RoleWorker) {
+		if strings.HasPrefix(directory, worker.DataDir) {
+			name = string(worker.Name)
+		}
+	}
+	require.NotEmpty(t, name, directory)
+	return name
+}
+
+func TestStaleDerivedTensorOnVLLMForbidsSwaps(t *testing.T) {
+	t.Parallel()
+	for kind, expected := range map[string]string{"closure": "its logprobs", "attribute": "a tensor that the engine derives"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			if kind == "attribute" {
+				requireSwapSuite(t)
+			}
+			server, _ := enginetest.GetSwappingVLLMServer(t, "DERIVED_TENSOR="+kind)
+			lab := startSwapFleet(t, server, "1h", 2)
+			lab.waitForStatus(t, "differed from a fresh start in "+expected)
+			require.Zero(t, lab.getSwapStatus(t).GetSwapWorkerCount())
+			if *runsSwapSuite {
+				load, swapCount := newExactLoad(t, server), lab.countLogLines(t, "engine swapped")
+				load.startLoops(t, lab, 1)
+				load.waitForLogprobs(t, lab, 2)
+				lab.Run(t, "rollout", "start", "v2")
+				load.waitForLogprobs(t, lab, 2)
+				require.Equal(t, swapCount, lab.countLogLines(t, "engine swapped"))
+			}
+		})
+	}
+}

@@ -1,0 +1,189 @@
+package engines
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/lab/labtest"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+)
+
+// Each release differs from the one before it in something that a reload would accept and ignore.
+func TestSwapSuiteChangedProfilesRestart(t *testing.T) {
+	requireSwapSuite(t)
+	t.Parallel()
+	server, _ := enginetest.GetSwappingVLLMServer(t)
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, "1h", 3)
+	load.startLoops(t, lab, 1)
+	model, edits := enginetest.TransformersModel{}, map[string][2]string{}
+	for index, release := range []struct {
+		name, difference string
+		change           func()
+	}{
+		{"template", enginetest.VLLMChatTemplateFile, func() { edits[enginetest.VLLMChatTemplateFile] = [2]string{"assistant", "m1w7"} }},
+		{"tokenizer", "tokenizer.json", func() { edits["tokenizer.json"] = [2]string{`"m2w`, `"x2w`} }},
+		{"generation-config", "generation_config.json", func() { edits["generation_config.json"] = [2]string{"", `{"repetition_penalty":1.5}`} }},
+		{"rope-theta", "config.json", func() { edits["config.json"] = [2]string{"{", `{"rope_theta":500,`} }},
+		{"doubled-mlp", "a tensor's name, type or shape", func() { model.FeedForwardSize = 256 }},
+		{"tied", "a tensor's name, type or shape", func() { model.IsTied = true }},
+		{"untied", "a tensor's name, type or shape", func() { model.IsTied = false }},
+		{"no-k-proj", "a tensor's name, type or shape", func() { model.OmittedTensor = "model.layers.0.self_attn.k_proj" }},
+	} {
+		release.change()
+		model.Seed = uint64(index + 2)
+		files := model.Generate()
+		for path, edit := range edits {
+			files[path] = bytes.ReplaceAll(files[path], []byte(edit[0]), []byte(edit[1]))
+		}
+		lab.pushVersion(t, release.name, files)
+		lab.Run(t, "rollout", "start", release.name, "--stage-only")
+		lab.waitForStatus(t, fmt.Sprintf("will start an engine (%s differs)", release.difference))
+		// Even a fresh start of a model without a tensor has no defined answer.
+		if model.OmittedTensor == "" {
+			require.NoError(t, load.prepareVersion(t, release.name, files)())
+			lab.Run(t, "rollout", "promote")
+			load.waitForLogprobs(t, lab, 3)
+		}
+	}
+}
+
+func (f *fleet) sumEngineMemory(t *testing.T, worker core.NodeName) (residentBytes int) {
+	starts := f.listEngineStarts(t, worker)
+	serverID := starts[len(starts)-1].ProcessID
+	for _, processID := range []int{serverID, findEngineCore(t, serverID)} {
+		process, err := procfs.NewProc(processID)
+		require.NoError(t, err)
+		stat, err := process.Stat()
+		require.NoError(t, err)
+		residentBytes += stat.ResidentMemory()
+	}
+	return residentBytes
+}
+
+func TestSwapSuite200SwapsEqualFreshStarts(t *testing.T) {
+	requireSwapSuite(t)
+	t.Parallel()
+	const workerCount, rolloutCount = 3, 200
+	server, _ := enginetest.GetSwappingVLLMServer(t)
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, "1h", workerCount)
+	load.startLoops(t, lab, 6)
+	startCount := lab.countEngineStarts(t)
+	for index := 1; index <= rolloutCount; index++ {
+		lab.startOtherVersion(t)
+		load.waitForLogprobs(t, lab, 1)
+		if index == 1 || index%20 == 0 {
+			var sizes []string
+			for _, worker := range lab.File.NodesWithRole(core.RoleWorker) {
+				sizes = append(sizes, fmt.Sprintf("%.1f", float64(lab.sumEngineMemory(t, worker.Name))/1e6))
+			}
+			t.Logf("after rollout %d and %d swaps in all, the engines have %v MB resident", index, lab.countLogLines(t, "engine swapped"), sizes)
+		}
+	}
+	require.Equal(t, startCount, lab.countEngineStarts(t))
+	migrationCount := labtest.ReadMetric(t, lab.routers[0], "gulmora_router_migrations_total")
+	t.Logf("%.0f streams migrated", migrationCount)
+	require.Positive(t, migrationCount)
+}
+
+// measureLatestOutage returns the time between the end of worker's latest drain and its return to service.
+func (f *fleet) measureLatestOutage(t *testing.T, worker core.NodeName) time.Duration {
+	var times [2]struct{ Time time.Time }
+	for index, message := range []string{"version drained", "version loaded"} {
+		lines := f.listLogLines(t, worker, message)
+		require.NoError(t, json.Unmarshal(lines[len(lines)-1], &times[index]))
+	}
+	return times[1].Time.Sub(times[0].Time)
+}
+
+func TestSwapSuiteOutageWith2GB(t *testing.T) {
+	requireSwapSuite(t)
+	const worker = "site1-worker1"
+	server, _ := enginetest.GetSwappingVLLMServer(t)
+	server.Command = append(server.Command, "--max-model-len", "2048")
+	server.GenerateModel = func(seed uint64) enginetest.Files {
+		return enginetest.TransformersModel{Seed: seed, HiddenSize: 2048, LayerCount: 12}.Generate()
+	}
+	lab := startFleet(t, fleetOptions{
+		server: server, sites: newSites(1), workerSettings: yamlfile.Settings{}.With("host_memory_limit", "8GB"),
+		controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "1h"),
+	})
+	lab.waitForStatus(t, "1 worker will swap weights.")
+	otherProfile := server.GenerateModel(1)
+	otherProfile["generation_config.json"] = []byte("{}")
+	lab.pushVersion(t, "other", otherProfile)
+	var swaps, restarts []time.Duration
+	for range 3 {
+		for index, version := range []string{"v2", "v1", "other", "v1"} {
+			lab.Run(t, "rollout", "start", version, "--force", "--urgent")
+			lab.waitUntilCurrent(t)
+			if outage := lab.measureLatestOutage(t, worker).Round(time.Millisecond); index < 2 {
+				swaps = append(swaps, outage)
+			} else {
+				restarts = append(restarts, outage)
+			}
+		}
+	}
+	require.Equal(t, len(swaps)+1, lab.countLogLines(t, "engine swapped"))
+	t.Logf("out of service for swaps %v, and for restarts %v; the shortest restart is %.1f times the longest swap", swaps, restarts, slices.Min(restarts).Seconds()/slices.Max(swaps).Seconds())
+}
+
+// A step takes 50 ms, as a large model's does. Otherwise any number of streams would saturate the CPU.
+func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
+	requireSwapSuite(t)
+	const (
+		workersPerSite, slotsPerWorker = 3, 16
+		utilization                    = 0.65
+		// 3 in 16 streams are canceled, on average halfway.
+		meanStreamDuration = exactTokenCount * 50 * time.Millisecond * 29 / 32
+	)
+	server, _ := enginetest.GetSwappingVLLMServer(t, "STEP_SECONDS=0.05")
+	server.Command = append(server.Command, "--max-num-seqs", fmt.Sprint(slotsPerWorker))
+	sites := newSites(workersPerSite, workersPerSite)
+	for index := range sites {
+		sites[index].SlotCount = slotsPerWorker
+	}
+	load := newExactLoad(t, server)
+	lab := startFleet(t, fleetOptions{server: server, sites: sites, controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "30s")})
+	lab.waitForStatus(t, "6 workers will swap weights.")
+	slotCount, startCount := len(sites)*workersPerSite*slotsPerWorker, lab.countEngineStarts(t)
+	stopLoad := nodetest.Start(t, func(ctx context.Context) error {
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for arrival := time.Now(); backoff.Sleep(ctx, time.Until(arrival)) == nil; {
+			arrival = arrival.Add(time.Duration(rand.ExpFloat64() * float64(meanStreamDuration) / utilization / float64(slotCount)))
+			requests.Go(func() { assert.NoError(t, load.checkResponse(t.Context(), lab.clients[rand.IntN(len(lab.clients))])) })
+		}
+		return nil
+	})
+	for _, arguments := range [][]string{{"rollout", "start", "v2"}, {"rollout", "undo"}, {"rollout", "start", "v2", "--force"}} {
+		load.waitForLogprobs(t, lab, 60)
+		var openStreams float64
+		for _, worker := range lab.File.NodesWithRole(core.RoleWorker) {
+			openStreams += labtest.ReadMetric(t, worker, "gulmora_worker_open_streams")
+		}
+		startTime := time.Now()
+		lab.Run(t, arguments...)
+		t.Logf("%v took %.1f s, from %.0f of %d slots in use", arguments, time.Since(startTime).Seconds(), openStreams, slotCount)
+	}
+	require.Equal(t, startCount, lab.countEngineStarts(t))
+	lab.waitForEngineStarts(t, startCount+1)
+	lab.waitForStatus(t, "6 workers will swap weights.")
+	stopLoad()
+	require.Equal(t, startCount+1, lab.countEngineStarts(t), "only the audit restarts an engine")
+	t.Log(load.describeResults())
+}
