@@ -49,6 +49,7 @@ var (
 	firstTokenSlow      = Code{"first_token_slow", warning, latencyAdvice}
 	interTokenSlow      = Code{"inter_token_slow", warning, latencyAdvice}
 	rolloutStalled      = Code{"rollout_stalled", warning, "Remove the cause, or run `gulmora rollout abort`. After the first wave, run `gulmora rollout undo` instead."}
+	swapMismatched      = Code{"swap_mismatched", warning, "Workers restart in place of swapping. Remove --worker-extension-cls from their command, or try another build of the engine."}
 	transferPacketLoss  = Code{"transfer_packet_loss", warning, "The rollout continues meanwhile, at a lower rate."}
 	leaseTTLLimited     = Code{"lease_ttl_limited", warning, "Start or remove the nodes that it waits for."}
 	usageRecordsLost    = Code{"usage_records_lost", warning, "Free space on the routers' disks. Their logs have the error."}
@@ -62,7 +63,7 @@ func ListFleetCodes() []Code {
 	return []Code{
 		recovering, controlStateLost, noVersion, siteLost, streamsStalled, errorRateHigh,
 		healthUnknown, controlNodeDown, controlNotRedundant, originDown, routerDown, routerDiskFailed, identityShared, workerDown, workerFailed, workerDiskFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
-		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, transferPacketLoss, leaseTTLLimited, usageRecordsLost,
+		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, swapMismatched, transferPacketLoss, leaseTTLLimited, usageRecordsLost,
 	}
 }
 

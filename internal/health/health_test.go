@@ -47,6 +47,7 @@ func TestDiagnoseFleet(t *testing.T) {
 		{`nodes {name: "w" role: "worker" state: NODE_STATE_FAILED reason: "out of\n\x1b[31mmemory"}`, `worker_failed: .* w: "out of \\x1b\[31mmemory"`},
 		{formatNodes("worker", "STALLED", "STALLED", "STALLED", "STALLED", "STALLED", "JOINING"), `engine_stalled: .* on 5 of 6 .*worker3 and 1 more\.`},
 		{formatNodes("worker", "UNREACHABLE"), `worker_down: 1 of 1 worker is unreachable: worker0\.`},
+		{`swaps {mismatch: "a swap on w differed"}`, `swap_mismatched: .* because a swap on w differed.`},
 		{`nodes {name: "w" role: "worker" disk_error: "read-only file system"}`, `worker_disk_failed: .* on 1 of 1 worker: w: "read-only file system"`},
 		{`nodes {name: "r" role: "router" address: "a:1" duplicate_address: "b:1"}`, `identity_shared: .*r: "a second process was refused, whose configured address is b:1"`},
 		{`nodes {name: "w" role: "worker" slow: true inter_token_seconds: 0.05 relative_speed: 0.5}`, `worker_slow: .*w: "50ms/token, 50% of their speed"`},

@@ -127,6 +127,9 @@ func (d *diagnosis) checkRollout() {
 	if rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_STALLED {
 		d.addProblem(rolloutStalled, "The rollout of %s is stalled: %s", rollout.GetVersion(), rollout.GetReason()).Sites = rollout.GetBlockingSites()
 	}
+	if mismatch := d.status.GetSwaps().GetMismatch(); mismatch != "" {
+		d.addProblem(swapMismatched, "Swaps of weights are disabled, because %s.", mismatch)
+	}
 	if cause := rollout.GetStaging().GetLimitedBy(); cause != "" {
 		d.addProblem(transferPacketLoss, "The transfer of %s is limited by %s.", rollout.GetVersion(), cause)
 	}

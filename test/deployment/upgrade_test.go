@@ -113,8 +113,8 @@ func (f *upgradedFleet) requireUpgraded() {
 			Nodes []struct {
 				Name   string
 				Binary struct {
-ClusterVersion uint32 `json:"cluster_version"`
-}
+					ClusterVersion uint32 `json:"cluster_version"`
+				}
 			}
 		}
 		require.NoError(f.t, json.Unmarshal([]byte(f.runScript("gulmora node list --json")), &list))

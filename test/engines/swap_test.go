@@ -25,17 +25,17 @@ func requireSwapSuite(t *testing.T) {
 }
 
 // startSwapFleet returns a fleet whose profile has its verdict.
-func startSwapFleet(t *testing.T, server enginetest.Server, auditDelay string, workerCounts ...int) *fleet {
-	lab := startFleet(t, fleetOptions{server: server, sites: newSites(workerCounts...), controlSettings: yamlfile.Settings{}.With("swap_audit_delay", auditDelay)})
+func startSwapFleet(t *testing.T, server enginetest.Server, workerCounts ...int) *fleet {
+	lab := startFleet(t, fleetOptions{server: server, sites: newSites(workerCounts...), controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "1h")})
 	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
 	defer cancel()
 	require.NoError(t, lab.Operator.WaitForSwapChecks(ctx, lab.nodes))
 	return lab
 }
 
-func (f *fleet) countLogLines(t *testing.T, message string) (count int) {
+func (f *fleet) countSwaps(t *testing.T) (count int) {
 	for _, worker := range f.File.NodesWithRole(core.RoleWorker) {
-		count += len(f.listLogLines(t, worker.Name, message))
+		count += len(f.listLogLines(t, worker.Name, "engine swapped"))
 	}
 	return count
 }
@@ -67,18 +67,18 @@ func TestSwapsOnVLLM(t *testing.T) {
 	t.Parallel()
 	const workerCount = 3
 	server, faults := enginetest.GetSwappingVLLMServer(t)
-	load, lab := newExactLoad(t, server), startSwapFleet(t, server, "1h", workerCount)
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, workerCount)
 	load.startLoops(t, lab, 3)
 
 	t.Run("a rollout and its rollback start no engine", func(t *testing.T) {
 		lab.waitForStatus(t, "3 workers will swap weights")
-		startCount, swapCount := lab.countEngineStarts(t), lab.countLogLines(t, "engine swapped")
+		startCount, swapCount := lab.countEngineStarts(t), lab.countSwaps(t)
 		for _, arguments := range [][]string{{"rollout", "start", "v2"}, {"rollout", "undo"}} {
 			lab.Run(t, arguments...)
 			load.waitForLogprobs(t, lab, workerCount)
 		}
 		require.Equal(t, startCount, lab.countEngineStarts(t))
-		require.GreaterOrEqual(t, lab.countLogLines(t, "engine swapped"), swapCount+2*workerCount)
+		require.GreaterOrEqual(t, lab.countSwaps(t), swapCount+2*workerCount)
 	})
 	for fault, isInCI := range map[string]bool{
 		"fail-halfway": true, "skip-k_proj": false, "hang-before-reload": false, "hang-halfway": true, "hang-after-reload": false, "hang-reset": false,
@@ -136,16 +136,16 @@ func TestStaleDerivedTensorOnVLLMForbidsSwaps(t *testing.T) {
 				requireSwapSuite(t)
 			}
 			server, _ := enginetest.GetSwappingVLLMServer(t, "DERIVED_TENSOR="+kind)
-			lab := startSwapFleet(t, server, "1h", 2)
+			lab := startSwapFleet(t, server, 2)
 			lab.waitForStatus(t, "differed from a fresh start in "+expected)
 			require.Zero(t, lab.getSwapStatus(t).GetSwapWorkerCount())
 			if *runsSwapSuite {
-				load, swapCount := newExactLoad(t, server), lab.countLogLines(t, "engine swapped")
+				load, swapCount := newExactLoad(t, server), lab.countSwaps(t)
 				load.startLoops(t, lab, 1)
 				load.waitForLogprobs(t, lab, 2)
 				lab.Run(t, "rollout", "start", "v2")
 				load.waitForLogprobs(t, lab, 2)
-				require.Equal(t, swapCount, lab.countLogLines(t, "engine swapped"))
+				require.Equal(t, swapCount, lab.countSwaps(t))
 			}
 		})
 	}

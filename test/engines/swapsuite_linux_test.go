@@ -28,7 +28,7 @@ func TestSwapSuiteChangedProfilesRestart(t *testing.T) {
 	requireSwapSuite(t)
 	t.Parallel()
 	server, _ := enginetest.GetSwappingVLLMServer(t)
-	load, lab := newExactLoad(t, server), startSwapFleet(t, server, "1h", 3)
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, 3)
 	load.startLoops(t, lab, 1)
 	model, edits := enginetest.TransformersModel{}, map[string][2]string{}
 	for index, release := range []struct {
@@ -80,7 +80,7 @@ func TestSwapSuite200SwapsEqualFreshStarts(t *testing.T) {
 	t.Parallel()
 	const workerCount, rolloutCount = 3, 200
 	server, _ := enginetest.GetSwappingVLLMServer(t)
-	load, lab := newExactLoad(t, server), startSwapFleet(t, server, "1h", workerCount)
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, workerCount)
 	load.startLoops(t, lab, 6)
 	startCount := lab.countEngineStarts(t)
 	for index := 1; index <= rolloutCount; index++ {
@@ -91,7 +91,7 @@ func TestSwapSuite200SwapsEqualFreshStarts(t *testing.T) {
 			for _, worker := range lab.File.NodesWithRole(core.RoleWorker) {
 				sizes = append(sizes, fmt.Sprintf("%.1f", float64(lab.sumEngineMemory(t, worker.Name))/1e6))
 			}
-			t.Logf("after rollout %d and %d swaps in all, the engines have %v MB resident", index, lab.countLogLines(t, "engine swapped"), sizes)
+			t.Logf("after rollout %d and %d swaps in all, the engines have %v MB resident", index, lab.countSwaps(t), sizes)
 		}
 	}
 	require.Equal(t, startCount, lab.countEngineStarts(t))
@@ -138,7 +138,7 @@ func TestSwapSuiteOutageWith2GB(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, len(swaps)+1, lab.countLogLines(t, "engine swapped"))
+	require.Equal(t, len(swaps)+1, lab.countSwaps(t))
 	t.Logf("out of service for swaps %v, and for restarts %v; the shortest restart is %.1f times the longest swap", swaps, restarts, slices.Min(restarts).Seconds()/slices.Max(swaps).Seconds())
 }
 

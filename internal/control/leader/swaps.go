@@ -69,7 +69,8 @@ func (l *leader) findNextLoad(worker *controlv1.WorkerReport) *controlv1.LoadFor
 func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
 	fleet := l.measureSwapFleet(now)
 	status := &controlv1.SwapStatus{
-		Version: l.state.GetIncomingRollout().GetVersion(), CheckingWorker: fleet.Desired.GetSwapCheck().GetWorker(), AwaitsAudit: swapcheck.AwaitsAudit(fleet),
+		Version: l.state.GetIncomingRollout().GetVersion(), CheckingWorker: fleet.Desired.GetSwapCheck().GetWorker(),
+		AwaitsAudit: swapcheck.AwaitsAudit(fleet), Mismatch: swapcheck.FindMismatch(fleet),
 	}
 	reasonCounts, problemCounts := map[string]int{}, map[string]int{}
 	for _, worker := range fleet.Workers {
@@ -86,7 +87,7 @@ func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
 			status.SwapWorkerCount++
 		}
 	}
-	if status.GetSwapWorkerCount()+status.GetRestartWorkerCount() == 0 && status.GetCheckingWorker() == "" {
+	if status.GetSwapWorkerCount()+status.GetRestartWorkerCount() == 0 && status.GetCheckingWorker()+status.GetMismatch() == "" {
 		return nil
 	}
 	status.RestartReason, status.HostMemoryProblem = findMostCommon(reasonCounts), findMostCommon(problemCounts)
@@ -110,6 +111,9 @@ func formatSwapStatus(status *controlv1.SwapStatus) string {
 		clauses = append(clauses, worker+" is checking a swap against a fresh start")
 	} else if status.GetAwaitsAudit() {
 		clauses = append(clauses, "the latest swap awaits its audit")
+	}
+	if len(clauses) == 0 {
+		return ""
 	}
 	return fmt.Sprintf("For %s, %s.", cmp.Or(status.GetVersion(), "a release that changes only the weights' values"), strings.Join(clauses, "; "))
 }

@@ -154,6 +154,16 @@ func AwaitsAudit(fleet Fleet) bool {
 	return slices.ContainsFunc(fleet.listHolders(digest), func(found holder) bool { return fleet.needsAudit(found, digest) })
 }
 
+// FindMismatch returns the reason of a mismatched verdict on an engine of the current version, or "".
+func FindMismatch(fleet Fleet) string {
+	for _, found := range fleet.listHolders(fleet.Desired.GetCurrent().GetDigest()) {
+		if verdict := controlapi.FindSwapVerdict(fleet.Desired, found.engine.GetScope()); verdict.GetResult() == controlv1.SwapVerdict_RESULT_MISMATCHED {
+			return verdict.GetReason()
+		}
+	}
+	return ""
+}
+
 // selectSpareWorker returns a ready worker that the fleet can do without, from the largest site, or nil.
 func (f Fleet) selectSpareWorker(candidates []holder) *holder {
 	candidates = slices.DeleteFunc(candidates, func(found holder) bool { return !found.isReady || f.IsRollingOut || found.Slots >= f.SpareSlots })

@@ -46,6 +46,9 @@ func (f Fleet) judgeSample(sample *controlv1.SwapSample) *controlv1.SwapVerdict 
 	verdict.References = references[max(len(references)-maxReferenceCount, 0):]
 	if difference := describeDifference(sample, fresh); difference != "" {
 		verdict.Result, verdict.Reason = controlv1.SwapVerdict_RESULT_MISMATCHED, fmt.Sprintf("a swap on %s differed from a fresh start in %s", sample.GetCheck().GetWorker(), difference)
+		if sample.GetCheck().GetIsAudit() {
+			verdict.Reason += ", after it had served clients"
+		}
 		if bytes.Equal(sample.GetFingerprint().GetParameterDigest(), fresh.GetParameterDigest()) {
 			verdict.References = nil // Equal parameters do not imply equal answers in this scope.
 		}

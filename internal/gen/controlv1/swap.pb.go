@@ -715,7 +715,9 @@ type SwapStatus struct {
 	// Workers have swapped to the current version, and no fresh start has been compared with them yet.
 	AwaitsAudit bool `protobuf:"varint,8,opt,name=awaits_audit,json=awaitsAudit,proto3" json:"awaits_audit,omitempty"`
 	// All of the above, for an operator.
-	Description   string `protobuf:"bytes,9,opt,name=description,proto3" json:"description,omitempty"`
+	Description string `protobuf:"bytes,9,opt,name=description,proto3" json:"description,omitempty"`
+	// The reason of a mismatched verdict on an engine of the current version, or empty.
+	Mismatch      string `protobuf:"bytes,10,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +815,13 @@ func (x *SwapStatus) GetDescription() string {
 	return ""
 }
 
+func (x *SwapStatus) GetMismatch() string {
+	if x != nil {
+		return x.Mismatch
+	}
+	return ""
+}
+
 var File_gulmora_control_v1_swap_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_swap_proto_rawDesc = "" +
@@ -869,7 +878,7 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\x10parameter_digest\x18\x02 \x01(\fR\x0fparameterDigest\"}\n" +
 	"\vUpdateSwaps\x123\n" +
 	"\x05check\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\x05check\x129\n" +
-	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\xfd\x02\n" +
+	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\x99\x03\n" +
 	"\n" +
 	"SwapStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
@@ -880,7 +889,9 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\x13host_memory_problem\x18\x06 \x01(\tR\x11hostMemoryProblem\x12'\n" +
 	"\x0fchecking_worker\x18\a \x01(\tR\x0echeckingWorker\x12!\n" +
 	"\fawaits_audit\x18\b \x01(\bR\vawaitsAudit\x12 \n" +
-	"\vdescription\x18\t \x01(\tR\vdescriptionB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\vdescription\x18\t \x01(\tR\vdescription\x12\x1a\n" +
+	"\bmismatch\x18\n" +
+	" \x01(\tR\bmismatchB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_swap_proto_rawDescOnce sync.Once

@@ -83,12 +83,10 @@ type call struct {
 	hasConnected atomic.Bool
 }
 
-// StartStream implements engine.Instance.
-func (c *client) StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
-	go func() {
-		sink.End((&call{client: c, request: request, sink: sink}).run(ctx))
-		sink.Flush()
-	}()
+// runRequest returns when the response has ended in sink.
+func (c *client) runRequest(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
+	sink.End((&call{client: c, request: request, sink: sink}).run(ctx))
+	sink.Flush()
 }
 
 func (c *call) run(ctx context.Context) *workerv1.End {

@@ -50,15 +50,15 @@ func (i *instance) StartStream(ctx context.Context, request *workerv1.Request, s
 	go func() {
 		i.requests.RLock()
 		defer i.requests.RUnlock()
-		defer sink.Flush()
 		if i.lifetime.Err() != nil {
 			sink.End(streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_LOADED, "the engine no longer holds the version"))
+			sink.Flush()
 			return
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(i.lifetime, cancel)()
-		sink.End((&call{client: &i.client, request: request, sink: sink}).run(ctx))
+		i.runRequest(ctx, request, sink)
 	}()
 }
 

@@ -59,6 +59,10 @@ func expandEvents(outputs []openaiwire.Output, end *workerv1.End) string {
 	return string(events) + string(end.GetBody())
 }
 
+func (c *client) StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
+	go c.runRequest(ctx, request, sink)
+}
+
 type streamStarter interface {
 	StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink)
 }

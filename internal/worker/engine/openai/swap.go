@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+	"golang.org/x/sys/unix"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -37,12 +38,27 @@ type rankReply struct {
 	Nonce     string   `json:"nonce"`
 	Platform  string   `json:"platform"`
 	Obstacles []string `json:"obstacles"`
+	// DirectoryInode identifies the directory that the rank has read.
+	DirectoryInode uint64 `json:"directory_inode"`
 	// These are digests.
 	Parameters string `json:"parameters"`
 	Derived    string `json:"derived"`
 	// These are names of parameters.
 	Unwritten []string `json:"unwritten"`
 	Moved     []string `json:"moved"`
+}
+
+func (r rankReply) checkReload(expectedInode uint64) error {
+	switch {
+	case r.DirectoryInode != expectedInode:
+		return errors.New("read another directory than the version's")
+	case len(r.Unwritten) > 0:
+		return fmt.Errorf("did not overwrite %s (%d parameters in all)", r.Unwritten[0], len(r.Unwritten))
+	case len(r.Moved) > 0:
+		return fmt.Errorf("moved %s, so compiled graphs may read its old memory", r.Moved[0])
+	default:
+		return nil
+	}
 }
 
 func (s *server) postJSON(ctx context.Context, path string, body []byte) (string, error) {
@@ -115,7 +131,8 @@ func (s *server) restoreLoadFormat(ctx context.Context) error {
 
 // Swap implements engine.Process.
 func (s *server) Swap(ctx context.Context, weights *store.Version, files *store.Snapshot) (engine.Swappable, []byte, error) {
-	if err := replaceLink(s.link, weights.Directory()); err != nil {
+	var directory unix.Stat_t
+	if err := errors.Join(replaceLink(s.link, weights.Directory()), unix.Stat(weights.Directory(), &directory)); err != nil {
 		return nil, nil, err
 	}
 	replies, err := s.callExtension(ctx, "gulmora_swap")
@@ -123,11 +140,8 @@ func (s *server) Swap(ctx context.Context, weights *store.Version, files *store.
 		return nil, nil, err
 	}
 	for rank, reply := range replies {
-		if len(reply.Unwritten) > 0 {
-			return nil, nil, fmt.Errorf("the reload did not overwrite %s on rank %d (%d parameters in all)", reply.Unwritten[0], rank, len(reply.Unwritten))
-		}
-		if len(reply.Moved) > 0 {
-			return nil, nil, fmt.Errorf("the reload moved %s on rank %d, so compiled graphs may read its old memory", reply.Moved[0], rank)
+		if err := reply.checkReload(directory.Ino); err != nil {
+			return nil, nil, fmt.Errorf("the reload on rank %d %w", rank, err)
 		}
 	}
 	if err := s.invalidatePrefixCache(ctx); err != nil {

@@ -172,7 +172,13 @@ func TestSwapOnVLLMWithTwoRanks(t *testing.T) {
 	})
 	t.Run("a tensor that one rank skips is found", func(t *testing.T) {
 		faults.Inject(t, "skip-k_proj")
-		require.ErrorContains(t, f.swapProcess(t, f.loaded.Detach(), 0), "self_attn.qkv_proj.weight on rank")
+		require.ErrorContains(t, f.swapProcess(t, f.loaded.Detach(), 0), "did not overwrite model.model.layers.0.self_attn.qkv_proj.weight")
+	})
+	t.Run("a reload of the old directory is found", func(t *testing.T) {
+		link := process.link
+		defer func() { process.link = link }()
+		process.link = filepath.Join(t.TempDir(), "unread")
+		require.ErrorContains(t, f.swapProcess(t, process, 1), "read another directory")
 	})
 	t.Run("a failure halfway is an error, and no later reply is taken for another", func(t *testing.T) {
 		faults.Inject(t, "fail-halfway")

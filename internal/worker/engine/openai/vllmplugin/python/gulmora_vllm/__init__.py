@@ -1,12 +1,14 @@
 """The part of a gulmora worker that runs inside vLLM."""
 import logging
+import os
 
 
 def register():
     """vLLM calls this once in each of its processes. After a failure vLLM serves without the plugin."""
     try:
-        from . import prefix_cache
-        prefix_cache.report_failed_resets()
+        if os.environ.get("VLLM_SERVER_DEV_MODE") == "1":
+            from . import prefix_cache
+            prefix_cache.report_failed_resets()
         from . import grammar, serving
         grammar.wrap_compilation()
         serving.wrap_handlers()

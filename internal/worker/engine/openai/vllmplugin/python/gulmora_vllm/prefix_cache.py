@@ -1,8 +1,10 @@
 """Makes POST /reset_prefix_cache fail if it has not emptied the cache. vLLM would return 200."""
-from vllm.v1.core.block_pool import BlockPool
+is_reporting = False
 
 
 def report_failed_resets():
+    global is_reporting
+    from vllm.v1.core.block_pool import BlockPool
     reset = BlockPool.reset_prefix_cache
 
     def reset_or_raise(pool):
@@ -10,4 +12,4 @@ def report_failed_resets():
             raise RuntimeError("an open request holds blocks of the prefix cache")
         return True
 
-    BlockPool.reset_prefix_cache = reset_or_raise
+    BlockPool.reset_prefix_cache, is_reporting = reset_or_raise, True

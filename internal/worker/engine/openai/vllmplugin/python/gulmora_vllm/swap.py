@@ -1,9 +1,12 @@
 """The RPCs with which a worker swaps weights. Every rank runs them, between two steps of the scheduler."""
 import hashlib
 import math
+import os
 
 import torch
 import vllm
+
+from . import prefix_cache
 
 CHECKSUM_BLOCK_BYTES = 1024
 
@@ -52,6 +55,8 @@ class SwapExtension:
             "its encoder cache outlives a swap": getattr(self.model_runner, "supports_mm_inputs", self.model_config.is_multimodal_model),
             "its KV connector outlives a swap": self.vllm_config.kv_transfer_config is not None,
             "vLLM returns the replies of only one data-parallel engine": self.parallel_config.data_parallel_size > 1,
+            "it has not loaded the gulmora plugin": not prefix_cache.is_reporting,
+            "its model path is not the symbolic link {directory}": not os.path.islink(self.model_config.model.rstrip("/")),
         }
         return {"nonce": nonce, "platform": f"vLLM {vllm.__version__}, PyTorch {torch.__version__}, {device_name}",
                 "obstacles": [reason for reason, applies in obstacles.items() if applies]}
@@ -68,6 +73,6 @@ class SwapExtension:
                 parameter.fill_(math.nan)
         self.reload_weights()
         parameters = list_parameters(self.model_runner)
-        return {"nonce": nonce, "parameters": compute_digest(parameters),
+        return {"nonce": nonce, "parameters": compute_digest(parameters), "directory_inode": os.stat(self.model_config.model).st_ino,
                 "unwritten": [name for name, parameter in parameters.items() if parameter.sum(dtype=torch.float32).isnan()],
                 "moved": [name for name, parameter in parameters.items() if parameter.data_ptr() != addresses.get(name)]}
