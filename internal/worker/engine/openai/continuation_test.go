@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -128,6 +130,7 @@ func TestContinuationEqualsTheUninterruptedResponseOnRealServers(t *testing.T) {
 		t.Parallel()
 		loaded := loadRealServer(t, server)
 		require.Equal(t, loaded.model.Owner == vllmOwner, loaded.plugin.replays)
+		requireCancellationFreesSlots(t, &loaded.client)
 		for _, first := range listVariants(loaded) {
 			requirePromptUsageInPreludes(t, first)
 			for _, second := range listVariants(loaded) {
@@ -135,6 +138,34 @@ func TestContinuationEqualsTheUninterruptedResponseOnRealServers(t *testing.T) {
 			}
 		}
 	})
+}
+
+// cancelingSink cancels its stream at the first output.
+type cancelingSink struct {
+	outputSink
+	cancel context.CancelFunc
+}
+
+func (s *cancelingSink) WriteOutput(openaiwire.Output) { s.cancel() }
+
+// requireCancellationFreesSlots cancels more long streams than the server has slots. One
+// that kept its slot would block the later ones for minutes.
+func requireCancellationFreesSlots(t *testing.T, server *client) {
+	short := &workerv1.Request{Endpoint: chatEndpoint, Body: []byte(`{"temperature":0,` + chatPrompt + `}`), IsStreamed: true, MaxTokens: 16}
+	outputs, _ := runStream(t, server, short)
+	long := proto.CloneOf(short)
+	long.MaxTokens = 30000
+	penalized := proto.CloneOf(long)
+	penalized.Body = []byte(`{"temperature":0,"presence_penalty":0.1,` + chatPrompt + `}`)
+	for _, request := range []*workerv1.Request{long, newResumption(long, outputs), penalized} {
+		for range enginetest.SlotCount + 1 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			sink := &cancelingSink{outputSink{end: make(chan *workerv1.End)}, cancel}
+			server.StartStream(ctx, request, sink)
+			require.NotEmpty(t, (<-sink.end).ErrorMessage)
+			require.ErrorIs(t, ctx.Err(), context.Canceled)
+		}
+	}
 }
 
 // requireEqualContinuations moves streams from first to second, and back.
