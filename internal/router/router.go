@@ -59,6 +59,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	group.Go(func() error { return role.keeper.Run(serveContext) })
 	group.Go(func() error { return role.keys.Run(serveContext) })
 	group.Go(func() error { return role.dispatcher.Run(serveContext) })
+	group.Go(func() error { return role.api.RunGate(serveContext) })
 	group.Go(func() error {
 		role.api.Serve(serveContext, listener)
 		return nil

@@ -111,7 +111,7 @@ func TestTerabyteNode(t *testing.T) {
 	if os.Getenv(terabyteNodeVariable) == "" {
 		t.Skip("runs only as a child process of BenchmarkTerabyteMemory")
 	}
-	heapbudget.Enforce()
+	heapbudget.Enforce(heapbudget.TransferBudget)
 	var input terabyteInput
 	require.NoError(t, gob.NewDecoder(os.Stdin).Decode(&input))
 	service := startTerabyteNode(t, input)

@@ -1,31 +1,54 @@
-// Package heapbudget keeps the heap of a worker or an origin within a budget.
+// Package heapbudget keeps the heap of a node within a budget.
 //
 // By default Go lets the heap grow to twice its live size. A large heap here is
-// block buffers and manifests, which have no pointers, so collecting it more often
+// block buffers, manifests and request bodies, which have no pointers, so collecting it more often
 // costs little. A fixed GOMEMLIMIT would collect continuously once the live heap
 // exceeded it, as it may with larger configured buffers.
 package heapbudget
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/gulmora/gulmora/internal/core/units"
 )
 
 const (
-	// budgetBytes leaves room for fragmentation under the documented 256 MB.
-	budgetBytes = 210_000_000
+	// TransferBudget, for workers and origins, leaves room for fragmentation under the documented 256 MB.
+	TransferBudget units.Bytes = 210_000_000
 	// minGrowthDivisor allows garbage of an eighth of the live heap, even above the budget.
 	minGrowthDivisor = 8
 )
 
 // Enforce adjusts the runtime's soft memory limit after each collection, for the
 // life of the process, unless the environment sets GOMEMLIMIT.
-func Enforce() {
+func Enforce(budget units.Bytes) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		adjustLimit(budgetBytes)
+		adjustLimit(uint64(budget))
 	}
+}
+
+// ReadMemoryCap returns the least of the machine's memory, the cgroup's limit and the process's resource limits.
+func ReadMemoryCap() units.Bytes {
+	memoryCap := uint64(math.MaxInt64)
+	for _, readLimit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
+		if limit, err := readLimit(); err == nil {
+			memoryCap = min(memoryCap, limit)
+		}
+	}
+	for _, resource := range []int{syscall.RLIMIT_AS, syscall.RLIMIT_DATA} {
+		var limit syscall.Rlimit
+		if err := syscall.Getrlimit(resource, &limit); err == nil {
+			memoryCap = min(memoryCap, limit.Cur)
+		}
+	}
+	return units.Bytes(memoryCap)
 }
 
 func adjustLimit(minLimitBytes uint64) {

@@ -12,11 +12,11 @@ import (
 
 func TestHeapGoalStaysWithinBudgetUntilLiveHeapExceedsIt(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
-	Enforce()
+	Enforce(TransferBudget)
 	for _, step := range []struct{ liveBytes, minGoal, maxGoal uint64 }{
-		{150e6, 170e6, budgetBytes},
+		{150e6, 170e6, TransferBudget},
 		{300e6, 315e6, 345e6},
-		{150e6, 170e6, budgetBytes},
+		{150e6, 170e6, TransferBudget},
 	} {
 		live := make([]byte, step.liveBytes)
 		require.EventuallyWithT(t, func(t *assert.CollectT) {

@@ -62,12 +62,13 @@ func runRole(ctx context.Context, self *node.Node, config Config, dependencies D
 	case core.RoleControl:
 		return control.Run(ctx, self, config.Control, dependencies.Control)
 	case core.RoleRouter:
+		heapbudget.Enforce(config.Router.Limits.FitMemory(heapbudget.ReadMemoryCap()))
 		return router.Run(ctx, self, config.Router, dependencies.Router)
 	case core.RoleWorker:
-		heapbudget.Enforce()
+		heapbudget.Enforce(heapbudget.TransferBudget)
 		return worker.Run(ctx, self, config.Worker, dependencies.Worker)
 	default:
-		heapbudget.Enforce()
+		heapbudget.Enforce(heapbudget.TransferBudget)
 		return origin.Run(ctx, self, config.Origin, dependencies.Origin)
 	}
 }

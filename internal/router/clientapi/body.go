@@ -3,12 +3,14 @@ package clientapi
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"strings"
 
+	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/core/units"
 )
 
@@ -16,58 +18,69 @@ const (
 	// requestOverhead is what an open request counts against Limits.RequestMemory
 	// beside its body.
 	requestOverhead = 16 * units.KiB
-	// initialBodyCapacity is the first buffer for a body of unknown length.
-	initialBodyCapacity = 4 * units.KiB
+	// initialBodyCapacity is the most that a body gets before any of it has arrived.
+	initialBodyCapacity = 16 * units.KiB
+	// maxCompressionRatio is that of DEFLATE.
+	maxCompressionRatio = 1032
 	byteOrderMark       = "\uFEFF"
 )
 
 var (
 	errBodyTooLarge = errors.New("the body exceeds request_size")
-	errMemoryLimit  = errors.New("open requests have reached the router's memory limit")
+	errMemoryLimit  = errors.New("the open requests of this API key have reached their share of the router's memory")
 )
 
-// readBody returns the decoded body, for which it reserves memory in sink.
-func (s *Server) readBody(request *http.Request, sink *response) ([]byte, *apiError) {
-	reader, size := io.Reader(request.Body), units.Bytes(request.ContentLength)
-	var body []byte
-	var err error
-	switch encoding := strings.Join(request.Header.Values("Content-Encoding"), ", "); strings.ToLower(encoding) {
-	case "", "identity":
-	case "gzip", "x-gzip":
-		reader, err = gzip.NewReader(reader)
-		size = -1
-	default:
-		return nil, newAPIError(http.StatusUnsupportedMediaType, "unsupported_encoding", "Content-Encoding is %.32q, expected gzip or none", encoding)
-	}
-	if err == nil {
-		body, err = readWithinLimits(reader, size, s.options.Limits.RequestSize, sink)
-	}
-	switch {
-	case errors.Is(err, errBodyTooLarge):
-		return nil, newAPIError(http.StatusRequestEntityTooLarge, "request_too_large", "the body exceeds the limit of %d bytes", s.options.Limits.RequestSize)
-	case errors.Is(err, errMemoryLimit):
-		return nil, newAPIError(http.StatusServiceUnavailable, "router_overloaded", "%v", err)
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, newAPIError(http.StatusRequestTimeout, "request_timeout", "the request did not arrive within %v", s.options.Limits.ReadTimeout)
-	case err != nil:
-		return nil, newInvalidRequestError("the body is truncated, or its framing or Content-Encoding is invalid")
-	}
-	return bytes.TrimPrefix(body, []byte(byteOrderMark)), nil
+// bodyReader reads one request's body within the limits.
+type bodyReader struct {
+	limits *Limits
+	memory *memorybudget.Reservation
 }
 
-// readWithinLimits reads to the end of reader. size is -1 if it is unknown, and
-// the reservation then grows with the bytes that have arrived.
-func readWithinLimits(reader io.Reader, size, sizeLimit units.Bytes, sink *response) (body []byte, err error) {
-	if size > sizeLimit {
-		return nil, errBodyTooLarge
+// checkEncoding reports whether request's body is compressed.
+func checkEncoding(request *http.Request) (isCompressed bool, _ *apiError) {
+	switch encoding := strings.Join(request.Header.Values("Content-Encoding"), ", "); strings.ToLower(encoding) {
+	case "", "identity":
+		return false, nil
+	case "gzip", "x-gzip":
+		return true, nil
+	default:
+		return false, newAPIError(http.StatusUnsupportedMediaType, "unsupported_encoding", "Content-Encoding is %.32q, expected gzip or none", encoding)
 	}
-	if size < 0 {
-		size = initialBodyCapacity
+}
+
+// receiveBody waits for the client. Its memory follows the bytes that have arrived, not the declared length.
+func (r bodyReader) receiveBody(request *http.Request) ([]byte, *apiError) {
+	sizeLimit := r.limits.RequestSize
+	if declared := units.Bytes(request.ContentLength); declared > sizeLimit {
+		return nil, r.convertError(errBodyTooLarge)
+	} else if declared >= 0 {
+		sizeLimit = declared
 	}
+	body, err := r.readAll(request.Body, initialBodyCapacity, sizeLimit, requestOverhead)
+	return body, r.convertError(err)
+}
+
+// decompressBody does not block. It reserves the size in the gzip trailer first, so that a refusal wastes no work.
+func (r bodyReader) decompressBody(compressed []byte) ([]byte, *apiError) {
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err != nil {
+		return nil, r.convertError(err)
+	}
+	expectedSize := min(units.Bytes(binary.LittleEndian.Uint32(compressed[len(compressed)-4:])), maxCompressionRatio*units.Bytes(len(compressed)))
+	body, err := r.readAll(reader, max(expectedSize, 1), r.limits.RequestSize, requestOverhead+units.Bytes(cap(compressed)))
+	if err == nil {
+		r.memory.TryResize(requestOverhead + units.Bytes(cap(body)-1))
+	}
+	return body, r.convertError(err)
+}
+
+// readAll doubles its buffer from initialCapacity up to sizeLimit, and reserves otherSize beside it.
+func (r bodyReader) readAll(reader io.Reader, initialCapacity, sizeLimit, otherSize units.Bytes) (body []byte, err error) {
 	for err == nil {
 		if len(body) == cap(body) {
-			capacity := min(max(size, 2*units.Bytes(len(body))), sizeLimit)
-			if !sink.memory.TryResize(capacity + requestOverhead) {
+			capacity := min(max(initialCapacity, 2*units.Bytes(len(body))), sizeLimit)
+			isReserved := r.memory.TryResize(capacity + otherSize)
+			if !isReserved {
 				return nil, errMemoryLimit
 			}
 			body = append(make([]byte, 0, capacity+1), body...) // The extra byte detects the end.
@@ -83,4 +96,19 @@ func readWithinLimits(reader io.Reader, size, sizeLimit units.Bytes, sink *respo
 		return body, nil
 	}
 	return nil, err
+}
+
+func (r bodyReader) convertError(err error) *apiError {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, errBodyTooLarge):
+		return newAPIError(http.StatusRequestEntityTooLarge, "request_too_large", "the body exceeds the limit of %d bytes", r.limits.RequestSize)
+	case errors.Is(err, errMemoryLimit):
+		return newAPIError(http.StatusServiceUnavailable, codeOverloaded, "%v", err)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return newAPIError(http.StatusRequestTimeout, "request_timeout", "the request did not arrive within %v", r.limits.ReadTimeout)
+	default:
+		return newInvalidRequestError("the body is truncated, or its framing or Content-Encoding is invalid")
+	}
 }

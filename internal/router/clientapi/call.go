@@ -34,7 +34,8 @@ type call struct {
 	responseID, requestID string
 	traceParent           string
 	// key is the zero value unless the client is authenticated.
-	key apikey.Key
+	key    apikey.Key
+	source *socket
 	// clientHash is 0 without a client ID.
 	clientHash      uint64
 	clientPseudonym apikey.Pseudonym

@@ -1,12 +1,15 @@
 package clientapi
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"strconv"
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/router/admission"
 	"github.com/gulmora/gulmora/internal/router/http1server"
 	"github.com/gulmora/gulmora/internal/router/http2server"
 )
@@ -15,11 +18,15 @@ const headerMinEpoch = "Gulmora-Min-Epoch"
 
 func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandler {
 	return func(writer http.ResponseWriter, request *http.Request, call *call, key apikey.Key) *apiError {
+		rank := s.rankRequest(request, key.Priority, call.source)
+		if !s.gate.Admit(rank) {
+			return newOverloadError()
+		}
 		if refusal := s.keyLimits.openStream(key); refusal != nil {
 			return refusal
 		}
 		sink := &response{server: s, call: call, endpoint: endpoint, memory: s.options.RequestMemory.NewReservation(key.GetHash(), key.Priority)}
-		upstreamRequest, refusal := s.readCompletionRequest(request, key, sink)
+		upstreamRequest, refusal := s.readCompletionRequest(request, rank, sink)
 		if refusal != nil {
 			sink.releaseLimits()
 			return refusal
@@ -30,7 +37,8 @@ func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandle
 }
 
 // readCompletionRequest reads and checks a request.
-func (s *Server) readCompletionRequest(request *http.Request, key apikey.Key, sink *response) (*workerv1.Request, *apiError) {
+func (s *Server) readCompletionRequest(request *http.Request, rank admission.Rank, sink *response) (*workerv1.Request, *apiError) {
+	key := sink.call.key
 	var minEpoch uint64
 	if text := request.Header.Get(headerMinEpoch); text != "" {
 		var err error
@@ -38,14 +46,8 @@ func (s *Server) readCompletionRequest(request *http.Request, key apikey.Key, si
 			return nil, newInvalidRequestError("the %s header is %.32q, expected a non-negative integer", headerMinEpoch, text)
 		}
 	}
-	body, refusal := s.readBody(request, sink)
+	body, parsed, refusal := s.readBody(request, rank, sink)
 	if refusal != nil {
-		return nil, refusal
-	}
-	parsed, requestErr := s.parser.parseBody(sink.endpoint, body)
-	if requestErr != nil {
-		refusal = newInvalidRequestError("%v", requestErr)
-		refusal.Parameter = requestErr.Parameter
 		return nil, refusal
 	}
 	if key.ClientIDs || s.options.HasClientIDsOnAnyKey() {
@@ -73,6 +75,36 @@ func (s *Server) readCompletionRequest(request *http.Request, key apikey.Key, si
 		TokenLimit:    uint32(s.options.Limits.MaxTokens),
 		ClientHash:    sink.call.clientHash,
 	}, s.checkModel(parsed.Model)
+}
+
+// readBody receives the body, and then decodes and parses it in a turn of rank.
+func (s *Server) readBody(request *http.Request, rank admission.Rank, sink *response) (body []byte, parsed openaiwire.Request, refusal *apiError) {
+	reader := bodyReader{limits: &s.options.Limits, memory: &sink.memory}
+	isCompressed, refusal := checkEncoding(request)
+	if refusal == nil {
+		body, refusal = reader.receiveBody(request)
+	}
+	if refusal != nil {
+		return nil, parsed, refusal
+	}
+	turn, hasTurn := s.gate.TakeTurn(rank)
+	if !hasTurn {
+		return nil, parsed, newOverloadError()
+	}
+	defer turn.End()
+	if isCompressed {
+		body, refusal = reader.decompressBody(body)
+	}
+	if refusal != nil {
+		return nil, parsed, refusal
+	}
+	body = bytes.TrimPrefix(body, []byte(byteOrderMark))
+	parsed, requestErr := s.parser.parseBody(sink.endpoint, body)
+	if requestErr != nil {
+		refusal = newInvalidRequestError("%v", requestErr)
+		refusal.Parameter = requestErr.Parameter
+	}
+	return body, parsed, refusal
 }
 
 // startStream takes over the response from writer, and dispatches the request.

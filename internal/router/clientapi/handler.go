@@ -34,10 +34,10 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 		call := newCall(request)
 		keysErr := s.options.Keys.CheckLoaded()
 		key, isAuthenticated := s.authenticateClient(request)
-		call.key = key
+		call.key, call.source = key, findSocket(writer.(netConnWrapper).NetConn())
 		var refusal *apiError
 		switch {
-		case s.sockets.countSockets() > s.sockets.limit:
+		case call.source.isExcess && s.sockets.countSockets() > s.sockets.limit:
 			refusal = newAPIError(http.StatusServiceUnavailable, codeTooManyConnections, "the router has more than its limit of %d client connections", s.sockets.limit)
 		case keysErr != nil:
 			refusal = newAPIError(http.StatusServiceUnavailable, string(dispatch.CodeNoLease), "%v", keysErr)
@@ -49,9 +49,14 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 		default:
 			refusal = handle(writer, request, call, key)
 		}
-		if refusal != nil {
-			s.refuseCall(writer, call, refusal)
+		if refusal == nil {
+			return
 		}
+		// A refusal for any other cause costs as much, and then competes with admitted work.
+		if refusal.Code == codeOverloaded || s.gate.IsOverloaded() {
+			s.paceRefusal(request)
+		}
+		s.refuseCall(writer, call, refusal)
 	}
 }
 

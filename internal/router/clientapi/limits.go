@@ -45,6 +45,14 @@ func DefaultLimits() Limits {
 	}
 }
 
+// FitMemory lowers RequestMemory to a third of memoryCap, and returns the budget for the process's heap.
+func (l *Limits) FitMemory(memoryCap units.Bytes) (heapBudget units.Bytes) {
+	// otherMemory holds about 10,000 connections, so that they cause no extra collections.
+	const otherMemory = 512 * units.MiB
+	l.RequestMemory = min(l.RequestMemory, max(memoryCap/3, l.RequestSize+requestOverhead))
+	return min(l.RequestMemory+otherMemory, memoryCap/2)
+}
+
 func (l Limits) getHeaderTimeout() time.Duration { return min(headerTimeout, l.ReadTimeout) }
 
 // Validate reports the first invalid key.

@@ -32,12 +32,10 @@ func (w http2Writer) PreventReuse() { w.AnnounceShutdown() }
 func (s *Server) negotiateProtocol(ctx context.Context, accepted *socket) {
 	accepted.tlsConn = tls.Server(accepted, s.options.TLS)
 	_ = accepted.SetReadDeadline(time.Now().Add(s.options.Limits.getHeaderTimeout()))
-	if err := accepted.tlsConn.Handshake(); err != nil {
-		// Conn is set if the first record is not TLS.
-		if headerErr, ok := errors.AsType[tls.RecordHeaderError](err); ok && headerErr.Conn != nil {
-			_, _ = io.WriteString(accepted, plaintextRefusal)
-		}
-		s.options.Logger.Info("TLS handshake failed", "client", accepted.RemoteAddr().String(), "error", err)
+	err := accepted.tlsConn.Handshake()
+	accepted.handshakeTurn.End()
+	if err != nil {
+		s.recordHandshakeFailure(accepted, err)
 		_ = accepted.Close()
 		return
 	}
@@ -46,6 +44,18 @@ func (s *Server) negotiateProtocol(ctx context.Context, accepted *socket) {
 		go s.serveHTTP2(ctx, tlsSocket{accepted})
 	} else {
 		go s.http1Server.ServeConn(tlsSocket{accepted})
+	}
+}
+
+func (s *Server) recordHandshakeFailure(failed *socket, err error) {
+	// Conn is set if the first record is not TLS.
+	if headerErr, ok := errors.AsType[tls.RecordHeaderError](err); ok && headerErr.Conn != nil {
+		_, _ = io.WriteString(failed, plaintextRefusal)
+	}
+	if errors.Is(err, errHandshakeRefused) {
+		s.options.Usage.RecordRejectedConnection(codeOverloaded)
+	} else if s.warningLimiter.Allow() {
+		s.options.Logger.Info("TLS handshake failed", "client", failed.RemoteAddr().String(), "error", err)
 	}
 }
 

@@ -20,6 +20,8 @@ import (
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
+	"github.com/gulmora/gulmora/internal/router/admission"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/http1server"
 	"github.com/gulmora/gulmora/internal/router/http2server"
@@ -32,6 +34,8 @@ const (
 	headerTimeout = 10 * time.Second
 	// maxHTTP2Streams bounds the open requests of one HTTP/2 connection.
 	maxHTTP2Streams = 1000
+	// maxUnsentSize keeps the kernel from taking megabytes for a client that does not read, which would hide it.
+	maxUnsentSize = 32 << 10
 	// closeTimeout is how long complete responses may take to leave at shutdown.
 	closeTimeout      = 2 * time.Second
 	closePollInterval = 10 * time.Millisecond
@@ -69,7 +73,11 @@ type Server struct {
 	keyLimits keyLimits
 	parser    requestParser
 
-	sockets *socketSet
+	gate               *admission.Gate
+	reservedHandshakes *rate.Limiter
+	// plaintextRejection is a whole HTTP/1.1 response.
+	plaintextRejection string
+	sockets            *socketSet
 
 	http1Server          *http1server.Server
 	http2Server          *http2server.Server
@@ -82,16 +90,27 @@ func NewServer(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	registerMetrics(options.Metrics, sockets)
-	return &Server{
-		options:        options,
-		warningLimiter: rate.NewLimiter(warningsPerSecond, warningsPerSecond),
-		model:          openaiwire.EncodeModel(options.ModelName, time.Now()),
-		parser:         newRequestParser(options.Limits.MaxTokens),
-		keyLimits:      keyLimits{limiters: map[string]*rate.Limiter{}, streamCounts: map[string]int{}},
-		sockets:        sockets,
-	}, nil
+	gate := admission.NewGate(options.Dispatcher.GetFlushDelay)
+	registerMetrics(options.Metrics, sockets, gate, options.RequestMemory)
+	server := &Server{
+		gate:               gate,
+		reservedHandshakes: rate.NewLimiter(reservedHandshakeRate, 1),
+		plaintextRejection: encodeRejection(),
+		options:            options,
+		warningLimiter:     rate.NewLimiter(warningsPerSecond, warningsPerSecond),
+		model:              openaiwire.EncodeModel(options.ModelName, time.Now()),
+		parser:             newRequestParser(options.Limits.MaxTokens),
+		keyLimits:          keyLimits{limiters: map[string]*rate.Limiter{}, streamCounts: map[string]int{}},
+		sockets:            sockets,
+	}
+	if options.TLS != nil {
+		server.options.TLS = server.withHandshakeTurns(options.TLS)
+	}
+	return server, nil
 }
+
+// RunGate must run for as long as Serve does.
+func (s *Server) RunGate(ctx context.Context) error { return s.gate.Run(ctx) }
 
 // Serve accepts connections until ctx ends, then closes listener and every
 // connection. The caller drains the dispatcher before it ends ctx.
@@ -99,6 +118,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	handler := s.newHandler()
 	s.http1Server, s.http2Server = s.newHTTP1Server(ctx, handler), s.newHTTP2Server(handler)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	rawsocket.LimitUnsentBytes(listener, maxUnsentSize)
 	s.acceptConnections(ctx, listener)
 
 	closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
@@ -140,19 +160,31 @@ func (s *Server) newHTTP2Server(handler http.Handler) *http2server.Server {
 func (s *Server) acceptConnections(ctx context.Context, listener net.Listener) {
 	retry := backoff.Backoff{Min: 5 * time.Millisecond, Max: time.Second}
 	for {
-		accepted, err := s.sockets.acceptSocket(listener)
+		conn, err := listener.Accept()
 		switch {
+		case err == nil:
+			retry.Reset()
+			s.startConnection(ctx, conn)
 		case ctx.Err() != nil:
 			return
-		case err != nil:
+		default:
 			s.options.Logger.Warn("accept failed", "error", err)
 			_ = retry.Wait(ctx)
-			continue
-		case s.options.TLS != nil:
-			go s.negotiateProtocol(ctx, accepted)
-		default:
-			go s.http1Server.ServeConn(accepted)
 		}
-		retry.Reset()
+	}
+}
+
+func (s *Server) startConnection(ctx context.Context, conn net.Conn) {
+	handshakeRank, isAdmitted := s.admitConnection()
+	if !isAdmitted || s.sockets.isFull() {
+		s.rejectConnection(conn)
+		return
+	}
+	accepted := s.sockets.addSocket(conn)
+	if s.options.TLS != nil {
+		accepted.handshakeRank = handshakeRank
+		go s.negotiateProtocol(ctx, accepted)
+	} else {
+		go s.http1Server.ServeConn(accepted)
 	}
 }

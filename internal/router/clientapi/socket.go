@@ -3,11 +3,13 @@ package clientapi
 import (
 	"crypto/tls"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/net/rawsocket"
+	"github.com/gulmora/gulmora/internal/router/admission"
 )
 
 // socket is a client's TCP connection. Write never blocks:
@@ -29,6 +31,30 @@ type socket struct {
 	backlog []byte
 	// backlogSent is closed when the latest sendBacklog returns.
 	backlogSent chan struct{}
+
+	acceptedAt time.Time
+	// isExcess means that the connection limit was reached at acceptedAt.
+	isExcess bool
+	// The reading goroutine owns the remaining fields.
+	handshakeRank admission.Rank
+	handshakeTurn admission.Turn
+	// unyieldedSize is the bytes read since the last yield.
+	unyieldedSize int
+}
+
+// yieldSize is about 0.2 ms of reading. Each large upload would otherwise keep its processor for 10 ms.
+const yieldSize = 256 << 10
+
+// Read implements net.Conn.
+func (s *socket) Read(buffer []byte) (int, error) {
+	s.handshakeTurn.End()
+	if s.unyieldedSize >= yieldSize {
+		s.unyieldedSize = 0
+		runtime.Gosched()
+	}
+	byteCount, err := s.Conn.Read(buffer[:min(len(buffer), yieldSize)])
+	s.unyieldedSize += byteCount
+	return byteCount, err
 }
 
 // Write reports no error. A failure closes the socket,

@@ -42,22 +42,17 @@ func newSocketSet(limits Limits) (*socketSet, error) {
 	return set, nil
 }
 
-// acceptSocket returns the next connection. It closes those past the excess at once.
-func (s *socketSet) acceptSocket(listener net.Listener) (*socket, error) {
-	conn, err := listener.Accept()
-	for err == nil && s.countSockets() >= s.limit+excessConnectionCount {
-		_ = conn.Close()
-		conn, err = listener.Accept()
-	}
-	if err != nil {
-		return nil, err
-	}
-	accepted := &socket{set: s}
+// isFull reports whether a further connection must close at once.
+func (s *socketSet) isFull() bool { return s.countSockets() >= s.limit+excessConnectionCount }
+
+func (s *socketSet) addSocket(conn net.Conn) *socket {
+	accepted := &socket{set: s, acceptedAt: time.Now()}
 	accepted.Init(conn)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	accepted.isExcess = len(s.sockets) >= s.limit
 	s.sockets[accepted] = struct{}{}
-	return accepted, nil
+	return accepted
 }
 
 func (s *socketSet) removeSocket(closed *socket) {

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/net/rawsocket"
 )
@@ -29,6 +30,8 @@ const (
 type flushList struct {
 	streams [flushListLimit]*Stream
 	length  int
+	// submittedAt is zero unless the router was saturated then.
+	submittedAt time.Time
 }
 
 var flushLists = sync.Pool{New: func() any { return new(flushList) }}
@@ -41,6 +44,8 @@ type flusher struct {
 	queue          chan *flushList
 	// unflushedStreamCount is the streams in queue and in the goroutines' current lists.
 	unflushedStreamCount atomic.Int64
+	// delay is the wait of the latest list that was submitted at saturation.
+	delay atomic.Int64
 }
 
 func newFlusher(metrics *metrics) *flusher {
@@ -86,6 +91,9 @@ func (f *flusher) appendStream(list *flushList, stream *Stream) *flushList {
 func (f *flusher) submitList(list *flushList) {
 	if list != nil {
 		f.unflushedStreamCount.Add(int64(list.length))
+		if f.isSaturated() {
+			list.submittedAt = time.Now()
+		}
 		f.queue <- list
 	}
 }
@@ -95,6 +103,14 @@ func (f *flusher) countQueuedPerGoroutine() int {
 }
 
 func (f *flusher) isSaturated() bool { return f.countQueuedPerGoroutine() >= saturationStreamCount }
+
+// GetFlushDelay returns how long tokens wait to be written, or 0 unless the router is saturated.
+func (d *Dispatcher) GetFlushDelay() time.Duration {
+	if !d.flusher.isSaturated() {
+		return 0
+	}
+	return time.Duration(d.flusher.delay.Load())
+}
 
 // flushLists has the lowest priority in the process. A saturated router then
 // reads its links and its new requests promptly, and tokens wait in the flush
@@ -116,6 +132,9 @@ func (f *flusher) flushLists(yielder *rawsocket.Yielder) {
 
 func (f *flusher) flushStreams(list *flushList) {
 	isSaturated := f.isSaturated()
+	if !list.submittedAt.IsZero() {
+		f.delay.Store(int64(time.Since(list.submittedAt)))
+	}
 	for _, stream := range list.streams[:list.length] {
 		stream.mutex.Lock()
 		stream.isFlushPending = false

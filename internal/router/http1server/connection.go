@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -47,6 +48,9 @@ type connection struct {
 	unread    []byte
 	firstByte [1]byte
 }
+
+// NetConn returns the argument of ServeConn.
+func (c *connection) NetConn() net.Conn { return c.Conn }
 
 // Read implements net.Conn.
 func (c *connection) Read(buffer []byte) (int, error) {

@@ -3,6 +3,7 @@ package http1server
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -18,6 +19,9 @@ type ResponseWriter struct {
 	isHead     bool
 	isDetached bool
 }
+
+// NetConn returns the argument of ServeConn.
+func (w *ResponseWriter) NetConn() net.Conn { return w.stream.conn }
 
 // Header implements http.ResponseWriter.
 func (w *ResponseWriter) Header() http.Header {

@@ -3,6 +3,7 @@ package http2server
 import (
 	"cmp"
 	"context"
+	"net"
 	"net/http"
 	"runtime/debug"
 
@@ -23,6 +24,9 @@ type ResponseWriter struct {
 	body       []byte
 	isDetached bool
 }
+
+// NetConn returns the argument of ServeConn.
+func (w *ResponseWriter) NetConn() net.Conn { return w.stream.connection.conn }
 
 // Header implements http.ResponseWriter.
 func (w *ResponseWriter) Header() http.Header { return w.header }

@@ -33,8 +33,9 @@ func (s *Stream) sendBody(body []byte, isEnd bool) {
 		s.sendDataFrame(body, isEnd)
 		return
 	}
+	wasBlocked := len(s.unsent) > 0
 	s.unsent, s.isResponseComplete = append(s.unsent, body...), isEnd
-	if isEnd {
+	if isEnd || !wasBlocked {
 		s.scheduleReset(s.connection.server.WriteTimeout, http2.ErrCodeCancel)
 	}
 	s.updateSendQueue()
@@ -47,6 +48,17 @@ func (s *Stream) sendDataFrame(data []byte, isEnd bool) {
 	_ = s.connection.framer.WriteData(s.id, isEnd, data)
 	if isEnd {
 		s.finishResponse()
+	}
+}
+
+// recordProgress restarts the timeout of an incomplete response that the client has blocked.
+func (s *Stream) recordProgress() {
+	switch {
+	case s.isResponseComplete:
+	case s.unsent == nil:
+		s.stopResetTimer()
+	default:
+		s.resetTimer.Reset(s.connection.server.WriteTimeout)
 	}
 }
 
@@ -71,6 +83,7 @@ func (c *connection) sendQueuedData() {
 		if stream.unsent = stream.unsent[len(data):]; len(stream.unsent) == 0 {
 			stream.unsent = nil
 		}
+		stream.recordProgress()
 		stream.sendDataFrame(data, stream.isResponseComplete && stream.unsent == nil)
 		stream.updateSendQueue()
 	}

@@ -41,7 +41,7 @@ type Server struct {
 	HeaderTimeout time.Duration
 	// ReadTimeout bounds the time from a request's headers to the end of its body.
 	ReadTimeout time.Duration
-	// WriteTimeout bounds the time for which flow control may block a complete response.
+	// WriteTimeout bounds the time for which flow control may block a response: without progress, or after its end.
 	WriteTimeout time.Duration
 	// IdleTimeout bounds the time for which a connection may have no stream.
 	IdleTimeout time.Duration

@@ -33,7 +33,7 @@ type Stream struct {
 	bufferedSize int
 	// queueElement is non-nil while connection.sendQueue holds the stream.
 	queueElement *list.Element
-	// resetTimer runs from the last WriteBody until the stream closes.
+	// resetTimer runs while unsent is not empty, and from the last WriteBody until the stream closes.
 	resetTimer *time.Timer
 
 	body requestBody

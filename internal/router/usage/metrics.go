@@ -29,11 +29,11 @@ type metrics struct {
 	pendingRequests []Request
 	pendingWaits    []firstTokenWait
 
-	keys, versions         *boundedLabel
-	requests, tokens       *prometheus.CounterVec
-	errors, lostRecords    prometheus.Counter
-	rejections             prometheus.Counter
-	firstToken, interToken *prometheus.HistogramVec
+	keys, versions                  *boundedLabel
+	requests, tokens                *prometheus.CounterVec
+	errors, lostRecords             prometheus.Counter
+	rejections, rejectedConnections prometheus.Counter
+	firstToken, interToken          *prometheus.HistogramVec
 }
 
 type firstTokenWait struct {
@@ -55,6 +55,9 @@ func newMetrics() *metrics {
 		errors:      factory.NewCounter(prometheus.CounterOpts{Name: "errors_total", Help: "Client requests that were refused or failed through no fault of the client."}),
 		rejections:  factory.NewCounter(prometheus.CounterOpts{Name: "rejections_total", Help: "Client requests with a 4xx status from the router or an engine."}),
 		lostRecords: factory.NewCounter(prometheus.CounterOpts{Name: "usage_records_lost_total", Help: "Usage records that could not be written."}),
+		rejectedConnections: factory.NewCounter(prometheus.CounterOpts{
+			Name: "rejected_connections_total", Help: "Client connections that overload closed before their first request.",
+		}),
 		firstToken: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "first_token_seconds", Help: "Time from a streamed request's headers to its first token, or to an earlier cancellation.",
 			Buckets: []float64{.005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10, 30, 60},

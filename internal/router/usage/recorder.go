@@ -104,6 +104,12 @@ func (r *Recorder) RecordRequest(request Request) {
 	}
 }
 
+// RecordRejectedConnection counts a connection that was closed before its first request.
+func (r *Recorder) RecordRejectedConnection(code string) {
+	r.meter.CountRefusal("", code)
+	r.metrics.rejectedConnections.Inc()
+}
+
 // CompleteReport adds the clients' traffic to a report that has the workers' part.
 func (r *Recorder) CompleteReport(report *controlv1.SiteReport) {
 	report.RequestCount, report.ErrorCount = r.meter.GetTotals()

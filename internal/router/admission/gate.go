@@ -1,0 +1,186 @@
+// Package admission decides which new work a router takes on when its processors are short.
+//
+// Go's scheduler has no priorities, so whatever becomes runnable delays lease renewals, worker
+// links and open streams. New work therefore runs in turns. After each quantum of turns, a Gate
+// waits until the network is polled and every other runnable goroutine has run. The excess so
+// waits in the Gate, where its delay is measured, and not in the scheduler.
+//
+// The caller's duties, in order:
+//
+//  1. Call Admit before it spends anything on a request or a connection.
+//  2. Call TakeTurn before computing, and end the turn before waiting for the client.
+//  3. Pace each refusal, so that refusing takes only a share of the processors.
+package admission
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
+)
+
+const (
+	// quantum is the time of turns for each processor between two yields.
+	quantum = time.Millisecond
+	// minTurnCost stands for the work that even a short turn causes in other goroutines.
+	minTurnCost = 100 * time.Microsecond
+	// maxStreamDelay is the wait of open streams' tokens above which no turn starts.
+	maxStreamDelay = 200 * time.Millisecond
+	// streamPollInterval is the time between checks of that wait.
+	streamPollInterval = 5 * time.Millisecond
+)
+
+// Gate is safe for concurrent use.
+type Gate struct {
+	// Refusals paces refusals of requests, and Rejections those of connections.
+	Refusals, Rejections *Pacer
+
+	processorCount int
+	getStreamDelay func() time.Duration
+	needsYield     wakeup.Signal
+
+	mutex        sync.Mutex
+	queue        queue
+	runningCount int
+	// usedDuration is the cost of the turns since the last yield.
+	usedDuration time.Duration
+	isStopped    bool
+}
+
+// NewGate returns a Gate, which needs Run. getStreamDelay returns how long tokens wait to be written.
+func NewGate(getStreamDelay func() time.Duration) *Gate {
+	processorCount := runtime.GOMAXPROCS(0)
+	return &Gate{
+		Refusals: newPacer(refusalShare * float64(processorCount)), Rejections: newPacer(rejectionShare * float64(processorCount)),
+		processorCount: processorCount, getStreamDelay: getStreamDelay, needsYield: wakeup.NewSignal(),
+	}
+}
+
+// Admit reports whether new work of rank would get its turn soon enough.
+func (g *Gate) Admit(rank Rank) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.queue.admit(rank, time.Now())
+}
+
+// IsOverloaded reports whether work has waited without a break for longer than a burst takes.
+func (g *Gate) IsOverloaded() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.queue.isStanding(time.Now())
+}
+
+// IsEstablished reports whether a connection from acceptedAt predates the present overload.
+func (g *Gate) IsEstablished(acceptedAt time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.queue.isEstablished(acceptedAt, time.Now())
+}
+
+// GetDelay returns the longest wait of any work that has no turn yet.
+func (g *Gate) GetDelay() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.queue.getDelay(RankLow, time.Now())
+}
+
+// Turn is the permission to compute. The zero value has ended.
+type Turn struct {
+	gate      *Gate
+	startedAt time.Time
+}
+
+// TakeTurn blocks until work of rank may run. ok is false if that took too long.
+func (g *Gate) TakeTurn(rank Rank) (_ Turn, ok bool) {
+	granted := g.startOrEnqueue(rank)
+	if granted != nil && !<-granted {
+		return Turn{}, false
+	}
+	return Turn{g, time.Now()}, true
+}
+
+// startOrEnqueue returns nil if the turn has started.
+func (g *Gate) startOrEnqueue(rank Rank) <-chan bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isStopped || g.queue.length == 0 && g.canStartLocked(rank) {
+		g.runningCount++
+		return nil
+	}
+	granted := g.queue.push(rank, time.Now())
+	g.startTurnsLocked()
+	return granted
+}
+
+// End may be called more than once.
+func (t *Turn) End() {
+	g := t.gate
+	if g == nil {
+		return
+	}
+	t.gate = nil
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.runningCount--
+	g.usedDuration += max(time.Since(t.startedAt), minTurnCost)
+	g.startTurnsLocked()
+}
+
+// canStartLocked keeps one turn from large bodies, which can take a processor for a long time.
+func (g *Gate) canStartLocked(rank Rank) bool {
+	hasSlot := g.runningCount < g.processorCount || g.runningCount == g.processorCount && rank != RankLargeBody
+	return hasSlot && g.hasQuantumLocked() && g.getStreamDelay() <= maxStreamDelay
+}
+
+func (g *Gate) hasQuantumLocked() bool {
+	return g.usedDuration < time.Duration(g.processorCount)*quantum
+}
+
+func (g *Gate) startTurnsLocked() {
+	if g.queue.length > 0 {
+		now := time.Now()
+		g.queue.expireWaiters(now)
+		for rank := rankCount - 1; rank >= RankLow; rank-- {
+			for g.queue.hasWaiter(rank) && (g.isStopped || g.canStartLocked(rank)) {
+				g.runningCount++
+				g.queue.grantFirst(rank, now)
+			}
+		}
+	}
+	if !g.hasQuantumLocked() || g.queue.length > 0 && g.runningCount == 0 {
+		g.needsYield.Notify()
+	}
+}
+
+// Run renews the quantum until ctx ends. From then on every turn starts at once.
+func (g *Gate) Run(ctx context.Context) error {
+	defer g.update(func() { g.isStopped = true })
+	yielder, err := rawsocket.NewYielder()
+	if err != nil {
+		return err
+	}
+	defer yielder.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-g.needsYield:
+		}
+		if g.getStreamDelay() > maxStreamDelay {
+			_ = backoff.Sleep(ctx, streamPollInterval)
+		}
+		yielder.Yield()
+		g.update(func() { g.usedDuration = 0 })
+	}
+}
+
+func (g *Gate) update(change func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	change()
+	g.startTurnsLocked()
+}

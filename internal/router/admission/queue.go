@@ -1,0 +1,143 @@
+package admission
+
+import "time"
+
+// Rank orders work, from the first to be refused to the last.
+type Rank int
+
+const (
+	// RankLow is a request of low priority.
+	RankLow Rank = iota
+	// RankHandshake follows requests, because a connection that exists needs none.
+	RankHandshake
+	// RankLargeBody is a request of normal priority whose body is large or compressed.
+	RankLargeBody
+	// RankNewClient is any other request of normal priority on a connection that is not established.
+	RankNewClient
+	// RankNormal is one on an established connection.
+	RankNormal
+	// RankHigh is a request of high priority.
+	RankHigh
+
+	rankCount
+)
+
+const (
+	// Work may wait for burstDelay until the queue has not been empty for that long,
+	// and then only for standingDelay. A burst so waits, and a lasting excess is refused.
+	burstDelay    = time.Second
+	standingDelay = 100 * time.Millisecond
+	// maxWait ends the wait of admitted work that higher ranks keep overtaking.
+	maxWait = 2 * time.Second
+	// An overload starts with a wait of standingDelay, and ends after overloadGap without one.
+	overloadGap = 10 * time.Second
+	// establishedAge covers the time from the first connections of a surge to its first delay.
+	establishedAge = 2 * time.Second
+	// intervalSmoothing is the divisor of the moving average of the time between turns.
+	intervalSmoothing = 16
+)
+
+type waiter struct {
+	queuedAt time.Time
+	granted  chan bool
+}
+
+// rankQueue is the waiters of one rank, oldest first.
+type rankQueue struct {
+	waiters []waiter
+	// turnInterval is the average time between this rank's turns while it has waiters.
+	turnInterval time.Duration
+	grantedAt    time.Time
+}
+
+// queue holds the work that waits for a turn, and estimates its delay. It reads no clock.
+type queue struct {
+	ranks  [rankCount]rankQueue
+	length int
+	// busySince is when length last rose from 0.
+	busySince time.Time
+	// overloadedSince and delayedAt are the first and the latest long wait of the latest overload.
+	overloadedSince, delayedAt time.Time
+}
+
+func (q *queue) hasWaiter(rank Rank) bool { return len(q.ranks[rank].waiters) > 0 }
+
+func (q *queue) isStanding(now time.Time) bool {
+	return q.length > 0 && now.Sub(q.busySince) > burstDelay
+}
+
+// getDelay returns the longest wait of the waiters that precede new work of rank.
+func (q *queue) getDelay(rank Rank, now time.Time) (delay time.Duration) {
+	for _, preceding := range q.ranks[rank:] {
+		if len(preceding.waiters) > 0 {
+			delay = max(delay, now.Sub(preceding.waiters[0].queuedAt))
+		}
+	}
+	return delay
+}
+
+// admit also predicts the delay, because by the time that it is measured, a flood has queued many
+// times as much. It does so only after a long wait, which shows that turnInterval is current.
+func (q *queue) admit(rank Rank, now time.Time) bool {
+	if q.length == 0 {
+		return true
+	}
+	delay, limit := q.getDelay(rank, now), burstDelay
+	if q.isStanding(now) {
+		limit = standingDelay
+	}
+	if own := &q.ranks[rank]; limit == standingDelay || delay > standingDelay {
+		delay = max(delay, time.Duration(len(own.waiters))*own.turnInterval)
+	}
+	return delay <= limit
+}
+
+func (q *queue) isEstablished(acceptedAt, now time.Time) bool {
+	if now.Sub(q.delayedAt) < overloadGap {
+		now = q.overloadedSince
+	}
+	return now.Sub(acceptedAt) > establishedAge
+}
+
+func (q *queue) push(rank Rank, now time.Time) <-chan bool {
+	if q.length == 0 {
+		q.busySince = now
+	}
+	added := waiter{queuedAt: now, granted: make(chan bool, 1)}
+	q.ranks[rank].waiters = append(q.ranks[rank].waiters, added)
+	q.length++
+	return added.granted
+}
+
+func (q *queue) pop(rank Rank) waiter {
+	own := &q.ranks[rank]
+	first := own.waiters[0]
+	own.waiters = own.waiters[1:]
+	q.length--
+	return first
+}
+
+func (q *queue) grantFirst(rank Rank, now time.Time) {
+	own, first := &q.ranks[rank], q.pop(rank)
+	// The upper bound keeps one pause of the process from predicting a long delay.
+	interval := min(now.Sub(first.queuedAt), now.Sub(own.grantedAt), intervalSmoothing*own.turnInterval+quantum)
+	own.turnInterval += (interval - own.turnInterval) / intervalSmoothing
+	own.grantedAt = now
+	first.granted <- true
+}
+
+// expireWaiters also records the overload.
+func (q *queue) expireWaiters(now time.Time) {
+	if q.getDelay(RankLow, now) <= standingDelay {
+		return
+	}
+	if now.Sub(q.delayedAt) >= overloadGap {
+		q.overloadedSince = now
+	}
+	q.delayedAt = now
+	for rank := range rankCount {
+		for q.hasWaiter(rank) && now.Sub(q.ranks[rank].waiters[0].queuedAt) > maxWait {
+			q.pop(rank).granted <- false
+		}
+	}
+}

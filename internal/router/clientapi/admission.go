@@ -1,0 +1,133 @@
+package clientapi
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
+	"github.com/gulmora/gulmora/internal/router/admission"
+)
+
+const (
+	// The processor time of a refusal, of each discarded KiB of its body, and of a rejected connection (journal/overload.md).
+	refusalCost    = 40 * time.Microsecond
+	discardCost    = 500 * time.Nanosecond
+	rejectionCost  = 25 * time.Microsecond
+	largeBodyStart = 64 * units.KiB
+	// maxDiscardedSize is the largest refused body that is read in order to keep its HTTP/1.1 connection.
+	maxDiscardedSize = 1 * units.MiB
+	// reservedHandshakeRate, for each second, lets some new clients in even while requests fill the processors.
+	reservedHandshakeRate = 40
+)
+
+var errHandshakeRefused = errors.New("the router is overloaded, or the client has left")
+
+func newOverloadError() *apiError {
+	return newAPIError(http.StatusServiceUnavailable, codeOverloaded, "the router has more requests than its processors can serve")
+}
+
+// rankRequest needs only the headers.
+func (s *Server) rankRequest(request *http.Request, priority core.Priority, source *socket) admission.Rank {
+	switch {
+	case priority == core.PriorityLow:
+		return admission.RankLow
+	case priority == core.PriorityHigh:
+		return admission.RankHigh
+	case request.ContentLength >= int64(largeBodyStart) || request.Header.Get("Content-Encoding") != "":
+		return admission.RankLargeBody
+	case s.gate.IsEstablished(source.acceptedAt):
+		return admission.RankNormal
+	default:
+		return admission.RankNewClient
+	}
+}
+
+// paceRefusal precedes the response to a request that overload has refused. It reads the
+// body if that keeps the connection usable, because the client would otherwise open another.
+func (s *Server) paceRefusal(request *http.Request) {
+	size, sizeLimit := units.Bytes(request.ContentLength), maxDiscardedSize
+	if request.ProtoMajor == 2 {
+		sizeLimit = largeBodyStart // The response ends a larger upload, which occupies the connection's window until then.
+	}
+	delay := s.gate.Refusals.Charge(refusalCost + time.Duration(min(size, sizeLimit)/units.KiB)*discardCost)
+	if size >= 0 && size <= sizeLimit && request.Header.Get("Expect") == "" {
+		_, _ = io.Copy(io.Discard, request.Body)
+		time.Sleep(delay)
+	}
+}
+
+// admitConnection reports whether to serve a new connection. Without TLS one costs little,
+// so its request gets a refusal of its own for as long as the router can afford those.
+func (s *Server) admitConnection() (rank admission.Rank, isAdmitted bool) {
+	switch {
+	case s.gate.Refusals.IsExhausted() && s.gate.IsOverloaded():
+		return 0, false
+	case s.options.TLS == nil || s.gate.Admit(admission.RankHandshake):
+		return admission.RankHandshake, true
+	default:
+		return admission.RankHigh, s.reservedHandshakes.Allow()
+	}
+}
+
+// rejectConnection blocks the accept loop if rejections exceed their share. The kernel's queue then holds or drops the rest.
+func (s *Server) rejectConnection(conn net.Conn) {
+	if s.options.TLS == nil {
+		_, _ = io.WriteString(conn, s.plaintextRejection) // A new socket's buffer is empty.
+	}
+	_ = conn.Close()
+	s.options.Usage.RecordRejectedConnection(codeOverloaded)
+	time.Sleep(s.gate.Rejections.Charge(rejectionCost))
+}
+
+func encodeRejection() string {
+	refusal, header := newOverloadError(), http.Header{}
+	body := refusal.encodeResponse(header)
+	header.Del("Retry-After-Ms") // Every client would get the same value.
+	var encoded strings.Builder
+	_ = (&http.Response{
+		StatusCode: refusal.status, ProtoMajor: 1, ProtoMinor: 1, Header: header, Close: true,
+		ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
+	}).Write(&encoded)
+	return encoded.String()
+}
+
+// withHandshakeTurns returns a copy of config whose handshakes wait for a turn once the
+// client's hello has arrived. The socket ends the turn when the handshake reads again.
+func (s *Server) withHandshakeTurns(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		source, hasTurn := findSocket(hello.Conn), false
+		// One pass of the accept loop can admit more than the queue holds.
+		if s.gate.Admit(source.handshakeRank) {
+			source.handshakeTurn, hasTurn = s.gate.TakeTurn(source.handshakeRank)
+		}
+		if !hasTurn || rawsocket.PeekInput(source) == rawsocket.InputClosed {
+			return nil, errHandshakeRefused
+		}
+		return nil, nil
+	}
+	return config
+}
+
+// findSocket requires a connection of this server.
+func findSocket(conn net.Conn) *socket {
+	switch conn := conn.(type) {
+	case *socket:
+		return conn
+	case tlsSocket:
+		return conn.socket
+	default:
+		return findSocket(conn.(netConnWrapper).NetConn())
+	}
+}
+
+// netConnWrapper is an HTTP server's connection or ResponseWriter.
+type netConnWrapper interface{ NetConn() net.Conn }
