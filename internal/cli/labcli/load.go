@@ -2,10 +2,7 @@ package labcli
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,6 +23,7 @@ type loadOptions struct {
 	caPath           string
 	clientIDFraction float64
 	usesHTTP2        bool
+	groupKeys        map[string]string
 }
 
 func newLoadCommand() *cobra.Command {
@@ -51,6 +49,7 @@ Failed requests do not fail this command: 'gulmora lab check' evaluates the hist
 	flags.StringVar(&options.caPath, "ca", "", "PEM `file` with the CA of https routers (default: the system's roots)")
 	flags.Float64Var(&options.clientIDFraction, "client-id-fraction", 0, "`fraction` of requests that have a client ID; replaces the traffic file's")
 	flags.BoolVar(&options.usesHTTP2, "http2", false, "use HTTP/2: over TLS to https routers, with prior knowledge to the others")
+	flags.StringToStringVar(&options.groupKeys, "group-key", nil, "the API key of one of the traffic file's groups, as `NAME=SECRET`")
 	cliutil.AddClusterFlag(command)
 	return command
 }
@@ -119,17 +118,9 @@ func (o *loadOptions) loadTarget(command *cobra.Command) (load.Target, error) {
 		return load.Target{}, err
 	}
 	target := load.NewTarget(file)
-	target.Model = o.model
-	if o.caPath == "" {
-		return target, nil
-	}
-	certificates, err := os.ReadFile(o.caPath)
-	if err != nil {
+	target.Model, target.GroupKeys = o.model, o.groupKeys
+	if err := target.TrustAuthority(o.caPath); err != nil {
 		return target, fmt.Errorf("--ca: %w", err)
-	}
-	target.TLS = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS12}
-	if !target.TLS.RootCAs.AppendCertsFromPEM(certificates) {
-		return target, fmt.Errorf("--ca: %s has no PEM certificate", o.caPath)
 	}
 	return target, nil
 }

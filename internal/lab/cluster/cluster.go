@@ -6,6 +6,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ const (
 
 // ownedEntries is what RemoveData deletes. A new lab refuses a directory that has any of them.
 var ownedEntries = []string{
-	weightsDirectory, networkDirectory, snapshotDirectory, fleetDirectory, stateFileName, clusterfile.Name,
+	weightsDirectory, networkDirectory, snapshotDirectory, fleetDirectory, stateFileName, clusterfile.Name, clientCertificateFile, clientKeyFile,
 }
 
 // Options configure a Cluster.
@@ -67,11 +68,13 @@ type Cluster struct {
 	// Operator calls the control group with the operator credential.
 	Operator *Operator
 
-	options   Options
-	topology  topology.Topology
-	machines  map[core.NodeName]*machine
-	network   *wan.Network
-	onFailure atomic.Pointer[func(error)]
+	options  Options
+	topology topology.Topology
+	machines map[core.NodeName]*machine
+	network  *wan.Network
+	// reservedCores has the nodes with cores of their own.
+	reservedCores map[core.NodeName][]int
+	onFailure     atomic.Pointer[func(error)]
 	// cleanups run in reverse order in Close.
 	cleanups []func() error
 
@@ -87,7 +90,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
 	}
-	c := &Cluster{options: options, topology: options.Topology, machines: make(map[core.NodeName]*machine)}
+	c := &Cluster{options: options, topology: options.Topology, machines: make(map[core.NodeName]*machine), reservedCores: map[core.NodeName][]int{}}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	c.onFailure.Store((*func(error))(&cancel))
@@ -118,6 +121,9 @@ func (c *Cluster) startNetwork(ctx context.Context) (addressPlan, error) {
 }
 
 func (c *Cluster) start(ctx context.Context) error {
+	if err := c.reserveRouterCores(); err != nil {
+		return err
+	}
 	_, err := c.startNetwork(ctx)
 	if err != nil {
 		return err
@@ -158,10 +164,12 @@ func (c *Cluster) startNodes() error {
 func (c *Cluster) describeChild(name string, minThreadCount int, arguments ...string) process.Command {
 	coreCount := runtime.GOMAXPROCS(0)
 	threadCount := min(max(4*coreCount/len(c.File.Nodes), minThreadCount), coreCount)
+	cores := c.reservedCores[core.NodeName(name)]
 	return process.Command{
 		Executable:  c.options.Executable,
 		Arguments:   append([]string{"lab"}, arguments...),
-		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)},
+		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", cmp.Or(len(cores), threadCount))},
+		Cores:       cores,
 		LogPath:     c.LogPath(core.NodeName(name)),
 	}
 }

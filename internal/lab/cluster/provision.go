@@ -70,6 +70,17 @@ func (c *Cluster) prepareDirectory() (plan addressPlan, err error) {
 	if err := yamlfile.Save(c.getPath(stateFileName), savedState{stateFormatVersion, c.topology, plan.layout}); err != nil {
 		return plan, err
 	}
+	if c.topology.HasClientTLS {
+		var addresses []string
+		for _, node := range description.Nodes {
+			if node.ClientListen != "" {
+				addresses = append(addresses, node.ClientListen)
+			}
+		}
+		if err := c.saveClientCertificate(addresses); err != nil {
+			return plan, err
+		}
+	}
 	if c.File, err = provision.Provision(c.FleetDirectory(), description); err != nil {
 		return plan, err
 	}
@@ -124,7 +135,11 @@ func buildSettings(fleetTopology topology.Topology) topology.Settings {
 }
 
 func (c *Cluster) describeFleet(plan addressPlan) provision.Description {
-	settings := buildSettings(c.topology)
+	settings, scheme := buildSettings(c.topology), "http://"
+	if c.topology.HasClientTLS {
+		tls := yamlfile.Settings{}.With("client_tls.certificate", c.GetClientCAPath()).With("client_tls.key", c.getPath(clientKeyFile))
+		settings, scheme = settings.Merge(topology.Settings{core.RoleRouter: tls}), "https://"
+	}
 	description := provision.Description{
 		HasClientIDKey: true,
 		Control:        settings[core.RoleControl],
@@ -145,7 +160,7 @@ func (c *Cluster) describeFleet(plan addressPlan) provision.Description {
 		}
 		if node.Role == core.RoleRouter {
 			described.ClientListen = plan.getAddress(index, clientPort)
-			described.URL = "http://" + described.ClientListen
+			described.URL = scheme + described.ClientListen
 		}
 		description.Nodes = append(description.Nodes, described)
 	}

@@ -98,8 +98,10 @@ type Request struct {
 	// ClientSite is the site that the client chose, before any failover.
 	ClientSite core.SiteName `json:"client_site"`
 	Client     ClientID      `json:"client,omitempty"`
-	Prompt     Prompt        `json:"prompt"`
-	MaxTokens  int           `json:"max_tokens"`
+	// Group is empty for the main traffic.
+	Group     string `json:"group,omitempty"`
+	Prompt    Prompt `json:"prompt"`
+	MaxTokens int    `json:"max_tokens"`
 	// IsProbe marks the closed-loop one-token requests that go from site to site.
 	IsProbe      bool `json:"probe,omitempty"`
 	IsUnstreamed bool `json:"unstreamed,omitempty"`

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -67,14 +68,14 @@ func (g *Generator) computeRate(home *site, elapsed time.Duration) float64 {
 func (g *Generator) runSiteArrivals(ctx context.Context, home *site, start func(*request)) {
 	random := rand.New(rand.NewPCG(g.config.Seed, xxhash.Sum64String(string(home.name))))
 	getRate := func(elapsed time.Duration) float64 { return g.computeRate(home, elapsed) }
-	g.runArrivals(ctx, random, getRate, func(scheduledAt history.Time) { start(g.sampleRequest(random, home, scheduledAt)) })
+	g.runArrivals(ctx, random, getRate, func(scheduledAt history.Time) { start(g.sampleRequest(random, g.mix, home, scheduledAt)) })
 }
 
 // runInvalidClient calls start for each request of Config.InvalidRate until ctx ends.
 func (g *Generator) runInvalidClient(ctx context.Context, start func(*request)) {
 	random := rand.New(rand.NewPCG(g.config.Seed, math.MaxUint64))
 	g.runArrivals(ctx, random, func(time.Duration) float64 { return g.config.InvalidRate }, func(scheduledAt history.Time) {
-		next := g.sampleRequest(random, g.sites[random.IntN(len(g.sites))], scheduledAt)
+		next := g.sampleRequest(random, g.mix, g.sites[random.IntN(len(g.sites))], scheduledAt)
 		next.IsInvalid = true
 		if g.config.ClientIDs.Fraction > 0 {
 			next.Client = invalidClientID
@@ -100,9 +101,22 @@ func (g *Generator) runArrivals(ctx context.Context, random *rand.Rand, getRate 
 	}
 }
 
-func (g *Generator) sampleRequest(random *rand.Rand, home *site, scheduledAt history.Time) *request {
-	class := g.config.Mix[g.classWeights.sampleIndex(random)]
-	sampled := &request{site: home}
+// requestMix is request classes with their weights.
+type requestMix struct {
+	classes []RequestClass
+	weights cumulativeWeights
+}
+
+func newRequestMix(classes []RequestClass) requestMix {
+	return requestMix{classes, newCumulativeWeights(len(classes), func(index int) float64 { return cmp.Or(classes[index].Weight, 1) })}
+}
+
+func (g *Generator) sampleRequest(random *rand.Rand, mix requestMix, home *site, scheduledAt history.Time) *request {
+	class := &mix.classes[mix.weights.sampleIndex(random)]
+	sampled, bodyRandom := &request{site: home, class: class}, random
+	if class.DistinctCount > 0 {
+		bodyRandom = rand.New(rand.NewPCG(g.config.Seed, random.Uint64N(uint64(class.DistinctCount))))
+	}
 	if random.Float64() < g.config.Clients.HopFraction && len(g.sites) > 1 {
 		sampled.site = g.sites[(home.index+1+random.IntN(len(g.sites)-1))%len(g.sites)]
 	}
@@ -111,13 +125,13 @@ func (g *Generator) sampleRequest(random *rand.Rand, home *site, scheduledAt his
 		ScheduledAt: scheduledAt,
 		ClientSite:  sampled.site.name,
 		Prompt: history.Prompt{
-			Conversation:    uint32(xxhash.Sum64String(string(home.name))) + uint32(g.conversationWeights.sampleIndex(random)),
-			Turn:            random.Uint32(),
-			TokenCount:      class.PromptTokens.sampleTokenCount(random),
+			Conversation:    uint32(xxhash.Sum64String(string(home.name))) + uint32(g.conversationWeights.sampleIndex(bodyRandom)),
+			Turn:            bodyRandom.Uint32(),
+			TokenCount:      class.PromptTokens.sampleTokenCount(bodyRandom),
 			IsCompletion:    class.IsCompletion,
 			HasSystemPrompt: g.config.HasSystemPrompt,
 		},
-		MaxTokens:    class.OutputTokens.sampleTokenCount(random),
+		MaxTokens:    class.OutputTokens.sampleTokenCount(bodyRandom),
 		IsUnstreamed: class.IsUnstreamed,
 	}
 	if fraction := g.config.ClientIDs.Fraction; fraction > 0 && random.Float64() < fraction {

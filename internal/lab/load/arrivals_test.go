@@ -18,7 +18,7 @@ func TestClientIDsAreZipfDistributedAndSharedBetweenSites(t *testing.T) {
 	for _, home := range generator.sites {
 		shares := make([]float64, 3)
 		for range 10_000 {
-			shares[generator.sampleRequest(random, home, 1).Client] += 1e-4
+			shares[generator.sampleRequest(random, generator.mix, home, 1).Client] += 1e-4
 		}
 		require.InDeltaSlice(t, []float64{0.25, 0.5, 0.25}, shares, 0.02)
 	}

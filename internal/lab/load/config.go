@@ -3,9 +3,11 @@ package load
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/history"
 )
 
@@ -15,6 +17,8 @@ const (
 	maxCV              = 20
 	maxPopulationCount = 10_000_000
 	maxDuration        = 12 * time.Hour
+	maxPaddingSize     = 64 * units.MiB
+	maxDistinctCount   = 1000
 )
 
 // Config describes traffic. docs/load-and-check.md documents each key.
@@ -33,6 +37,7 @@ type Config struct {
 	// Conversations is each site's population of conversations.
 	Conversations Population `yaml:"conversations"`
 	ClientIDs     ClientIDs  `yaml:"client_ids"`
+	Groups        []Group    `yaml:"groups"`
 	// HasSystemPrompt starts every chat request with history.SystemPrompt.
 	HasSystemPrompt bool `yaml:"system_prompt"`
 	// InvalidRate is the requests/s of one more client, whose requests engines reject.
@@ -70,6 +75,12 @@ type RequestClass struct {
 	OutputTokens Length  `yaml:"output_tokens"`
 	IsCompletion bool    `yaml:"completions_api"`
 	IsUnstreamed bool    `yaml:"unstreamed"`
+	IsCompressed bool    `yaml:"gzip"`
+	// PaddingSize spaces follow the body's JSON.
+	PaddingSize units.Bytes `yaml:"padding"`
+	// DistinctCount, unless 0, is the number of different bodies. Each is encoded once, so that
+	// large bodies cost the generator less than they cost a router.
+	DistinctCount int `yaml:"distinct"`
 }
 
 // Length is a lognormal distribution of token counts. CV 0 is a constant.
@@ -157,7 +168,7 @@ func (c Config) Validate() error {
 		core.CheckRange("arrival_cv", c.ArrivalCV, 0, maxCV),
 		core.CheckRange("modulation.amplitude", c.Modulation.Amplitude, 0, 1),
 		core.CheckRange("modulation.period", c.Modulation.Period, time.Second, 2*maxDuration),
-		core.CheckRange("length of mix", len(c.Mix), 1, 100),
+		validateMix("mix", c.Mix, 1),
 		c.Conversations.validate("conversations"),
 		c.ClientIDs.validate("client_ids"),
 		core.CheckRange("client_ids.fraction", c.ClientIDs.Fraction, 0, 1),
@@ -178,10 +189,23 @@ func (c Config) Validate() error {
 			core.CheckRange(key+".duration", surge.Duration, time.Millisecond, maxDuration),
 			core.CheckRange(key+".factor", surge.Factor, 0.001, 1000))
 	}
-	for index, class := range c.Mix {
-		key := fmt.Sprintf("mix[%d]", index)
+	for index, group := range c.Groups {
+		problems = append(problems, group.validate(fmt.Sprintf("groups[%d]", index)))
+		if slices.ContainsFunc(c.Groups[:index], func(earlier Group) bool { return earlier.Name == group.Name }) {
+			problems = append(problems, fmt.Errorf("groups[%d]: another group is named %q", index, group.Name))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func validateMix(key string, mix []RequestClass, minLength int) error {
+	problems := []error{core.CheckRange("length of "+key, len(mix), minLength, 100)}
+	for index, class := range mix {
+		key := fmt.Sprintf("%s[%d]", key, index)
 		problems = append(problems,
 			core.CheckRange(key+".weight", class.Weight, 0, 1e9),
+			core.CheckRange(key+".padding", class.PaddingSize, 0, maxPaddingSize),
+			core.CheckRange(key+".distinct", class.DistinctCount, 0, maxDistinctCount),
 			class.PromptTokens.validate(key+".prompt_tokens"),
 			class.OutputTokens.validate(key+".output_tokens"))
 	}
@@ -222,6 +246,11 @@ func (c Config) listSites() []core.SiteName {
 	}
 	for from, to := range c.Clients.Failover {
 		sites = append(sites, from, to)
+	}
+	for _, group := range c.Groups {
+		if group.Site != "" {
+			sites = append(sites, group.Site)
+		}
 	}
 	for _, surge := range c.Surges {
 		if surge.Site != "" {

@@ -91,7 +91,7 @@ clients: {hop_fraction: 0.2, cancel_fraction: 0.1}`), &config))
 	require.NoError(t, err)
 	random, counts := newRandom(), make([]float64, 3)
 	for range 100_000 {
-		sampled := generator.sampleRequest(random, generator.sites[0], 1)
+		sampled := generator.sampleRequest(random, generator.mix, generator.sites[0], 1)
 		for index, isSet := range []bool{sampled.Prompt.IsCompletion && sampled.MaxTokens == 40, sampled.ClientSite != "east", sampled.cancelTokenCount > 0} {
 			if isSet {
 				counts[index]++

@@ -1,11 +1,16 @@
 package load
 
 import (
+	"bytes"
 	"cmp"
+	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/gulmora/gulmora/internal/lab/history"
@@ -20,24 +25,32 @@ type encodedRequest struct {
 	// headers holds pairs of name and value.
 	headers [][2]string
 	body    []byte
+	// declaredSize, unless 0, is a Content-Length that body falls short of.
+	declaredSize int
 }
 
 // requestEncoder produces the requests that a history describes.
 type requestEncoder struct {
 	apiKey, clientIDAPIKey string
 	plainKeyFraction       float64
-	modelJSON              []byte
+	groupKeys              map[string]string
+	// bodies maps the bodyKey of each distinct body to a function that returns it.
+	bodies    *sync.Map
+	modelJSON []byte
 }
 
 func newRequestEncoder(target Target, plainKeyFraction float64) (requestEncoder, error) {
-	if strings.ContainsFunc(target.APIKey+target.ClientIDAPIKey, unicode.IsControl) {
+	if strings.ContainsFunc(target.APIKey+target.ClientIDAPIKey+strings.Join(slices.Collect(maps.Values(target.GroupKeys)), ""), unicode.IsControl) {
 		return requestEncoder{}, errors.New("the API key contains a control character")
 	}
 	modelJSON, err := json.Marshal(cmp.Or(target.Model, DefaultModelName))
 	if err != nil {
 		return requestEncoder{}, fmt.Errorf("encode model name: %w", err)
 	}
-	return requestEncoder{apiKey: target.APIKey, clientIDAPIKey: target.ClientIDAPIKey, plainKeyFraction: plainKeyFraction, modelJSON: modelJSON}, nil
+	return requestEncoder{
+		apiKey: target.APIKey, clientIDAPIKey: target.ClientIDAPIKey, plainKeyFraction: plainKeyFraction, modelJSON: modelJSON,
+		groupKeys: target.GroupKeys, bodies: &sync.Map{},
+	}, nil
 }
 
 // usesPlainKey selects the key of a request with a client ID. Turn is uniformly random.
@@ -45,31 +58,63 @@ func (e requestEncoder) usesPlainKey(described *history.Request) bool {
 	return e.clientIDAPIKey == "" || float64(described.Prompt.Turn)/(1<<32) < e.plainKeyFraction
 }
 
-func (e requestEncoder) encodeRequest(described *history.Request) encodedRequest {
-	encoded := encodedRequest{path: "/v1/chat/completions"}
-	apiKey := e.apiKey
+func (e requestEncoder) encodeRequest(next *request) encodedRequest {
+	described, class := &next.Request, cmp.Or(next.class, &RequestClass{})
+	encoded, apiKey := encodedRequest{path: "/v1/chat/completions"}, e.apiKey
+	if described.Prompt.IsCompletion && !described.IsInvalid {
+		encoded.path = "/v1/completions"
+	}
 	if described.Client != 0 {
 		if !e.usesPlainKey(described) {
 			apiKey = e.clientIDAPIKey
 		}
 		encoded.headers = append(encoded.headers, [2]string{"Gulmora-Client-Id", described.Client.FormatHeader()})
 	}
+	apiKey = cmp.Or(e.groupKeys[described.Group], apiKey)
 	encoded.headers = append(encoded.headers, [2]string{"Authorization", "Bearer " + apiKey}, [2]string{"Content-Type", "application/json"})
+	if class.IsCompressed {
+		encoded.headers = append(encoded.headers, [2]string{"Content-Encoding", "gzip"})
+	}
+	getBody := func() []byte { return applyClass(e.encodeJSON(described), class) }
+	if class.DistinctCount > 0 && !described.IsInvalid {
+		stored, _ := e.bodies.LoadOrStore(bodyKey{class, described.Prompt}, sync.OnceValue(getBody))
+		getBody = stored.(func() []byte)
+	}
+	encoded.body = getBody()
+	return encoded
+}
 
+// bodyKey also determines max_tokens, which is drawn together with the prompt.
+type bodyKey struct {
+	class  *RequestClass
+	prompt history.Prompt
+}
+
+func (e requestEncoder) encodeJSON(described *history.Request) []byte {
 	body := fmt.Appendf(nil, `{"model":%s,"max_tokens":%d,"stream":%t,`, e.modelJSON, described.MaxTokens, !described.IsUnstreamed)
 	switch {
 	case described.IsInvalid:
-		encoded.body = append(body, invalidMessages...)
+		return append(body, invalidMessages...)
 	case described.Prompt.IsCompletion:
-		encoded.path = "/v1/completions"
-		encoded.body = fmt.Appendf(body, `"prompt":"%s"}`, described.Prompt.GenerateText())
-	default:
-		separator := `"messages":[`
-		for _, message := range described.Prompt.GenerateMessages() {
-			body = fmt.Appendf(body, `%s{"role":"%s","content":"%s"}`, separator, message.Role, message.Content)
-			separator = ","
-		}
-		encoded.body = append(body, "]}"...)
+		return fmt.Appendf(body, `"prompt":"%s"}`, described.Prompt.GenerateText())
 	}
-	return encoded
+	separator := `"messages":[`
+	for _, message := range described.Prompt.GenerateMessages() {
+		body = fmt.Appendf(body, `%s{"role":"%s","content":"%s"}`, separator, message.Role, message.Content)
+		separator = ","
+	}
+	return append(body, "]}"...)
+}
+
+// applyClass pads and compresses body.
+func applyClass(body []byte, class *RequestClass) []byte {
+	body = append(body, bytes.Repeat([]byte(" "), int(class.PaddingSize))...)
+	if !class.IsCompressed {
+		return body
+	}
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, _ = writer.Write(body) // A buffer does not fail.
+	_ = writer.Close()
+	return compressed.Bytes()
 }

@@ -10,9 +10,11 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 )
 
@@ -23,9 +25,31 @@ const minHealthCheckTimeout = time.Second
 type endpoint struct {
 	url       *url.URL
 	tlsConfig *tls.Config
-	pool      connectionPool
+	newPool   func() connectionPool
+	// pools maps each clientPopulation to its connectionPool.
+	pools sync.Map
 	// isWithdrawn is set while the latest health check has failed.
 	isWithdrawn atomic.Bool
+}
+
+// clientPopulation is the clients that share connections. Those that fail over to a site open their own.
+type clientPopulation struct {
+	site  core.SiteName
+	group string
+}
+
+func (e *endpoint) getPool(clients clientPopulation) connectionPool {
+	pool, isFound := e.pools.Load(clients)
+	if !isFound {
+		pool, _ = e.pools.LoadOrStore(clients, e.newPool())
+	}
+	return pool.(connectionPool)
+}
+
+func (e *endpoint) closeConnections() {
+	for _, pool := range e.pools.Range {
+		pool.(connectionPool).closeConnections()
+	}
 }
 
 // connectionPool holds the connections of one HTTP version to one address.
@@ -65,10 +89,11 @@ func newEndpoint(rawURL string, tlsConfig *tls.Config, usesHTTP2 bool) (*endpoin
 		created.tlsConfig.NextProtos = []string{"http/1.1"}
 	}
 	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme))
-	if usesHTTP2 {
-		created.pool = newHTTP2Pool(parsed.Scheme, address, created.tlsConfig)
-	} else {
-		created.pool = &http1Pool{address: address, tlsConfig: created.tlsConfig}
+	created.newPool = func() connectionPool {
+		if usesHTTP2 {
+			return newHTTP2Pool(parsed.Scheme, address, created.tlsConfig)
+		}
+		return &http1Pool{address: address, tlsConfig: created.tlsConfig}
 	}
 	return created, nil
 }

@@ -25,7 +25,7 @@ func BenchmarkAcquireConnection(b *testing.B) {
 			router, err := newEndpoint("http://"+listener.Addr().String(), nil, false)
 			require.NoError(b, err)
 			dial := func() *connection {
-				dialed, err := router.pool.openExchange(b.Context(), time.Minute)
+				dialed, err := router.getPool(clientPopulation{}).openExchange(b.Context(), time.Minute)
 				require.NoError(b, err)
 				return dialed.(*connection)
 			}

@@ -27,7 +27,7 @@ type Generator struct {
 	clock               monotonicClock
 	sites               siteList
 	encoder             requestEncoder
-	classWeights        cumulativeWeights
+	mix                 requestMix
 	conversationWeights cumulativeWeights
 	clientWeights       cumulativeWeights
 	lastRequestID       atomic.Uint64
@@ -43,6 +43,11 @@ func New(config Config, target Target) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, group := range config.Groups {
+		if group.Key != nil && target.GroupKeys[group.Name] == "" {
+			return nil, fmt.Errorf("group %s has its own key: create it, and pass --group-key %[1]s=SECRET", group.Name)
+		}
+	}
 	encoder, err := newRequestEncoder(target, config.ClientIDs.PlainKeyFraction)
 	if err != nil {
 		return nil, err
@@ -55,9 +60,7 @@ func New(config Config, target Target) (*Generator, error) {
 		encoder:             encoder,
 		conversationWeights: newZipfWeights(config.Conversations),
 		clientWeights:       newZipfWeights(config.ClientIDs.Population),
-		classWeights: newCumulativeWeights(len(config.Mix), func(index int) float64 {
-			return cmp.Or(config.Mix[index].Weight, 1)
-		}),
+		mix:                 newRequestMix(config.Mix),
 	}, nil
 }
 
@@ -85,6 +88,9 @@ func (g *Generator) Run(ctx context.Context, historyPath string) error {
 	start := func(next *request) { running.Go(func() { send(next) }) }
 	if g.config.InvalidRate > 0 {
 		running.Go(func() { g.runInvalidClient(arrivalContext, start) })
+	}
+	for _, group := range g.config.Groups {
+		running.Go(func() { g.runGroup(arrivalContext, group, start) })
 	}
 	for _, home := range g.sites {
 		running.Go(func() { g.runSiteArrivals(arrivalContext, home, start) })

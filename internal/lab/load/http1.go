@@ -17,6 +17,8 @@ import (
 
 const (
 	readBufferByteCount = 2 << 10
+	// maxCopiedBodySize is the part of a body that shares a write with the headers.
+	maxCopiedBodySize = 64 << 10
 	// maxIdleTime is below any server's idle timeout, so that a request never
 	// races with the server's close.
 	maxIdleTime = 5 * time.Second
@@ -125,12 +127,16 @@ func (c *connection) abort() { _ = c.socket.Close() }
 func (c *connection) setTimeout(timeout time.Duration) { _ = c.SetDeadline(time.Now().Add(timeout)) }
 
 func (c *connection) roundTrip(host string, sent encodedRequest, onFirstByte func()) (*http.Response, error) {
-	message := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n", sent.path, host, len(sent.body))
+	message := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n", sent.path, host, cmp.Or(sent.declaredSize, len(sent.body)))
 	for _, header := range sent.headers {
 		message = fmt.Appendf(message, "%s: %s\r\n", header[0], header[1])
 	}
 	// A server may refuse and close before it has read the whole request.
-	_, c.writeErr = c.Write(slices.Concat(message, []byte("\r\n"), sent.body))
+	copiedSize := min(len(sent.body), maxCopiedBodySize)
+	_, c.writeErr = c.Write(slices.Concat(message, []byte("\r\n"), sent.body[:copiedSize]))
+	if c.writeErr == nil && copiedSize < len(sent.body) {
+		_, c.writeErr = c.Write(sent.body[copiedSize:])
+	}
 	c.paceReads(0)
 	if _, err := c.reader.Peek(1); err != nil {
 		return nil, cmp.Or(c.writeErr, err)

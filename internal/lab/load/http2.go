@@ -132,6 +132,11 @@ func (s *http2Stream) roundTrip(host string, sent encodedRequest, onFirstByte fu
 	if err != nil {
 		return nil, err
 	}
+	if sent.declaredSize > 0 {
+		stalled, _ := io.Pipe()
+		context.AfterFunc(s.ctx, func() { _ = stalled.Close() })
+		message.Body, message.ContentLength = io.NopCloser(io.MultiReader(message.Body, stalled)), int64(sent.declaredSize)
+	}
 	for _, header := range sent.headers {
 		message.Header.Set(header[0], header[1])
 	}

@@ -19,6 +19,9 @@ const unpacedRequestPeriod = 16
 type request struct {
 	history.Request
 	site *site
+	// class is nil for a probe.
+	class    *RequestClass
+	behavior Behavior
 	// firstTokenTimeout is 0 if the client has none.
 	firstTokenTimeout time.Duration
 	// cancelTokenCount is the number of tokens after which the client closes the
@@ -68,7 +71,7 @@ func (c *Clients) shouldRetry(record *history.Record) bool {
 func (g *Generator) sendAttempt(ctx context.Context, next *request, ingress *site, record *history.Record) {
 	clients := &g.config.Clients
 	router := ingress.selectRouter()
-	conn, err := router.pool.openExchange(ctx, min(clients.ConnectTimeout, cmp.Or(next.firstTokenTimeout, clients.ConnectTimeout)))
+	conn, err := router.getPool(clientPopulation{next.site.name, next.Group}).openExchange(ctx, min(clients.ConnectTimeout, cmp.Or(next.firstTokenTimeout, clients.ConnectTimeout)))
 	if err != nil {
 		recordTransportError(ctx, next, record, err)
 		return
@@ -82,7 +85,12 @@ func (g *Generator) sendAttempt(ctx context.Context, next *request, ingress *sit
 		reader.readInterval = clients.ReadInterval
 	}
 	conn.setTimeout(next.computeFirstTimeout(clients.StallTimeout))
-	isReusable, err := reader.readResponse(router.url.Host, g.encoder.encodeRequest(&next.Request))
+	isReusable := false
+	if encoded := g.encoder.encodeRequest(next); next.behavior == "" {
+		isReusable, err = reader.readResponse(router.url.Host, encoded)
+	} else {
+		err = holdRequest(ctx, next, &reader, router.url.Host, encoded)
+	}
 	if err != nil {
 		recordTransportError(ctx, next, record, err)
 	}

@@ -42,16 +42,24 @@ type responseReader struct {
 	hasFinishReason bool
 }
 
+// readHead sends a request, and records the status and the labels. The body is
+// not closed, as that would drain a cancelled stream; the caller owns the connection.
+func (r *responseReader) readHead(host string, sent encodedRequest) (*http.Response, error) {
+	r.record.SentAt = r.clock.now()
+	response, err := r.conn.roundTrip(host, sent, func() { r.record.FirstByteAt = r.clock.now() })
+	if err == nil {
+		r.record.StatusCode = response.StatusCode
+		r.recordLabels(response)
+	}
+	return response, err
+}
+
 // readResponse sends a request, and sets record.Outcome unless it returns a transport error.
 func (r *responseReader) readResponse(host string, sent encodedRequest) (isReusable bool, err error) {
-	r.record.SentAt = r.clock.now()
-	// The body is not closed, as that would drain a cancelled stream; the caller owns the connection.
-	response, err := r.conn.roundTrip(host, sent, func() { r.record.FirstByteAt = r.clock.now() })
+	response, err := r.readHead(host, sent)
 	if err != nil {
 		return false, err
 	}
-	r.record.StatusCode = response.StatusCode
-	r.recordLabels(response)
 	isKeptAlive := !response.Close
 	if response.StatusCode == http.StatusOK {
 		err = r.readSuccess(response)

@@ -110,7 +110,7 @@ func (l siteList) selectAlternative(excluded []*site, preferred core.SiteName) *
 func (l siteList) closeConnections() {
 	for _, owner := range l {
 		for _, router := range owner.routers {
-			router.pool.closeConnections()
+			router.closeConnections()
 		}
 	}
 }

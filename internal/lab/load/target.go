@@ -2,6 +2,9 @@ package load
 
 import (
 	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
@@ -21,7 +24,9 @@ type Target struct {
 	APIKey string
 	// ClientIDAPIKey is a key created with --client-ids.
 	ClientIDAPIKey string
-	Routers        []Router
+	// GroupKeys maps the name of a Group to the key that replaces both.
+	GroupKeys map[string]string
+	Routers   []Router
 	// TLS applies to https URLs; nil uses the system's roots.
 	TLS *tls.Config
 	// Model is the served model's name; empty means DefaultModelName.
@@ -35,4 +40,20 @@ func NewTarget(file *clusterfile.File) Target {
 		target.Routers = append(target.Routers, Router{Site: router.Site, URL: router.URL})
 	}
 	return target
+}
+
+// TrustAuthority makes the certificates in the PEM file at path the only roots. An empty path changes nothing.
+func (t *Target) TrustAuthority(path string) error {
+	if path == "" {
+		return nil
+	}
+	certificates, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	t.TLS = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS12}
+	if !t.TLS.RootCAs.AppendCertsFromPEM(certificates) {
+		return fmt.Errorf("%s has no PEM certificate", path)
+	}
+	return nil
 }

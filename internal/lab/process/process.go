@@ -23,6 +23,8 @@ type Command struct {
 	Environment []string
 	// LogPath is the file to which standard output and standard error are appended.
 	LogPath string
+	// Cores is a result of ReserveCores, or nil for the supervisor's own cores.
+	Cores []int
 }
 
 // Process is one run of a child.
@@ -49,7 +51,7 @@ func Start(command Command) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := child.Start(); err != nil {
+	if err := startOnCores(child, command.Cores); err != nil {
 		return nil, fmt.Errorf("start %s: %w", command.Executable, err)
 	}
 	process := &Process{command: child, input: input, exited: make(chan struct{})}

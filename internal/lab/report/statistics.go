@@ -117,6 +117,9 @@ func (s *statistics) observe(record *history.Record) {
 		addCount(&s.InvalidOutcomes, describeFailure(record), 1)
 		return
 	}
+	if record.Group != "" {
+		record = moveToGroupSite(*record)
+	}
 	s.observeAttempt(record)
 	if record.Client != 0 {
 		s.observeClient(record)
@@ -127,6 +130,18 @@ func (s *statistics) observe(record *history.Record) {
 	if record.FirstTokenAt != 0 {
 		s.observeStream(record)
 	}
+}
+
+// groupSitePrefix starts the name under which Buckets has a group's requests. No site's name has it.
+const groupSitePrefix = "group:"
+
+func moveToGroupSite(record history.Record) *history.Record {
+	groupSite := core.SiteName(groupSitePrefix + record.Group)
+	if record.ServingSite == record.IngressSite {
+		record.ServingSite = groupSite
+	}
+	record.ClientSite, record.IngressSite = groupSite, groupSite
+	return &record
 }
 
 func (s *statistics) observeAttempt(record *history.Record) {

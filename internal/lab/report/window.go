@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -18,6 +19,8 @@ type Limits struct {
 	// Sites defaults to all sites. ExcludedSites are removed from it.
 	Sites         []core.SiteName `yaml:"sites"`
 	ExcludedSites []core.SiteName `yaml:"excluded_sites"`
+	// Group selects one of the traffic's groups, at all sites, instead of the main traffic.
+	Group string `yaml:"group"`
 
 	// A failed request is one that was unserved or cut.
 	MaxFailed           *int     `yaml:"max_failed"`
@@ -52,6 +55,9 @@ func (l Limits) Validate() error {
 			return fmt.Errorf("%s is %v, expected 0 to 1", key, *fraction)
 		}
 	}
+	if l.Group != "" && len(l.Sites)+len(l.ExcludedSites) > 0 {
+		return errors.New("group excludes sites and excluded_sites")
+	}
 	if l.Baseline == "" && cmp.Or(l.MaxP99Increase, l.MaxSpilledP99Increase, l.MaxFirstTokenDelay) != nil {
 		return errors.New("max_p99_increase, max_spilled_p99_increase and max_first_token_delay require baseline")
 	}
@@ -59,6 +65,9 @@ func (l Limits) Validate() error {
 }
 
 func (l Limits) selectsSite(site core.SiteName) bool {
+	if group, isGroup := strings.CutPrefix(string(site), groupSitePrefix); isGroup || l.Group != "" {
+		return isGroup && group == l.Group
+	}
 	return (len(l.Sites) == 0 || slices.Contains(l.Sites, site)) && !slices.Contains(l.ExcludedSites, site)
 }
 

@@ -8,8 +8,10 @@ import (
 	"os"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/load"
@@ -49,7 +51,11 @@ func buildTopology(plan scenario.Scenario) topology.Topology {
 
 // prepareFleet pushes every version, activates the first, and creates the load generator.
 func (r *run) prepareFleet(ctx context.Context) (err error) {
-	if r.generator, err = load.New(r.scenario.Traffic, load.NewTarget(r.cluster.File)); err != nil {
+	target, err := r.prepareTarget(ctx)
+	if err != nil {
+		return err
+	}
+	if r.generator, err = load.New(r.scenario.Traffic, target); err != nil {
 		return fmt.Errorf("traffic: %w", err)
 	}
 	for _, version := range r.scenario.Model.Versions {
@@ -62,6 +68,26 @@ func (r *run) prepareFleet(ctx context.Context) (err error) {
 	rollout, err := r.cluster.Operator.RollOutVersion(ctx, first)
 	r.lastRolloutID = rollout.GetId()
 	return err
+}
+
+// prepareTarget creates the keys of the traffic's groups.
+func (r *run) prepareTarget(ctx context.Context) (load.Target, error) {
+	target := load.NewTarget(r.cluster.File)
+	target.GroupKeys = map[string]string{}
+	for _, group := range r.scenario.Traffic.Groups {
+		if group.Key == nil {
+			continue
+		}
+		secret, key := apikey.Generate(group.Name)
+		key.Priority, key.MaxStreamCount = group.Key.Priority, group.Key.MaxStreamCount
+		create := &controlv1.Command{Operation: &controlv1.Command_CreateKey{CreateKey: apikey.EncodeKeys(key)[0]}}
+		if _, err := r.cluster.Operator.Execute(ctx, create); err != nil {
+			return target, fmt.Errorf("create the key of group %s: %w", group.Name, err)
+		}
+		target.GroupKeys[group.Name] = secret
+	}
+	err := target.TrustAuthority(r.cluster.GetClientCAPath())
+	return target, err
 }
 
 func (r *run) publishVersion(ctx context.Context, version scenario.Version) (err error) {

@@ -24,6 +24,11 @@ type Topology struct {
 	RouterCount int `yaml:"routers"` // for each site
 	SlotCount   int `yaml:"slots"`   // for each worker
 
+	// HasClientTLS gives the routers an RSA-2048 certificate for clients.
+	HasClientTLS bool `yaml:"client_tls,omitempty"`
+	// RouterCoreCount cores are reserved for each router, unless it is 0.
+	RouterCoreCount int `yaml:"router_cores,omitempty"`
+
 	// ControlCount nodes are spread over the sites in order, unless
 	// ControlSites names the site of each one.
 	ControlCount int             `yaml:"controls"`

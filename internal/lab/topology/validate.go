@@ -43,6 +43,7 @@ func (t Topology) Validate() error {
 
 func (t Topology) validateCounts() error {
 	problems := []error{
+		core.CheckRange("router_cores", t.RouterCoreCount, 0, 1024),
 		core.CheckRange("site_count", t.SiteCount, 1, MaxSiteCount),
 		core.CheckRange("length of sites", len(t.Sites), 0, MaxSiteCount),
 		core.CheckRange("workers", t.WorkerCount, 1, MaxNodeCount),

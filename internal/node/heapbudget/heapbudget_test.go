@@ -14,9 +14,9 @@ func TestHeapGoalStaysWithinBudgetUntilLiveHeapExceedsIt(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
 	Enforce(TransferBudget)
 	for _, step := range []struct{ liveBytes, minGoal, maxGoal uint64 }{
-		{150e6, 170e6, TransferBudget},
+		{150e6, 170e6, uint64(TransferBudget)},
 		{300e6, 315e6, 345e6},
-		{150e6, 170e6, TransferBudget},
+		{150e6, 170e6, uint64(TransferBudget)},
 	} {
 		live := make([]byte, step.liveBytes)
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
