@@ -86,6 +86,8 @@ func newEndpoint(rawURL string, tlsConfig *tls.Config, usesHTTP2 bool) (*endpoin
 	if parsed.Scheme == "https" {
 		created.tlsConfig = cmp.Or(tlsConfig.Clone(), &tls.Config{MinVersion: tls.VersionTLS12})
 		created.tlsConfig.ServerName = cmp.Or(created.tlsConfig.ServerName, parsed.Hostname())
+		// A post-quantum key share would be a third of the cost of a flood of connections.
+		created.tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
 		created.tlsConfig.NextProtos = []string{"http/1.1"}
 	}
 	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme))

@@ -25,9 +25,9 @@ import (
 
 const (
 	// quantum is the time of turns for each processor between two yields.
-	quantum = time.Millisecond
+	quantum = 4 * time.Millisecond
 	// minTurnCost stands for the work that even a short turn causes in other goroutines.
-	minTurnCost = 100 * time.Microsecond
+	minTurnCost = quantum / 16
 	// maxStreamDelay is the wait of open streams' tokens above which no turn starts.
 	maxStreamDelay = 200 * time.Millisecond
 	// streamPollInterval is the time between checks of that wait.
@@ -67,11 +67,11 @@ func (g *Gate) Admit(rank Rank) bool {
 	return g.queue.admit(rank, time.Now())
 }
 
-// IsOverloaded reports whether work has waited without a break for longer than a burst takes.
+// IsOverloaded reports whether any work has had a long wait within the last second.
 func (g *Gate) IsOverloaded() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.queue.isStanding(time.Now())
+	return time.Since(g.queue.delayedAt) < burstDelay
 }
 
 // IsEstablished reports whether a connection from acceptedAt predates the present overload.

@@ -8,7 +8,7 @@ import (
 const (
 	// These are the shares of each processor for refusing requests and connections.
 	refusalShare   = 0.1
-	rejectionShare = 0.1
+	rejectionShare = 0.07
 	// maxPacingDelay bounds both the delay of a refusal and the burst that has none.
 	maxPacingDelay = time.Second
 )

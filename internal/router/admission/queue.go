@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Rank orders work, from the first to be refused to the last.
 type Rank int
@@ -48,22 +51,29 @@ type rankQueue struct {
 	// turnInterval is the average time between this rank's turns while it has waiters.
 	turnInterval time.Duration
 	grantedAt    time.Time
+	// busySince is when this rank and the higher ones last had no waiter.
+	busySince time.Time
 }
 
 // queue holds the work that waits for a turn, and estimates its delay. It reads no clock.
 type queue struct {
 	ranks  [rankCount]rankQueue
 	length int
-	// busySince is when length last rose from 0.
-	busySince time.Time
+	// refusedAt is the latest refusal above RankHandshake.
+	refusedAt time.Time
 	// overloadedSince and delayedAt are the first and the latest long wait of the latest overload.
 	overloadedSince, delayedAt time.Time
 }
 
 func (q *queue) hasWaiter(rank Rank) bool { return len(q.ranks[rank].waiters) > 0 }
 
-func (q *queue) isStanding(now time.Time) bool {
-	return q.length > 0 && now.Sub(q.busySince) > burstDelay
+// isBusy reports whether any waiter precedes new work of rank.
+func (q *queue) isBusy(rank Rank) bool {
+	return slices.ContainsFunc(q.ranks[rank:], func(preceding rankQueue) bool { return len(preceding.waiters) > 0 })
+}
+
+func (q *queue) isStanding(rank Rank, now time.Time) bool {
+	return q.isBusy(rank) && now.Sub(q.ranks[rank].busySince) > burstDelay
 }
 
 // getDelay returns the longest wait of the waiters that precede new work of rank.
@@ -76,14 +86,23 @@ func (q *queue) getDelay(rank Rank, now time.Time) (delay time.Duration) {
 	return delay
 }
 
-// admit also predicts the delay, because by the time that it is measured, a flood has queued many
-// times as much. It does so only after a long wait, which shows that turnInterval is current.
+// admit takes no handshake while it refuses the requests of connections that exist.
 func (q *queue) admit(rank Rank, now time.Time) bool {
-	if q.length == 0 {
-		return true
+	if rank == RankHandshake && now.Sub(q.refusedAt) < burstDelay {
+		return false
 	}
+	isAdmitted := q.length == 0 || q.hasShortDelay(rank, now)
+	if !isAdmitted && rank > RankHandshake {
+		q.refusedAt = now
+	}
+	return isAdmitted
+}
+
+// hasShortDelay also predicts the delay, because by the time that it is measured, a flood has queued
+// many times as much. It does so only after a long wait, which shows that turnInterval is current.
+func (q *queue) hasShortDelay(rank Rank, now time.Time) bool {
 	delay, limit := q.getDelay(rank, now), burstDelay
-	if q.isStanding(now) {
+	if q.isStanding(rank, now) {
 		limit = standingDelay
 	}
 	if own := &q.ranks[rank]; limit == standingDelay || delay > standingDelay {
@@ -100,8 +119,8 @@ func (q *queue) isEstablished(acceptedAt, now time.Time) bool {
 }
 
 func (q *queue) push(rank Rank, now time.Time) <-chan bool {
-	if q.length == 0 {
-		q.busySince = now
+	for lower := rank; lower >= RankLow && !q.isBusy(lower); lower-- {
+		q.ranks[lower].busySince = now
 	}
 	added := waiter{queuedAt: now, granted: make(chan bool, 1)}
 	q.ranks[rank].waiters = append(q.ranks[rank].waiters, added)

@@ -20,12 +20,12 @@ const (
 	// The processor time of a refusal, of each discarded KiB of its body, and of a rejected connection (journal/overload.md).
 	refusalCost    = 40 * time.Microsecond
 	discardCost    = 500 * time.Nanosecond
-	rejectionCost  = 25 * time.Microsecond
+	rejectionCost  = 35 * time.Microsecond
 	largeBodyStart = 64 * units.KiB
 	// maxDiscardedSize is the largest refused body that is read in order to keep its HTTP/1.1 connection.
 	maxDiscardedSize = 1 * units.MiB
 	// reservedHandshakeRate, for each second, lets some new clients in even while requests fill the processors.
-	reservedHandshakeRate = 40
+	reservedHandshakeRate = 20
 )
 
 var errHandshakeRefused = errors.New("the router is overloaded, or the client has left")
