@@ -143,7 +143,7 @@ func TestClientsCancelAndTimeOut(t *testing.T) {
 
 	// firstTokenTimeout also bounds a dial, so the request gets an idle connection.
 	generator := newTestGenerator(t, config, newStallingHandler(""))
-	idle, err := generator.sites[0].routers[0].pool.openExchange(t.Context(), time.Minute)
+	idle, err := generator.sites[0].routers[0].getPool(clientPopulation{site: generator.sites[0].name}).openExchange(t.Context(), time.Minute)
 	require.NoError(t, err)
 	idle.close(true)
 	record = sendTestRequest(t, generator, request{firstTokenTimeout: 500 * time.Millisecond})[0]
@@ -211,7 +211,9 @@ func TestTLSConnectionIsReusedUntilTheServerClosesIt(t *testing.T) {
 	require.Equal(t, firstAddress, <-addresses)
 
 	server.CloseClientConnections()
-	require.Eventually(t, func() bool { return !generator.sites[0].routers[0].pool.(*http1Pool).idle[0].isOpen() }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return !generator.sites[0].routers[0].getPool(clientPopulation{site: generator.sites[0].name}).(*http1Pool).idle[0].isOpen()
+	}, time.Minute, time.Millisecond)
 	require.Equal(t, history.Completed, sendTestRequest(t, generator, request{})[0].Outcome)
 	require.NotEqual(t, firstAddress, <-addresses)
 }

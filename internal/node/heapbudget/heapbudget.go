@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// TransferBudget, for workers and origins, leaves room for fragmentation under the documented 256 MB.
+	// TransferBudget is for workers and origins. It leaves room for fragmentation under the documented 256 MB.
 	TransferBudget units.Bytes = 210_000_000
 	// minGrowthDivisor allows garbage of an eighth of the live heap, even above the budget.
 	minGrowthDivisor = 8

@@ -43,9 +43,11 @@ type Gate struct {
 	getStreamDelay func() time.Duration
 	needsYield     wakeup.Signal
 
-	mutex        sync.Mutex
-	queue        queue
-	runningCount int
+	mutex sync.Mutex
+	queue queue
+	// runningCounts is by rank, and runningCount their sum.
+	runningCounts [rankCount]int
+	runningCount  int
 	// usedDuration is the cost of the turns since the last yield.
 	usedDuration time.Duration
 	isStopped    bool
@@ -91,6 +93,7 @@ func (g *Gate) GetDelay() time.Duration {
 // Turn is the permission to compute. The zero value has ended.
 type Turn struct {
 	gate      *Gate
+	rank      Rank
 	startedAt time.Time
 }
 
@@ -100,7 +103,7 @@ func (g *Gate) TakeTurn(rank Rank) (_ Turn, ok bool) {
 	if granted != nil && !<-granted {
 		return Turn{}, false
 	}
-	return Turn{g, time.Now()}, true
+	return Turn{g, rank, time.Now()}, true
 }
 
 // startOrEnqueue returns nil if the turn has started.
@@ -108,7 +111,7 @@ func (g *Gate) startOrEnqueue(rank Rank) <-chan bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.isStopped || g.queue.length == 0 && g.canStartLocked(rank) {
-		g.runningCount++
+		g.countTurnLocked(rank, 1)
 		return nil
 	}
 	granted := g.queue.push(rank, time.Now())
@@ -125,14 +128,19 @@ func (t *Turn) End() {
 	t.gate = nil
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.runningCount--
+	g.countTurnLocked(t.rank, -1)
 	g.usedDuration += max(time.Since(t.startedAt), minTurnCost)
 	g.startTurnsLocked()
 }
 
+func (g *Gate) countTurnLocked(rank Rank, change int) {
+	g.runningCounts[rank] += change
+	g.runningCount += change
+}
+
 // canStartLocked keeps one turn from large bodies, which can take a processor for a long time.
 func (g *Gate) canStartLocked(rank Rank) bool {
-	hasSlot := g.runningCount < g.processorCount || g.runningCount == g.processorCount && rank != RankLargeBody
+	hasSlot := g.runningCount <= g.processorCount && (rank != RankLargeBody || g.runningCounts[rank] < g.processorCount)
 	return hasSlot && g.hasQuantumLocked() && g.getStreamDelay() <= maxStreamDelay
 }
 
@@ -146,7 +154,7 @@ func (g *Gate) startTurnsLocked() {
 		g.queue.expireWaiters(now)
 		for rank := rankCount - 1; rank >= RankLow; rank-- {
 			for g.queue.hasWaiter(rank) && (g.isStopped || g.canStartLocked(rank)) {
-				g.runningCount++
+				g.countTurnLocked(rank, 1)
 				g.queue.grantFirst(rank, now)
 			}
 		}

@@ -8,9 +8,9 @@ import (
 const (
 	// These are the shares of each processor for refusing requests and connections.
 	refusalShare   = 0.1
-	rejectionShare = 0.07
+	rejectionShare = 0.12
 	// maxPacingDelay bounds both the delay of a refusal and the burst that has none.
-	maxPacingDelay = time.Second
+	maxPacingDelay = 500 * time.Millisecond
 )
 
 // Pacer delays refusals that would take more than their share of the processors. A client that

@@ -26,8 +26,8 @@ const (
 )
 
 const (
-	// Work may wait for burstDelay until the queue has not been empty for that long,
-	// and then only for standingDelay. A burst so waits, and a lasting excess is refused.
+	// Work may wait for burstDelay, but only for standingDelay within that time of a refusal
+	// of its rank. A burst so waits, and a lasting excess leaves no long queue.
 	burstDelay    = time.Second
 	standingDelay = 100 * time.Millisecond
 	// maxWait ends the wait of admitted work that higher ranks keep overtaking.
@@ -51,30 +51,20 @@ type rankQueue struct {
 	// turnInterval is the average time between this rank's turns while it has waiters.
 	turnInterval time.Duration
 	grantedAt    time.Time
-	// busySince is when this rank and the higher ones last had no waiter.
-	busySince time.Time
+	refusedAt    time.Time
 }
 
 // queue holds the work that waits for a turn, and estimates its delay. It reads no clock.
 type queue struct {
 	ranks  [rankCount]rankQueue
 	length int
-	// refusedAt is the latest refusal above RankHandshake.
-	refusedAt time.Time
 	// overloadedSince and delayedAt are the first and the latest long wait of the latest overload.
 	overloadedSince, delayedAt time.Time
 }
 
 func (q *queue) hasWaiter(rank Rank) bool { return len(q.ranks[rank].waiters) > 0 }
 
-// isBusy reports whether any waiter precedes new work of rank.
-func (q *queue) isBusy(rank Rank) bool {
-	return slices.ContainsFunc(q.ranks[rank:], func(preceding rankQueue) bool { return len(preceding.waiters) > 0 })
-}
-
-func (q *queue) isStanding(rank Rank, now time.Time) bool {
-	return q.isBusy(rank) && now.Sub(q.ranks[rank].busySince) > burstDelay
-}
+func (r *rankQueue) isRefusing(now time.Time) bool { return now.Sub(r.refusedAt) < burstDelay }
 
 // getDelay returns the longest wait of the waiters that precede new work of rank.
 func (q *queue) getDelay(rank Rank, now time.Time) (delay time.Duration) {
@@ -88,12 +78,12 @@ func (q *queue) getDelay(rank Rank, now time.Time) (delay time.Duration) {
 
 // admit takes no handshake while it refuses the requests of connections that exist.
 func (q *queue) admit(rank Rank, now time.Time) bool {
-	if rank == RankHandshake && now.Sub(q.refusedAt) < burstDelay {
+	if rank == RankHandshake && slices.ContainsFunc(q.ranks[rank+1:], func(higher rankQueue) bool { return higher.isRefusing(now) }) {
 		return false
 	}
 	isAdmitted := q.length == 0 || q.hasShortDelay(rank, now)
-	if !isAdmitted && rank > RankHandshake {
-		q.refusedAt = now
+	if !isAdmitted {
+		q.ranks[rank].refusedAt = now
 	}
 	return isAdmitted
 }
@@ -102,7 +92,7 @@ func (q *queue) admit(rank Rank, now time.Time) bool {
 // many times as much. It does so only after a long wait, which shows that turnInterval is current.
 func (q *queue) hasShortDelay(rank Rank, now time.Time) bool {
 	delay, limit := q.getDelay(rank, now), burstDelay
-	if q.isStanding(rank, now) {
+	if q.ranks[rank].isRefusing(now) {
 		limit = standingDelay
 	}
 	if own := &q.ranks[rank]; limit == standingDelay || delay > standingDelay {
@@ -119,9 +109,6 @@ func (q *queue) isEstablished(acceptedAt, now time.Time) bool {
 }
 
 func (q *queue) push(rank Rank, now time.Time) <-chan bool {
-	for lower := rank; lower >= RankLow && !q.isBusy(lower); lower-- {
-		q.ranks[lower].busySince = now
-	}
 	added := waiter{queuedAt: now, granted: make(chan bool, 1)}
 	q.ranks[rank].waiters = append(q.ranks[rank].waiters, added)
 	q.length++

@@ -50,18 +50,17 @@ func (s *Server) rankRequest(request *http.Request, priority core.Priority, sour
 	}
 }
 
-// paceRefusal precedes the response to a request that overload has refused. It reads the
-// body if that keeps the connection usable, because the client would otherwise open another.
+// paceRefusal precedes the response to a request that overload has refused. On HTTP/1.1 it reads
+// the body if that keeps the connection usable, because the client would otherwise open another.
 func (s *Server) paceRefusal(request *http.Request) {
-	size, sizeLimit := units.Bytes(request.ContentLength), maxDiscardedSize
-	if request.ProtoMajor == 2 {
-		sizeLimit = largeBodyStart // The response ends a larger upload, which occupies the connection's window until then.
-	}
-	delay := s.gate.Refusals.Charge(refusalCost + time.Duration(min(size, sizeLimit)/units.KiB)*discardCost)
-	if size >= 0 && size <= sizeLimit && request.Header.Get("Expect") == "" {
+	size := units.Bytes(request.ContentLength)
+	switch {
+	case request.ProtoMajor == 2:
+		_ = request.Body.Close()
+	case size >= 0 && size <= maxDiscardedSize && request.Header.Get("Expect") == "":
 		_, _ = io.Copy(io.Discard, request.Body)
-		time.Sleep(delay)
 	}
+	time.Sleep(s.gate.Refusals.Charge(refusalCost + time.Duration(min(size, maxDiscardedSize)/units.KiB)*discardCost))
 }
 
 // admitConnection reports whether to serve a new connection. Without TLS one costs little,

@@ -2,13 +2,14 @@ package clientapi
 
 import (
 	"bytes"
-	"compress/gzip"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"strings"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/core/units"

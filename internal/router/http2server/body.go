@@ -77,8 +77,13 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	return byteCount, nil
 }
 
-// Close does nothing: the end of the stream discards what is unread.
-func (b *requestBody) Close() error { return nil }
+// Close discards the rest of the body, so that it occupies none of the connection's window.
+func (b *requestBody) Close() error {
+	b.stream.connection.mutex.Lock()
+	defer b.stream.connection.flushAndUnlock()
+	b.discardData()
+	return nil
+}
 
 func (b *requestBody) handleReadTimeout() {
 	b.stream.connection.mutex.Lock()
@@ -128,6 +133,11 @@ func (b *requestBody) appendData(data []byte, isEnd bool) error {
 		if b.releaseWindows(len(data)); isEnd {
 			b.stream.close()
 		}
+		return nil
+	}
+	if errors.Is(b.err, errStreamClosed) { // The handler has closed the body.
+		b.isComplete = isEnd
+		b.releaseWindows(len(data))
 		return nil
 	}
 	b.receivedSize += int64(len(data))

@@ -152,6 +152,9 @@ func (c *frameClient) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		case c.detached <- detachedStream{writer.(*ResponseWriter).Detach(), request.Context()}:
 		default:
 		}
+	case "/discard":
+		_ = request.Body.Close()
+		<-c.test.Context().Done()
 	case "/block":
 		<-c.test.Context().Done()
 	case "/body":

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
@@ -109,5 +110,27 @@ func TestDiscardedDataReturnsToReceiveWindow(t *testing.T) {
 			require.NoError(t, client.WriteDataPadded(3, false, nil, make([]byte, 255)))
 		}
 		client.requireFrames("WINDOW_UPDATE 0 262144", "WINDOW_UPDATE 3 262144")
+	})
+}
+
+func TestStreamThatTheClientBlocksIsResetOnlyWithoutProgress(t *testing.T) {
+	runWithClient(t, func(_ *testing.T, client *frameClient) {
+		client.requireReply(client.writeInitialWindow(0), "SETTINGS")
+		stream := client.openStream(1)
+		stream.WriteBody([]byte("ab"), false)
+		for range 2 {
+			time.Sleep(testWriteTimeout - time.Second)
+			client.requireReply(client.WriteWindowUpdate(1, 1), "DATA 1 1")
+		}
+		time.Sleep(2 * testWriteTimeout)
+		stream.WriteBody([]byte("c"), false)
+		client.requireFramesAfter(testWriteTimeout, "RST_STREAM 1 CANCEL")
+	})
+}
+
+func TestClosedBodyOccupiesNoWindow(t *testing.T) {
+	runWithClient(t, func(_ *testing.T, client *frameClient) {
+		client.requireReply(client.writeRequest(1, http.MethodPost, "/discard"))
+		client.requireReply(client.writeFullFrames(1, receiveWindowSize/4), "WINDOW_UPDATE 0 262144", "WINDOW_UPDATE 1 262144")
 	})
 }
