@@ -664,3 +664,24 @@
     - file: control/state/state.go
       old: "checkClusterVersion(message.GetStateMachineVersion())"
       new: "nil"
+- name: leader-counts-own-starvation
+  rule: A leader does not count the time for which it could not run as a router's silence.
+  unit_test: {package: control/leader, name: TestStarvedLeaderBlamesNoRouter}
+  edits:
+    - file: control/leader/starvation.go
+      old: "if starved <= 0 {"
+      new: "if true {"
+- name: router-counts-own-starvation
+  rule: A router does not count the time for which it could not run toward its pause timeout.
+  unit_test: {package: lease/keeper, name: TestStarvedRouterKeepsItsQueueButNotItsLease}
+  edits:
+    - file: lease/keeper/admission.go
+      old: "if starvation == 0 {"
+      new: "if true {"
+- name: unbounded-wait-for-record
+  rule: A router's disk delays its renewals for a bounded time.
+  unit_test: {package: lease/keeper, name: TestSlowWritesDelayRenewalsOnceAndAreReported}
+  edits:
+    - file: lease/keeper/recordwriter.go
+      old: "w.dirtySince.Add(timeout)"
+      new: "w.dirtySince.Add(time.Hour)"
