@@ -67,9 +67,9 @@ func (f *measuredFleet) applyRouterReports(firstIndex int, reports []*controlv1.
 			workers[index].UnmovableStreamCount += streamCount
 		}
 	}
-	// An engine with a mean backlog of L prompts is busy for L / (1 + L) of the time, as in an M/M/1 queue.
+	// Routers avoid busy engines, so a backlog below one prompt for each engine is mostly in service.
 	for _, worker := range workers {
-		f.PrefillSlots += worker.Slots * prefillBacklog / (float64(len(workers)) + prefillBacklog)
+		f.PrefillSlots += worker.Slots * min(prefillBacklog/float64(len(workers)), 1)
 	}
 	return site
 }

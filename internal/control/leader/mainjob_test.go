@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// mainJob is the first two rollouts of scenarios/main-job.yaml in the queueing model.
+// mainJob is the first two rollouts of scenarios/main-job-restarts.yaml in the queueing model.
 // The first two sites have origins, and the last one fails.
 type mainJob struct {
 	loadOptions

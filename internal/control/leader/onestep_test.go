@@ -22,12 +22,12 @@ func TestSwapsMoveAllClientsInOneStep(t *testing.T) {
 		maxDuration, maxFirstToken time.Duration
 	}{
 		"65%":                  {func(*loadOptions) {}, 7500 * time.Millisecond, 5 * time.Second},
-		"80%":                  {func(o *loadOptions) { o.utilization = 0.8 }, 7500 * time.Millisecond, 12 * time.Second},
+		"80%":                  {func(o *loadOptions) { *o = newSwapOptions(0.8) }, 7500 * time.Millisecond, 12 * time.Second},
 		"client IDs":           {func(o *loadOptions) { o.anonymousShare = 0 }, 7500 * time.Millisecond, 5 * time.Second},
 		"15 s swaps":           {func(o *loadOptions) { o.loadTime = 15 * time.Second }, 19 * time.Second, 15 * time.Second},
 		"some must restart":    {func(o *loadOptions) { o.restartingCount = 2 }, 7500 * time.Millisecond, 5 * time.Second},
-		"some streams pinned":  {func(o *loadOptions) { o.pinnedShare = 0.2 }, 7500 * time.Millisecond, 5 * time.Second},
-		"prefill limits slots": {func(o *loadOptions) { o.utilization, o.prefillShare = 0.2, 0.5 }, 9 * time.Second, 8 * time.Second},
+		"some streams pinned":  {func(o *loadOptions) { o.pinnedShare = 0.2 }, 7500 * time.Millisecond, 8 * time.Second},
+		"prefill limits slots": {func(o *loadOptions) { o.utilization, o.prefillShare = 0.2, 0.5 }, 12 * time.Second, 10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,7 +40,7 @@ func TestSwapsMoveAllClientsInOneStep(t *testing.T) {
 				require.Zero(t, result.refusalCount, command)
 				require.Less(t, result.duration, test.maxDuration, command)
 				require.Less(t, result.longestDelay, test.maxFirstToken, command)
-				require.Less(t, result.migrationsPerStream, 1.3+4*options.prefillShare*(0.65-options.utilization), command)
+				require.Less(t, result.migrationsPerStream, 1.3, command)
 			}
 		})
 	}
@@ -48,8 +48,8 @@ func TestSwapsMoveAllClientsInOneStep(t *testing.T) {
 
 func TestMaxDelayChoosesBetweenOneStepAndWaves(t *testing.T) {
 	t.Parallel()
-	options := newSmallSwapOptions(0.8)
-	options.anonymousShare = 0
+	options := newSmallSwapOptions(0.75)
+	options.anonymousShare, options.loadTime = 0, 10*time.Second
 	waves := newLoadedFleet(t, options).measureCutover(startV2)
 	require.Greater(t, waves.waveCount, uint32(1))
 	require.Less(t, waves.longestDelay, 3*time.Second)
@@ -75,8 +75,8 @@ func TestClientsFollowAPassedCanaryInOneStep(t *testing.T) {
 	options := newSmallSwapOptions(0.65)
 	options.anonymousShare = 0
 	f := newLoadedFleet(t, options)
-	f.execute(`start_rollout {version: "v2" options {canary_share: 0.05 bake {seconds: 600}}}`)
-	f.runFor(30 * time.Second)
+	f.execute(`start_rollout {version: "v2" options {canary_share: 0.05 bake {seconds: 20}}}`)
+	f.runFor(40 * time.Second)
 	result := f.measureCutover("promote_rollout {}")
 	require.EqualValues(t, 2, result.waveCount)
 	require.Less(t, result.duration, 7*time.Second)

@@ -20,8 +20,8 @@ const (
 	maxDurationRatio = 8.53
 	// migrationDelay is the time from an assignment until routers move the worker's streams.
 	migrationDelay = 300 * time.Millisecond
-	// maxMigrationBacklog is the queued prefill above which a worker gets no migration.
-	maxMigrationBacklog = 500 * time.Millisecond
+	// maxPrefillBacklog is the queued prefill above which a worker gets no request.
+	maxPrefillBacklog = 500 * time.Millisecond
 	// migrationPrefillRatio adds the generated tokens to the prompt.
 	migrationPrefillRatio = 1.15
 	backlogTimeConstant   = 15 * time.Second
@@ -169,21 +169,21 @@ func (f *loadedFleet) rankDrainingWorkers() map[*modelWorker]int {
 	return ranks
 }
 
-// findFreeInstance prefers a short prefill queue, then the stream's site, and then the least loaded
+// findFreeInstance prefers the stream's site, a short prefill queue and a lightly loaded
 // worker. A migration or a pinned stream takes the site's first worker that has a slot instead.
 func (f *loadedFleet) findFreeInstance(version string, stream *modelStream, isMigration bool) *modelInstance {
 	var best *modelInstance
 	lowestCost := math.Inf(1)
 	for _, worker := range f.workers {
 		backlog := max(worker.prefillEndsAt.Sub(f.now.Boot), 0)
-		cost := float64(backlog / maxMigrationBacklog * 4)
+		cost := backlog.Seconds()
 		if !isMigration && !stream.isPinned {
 			cost += float64(worker.streamCount) / float64(worker.slotCount)
 		}
 		if worker.siteIndex != stream.siteIndex {
 			cost++
 		}
-		if cost >= lowestCost || worker.streamCount == worker.slotCount || f.sites[worker.siteIndex].isPartitioned || isMigration && backlog >= maxMigrationBacklog {
+		if cost >= lowestCost || worker.streamCount == worker.slotCount || f.sites[worker.siteIndex].isPartitioned || backlog >= maxPrefillBacklog {
 			continue
 		}
 		if instance := worker.findInstance(version); instance != nil && instance.isLoaded && instance.drainStart == 0 {

@@ -59,7 +59,7 @@ func (f *loadedFleet) measureCutover(command string) (result cutoverResult) {
 	})
 	if !result.isStalled {
 		f.runUntil(func(*controlv1.Rollout) bool { return len(f.GetState().GetDesiredState().GetAssignments()) == 0 })
-		f.runFor(f.loadTime + 10*time.Second)
+		f.runFor(f.workers[len(f.workers)-1].loadTime + 10*time.Second)
 	}
 	result.longestDelay, result.refusalCount, result.migrationsPerStream = f.longestDelay, f.refusalCount, float64(f.migrationCount)/float64(max(streamCount, 1))
 	return result

@@ -29,6 +29,8 @@ const (
 	// There is room by the time that it takes effect, and until then the streams stay where they are.
 	packingLead         = 0.8
 	maxPackingLeadShare = 0.1
+	// maxMeasuredPrefillShare limits Fleet.PrefillSlots. Above it the measurement is mostly queueing, or the prefill of an engine that batches prompts.
+	maxMeasuredPrefillShare = 0.6
 )
 
 // Policy is what the rollout permits.
@@ -140,6 +142,7 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 func newPlanner(fleet *Fleet, policy Policy) *planner {
 	p := &planner{Fleet: *fleet, Policy: policy, remaining: fleet.Cohorts[Outgoing].Subtract(fleet.Cohorts[Incoming])}
 	p.Workers = slices.Clone(fleet.Workers)
+	p.PrefillSlots = min(p.PrefillSlots, maxMeasuredPrefillShare*p.sumSlots(matchAll))
 	p.totalStreams = p.SumDemand(core.GetAllCohorts()).GetStreamCount()
 	p.order, p.meanDuration, p.stepTurnovers = p.orderCohorts(), p.getMeanDuration(), p.computeStepTurnovers()
 	p.reloadTime = p.estimateReloadTime()
