@@ -69,6 +69,8 @@ func (o *operator) requestFinalState(replicated *state.State) {
 	case desired.GetTarget() != nil:
 		o.executeCommand(newAbortCommand(), nil)
 	default:
-		o.executeCommand(newRegisterCommand(finalVersion), func() { o.executeCommand(newStartCommand(finalVersion.GetName(), nil), nil) })
+		// A delayed undo may have withdrawn the version.
+		start := newStartCommand(finalVersion.GetName(), &controlv1.RolloutOptions{Force: true})
+		o.executeCommand(newRegisterCommand(finalVersion), func() { o.executeCommand(start, nil) })
 	}
 }
