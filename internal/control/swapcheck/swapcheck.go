@@ -72,7 +72,7 @@ func ComputeUpdate(fleet Fleet) *controlv1.UpdateSwaps {
 	}
 	digest := controlapi.GetIncomingVersion(fleet.Desired).GetDigest()
 	holders := slices.DeleteFunc(fleet.listHolders(digest), fleet.awaitsVerdict)
-	if selected := fleet.selectFirstCheck(holders); selected != nil {
+	if selected := fleet.selectFirstCheck(holders, digest); selected != nil {
 		return &controlv1.UpdateSwaps{Check: &controlv1.SwapCheck{Worker: selected.Report.GetName(), Digest: digest}}
 	}
 	if selected := fleet.selectAudit(holders, digest); selected != nil {
@@ -124,8 +124,11 @@ func (f Fleet) awaitsVerdict(found holder) bool {
 
 // selectFirstCheck prefers a worker that is starting an engine anyway. It needs a peer
 // whose start it can be compared with, unless no client can be waiting for it.
-func (f Fleet) selectFirstCheck(holders []holder) *holder {
-	candidates := slices.DeleteFunc(slices.Clone(holders), func(found holder) bool { return !found.engine.GetNeedsCheck() })
+func (f Fleet) selectFirstCheck(holders []holder, digest []byte) *holder {
+	candidates := slices.DeleteFunc(slices.Clone(holders), func(found holder) bool {
+		// A report can predate the verdict.
+		return !found.engine.GetNeedsCheck() || !controlapi.NeedsSwapCheck(controlapi.FindSwapVerdict(f.Desired, found.engine.GetScope()), digest)
+	})
 	for _, candidate := range slices.Backward(candidates) {
 		if candidate.engine.GetIsStarting() &&
 			(f.Desired.GetEpoch() == 0 || slices.ContainsFunc(holders, func(other holder) bool { return isPeer(other, candidate) })) {

@@ -88,6 +88,7 @@ func TestOneWorkerChecksWhenClientsCanSpareIt(t *testing.T) {
 		"a sole start before any client":   {situation{workers: []string{starting}, isFirst: true}, "check w0"},
 		"starts that are far along":        {situation{workers: []string{loading, loading}}, "wait"},
 		"spare slots":                      {situation{workers: []string{loading, unchecked}}, "check w1"},
+		"reports that predate the verdict": {situation{desired: passed, workers: []string{starting, unchecked}}, "wait"},
 		"no spare slots":                   {situation{workers: []string{unchecked, unchecked}, isFull: true}, "wait"},
 		"a rollout needs its workers":      {situation{workers: []string{unchecked, unchecked}, isRollingOut: true}, "wait"},
 		"one check at a time":              {situation{desired: "swap_check " + firstCheck, workers: []string{loading, starting}}, "wait"},
