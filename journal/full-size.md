@@ -342,3 +342,62 @@ The files are in [full-size/](full-size/).
 - Starting 728 VMs took 450 s, copying files to them 105 s, adding 68 more 127 s, and fetching 615 logs 36 s.
 - Search every log for `panic` and `fatal error`. Outside the lab, the checker does not notice a node that crashed by itself.
 - A summary with client IDs is about 3.6 MB for six epochs, and an origin needs over 10 GB.
+
+## The plan with swaps
+
+This plan was committed before its rehearsals. It replaces the one above: engines start in 180 s and swap in 4 s, prefill is not
+free, and clients have no IDs. One set of scripts runs it at full size, at one tenth, and on one machine.
+
+| Part | Full size | One tenth |
+| --- | --- | --- |
+| Sites 1-6, each | 110 two-core workers; 10 eight-core routers, each with its generator | 11; 2 of four cores |
+| Site 7, which is lost | 60 two-core workers, 1/12 of the slots in use; 20 four-core routers, each with its generator | 6; 2 |
+| Requests/s | 40,000 | 4,000 |
+| Workers in each batch of restarts; with a power loss | 8; 15 | 1; 2 |
+| VMs; cores | 808; 2,026 | 94; 226 |
+
+| Part | Both sizes |
+| --- | --- |
+| Other VMs | 5 two-core control nodes in sites 1-5, 2 four-core origins in sites 1 and 2, and an eight-core operator in site 1 |
+| Network | As above: 80-250 ms, 0.1% loss each way, CUBIC with BBR permitted, an MTU of 60,000, and 23.8 Mbit/s on each directed pair of sites 1-7, so that 2 GB takes 112 s |
+| Site 7's routers | They are in the network's eighth site, which has no delay to site 7's workers, and site 7's delays and loss but no cap to the others. |
+| Workers | `slots: 906`, `resident_version_limit: 1`, and `fake: {load_delay: 180s, swap_delay: 4s, load_after_staging: true, token_interval: 50ms, prefill_concurrency: 1, prefill_rate: 212963}` |
+| Load | 55.6 requests/s for each worker, with the default mix: 65% of the slots, and 30% of the prefill time. No client IDs. Every client uses TLS. |
+| Clients of sites 1-6 | One router each, no retry, `probes: 0`, `read_interval: 500ms` |
+| Clients of site 7 | Their own router and all of sites 1-6. `probes: 1`, and `{http2: true, retries: 2, connect_timeout: 1500ms, health_check_interval: 1s}` |
+| Model | v1 is 2 GB of BF16. v2 and v3 are fine-tunes of it with `--drift 1e-3`. v4 is v3 with `--drift 1.6e-5 --checkpoint`. |
+
+| Second of the load | Action | Target |
+| --- | --- | --- |
+| 35 | `rollout start v2` | Staged on 99% of the workers in 56 s; every client moved in 65 s; 0 failed |
+| 195 | `rollout undo`. The longest stream of v1 has ended by then; the workers' logs must show that none has it loaded. | 8 s; 0 failed |
+| 222, 255 | A batch of workers is killed, and starts 10 s later. Each then needs 180 s. | |
+| 225 | `rollout start v3` | 90 s; 0.1% of new requests failed |
+| 233 | Site 7's routers are killed, and its workers lose power. They do not return. | |
+| 243-273 | The link between sites 3 and 5 loses every packet. | |
+| 253-318 | Site 2's origin is without power. | |
+| | The leader is killed 0.3 s after it proposes v3's commit, and starts 20 s later. | |
+| 320 | `rollout start v4 --stage-only`, and `rollout promote` as soon as no router of site 6 accepts a connection | |
+| 350-400 | Site 6 is cut off, with its clients. Site 7's clients reach both sides. | It admits nothing after one lease. |
+| 353-375 | Two control nodes and some workers of sites 1 and 2 are without power. | No epoch is lost. |
+| 425-440 | The load's last 15 s | Site 6 serves v4, and fails no request. |
+
+| Full-size budget | Seconds | Cores | Core-hours |
+| --- | --- | --- | --- |
+| Start all VMs but 73 routers, and copy the files | 565 | 1,522 | 239 |
+| Push and stage v1. The links and the other pushes follow during the engines' start. | 145 | 1,522 | 61 |
+| Add the other routers, and wait for the swap check | 160 | 2,026 | 95 |
+| The load | 440 | 2,026 | 248 |
+| Drain, check and collect | 90 | 2,026 | 51 |
+| Total, of 700 | 1,400 | | 694 |
+
+Limits of this plan:
+
+- The budget has no slack. Nearly 60% of it is spent before the first request.
+- The last step cuts off site 6, not site 7, whose return would take a transfer and a start: 230 s, or 130 core-hours. So it runs with 1/12
+  of the fleet still lost, and the return of a site from a power loss is not tested.
+- Site 7's routers are killed and do not lose power, because their generators must survive. A client sees a reset in both cases.
+- Bandwidth is scaled down 70 times, and requests are not. At full size, spill and migration between sites 1-6 therefore take 70 times
+  their real share of a link. At one tenth they take 7 times, so the rehearsal does not show that they fit.
+- Sites of 11 have two workers that fetch across the wide area, and sites of 110 have four. Two routers share a site's workers, not ten.
+- The limits above on pair caps, the MTU, the pushes and the origin's disk still apply.
