@@ -52,7 +52,7 @@ func (a assessment) newPolicy() planner.Policy {
 		Seed:              a.rollout.GetId(),
 		SlackShare:        a.config.CapacitySlack,
 		MaxDelay:          a.config.MaxDelay,
-		IsBlocked:         !a.gate.Passes() || options.GetStageOnly(),
+		IsBlocked:         !a.isGateExpected() || options.GetStageOnly(),
 		ShouldWithdraw:    a.progress.isStalled || options.GetStageOnly(),
 		IsHeld:            a.state.IsRolloutHeld(),
 		IsRollback:        state.IsRollback(a.rollout),
@@ -66,6 +66,12 @@ func (a assessment) newPolicy() planner.Policy {
 		policy.CanaryShare = options.GetCanaryShare()
 	}
 	return policy
+}
+
+// isGateExpected reports whether the gate passes, or lacks only new reports because workers keep the files of the previous version.
+func (a assessment) isGateExpected() bool {
+	isReturn := state.IsRollback(a.rollout) && a.rollout.GetEpoch() == 0 && a.rollout.GetVersion() == a.state.GetDesiredState().GetPrevious().GetName()
+	return a.gate.Passes() || isReturn && !a.progress.isStalled
 }
 
 // selectWave returns the cohorts that the next wave leaves behind. It requires that a commit is permitted.

@@ -53,7 +53,7 @@ func (s step) advanceRollout() {
 			return
 		}
 	}
-	if s.now.Sub(s.lastAssignmentAt) >= minAssignmentInterval && (isReviewDue || a.gate.Passes()) {
+	if s.now.Sub(s.lastAssignmentAt) >= minAssignmentInterval && (isReviewDue || a.isGateExpected()) {
 		s.proposeAssignments(a.getPlan(), false)
 	}
 	if isReviewDue && a.rollout != nil {

@@ -12,8 +12,8 @@ const (
 	maxIdleShareForSlack = 0.2
 	// deviationCount is the margin for random arrivals, in standard deviations of a Poisson count.
 	deviationCount = 3
-	// maxPrefillUtilization is how busy prefill may keep the workers of one version.
-	maxPrefillUtilization = 0.8
+	// maxPrefillUtilization is how busy prefill may keep the workers of one version. The rest is for migrations.
+	maxPrefillUtilization = 0.75
 	// routineDelay is the wait that ordinary changes of the load may cause.
 	routineDelay = 500 * time.Millisecond
 	// siteLossDetectionTime is how long a lost site's leases block the next wave.
