@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
 func TestEachAuthenticatedRequestHasOneUsageRecordWithoutContent(t *testing.T) {
@@ -22,7 +24,9 @@ func TestEachAuthenticatedRequestHasOneUsageRecordWithoutContent(t *testing.T) {
 			receiveValue(t, responses).requireGreeting()
 		}
 		responses := east.startChat(streamedChat, "X-Request-Id", "canceled")
-		fleet.receiveStream().SendTokens("hello ")
+		unresumable := fleet.receiveStream()
+		unresumable.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputPrelude, TokenCount: 7})
+		sendLiteral(unresumable, `data: {"epoch":1,"choices":[{"delta":{"content":"hello "}}]}`+"\n\n")
 		canceled := receiveValue(t, responses)
 		for text := ""; text == ""; {
 			text, _ = canceled.readEvent()
@@ -45,7 +49,7 @@ func TestEachAuthenticatedRequestHasOneUsageRecordWithoutContent(t *testing.T) {
 		require.ElementsMatch(t, []string{
 			`["streamed","test",1,"east","ok",3,0,2]`,
 			`["\"unstreamed\"\\","test",1,"east","ok",3,0,2]`,
-			`["canceled","test",1,"east","canceled",null,null,1]`,
+			`["canceled","test",1,"east","canceled",7,null,1]`,
 			`["refused","test",null,null,"model_not_found",null,null,0]`,
 		}, records)
 	})
