@@ -91,6 +91,9 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		}
 	}
 	slices.SortFunc(status.DrainingDigests, bytes.Compare)
+	if len(status.DrainingDigests) > 0 {
+		status.OpenPromptBytes, status.LongestPromptBytes = r.streams.measurePrompts()
+	}
 	return status
 }
 

@@ -108,7 +108,7 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &stream{streamKey: key, table: t, instance: instance, candidate: candidate, cancel: cancel, isStreamed: request.IsStreamed, memory: memory}
+	started := &stream{streamKey: key, table: t, instance: instance, candidate: candidate, cancel: cancel, isStreamed: request.IsStreamed, bodySize: len(request.Body), memory: memory}
 	if core.Priority(request.Priority) == core.PriorityLow {
 		started.preemptibleElement = t.preemptible.PushBack(started)
 	}
@@ -195,6 +195,16 @@ func (t *streamTable) countOpen() int {
 	return len(t.open)
 }
 
+// measurePrompts returns the sum and the maximum of the open streams' bodies, in bytes.
+func (t *streamTable) measurePrompts() (totalSize, largestSize int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, open := range t.open {
+		totalSize, largestSize = totalSize+int64(open.bodySize), max(largestSize, int64(open.bodySize))
+	}
+	return totalSize, largestSize
+}
+
 func (t *streamTable) beginShutdown() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -216,6 +226,7 @@ type stream struct {
 	candidate  *crashCandidate
 	cancel     context.CancelFunc
 	isStreamed bool
+	bodySize   int
 	// table.mutex guards memory and preemptibleElement, which is nil unless the stream has low priority.
 	memory             memorybudget.Reservation
 	preemptibleElement *list.Element

@@ -44,8 +44,12 @@ type Status struct {
 	// An engine produces no output, which a long prefill also causes. Routers use
 	// the worker only as a last resort, and leave its open streams in place.
 	EngineStalled bool `protobuf:"varint,20,opt,name=engine_stalled,json=engineStalled,proto3" json:"engine_stalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The bodies of the open streams, from all routers. Only while a version drains, so that
+	// the routers agree on which worker to empty first.
+	OpenPromptBytes    int64 `protobuf:"varint,70,opt,name=open_prompt_bytes,json=openPromptBytes,proto3" json:"open_prompt_bytes,omitempty"`
+	LongestPromptBytes int64 `protobuf:"varint,71,opt,name=longest_prompt_bytes,json=longestPromptBytes,proto3" json:"longest_prompt_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -134,11 +138,25 @@ func (x *Status) GetEngineStalled() bool {
 	return false
 }
 
+func (x *Status) GetOpenPromptBytes() int64 {
+	if x != nil {
+		return x.OpenPromptBytes
+	}
+	return 0
+}
+
+func (x *Status) GetLongestPromptBytes() int64 {
+	if x != nil {
+		return x.LongestPromptBytes
+	}
+	return 0
+}
+
 var File_gulmora_worker_v1_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dgulmora/worker/v1/state.proto\x12\x11gulmora.worker.v1\x1a\x1fgulmora/control/v1/report.proto\"\xba\x03\n" +
+	"\x1dgulmora/worker/v1/state.proto\x12\x11gulmora.worker.v1\x1a\x1fgulmora/control/v1/report.proto\"\x98\x04\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x128\n" +
 	"\x06report\x18\x02 \x01(\v2 .gulmora.control.v1.WorkerReportR\x06report\x12\x1d\n" +
@@ -148,7 +166,9 @@ const file_gulmora_worker_v1_state_proto_rawDesc = "" +
 	"\x10draining_digests\x18\x05 \x03(\fR\x0fdrainingDigests\x12S\n" +
 	"\x0ereceived_bytes\x18\x06 \x03(\v2,.gulmora.worker.v1.Status.ReceivedBytesEntryR\rreceivedBytes\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12%\n" +
-	"\x0eengine_stalled\x18\x14 \x01(\bR\rengineStalled\x1a@\n" +
+	"\x0eengine_stalled\x18\x14 \x01(\bR\rengineStalled\x12*\n" +
+	"\x11open_prompt_bytes\x18F \x01(\x03R\x0fopenPromptBytes\x120\n" +
+	"\x14longest_prompt_bytes\x18G \x01(\x03R\x12longestPromptBytes\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B2Z0github.com/gulmora/gulmora/internal/gen/workerv1b\x06proto3"

@@ -10,9 +10,6 @@ const (
 	maxSeparatedShare = 0.8
 	// MaxStartBacklog is the prefill backlog above which a new request is better served by another worker.
 	MaxStartBacklog = 300 * time.Millisecond
-	// MaxMigrationBacklog is the prefill backlog up to which a worker takes a router's migrations.
-	// It keeps the engine busy between the router's passes, and bounds the delay of new requests.
-	MaxMigrationBacklog = 200 * time.Millisecond
 )
 
 // Pools divides a site's workers, in order of name, by whether their streams can migrate. The
@@ -95,12 +92,12 @@ func (p Policy) chooseAmong(workers []Worker, request Request) (Choice, bool) {
 // ChooseForPacking returns the index of the first worker whose engine is nearly idle, and otherwise that
 // with the least backlog. The workers that the leader drains last thus fill first, and no stream moves twice.
 // Those of the unmovable pool come last, since its streams would overflow to others. ok is false if each
-// worker is full or above MaxMigrationBacklog.
-func (p Pools) ChooseForPacking(workers []Worker) (index int, ok bool) {
+// worker is full or above maxBacklog.
+func (p Pools) ChooseForPacking(workers []Worker, maxBacklog time.Duration) (index int, ok bool) {
 	for offset := range workers {
 		candidate := (p.MovableStart + offset) % len(workers)
 		switch worker := workers[candidate]; {
-		case !worker.hasFreeSlot() || worker.Backlog > MaxMigrationBacklog:
+		case !worker.hasFreeSlot() || worker.Backlog > maxBacklog:
 		case worker.Backlog <= backlogTolerance/2:
 			return candidate, true
 		case !ok || worker.Backlog < workers[index].Backlog:

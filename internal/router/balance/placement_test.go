@@ -69,10 +69,10 @@ func TestRequestLeavesItsWorkerOnlyIfTheBacklogExceedsWhatTheCacheSaves(t *testi
 }
 
 func TestPackingFillsTheFirstWorkersAsFastAsTheirPrefillAllows(t *testing.T) {
-	for prefillDuration, expected := range map[time.Duration][]int{0: {1, 1, 1, 2, 2, 2, 0, 0, 0}, MaxMigrationBacklog: {1, 2, 0, 1, 2, 0}} {
+	for prefillDuration, expected := range map[time.Duration][]int{0: {1, 1, 1, 2, 2, 2, 0, 0, 0}, time.Second: {1, 2, 0, 1, 2, 0}} {
 		workers, pools := newWorkers(3, 3, 3), SplitPools(3, 0.34)
 		var actual []int
-		for index, ok := pools.ChooseForPacking(workers); ok; index, ok = pools.ChooseForPacking(workers) {
+		for index, ok := pools.ChooseForPacking(workers, time.Second); ok; index, ok = pools.ChooseForPacking(workers, time.Second) {
 			actual = append(actual, index)
 			workers[index].Load++
 			workers[index].Backlog += prefillDuration

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router/pacing"
 )
 
@@ -147,5 +148,53 @@ func TestUnmovableStreamsGatherOnTheFirstWorkersAndAreReported(t *testing.T) {
 			prefillCount += engine.countPrefills()
 		}
 		require.Equal(t, requestCount, prefillCount)
+	})
+}
+
+func TestWorkerWithTheShortestPromptsGetsTheScarceSlots(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		cheap := f.addWorker(2, digest1)
+		_, first := f.openStream()
+		f.openStream()
+		costly := f.addWorker(1, digest1)
+		f.openStream()
+		cheap.status.OpenPromptBytes, cheap.status.LongestPromptBytes = 2000, 1000
+		costly.status.OpenPromptBytes, costly.status.LongestPromptBytes = 50_000, 50_000
+		cheap.drainVersion()
+		costly.drainVersion()
+		f.addWorker(1, digest1)
+		require.Equal(t, first.request.Body, f.receiveAttempt(time.Second).request.Body)
+	})
+}
+
+func TestLongPromptOfTheFirstWorkerDoesNotQueueBehindLaterWorkers(t *testing.T) {
+	const longPromptCount = 10
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first := f.addEngine(1, digest1)
+		f.calibratePrefill()
+		f.startPrompt("", longPromptCount*testPromptSize, 1000)
+		second := f.addEngine(30, digest1)
+		for range 30 {
+			f.startPrompt("", testPromptSize, 1000)
+			time.Sleep(2 * testPrefillDuration)
+		}
+		f.addEngine(40, digest1)
+		f.assignDrains()
+		first.drainVersion()
+		second.drainVersion()
+		require.Less(t, waitUntilEmpty(first)[0], longPromptCount*testPrefillDuration+700*time.Millisecond)
+	})
+}
+
+func TestRequestInPrefillRestartsAtOnceIfARolloutWaitsForItsWorker(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		source := f.addWorker(1, digest1)
+		f.startRequest(&workerv1.Request{})
+		f.receiveAttempt(0)
+		target := f.addWorker(1, digest1)
+		source.drainVersion()
+		f.requireNoAttempt(time.Second)
+		f.assignDrains()
+		require.Same(t, target, f.receiveAttempt(0).worker)
 	})
 }

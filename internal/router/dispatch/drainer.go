@@ -19,11 +19,14 @@ const (
 	drainPassInterval = 20 * time.Millisecond
 	// maxStartsPerPass bounds the burst of migrations to engines whose prefill costs little.
 	maxStartsPerPass = 32
-	// A reserve covers a margin, the stream's own prefill with a factor, and queuedPromptCount mean prompts
-	// of all routers. Too large a reserve costs only a sixth of its coverage in drain time. Too small a one costs a prefill.
+	// A reserve covers a margin, the stream's own prefill with a factor, and queuedPromptCount mean prompts of all routers.
+	// Too large a reserve costs only a fifth of its coverage in drain time. Too small a one costs a prefill.
 	coverageMargin    = 150 * time.Millisecond
-	ownPrefillFactor  = 1.5
-	queuedPromptCount = 6
+	ownPrefillFactor  = 1.25
+	queuedPromptCount = 5
+	// A worker takes a router's migrations up to a prefill backlog. The first source may queue most of its
+	// streams at once. While a source has a stream to start, later ones use only the engines that it leaves idle.
+	firstSourceBacklog, migrationBacklog, idleBacklog = 600 * time.Millisecond, 200 * time.Millisecond, 20 * time.Millisecond
 	// A prefill above warmUpThreshold runs first without a reserve, if the engines cache it.
 	warmUpThreshold = 2 * time.Second
 	// minDrainDuration is about what a worker's drain takes anyway. No stream that ends earlier migrates.
@@ -53,6 +56,8 @@ type versionDrain struct {
 	claimedCount int
 	// precedingLoad is the streams of the current source and the earlier ones, from all routers.
 	precedingLoad int
+	// maxBacklog applies to the current source, and nextMaxBacklog to the later ones.
+	maxBacklog, nextMaxBacklog time.Duration
 	// isBusy is indexed by whether a peer may serve. It means that the scheduler has declined a stream.
 	isBusy map[bool]bool
 }
@@ -86,13 +91,16 @@ func (d *drainer) run(ctx context.Context) {
 
 func (p *drainPass) getVersion(digest core.Digest) *versionDrain {
 	if p.versions[digest] == nil {
-		p.versions[digest] = &versionDrain{migrationTargets: p.scheduler.surveyMigrationTargets(digest, p.now), isBusy: map[bool]bool{}}
+		p.versions[digest] = &versionDrain{migrationTargets: p.scheduler.surveyMigrationTargets(digest, p.now), maxBacklog: firstSourceBacklog, nextMaxBacklog: firstSourceBacklog, isBusy: map[bool]bool{}}
 	}
 	return p.versions[digest]
 }
 
 // drainSource begins with the longest streams, so that the shortest may end while they wait.
 func (p *drainPass) drainSource(source drainSource) {
+	for _, version := range p.versions {
+		version.maxBacklog = version.nextMaxBacklog
+	}
 	var candidates []drainCandidate
 	visitStreams(source.upstream, func(stream *Stream) {
 		if !source.includesStream(stream) {
@@ -106,6 +114,8 @@ func (p *drainPass) drainSource(source drainSource) {
 		case source.digests == nil:
 		case isLowPriority(stream.request) && len(p.desired.GetAssignments()) > 0:
 			stream.preempt() // The planner has not counted it, and waits for the worker.
+		case p.shouldRestart(stream):
+			evict(stream)
 		default:
 			evictIfStuck(stream, source.age, isRolledBack(p.desired, stream.getDigest()))
 		}
@@ -114,7 +124,11 @@ func (p *drainPass) drainSource(source drainSource) {
 		}
 	})
 	for _, digest := range source.digests {
-		p.getVersion(digest).precedingLoad += source.streamCount
+		version := p.getVersion(digest)
+		version.precedingLoad += source.streamCount
+		if source.streamCount > 0 {
+			version.nextMaxBacklog = min(version.nextMaxBacklog, migrationBacklog)
+		}
 	}
 	slices.SortStableFunc(candidates, func(a, b drainCandidate) int { return cmp.Compare(b.timeLeft, a.timeLeft) })
 	for _, candidate := range candidates {
@@ -124,6 +138,13 @@ func (p *drainPass) drainSource(source drainSource) {
 			}
 		})
 	}
+}
+
+// shouldRestart reports whether a rollout waits for a stream without a first token, for which a slot
+// is free. It would otherwise finish its prefill only to repeat it on another worker.
+func (p *drainPass) shouldRestart(stream *Stream) bool {
+	return stream.state == stateStarting && stream.response.phase == phaseEmpty && stream.request.GetIsStreamed() &&
+		len(p.desired.GetAssignments()) > 0 && p.getVersion(stream.getDigest()).localSlotCount > 0
 }
 
 func canMigrate(stream *Stream, now time.Time) bool {
@@ -177,12 +198,14 @@ func (p *drainPass) advanceMigration(stream *Stream) {
 	}
 	isReady := moved.fillReserve(coverage, p.now)
 	if !isReady || p.startedCount == maxStartsPerPass || warmed == nil && version.isBusy[mayUsePeer] {
+		version.nextMaxBacklog = idleBacklog
 		return
 	}
 	target := p.assignTarget(stream, warmed, mayUsePeer)
 	if target.upstream == nil {
 		// What one stream avoids says nothing about the others.
 		version.isBusy[mayUsePeer] = len(moved.listAvoided(p.now)) == 1 && !isLowPriority(stream.request)
+		version.nextMaxBacklog = idleBacklog
 		return
 	}
 	p.startedCount++
@@ -203,7 +226,7 @@ func (v *versionDrain) claimSlot(mayUsePeer bool) (isClaimed bool) {
 
 func (p *drainPass) assignTarget(stream *Stream, warmed *upstream, mayUsePeer bool) attempt {
 	request := stream.newSlotRequest(p.now)
-	request.setMigration(mayUsePeer, stream.migration.listAvoided(p.now))
+	request.setMigration(mayUsePeer, stream.migration.listAvoided(p.now), p.getVersion(stream.getDigest()).maxBacklog)
 	if warmed == nil {
 		return p.scheduler.assignMigrationSlot(request)
 	}

@@ -18,9 +18,10 @@ type drainSource struct {
 	// evictedIDs is the only streams that should leave a peer.
 	evictedIDs []uint64
 	// streamCount includes the streams of other routers.
-	streamCount  int
-	hasUnmovable bool
-	age          time.Duration
+	streamCount int
+	// cost is proportional to the time that the drain needs, and equal at all routers.
+	cost int64
+	age  time.Duration
 }
 
 func (s drainSource) includesStream(stream *Stream) bool {
@@ -45,7 +46,7 @@ func (s *scheduler) listDrainSources(now time.Time) (sources []drainSource) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, connected := range s.workers.members {
-		source := drainSource{upstream: connected.upstream, streamCount: connected.getLoad(), hasUnmovable: connected.unmovableCount > 0}
+		source := drainSource{upstream: connected.upstream, streamCount: connected.getLoad(), cost: estimateDrainCost(connected, len(s.workers.members))}
 		if !connected.isLeaving(now) {
 			source.digests = connected.status.drainingDigests
 			if len(source.digests) == 0 {
@@ -64,17 +65,19 @@ func (s *scheduler) listDrainSources(now time.Time) (sources []drainSource) {
 			}
 		}
 	}
-	getRank := func(source drainSource) int {
-		if source.hasUnmovable {
-			return math.MaxInt32 + source.streamCount
-		}
-		return source.streamCount
-	}
 	slices.SortFunc(sources, func(a, b drainSource) int {
-		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(b.upstream.member.Name, a.upstream.member.Name))
+		return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.streamCount, b.streamCount), cmp.Compare(b.upstream.member.Name, a.upstream.member.Name))
 	})
 	s.isDrainingStreams = slices.ContainsFunc(sources, func(source drainSource) bool { return source.upstream.CountStreams() > 0 })
 	return sources
+}
+
+// estimateDrainCost is in bytes of prefill. The site's workers share the prompts, but none can share the longest.
+func estimateDrainCost(source *worker, workerCount int) int64 {
+	if source.unmovableCount > 0 {
+		return math.MaxInt64
+	}
+	return source.status.GetOpenPromptBytes()/int64(workerCount) + source.status.GetLongestPromptBytes()
 }
 
 // surveyMigrationTargets finds no local slot while a queued stream needs one.

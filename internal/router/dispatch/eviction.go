@@ -14,7 +14,11 @@ func evictIfStuck(stream *Stream, drainAge time.Duration, isRolledBack bool) {
 	awaitsFirstToken := stream.state == stateStarting && stream.request.GetIsStreamed()
 	isHung := (isRolledBack || awaitsFirstToken) && idleDuration > traffic.StallThreshold
 	if isHung || min(idleDuration, drainAge) > stream.services.config.TokenTimeout {
-		stream.retry.avoidsDraining = true
-		stream.abandonAttempt(retryEvicted)
+		evict(stream)
 	}
+}
+
+func evict(stream *Stream) {
+	stream.retry.avoidsDraining = true
+	stream.abandonAttempt(retryEvicted)
 }

@@ -216,7 +216,7 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 	}
 	if s.retry.isPeerMigration {
 		request.isPeerMigration = true
-		request.setMigration(false, request.excluded)
+		request.setMigration(false, request.excluded, migrationBacklog)
 	}
 	if s.request.GetIsStreamed() {
 		request.prefillByteCount = s.countPrefillBytes()

@@ -20,6 +20,8 @@ type slotRequest struct {
 	prefillByteCount int
 	byteCount        int
 	excluded         []*upstream
+	// maxBacklog limits the prefill that may precede a migration.
+	maxBacklog time.Duration
 	// maxRoundTrip limits the distance of a peer.
 	maxRoundTrip time.Duration
 
@@ -33,8 +35,8 @@ type slotRequest struct {
 	waitsForPrefill bool
 }
 
-func (r *slotRequest) setMigration(mayUsePeer bool, excluded []*upstream) {
-	r.isMigration, r.mayUsePeer, r.needsIsolation, r.excluded = true, mayUsePeer, false, excluded
+func (r *slotRequest) setMigration(mayUsePeer bool, excluded []*upstream, maxBacklog time.Duration) {
+	r.isMigration, r.mayUsePeer, r.needsIsolation, r.excluded, r.maxBacklog = true, mayUsePeer, false, excluded, maxBacklog
 	if r.purpose != spill.PurposeLowPriority {
 		r.purpose = spill.PurposeMigration
 	}

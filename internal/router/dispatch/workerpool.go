@@ -113,7 +113,7 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 	}
 	pools := balance.SplitPools(len(p.candidates), p.unmovable.getShare())
 	if request.isMigration {
-		return p.chooseMigrationCandidate(pools)
+		return p.chooseMigrationCandidate(pools, request.maxBacklog)
 	}
 	policy := balance.Policy{AffinityLoadFactor: p.config.AffinityLoadFactor, Pools: pools}
 	choice, ok := policy.ChooseWorker(p.candidateLoads, balance.Request{
@@ -134,12 +134,12 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 }
 
 // chooseMigrationCandidate packs only during a rollout, in which further drains follow.
-func (p *workerPool) chooseMigrationCandidate(pools balance.Pools) placement {
-	index, ok := balance.ChooseByLoad(p.candidateLoads)
-	if p.areDrainsAssigned {
-		index, ok = pools.ChooseForPacking(p.candidateLoads)
+func (p *workerPool) chooseMigrationCandidate(pools balance.Pools, maxBacklog time.Duration) placement {
+	index, ok := pools.ChooseForPacking(p.candidateLoads, maxBacklog)
+	if ok && !p.areDrainsAssigned {
+		index, _ = balance.ChooseByLoad(p.candidateLoads)
 	}
-	if !ok || p.candidateLoads[index].Backlog > balance.MaxMigrationBacklog {
+	if !ok {
 		return placement{}
 	}
 	return placement{upstream: p.candidates[index].upstream}
@@ -184,7 +184,7 @@ func (p *workerPool) sampleOffer(now time.Time) spill.Offer {
 	}
 	for digest := range offer.Start {
 		// Other sites' migrations get only what this site's drains do not need.
-		offer.Migration[digest] = int64(max(min(p.surveyMigrationTargets(digest, now).spareSlotCount, p.countPrefillRoom(digest, balance.MaxMigrationBacklog, now)), 0))
+		offer.Migration[digest] = int64(max(min(p.surveyMigrationTargets(digest, now).spareSlotCount, p.countPrefillRoom(digest, migrationBacklog, now)), 0))
 	}
 	return offer
 }
