@@ -4,7 +4,7 @@
 fleet_directory=${1:?usage: ${0##*/} FLEET_DIRECTORY NODE [SSH_DESTINATION]}
 node_directory=$fleet_directory/nodes/${2:?NODE is required}
 destination=${3:-$2}
-# A worker that joined with a token has no files in the fleet directory, unless it replaced a provisioned one.
+# A worker that joined with a token has no files in the fleet directory.
 is_joined=${GULMORA_JOINED:-$([[ -d $node_directory ]] || echo true)}
 role=worker
 [[ $is_joined == true ]] || role=$(sed -n 's/^role: //p' "$node_directory/config.yaml")

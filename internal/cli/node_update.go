@@ -73,7 +73,7 @@ default ones use SSH, and are in a checkout or an unpacked release archive.`,
 	flags.BoolVar(&u.options.IsForced, "force", false, "also restart workers that do not differ, as for a new engine or driver")
 	flags.BoolVar(&u.isDryRun, "dry-run", false, "list the workers that would restart")
 	flags.Var((*units.Share)(&u.options.MaxUtilization), "max-utilization", "the share of the remaining slots that the load may occupy")
-	flags.IntVar(&u.options.FirstBatchSize, "first-batch", 0, "workers to restart until one serves again (default half of what the load allows)")
+	flags.IntVar(&u.options.FirstBatchSize, "first-batch", 0, "workers to restart until one serves again (default about half of what the load allows)")
 	flags.IntVar(&u.options.MaxFailureCount, "max-failures", 0, "failed workers that do not stop the update")
 	flags.DurationVar(&u.options.Timeout, "timeout", 30*time.Minute, "limit for one worker's command or load, and for a wait for capacity")
 	flags.BoolVar(&u.options.AcceptsOutage, acceptOutageFlag, false, "restart one worker at a time even if the load does not allow it")

@@ -15,6 +15,9 @@ import (
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
+// joinMarkerFile keeps deploy/stage-node from overwriting a replacement's key with that of the provisioned worker.
+const joinMarkerFile = "joined"
+
 // Join registers entry as a worker of the token's site, and writes its certificate
 // and configuration file to nodeDirectory. The private key never leaves that
 // directory. A call that failed can be repeated.
@@ -56,6 +59,9 @@ func Join(ctx context.Context, token Token, entry Node, isEphemeral bool, nodeDi
 			return fmt.Errorf("%s is registered, but not as ephemeral, which needs cluster version 4: join without --ephemeral, or run `gulmora node remove %[1]s`", entry.Name)
 		}
 		if err := files.SaveCertificate(response.GetCertificate(), response.GetAuthorities()); err != nil {
+			return err
+		}
+		if err := disk.UpdateFile(filepath.Join(nodeDirectory, joinMarkerFile), []byte(entry.Name+"\n"), 0o644); err != nil {
 			return err
 		}
 		return disk.UpdateFile(filepath.Join(nodeDirectory, ConfigFile), configContent, 0o644)

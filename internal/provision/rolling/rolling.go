@@ -38,7 +38,7 @@ type Options struct {
 	IsForced bool
 	// MaxUtilization limits the share of the remaining slots that the load may occupy.
 	MaxUtilization float64
-	// FirstBatchSize limits the restarts until one worker serves again. 0 is half of what the load allows.
+	// FirstBatchSize limits the restarts until one worker serves again. 0 is about half of what the load allows.
 	FirstBatchSize int
 	// MaxFailureCount is the number of failed workers that does not stop the update.
 	MaxFailureCount int

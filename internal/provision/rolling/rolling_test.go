@@ -6,20 +6,20 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/provision/rolling"
 )
 
 const (
-	loadTime  = 180 * time.Second
-	drainTime = 5 * time.Second
+	loadTime  = 40 * time.Second
+	drainTime = time.Second
 	slotCount = 64
 
 	stateRunning     = controlv1.NodeState_NODE_STATE_RUNNING
@@ -44,7 +44,7 @@ type fleet struct {
 }
 
 func runWithFleet(t *testing.T, siteCount, workersPerSite int, utilization float64, test func(*testing.T, *fleet)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := &fleet{goal: "new", restartCounts: map[string]int{}, status: &controlv1.Status{Epoch: 1, Phase: controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE}}
 		defer f.timers.Wait()
 		for siteIndex := range siteCount {
@@ -59,7 +59,7 @@ func runWithFleet(t *testing.T, siteCount, workersPerSite int, utilization float
 			}
 		}
 		f.options = rolling.Options{
-			IsSelected: func(*controlv1.NodeStatus) bool { return true }, ReportEvent: func(string) {}, MaxUtilization: 0.95, Timeout: 30 * time.Minute,
+			IsSelected: func(*controlv1.NodeStatus) bool { return true }, ReportEvent: func(string) {}, MaxUtilization: 0.95, Timeout: 3 * time.Minute,
 			FindDifference: func(worker *controlv1.NodeStatus) string {
 				if worker.GetProcess().GetSettingsHash() == f.goal {
 					return ""
@@ -140,7 +140,7 @@ func TestUpdateIsAsFastAsTheLoadAllows(t *testing.T) {
 	for _, c := range []struct {
 		siteCount, workersPerSite int
 		utilization, maxLoadCount float64
-	}{{12, 10, 0.65, 4.5}, {2, 60, 0.65, 4.5}, {1, 120, 0.67, 4.5}, {3, 20, 0.1, 3.5}, {3, 20, 0.8, 8.5}, {2, 1, 0.3, 2.5}} {
+	}{{12, 10, 0.65, 4.5}, {2, 60, 0.65, 4.5}, {1, 120, 0.685, 4.5}, {3, 20, 0.1, 3.5}, {3, 20, 0.8, 8.5}, {2, 1, 0.3, 2.5}} {
 		runWithFleet(t, c.siteCount, c.workersPerSite, c.utilization, func(t *testing.T, f *fleet) {
 			startedAt := time.Now()
 			result, err := f.runUpdate(t)
@@ -176,6 +176,16 @@ func TestBadSettingsStopTheUpdateAndCanBeRepaired(t *testing.T) {
 	}
 }
 
+func TestSmallRiseOfLoadAddsNoEngineLoad(t *testing.T) {
+	runWithFleet(t, 1, 120, 0.65, func(t *testing.T, f *fleet) {
+		startedAt := time.Now()
+		time.AfterFunc(5*loadTime/2, func() { f.editStatus(func() { *f.status.Sites[0].ActiveStreams = 685 * 120 * slotCount / 1000 }) })
+		_, err := f.runUpdate(t)
+		require.NoError(t, err)
+		require.Less(t, time.Since(startedAt), 9*loadTime/2)
+	})
+}
+
 func TestDeadWorkerIsReportedButStopsNothing(t *testing.T) {
 	runWithFleet(t, 2, 5, 0.3, func(t *testing.T, f *fleet) {
 		f.setState("site0-0", stateUnreachable, "")
@@ -188,7 +198,7 @@ func TestDeadWorkerIsReportedButStopsNothing(t *testing.T) {
 
 func TestWorkersMayJoinAndLeaveDuringAnUpdate(t *testing.T) {
 	runWithFleet(t, 1, 10, 0.5, func(t *testing.T, f *fleet) {
-		time.AfterFunc(time.Minute, func() { f.editStatus(func() { f.status.Nodes[9].Name = "late" }) })
+		time.AfterFunc(loadTime/2, func() { f.editStatus(func() { f.status.Nodes[9].Name = "late" }) })
 		result, err := f.runUpdate(t)
 		require.NoError(t, err)
 		require.Contains(t, result.Updated, "late")

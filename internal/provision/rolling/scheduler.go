@@ -29,8 +29,8 @@ type scheduler struct {
 	order  []*task
 	demand demandMeter
 
-	firstBatchSize     int
-	maxConcurrentCount int
+	firstBatchSize, batchSize int
+	maxConcurrentCount        int
 	// waitReason is why no worker is restarting, since waitStartedAt. It is empty while one is.
 	waitReason    string
 	waitStartedAt time.Time
@@ -199,16 +199,29 @@ func findRolloutConflict(status *controlv1.Status) string {
 
 // getRestartLimit returns how many workers that were not broken may be restarting.
 func (s *scheduler) getRestartLimit(available *capacity, now time.Time) int {
-	if s.countTasks(isUpdated) > 0 {
+	spareCount := max(available.countSpareWorkers(), 1)
+	switch {
+	case s.countTasks(isUpdated) > 0:
 		// Equal batches take as many engine loads as the largest ones would, and leave more headroom.
+		// The size never falls: if the load rises, canSpare limits the batches without adding a whole one.
 		remainingCount := max(len(s.order)-s.firstBatchSize, 1)
-		return divideRoundingUp(remainingCount, divideRoundingUp(remainingCount, max(available.countSpareWorkers(), 1)))
-	}
-	if s.countTasks(func(t *task) bool { return t.state == stateLoading && now.Sub(t.enteredAt) >= startObservationTime }) == 0 {
+		s.batchSize = max(s.batchSize, divideRoundingUp(remainingCount, divideRoundingUp(remainingCount, spareCount)))
+		return s.batchSize
+	case s.countTasks(func(t *task) bool { return t.state == stateLoading && now.Sub(t.enteredAt) >= startObservationTime }) > 0:
+		s.firstBatchSize = cmp.Or(s.firstBatchSize, chooseFirstBatchSize(len(s.order), spareCount))
+		return s.firstBatchSize
+	default:
 		return 1
 	}
-	s.firstBatchSize = cmp.Or(s.firstBatchSize, divideRoundingUp(max(available.countSpareWorkers(), 1), 2))
-	return s.firstBatchSize
+}
+
+// chooseFirstBatchSize returns half of spareCount, or up to two thirds if that saves a batch.
+func chooseFirstBatchSize(workerCount, spareCount int) int {
+	half := divideRoundingUp(spareCount, 2)
+	if remainder := workerCount % spareCount; 3*remainder <= 2*spareCount {
+		return max(half, remainder)
+	}
+	return half
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
