@@ -13,6 +13,10 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
+// maxLostCacheShare limits the cache hits that a reload is expected to lose. Higher shares come
+// from prefixes that many requests have in common, which are cached again after the first of them.
+const maxLostCacheShare = 0.5
+
 // measuredFleet is the planner's input, with the names that its indexes refer to.
 type measuredFleet struct {
 	planner.Fleet
@@ -52,9 +56,10 @@ func (a assessment) measureFleet() *measuredFleet {
 // applyRouterReports adds what the routers of one site have measured. Its workers start at firstIndex.
 func (f *measuredFleet) applyRouterReports(firstIndex int, reports []*controlv1.SiteReport) (site planner.Site) {
 	workers := f.Workers[firstIndex:]
-	var prefillBacklog float64
+	var prefillBacklog, coldPrefillBacklog float64
 	for _, report := range reports {
 		prefillBacklog += report.GetPrefillBacklog()
+		coldPrefillBacklog += report.GetPrefillBacklog() / (1 - min(report.GetCachedPromptShare(), maxLostCacheShare))
 		f.QueueTimeout = min(f.QueueTimeout, report.GetLoad().GetQueueTimeout().AsDuration())
 		for role, version := range f.versions {
 			site.StreamCounts[role] += countVersionStreams(report.GetLoad(), version)
@@ -70,6 +75,7 @@ func (f *measuredFleet) applyRouterReports(firstIndex int, reports []*controlv1.
 	// Routers avoid busy engines, so a backlog below one prompt for each engine is mostly in service.
 	for _, worker := range workers {
 		f.PrefillSlots += worker.Slots * min(prefillBacklog/float64(len(workers)), 1)
+		f.ColdPrefillSlots += worker.Slots * min(coldPrefillBacklog/float64(len(workers)), 1)
 	}
 	return site
 }

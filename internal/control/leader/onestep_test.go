@@ -23,11 +23,13 @@ func TestSwapsMoveAllClientsInOneStep(t *testing.T) {
 	}{
 		"65%":                  {func(*loadOptions) {}, 7500 * time.Millisecond, 5 * time.Second},
 		"80%":                  {func(o *loadOptions) { *o = newSwapOptions(0.8) }, 7500 * time.Millisecond, 12 * time.Second},
+		"client IDs at 55%":    {func(o *loadOptions) { *o = newSwapOptions(0.55); o.anonymousShare = 0 }, 9 * time.Second, 5 * time.Second},
+		"three workers":        {func(o *loadOptions) { o.workerCounts, o.utilization = []int{3}, 0.7 }, time.Minute, modelQueueTimeout},
 		"client IDs":           {func(o *loadOptions) { o.anonymousShare = 0 }, 7500 * time.Millisecond, 5 * time.Second},
 		"15 s swaps":           {func(o *loadOptions) { o.loadTime = 15 * time.Second }, 19 * time.Second, 15 * time.Second},
 		"some must restart":    {func(o *loadOptions) { o.restartingCount = 2 }, 7500 * time.Millisecond, 5 * time.Second},
 		"some streams pinned":  {func(o *loadOptions) { o.pinnedShare = 0.2 }, 7500 * time.Millisecond, 8 * time.Second},
-		"prefill limits slots": {func(o *loadOptions) { o.utilization, o.prefillShare = 0.2, 0.5 }, 12 * time.Second, 10 * time.Second},
+		"prefill limits slots": {func(o *loadOptions) { o.utilization, o.prefillShare = 0.2, 0.5 }, 30 * time.Second, 10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -91,6 +93,14 @@ func TestVersionThatLoadsSlowerThanForecastRefusesNothing(t *testing.T) {
 	}
 	require.True(t, f.measureCutover(startV2).isStalled)
 	require.Zero(t, f.refusalCount)
+}
+
+func TestFleetWithoutASpareWorkerMovesInSmallWaves(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{4, 4}, slotCount: 128, utilization: 0.87, loadTime: 15 * time.Second})
+	result := f.measureCutover(startV2)
+	require.False(t, result.isStalled)
+	require.Less(t, result.longestDelay, 8*time.Second)
 }
 
 func TestRestartsOfThreeMinutesTakeThreeRounds(t *testing.T) {

@@ -59,6 +59,17 @@ func (a allocator) growIncoming(slotLimit float64, isShedding bool) {
 	}
 }
 
+// assignFirstWorker gives Incoming one worker if it has none, and Outgoing then keeps neededSlots.
+func (a allocator) assignFirstWorker(neededSlots float64) {
+	if a.sumSlots(matchPlanned(Incoming)) > 0 {
+		return
+	}
+	for worker := range a.newPool(Outgoing, neededSlots, func(worker *Worker) bool { return worker.States[Incoming] >= StateVerified }).releaseWorkers {
+		a.assignIncoming(worker)
+		return
+	}
+}
+
 // getSharedNeed returns the part of Incoming's neededSlots that only the sharedSlots among its readySlots can cover.
 func getSharedNeed(neededSlots, readySlots, sharedSlots float64) float64 {
 	return min(max(neededSlots-max(readySlots-sharedSlots, 0), 0), sharedSlots)

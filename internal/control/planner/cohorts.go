@@ -63,13 +63,18 @@ func (p *planner) isNegligible(wave core.CohortSet) bool {
 	return p.SumDemand(wave).GetStreamCount() <= minWaveShare*p.totalStreams
 }
 
-// selectLargestCohort returns the largest of candidates, or all of them if the others or that one are negligible.
-func (p *planner) selectLargestCohort(candidates core.CohortSet) core.CohortSet {
+// selectSmallestWave returns the fewest next candidates whose streams fill a worker, and a negligible rest with them.
+func (p *planner) selectSmallestWave(candidates core.CohortSet) core.CohortSet {
 	var wave core.CohortSet
-	if index := slices.IndexFunc(p.order.large, candidates.Contains); index >= 0 {
-		wave.Add(p.order.large[index])
+	var demand Demand
+	streamCount := max(p.getLargestWorkerSlots(matchAll), minWaveShare*p.totalStreams)
+	for _, cohort := range slices.Concat(p.order.large, p.order.small) {
+		if candidates.Contains(cohort) && demand.GetStreamCount() <= streamCount {
+			demand = demand.add(p.Demands[cohort])
+			wave.Add(cohort)
+		}
 	}
-	if wave.IsEmpty() || p.isNegligible(candidates.Subtract(wave)) {
+	if p.isNegligible(candidates.Subtract(wave)) {
 		return candidates
 	}
 	return wave

@@ -44,7 +44,8 @@ type Fleet struct {
 	Cohorts [RoleCount]core.CohortSet
 	Load
 	// PrefillSlots is the slots of as many workers as the prefill of all requests keeps busy.
-	PrefillSlots float64
+	// ColdPrefillSlots is the same with empty prefix caches, as after a reload and for a migration.
+	PrefillSlots, ColdPrefillSlots float64
 	// QueueTimeout is how long every router lets a request wait for a slot.
 	QueueTimeout time.Duration
 }

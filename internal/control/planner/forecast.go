@@ -12,6 +12,8 @@ const (
 	negligibleDelay = 0.1
 	// queueLimitShare is the share of the routers' queue timeout that a plan may use. The rest covers errors of the prediction.
 	queueLimitShare = 0.85
+	// briefReloadTime is the seconds of the longest reload with which a delay of the last wave affects few requests.
+	briefReloadTime = 20
 	// maxRoundCount ends the forecast of a plan that would not finish in practice.
 	maxRoundCount = 200
 )
@@ -34,19 +36,19 @@ func (p *planner) getQueueLimit() time.Duration {
 }
 
 // getDelayLimit returns the seconds for which the last wave may delay requests, if it moves remainingDemand.
-// A rollout pays with a delay only for one step, which may follow a canary. Its waves wait for loaded workers.
+// A rollout accepts a delay for one step, which may follow a canary, and while reloads are brief. Other waves wait for loaded workers.
 func (p *planner) getDelayLimit(remainingDemand float64) float64 {
 	var limit time.Duration
 	if p.IsRollback {
 		limit = p.getQueueLimit()
-	} else if remainingDemand >= (1-maxCanaryExcess*p.CanaryShare-minWaveShare)*p.totalStreams {
+	} else if p.reloadTime <= briefReloadTime || remainingDemand >= (1-maxCanaryExcess*p.CanaryShare-minWaveShare)*p.totalStreams {
 		limit = min(p.MaxDelay, p.getQueueLimit())
 	}
 	return max(limit.Seconds(), negligibleDelay)
 }
 
 // forecastWaves moves as many cohorts in each round as Incoming admits without a
-// delay. Where none can move so, it moves the largest and lets its requests queue.
+// delay. Where none can move so, it moves as few as free a worker, and lets their requests queue.
 func (p *planner) forecastWaves(margin margin) forecast {
 	state := p.newProjection(margin, true).wait(0)
 	result := forecast{seconds: state.getLastArrival(2 * p.reloadTime)}
@@ -65,7 +67,7 @@ func (p *planner) forecastWaves(margin margin) forecast {
 		wave := p.selectCohorts(remaining, state.findDemandLimit())
 		isSettled := state.outgoingStreams-state.getOutgoingDemand() <= minWaveShare*p.totalStreams
 		if p.isNegligible(wave) && isSettled && (wasSettled || result.roundCount == 0 && p.isFirstWave()) {
-			if wave = p.selectLargestCohort(remaining); result.roundCount == 0 {
+			if wave = p.selectSmallestWave(remaining); result.roundCount == 0 {
 				result.queuedWave = wave
 			}
 			queueLimit := p.getQueueLimit().Seconds()

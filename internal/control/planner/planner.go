@@ -7,7 +7,7 @@
 // longest wait of a request after a wave. A plan has four steps:
 //
 //  1. The forecast projects all remaining waves with the preferred margin. If that
-//     delays requests by more than Policy.MaxDelay, it does so with the minimal margin.
+//     delays requests by more than Policy.MaxDelay, it does so with the fallback margin.
 //  2. If that exceeds the routers' queue too, the rollout stalls.
 //  3. The allocator gives Incoming every worker that Outgoing does not need with that margin.
 //  4. All remaining cohorts move if their delay is within its limit, and waiting would not
@@ -133,7 +133,9 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 		plan.Wave = p.selectSheddingWave()
 	default:
 		allocator.growIncoming(p.getPreloadSlotLimit(), false)
-		allocator.restoreOutgoing(func(worker *Worker) bool { return worker.IsSingleResident && worker.States[Outgoing] == StateDraining })
+		if len(allocator.listWorkers(matchPlanned(Incoming))) > 1 {
+			allocator.restoreOutgoing(func(worker *Worker) bool { return worker.IsSingleResident && worker.States[Outgoing] == StateDraining })
+		}
 		plan.Wave = p.selectWave(forecast)
 	}
 	return plan
@@ -142,7 +144,8 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 func newPlanner(fleet *Fleet, policy Policy) *planner {
 	p := &planner{Fleet: *fleet, Policy: policy, remaining: fleet.Cohorts[Outgoing].Subtract(fleet.Cohorts[Incoming])}
 	p.Workers = slices.Clone(fleet.Workers)
-	p.PrefillSlots = min(p.PrefillSlots, maxMeasuredPrefillShare*p.sumSlots(matchAll))
+	maxPrefillSlots := maxMeasuredPrefillShare * p.sumSlots(matchAll)
+	p.PrefillSlots, p.ColdPrefillSlots = min(p.PrefillSlots, maxPrefillSlots), min(p.ColdPrefillSlots, maxPrefillSlots)
 	p.totalStreams = p.SumDemand(core.GetAllCohorts()).GetStreamCount()
 	p.order, p.meanDuration, p.stepTurnovers = p.orderCohorts(), p.getMeanDuration(), p.computeStepTurnovers()
 	p.reloadTime = p.estimateReloadTime()
@@ -176,13 +179,17 @@ func (p *planner) chooseMargin() (forecast, StallReason) {
 	if preferred := p.forecastWaves(p.margin); preferred.delay <= p.getDelayLimit(p.totalStreams) {
 		return preferred, StallNone
 	}
-	minimalMargin := p.newMinimalMargin(p.getQueueLimit() / 2)
-	minimal := p.forecastWaves(minimalMargin)
-	if math.IsInf(minimal.delay, 1) {
+	fallback := *p
+	fallback.Workers, fallback.margin = slices.Clone(p.Workers), p.newFallbackMargin()
+	if p.isFirstWave() && !p.IsBlocked && !p.IsHeld {
+		allocator{&fallback}.assignFirstWorker(p.getSlotsWithoutFirstWorker())
+	}
+	result := fallback.forecastWaves(fallback.margin)
+	if math.IsInf(result.delay, 1) {
 		return forecast{}, StallLoad
 	}
-	p.margin = minimalMargin
-	return minimal, StallNone
+	*p = fallback
+	return result, StallNone
 }
 
 func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

@@ -111,10 +111,11 @@ func (p *planner) newReload(worker *Worker) reload {
 // scheduleReload adds the arrival of a worker that Outgoing gave up at releasedAt.
 func (j *projection) scheduleReload(released reload, releasedAt float64) {
 	slots, outgoingDemand := j.outgoingSlots+j.sharedSlots, j.getOutgoingDemand()
-	prefillSlotsPerStream := j.PrefillSlots / max(j.totalStreams, minDemand)
-	spareSlots := max(slots-prefillSlotsPerStream*outgoingDemand, minSparePrefillShare*slots, 1)
+	totalStreams := max(j.totalStreams, minDemand)
+	spareSlots := max(slots-j.PrefillSlots*outgoingDemand/totalStreams, minSparePrefillShare*slots, 1)
 	streamCount := released.slots * min(j.outgoingStreams/(slots+released.slots), 1)
-	j.migrationsEndAt = max(j.migrationsEndAt, releasedAt) + streamCount*migrationPrefillRatio*prefillSlotsPerStream*j.meanDuration/spareSlots
+	slotSecondsPerStream := migrationPrefillRatio * j.ColdPrefillSlots * j.meanDuration / totalStreams
+	j.migrationsEndAt = max(j.migrationsEndAt, releasedAt) + streamCount*slotSecondsPerStream/spareSlots
 	drainedAt := releasedAt + released.drainTime
 	if outgoingDemand == 0 {
 		drainedAt = released.drainTime // The worker gets no new streams.
@@ -184,8 +185,8 @@ func (j *projection) advanceStreams(index int, seconds float64) {
 	// The second value is exact while slots limit the rate, even in a step that outlasts the streams.
 	j.backlog = max(advanceBacklog(j.backlog, j.queuedCount, seconds, j.meanDuration), j.backlog+excess*seconds/j.meanDuration)
 	var prefillQueue float64
-	if j.PrefillSlots > 0 {
-		prefillRate := j.readySlots / j.PrefillSlots * j.totalStreams / j.meanDuration
+	if j.ColdPrefillSlots > 0 {
+		prefillRate := j.readySlots / j.ColdPrefillSlots * j.totalStreams / j.meanDuration
 		prefillQueue = j.queuedCount + (j.getArrivalRate()-prefillRate)*seconds
 	}
 	j.queuedCount = max(excess+j.backlog, prefillQueue, 0)

@@ -7,9 +7,9 @@ import (
 const (
 	// activationDelay is the seconds from a plan until routers admit its wave.
 	activationDelay = 0.7
-	// minDelayReduction is the least reduction of the delay, in seconds, for which a wave waits
-	// a second. Near 1, an earlier wave would only make requests wait for the same workers.
-	minDelayReduction = 0.75
+	// A wave waits a second if that reduces its delay by these many seconds. Within Policy.MaxDelay it
+	// avoids only making requests wait for the same workers. Above it, it seeks nearly the least delay.
+	minReductionWithinLimit, minReductionAboveLimit = 0.75, 0.25
 	// spillHorizon is the seconds of a first wave's requests for which a site should have slots of its own.
 	spillHorizon = 3
 )
@@ -48,7 +48,7 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 // isLastWaveDue gives up the preferred margin if that lacks only workers whose time is unknown. A rollout first waits while they arrive.
 func (p *planner) isLastWaveDue(state projection, forecast forecast) bool {
 	if len(state.arrivals)+len(state.candidates) == 0 && (p.IsRollback || forecast.roundCount == 1 && !p.IsCapacityGrowing) {
-		state.margin = p.newMinimalMargin(p.getQueueLimit() / 2)
+		state.margin = p.newFallbackMargin()
 	}
 	return p.isWaveDue(state, p.remaining, p.getDelayLimit(p.SumDemand(p.remaining).GetStreamCount()))
 }
@@ -60,8 +60,12 @@ func (p *planner) isWaveDue(state projection, wave core.CohortSet, delayLimit fl
 	if delay > delayLimit {
 		return false
 	}
-	for seconds := 0.5; minDelayReduction*seconds < delay; seconds *= 2 {
-		if state.wait(seconds).withDemand(demand).predictDelay(delay) < delay-minDelayReduction*seconds {
+	minReduction := minReductionWithinLimit
+	if delay > p.MaxDelay.Seconds() {
+		minReduction = minReductionAboveLimit
+	}
+	for seconds := 0.5; minReduction*seconds < delay && seconds < p.reloadTime; seconds *= 2 {
+		if state.wait(seconds).withDemand(demand).predictDelay(delay) < delay-minReduction*seconds {
 			return false
 		}
 	}

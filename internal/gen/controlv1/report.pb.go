@@ -376,6 +376,8 @@ type SiteReport struct {
 	TokenIntervalMicroseconds map[string]uint32 `protobuf:"bytes,50,rep,name=token_interval_microseconds,json=tokenIntervalMicroseconds,proto3" json:"token_interval_microseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The mean number of this router's new streams that are in, or wait for, a prefill on the site's workers, over about 15 s.
 	PrefillBacklog float64 `protobuf:"fixed64,70,opt,name=prefill_backlog,json=prefillBacklog,proto3" json:"prefill_backlog,omitempty"`
+	// The recent share of prompt tokens that the engines found in their prefix caches.
+	CachedPromptShare float64 `protobuf:"fixed64,72,opt,name=cached_prompt_share,json=cachedPromptShare,proto3" json:"cached_prompt_share,omitempty"`
 	// This router's streams that cannot migrate, by worker name, without zeros.
 	UnmovableStreamCounts map[string]uint32 `protobuf:"bytes,71,rep,name=unmovable_stream_counts,json=unmovableStreamCounts,proto3" json:"unmovable_stream_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields         protoimpl.UnknownFields
@@ -499,6 +501,13 @@ func (x *SiteReport) GetTokenIntervalMicroseconds() map[string]uint32 {
 func (x *SiteReport) GetPrefillBacklog() float64 {
 	if x != nil {
 		return x.PrefillBacklog
+	}
+	return 0
+}
+
+func (x *SiteReport) GetCachedPromptShare() float64 {
+	if x != nil {
+		return x.CachedPromptShare
 	}
 	return 0
 }
@@ -864,7 +873,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
 	"\bdraining\x18\r \x01(\bR\bdraining\x12E\n" +
 	"\rload_forecast\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\floadForecast\x128\n" +
-	"\x06engine\x18o \x01(\v2 .gulmora.control.v1.EngineReportR\x06engine\"\xc0\b\n" +
+	"\x06engine\x18o \x01(\v2 .gulmora.control.v1.EngineReportR\x06engine\"\xf0\b\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
@@ -880,7 +889,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x0fejected_workers\x18\b \x03(\tR\x0eejectedWorkers\x120\n" +
 	"\x14stalled_stream_count\x18\t \x01(\x03R\x12stalledStreamCount\x12}\n" +
 	"\x1btoken_interval_microseconds\x182 \x03(\v2=.gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntryR\x19tokenIntervalMicroseconds\x12'\n" +
-	"\x0fprefill_backlog\x18F \x01(\x01R\x0eprefillBacklog\x12q\n" +
+	"\x0fprefill_backlog\x18F \x01(\x01R\x0eprefillBacklog\x12.\n" +
+	"\x13cached_prompt_share\x18H \x01(\x01R\x11cachedPromptShare\x12q\n" +
 	"\x17unmovable_stream_counts\x18G \x03(\v29.gulmora.control.v1.SiteReport.UnmovableStreamCountsEntryR\x15unmovableStreamCounts\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
