@@ -37,7 +37,7 @@ func TestReplacementUnblocksARolloutAndItsCloneIsReported(t *testing.T) {
 	require.NoError(t, os.WriteFile(configPath, []byte(strings.ReplaceAll(string(config), addresses[0], addresses[1])), 0o600))
 	f.start("%s --config %s", core.RoleWorker, configPath)
 	f.waitUntil(func(collect *assert.CollectT) {
-		assert.Contains(collect, f.run("status"), "also running at "+addresses[1])
+		assert.Regexp(collect, "identity_shared.*"+addresses[1], f.run("status"))
 	})
 	require.Regexp(t, `site1-worker1 .*`+addresses[0]+` .*v2 ready`, f.run("node list"))
 }
