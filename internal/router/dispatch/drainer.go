@@ -185,7 +185,7 @@ func (p *drainPass) advanceMigration(stream *Stream) {
 	}
 	p.hasWaitingStreams = true
 	moved, ownDuration := stream.migration, p.estimate.GetDuration(stream.countPrefillBytes())
-	isWarmUp := ownDuration > warmUpThreshold && p.estimate.HasPrefixCache && !moved.hasWarmedUp && version.localSlotCount > 0
+	isWarmUp := ownDuration > warmUpThreshold && p.estimate.HasPrefixCache() && !moved.hasWarmedUp && version.localSlotCount > 0
 	coverage := coverageMargin + p.estimate.TokenInterval + queuedPromptCount*p.estimate.MeanDuration
 	switch {
 	case isWarmUp:

@@ -137,7 +137,7 @@ func (m *migration) releaseDueOutput(now time.Time) {
 
 // canWarmUp is false for a peer, which may give the next attempt another worker.
 func canWarmUp(target *upstream, estimate prefill.Estimate) bool {
-	return !target.isPeer() && estimate.HasPrefixCache
+	return !target.isPeer() && estimate.HasPrefixCache()
 }
 
 // handleTimer locks the stream.

@@ -239,6 +239,7 @@ func (p *workerPool) ejectSlowWorkers(now time.Time) (ejected []core.NodeName) {
 func (p *workerPool) completeReport(report *controlv1.SiteReport, now time.Time) {
 	report.ReceivedBytes, report.TokenIntervalMicroseconds = maps.Clone(p.receivedBytes), map[string]uint32{}
 	report.UnmovableStreamCounts, report.PrefillBacklog = map[string]uint32{}, p.prefill.GetMeanBacklog(now)
+	report.CachedPromptShare = p.prefill.GetEstimate().CachedShare
 	for _, listed := range p.members {
 		if listed.status.Status == nil || listed.client.SinceLastReceive() > reportMaxSilence {
 			continue

@@ -26,10 +26,14 @@ type Estimate struct {
 	// TokenInterval is also the least time to a first token.
 	TokenInterval time.Duration
 	// MeanDuration is that of a mean prompt without a cache.
-	MeanDuration   time.Duration
-	HasPrefixCache bool
+	MeanDuration time.Duration
+	// CachedShare is the part of the prompts' tokens that the engines find in their prefix caches.
+	CachedShare    float64
 	secondsPerByte float64
 }
+
+// HasPrefixCache reports whether an engine is likely to keep a prompt that it has read.
+func (e Estimate) HasPrefixCache() bool { return e.CachedShare >= minCachedShare }
 
 // GetDuration returns the time for which byteCount uncached bytes of prompts occupy an engine.
 func (e Estimate) GetDuration(byteCount int) time.Duration {
@@ -99,7 +103,7 @@ func (m *Meter) GetEstimate() Estimate {
 	return Estimate{
 		TokenInterval:  time.Duration(m.tokenInterval.getValue() * float64(time.Second)),
 		MeanDuration:   time.Duration(meanSeconds * float64(time.Second)),
-		HasPrefixCache: cachedShare >= minCachedShare,
+		CachedShare:    cachedShare,
 		secondsPerByte: meanSeconds / max(m.promptSize.getValue(), 1),
 	}
 }

@@ -31,7 +31,8 @@ func TestEstimateIsForAnUncachedPrompt(t *testing.T) {
 		estimate := meter.GetEstimate()
 		require.InEpsilon(t, 10*time.Second, estimate.GetDuration(100_000), 0.02)
 		require.InEpsilon(t, 200*time.Millisecond, estimate.MeanDuration, 0.02)
-		require.Equal(t, cachedShare > 0, estimate.HasPrefixCache)
+		require.Equal(t, cachedShare > 0, estimate.HasPrefixCache())
+		require.InDelta(t, cachedShare, estimate.CachedShare, 0.001)
 	}
 }
 
