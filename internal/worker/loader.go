@@ -98,17 +98,26 @@ func (l *loader) validateInstance(ctx context.Context, instance *loadedEngine, w
 		return err
 	}
 	isCandidate := l.desired.isCandidate(weights.Manifest().Digest())
-	probeCtx, cancel := context.WithTimeout(ctx, l.config.Engine.ProbeTimeout)
-	defer cancel()
-	var probes errgroup.Group
-	// A base model may have been committed before release files existed. A swap keeps the chat template.
-	if !settings.IsBaseModel && (isCandidate || settings.HasFile()) && !instance.isSwapped {
-		probes.Go(func() error { return engine.ProbeChat(probeCtx, instance, l.config.Engine.ProbePrompt) })
-	}
-	if err := cmp.Or(engine.Probe(probeCtx, instance, l.config.Engine.ProbePrompt), probes.Wait()); err != nil || !isCandidate {
+	// A base model may have been committed before release files existed.
+	needsChatProbe := !settings.IsBaseModel && (isCandidate || settings.HasFile())
+	if err := l.probeInstance(ctx, instance, needsChatProbe); err != nil || !isCandidate {
 		return err
 	}
 	return engine.RunChecks(ctx, instance, settings.Checks, min(l.config.SlotCount, maxCheckConcurrency))
+}
+
+// probeInstance needs neither text nor a chat after a swap, which keeps the tokenizer and the template.
+func (l *loader) probeInstance(ctx context.Context, instance *loadedEngine, needsChatProbe bool) error {
+	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.ProbeTimeout)
+	defer cancel()
+	if instance.isSwapped {
+		return engine.ProbeOneStep(ctx, instance)
+	}
+	var chatProbe errgroup.Group
+	if needsChatProbe {
+		chatProbe.Go(func() error { return engine.ProbeChat(ctx, instance, l.config.Engine.ProbePrompt) })
+	}
+	return cmp.Or(engine.Probe(ctx, instance, l.config.Engine.ProbePrompt), chatProbe.Wait())
 }
 
 // isCandidate reports whether digest is the target of a rollout, and neither the

@@ -123,9 +123,8 @@ func TestSwapSuiteOutageWith2GB(t *testing.T) {
 		controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "1h"),
 	})
 	lab.waitForStatus(t, "1 worker will swap weights.")
-	otherProfile := server.GenerateModel(1)
-	otherProfile["generation_config.json"] = []byte("{}")
-	lab.pushVersion(t, "other", otherProfile)
+	// The outage of a restart is that of the return to v1, so the other profile can be small.
+	lab.pushVersion(t, "other", enginetest.TransformersModel{Seed: 3}.Generate())
 	var swaps, restarts []time.Duration
 	for range 3 {
 		for index, version := range []string{"v2", "v1", "other", "v1"} {
@@ -133,7 +132,7 @@ func TestSwapSuiteOutageWith2GB(t *testing.T) {
 			lab.waitUntilCurrent(t)
 			if outage := lab.measureLatestOutage(t, worker).Round(time.Millisecond); index < 2 {
 				swaps = append(swaps, outage)
-			} else {
+			} else if version == "v1" {
 				restarts = append(restarts, outage)
 			}
 		}

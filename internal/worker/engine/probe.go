@@ -51,7 +51,18 @@ func hasEmbedding(end *workerv1.End) bool {
 
 // Probe checks that instance generates a token, or else an embedding, for prompt.
 func Probe(ctx context.Context, instance Instance, prompt string) error {
-	end, err := RunProbe(ctx, instance, prompt)
+	return checkProbe(RunProbe(ctx, instance, prompt))
+}
+
+// ProbeOneStep checks that instance generates a token after one token ID, which is the least work that uses all weights.
+func ProbeOneStep(ctx context.Context, instance Instance) error {
+	request := NewProbeRequest("")
+	request.Body = []byte(`{"prompt":[0],"max_tokens":1,"temperature":0}`)
+	_, end, err := ReadResponse(ctx, instance, request)
+	return checkProbe(end, err)
+}
+
+func checkProbe(end *workerv1.End, err error) error {
 	if err = cmp.Or(err, convertFailure(end)); err != nil {
 		return fmt.Errorf("probe: %w", err)
 	}
