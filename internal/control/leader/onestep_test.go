@@ -100,7 +100,8 @@ func TestFleetWithoutASpareWorkerMovesInSmallWaves(t *testing.T) {
 	f := newLoadedFleet(t, loadOptions{workerCounts: []int{4, 4}, slotCount: 128, utilization: 0.87, loadTime: 15 * time.Second})
 	result := f.measureCutover(startV2)
 	require.False(t, result.isStalled)
-	require.Less(t, result.longestDelay, 8*time.Second)
+	require.Greater(t, result.waveCount, uint32(3))
+	require.Zero(t, result.refusalCount)
 }
 
 func TestRestartsOfThreeMinutesTakeThreeRounds(t *testing.T) {
