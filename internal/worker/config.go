@@ -8,6 +8,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/relay"
+	"github.com/gulmora/gulmora/internal/node/heapbudget"
 	"github.com/gulmora/gulmora/internal/worker/engine/fake"
 	"github.com/gulmora/gulmora/internal/worker/engine/health"
 	"github.com/gulmora/gulmora/internal/worker/engine/openai"
@@ -153,5 +154,5 @@ func (c Config) getHostMemoryLimit() units.Bytes {
 	if c.HostMemoryLimit != nil {
 		return *c.HostMemoryLimit
 	}
-	return units.Bytes(disk.GetMemoryBytes() / 2)
+	return heapbudget.ReadMemoryCap() / 2
 }
