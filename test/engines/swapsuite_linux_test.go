@@ -146,7 +146,6 @@ func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
 	requireSwapSuite(t)
 	const (
 		workersPerSite, slotsPerWorker = 3, 16
-		utilization                    = 0.65
 		// 3 in 16 streams are canceled, on average halfway.
 		meanStreamDuration = exactTokenCount * 50 * time.Millisecond * 29 / 32
 	)
@@ -160,15 +159,18 @@ func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
 	lab := startFleet(t, fleetOptions{server: server, sites: sites, controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "30s")})
 	lab.waitForStatus(t, "6 workers will swap weights.")
 	slotCount, startCount := len(sites)*workersPerSite*slotsPerWorker, lab.countEngineStarts(t)
-	stopLoad := nodetest.Start(t, func(ctx context.Context) error {
-		var requests sync.WaitGroup
-		defer requests.Wait()
-		for arrival := time.Now(); backoff.Sleep(ctx, time.Until(arrival)) == nil; {
-			arrival = arrival.Add(time.Duration(rand.ExpFloat64() * float64(meanStreamDuration) / utilization / float64(slotCount)))
-			requests.Go(func() { assert.NoError(t, load.checkResponse(t.Context(), lab.clients[rand.IntN(len(lab.clients))])) })
-		}
-		return nil
-	})
+	startLoad := func(utilization float64) (stop func()) {
+		return nodetest.Start(t, func(ctx context.Context) error {
+			var requests sync.WaitGroup
+			defer requests.Wait()
+			for arrival := time.Now(); backoff.Sleep(ctx, time.Until(arrival)) == nil; {
+				arrival = arrival.Add(time.Duration(rand.ExpFloat64() * float64(meanStreamDuration) / utilization / float64(slotCount)))
+				requests.Go(func() { assert.NoError(t, load.checkResponse(t.Context(), lab.clients[rand.IntN(len(lab.clients))])) })
+			}
+			return nil
+		})
+	}
+	stopLoad := startLoad(0.65)
 	for _, arguments := range [][]string{{"rollout", "start", "v2"}, {"rollout", "undo"}, {"rollout", "start", "v2", "--force"}} {
 		load.waitForLogprobs(t, lab, 60)
 		var openStreams float64
@@ -179,7 +181,11 @@ func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
 		lab.Run(t, arguments...)
 		t.Logf("%v took %.1f s, from %.0f of %d slots in use", arguments, time.Since(startTime).Seconds(), openStreams, slotCount)
 	}
+	// These responses outlast swap_audit_delay. Five workers cannot carry the peak, so the audit must wait for its end.
+	load.waitForLogprobs(t, lab, 200)
 	require.Equal(t, startCount, lab.countEngineStarts(t))
+	stopLoad()
+	stopLoad = startLoad(0.3)
 	lab.waitForEngineStarts(t, startCount+1)
 	lab.waitForStatus(t, "6 workers will swap weights.")
 	stopLoad()

@@ -47,13 +47,12 @@ func (l *leader) measureSwapFleet(now clock.Instant) swapcheck.Fleet {
 				worker.Slots = float64(reported.member.GetSlots())
 			}
 			if controlapi.IsReady(reported.newest) {
-				fleet.SpareSlots += worker.Slots
+				fleet.ReadySlots += worker.Slots
 			}
 			fleet.Workers = append(fleet.Workers, worker)
 		}
 	}
-	streamCount := l.demand.SumDemand(core.GetAllCohorts()).GetStreamCount()
-	fleet.SpareSlots -= max(streamCount, occupiedSlots) * (1 + l.config.CapacitySlack)
+	fleet.StreamCount, fleet.SlackShare = max(l.demand.SumDemand(core.GetAllCohorts()).GetStreamCount(), occupiedSlots), l.config.CapacitySlack
 	return fleet
 }
 

@@ -9,19 +9,25 @@ package swapcheck
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
+// deviationCount standard deviations of random arrivals must fit while a worker is out of service for minutes.
+const deviationCount = 3
+
 // Fleet is what the leader has measured.
 type Fleet struct {
 	Desired *controlv1.DesiredState
 	// Workers are the running workers.
 	Workers []Worker
-	// SpareSlots is the slots that can leave service with no effect on clients. It is 0 during a rollout.
-	SpareSlots float64
+	// ReadySlots is the slots that serve the current version, and StreamCount their load.
+	ReadySlots, StreamCount float64
+	// SlackShare is the share by which the slots should exceed the streams.
+	SlackShare float64
 	// IsRollingOut means that a rollout or a rollback is in progress.
 	IsRollingOut bool
 	// IsAuditDue means that none has been for a while.
@@ -169,7 +175,8 @@ func FindMismatch(fleet Fleet) string {
 
 // selectSpareWorker returns a ready worker that the fleet can do without, from the largest site, or nil.
 func (f Fleet) selectSpareWorker(candidates []holder) *holder {
-	candidates = slices.DeleteFunc(candidates, func(found holder) bool { return !found.isReady || f.IsRollingOut || found.Slots >= f.SpareSlots })
+	spareSlots := f.ReadySlots - (1+f.SlackShare)*f.StreamCount - deviationCount*math.Sqrt(f.StreamCount)
+	candidates = slices.DeleteFunc(candidates, func(found holder) bool { return !found.isReady || f.IsRollingOut || found.Slots >= spareSlots })
 	if len(candidates) == 0 {
 		return nil
 	}

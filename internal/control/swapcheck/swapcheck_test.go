@@ -45,10 +45,10 @@ type situation struct {
 }
 
 func (s situation) computeUpdate(t *testing.T) *controlv1.UpdateSwaps {
-	fleet := Fleet{Desired: &controlv1.DesiredState{}, SpareSlots: 2, IsRollingOut: s.isRollingOut, IsAuditDue: s.isAuditDue}
+	fleet := Fleet{Desired: &controlv1.DesiredState{}, ReadySlots: 96, StreamCount: 45, SlackShare: 0.15, IsRollingOut: s.isRollingOut, IsAuditDue: s.isAuditDue}
 	require.NoError(t, prototext.Unmarshal([]byte(`epoch: 1 current {digest: "v"} `+s.desired), fleet.Desired))
 	if s.isFull {
-		fleet.SpareSlots = 1
+		fleet.StreamCount = 62 // Five workers carry this mean with its slack, but not its peaks.
 	}
 	if s.isFirst {
 		fleet.Desired.Epoch = 0
@@ -56,7 +56,7 @@ func (s situation) computeUpdate(t *testing.T) *controlv1.UpdateSwaps {
 	for index, text := range s.workers {
 		report := &controlv1.WorkerReport{}
 		require.NoError(t, prototext.Unmarshal(fmt.Appendf(nil, `name: "w%d" %s`, index, text), report))
-		fleet.Workers = append(fleet.Workers, Worker{Report: report, Slots: 1})
+		fleet.Workers = append(fleet.Workers, Worker{Report: report, Slots: 16})
 	}
 	return ComputeUpdate(fleet)
 }
