@@ -1,21 +1,26 @@
-# Another key's uploads beside ordinary traffic, none of which may fail. The processes'
-# peak memory is in metrics/, as process_resident_memory_bytes at the end, or in /proc.
+# Another key's uploads beside ordinary traffic, none of which may fail.
 format_version: 1
 extends: base/router.yaml
 traffic: {rate: 100, mix: [{prompt_tokens: {mean: 200}, output_tokens: {mean: 16}}], clients: {retries: 0}}
-windows:
-  - {name: spike, max_failed: 0}
-  - {name: monitor, group: uploads, max_failed: null, max_token_gap: null}
+windows: [{name: spike, max_failed: 0}]
 matrix:
   - - name: stalled
-      traffic: {groups: [{name: uploads, key: {}, rate: 200, start: 8s, duration: 1s, behavior: stall_upload}]}
+      traffic:
+        groups:
+          - &monitor {name: monitor, rate: 10, start: 2s, duration: 2s, mix: [{prompt_tokens: {mean: 20}, output_tokens: {mean: 1200}}]}
+          - {name: uploads, key: {}, rate: 200, start: 8s, duration: 1s, behavior: stall_upload}
     - name: gzip
       traffic:
         groups:
+          - *monitor
           - {name: uploads, key: {}, rate: 200, start: 8s, duration: 1s,
              mix: [{prompt_tokens: {mean: 20}, output_tokens: {mean: 400}, padding: 31MiB, gzip: true, distinct: 1}]}
+      windows: [{name: uploads, group: uploads, max_cut: 0}]
     - name: plain
       traffic:
+        clients: {first_token_timeout: 20s}
         groups:
+          - *monitor
           - {name: uploads, key: {}, rate: 200, start: 8s, duration: 1s,
              mix: [{prompt_tokens: {mean: 20}, output_tokens: {mean: 400}, padding: 31MiB, distinct: 1}]}
+      windows: [{name: uploads, group: uploads, max_cut: 0}]

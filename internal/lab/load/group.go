@@ -99,6 +99,7 @@ func holdRequest(ctx context.Context, next *request, reader *responseReader, hos
 	case reader.record.StatusCode != http.StatusOK:
 		return reader.readErrorBody(response)
 	default:
+		reader.record.TextHash = xxhash.Sum64(nil)
 		<-ctx.Done()
 		return ctx.Err()
 	}

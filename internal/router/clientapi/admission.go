@@ -50,6 +50,13 @@ func (s *Server) rankRequest(request *http.Request, priority core.Priority, sour
 	}
 }
 
+// rankReads makes the rest of an HTTP/1.1 body arrive in turns of rank.
+func (s *Server) rankReads(request *http.Request, source *socket, rank admission.Rank) {
+	if request.ProtoMajor == 1 {
+		source.readGate, source.rank = s.gate, rank
+	}
+}
+
 // paceRefusal precedes the response to a request that overload has refused. On HTTP/1.1 it reads
 // the body if that keeps the connection usable, because the client would otherwise open another.
 func (s *Server) paceRefusal(request *http.Request) {
@@ -59,6 +66,8 @@ func (s *Server) paceRefusal(request *http.Request) {
 		_ = request.Body.Close()
 	case size >= 0 && size <= maxDiscardedSize && request.Header.Get("Expect") == "":
 		_, _ = io.Copy(io.Discard, request.Body)
+	default:
+		size = 0
 	}
 	time.Sleep(s.gate.Refusals.Charge(refusalCost + time.Duration(min(size, maxDiscardedSize)/units.KiB)*discardCost))
 }
@@ -105,8 +114,8 @@ func (s *Server) withHandshakeTurns(config *tls.Config) *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		source, hasTurn := findSocket(hello.Conn), false
 		// One pass of the accept loop can admit more than the queue holds.
-		if s.gate.Admit(source.handshakeRank) {
-			source.handshakeTurn, hasTurn = s.gate.TakeTurn(source.handshakeRank)
+		if s.gate.Admit(source.rank) {
+			source.handshakeTurn, hasTurn = s.gate.TakeTurn(source.rank)
 		}
 		if !hasTurn || rawsocket.PeekInput(source) == rawsocket.InputClosed {
 			return nil, errHandshakeRefused

@@ -22,6 +22,7 @@ func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandle
 		if !s.gate.Admit(rank) {
 			return newOverloadError()
 		}
+		s.rankReads(request, call.source, rank)
 		if refusal := s.keyLimits.openStream(key); refusal != nil {
 			return refusal
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/router/admission"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 )
 
@@ -56,6 +57,7 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 		if refusal.Code == codeOverloaded || s.gate.IsOverloaded() {
 			s.paceRefusal(request)
 		}
+		s.rankReads(request, call.source, admission.RankLow)
 		s.refuseCall(writer, call, refusal)
 	}
 }

@@ -182,7 +182,7 @@ func (s *Server) startConnection(ctx context.Context, conn net.Conn) {
 	}
 	accepted := s.sockets.addSocket(conn)
 	if s.options.TLS != nil {
-		accepted.handshakeRank = handshakeRank
+		accepted.rank = handshakeRank
 		go s.negotiateProtocol(ctx, accepted)
 	} else {
 		go s.http1Server.ServeConn(accepted)

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,8 +37,11 @@ type socket struct {
 	// isExcess means that the connection limit was reached at acceptedAt.
 	isExcess bool
 	// The reading goroutine owns the remaining fields.
-	handshakeRank admission.Rank
+	// rank is that of the handshake, and then of the latest HTTP/1.1 request.
+	rank          admission.Rank
 	handshakeTurn admission.Turn
+	// readGate is nil unless large reads wait for a turn. Those of HTTP/2 must not, because other streams share them.
+	readGate *admission.Gate
 	// unyieldedSize is the bytes read since the last yield.
 	unyieldedSize int
 }
@@ -50,11 +54,21 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	s.handshakeTurn.End()
 	if s.unyieldedSize >= yieldSize {
 		s.unyieldedSize = 0
-		runtime.Gosched()
+		s.yield()
 	}
 	byteCount, err := s.Conn.Read(buffer[:min(len(buffer), yieldSize)])
 	s.unyieldedSize += byteCount
 	return byteCount, err
+}
+
+// yield continues even without a turn, because the body has a timeout of its own.
+func (s *socket) yield() {
+	if s.readGate == nil {
+		runtime.Gosched()
+		return
+	}
+	turn, _ := s.readGate.TakeTurn(s.rank)
+	turn.End()
 }
 
 // Write reports no error. A failure closes the socket,
@@ -85,7 +99,7 @@ func (s *socket) sendBacklog() {
 		data := s.backlog
 		s.backlog = nil
 		s.mutex.Unlock()
-		if _, err := s.writeWithTimeout(data); err != nil {
+		if err := s.writeWithTimeout(data); err != nil {
 			_ = s.Close()
 		}
 		s.mutex.Lock()
@@ -93,10 +107,16 @@ func (s *socket) sendBacklog() {
 	}
 }
 
-func (s *socket) writeWithTimeout(data []byte) (int, error) {
-	_ = s.SetWriteDeadline(time.Now().Add(s.set.writeTimeout))
+// writeWithTimeout restarts the timeout for each piece, so that a slow client still gets a large response.
+func (s *socket) writeWithTimeout(data []byte) error {
 	defer func() { _ = s.SetWriteDeadline(time.Time{}) }()
-	return s.Conn.Write(data)
+	for piece := range slices.Chunk(data, maxUnsentSize) {
+		_ = s.SetWriteDeadline(time.Now().Add(s.set.writeTimeout))
+		if _, err := s.Conn.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // WaitForBacklog returns once the current backlog is sent or has failed.
