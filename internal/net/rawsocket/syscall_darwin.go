@@ -19,3 +19,5 @@ func convertError(byteCount int, err error) (int, syscall.Errno) {
 	errno, _ := errors.AsType[syscall.Errno](err)
 	return byteCount, errno
 }
+
+func getPeerWindow(uintptr) int { return 0 }

@@ -3,6 +3,8 @@ package rawsocket
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // recvfrom and sendto skip the file layer that read and write pass through.
@@ -18,4 +20,13 @@ func sendBytes(descriptor uintptr, data []byte) (int, syscall.Errno) {
 func callSocket(trap, descriptor uintptr, buffer []byte, flags uintptr) (int, syscall.Errno) {
 	byteCount, _, errno := syscall.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags, 0, 0)
 	return int(byteCount), errno
+}
+
+// getPeerWindow returns 0 before Linux 5.4.
+func getPeerWindow(descriptor uintptr) int {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int(info.Snd_wnd)
 }

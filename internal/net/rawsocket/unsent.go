@@ -18,3 +18,11 @@ func LimitUnsentBytes(listener net.Listener, byteCount int) {
 		})
 	}
 }
+
+// GetPeerWindow returns the receive window that the peer has last announced, in bytes, or 0 if it is unknown.
+func (c *Conn) GetPeerWindow() (window int) {
+	if c.hasDescriptor {
+		_ = c.raw.Control(func(descriptor uintptr) { window = getPeerWindow(descriptor) })
+	}
+	return window
+}

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/bubble"
@@ -93,6 +94,23 @@ func TestBurstWaitsAndIsNotRefused(t *testing.T) {
 		result := gate.offerLoad(RankHandshake, 8, 100*time.Millisecond)
 		require.Zero(t, result.refusedCount)
 		require.Greater(t, result.lastWait, burstDelay/2)
+	})
+}
+
+func TestBurstOfFewSlowTurnsIsServedWhateverItsDelay(t *testing.T) {
+	runWithGate(t, func(t *testing.T, gate *testGate) {
+		var work sync.WaitGroup
+		for range 100 {
+			require.True(t, gate.Admit(RankLargeBody))
+			work.Go(func() {
+				turn, hasTurn := gate.TakeTurn(RankLargeBody)
+				assert.True(t, hasTurn)
+				time.Sleep(time.Second)
+				turn.End()
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		work.Wait()
 	})
 }
 

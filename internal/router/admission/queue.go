@@ -30,8 +30,11 @@ const (
 	// of its rank. A burst so waits, and a lasting excess leaves no long queue.
 	burstDelay    = time.Second
 	standingDelay = 100 * time.Millisecond
-	// maxWait ends the wait of admitted work that higher ranks keep overtaking.
-	maxWait = 2 * time.Second
+	// A burst of up to burstCount waiters is admitted whatever its delay. A few large prompts, or a
+	// machine that pauses the process, are no flood.
+	burstCount = 256
+	// maxWait ends the wait of admitted work whose rank has had no turn for that long.
+	maxWait = 5 * time.Second
 	// An overload starts with a wait of standingDelay, and ends after overloadGap without one.
 	overloadGap = 10 * time.Second
 	// establishedAge covers the time from the first connections of a surge to its first delay.
@@ -91,14 +94,12 @@ func (q *queue) admit(rank Rank, now time.Time) bool {
 // hasShortDelay also predicts the delay, because by the time that it is measured, a flood has queued
 // many times as much. It does so only after a long wait, which shows that turnInterval is current.
 func (q *queue) hasShortDelay(rank Rank, now time.Time) bool {
-	delay, limit := q.getDelay(rank, now), burstDelay
-	if q.ranks[rank].isRefusing(now) {
-		limit = standingDelay
+	own, delay := &q.ranks[rank], q.getDelay(rank, now)
+	predictedDelay := max(delay, time.Duration(len(own.waiters))*own.turnInterval)
+	if own.isRefusing(now) {
+		return predictedDelay <= standingDelay
 	}
-	if own := &q.ranks[rank]; limit == standingDelay || delay > standingDelay {
-		delay = max(delay, time.Duration(len(own.waiters))*own.turnInterval)
-	}
-	return delay <= limit
+	return len(own.waiters) < burstCount || delay <= standingDelay || predictedDelay <= burstDelay
 }
 
 func (q *queue) isEstablished(acceptedAt, now time.Time) bool {
@@ -142,7 +143,8 @@ func (q *queue) expireWaiters(now time.Time) {
 	}
 	q.delayedAt = now
 	for rank := range rankCount {
-		for q.hasWaiter(rank) && now.Sub(q.ranks[rank].waiters[0].queuedAt) > maxWait {
+		own := &q.ranks[rank]
+		for q.hasWaiter(rank) && min(now.Sub(own.waiters[0].queuedAt), now.Sub(own.grantedAt)) > maxWait {
 			q.pop(rank).granted <- false
 		}
 	}

@@ -33,8 +33,11 @@ type response struct {
 	unsent        *bufferpool.Buffer // Nil while nothing is buffered.
 	server        *Server
 	hasSentHeader bool
+	// unsampledSize is the bytes written since window's last sample.
+	unsampledSize int
 
 	isStreamed bool
+	window     windowMonitor
 	endpoint   workerv1.Endpoint
 	call       *call
 	memory     memorybudget.Reservation
@@ -104,16 +107,38 @@ func (r *response) Flush() bool {
 		return false
 	}
 	// Outputs can expand to nothing, and some proxies close a connection that has empty HTTP/2 frames.
-	if r.unsent != nil && len(r.unsent.Data) > 0 {
-		r.writeUnsent(false)
+	if r.unsent == nil || len(r.unsent.Data) == 0 {
+		return true
 	}
-	return true
+	isReading := true
+	r.unsampledSize += len(r.unsent.Data)
+	if r.unsampledSize >= windowSampleSize {
+		isReading = r.sampleWindow()
+	}
+	r.writeUnsent(false)
+	return isReading
+}
+
+// sampleWindow may append a probe to r.unsent. HTTP/2 has flow control of its own.
+func (r *response) sampleWindow() (isReading bool) {
+	r.unsampledSize = 0
+	if _, isHTTP2 := r.writer.(http2Writer); isHTTP2 {
+		return true
+	}
+	fallingDuration, needsProbe := r.window.observeWindow(r.call.source.GetPeerWindow(), time.Now())
+	if needsProbe {
+		r.unsent.Data = append(r.unsent.Data, windowProbe...)
+	}
+	return fallingDuration < r.server.options.Limits.WriteTimeout
 }
 
 func (r *response) End(result dispatch.Result) {
 	var failure *apiError
 	if result.Failure != nil {
 		failure = convertFailure(result)
+		if result.Failure.Code == dispatch.CodeCanceled && r.call.source.hasTimedOut.Load() {
+			failure = newAPIError(http.StatusBadRequest, string(dispatch.CodeClientTooSlow), "the client read nothing for %v", r.server.options.Limits.WriteTimeout)
+		}
 		if r.isStreamed && !r.hasSentHeader && result.Failure.Code == dispatch.CodeCanceled {
 			// Otherwise the clients' timeouts would remove the slowest requests from the latency.
 			r.server.options.Usage.RecordFirstToken(r.call.label.Version, r.call.receivedAt, time.Now())

@@ -2,7 +2,9 @@ package clientapi
 
 import (
 	"crypto/tls"
+	"errors"
 	"math"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -32,6 +34,9 @@ type socket struct {
 	backlog []byte
 	// backlogSent is closed when the latest sendBacklog returns.
 	backlogSent chan struct{}
+
+	// hasTimedOut means that the socket closed because the client did not read.
+	hasTimedOut atomic.Bool
 
 	acceptedAt time.Time
 	// isExcess means that the connection limit was reached at acceptedAt.
@@ -100,6 +105,7 @@ func (s *socket) sendBacklog() {
 		s.backlog = nil
 		s.mutex.Unlock()
 		if err := s.writeWithTimeout(data); err != nil {
+			s.hasTimedOut.CompareAndSwap(false, errors.Is(err, os.ErrDeadlineExceeded))
 			_ = s.Close()
 		}
 		s.mutex.Lock()
