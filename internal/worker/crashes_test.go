@@ -3,12 +3,12 @@ package worker
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
@@ -20,7 +20,7 @@ func (silentInstance) StartStream(context.Context, *workerv1.Request, engine.Sin
 
 func TestCrashIsAttributedToTheRequestInIsolation(t *testing.T) {
 	for crashDelay, isOrdinarySuspected := range map[time.Duration]bool{isolationPeriod / 2: false, isolationPeriod: true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			digest := core.Digest{1}
 			streams, router := connectStreamTable(t, digest, silentInstance{})
 			var started [3]*testStream

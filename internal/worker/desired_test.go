@@ -4,17 +4,17 @@ import (
 	"context"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 func TestControlIsPolledOnlyAfterRoutersAreSilent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		desired := newTestDesiredState(nil)
 		fetch := func(context.Context) (*controlv1.DesiredState, error) {
 			return &controlv1.DesiredState{LogIndex: 9}, nil

@@ -4,13 +4,13 @@ import (
 	"log/slog"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
@@ -49,7 +49,7 @@ func listRequestIDs(updates *workerv1.SuspectUpdates) (requestIDs []string) {
 }
 
 func TestStallIsAttributedToRequestsBeforeTheProbeEvenIfCanceled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		digest := core.Digest{1}
 		streams, router := connectStreamTable(t, digest, hungInstance{createdAt: time.Now()})
 		canceled := router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "canceled"})
@@ -70,7 +70,7 @@ func TestStallIsAttributedToRequestsBeforeTheProbeEvenIfCanceled(t *testing.T) {
 }
 
 func TestIsolationLastsWhileTheEngineIsSilent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		digest := core.Digest{1}
 		streams, router := connectStreamTable(t, digest, hungInstance{createdAt: time.Now()})
 		router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "ordinary"})

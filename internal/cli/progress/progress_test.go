@@ -3,15 +3,16 @@ package progress
 import (
 	"bytes"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/vbauerster/mpb/v8"
+
+	"github.com/gulmora/gulmora/internal/core/bubble"
 )
 
 func TestLinesShowRateAndRemainingTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var output bytes.Buffer
 		display := New(&output)
 		for second := range int64(30) {

@@ -4,16 +4,16 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/file/reload"
 )
 
 func TestSetFollowsTheFileAndIgnoresAnInvalidEdit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "keys.yaml")
 		oldSecret, oldKey := Generate("old")
 		newSecret, newKey := Generate("new")

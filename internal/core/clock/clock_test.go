@@ -2,11 +2,11 @@ package clock_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/core/clock"
 )
 
@@ -57,7 +57,7 @@ func TestSystemClockMeasuresElapsedTime(t *testing.T) {
 }
 
 func TestVirtualClockFollowsTheBubble(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		first := clock.Virtual{}.Now()
 		time.Sleep(time.Hour)
 		second := clock.Virtual{}.Now()

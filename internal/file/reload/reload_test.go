@@ -6,11 +6,11 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/file/reload"
 )
 
@@ -35,7 +35,7 @@ func TestOpenNamesAMissingOrInvalidFile(t *testing.T) {
 }
 
 func TestChangeOfAnyFileIsParsedOnceAfterTheCheckInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		second, parseCount := createFile(t, "2"), 0
 		value, err := reload.Open(func(contents [][]byte) (int, error) {
 			parseCount++
@@ -54,7 +54,7 @@ func TestChangeOfAnyFileIsParsedOnceAfterTheCheckInterval(t *testing.T) {
 }
 
 func TestInvalidOrMissingFileKeepsThePreviousValue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		path := createFile(t, "1")
 		value, err := reload.Open(parseNumber, path)
 		require.NoError(t, err)
@@ -72,7 +72,7 @@ func TestInvalidOrMissingFileKeepsThePreviousValue(t *testing.T) {
 }
 
 func TestSlowReloadBlocksOnlyOneCaller(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		path := createFile(t, "1")
 		value, err := reload.Open(func(contents [][]byte) (int, error) {
 			time.Sleep(time.Minute)

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
 )
@@ -20,7 +20,7 @@ func traceTimeline(t *testing.T, stepsYAML string) (trace []string, duration tim
 	t.Helper()
 	var steps []scenario.Step
 	require.NoError(t, yamlfile.Decode([]byte(stepsYAML), &steps))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var mutex sync.Mutex
 		start := time.Now()
 		appendTrace := func(label string) {

@@ -2,18 +2,18 @@ package keeper
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 func TestNearRouterReleasesLater(t *testing.T) {
 	for roundTripMilliseconds, expectedMilliseconds := range map[time.Duration]int64{0: 230, 80: 150, 250: 0} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			var scheduler releaseScheduler
 			response := &controlv1.RenewResponse{ProcessingTime: durationpb.New(time.Second), LongestRoundTrip: durationpb.New(250 * time.Millisecond)}
 			scheduler.recordRenewal(time.Second+roundTripMilliseconds*time.Millisecond, response)

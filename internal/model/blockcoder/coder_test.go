@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/model/blockcoder"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -60,7 +61,7 @@ func getCodedBlock(coder *blockcoder.Coder, target *store.Version, index int, ba
 
 func TestSmallCacheForwardsOnlyIntactRecentBlocks(t *testing.T) {
 	base, target := generatePair(t)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		senderStore, receiverStore := enginetest.OpenStore(t), enginetest.OpenStore(t)
 		sender := blockcoder.New(senderStore, blockcoder.Options{})
 		receiver := blockcoder.New(receiverStore, blockcoder.Options{CacheBytes: 1 << 20, CacheIdleTimeout: time.Minute})
@@ -92,7 +93,7 @@ func TestSmallCacheForwardsOnlyIntactRecentBlocks(t *testing.T) {
 
 func TestPartialVersionIsCodedOnceItsHeaderArrives(t *testing.T) {
 	base, target := generatePair(t)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		versions, index := enginetest.OpenStore(t), target.BlockCount()/2
 		coder := blockcoder.New(versions, blockcoder.Options{})
 		base.storeBlocks(t, versions, 0)

@@ -6,11 +6,11 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/manifest"
@@ -88,7 +88,7 @@ func TestLoadAfterRestartTakesOneReadOfItsVersion(t *testing.T) {
 		storeModel(t, s, m)
 	}
 	s.Close()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		fileSystem, startTime := &serialDisk{}, time.Now()
 		s := openStore(t, directory, store.Options{FS: fileSystem})
 		version, _ := s.Lookup(m.Digest())
@@ -109,7 +109,7 @@ func TestLoadAfterRestartRejectsCorruptAndPartialVersions(t *testing.T) {
 	writeBlocks(t, stageModel(t, s, partial), partial, 0, 1)
 	s.Close()
 	require.NoError(t, faultdisk.CorruptVersion(directory, corrupt.Digest(), 1))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		s := openStore(t, directory, store.Options{FS: &serialDisk{}})
 		version, _ := s.Lookup(corrupt.Digest())
 		snapshot, err := version.PrepareLoad(t.Context())

@@ -7,12 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/model/store"
 )
 
 func TestSlowTransferIsSyncedByAge(t *testing.T) {
 	m := newModel(t, 1)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		fileSystem := newVolatileDisk()
 		version := stageModel(t, openStore(t, t.TempDir(), store.Options{FS: fileSystem}), m)
 		writeBlocks(t, version, m, 1)

@@ -7,12 +7,12 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/nettest"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/net/memnet"
 )
 
@@ -44,7 +44,7 @@ func (p connectedPair) dialServer(ctx context.Context) (net.Conn, error) {
 }
 
 func runWithPair(t *testing.T, test func(*testing.T, connectedPair)) {
-	synctest.Test(t, func(t *testing.T) { test(t, connectPair(t)) })
+	bubble.Run(t, func(t *testing.T) { test(t, connectPair(t)) })
 }
 
 func writeText(t *testing.T, conn net.Conn, text string) {

@@ -7,12 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/file/reload"
 )
 
@@ -143,7 +143,7 @@ func TestConsecutiveRotationStepsTrustEachOther(t *testing.T) {
 }
 
 func TestCredentialsFollowRenewalsOfTheSameIdentity(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		authority := createAuthority(t, t.TempDir())
 		files := issueFiles(t, authority, workerIdentity)
 		credentials, err := Load(files)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/frame"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -57,7 +58,7 @@ func queueTokens(session *Session, streamID StreamID, text []byte, tokenCount in
 }
 
 func TestEventsArriveInOrderWithOneFramePerFlush(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var receiver, handler recorder
 		client, session := startPair(t, &receiver, &handler)
 		require.NoError(t, client.Start(1, &workerv1.Request{Body: []byte("{}")}))
@@ -80,7 +81,7 @@ func TestEventsArriveInOrderWithOneFramePerFlush(t *testing.T) {
 }
 
 func TestFlushesInQuickSuccessionShareFrames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		receiver := &tokenCounter{batches: make(chan int, 8)}
 		_, session := startPair(t, receiver, &recorder{})
 		for streamID := range StreamID(8) {
@@ -93,7 +94,7 @@ func TestFlushesInQuickSuccessionShareFrames(t *testing.T) {
 }
 
 func TestIdleLinkStaysOpenAndCarriesLoad(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		client, session := startPair(t, &recorder{}, &recorder{})
 		time.Sleep(2*sessionSilenceTimeout + time.Millisecond)
 		session.SetLoad(42)
@@ -115,7 +116,7 @@ func TestIdleLinkStaysOpenAndCarriesLoad(t *testing.T) {
 }
 
 func TestIdleSessionAnswersAFrameThatHasEvents(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		client, _ := startPair(t, &recorder{}, &recorder{})
 		time.Sleep(pingInterval / 2)
 		client.Cancel(1)
@@ -126,7 +127,7 @@ func TestIdleSessionAnswersAFrameThatHasEvents(t *testing.T) {
 
 func TestFrozenPeerIsDetected(t *testing.T) {
 	for load, expected := range map[byte]time.Duration{1: 1250 * time.Millisecond, 0: 2 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			conn, peer := net.Pipe()
 			go func() {
 				time.Sleep(time.Millisecond) // The worst case: the last frame follows a check.
@@ -140,7 +141,7 @@ func TestFrozenPeerIsDetected(t *testing.T) {
 }
 
 func TestSlowFrameIsNotSilence(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		conn, peer := net.Pipe()
 		go func() {
 			defer peer.Close()
@@ -164,7 +165,7 @@ func (r *slowReceiver) HandleEnd(id StreamID, end *workerv1.End) {
 }
 
 func TestSlowReceiverIsNotSilenceOfThePeer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var receiver slowReceiver
 		_, session := startPair(t, &receiver, &recorder{})
 		for streamID := range StreamID(2) {
@@ -187,7 +188,7 @@ func (c slowConn) Read(buffer []byte) (int, error) {
 }
 
 func TestIdleSessionIsNotSilentWhileALargeRequestArrives(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		clientConn, sessionConn := net.Pipe()
 		client := NewClient(clientConn, DefaultSilenceTimeout)
 		go func() { _ = client.Run(t.Context(), &recorder{}) }()
@@ -202,7 +203,7 @@ func TestIdleSessionIsNotSilentWhileALargeRequestArrives(t *testing.T) {
 }
 
 func TestLinkThatClosesAfterWaitUntilWrittenLosesNoEvent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		clientConn, sessionConn := net.Pipe()
 		session := NewSession(sessionConn)
 		ctx, cancel := context.WithCancel(t.Context())
@@ -238,7 +239,7 @@ func TestFullQueueRefusesStartsButClosesASession(t *testing.T) {
 }
 
 func TestLargeBodiesKeepTheOrderOfEvents(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var handler recorder
 		client, _ := startPair(t, &recorder{}, &handler)
 		var expected []string
@@ -271,7 +272,7 @@ func (c *tokenCounter) HandleBatchEnd() {
 }
 
 func TestTokensAllocateNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		receiver := &tokenCounter{batches: make(chan int)}
 		_, session := startPair(t, receiver, &recorder{})
 		text := []byte("abcdef ")

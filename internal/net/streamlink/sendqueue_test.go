@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
 
@@ -20,7 +21,7 @@ func (r *sizeRecorder) HandleStart(id StreamID, request *workerv1.Request) {
 
 func TestCancelRemovesOnlyABackloggedRequest(t *testing.T) {
 	for _, bodySize := range []int{0, 100, 4 * minAttachmentSize} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			clientConn, sessionConn := net.Pipe()
 			client := NewClient(clientConn, DefaultSilenceTimeout)
 			require.NoError(t, client.Start(1, &workerv1.Request{Body: make([]byte, minAttachmentSize)}))

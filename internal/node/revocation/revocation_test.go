@@ -7,13 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/node/revocation"
@@ -43,7 +43,7 @@ func startStore(t *testing.T, directory string, credentials *pki.Credentials) (*
 }
 
 func TestRevocationOutlastsAFailedWriteAndARestartAndReturnsToAnOlderRegistry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		directory := filepath.Join(t.TempDir(), "absent")
 		store, reports := startStore(t, directory, &pki.Credentials{})
 		store.ApplyRegistry(&controlv1.Registry{Access: revoked})

@@ -8,11 +8,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
 
 func TestOnlyLargeBodiesWaitForOthersToBeParsed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		parser, promptSizes := newRequestParser(1), []int{1, largeBodySize, parsedSizeLimit + 1}
 		require.True(t, parser.parsedSize.TryAcquire(parsedSizeLimit))
 		parsedSizes := make(chan int, len(promptSizes))

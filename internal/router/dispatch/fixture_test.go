@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -39,7 +40,7 @@ type fixture struct {
 }
 
 func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t, "east")) })
+	bubble.Run(t, func(t *testing.T) { test(t, newFixture(t, "east")) })
 }
 
 // newFixture requires a synctest bubble.

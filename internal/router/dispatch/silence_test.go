@@ -5,12 +5,12 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/router/spill"
 )
@@ -60,7 +60,7 @@ func TestOnlyAPauseBeyondTheMarginIsSilence(t *testing.T) {
 			t.Run(fmt.Sprint(role, " ", margin), func(t *testing.T) {
 				config := DefaultConfig()
 				config.SilenceMargin = margin
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Run(t, func(t *testing.T) {
 					f := newConfiguredFixture(t, "east", config)
 					link, conn := f.connectUpstream(role, newFixture(t, "west"))
 					for _, load := range []int{0, 1} {

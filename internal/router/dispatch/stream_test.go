@@ -4,12 +4,12 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -210,7 +210,7 @@ func TestStreamThatProgressesBetweenCrashesKeepsResuming(t *testing.T) {
 
 // The link does not run, so it stays open, as it does right after a pause of the router.
 func TestReportOmitsWorkerAfterTwoSecondsOfSilence(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		connection, _ := net.Pipe()
 		client := streamlink.NewClient(connection, streamlink.DefaultSilenceTimeout)
 		dispatcher := newFixture(t, "east")

@@ -16,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+
+	"github.com/gulmora/gulmora/internal/core/bubble"
 )
 
 const (
@@ -60,7 +62,7 @@ type testClient struct {
 
 // runClient calls run in a synctest bubble, with a new connection.
 func runClient(t *testing.T, run func(*testing.T, *testClient)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
 		client := &testClient{

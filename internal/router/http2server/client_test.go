@@ -18,6 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/gulmora/gulmora/internal/core/bubble"
 )
 
 const (
@@ -135,7 +137,7 @@ func connectClient(t *testing.T) *frameClient {
 
 // runWithClient runs test after the preface.
 func runWithClient(t *testing.T, test func(*testing.T, *frameClient)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		client := connectClient(t)
 		_, _ = io.WriteString(client.pipe, http2.ClientPreface)
 		client.requireReply(client.WriteSettings(), "SETTINGS")

@@ -4,11 +4,12 @@ import (
 	"io"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+
+	"github.com/gulmora/gulmora/internal/core/bubble"
 )
 
 func TestResetAndDisconnectCancelRequests(t *testing.T) {
@@ -62,7 +63,7 @@ func TestIdleTimeoutCountsFromLastStream(t *testing.T) {
 
 func TestHeaderTimeout(t *testing.T) {
 	for _, prefix := range []string{"PRI", http2.ClientPreface} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			client := connectClient(t)
 			_, _ = io.WriteString(client.pipe, prefix)
 			client.requireClosedAfter(testHeaderTimeout)

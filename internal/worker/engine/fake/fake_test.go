@@ -8,12 +8,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine"
@@ -124,7 +124,7 @@ func TestTimingFollowsConfigAndSlowdown(t *testing.T) {
 	config.PrefillRate = 1000
 	for slowdown, expected := range map[float64]time.Duration{1: 225 * time.Millisecond, 3: 675 * time.Millisecond} {
 		loaded := loadInstance(t, New(config, func() float64 { return slowdown }))
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			_, _, duration := runRequest(t, loaded, newCompletion(strings.Repeat("word", 100)))
 			require.Equal(t, expected, duration)
 		})
@@ -137,7 +137,7 @@ func TestPrefixCacheIsBoundedAndNotSharedBetweenVersions(t *testing.T) {
 	adapter := New(config, nil)
 	first, second := loadInstance(t, adapter), loadInstance(t, adapter)
 	request := newCompletion(strings.Repeat("word", 96))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		coldText, _, coldDuration := runRequest(t, first, request)
 		warmText, end, warmDuration := runRequest(t, first, request)
 		require.EqualValues(t, 96, end.CachedTokenCount)
@@ -170,7 +170,7 @@ func TestDecodeStepOfTwoVersionsIsOneFrameUntilCanceled(t *testing.T) {
 	const streamCount, stepCount = 600, 40
 	adapter := New(DefaultConfig(), nil)
 	instances := []engine.Instance{loadInstance(t, adapter), loadInstance(t, adapter)}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var sink countingSink
 		request := newCompletion("Hi")

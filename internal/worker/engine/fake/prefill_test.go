@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine"
@@ -34,7 +35,7 @@ func newPrefillRequest(word string) *workerv1.Request {
 // measureEndTimes starts requests in order, and returns the milliseconds until each has ended or timed out.
 func measureEndTimes(t *testing.T, loaded engine.Instance, timeouts map[int]time.Duration, requests ...*workerv1.Request) []int64 {
 	endTimes := make([]int64, len(requests))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var group sync.WaitGroup
 		startTime := time.Now()
 		for index, request := range requests {
@@ -91,7 +92,7 @@ func TestResumableFractionIsTheShareOfStreamsWithACheckpoint(t *testing.T) {
 		loaded, request := loadInstance(t, New(config, nil)), newCompletion("Hi")
 		request.IsStreamed = true
 		sinks := make([]preludeSink, streamCount)
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			for index := range sinks {
 				request := proto.CloneOf(request)
 				request.ResponseId = fmt.Sprint(index)

@@ -5,12 +5,12 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/node/subprocess"
@@ -126,7 +126,7 @@ func TestFaultyEngineIsAvoidedAndThenRestarted(t *testing.T) {
 		"status 404":      {&stubServer{probeStatus: 404, clientStatus: 404}, 7 * time.Second, "failed every probe"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				f := startFixture(t, test.server)
 				require.ErrorContains(t, f.sendTraffic(t, time.Hour), test.expected)
 				require.InDelta(t, test.restartDelay.Seconds(), time.Since(test.server.startTime).Seconds(), 2)
@@ -139,7 +139,7 @@ func TestFaultyEngineIsAvoidedAndThenRestarted(t *testing.T) {
 
 func TestLongPrefillIsNoFault(t *testing.T) {
 	for _, server := range []*stubServer{{silence: 80 * time.Second, healthError: context.DeadlineExceeded}, {silence: 9 * time.Minute, usesCPU: true}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			f := startFixture(t, server)
 			prefill := f.sendRequest(t.Context(), &workerv1.Request{IsStreamed: true})
 			time.Sleep(3 * time.Second)
@@ -158,7 +158,7 @@ func TestLongPrefillIsNoFault(t *testing.T) {
 
 func TestLongUnstreamedResponsesInEverySlotAreNoFault(t *testing.T) {
 	for _, probeStatus := range []int{0, http.StatusServiceUnavailable} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			f := startFixture(t, &stubServer{silence: 30 * time.Minute, usesCPU: true, probeStatus: probeStatus})
 			require.Zero(t, (<-f.sendRequest(t.Context(), &workerv1.Request{})).ErrorCode)
 			require.Empty(t, f.Failed())
@@ -168,7 +168,7 @@ func TestLongUnstreamedResponsesInEverySlotAreNoFault(t *testing.T) {
 
 func TestBadRequestsNeverAffectAHealthyEngine(t *testing.T) {
 	for _, status := range []int{http.StatusBadRequest, http.StatusInternalServerError} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			server := &stubServer{clientStatus: status}
 			f := startFixture(t, server)
 			require.NoError(t, f.sendTraffic(t, 200*time.Second))
@@ -179,7 +179,7 @@ func TestBadRequestsNeverAffectAHealthyEngine(t *testing.T) {
 }
 
 func TestIdleOrStreamingEngineIsNotProbed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		server := &stubServer{}
 		f := startFixture(t, server)
 		<-f.sendRequest(t.Context(), &workerv1.Request{IsStreamed: true, MaxTokens: 2000})
@@ -190,7 +190,7 @@ func TestIdleOrStreamingEngineIsNotProbed(t *testing.T) {
 }
 
 func TestFailedHealthCheckFindsAHangWithoutTraffic(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		require.ErrorContains(t, <-startFixture(t, &stubServer{silence: forever, healthError: context.DeadlineExceeded}).Failed(), "hang_timeout")
 	})
 }

@@ -5,12 +5,12 @@ import (
 	"log/slog"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest/mockserver"
@@ -44,7 +44,7 @@ func TestLoadWaitsForTheEnginesOfAKilledWorker(t *testing.T) {
 	require.NoError(t, killed.gate.lockFile.Close())
 
 	restarted := New(killed.config, filepath.Dir(killed.gate.lockPath), slog.New(slog.DiscardHandler))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		defer cancel()
 		require.ErrorContains(t, restarted.gate.beginStart(ctx), lockFileName)
