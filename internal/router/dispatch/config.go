@@ -16,6 +16,8 @@ type Config struct {
 	RolloutQueueTimeout time.Duration `yaml:"rollout_queue_timeout"`
 	// ResumeTimeout bounds an interrupted stream's wait for another worker.
 	ResumeTimeout time.Duration `yaml:"resume_timeout"`
+	// FirstTokenTimeout bounds a streamed request's wait for an engine's first output.
+	FirstTokenTimeout time.Duration `yaml:"first_token_timeout"`
 	// TokenTimeout is how long a resumable stream may wait for a token after its
 	// first, before it moves to another worker.
 	TokenTimeout time.Duration `yaml:"token_timeout"`
@@ -38,6 +40,7 @@ func DefaultConfig() Config {
 		QueueTimeout:        750 * time.Millisecond,
 		RolloutQueueTimeout: 20 * time.Second,
 		ResumeTimeout:       5 * time.Second,
+		FirstTokenTimeout:   10 * time.Minute,
 		TokenTimeout:        time.Minute,
 		StreamTimeout:       time.Hour,
 		AffinityLoadFactor:  1.25,
@@ -56,6 +59,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("rollout_queue_timeout %v must not be negative", c.RolloutQueueTimeout)
 	case c.ResumeTimeout <= 0:
 		return fmt.Errorf("resume_timeout %v must be positive", c.ResumeTimeout)
+	case c.FirstTokenTimeout <= 0:
+		return fmt.Errorf("first_token_timeout %v must be positive", c.FirstTokenTimeout)
 	case c.TokenTimeout <= 0:
 		return fmt.Errorf("token_timeout %v must be positive", c.TokenTimeout)
 	case c.StreamTimeout <= 0:

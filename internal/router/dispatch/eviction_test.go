@@ -82,3 +82,19 @@ func TestRequestThatAPeerEvictsWaitsAtItsOwnRouter(t *testing.T) {
 		client.requireReceived("epoch1 ok")
 	})
 }
+
+func TestUnansweredStreamFailsAtTheFirstTokenTimeout(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addWorker(2, digest1)
+		client := f.startRequest(&workerv1.Request{})
+		hung := f.receiveAttempt(0)
+		f.Start(&workerv1.Request{Body: []byte("unstreamed")}, &testClient{fixture: f})
+		unstreamed := f.receiveAttempt(0)
+		f.advanceTime(f.config.FirstTokenTimeout)
+		client.requireReceived("")
+		f.advanceTime(sweepInterval)
+		client.requireReceived("worker_failed")
+		require.True(t, hung.isCanceled())
+		require.False(t, unstreamed.isCanceled())
+	})
+}

@@ -111,6 +111,8 @@ func (m *monitor) checkTimeouts(stream *Stream, desired *controlv1.DesiredState,
 	switch {
 	case now.Sub(stream.startedAt) > m.config.StreamTimeout:
 		stream.fail(newFailure(CodeStreamTimeout, "the response took longer than the limit of %v", m.config.StreamTimeout))
+	case idleDuration > m.config.FirstTokenTimeout && stream.state == stateStarting && stream.request.GetIsStreamed() && !stream.isFromPeer:
+		stream.fail(newFailure(CodeWorkerFailed, "the engine sent no token within the limit of %v", m.config.FirstTokenTimeout))
 	case isDelayed && stream.retry.budget.HasExpired(now) && stream.retry.budget.GetWaitDuration(now) > spillTimeout:
 		stream.failWithoutSlot()
 	case isDelayed && m.shouldLeavePeer(stream.attempt, idleDuration, now):
