@@ -3,6 +3,8 @@
 format_version: 1
 extends: ../cutover/base/fleets.yaml
 topology: {site_count: 6, slots: 32, settings: {worker: {engine: {fake: {prefill_rate: 7560}}}}}
+# Only the first version is loaded by a start.
+model: {load_delay: 30s}
 traffic: {rate: 108}
 timeline: [{name: undo, at: upgrade.active + 30s}]
 cooldown: 21s

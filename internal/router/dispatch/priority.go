@@ -1,10 +1,12 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
 
@@ -12,6 +14,8 @@ const (
 	// Low priority leaves one in headroomDivisor of each worker's slots free, so that
 	// ordinary variation of the other traffic preempts nothing and keeps its affinity.
 	headroomDivisor = 20
+	// maxLowPriorityBacklog is the prefill backlog above which a worker is not idle, whatever its free slots.
+	maxLowPriorityBacklog = 50 * time.Millisecond
 	// memoryRetryInterval is how long an upstream that lacked the memory for a body gets none as large.
 	memoryRetryInterval = 500 * time.Millisecond
 )
@@ -48,6 +52,28 @@ func (w *worker) supportsPreemption() bool {
 	return w.status.GetClusterVersion() >= core.ClusterVersion4
 }
 
+// chooseIdleWorker places a low-priority request. None starts while a rollout has workers
+// out of service, because its prefill would delay the migrations and the queued requests.
+func (p *workerPool) chooseIdleWorker(request *slotRequest, isEligible func(*worker) bool) placement {
+	if p.isReloading() {
+		return placement{}
+	}
+	estimate := p.prefill.GetEstimate()
+	return p.chooseInView(request, viewIdle, func(candidate *worker) bool {
+		return isEligible(candidate) && candidate.supportsPreemption() && candidate.getBacklog(estimate) <= maxLowPriorityBacklog
+	})
+}
+
+func (p *workerPool) isReloading() bool {
+	return p.areDrainsAssigned && slices.ContainsFunc(p.members, func(listed *worker) bool {
+		return len(listed.status.drainingDigests) > 0 || slices.ContainsFunc(listed.status.GetReport().GetVersions(), isLoading) && len(listed.status.readyDigests) == 0
+	})
+}
+
+func isLoading(version *controlv1.WorkerVersion) bool {
+	return version.GetState() == controlv1.VersionState_VERSION_STATE_LOADING
+}
+
 func isLowPriority(request *workerv1.Request) bool {
 	return core.Priority(request.GetPriority()) == core.PriorityLow
 }
@@ -76,7 +102,6 @@ func (s *Stream) handlePreemption(source *upstream) {
 		return
 	}
 	s.retry.avoidsDraining = true
-	s.retry.budget.Renew(time.Now())
 	s.retryElsewhere(source, retryPreempted)
 }
 

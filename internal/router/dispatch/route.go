@@ -70,6 +70,10 @@ func (s *Stream) getSlotTimeout(now time.Time) time.Duration {
 	switch resumeTimeout := s.services.config.ResumeTimeout; {
 	case s.retry.ingressWait > 0:
 		return spill.TransferTimeout
+	case isLowPriority(s.request) && s.response.isPinned(): // A rollout extends no wait of low priority.
+		return resumeTimeout
+	case isLowPriority(s.request):
+		return s.services.config.QueueTimeout
 	case s.response.isPinned():
 		return max(s.services.scheduler.getResumptionTimeout(s.getDigest(), now), resumeTimeout)
 	case s.retry.budget.HasFailed():

@@ -88,7 +88,7 @@ func (p *workerPool) chooseLastResort(request *slotRequest) placement {
 // chooseWorker prefers a free slot to one that it must preempt.
 func (p *workerPool) chooseWorker(request *slotRequest, isEligible func(*worker) bool) placement {
 	if request.purpose == spill.PurposeLowPriority {
-		return p.chooseInView(request, viewIdle, func(candidate *worker) bool { return isEligible(candidate) && candidate.supportsPreemption() })
+		return p.chooseIdleWorker(request, isEligible)
 	}
 	if chosen := p.chooseInView(request, viewFree, isEligible); chosen.upstream != nil || chosen.isBusy {
 		return chosen
