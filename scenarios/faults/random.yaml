@@ -38,7 +38,7 @@ matrix:
     - {name: seed-6, traffic: {seed: 6}}
     - &waves
       name: waves-1
-      topology: {slots: 16}
+      topology: {slots: 16, settings: {control: {max_delay: 0s}}}
       model: {size: 2MB, load_delay: 3s, resident_version_limit: 1}
       traffic: {rate: 110, client_ids: {fraction: 0.95}}
       timeline: [{name: upgrade, expect: {deadline: 180s}}]

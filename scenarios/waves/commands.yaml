@@ -1,7 +1,7 @@
 # Operator commands between waves, on 2,400 slots at 60% utilization.
 format_version: 1
 extends: base/fleet.yaml
-topology: {site_count: 8, workers: 6}
+topology: {site_count: 8, workers: 6, settings: {control: {max_delay: 0s}}}
 model:
   load_delay: 10s
   versions: [{name: v1}, {name: v2}, {name: v3}]

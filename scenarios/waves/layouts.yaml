@@ -5,7 +5,7 @@ topology: {site_count: 6, workers: 8}
 model: {load_delay: 10s}
 traffic: {rate: 147.9}
 timeline:
-  - {name: upgrade, expect: {min_waves: 2}}
+  - {name: upgrade, rollout: {max_delay: 0s}, expect: {min_waves: 2}}
 cooldown: 20s
 matrix:
   - - {name: two-workers-a-site, topology: {site_count: 3, workers: 2, slots: 400}}

@@ -46,8 +46,8 @@ type LoadSample struct {
 type Load struct {
 	// Demands is indexed by cohort.
 	Demands [core.CohortCount]Demand
-	// Backlog is the number of requests that are open only because they have waited.
-	Backlog float64
+	// QueuedCount is the number of requests that wait for a slot, and Backlog of those that are open only because they have waited.
+	QueuedCount, Backlog float64
 	// youngerCounts and openCount are smoothed.
 	youngerCounts [controlapi.AgeLimitCount]float64
 	openCount     float64
@@ -59,6 +59,7 @@ func (l *Load) AddSample(sample *LoadSample, elapsed time.Duration) {
 	for _, count := range sample.CohortCounts {
 		openCount += count
 	}
+	l.QueuedCount = sample.QueuedCount
 	l.Backlog = min(advanceBacklog(l.Backlog, sample.QueuedCount, elapsed.Seconds(), l.getMeanDuration()), openCount)
 	demandShare := 1 - l.Backlog/max(openCount, 1)
 	weight := -math.Expm1(-elapsed.Seconds() / smoothingTimeConstant.Seconds())

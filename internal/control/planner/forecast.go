@@ -31,8 +31,14 @@ type forecast struct {
 	firstDemandLimit float64
 }
 
+// getQueueLimit returns the longest delay that a plan may add.
 func (p *planner) getQueueLimit() time.Duration {
-	return time.Duration(queueLimitShare * float64(p.QueueTimeout))
+	return max(time.Duration(queueLimitShare*float64(p.QueueTimeout))-p.getCurrentDelay(), 0)
+}
+
+// getCurrentDelay returns how long the fleet's requests already wait.
+func (p *planner) getCurrentDelay() time.Duration {
+	return toDuration(p.QueuedCount * p.meanDuration / max(p.totalStreams, 1))
 }
 
 // getDelayLimit returns the seconds for which the last wave may delay requests, if it moves remainingDemand.

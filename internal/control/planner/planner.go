@@ -93,8 +93,10 @@ type planner struct {
 	totalStreams float64
 	// meanDuration is the seconds of a mean stream, and reloadTime those of one round of reloads.
 	meanDuration, reloadTime float64
-	stepTurnovers            [stepCount]float64
-	margin                   margin
+	// minLoadDuration is how long half of the current loads have already taken.
+	minLoadDuration time.Duration
+	stepTurnovers   [stepCount]float64
+	margin          margin
 }
 
 // ComputePlan does not modify fleet.
@@ -148,9 +150,22 @@ func newPlanner(fleet *Fleet, policy Policy) *planner {
 	p.PrefillSlots, p.ColdPrefillSlots = min(p.PrefillSlots, maxPrefillSlots), min(p.ColdPrefillSlots, maxPrefillSlots)
 	p.totalStreams = p.SumDemand(core.GetAllCohorts()).GetStreamCount()
 	p.order, p.meanDuration, p.stepTurnovers = p.orderCohorts(), p.getMeanDuration(), p.computeStepTurnovers()
+	p.minLoadDuration = p.getMedianLoadPhase()
 	p.reloadTime = p.estimateReloadTime()
 	p.margin = p.newPreferredMargin()
 	return p
+}
+
+// getMedianLoadPhase counts ready workers as 0, so that a few loads that hang change no estimate.
+func (p *planner) getMedianLoadPhase() time.Duration {
+	durations := []time.Duration{0}
+	for index := range p.Workers {
+		if worker := &p.Workers[index]; worker.isPlanned(Incoming) && !worker.IsDraining() {
+			durations = append(durations, worker.PhaseDuration)
+		}
+	}
+	slices.Sort(durations)
+	return durations[(len(durations)-1)/2]
 }
 
 // estimateReloadTime returns the seconds that the slowest worker takes, among the fastest ones that together carry the load.

@@ -2,6 +2,9 @@ package planner
 
 import (
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
 )
@@ -42,4 +45,57 @@ func TestEachSiteKeepsCapacityForItsClients(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWorkersReloadInOrderOfCost(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit          func(workers []Worker)
+		expectedIndex int
+	}{
+		"the last by name":           {func([]Worker) {}, 9},
+		"one that swaps":             {func(workers []Worker) { workers[9].LoadDuration = restartTime }, 8},
+		"one whose streams can move": {func(workers []Worker) { workers[9].UnmovableStreamCount = 1 }, 8},
+		"one that is not serving":    {func(workers []Worker) { workers[2].States[Outgoing] = StateVerified }, 2},
+	} {
+		f := newTestFleet(1, 10, 100, swapTime).withLoad(0.85)
+		test.edit(f.Workers)
+		require.Equal(t, []int{test.expectedIndex}, f.listAssigned(), name)
+	}
+}
+
+// newPackedFleet has two sites whose clients have all moved, and one worker that Outgoing's streams no longer need.
+func newPackedFleet() *testFleet {
+	f := newTestFleet(2, 5, 100, swapTime).withMovedShare(1).withLoad(0.9).withIncoming(2, statesReady, 0)
+	f.Sites[0].StreamCounts[Outgoing], f.Sites[1].StreamCounts[Outgoing] = 380, 320
+	return f
+}
+
+func TestPackingDrainsWhereTheStreamsCanStayInTheirSite(t *testing.T) {
+	require.Equal(t, []int{0, 5, 9}, newPackedFleet().listAssigned())
+}
+
+func TestPackingPrefersASiteThatSpillsAllNewRequests(t *testing.T) {
+	f := newPackedFleet()
+	f.Workers[0].States, f.Workers[0].PhaseDuration = statesDraining, time.Minute
+	require.Equal(t, []int{0, 4, 5}, f.listAssigned())
+}
+
+func TestPackingStartsBeforeTheStreamsFit(t *testing.T) {
+	f := newPackedFleet()
+	f.Sites[1].StreamCounts[Outgoing] = 350
+	require.Len(t, f.listAssigned(), 3)
+}
+
+func TestDrainsAreRevokedWhenTheLoadReturns(t *testing.T) {
+	f := newTestFleet(10, 10, 100, restartTime).withClientIDs().withLoad(0.7).withIncoming(35, statesDraining, time.Second)
+	require.Len(t, f.listAssigned(), 28)
+}
+
+func TestWorkersThatHoldTwoVersionsCountOnce(t *testing.T) {
+	f := newTestFleet(1, 20, 100, restartTime).withClientIDs().withMovedShare(0.3).withLoad(0.6).withIncoming(5, statesReady, 0)
+	for index := range 5 {
+		f.Workers[index].IsSingleResident, f.Workers[index].States[Outgoing] = false, StateReady
+	}
+	// Incoming needs four of the five shared workers, and Outgoing 9.5 of the other 16.
+	require.Len(t, f.listAssigned(), 5+6)
 }

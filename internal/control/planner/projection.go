@@ -101,7 +101,7 @@ func (p *planner) newProjection(margin margin, isOptimistic bool) projection {
 }
 
 func (p *planner) newReload(worker *Worker) reload {
-	result := reload{slots: worker.Slots, drainTime: p.getDrainTime(worker.UnmovableStreamCount), loadTime: worker.LoadDuration.Seconds()}
+	result := reload{slots: worker.Slots, drainTime: p.getDrainTime(worker.UnmovableStreamCount), loadTime: max(worker.LoadDuration, p.minLoadDuration).Seconds()}
 	if worker.States[Outgoing] < StateDraining {
 		result.drainTime = 0
 	}

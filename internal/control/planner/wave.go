@@ -10,6 +10,8 @@ const (
 	// A wave waits a second if that reduces its delay by these many seconds. Within Policy.MaxDelay it
 	// avoids only making requests wait for the same workers. Above it, it seeks nearly the least delay.
 	minReductionWithinLimit, minReductionAboveLimit = 0.75, 0.25
+	// delayTolerance is the seconds by which a wave that cannot avoid a delay may exceed the least one.
+	delayTolerance = 1.5
 	// spillHorizon is the seconds of a first wave's requests for which a site should have slots of its own.
 	spillHorizon = 3
 )
@@ -30,8 +32,12 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 	case p.isLastWaveDue(state, forecast):
 		wave = p.remaining
 	case !forecast.queuedWave.IsEmpty():
-		if p.isWaveDue(state, forecast.queuedWave, p.getQueueLimit().Seconds()) {
+		// The delays of several such waves must not add up.
+		isQueueShort := p.isFirstWave() || p.getCurrentDelay().Seconds() <= delayTolerance
+		if isQueueShort && p.isWaveDue(state, forecast.queuedWave, min(forecast.delay+delayTolerance, p.getQueueLimit().Seconds())) {
 			wave = forecast.queuedWave
+		} else {
+			wave = p.selectPartialWave(0)
 		}
 	case forecast.roundCount > 1 || p.IsRollback:
 		wave = p.selectPartialWave(state.findDemandLimit())

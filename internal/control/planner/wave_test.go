@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/gulmora/gulmora/internal/core"
 )
 
@@ -29,4 +31,63 @@ func TestRollbackReturnsAllClientsThatTheLoadedSlotsCarry(t *testing.T) {
 			t.Errorf("%d loaded workers: the slack is %.3f, expected %v to %v", loadedCount, spareShare, minSlackShare, slackShare)
 		}
 	}
+}
+
+func TestWaveEqualizesAnOverloadedOutgoingVersion(t *testing.T) {
+	// 100 slots serve 90% of the load, and the other 100 serve 10%.
+	f := newTestFleet(2, 10, 10, restartTime).withClientIDs().withMovedShare(0.1).withLoad(1.1).withIncoming(10, statesReady, 0)
+	require.InDelta(t, 0.4, f.getWaveShare(), 0.02)
+}
+
+func TestNoWaveFillsTheSlotsThatTheLastOneNeeds(t *testing.T) {
+	f := newTestFleet(10, 10, 100, restartTime).withClientIDs().withMovedShare(0.7).withLoad(0.6)
+	f.withIncoming(55, statesReady, 0).withIncoming(20, statesLoading, time.Minute)
+	require.Zero(t, f.getWaveShare())
+}
+
+func TestLastWaveAcceptsADelayOnlyWhileReloadsAreBrief(t *testing.T) {
+	for loadDuration, isLast := range map[time.Duration]bool{15 * time.Second: true, 25 * time.Second: false} {
+		f := newTestFleet(10, 10, 100, loadDuration).withClientIDs().withMovedShare(0.5).withLoad(0.6).withIncoming(50, statesReady, 0)
+		require.Equal(t, isLast, f.computePlan().Wave == f.Cohorts[Outgoing], loadDuration)
+	}
+}
+
+func TestBusyCohortsMoveWhenTheyFit(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newTestFleet(10, 10, 100, restartTime).withClientIDs().withLoad(0.4).withIncoming(30, statesReady, 0)
+		f.Seed, f.Demands[7] = seed, Demand{2000, 2000}
+		require.True(t, f.computePlan().Wave.Contains(7))
+	}
+}
+
+func TestCanaryHasClientsOfAverageDemand(t *testing.T) {
+	f := newTestFleet(10, 10, 100, swapTime).withClientIDs().withLoad(0.6).withIncoming(30, statesReady, 0)
+	for cohort := range f.Demands {
+		if cohort%2 == 0 {
+			f.Demands[cohort] = Demand{}
+		}
+	}
+	f.CanaryShare = 0.05
+	for cohort := range f.computePlan().Wave.All() {
+		require.NotZero(t, f.Demands[cohort].Current)
+	}
+	require.NotZero(t, f.getWaveShare())
+}
+
+func TestSlowWorkerThatHoldsTwoVersionsDelaysOnlyTheSlack(t *testing.T) {
+	f := newTestFleet(1, 10, 100, restartTime).withLoad(0.77).withIncoming(8, statesReady, 0).withIncoming(2, statesLoading, 0)
+	for index := range f.Workers {
+		f.Workers[index].IsSingleResident, f.Workers[index].States[Outgoing] = false, StateReady
+	}
+	f.MaxDelay, f.IsCapacityGrowing = 0, true
+	require.Zero(t, f.getWaveShare())
+	f.IsCapacityGrowing = false
+	require.Equal(t, 1.0, f.getWaveShare())
+}
+
+func TestFullFleetMovesOneWorkerAtATimeWhileItsQueueIsShort(t *testing.T) {
+	f := newTestFleet(1, 10, 100, 25*time.Second).withClientIDs().withMovedShare(0.3).withLoad(0.96).withIncoming(3, statesReady, 0)
+	require.InDelta(t, 0.11, f.getWaveShare(), 0.01)
+	f.QueuedCount = 300
+	require.Zero(t, f.getWaveShare())
 }
