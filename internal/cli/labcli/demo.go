@@ -21,9 +21,10 @@ func NewDemoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Watch a rollout, a site failure and an automatic rollback on a local cluster",
 		Long: `Start five sites on this machine, send them streaming traffic, and roll out a
-fine-tune while one site fails. The weights travel coded, and clients move in waves.
-The site returns and catches up. A bad release follows, and its canary rolls it
-back. Then check every token that the clients received and print the timings.
+fine-tune while one site fails. The weights travel coded, and the engines swap them.
+The site returns and catches up, and the release is rolled back after it has replaced
+the old version in every engine. A bad release follows, and its canary rolls it back.
+Then check every token that the clients received and print the timings.
 
 The demo takes under 2 minutes on 2 cores, needs no root, and deletes its files.`,
 		Example: "  gulmora demo",

@@ -71,7 +71,7 @@ func (p *planner) forecastWaves(margin margin) forecast {
 			return result
 		}
 		wave := p.selectCohorts(remaining, state.findDemandLimit())
-		isSettled := state.outgoingStreams-state.getOutgoingDemand() <= minWaveShare*p.totalStreams
+		isSettled := state.outgoingStreams-state.getOutgoingDemand() <= minWaveShare*p.totalStreams && state.queuedCount <= delayTolerance*p.totalStreams/p.meanDuration
 		if p.isNegligible(wave) && isSettled && (wasSettled || result.roundCount == 0 && p.isFirstWave()) {
 			if wave = p.selectSmallestWave(remaining); result.roundCount == 0 {
 				result.queuedWave = wave

@@ -13,6 +13,8 @@ const (
 	migrationPrefillRatio = 1.2
 	// minSparePrefillShare is the least share of a version's prefill that migrations get.
 	minSparePrefillShare = 0.1
+	// settlingStreamCount is how many mean streams it takes for almost all open streams to end.
+	settlingStreamCount = 4
 	// minDemand gives an idle fleet an arrival rate, so that the delay of a request is defined.
 	minDemand = 1e-3
 	// The steps of a projection start at firstStep seconds, and grow by stepGrowth each, to a horizon of about an hour.
@@ -192,9 +194,14 @@ func (j *projection) advanceStreams(index int, seconds float64) {
 	j.queuedCount = max(excess+j.backlog, prefillQueue, 0)
 }
 
-// predictDelay returns the longest wait of a request if no other wave follows, or a value above delayLimit.
+// predictDelay returns the longest wait of a request, or a value above delayLimit. If another
+// wave can follow, that is until the workers that this one frees have reloaded.
 func (j projection) predictDelay(delayLimit float64) float64 {
-	_, delay := j.advance(math.Inf(1), delayLimit)
+	horizon := math.Inf(1)
+	if j.getOutgoingDemand() > minWaveShare*j.totalStreams {
+		horizon = j.reloadTime + settlingStreamCount*j.meanDuration
+	}
+	_, delay := j.advance(horizon, delayLimit)
 	return delay
 }
 

@@ -15,11 +15,11 @@ matrix:
   - - {name: staging, timeline: [{name: fault, at: upgrade.staged(50%)}]}
     - {name: commit, timeline: [{name: fault, at: upgrade.proposed}]}
     - {name: cutover, timeline: [{name: fault, at: upgrade.committed + 50ms}]}
-    # One resident version at 55% utilization, with a load of two mean streams, needs waves to delay no request.
+    # One resident version at 60% utilization, with a load of two mean streams, needs waves to delay no request.
     - name: wave
       topology: {slots: 16}
       model: {size: 2MB, load_delay: 3s, resident_version_limit: 1}
-      traffic: {rate: 110, client_ids: {fraction: 0.95, plain_key_fraction: 0.3}}
+      traffic: {rate: 125, client_ids: {fraction: 0.95, plain_key_fraction: 0.3}}
       timeline:
         - {name: upgrade, at: 5s, rollout: {max_delay: 0s}, expect: {min_waves: 2, deadline: 120s}}
         - {name: fault, at: upgrade.wave(2)}
