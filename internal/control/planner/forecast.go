@@ -71,11 +71,12 @@ func (p *planner) forecastWaves(margin margin) forecast {
 			return result
 		}
 		wave := p.selectCohorts(remaining, state.findDemandLimit())
-		isSettled := state.outgoingStreams-state.getOutgoingDemand() <= minWaveShare*p.totalStreams && state.queuedCount <= delayTolerance*p.totalStreams/p.meanDuration
+		isSettled := state.outgoingStreams-state.getOutgoingDemand() <= minWaveShare*p.totalStreams
 		if p.isNegligible(wave) && isSettled && (wasSettled || result.roundCount == 0 && p.isFirstWave()) {
 			if wave = p.selectSmallestWave(remaining); result.roundCount == 0 {
 				result.queuedWave = wave
 			}
+			state.queuedCount, state.backlog = 0, 0 // Such a wave waits for a short queue.
 			queueLimit := p.getQueueLimit().Seconds()
 			delay := state.withDemand(p.getMovedDemand(remaining.Subtract(wave))).predictDelay(queueLimit)
 			if delay > max(queueLimit, negligibleDelay) {

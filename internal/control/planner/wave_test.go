@@ -86,7 +86,7 @@ func TestSlowWorkerThatHoldsTwoVersionsDelaysOnlyTheSlack(t *testing.T) {
 }
 
 func TestFullFleetMovesOneWorkerAtATimeWhileItsQueueIsShort(t *testing.T) {
-	f := newTestFleet(1, 10, 100, 25*time.Second).withClientIDs().withMovedShare(0.3).withLoad(0.92).withIncoming(3, statesReady, 0)
+	f := newTestFleet(1, 10, 100, 25*time.Second).withClientIDs().withMovedShare(0.3).withLoad(0.93).withIncoming(3, statesReady, 0)
 	require.InDelta(t, 0.11, f.getWaveShare(), 0.01)
 	f.QueuedCount = 300
 	require.Zero(t, f.getWaveShare())
