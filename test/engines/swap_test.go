@@ -64,7 +64,6 @@ func (f *fleet) startOtherVersion(t *testing.T, flags ...string) {
 
 // The subtests share one fleet, because each start of vLLM takes 20 s of CPU.
 func TestSwapsOnVLLM(t *testing.T) {
-	t.Parallel()
 	const workerCount = 3
 	server, faults := enginetest.GetSwappingVLLMServer(t)
 	load, lab := newExactLoad(t, server), startSwapFleet(t, server, workerCount)
@@ -128,7 +127,6 @@ func findAffectedWorker(t *testing.T, lab *fleet, faults enginetest.VLLMFaults) 
 }
 
 func TestStaleDerivedTensorOnVLLMForbidsSwaps(t *testing.T) {
-	t.Parallel()
 	for kind, expected := range map[string]string{"closure": "its logprobs", "attribute": "a tensor that the engine derives"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

@@ -105,7 +105,6 @@ func startEndlessStream(ctx context.Context, loaded engine.Instance) *signalingS
 
 // The subtests share one process, because each start of vLLM takes 20 s of CPU.
 func TestSwapOnVLLMWithTwoRanks(t *testing.T) {
-	t.Parallel()
 	server, faults := enginetest.GetSwappingVLLMServer(t)
 	newEngine := func() *Engine {
 		// vLLM's own choice of a port for its ranks is in the ephemeral range, where another socket can take it first.
