@@ -1,5 +1,5 @@
 # Prompts of 12,035 tokens, as in Mooncake's conversation trace. With warm prefix caches,
-# prefill keeps an engine 30% busy. A swap empties its cache.
+# which hold 38% of their tokens, prefill keeps an engine 30% busy. A swap empties its cache.
 format_version: 1
 extends: base/fleets.yaml
 topology: {settings: {worker: {engine: {fake: {prefix_cache_tokens: 1000000}}}}}
@@ -14,8 +14,8 @@ windows:
   - {name: rollback, baseline: steady, max_p99_increase: 3s}
 matrix:
   - - name: 6-sites
-      topology: {site_count: 6, slots: 32, settings: {worker: {engine: {fake: {prefill_rate: 47000}}}}}
+      topology: {site_count: 6, slots: 32, settings: {worker: {engine: {fake: {prefill_rate: 48500}}}}}
       traffic: {rate: 118.3}
     - name: 12-sites
-      topology: {site_count: 12, slots: 50, settings: {worker: {engine: {fake: {prefill_rate: 73000}}}}}
+      topology: {site_count: 12, slots: 50, settings: {worker: {engine: {fake: {prefill_rate: 75000}}}}}
       traffic: {rate: 369.7}
