@@ -41,3 +41,19 @@ From the crash until the cancellation commits, in virtual time with round trips 
 
 On real processes, `gulmora lab run scenarios/faults/early-release.yaml --case released/silent-crash` in alternating runs on a busy
 32-core host delayed the slowest first token by 1.49, 1.49 and 1.47 s before, and by 1.18, 1.27 and 1.23 s after.
+
+## A leader that is slow, not dead
+
+`leader/cutover/slow-machine` once refused 142 requests, because a throttled leader was replaced only after the routers' 3 s. A leader that
+returns between a pre-vote and the vote wins its followers back, and then loses its term to a candidate that cannot win. Nobody campaigns
+again for a whole election timeout. A member that supports a candidate in an urgent failover now ignores the old leader for one campaign slot (375 ms).
+The starvation discount was suspected first; it now extends a release only once, by at most 250 ms.
+
+Time until a release has an outcome, with a leader that stops for 0.2-0.8 s at a time, 600 seeds
+(`go test ./internal/control/simulation -v -run Throttled -seeds 1200`):
+
+| | Median, s | p99, s | Maximum, s |
+| --- | --- | --- | --- |
+| Before early pre-votes | 1.04 | 5.50 | 5.77 |
+| Early pre-votes | 0.86 | 4.95 | 5.47 |
+| Both | 0.82 | 1.58 | 2.40 |

@@ -32,6 +32,9 @@ type electionTimer struct {
 	lastLeaderID    uint64
 	// deferredPreVote is the last request since the leader's last message. It is answered if the leader stays silent.
 	deferredPreVote *raftpb.Message
+	// pledgeTickCount is the number of ticks for which this member still ignores the leader of pledgeTerm.
+	pledgeTickCount int
+	pledgeTerm      uint64
 	// votesExpiry ends the vote lifetime of this member's latest vote requests.
 	votesExpiry clock.Deadline
 	// votesRequestedTerm is the term of those requests.
@@ -55,6 +58,7 @@ func (r *Replica) tickElection() error {
 		return nil
 	}
 	r.election.silentTickCount++
+	r.election.pledgeTickCount = max(r.election.pledgeTickCount-1, 0)
 	timeoutTickCount := countTicks(r.options.Config.ElectionTimeout)
 	isUrgent, marginTickCount := r.options.Application.IsFailoverUrgent(), campaignMarginTickCount
 	if isUrgent {
@@ -73,6 +77,7 @@ func (r *Replica) tickElection() error {
 	}
 	// A restarted voter knows no last leader, so two voters can share a slot. Retries use the plain name order.
 	r.election.silentTickCount, r.election.lastLeaderID = 0, 0
+	r.recordPledge()
 	return r.raft.Campaign()
 }
 

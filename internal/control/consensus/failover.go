@@ -32,6 +32,29 @@ func (r *Replica) requestPreVotes() {
 	}
 }
 
+func (r *Replica) observePreVote(request *raftpb.Message) {
+	switch status := r.raft.BasicStatus(); {
+	case status.Lead != raft.None:
+		r.election.deferredPreVote = request // Raft ignores it while it has a leader.
+	case request.GetTerm() > status.GetTerm() && getCandidatePosition(request).Compare(r.lastPosition.Position) >= 0:
+		r.recordPledge()
+	}
+}
+
+// recordPledge makes a member that supports a candidate in an urgent failover ignore the old leader for one
+// campaign slot. A slow leader could otherwise return between the pre-vote and the vote, lose its term to a
+// candidate that can no longer win, and leave the group without a leader for a whole election timeout.
+func (r *Replica) recordPledge() {
+	if r.options.Application.IsFailoverUrgent() {
+		r.election.pledgeTickCount = countTicks(r.options.Config.ElectionTimeout) / campaignSlotsPerTimeout
+		r.election.pledgeTerm = r.raft.BasicStatus().GetTerm()
+	}
+}
+
+func (r *Replica) isPledgedAgainst(message *raftpb.Message) bool {
+	return r.election.pledgeTickCount > 0 && isFromLeader(message) && message.GetTerm() == r.election.pledgeTerm
+}
+
 // proposeFailoverEntry must run as soon as this member has won an election.
 func (r *Replica) proposeFailoverEntry() error {
 	if !r.options.Application.IsFailoverUrgent() {

@@ -204,11 +204,11 @@ func (r *Replica) Step(message Message) error {
 }
 
 func (r *Replica) stepRaft(message *raftpb.Message) error {
-	if r.raft == nil || message.GetTo() != r.raftID || !r.isElectionMessageAllowed(message) {
+	if r.raft == nil || message.GetTo() != r.raftID || !r.isElectionMessageAllowed(message) || r.isPledgedAgainst(message) {
 		return nil
 	}
-	if message.GetType() == raftpb.MsgPreVote && r.raft.BasicStatus().Lead != raft.None {
-		r.election.deferredPreVote = message // Raft ignores it while it has a leader.
+	if message.GetType() == raftpb.MsgPreVote {
+		r.observePreVote(message)
 	}
 	if isFromLeader(message) && message.GetTerm() >= r.raft.BasicStatus().GetTerm() {
 		if r.hasLostEntries(message) {

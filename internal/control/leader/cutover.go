@@ -100,8 +100,10 @@ func (s step) proposeEarlyRelease(begin *controlv1.BeginRelease) {
 		return
 	}
 	isAppended := s.propose(proposal{
-		entry:     &controlv1.Entry{Operation: &controlv1.Entry_BeginRelease{BeginRelease: begin}},
-		onApplied: func(outcome) { s.releaseDeadline = s.readClock().Add(s.config.EarlyReleaseTimeout) },
+		entry: &controlv1.Entry{Operation: &controlv1.Entry_BeginRelease{BeginRelease: begin}},
+		onApplied: func(outcome) {
+			s.releaseDeadline, s.isReleaseExtended = s.readClock().Add(s.config.EarlyReleaseTimeout), false
+		},
 	})
 	if isAppended {
 		s.options.Logger.Info("release proposed", "epoch", begin.GetEpoch(), "attempt", begin.GetAttempt())

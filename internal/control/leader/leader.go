@@ -41,8 +41,9 @@ type leader struct {
 	fence fence
 	// releaseDeadline is when this leader's attempt at early release is canceled.
 	// It is zero for an attempt of an earlier leader, which is canceled at once.
-	releaseDeadline clock.Instant
-	progress        *rolloutProgress
+	releaseDeadline   clock.Instant
+	isReleaseExtended bool
+	progress          *rolloutProgress
 	// bakeReview is nil unless a rollout is baking.
 	bakeReview *bakeReview
 

@@ -19,7 +19,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
-	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
 )
 
@@ -143,15 +142,13 @@ func TestFailoverTime(t *testing.T) {
 	}
 }
 
-// TestUrgentFailoverTime measures virtual time from the leader's crash in an early release until a new leader has canceled it.
-func TestUrgentFailoverTime(t *testing.T) {
-	t.Parallel()
-	var durations []time.Duration
-	for seed := range *seedCount / 4 {
-		w := startStableFleet(t, seed, 5, 250*time.Millisecond)
-		countControls := func(phase controlv1.CutoverPhase) (count int) {
+// measureReleaseOutcome returns the sorted virtual times from a fault of the leader, in an early release, until some member knows the release's outcome.
+func measureReleaseOutcome(t *testing.T, runCount uint64, minRoundTrip time.Duration, injectFault func(*world, *controlNode)) (durations []time.Duration) {
+	for seed := range runCount {
+		w := startStableFleet(t, seed, 5, minRoundTrip)
+		countControls := func(isReleasing bool) (count int) {
 			for _, control := range w.controls {
-				if control.application != nil && control.application.GetState().GetDesiredState().GetPhase() == phase {
+				if control.application != nil && control.application.IsFailoverUrgent() == isReleasing {
 					count++
 				}
 			}
@@ -160,15 +157,36 @@ func TestUrgentFailoverTime(t *testing.T) {
 		w.operator.executeCommand(newStartCommand("v1", nil), nil)
 		require.True(t, w.runUntil(2*time.Minute, func() bool { return w.checker.visibleEpoch == 1 }))
 		w.operator.executeCommand(newStartCommand("v2", nil), nil)
-		require.True(t, w.runUntil(3*time.Minute, func() bool { return countControls(controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING) == len(w.controls) }))
-		crashedAt := w.now
-		w.findLeader().crashProcess()
-		require.True(t, w.runUntil(4*time.Minute, func() bool { return countControls(controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING) < len(w.controls)-1 }))
-		durations = append(durations, w.now-crashedAt)
+		require.True(t, w.runUntil(3*time.Minute, func() bool { return countControls(false) == 0 }))
+		injectedAt := w.now
+		injectFault(w, w.findLeader())
+		require.True(t, w.runUntil(4*time.Minute, func() bool { return countControls(false) > 0 }))
+		durations = append(durations, w.now-injectedAt)
 	}
 	slices.Sort(durations)
-	t.Logf("round trips of 250ms: median %v, maximum %v", durations[len(durations)/2], slices.Max(durations))
+	t.Logf("median %v, p99 %v, maximum %v", durations[len(durations)/2], durations[len(durations)*99/100], slices.Max(durations))
+	return durations
+}
+
+func TestUrgentFailoverTime(t *testing.T) {
+	t.Parallel()
+	durations := measureReleaseOutcome(t, *seedCount/4, 250*time.Millisecond, func(_ *world, leader *controlNode) { leader.crashProcess() })
 	require.Less(t, slices.Max(durations), 1200*time.Millisecond)
+}
+
+// A leader that returns in mid-election must not make that election fail: routers refuse requests after 3 s.
+func TestEarlyReleaseEndsUnderAThrottledLeader(t *testing.T) {
+	t.Parallel()
+	durations := measureReleaseOutcome(t, *seedCount/2, 80*time.Millisecond, func(w *world, leader *controlNode) {
+		var throttle func()
+		throttle = func() {
+			length := w.drawUniform(200*time.Millisecond, 800*time.Millisecond)
+			leader.pauseFor(length)
+			w.runAfter(length+time.Millisecond, throttle)
+		}
+		throttle()
+	})
+	require.Less(t, slices.Max(durations), 3*time.Second)
 }
 
 func (w *world) hasLeader() bool { return w.findLeader() != nil }
