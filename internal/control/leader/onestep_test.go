@@ -88,10 +88,12 @@ func TestClientsFollowAPassedCanaryInOneStep(t *testing.T) {
 func TestVersionThatLoadsSlowerThanForecastRefusesNothing(t *testing.T) {
 	t.Parallel()
 	f := newLoadedFleet(t, newSmallSwapOptions(0.65))
-	for index, worker := range f.workers {
-		worker.extraLoadTime = time.Duration(60+index) * time.Second
+	for _, worker := range f.workers {
+		worker.extraLoadTime = time.Minute
 	}
-	require.True(t, f.measureCutover(startV2).isStalled)
+	f.execute(startV2)
+	f.runFor(4 * time.Minute)
+	require.Equal(t, "stalled", f.getRolloutState())
 	require.Zero(t, f.refusalCount)
 }
 
@@ -191,4 +193,20 @@ func TestMeasureCutoverFaults(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEstimateIsStableDuringABake(t *testing.T) {
+	t.Parallel()
+	options := newSwapOptions(0.62)
+	options.anonymousShare, options.loadTime = 0, 30*time.Second
+	f := newLoadedFleet(t, options)
+	f.execute(`start_rollout {version: "v2" options {canary_share: 0.01 bake {seconds: 600}}}`)
+	f.runFor(time.Minute)
+	var waveCounts []uint32
+	for range 30 {
+		f.runFor(2 * time.Second)
+		waveCounts = append(waveCounts, f.getStatus().GetRollout().GetProgress().GetEstimatedWaveCount())
+	}
+	require.GreaterOrEqual(t, slices.Min(waveCounts), uint32(3))
+	require.LessOrEqual(t, slices.Max(waveCounts)-slices.Min(waveCounts), uint32(1), waveCounts)
 }
