@@ -41,3 +41,16 @@ An upstream's table holds `*Stream`, not an interface. The receiver reads each s
 
 Deleting the flag would have made every released router strip `response_id` from its requests to upgraded nodes. The field
 keeps its number and now carries the sender's cluster version, which a `bool` field decodes as true.
+
+## CPU
+
+The host was too busy to resolve 2% in the router benchmark: two alternate runs gave 17.1 and 18.8 µs a token. The package was therefore timed without sockets, with 1,000 streams
+of 211 tokens on 20 workers, as the best of 60 rounds in three alternate runs.
+
+| | Token | Request |
+| --- | --- | --- |
+| Before | 113-122 ns | 3.0-3.5 µs |
+| After the split | 125-127 ns | 3.9 µs |
+| With the prefill estimate, the pools and priorities | 124-128 ns | 4.6-5.0 µs |
+
+A stream of 211 tokens costs the router about 3,600 µs, so both steps together add about 0.1%.

@@ -42,7 +42,7 @@ type Buffer struct {
 	// releasedAt is when the client got its last token.
 	releasedAt time.Time
 	outputs    []openaiwire.Output
-	// stepCount is the outputs that have tokens. Each lasts the client for one gap.
+	// stepCount is the outputs that the client sees. Each lasts the client for one gap.
 	stepCount, reserveCount, sealedCount int
 	coverage                             time.Duration
 	// fillStartedAt is the last entry into stateFilling.
@@ -66,9 +66,18 @@ func (b *Buffer) GetCoverage() time.Duration { return b.coverage }
 func (b *Buffer) Append(output openaiwire.Output) {
 	output.Data = slices.Clone(output.Data)
 	b.outputs = append(b.outputs, output)
-	if output.CountNewTokens() > 0 {
+	if isStep(output) {
 		b.stepCount++
 	}
+}
+
+// isStep is false for tokens without text, such as those that an engine's parser consumes.
+func isStep(output openaiwire.Output) bool {
+	var text []byte
+	for records := output.Data; output.Kind == openaiwire.OutputText && len(records) > 0 && len(text) == 0; {
+		text, _, records = openaiwire.CutRecord(records)
+	}
+	return len(text) > 0
 }
 
 // IsReady reports whether the reserve hides the coverage. It is also true once a source that
@@ -128,7 +137,7 @@ func (b *Buffer) TakeDue(now time.Time) []openaiwire.Output {
 // countOutputs returns the length of the shortest prefix that has stepCount steps.
 func (b *Buffer) countOutputs(stepCount int) (outputCount int) {
 	for ; stepCount > 0; outputCount++ {
-		if b.outputs[outputCount].CountNewTokens() > 0 {
+		if isStep(b.outputs[outputCount]) {
 			stepCount--
 		}
 	}

@@ -12,6 +12,10 @@ import (
 
 var startTime = time.Unix(1e9, 0)
 
+func newToken(text string) openaiwire.Output {
+	return openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: 1, Data: openaiwire.AppendRecord(nil, []byte(text), []byte("1,"))}
+}
+
 type migrationResult struct {
 	isOverrun                bool
 	longestGap, fillDuration time.Duration
@@ -26,14 +30,14 @@ func simulateMigration(t *testing.T, tokenInterval, coverage, prefillDuration ti
 	receive := func(elapsed time.Duration, outputs []openaiwire.Output) {
 		for _, output := range outputs {
 			clientCount++
-			require.Equal(t, fmt.Sprint(clientCount), string(output.Data))
+			require.Equal(t, newToken(fmt.Sprint(clientCount)), output)
 			result.longestGap, lastTokenAt = max(result.longestGap, elapsed-lastTokenAt), elapsed
 		}
 	}
 	for elapsed := time.Duration(0); ; elapsed += time.Millisecond {
 		if elapsed > 0 && elapsed%tokenInterval == 0 {
 			sourceCount++
-			buffer.Append(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: 1, Data: fmt.Append(nil, sourceCount)})
+			buffer.Append(newToken(fmt.Sprint(sourceCount)))
 		}
 		receive(elapsed, buffer.TakeDue(startTime.Add(elapsed)))
 		if checkpointCount < 0 && buffer.IsReady(startTime.Add(elapsed)) {
@@ -73,18 +77,19 @@ func TestFullReservePassesTokensAtTheSourcesRate(t *testing.T) {
 	buffer := NewBuffer(time.Millisecond, startTime, startTime)
 	buffer.SetCoverage(2 * MaxGap)
 	for index := range 10 {
-		buffer.Append(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: 1})
+		buffer.Append(newToken("a"))
 		require.Len(t, buffer.TakeDue(startTime), min(index/2, 1))
 	}
 }
 
-func TestTemplateLeavesOnlyWithTheTokenThatFollowsIt(t *testing.T) {
+func TestOutputWithoutTextLeavesOnlyWithTheTextThatFollowsIt(t *testing.T) {
 	buffer := NewBuffer(0, startTime, startTime)
 	buffer.Seal()
 	buffer.Append(openaiwire.NewTemplate(nil, nil))
+	buffer.Append(newToken(""))
 	require.Empty(t, buffer.TakeDue(startTime.Add(time.Minute)))
 	require.False(t, buffer.IsOverrun())
-	buffer.Append(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: 1})
-	require.Len(t, buffer.TakeDue(startTime.Add(time.Minute)), 2)
+	buffer.Append(newToken("a"))
+	require.Len(t, buffer.TakeDue(startTime.Add(time.Minute)), 3)
 	require.True(t, buffer.IsOverrun())
 }
