@@ -131,6 +131,19 @@ func TestRolledBackVersionStaysWithdrawnAfterRestoreOfAnEarlierBackup(t *testing
 	}
 }
 
+func TestUndoEndsABakeThatARestoreResumed(t *testing.T) {
+	f := newFleet(t, true)
+	backup := f.takeBackup()
+	f.execute(`start_rollout {version: "v2" options {canary_share: 0.1 bake {seconds: 3600}}}`)
+	f.runFor(4 * time.Second)
+	f.restoreBackup(backup)
+	f.runUntilRecovered()
+	require.EqualValues(t, 1, f.getStatus().GetRollout().GetWaveCount())
+	f.execute(`undo_rollout {}`)
+	f.runUntilState("active")
+	require.Equal(t, "v1", f.getStatus().GetVersion())
+}
+
 func TestRestoreKeepsEachWorkersAssignment(t *testing.T) {
 	f := newFleet(t, true)
 	backup := f.takeBackup()

@@ -79,7 +79,8 @@ func (a *checkedApplication) Apply(entry consensus.Entry) error {
 	if isNewWave && controlapi.IsWavePending(after) {
 		w.checker.checkWave(a.GetState(), entry.Position)
 	}
-	if after.GetLogIndex() == entry.Index {
+	// Workers never followed the state that precedes the end of a recovery.
+	if after.GetLogIndex() == entry.Index && !wasRecovering {
 		w.checker.checkAssignedCapacity(a.GetState(), residents, w.checker.proposals[entry.Position])
 	}
 	if after.GetPhase() != previousPhase {

@@ -89,6 +89,10 @@ func countMovingCohorts(desired *controlv1.DesiredState, version string) (count 
 	return count
 }
 
+func (w *worker) isDrainedIn(desired *controlv1.DesiredState) bool {
+	return slices.Contains(desired.GetRegistry().GetDrainedSites(), string(w.Site))
+}
+
 // hasAcceptedShedding also covers an idle fleet, in which nothing is shed.
 func hasAcceptedShedding(rollout *controlv1.Rollout, proposal proposalRecord) bool {
 	return rollout.GetOptions().GetUrgent() || rollout.GetOptions().GetAcceptShedding() || proposal.cohortStreamCount == 0
@@ -123,8 +127,7 @@ func (c *checker) checkLoadedCapacity(state *state.State, proposal proposalRecor
 	// These slots were visible to the leader for as long as any of its reports can be old.
 	previous := desired.GetPrevious().GetName()
 	previousSlotCount := c.world.sumAssignedSlots(desired, previous, func(counted *worker) bool {
-		isDrained := slices.Contains(desired.GetRegistry().GetDrainedSites(), string(counted.Site))
-		return !isDrained && counted.unavailableAt[previous] < c.getOldestSample(proposal.proposedAt)
+		return !counted.isDrainedIn(desired) && counted.unavailableAt[previous] < c.getOldestSample(proposal.proposedAt)
 	})
 	countExcessStreams := func(cohortCount int) int {
 		return max(cohortCount*proposal.cohortStreamCount-slotCount, 0) + max((clientCohortCount-cohortCount)*proposal.cohortStreamCount-previousSlotCount, 0)
@@ -151,7 +154,15 @@ func (c *checker) checkAssignedCapacity(state *state.State, previousResidents []
 	}
 	for index, moved := range c.world.listWorkers() {
 		version := previousResidents[index]
-		if version == "" || version == controlapi.GetResidentVersion(desired, moved.Name).GetName() {
+		destination := controlapi.GetResidentVersion(desired, moved.Name).GetName()
+		if version == "" || version == destination {
+			continue
+		}
+		// After a loss of workers, a version may have to share its workers with an overloaded one.
+		destinationSlotCount := c.world.sumAssignedSlots(desired, destination, func(counted *worker) bool {
+			return counted != moved && !counted.isDrainedIn(desired) && counted.unavailableAt[destination] < c.getOldestSample(proposal.proposedAt)
+		})
+		if destinationSlotCount < cohortCounts[destination]*proposal.cohortStreamCount {
 			continue
 		}
 		slotCount := c.world.sumAssignedSlots(desired, version, func(*worker) bool { return true })

@@ -35,7 +35,7 @@ func copyWithoutProgress(rollout *controlv1.Rollout) *controlv1.Rollout {
 	}
 	copied := proto.CloneOf(rollout)
 	copied.Started, copied.Committed, copied.BakeStarted = nil, nil, nil
-	copied.Shares, copied.BakeEvidence, copied.WaveCount, copied.ReleasedEarly = nil, nil, 0, false
+	copied.Shares, copied.BakeEvidence, copied.Waves, copied.ReleasedEarly = nil, nil, nil, false
 	return copied
 }
 
@@ -53,11 +53,9 @@ func (t transition) restoreServingState(finish *controlv1.FinishRecovery) error 
 	rollout := t.appendRollout(serving.GetCurrent().GetName())
 	rollout.Kind = controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY
 	if unfinished := serving.GetUnfinishedRollout(); unfinished != nil {
+		// It keeps its kind, so that commands such as an undo mean what they did before the loss.
 		proto.Merge(rollout, unfinished)
 		rollout.Id, rollout.State, rollout.Epoch = t.index, controlv1.RolloutState_ROLLOUT_STATE_STAGING, 0
-		if !IsRollback(unfinished) {
-			rollout.Kind = controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY
-		}
 	}
 	t.desired.PreviousEpoch, t.desired.Previous, t.desired.LaggingGroups = serving.GetPreviousEpoch(), serving.GetPrevious(), nil
 	if lagging := core.DecodeCohortSet(serving.GetLaggingCohorts()); !lagging.IsEmpty() {
