@@ -67,7 +67,11 @@ func describeProgress(rollout *controlv1.Rollout) string {
 	if waves.EstimatedWaveCount > max(rollout.WaveCount, 1) {
 		text += fmt.Sprintf(" of about %d", waves.EstimatedWaveCount)
 	}
-	text += fmt.Sprintf(": %s of the traffic has moved", formatFraction(waves.MovedShare))
+	if rollout.WaveCount > 0 && waves.MovedShare == 0 {
+		text += ": the first clients are moving"
+	} else {
+		text += fmt.Sprintf(": %s of the traffic has moved", formatFraction(waves.MovedShare))
+	}
 	if isBaking(rollout) {
 		text += "; baking"
 	}

@@ -41,7 +41,7 @@ func (a allocator) growIncoming(slotLimit float64, isShedding bool) {
 	if !a.Cohorts[Outgoing].IsEmpty() {
 		// Workers that hold both versions have one set of slots.
 		sharedSlots := a.sumSlots(func(worker *Worker) bool { return worker.isReady(Incoming) && worker.isReady(Outgoing) })
-		neededSlots += getSharedNeed(a.getNeededSlots(Incoming), a.sumSlots(matchReady(Incoming)), sharedSlots)
+		neededSlots += getSharedNeed(a.getNeededSlots(Incoming), a.sumSlots(matchReady(Incoming)), sharedSlots) + a.sumAwaitedSlots()
 	}
 	if isShedding {
 		neededSlots = 0
@@ -57,6 +57,21 @@ func (a allocator) growIncoming(slotLimit float64, isShedding bool) {
 		a.assignIncoming(worker)
 		plannedSlots += worker.Slots
 	}
+}
+
+// sumAwaitedSlots returns one worker's slots for each site in which every worker still fetches Incoming. If the other
+// sites took all of Outgoing's spare slots, such a site would spill its requests until the next round.
+func (a allocator) sumAwaitedSlots() (slots float64) {
+	awaitedSlots := make([]float64, len(a.Sites))
+	for _, worker := range a.Workers {
+		awaitedSlots[worker.SiteIndex] = max(awaitedSlots[worker.SiteIndex], worker.Slots)
+	}
+	for index, stagedSlots := range a.sumSlotsBySite(func(worker *Worker) bool { return worker.States[Incoming] != StateIncomplete }) {
+		if stagedSlots == 0 {
+			slots += awaitedSlots[index]
+		}
+	}
+	return slots
 }
 
 // assignFirstWorker gives Incoming one worker if it has none, and Outgoing then keeps neededSlots.

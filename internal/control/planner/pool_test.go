@@ -99,3 +99,15 @@ func TestWorkersThatHoldTwoVersionsCountOnce(t *testing.T) {
 	// Incoming needs four of the five shared workers, and Outgoing 9.5 of the other 16.
 	require.Len(t, f.listAssigned(), 5+6)
 }
+
+func TestSiteWhoseReportIsLateStillGetsAWorker(t *testing.T) {
+	f := newTestFleet(12, 10, 50, swapTime).withLoad(0.65)
+	for index := range 10 {
+		f.Workers[index].States[Incoming] = StateIncomplete
+	}
+	f.Workers = f.computePlan().Workers
+	for index := range 10 {
+		f.Workers[index].States[Incoming] = StateVerified
+	}
+	require.Less(t, f.listAssigned()[0], 10)
+}

@@ -12,6 +12,8 @@ const (
 	minReductionWithinLimit, minReductionAboveLimit = 0.75, 0.25
 	// delayTolerance is the seconds by which a wave that cannot avoid a delay may exceed the least one.
 	delayTolerance = 1.5
+	// minReadyShare is the share of the current reloads that should end within a second of a wave that delays requests.
+	minReadyShare = 0.3
 	// spillHorizon is the seconds of a first wave's requests for which a site should have slots of its own.
 	spillHorizon = 3
 )
@@ -56,7 +58,12 @@ func (p *planner) isLastWaveDue(state projection, forecast forecast) bool {
 	if len(state.arrivals)+len(state.candidates) == 0 && (p.IsRollback || forecast.roundCount == 1 && !p.IsCapacityGrowing) {
 		state.margin = p.newFallbackMargin()
 	}
-	return p.isWaveDue(state, p.remaining, p.getDelayLimit(p.SumDemand(p.remaining).GetStreamCount()))
+	delayLimit := p.getDelayLimit(p.SumDemand(p.remaining).GetStreamCount())
+	// A few workers that never left a version must not start its wave long before the others have swapped.
+	if p.reloadTime <= briefReloadTime && state.wait(1).readySlots < minReadyShare*state.wait(p.reloadTime).readySlots {
+		delayLimit = negligibleDelay
+	}
+	return p.isWaveDue(state, p.remaining, delayLimit)
 }
 
 // isWaveDue reports whether wave delays requests by at most delayLimit seconds, and would not delay them much less after a short wait.

@@ -91,3 +91,11 @@ func TestFullFleetMovesOneWorkerAtATimeWhileItsQueueIsShort(t *testing.T) {
 	f.QueuedCount = 300
 	require.Zero(t, f.getWaveShare())
 }
+
+func TestRollbackWaitsForItsSwapsAlthoughSomeWorkersAreReady(t *testing.T) {
+	for phaseDuration, isDue := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
+		f := newTestFleet(6, 10, 32, swapTime).withLoad(0.8).withIncoming(2, statesReady, 0).withIncoming(8, statesLoading, phaseDuration)
+		f.IsRollback = true
+		require.Equal(t, isDue, f.getWaveShare() == 1, phaseDuration)
+	}
+}
