@@ -81,6 +81,9 @@ func (h *Holder) GetDesiredState() *controlv1.DesiredState { return h.desired }
 // GetEpochRecord returns what the router must persist, or nil. A change replaces the message.
 func (h *Holder) GetEpochRecord() *controlv1.EpochRecord { return h.record }
 
+// HasHeldLease reports whether this incarnation has received a grant.
+func (h *Holder) HasHeldLease() bool { return h.hasHeldLease }
+
 // GetDivergence returns why the control group does not continue this router's history, or nil.
 func (h *Holder) GetDivergence() error { return h.divergence }
 

@@ -110,7 +110,7 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 	role.dispatcher = dispatch.New(self, config.Routing, role.keeper, options.RequestMemory)
 	quarantineService{role.dispatcher.GetSuspects(), self.Logger}.registerHandlers(self.Server)
 	options.Dispatcher, options.IsWithdrawn = role.dispatcher, role.isWithdrawn
-	options.HasClientIDsOnAnyKey = role.hasClientIDsOnAnyKey.Load
+	options.HasClientIDsOnAnyKey, options.HasHeldLease = role.hasClientIDsOnAnyKey.Load, role.keeper.HasHeldLease
 	role.api, err = clientapi.NewServer(options)
 	return role, err
 }

@@ -110,10 +110,10 @@ func (w *world) sumAssignedSlots(desired *controlv1.DesiredState, version string
 }
 
 // checkLoadedCapacity requires that proposal has just committed a wave.
-func (c *checker) checkLoadedCapacity(state *state.State, proposal proposalRecord) {
-	desired := state.GetDesiredState()
+func (c *checker) checkLoadedCapacity(replicated *state.State, proposal proposalRecord) {
+	desired := replicated.GetDesiredState()
 	groups := controlapi.ListLaggingGroups(desired)
-	if len(groups) == 0 || hasAcceptedShedding(state.GetUnfinishedRollout(), proposal) {
+	if len(groups) == 0 || hasAcceptedShedding(replicated.GetUnfinishedRollout(), proposal) {
 		return
 	}
 	if core.DecodeCohortSet(groups[len(groups)-1].GetCohorts()).Intersect(controlapi.GetMovingCohorts(desired)).IsEmpty() {
@@ -134,9 +134,11 @@ func (c *checker) checkLoadedCapacity(state *state.State, proposal proposalRecor
 	}
 	cohortCount := countCohorts(desired)[version]
 	isExcessGrowing := countExcessStreams(cohortCount) > countExcessStreams(cohortCount-countMovingCohorts(desired, previous))
+	// Only a version that has served before may be committed without a loaded worker.
+	needsLoadedWorker := !state.IsRollback(replicated.GetUnfinishedRollout())
 	// A fleet that is already overloaded may move to a version that has as many slots.
 	isLikeForLike := slotCount >= previousSlotCount && len(desired.GetAssignments()) == 0
-	if streamCount := cohortCount * proposal.cohortStreamCount; slotCount < streamCount && (slotCount == 0 || isExcessGrowing && !isLikeForLike) {
+	if streamCount := cohortCount * proposal.cohortStreamCount; slotCount < streamCount && (needsLoadedWorker && slotCount == 0 || isExcessGrowing && !isLikeForLike) {
 		reportViolation(InvariantAvailability, "wave %d of epoch %d admits %d streams at %s, which has %d loaded slots",
 			desired.GetWaveIndex(), desired.GetEpoch(), streamCount, version, slotCount)
 	}

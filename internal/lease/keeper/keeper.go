@@ -46,6 +46,7 @@ type Keeper struct {
 	client        *client.Client
 	callbacks     Callbacks
 	published     atomic.Pointer[publishedLease]
+	hasHeldLease  atomic.Bool
 	reportChanged wakeup.Signal
 	lapseCount    prometheus.Counter
 
@@ -92,6 +93,9 @@ func New(router *node.Node, callbacks Callbacks) (*Keeper, error) {
 	}, func() float64 { return keeper.published.Load().GetRemaining(router.Clock.Now()).Seconds() })
 	return keeper, nil
 }
+
+// HasHeldLease reports whether the control group has granted this process a lease. Any goroutine may call it.
+func (k *Keeper) HasHeldLease() bool { return k.hasHeldLease.Load() }
 
 // NotifyReportChanged makes the keeper sample a report, and send it at once if
 // it could change the gate's decision. It does not block.
@@ -202,6 +206,9 @@ func (k *Keeper) publishLease() {
 		k.records.saveRecord(k.holder.GetEpochRecord(), k.getWriteTimeout())
 		k.node.Logger.Info("desired state received", "log_index", desired.GetLogIndex(), "epoch", desired.GetEpoch(),
 			"phase", controlapi.FormatEnum(desired.GetPhase()), "target", desired.GetTarget().GetName())
+	}
+	if k.holder.HasHeldLease() {
+		k.hasHeldLease.Store(true)
 	}
 	k.holder.ExtendPause(k.published.Load().getStarvation())
 	close(k.published.Swap(newPublishedLease(k.holder.GetLease())).replaced)

@@ -42,6 +42,8 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 			refusal = newAPIError(http.StatusServiceUnavailable, codeTooManyConnections, "the router has more than its limit of %d client connections", s.sockets.limit)
 		case keysErr != nil:
 			refusal = newAPIError(http.StatusServiceUnavailable, string(dispatch.CodeNoLease), "%v", keysErr)
+		case !isAuthenticated && !s.options.HasHeldLease():
+			refusal = newAPIError(http.StatusServiceUnavailable, string(dispatch.CodeNoLease), "the router has held no lease yet, so its API keys may be incomplete")
 		case !isAuthenticated:
 			refusal = newAPIError(http.StatusUnauthorized, "invalid_api_key", "the Authorization header must be \"Bearer \" and a valid API key")
 		case request.Method != method && (request.Method != http.MethodHead || method != http.MethodGet):

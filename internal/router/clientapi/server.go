@@ -54,6 +54,8 @@ type Options struct {
 	Dispatcher *dispatch.Dispatcher
 	// IsWithdrawn reports whether clients should move to another router.
 	IsWithdrawn func() bool
+	// HasHeldLease reports whether a control group has confirmed that the router's keys come from its fleet's history.
+	HasHeldLease func() bool
 	// HasClientIDsOnAnyKey returns DesiredState.client_ids_on_any_key.
 	HasClientIDsOnAnyKey func() bool
 	// Admin serves /healthz and /readyz.
