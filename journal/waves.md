@@ -1,5 +1,7 @@
 # Cutover with one resident version
 
+The planner described here was replaced by [one that predicts delays](cutover-planner.md). Cohorts, waves and assignments remain.
+
 ## Problem
 
 When all clients change epoch at one instant, the old version's workers must carry the whole load before it and the new
