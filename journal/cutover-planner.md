@@ -3,7 +3,7 @@
 ## Problem
 
 The planner of [waves.md](waves.md) permitted a wave only if no request would wait. With 4 s loads, 65% utilization and no client IDs,
-it stalled in five of six runs of d2754fa; the sixth took 131 s, after a dip in the load, and its rollback stalled. Its 12 heuristics
+d2754fa stalled in two of three runs; the third took 131 s, and its rollback stalled. At 80% all three stalled. Its 12 heuristics
 had grown one for each failed run, and eight could be disabled with no test failing.
 
 ## Design
@@ -12,10 +12,10 @@ One fluid model, `planner/projection.go`, predicts the longest wait after any wa
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
-| The model | Fluid, in 240 growing steps: a plan takes about 0.3 ms for 60 workers | Events, as in the tests: a plan would depend on a seed |
+| The model | Fluid, in 240 growing steps: a plan and a status take 4.6 ms for 720 workers, and 12 ms for 6,000 | Events, as in the tests: a plan would depend on a seed |
 | How fast demand arrives | The measured ages of the open streams, now smoothed over 15 s | |
-| Demand | Open requests, less those that are open only because they have waited | Open requests: a backlog of 800 would have blocked the rollback for 20 s. The earlier estimate also held each peak, which cost 2 of 10 first reloads at 80%. |
-| Margins | Each hazard, less what the queue absorbs until a reload ends: `ratio x T / (T + delay)` | One margin for all reloads: 13.5% leaves 7 workers instead of 10 for the first swaps at 80% |
+| Demand | Open requests, less those that are open only because they have waited | Open requests, with each peak held as before: a rollout's backlog would count as demand against its rollback |
+| Margins | Each hazard, less what the queue absorbs until a reload ends: `ratio x T / (T + delay)` | One margin for all reloads: what restarts need would take a quarter of the first swaps away |
 | Which waves may delay requests | One step, and the last wave if a reload is under 20 s | Every wave: 115 s instead of 140 s for 30 s restarts in the model, but with a queue for most of a reload. `waves/peak.yaml` keeps its p99 limit unchanged. |
 | Time of a load | The worker's forecast, corrected by this rollout's median error | The measured reload: it includes drains, and knows nothing before the first |
 | Prefill | The routers' mean backlog for each engine | `L / (1 + L)`, as for M/M/1: it gave 35% for a true 50%, because routers avoid busy engines. The old version then had no prefill left for migrations. |
