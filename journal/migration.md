@@ -65,7 +65,20 @@ A worker still gets one request every 2 s, because the backlog of a version that
 ## One order across sites
 
 A site with a queue offered no slots, so a site without the new version starved. Offering each freed slot to the site with the oldest request would idle it for a
-round trip. An old request therefore joins the other router's queue, with its age. In `TestSiteWithoutTheVersionSharesTheSlotsOfAFullSite` the mean waits are 5.5 s at the site without workers, and 4.7 s at the other.
+round trip. An old request therefore joins the other router's queue, with its age.
+
+A simulation in virtual time had six sites of two real dispatchers, and engines that became ready as after a commit. The figures are means over 8 seeds.
+
+| Transfers | 50th longest first token | Longest |
+| --- | --- | --- |
+| None | 3.87 s | 5.64 s |
+| Up to 2 s at the other router | 3.08 s | 4.36 s |
+| Up to 0.6 s | 3.07 s | 4.34 s |
+| The same, to a random peer weighted by gain | 3.08 s | 4.29 s |
+| The same, with half the threshold and 2.7 times the rate | 3.10 s | 4.50 s |
+
+On twelve real sites, a few requests waited 2-3 s longer than the rest and were then served locally, which is what an expired transfer would cause. The simulation did not
+reproduce that with twelve sites either (4.56 s at 2 s, 4.47 s at 0.7 s). The limit is 0.7 s because that costs nothing and bounds such a loss.
 
 ## Streams that cannot migrate
 

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// TransferTimeout bounds a request's wait in the queue of another site's router.
-	TransferTimeout = 2 * time.Second
+	// TransferTimeout bounds a request's wait in the queue of another site's router. Its own site may serve younger ones meanwhile.
+	TransferTimeout = 700 * time.Millisecond
 	// minTransferGain is the least difference between two queues' waits that is worth a round trip.
 	minTransferGain = 500 * time.Millisecond
 	// All paths of a router together transfer one request for each slotsPerTransfer slots of a
