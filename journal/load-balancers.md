@@ -18,3 +18,6 @@ that a proxy has in flight.
 
 A proxy puts many clients on one HTTP/2 connection, so no single request may end it. The framer ended it for any one field
 over its header limit. It now decodes up to 128 KiB, and the 16 KiB limit is applied afterward, to the stream alone.
+
+HAProxy 2.6 stops reading a whole HTTP/2 connection when one stream's client stops reading: 6 of 24 other streams froze. Its
+configuration now uses HTTP/1.1 to the routers. The test needs `nbthread 1`, because HAProxy shares connections only within a thread.

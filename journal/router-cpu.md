@@ -104,6 +104,19 @@ Neither change moved a streamed token's cost. eeea90f also meets 0.85x in these 
 host. Side by side on a busy VM, in three or four runs, 23dfd9f with its shorter events takes 4-7% less for a plaintext token,
 and 1-16% more for an unstreamed one.
 
+### The loop alone
+
+f486d35 against its parent, which already has the raw clock call. Medians and ranges of five alternating runs, on reserved cores of a busy VM:
+
+| Measure | `http.Server` with a hijack | `http1server` | Pairs in which it won |
+| --- | --- | --- | --- |
+| Unstreamed at 200,000 tokens/s, µs a token | 1.97 (1.80-2.18) | 1.59 (1.43-1.97) | 5 |
+| Unstreamed at 20,000 | 5.50 (4.42-6.13) | 4.78 (3.71-4.82) | 4 |
+| Streamed with TLS | 26.3 (21.9-28.1) | 26.0 (22.7-26.8) | 4 |
+| Thousand tokens/s sustained with TLS | 112 (87-134) | 134 (104-154) | 4 |
+
+The ranges overlap, but three medians gain 13-20%, above the 10% that was required to keep the package.
+
 ## Tried and dropped
 
 | Idea | Result |

@@ -101,3 +101,23 @@ func TestStreamLimitCountsOnlyTheKeysOpenRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestLowPriorityLeavesAWorkerThatMustReloadAndNeverRestarts(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		worker := fleet.addWorker("east", 4)
+		keys := fleet.addPriorityKeys()
+		east := fleet.addRouter("east")
+		pending := east.startChat(unstreamedChat, "Authorization", keys["low"])
+		fleet.receiveStream().Fail(workerv1.ErrorCode_ERROR_CODE_PREEMPTED)
+		receiveValue(t, pending).requireRefusal(http.StatusServiceUnavailable, "preempted")
+
+		pending = east.startChat(unstreamedChat, "Authorization", keys["low"])
+		stream := fleet.receiveStream()
+		worker.UpdateStatus(func(status *workerv1.Status) {
+			status.Report.Versions, status.DrainingDigests = nil, [][]byte{routertest.NewVersion("v1").Digest}
+		})
+		time.Sleep(time.Second)
+		require.True(t, stream.IsCanceled.Load())
+		receiveValue(t, pending).requireRefusal(http.StatusServiceUnavailable, "preempted")
+	})
+}

@@ -27,7 +27,7 @@ const (
 	// quantum is the time of turns for each processor between two yields.
 	quantum = 4 * time.Millisecond
 	// minTurnCost stands for the work that even a short turn causes in other goroutines.
-	minTurnCost = quantum / 16
+	minTurnCost = quantum / 64
 	// maxStreamDelay is the wait of open streams' tokens above which no turn starts.
 	maxStreamDelay = 200 * time.Millisecond
 	// streamPollInterval is the time between checks of that wait.

@@ -83,7 +83,7 @@ func TestLastingOverloadIsServedAtCapacityWithAShortWait(t *testing.T) {
 			result := gate.offerLoad(RankNormal, loadFactor, duration)
 			require.GreaterOrEqual(t, result.servedCount, int(duration/workDuration))
 			require.Positive(t, result.refusedCount)
-			require.Less(t, result.lastWait, 2*standingDelay)
+			require.Less(t, result.lastWait, standingDelay+longWait)
 			require.Zero(t, gate.offerLoad(RankNormal, 0.7, time.Second).refusedCount)
 		})
 	}

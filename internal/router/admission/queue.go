@@ -28,14 +28,17 @@ const (
 const (
 	// Work may wait for burstDelay, but only for standingDelay within that time of a refusal
 	// of its rank. A burst so waits, and a lasting excess leaves no long queue.
-	burstDelay    = time.Second
-	standingDelay = 100 * time.Millisecond
+	burstDelay = time.Second
+	// standingDelay keeps the processors busy between the waves in which paced clients return.
+	standingDelay = 500 * time.Millisecond
+	// longWait is the delay that no healthy router has.
+	longWait = 100 * time.Millisecond
 	// A burst of up to burstCount waiters is admitted whatever its delay. A few large prompts, or a
 	// machine that pauses the process, are no flood.
 	burstCount = 256
 	// maxWait ends the wait of admitted work whose rank has had no turn for that long.
 	maxWait = 5 * time.Second
-	// An overload starts with a wait of standingDelay, and ends after overloadGap without one.
+	// An overload starts with a longWait, and ends after overloadGap without one.
 	overloadGap = 10 * time.Second
 	// establishedAge covers the time from the first connections of a surge to its first delay.
 	establishedAge = 2 * time.Second
@@ -99,7 +102,7 @@ func (q *queue) hasShortDelay(rank Rank, now time.Time) bool {
 	if own.isRefusing(now) {
 		return predictedDelay <= standingDelay
 	}
-	return len(own.waiters) < burstCount || delay <= standingDelay || predictedDelay <= burstDelay
+	return len(own.waiters) < burstCount || delay <= longWait || predictedDelay <= burstDelay
 }
 
 func (q *queue) isEstablished(acceptedAt, now time.Time) bool {
@@ -135,7 +138,7 @@ func (q *queue) grantFirst(rank Rank, now time.Time) {
 
 // expireWaiters also records the overload.
 func (q *queue) expireWaiters(now time.Time) {
-	if q.getDelay(RankLow, now) <= standingDelay {
+	if q.getDelay(RankLow, now) <= longWait {
 		return
 	}
 	if now.Sub(q.delayedAt) >= overloadGap {

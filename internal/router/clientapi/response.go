@@ -125,11 +125,11 @@ func (r *response) sampleWindow() (isReading bool) {
 	if _, isHTTP2 := r.writer.(http2Writer); isHTTP2 {
 		return true
 	}
-	fallingDuration, needsProbe := r.window.observeWindow(r.call.source.GetPeerWindow(), time.Now())
+	unreadDuration, needsProbe := r.window.observeWindow(r.call.source.GetPeerWindow(), time.Now())
 	if needsProbe {
 		r.unsent.Data = append(r.unsent.Data, windowProbe...)
 	}
-	return fallingDuration < r.server.options.Limits.WriteTimeout
+	return unreadDuration < r.server.options.Limits.WriteTimeout
 }
 
 func (r *response) End(result dispatch.Result) {

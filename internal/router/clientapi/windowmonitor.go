@@ -12,8 +12,6 @@ const (
 	windowSampleSize = 16 << 10
 	// A probe follows every probePeriod samples, which is about the size of a client's receive buffer.
 	probePeriod = 8
-	// A window counts as closed at 1/closedWindowDivisor of the largest one.
-	closedWindowDivisor = 16
 )
 
 // windowProbe is about 3 KiB of comments, which is more than Linux's usual window scale of at most 1 KiB.
@@ -23,15 +21,17 @@ var windowProbe = strings.Repeat(openaiwire.KeepAlive, 3<<10/len(openaiwire.Keep
 // its window up to the window scale, so it accepts writes as small as a token into a buffer that grows
 // to many megabytes. A larger write does reduce the window, which only a read opens again.
 type windowMonitor struct {
-	sampleCount, previousWindow, largestWindow int
-	// fallingSince is zero unless the window has fallen or been closed at each sample since.
+	sampleCount, previousWindow int
+	// fallingSince is zero unless the window has fallen at each sample since, or has stayed closed after that.
 	fallingSince time.Time
 }
 
-// observeWindow returns the time for which the window has only fallen, and whether windowProbe must follow.
-func (m *windowMonitor) observeWindow(window int, now time.Time) (fallingDuration time.Duration, needsProbe bool) {
-	isFalling := window < m.previousWindow || window*closedWindowDivisor < m.largestWindow
-	m.sampleCount, m.previousWindow, m.largestWindow = m.sampleCount+1, window, max(m.largestWindow, window)
+// observeWindow reports whether windowProbe must follow. unreadDuration is 0 unless the window has closed: that
+// of a client which reads can also fall for a long time, from a size that an earlier burst gave it.
+func (m *windowMonitor) observeWindow(window int, now time.Time) (unreadDuration time.Duration, needsProbe bool) {
+	isClosed := window < len(windowProbe)
+	isFalling := window < m.previousWindow || isClosed && window == m.previousWindow && !m.fallingSince.IsZero()
+	m.sampleCount, m.previousWindow = m.sampleCount+1, window
 	switch {
 	case !isFalling:
 		m.fallingSince = time.Time{}
@@ -39,5 +39,8 @@ func (m *windowMonitor) observeWindow(window int, now time.Time) (fallingDuratio
 	case m.fallingSince.IsZero():
 		m.fallingSince = now
 	}
-	return now.Sub(m.fallingSince), m.sampleCount >= probePeriod
+	if isClosed {
+		unreadDuration = now.Sub(m.fallingSince)
+	}
+	return unreadDuration, m.sampleCount >= probePeriod
 }

@@ -35,3 +35,11 @@ func TestProbesRevealOnlyAClientThatDoesNotRead(t *testing.T) {
 	require.Zero(t, fallingDuration, "a system that does not report the window")
 	require.Zero(t, probeCount)
 }
+
+func TestWindowThatFallsButStaysOpenIsThatOfAReader(t *testing.T) {
+	var monitor windowMonitor
+	for second := range 200 {
+		unreadDuration, _ := monitor.observeWindow(max(2<<20-second*windowSampleSize, 64<<10), time.Unix(int64(second), 0))
+		require.Zero(t, unreadDuration)
+	}
+}

@@ -112,7 +112,7 @@ func (p *drainPass) drainSource(source drainSource) {
 		}
 		switch {
 		case source.digests == nil:
-		case isLowPriority(stream.request) && len(p.desired.GetAssignments()) > 0:
+		case isLowPriority(stream.request) && (source.isBlockingLoad || len(p.desired.GetAssignments()) > 0):
 			stream.preempt() // The planner has not counted it, and waits for the worker.
 		case p.shouldRestart(stream):
 			evict(stream)

@@ -22,6 +22,8 @@ type drainSource struct {
 	// cost is proportional to the time that the drain needs, and equal at all routers.
 	cost int64
 	age  time.Duration
+	// isBlockingLoad means that the worker serves nothing new until these streams have left.
+	isBlockingLoad bool
 }
 
 func (s drainSource) includesStream(stream *Stream) bool {
@@ -55,7 +57,7 @@ func (s *scheduler) listDrainSources(now time.Time) (sources []drainSource) {
 			}
 		}
 		connected.drainStartedAt = cmp.Or(connected.drainStartedAt, now)
-		source.age = now.Sub(connected.drainStartedAt)
+		source.age, source.isBlockingLoad = now.Sub(connected.drainStartedAt), len(connected.status.readyDigests) == 0
 		sources = append(sources, source)
 	}
 	for _, listed := range s.peers.members {

@@ -95,9 +95,10 @@ func (s *scheduler) recordMemoryRefusal(source *upstream, byteCount int) {
 	source.memoryLimit = memoryLimit{byteCount: max(byteCount, int(units.MiB)), expiresAt: time.Now().Add(memoryRetryInterval)}
 }
 
-// handlePreemption applies the loss of a low-priority stream's slot on source. It is no failed attempt.
+// handlePreemption applies the loss of a low-priority stream's slot on source. A request without
+// a token is refused, because it could otherwise restart and lose its slot without end.
 func (s *Stream) handlePreemption(source *upstream) {
-	if s.isFromPeer || s.response.phase == phaseUnresumable {
+	if s.isFromPeer || s.response.phase != phaseResumable {
 		s.fail(failurePreempted)
 		return
 	}
