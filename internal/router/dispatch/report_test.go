@@ -27,7 +27,9 @@ func TestReportCountsStreamsThatWaitForAToken(t *testing.T) {
 func TestReceivedBytesDoNotJumpWhenAWorkerConnectsOrDisconnects(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		added := f.addWorker(1, digest1)
+		f.scheduler.mutex.Lock()
 		f.scheduler.workers.members[0].status.Status = nil // The next status is the link's first.
+		f.scheduler.mutex.Unlock()
 		for _, byteCount := range []int64{1e9, 1e9 + 5} {
 			added.status.ReceivedBytes, added.status.EngineStalled = map[string]int64{"west": byteCount}, true
 			added.sendStatus()
