@@ -7,6 +7,7 @@ linters:
     - copyloopvar
     - depguard
     - errorlint
+    - forbidigo
     - gocognit
     - misspell
     - modernize
@@ -23,6 +24,10 @@ linters:
           deny:
             - pkg: log$
               desc: use log/slog
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: use bubble.Run, which is safe under the race detector
     gocognit:
       min-complexity: 30
     nolintlint:

@@ -20,7 +20,7 @@ func Run(t *testing.T, test func(*testing.T)) {
 		limit.acquire()
 		defer limit.release()
 	}
-	synctest.Test(t, test)
+	synctest.Test(t, test) //nolint:forbidigo // This is the wrapper that other callers must use.
 }
 
 var limit processorLimit
