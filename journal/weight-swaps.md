@@ -1,0 +1,74 @@
+# Swapping weights inside a running engine
+
+## Problem
+
+With 180 s starts, a rollout of 60 workers at 65% utilization took 727 s and its rollback 734 s, nearly all of it engine
+starts. Published swaps from host memory take 2-10 s on others' GPUs. But vLLM answers 200 to many reloads that leave
+a wrong model, and no GPU was available, so safety has to come from checks on the user's machines.
+
+All figures are from vLLM 0.10.2 on one CPU thread, on a shared 32-core VM whose load average was 70-200.
+`go test ./test/engines -swap-suite -timeout 60m -run 'SwapSuite|SwapsOnVLLM|StaleDerived'` repeats them.
+
+## Proving that a profile may swap
+
+| Option | Verdict |
+| --- | --- |
+| Trust the NaN fill and the parameters' digests | No. Both pass while a layer computes with a stale copy of its weight. vLLM's oneDNN path keeps such a copy in a closure, where no hook can list it. |
+| The first swap from v1 to v2 waits for a fresh start of v2 | Not built. The first release waits for a start, and the proof covers only the tensors that this release changed: a later one can change the source of a derived tensor that never went stale before. |
+| Each worker compares its own swap and start | Not built. It doubles every start of a new profile. |
+| One worker starts with `--load-format dummy`, swaps, and must equal a peer's start | Chosen. Every tensor changes, it needs no second version, and it runs while the fleet starts anyway. |
+
+The cost of a new profile is that one worker becomes ready later: 4.3 s after its peers with 60 s starts and 4 s swaps. If
+the check fails, that worker starts twice. A stale copy in one of two layers moved the logprobs by 0.27 on average, against a
+tolerance of 0.01. The tolerances are guesses for GPUs. On the CPU the difference under load was at most 5.5e-6.
+
+The audit of each later release remains, for behaviour that depends on the values. It comes after clients have had
+answers, so it bounds a fault and does not prevent it. With an audit in progress, a rollback of 12 fake workers with 4 s swaps took 4.7 s.
+
+## The outage of a swap
+
+| Step, 2 GB | Seconds |
+| --- | --- |
+| NaN fill | 0.15-0.19 |
+| `reload_weights` | 0.24-0.31 |
+| Search for NaN | 0.13-0.15 |
+| Digest of 1 KiB block sums, in place of SHA-256 of every byte (1.6 s) | 0.13-0.14 |
+| A probe with a prompt of three tokens | 0.58-0.61 |
+
+The probe was the largest step, so after a swap it has one token, and the chat probe is dropped. One pass for both the
+NaN search and the digest would save 0.13 s, but a sum of floats loses low bits and a sum of integers misses part of a block.
+
+| Run | Swaps | Restarts | Shortest restart / longest swap |
+| --- | --- | --- | --- |
+| Three-token probe | 1.41-2.74 s | 46-103 s | 16.8 |
+| One-token probe | 1.06-2.07 s | 35-77 s | 16.9 |
+| The same at `nice -15`, so with little waiting for a core | 0.58-0.96 s | 29-31 s | 30.6 |
+
+The load differed between these runs, so they do not isolate the probe's gain. An idle machine starts this model in 13-19 s,
+which against the last row's swaps would be a ratio of 14-33.
+
+## Other results
+
+- 200 rollouts of three workers, 601 swaps, under shared prefixes, 1,062 cancellations and 139 migrations: 5,708 responses had a
+  fresh start's text, and no engine restarted. Each engine's 2,114 MB grew by about 3 MB in the first 100 swaps, and by 0.2-1.1 MB in the second.
+- Six workers at 65% of 96 slots, with 50 ms steps and a 600 KB model: rollouts took 1.7 and 3.6 s, and 0 of 2,550 requests failed. The rollback
+  command returned after 0.1 s. Only the audit restarted an engine.
+
+## What went wrong
+
+- **An audit caused refusals.** Five of six workers carried the mean load with 15% slack, but not its random peaks: 41 requests got 503. A worker is
+  now spare only with three standard deviations on top, so a small fleet audits off-peak.
+- **Every fleet ran two checks.** The leader trusted `needs_check` in reports that predated its own verdict.
+- **A new `cache_salt` is not enough.** vLLM's source shows that beam search ignores it. A reset alone fails silently while a canceled
+  request holds blocks, so a swap does both, and the plugin turns a failed reset into an error.
+- **The check could not see a resolved path.** It swaps to the version that it started with, so a wrapper that resolves `{directory}`
+  would pass, and later reload the old weights. Each rank now reports the inode of the directory that it read.
+- **A control call was not supervised.** An engine core that was killed during a reload left the API server alive and the call unanswered until `swap_timeout`.
+
+## Left
+
+- Hashing the locked files is one more pass after the transfer: about 6 s for 140 GB on eight cores, by estimate. It could overlap the transfer.
+- A start in progress is aborted for another version of its profile, although finishing it and swapping would often be faster.
+- A worker with room for two versions starts its second engine only at its first release.
+- The compile cache is tested only as a stable path, because the CPU build here runs without compilation.
+- A checkpoint that lacks a `k_proj` has another profile and restarts, but vLLM's fresh start accepts it too.
