@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"syscall"
 
 	"github.com/gulmora/gulmora/internal/node/subprocess"
 )
@@ -41,8 +42,13 @@ func (e socketEndpoint) findListeners() (endpoint, error) { return e, e.checkUnc
 
 func (socketEndpoint) checkOwner(*subprocess.Tree, bool) error { return nil }
 
+// checkUnchanged connects, because the file can outlive its listener.
 func (e socketEndpoint) checkUnchanged() error {
-	if _, err := os.Stat(string(e)); errors.Is(err, os.ErrNotExist) {
+	connection, err := e.dial(context.Background())
+	switch {
+	case err == nil:
+		_ = connection.Close() // Nothing was written.
+	case errors.Is(err, os.ErrNotExist), errors.Is(err, syscall.ECONNREFUSED):
 		return fmt.Errorf("the engine is not listening on %s", e)
 	}
 	return nil

@@ -38,7 +38,7 @@ func newInstance(loaded *server, files *store.Snapshot) *instance {
 	i := &instance{server: loaded, files: files, failed: make(chan error, 1)}
 	i.lifetime, i.endLifetime = context.WithCancel(context.Background())
 	go func() {
-		if err := i.waitForFailure(); err != nil {
+		if err := i.waitForFailure(i.lifetime, files.CheckUnchanged); err != nil {
 			i.failed <- err
 		}
 	}()
@@ -85,23 +85,23 @@ func (i *instance) CheckHealth(ctx context.Context) error {
 
 func (i *instance) SampleActivity() subprocess.Activity { return i.process.SampleActivity() }
 
-// waitForFailure blocks until the server exits, or its files or listeners change, and
-// returns the cause. It returns nil after Detach.
-func (i *instance) waitForFailure() error {
+// waitForFailure blocks until the server exits, its listeners change or checkFiles fails, and
+// returns the cause. It returns nil when ctx ends.
+func (s *server) waitForFailure(ctx context.Context, checkFiles func() error) error {
 	var listenerError error
 	for {
 		select {
-		case <-i.process.Exited():
-			return i.process.describeExit()
-		case <-i.lifetime.Done():
+		case <-s.process.Exited():
+			return s.process.describeExit()
+		case <-ctx.Done():
 			return nil
 		case <-time.After(monitorInterval):
 		}
 		// A listener also closes shortly before an exit, which describes the failure better.
-		if err := cmp.Or(i.files.CheckUnchanged(), listenerError); err != nil {
-			return i.process.output.annotateError(err)
+		if err := cmp.Or(checkFiles(), listenerError); err != nil {
+			return s.process.output.annotateError(err)
 		}
-		if err := i.endpoint.checkUnchanged(); !errors.Is(err, errListenerQuery) {
+		if err := s.endpoint.checkUnchanged(); !errors.Is(err, errListenerQuery) {
 			listenerError = err
 		}
 	}

@@ -61,8 +61,20 @@ func (r rankReply) checkReload(expectedInode uint64) error {
 	}
 }
 
+// postJSON also supervises the server, which has no instance during a swap. If its engine core dies,
+// vLLM closes its listener, but neither answers an open /collective_rpc nor exits before it ends.
 func (s *server) postJSON(ctx context.Context, path string, body []byte) (string, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	serverError := make(chan error, 1)
+	go func() {
+		serverError <- s.waitForFailure(ctx, func() error { return nil })
+		cancel()
+	}()
 	response, failure := (&call{client: &s.client, request: &workerv1.Request{ResponseId: "swap"}}).fetchBody(ctx, path, body)
+	cancel()
+	if err := <-serverError; err != nil {
+		return "", err
+	}
 	if failure != nil {
 		return "", s.process.output.annotateError(errors.New(engine.DescribeFailure(failure)))
 	}
