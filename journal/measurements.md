@@ -716,3 +716,78 @@ in 14.0 CPU-seconds (13.8-14.3), and in 20.7 (19.9-21.0) with `--http2`, in 3 ru
 There, checking 36 summaries of 15 million responses with client IDs took 26 s and 740 MB in one run
 (`go test ./internal/lab/report -run '^$' -bench FullSize -benchtime 1x`).
 On 30 cores with disks in memory, `gulmora lab up --dir DIR --sites 12 --workers 60` had 751 nodes up after 11.8 s (10.5-11.9).
+
+## Figures published with d2754fa
+
+These tables described the planner that permitted no delay, and engines that only restart.
+
+### The main job
+
+Both fleets have one resident version at 65% utilization, client IDs, 30 s engine loads, origins in two sites, and a synthetic BF16
+fine-tune. Bytes and bandwidth are scaled down to the 112 s floor of 140 GB at 10 Gb/s.
+
+- **Full size**, one run: 720 workers on separate one-core VMs in 7 sites, 2 GB, 40,000 requests/s and 8.5 million tokens/s. Links have
+  80-250 ms, 0.1% loss, CUBIC as the default with BBR permitted, and an MTU of 60,000, which means up to 40 times fewer losses for each byte
+  than at 1,500. One site's clients use TLS and HTTP/2.
+- **Emulated**, one run: `main-job` with 5 workers a site, on 7 cores beside another fleet.
+
+| Measure | Target | Full size | Emulated |
+| --- | --- | --- | --- |
+| Staged on 70% of every site | | 63 s | |
+| Staged on the last worker | 56 s | **109 s** | 51 s |
+| Every client moved, with no failed request | 195 s | 182 s | 146 s |
+| With restarts, and a site, a link, an origin and the leader lost | 1.25x that | 187 s, 1.03x | 177 s, 1.22x |
+| New requests that failed then | 0.1% | 0 of 7.5 million | 0 |
+| A bad release with a 1% canary: gone after; clients reached | 30 s; 2% | 4.5 s; 0.69% | 4.9 s; 0.75% |
+| A site cut off between waves, and power loss on 2 control nodes and 15 workers | It refuses; no epoch lost | Met | |
+| Broken promises | 0 | 0 in 28.8 million responses | 0 |
+
+Of the 182 s, 63 s are transfer and 119 s are waves. The push took another 12.5 s. Staging missed because it saturated each worker's one core,
+which also ran the VM's network tunnel; 99% of the workers had finished after 74 s.
+
+A lost site raises utilization, which adds a round of reloads. At full size that site had 13% of the requests but 28-token outputs, and so under 2%
+of the slots: the emulated ratio is the harder case. Its power loss cut its 6,758 open streams. Its partition ended **1,980 spilled streams**
+with an error event, and lasted until the end of the run. No other site lost a stream.
+
+```sh
+gulmora lab load --site SITE --traffic journal/full-size/traffic.yaml --duration 0   # beside each router
+gulmora rollout start v2
+gulmora lab check *.summary --clock-uncertainty 50ms --run run.yaml --worker-logs logs
+```
+
+[The journal](full-size.md) has every step, the run's limits and its differences from the plan.
+
+Earlier releases stall under those conditions. Their own main job has random bytes, two resident versions, instant loads, restarts
+and a lost site, with a floor of 51.2 s. Each commit ran it on each of three 8-core VMs, with `rate: 240` instead of 1,050 to fit them:
+
+| `git show 23dfd9f:scenarios/main-job.yaml` | 764dad2 | Previous | Current |
+| --- | --- | --- | --- |
+| Rollout | 73.1 s (71.0-81.6) | 63.4 s (59.4-67.1) | 65.5 s (65.4-66.5) |
+| Rollback | 10.56 s (10.50-10.58) | 1.07 s (1.06-1.08) | 1.07 s (1.07-1.09) |
+
+### Versions in memory
+
+`waves/FILE`: 10 workers of 50 slots a site, one resident version, 30 s loads, and 65% utilization with client IDs, unless stated. The fleet needs
+about 7 cores, and had 14 or 15 while it was timed. Times include 3 s of transfer. No run broke a promise, and no new request failed unless stated.
+
+| File | Case | Target | Each run |
+| --- | --- | --- | --- |
+| `peak` | | 135 s | 94.9, 95.4, 97.4 s |
+| | Rise of the p99 first token | 300 ms | 114, 118, 136 ms |
+| | Longest token gap | 500 ms | 371, 442 ms; **525 ms** as another fleet started |
+| `no-ids-short-load` | No client IDs, 3.5 s loads | 10 s | 7.4, 7.5, 7.5 s |
+| `no-ids-long-load` | No client IDs, 40% | 36 s | 33.0, 33.1, 33.2 s |
+| `third-version` | Two resident versions, a third straight after | 35 s | 32.5, 32.6, 33.3 s |
+| | Longest token gap in those three files' nine rollouts | 500 ms | 305-476 ms in six; **626, 661, 809 ms** |
+| `undo-canary` | | 2 s | 1.00, 1.05, 1.07 s |
+| `undo` | As many clients back as the loaded workers carry: in a wave; between waves; after the last | 2 s | 1.35; 0.98; 1.43 s |
+| | All back | | 35; 65; 78 s |
+| `high-utilization` | 80% | 330 s | 248, 253 s. On 7 cores: 247, 256, 305 s, with **192, 76 and 10,209 failed** |
+| `failures`, on 7 cores | Restarts; a site and the leader lost in a wave | | 136 s; 349 streams cut |
+| `not-resumable` | Streams cannot migrate | | 231 s. On 7 cores: **overloaded before its rollout started, with 6,080 failed** |
+
+The 7-core runs had a second fleet on 7 other cores. The 192 and 76 failures followed the rollout, as a third fleet started on the same cores. In the other two
+failed runs, the hypervisor withheld up to 40% of the CPU time.
+
+Saturated processors delay every stream, by up to **24 s** in these runs, and routers refuse requests once their leases lapse.
+
