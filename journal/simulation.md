@@ -60,3 +60,18 @@ run a unit test instead. That showed that the 2 s rule for workers had no test, 
 - A leader that was paused across an override applied an entry of the old generation, and the checker
   compared that state with leases of the new one. The live set and gate checks now use only the
   newest state. Grants of the old leader remain subject to the epoch order check.
+
+## Searches with lost histories and the delay-based planner
+
+Seeds 1 to 100,000 ran in batches of 500 while the code changed, from a48e416 to 7a0741e. None violated a safety invariant. Six ended
+their batch early, and all six were the simulation's own:
+
+| Seeds | Report | Cause and change |
+| --- | --- | --- |
+| 7937 | liveness | A delayed undo withdrew the final version. The operator now forces it. |
+| 49478, 66800, 75608 | availability | The checker compared a recovery's assignments with the backup's, which no worker followed. |
+| 41348 | availability | A worker moved to a version that had lost its own. That is now permitted. |
+| 92648 | availability | The planner commits a rollback when no worker has or loads any version. That is now permitted for rollbacks only. |
+
+A second search covered seeds 1 to 56,500, at 398c0c2 and from seed 12,501 at 716e504, before it was stopped. Its one report, seed 7119, was
+the last row again, and passes at 716e504. A seed takes about 0.12 s of CPU. No search has covered 100,000 seeds at one commit.
