@@ -1,0 +1,66 @@
+# Overload
+
+## Problem
+
+A 10 s spike of TLS clients or gzipped prompts took a one-core router's goodput near 0, and it stayed there. The router also lapsed
+its lease and dropped healthy workers. Go's scheduler is one FIFO queue, so thousands of runnable handshakes delay a renewal by
+seconds, and timers overtake the goroutines that read links.
+
+## Design
+
+| Option | Result |
+| --- | --- |
+| Shed above a scheduler delay | Not built: an earlier prototype refused requests at normal load, and the backlog has no order. |
+| A semaphore alone | Rejected: on one core a job ends before the next starts, so it never queues. |
+| Turns with a quantum, and a poll of the network between quanta | Chosen: the backlog moves into a queue with ranks and a measured delay. |
+
+A refusal costs about 40 µs and a request 400, so refusing a tenfold load with two retries would take three cores. Refusals are therefore
+paced, and then connections are closed at accept (35 µs). The price is that clients' retries continue for some seconds after a spike.
+
+## What each change gained
+
+Single runs of `scenarios/overload/tls.yaml` or its precursor, on reserved cores of a busy VM. Completed requests a second during the spike.
+
+| Change | Case | Before | After |
+| --- | --- | --- | --- |
+| No handshakes while requests are refused, a burst allowance for each rank, and a cheaper generator | 4,000/s | 1,159 and 1,706 | 2,527 |
+| A quantum of 4 ms instead of 1, which opens the needed connections sooner | 9,600/s before, 12,500/s after | 2,067 | 2,458 |
+| A standing delay of 500 ms instead of 100, and 64 short turns in a quantum instead of 16 | HTTP/2, 12,500/s | 1,917 | 5,806 |
+| Large HTTP/1.1 reads in turns, and no pacing charge for bodies that are not read | Others' failed requests beside 200 uploads of 31 MiB | 207 | 0 |
+| No low-priority prefill during a reload | Normal first token p99 in a rollout; 1.5-2.5 s alone | 5.4 s | 1.9 s, twice |
+
+## Beside d2754fa
+
+Three alternating runs on an idle 32-core VM, eight cases at a time, at 0901870, which precedes the longer standing delay. The last column is
+the final design on the busy VM. Capacity is about 2,500 requests/s with TLS, and 155-195 with gzip.
+
+| Case | d2754fa | 0901870 | Final |
+| --- | --- | --- | --- |
+| TLS, 1x | 2,344, 55, 68 | 2,446, 2,374, 2,476 | |
+| 2x | 408, 453, 354 | 2,123, 1,861, 1,809 | 2,288 |
+| 5x | 618, 263, 51 | 2,171, 1,844, 1,904 | 3,398, 2,500, 2,898 |
+| 10x | 404, 658, 43 | 1,781, 1,703, 1,695 | 1,887 |
+| HTTP/2, 12,500/s | 4,709, 8,807, 8,015 | 2,338, 2,847, 2,192 | 5,806 |
+| HTTP/2, 25,000/s | 4,736, 8,445, 7,381 | 1,350, 1,281, 2,480 | 5,619 |
+| gzip, 200/s | 28, 46, 44 | 153, 154, 182 | 193 |
+| 400/s | 16, 15, 25 | 150, 167, 158 | |
+| 1,000/s | 10, 23, 10 | 104, 124, 111 | 170; 88 on shared cores |
+| 2,000/s | 9, 6, 14 | 109, 108, 108 | 95 |
+
+d2754fa dropped workers in 29 of its 33 runs, and lapsed in 10. The new router did neither, and cut no stream. With HTTP/2, d2754fa completes more, because
+it batches for seconds: its open streams had gaps of 1.9-4.4 s, against 0.6-1.8. The generator holds at most 18,000 requests, and drops further arrivals itself.
+
+nginx, in `scripts/overload-nginx` at 5x and alternating with the final runs, completed 2,435, 2,590 and 2,258, so the router has 1.2x its median. Three
+earlier pairs, while other processes used the reserved cores, had 1,608-2,758 for nginx and 137-761 for the router.
+
+## What failed
+
+- **The queue ran empty.** Refusing until the oldest waiter was young drained it, which restored the burst allowance. The short limit now lasts while a rank is refused.
+- **Large bodies starved** behind lower ranks, which kept taking the spare turn.
+- **An idle fleet refused a burst** of 100 large prompts on a busy machine. Any 256 waiters are now admitted.
+- **A 64 KiB initial HTTP/2 window** would make refusals cheaper, but adds a round trip to every large prompt. Built and reverted.
+- **`TCP_NOTSENT_LOWAT` did not reveal a client that never reads.** Its kernel announced 65,536 bytes for a minute while its buffer grew past 600 KB,
+  because each 288-byte event is rounded back up to the window scale. A write of 3 KiB does reduce the window, and slots are now free after 44 s. The
+  first rule took any window that fell for 30 s as proof, and reading clients were cut. It must now also close.
+- **A lost site with short requests.** At 120% of the core, 2.8-3.5% of the surviving site's own requests fail without retries (d2754fa: 42-91%). Their latency
+  rises, they need more connections, and those look like the other site's. With conversations, none fails.
