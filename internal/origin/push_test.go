@@ -168,3 +168,11 @@ func TestPushPastTheVersionLimitUploadsNothing(t *testing.T) {
 		f.publishVersion(t, registered)
 	})
 }
+
+func TestPushOfATruncatedModelIsRefused(t *testing.T) {
+	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		request := newRequest(t, "v1", synthetic.Options{})
+		require.NoError(t, os.WriteFile(filepath.Join(request.Directory, "model.gguf"), []byte("GGUF"), 0o600))
+		f.requireRefusal(t, request, `"model.gguf": it is truncated`)
+	})
+}

@@ -50,3 +50,20 @@ func TestClientIDSelectsTheCohortOnAnyKey(t *testing.T) {
 		requireHash(alice, startChat(strictSecret, "", "alice"))
 	})
 }
+
+func TestClientIDSeparatesTheAffinityOfEqualOpenings(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 4)
+		east := fleet.addRouter("east")
+		getAffinityKey := func(clientID string) uint64 {
+			response := east.startChat(streamedChat, "Gulmora-Client-Id", clientID)
+			stream := fleet.receiveStream()
+			sendGreeting(stream)
+			receiveValue(t, response).requireGreeting()
+			return stream.Request.GetAffinityKey()
+		}
+		alice := getAffinityKey("alice")
+		require.Equal(t, alice, getAffinityKey("alice"))
+		require.NotEqual(t, alice, getAffinityKey("bob"))
+	})
+}

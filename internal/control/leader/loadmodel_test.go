@@ -48,6 +48,8 @@ type loadOptions struct {
 	durationSigma float64
 	// zipfExponent replaces the skew of the clients.
 	zipfExponent float64
+	// delayLimit replaces requireNoQueueing's limit, for a plan that may queue requests.
+	delayLimit time.Duration
 	// slowVersion's streams take 5 times as long.
 	slowVersion string
 	seed        uint64
@@ -271,11 +273,18 @@ func (f *loadedFleet) countWorkers(version string) int {
 	return workerCount
 }
 
-// requireSettled checks that all workers reach version, and that no request was refused.
+// requireNoQueueing bounds the delay too, because a request is refused only after modelQueueTimeout.
+func (f *loadedFleet) requireNoQueueing() {
+	f.t.Helper()
+	require.Zero(f.t, f.refusalCount, "refusals")
+	require.Less(f.t, f.longestDelay, cmp.Or(f.delayLimit, time.Second), "the longest time to a first token")
+}
+
+// requireSettled checks that all workers reach version, and that no request was refused or delayed.
 func (f *loadedFleet) requireSettled(version string) {
 	f.t.Helper()
 	f.runUntil(func(*controlv1.Rollout) bool { return len(f.GetState().GetDesiredState().GetAssignments()) == 0 })
 	f.runFor(time.Second)
 	require.Len(f.t, f.workers, f.countWorkers(version))
-	require.Zero(f.t, f.refusalCount, "refusals")
+	f.requireNoQueueing()
 }

@@ -31,8 +31,8 @@ func newMainJob(workerCounts []int, slotCount int, healthyStagingTime, faultySta
 	return mainJob{options, healthyStagingTime, faultyStagingTime}
 }
 
-// run returns the time until the last wave, and the refusals until all workers have reloaded.
-func (j mainJob) run(t testing.TB, faults jobFaults) (elapsed time.Duration, refusalCount int) {
+// run returns the time until the last wave, and the fleet once all workers have reloaded.
+func (j mainJob) run(t testing.TB, faults jobFaults) (elapsed time.Duration, f *loadedFleet) {
 	const electionTime, timeLimit = 2500 * time.Millisecond, 400 * time.Second
 	f, stagingTime := newLoadedFleet(t, j.loadOptions), j.healthyStagingTime
 	if faults.isEnabled {
@@ -64,7 +64,7 @@ func (j mainJob) run(t testing.TB, faults jobFaults) (elapsed time.Duration, ref
 		}
 	}
 	f.runFor(45 * time.Second)
-	return elapsed, f.refusalCount
+	return elapsed, f
 }
 
 // measure runs each seed, and returns the sorted results.
@@ -75,8 +75,8 @@ func (j mainJob) measure(t *testing.T, faults jobFaults) (seconds, refusalCounts
 		seeded := j
 		seeded.seed = uint64(seed)
 		runs.Go(func() {
-			elapsed, refusalCount := seeded.run(t, faults)
-			seconds[seed], refusalCounts[seed] = int(elapsed.Seconds()), refusalCount
+			elapsed, f := seeded.run(t, faults)
+			seconds[seed], refusalCounts[seed] = int(elapsed.Seconds()), f.refusalCount
 		})
 	}
 	runs.Wait()
@@ -116,8 +116,8 @@ func TestMeasureMainJob(t *testing.T) {
 func TestFaultsAddAtMostAQuarterToTheMainJob(t *testing.T) {
 	t.Parallel()
 	job := newMainJob(slices.Repeat([]int{5}, 12), 100, 51*time.Second, 52*time.Second)
-	healthyTime, refusalCount := job.run(t, jobFaults{})
-	require.Zero(t, refusalCount)
+	healthyTime, healthy := job.run(t, jobFaults{})
+	healthy.requireNoQueueing()
 	require.Less(t, healthyTime, 151*time.Second)
 	faultyTime, _ := job.run(t, jobFaults{isEnabled: true})
 	require.Less(t, faultyTime, healthyTime*5/4)

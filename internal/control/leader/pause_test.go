@@ -26,7 +26,7 @@ func TestAPausedRolloutKeepsItsCohortsAndCapacityAcrossALeaderChange(t *testing.
 		require.Contains(t, f.getStatus().GetRollout().GetReason(), "gulmora rollout resume")
 		require.Greater(t, f.countWorkers("v1"), len(f.workers)/2)
 		f.runRollout(command)
-		require.Zero(t, f.refusalCount)
+		f.requireNoQueueing()
 	}
 }
 

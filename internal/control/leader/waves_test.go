@@ -96,11 +96,30 @@ func TestShortLoadCutsOverInOneStepAboveHalfUtilization(t *testing.T) {
 	f := newLoadedFleet(t, options)
 	require.Less(t, f.runRollout(startV2), 5*time.Second)
 	f.requireSettled("v2")
+}
 
+func TestQueueCoversAStepThatHasNoWavesAndNoSpareSlots(t *testing.T) {
+	pinned := newLoadOptions(0.6, 1)
+	pinned.workerCounts, pinned.loadTime, pinned.pinnedShare = slices.Repeat([]int{10}, 4), 2*time.Second, 1
+	for name, test := range map[string]struct {
+		options    loadOptions
+		delayLimit time.Duration
+	}{
+		"streams cannot migrate": {pinned, 15 * time.Second},
+		"a load of two streams":  {newLoadOptions(0.6, 1), 6 * time.Second},
+	} {
+		result := newLoadedFleet(t, test.options).measureCutover(startV2)
+		require.False(t, result.isStalled, name)
+		require.Zero(t, result.refusalCount, name)
+		require.Less(t, result.longestDelay, test.delayLimit, name)
+	}
 }
 
 func TestCommandsAtAnyInstantRefuseNothing(t *testing.T) {
 	const stageV3 = `start_rollout {version: "v3" options {stage_only: true}}`
+	// A rollback takes the fastest plan, and after the last wave that plan queues requests.
+	withQueueing := newLoadOptions(0.62, 0)
+	withQueueing.delayLimit = 3 * time.Second
 	for name, test := range map[string]struct {
 		options loadOptions
 		// The commands follow once movedShare has moved, and delay after that.
@@ -111,7 +130,7 @@ func TestCommandsAtAnyInstantRefuseNothing(t *testing.T) {
 	}{
 		"undo after one step":      {newLoadOptions(0.28, 1), 1, 5 * time.Second, []string{undo}, "v1"},
 		"undo in mid-wave":         {newLoadOptions(0.62, 0), 0.5, 0, []string{undo}, "v1"},
-		"undo after the last wave": {newLoadOptions(0.62, 0), 1, time.Second, []string{undo}, "v1"},
+		"undo after the last wave": {withQueueing, 1, time.Second, []string{undo}, "v1"},
 		"undo of an undo":          {newLoadOptions(0.62, 0), 0.5, 0, []string{undo, undo, `start_rollout {version: "v2" options {force: true}}`}, "v2"},
 		"third version":            {newLoadOptions(0.62, 0), 0.5, 0, []string{stageV3, "promote_rollout {}"}, "v3"},
 		"third version at the end": {newLoadOptions(0.62, 0), 1, 0, []string{stageV3, "promote_rollout {}"}, "v3"},
@@ -141,7 +160,7 @@ func TestStagingDuringPendingCutoverKeepsThePreloadedWorkers(t *testing.T) {
 	f.runUntilState("committed")
 	f.execute(`start_rollout {version: "v3" options {stage_only: true}}`)
 	f.runFor(2 * time.Minute)
-	require.Zero(t, f.refusalCount)
+	f.requireNoQueueing()
 	require.Equal(t, 1, f.countWorkers("v3"), "workers for a preview")
 }
 
@@ -166,7 +185,7 @@ func TestWavesSurviveTheLossOfASiteAndTheLeader(t *testing.T) {
 	f.sites[3].isPartitioned = true
 	f.electLeader()
 	f.runUntilState("active")
-	require.Zero(t, f.refusalCount)
+	f.requireNoQueueing()
 }
 
 func TestLostSiteReturnsToTheActiveVersion(t *testing.T) {
@@ -205,7 +224,7 @@ func TestLoadThatFitsNoPlanStallsWithAdvice(t *testing.T) {
 		require.Contains(t, f.getStatus().GetRollout().GetReason(), expected)
 	}
 	require.LessOrEqual(t, f.countWorkers("v2"), 1)
-	require.Zero(t, f.refusalCount)
+	f.requireNoQueueing()
 
 	f.execute("promote_rollout {accept_shedding: true}")
 	f.runFor(2 * time.Second)

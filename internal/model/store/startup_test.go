@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -153,4 +154,29 @@ func (f serialFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.disk.mutex.Unlock()
 	time.Sleep(delay)
 	return f.File.ReadAt(buffer, offset)
+}
+
+// readOnlyDisk refuses to open a file for writing.
+type readOnlyDisk struct{ disk.System }
+
+func (d readOnlyDisk) OpenFile(path string, flag int) (disk.File, error) {
+	if flag != os.O_RDONLY {
+		return nil, &os.PathError{Op: "open", Path: path, Err: syscall.EROFS}
+	}
+	return d.System.OpenFile(path, flag)
+}
+
+func TestCompleteVersionLoadsFromAReadOnlyDisk(t *testing.T) {
+	directory, stored := t.TempDir(), newModel(t, 1)
+	s := openStore(t, directory, store.Options{})
+	storeModel(t, s, stored)
+	s.Close()
+	version, isFound := openStore(t, directory, store.Options{FS: readOnlyDisk{}}).Lookup(stored.Digest())
+	require.True(t, isFound)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, version.WaitComplete(ctx))
+	snapshot, err := version.PrepareLoad(ctx)
+	require.NoError(t, err)
+	require.NoError(t, snapshot.Verify(ctx))
 }

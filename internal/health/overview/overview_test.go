@@ -1,0 +1,28 @@
+package overview
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+)
+
+func TestOverrideIsAdvisedOnlyIfTheRunningMembersCannotVote(t *testing.T) {
+	var missing, voting, joining consensus.NodeStatus
+	missing.Phase, voting.Phase, joining.Phase = consensus.PhaseUnreachable, consensus.PhaseVoting, consensus.PhaseJoining
+	following := voting
+	following.Leader = "other"
+	for name, test := range map[string]struct {
+		members      []consensus.NodeStatus
+		expectedCode string
+	}{
+		"a majority rebooted":      {[]consensus.NodeStatus{missing, joining, joining}, "quorum_lost"},
+		"only a minority can vote": {[]consensus.NodeStatus{missing, voting, joining}, "quorum_lost"},
+		"a majority can vote":      {[]consensus.NodeStatus{missing, voting, voting}, "no_leader"},
+		"every member answers":     {[]consensus.NodeStatus{joining, joining, joining}, "no_leader"},
+		"a member knows a leader":  {[]consensus.NodeStatus{missing, missing, following}, ""},
+	} {
+		require.Equal(t, test.expectedCode, DiagnoseMembers(test.members).GetCode(), name)
+	}
+}
