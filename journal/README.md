@@ -1,0 +1,86 @@
+# Journal
+
+Each file records one design decision or investigation: the problem, the options with their measurements, and what failed.
+An entry describes the code at the time of its writing. [The manual](../README.md#documentation) describes the current product.
+
+## Rollouts and releases
+
+- [weight-swaps](weight-swaps.md): Replacing weights in a running engine, and proving that the result equals a fresh start.
+- [cutover-planner](cutover-planner.md): Choosing one step or waves from the predicted delay of requests.
+- [waves](waves.md): Cohorts, waves and worker assignments, with the planner that preceded the current one.
+- [commit-gate](commit-gate.md): Deciding the 70% gate from fresh reports with little control traffic.
+- [bake](bake.md): Judging a new version from a small canary.
+- [release-file](release-file.md): Engine settings, checks and previews that belong to a version.
+
+## Control group and leases
+
+- [lease-fencing](lease-fencing.md): Changing the epoch at one instant without synchronized clocks.
+- [control-recovery](control-recovery.md): Raft members that return with an erased or restored disk.
+- [epoch-recovery](epoch-recovery.md): Keeping the epoch order after an override or a restore.
+- [history-continuity](history-continuity.md): Refusing a control group that has lost its history, and recovering in any phase of a rollout.
+- [control-disk](control-disk.md): Keeping leases while control disks are slow.
+- [control-starvation](control-starvation.md): Paused leaders, slow router disks, and a failover during an urgent rollout.
+- [cluster-version](cluster-version.md): Upgrading control nodes in any order.
+
+## Routing
+
+- [routing](routing.md): Prefix affinity and the ejection of slow workers, without a site leader.
+- [migration](migration.md): Hiding a migration's prefill, and queueing during a cutover.
+- [overload](overload.md): Admission control and priorities.
+- [hung-requests](hung-requests.md): Requests that hang engines, and releases that never answer.
+- [load-balancers](load-balancers.md): What `/readyz` means, and shared connections from a load balancer.
+- [dispatch-structure](dispatch-structure.md): Dividing the dispatch package into types with one job.
+
+## CPU cost of a request
+
+- [stream-writing](stream-writing.md): Writing tokens to clients.
+- [router-cpu](router-cpu.md): The router's HTTP/1.1 server, compared with nginx.
+- [http2](http2.md): The router's HTTP/2 server.
+- [worker-link](worker-link.md): Framing and failure detection between routers and workers.
+
+## Engines
+
+- [engine-path](engine-path.md): Passing an engine's whole API through, and resuming its streams.
+- [parser-replay](parser-replay.md): Resuming reasoning and tool calls on vLLM.
+- [engine-supervision](engine-supervision.md): Detecting hung engines, and tracking their ports and processes.
+- [worker-engine](worker-engine.md): Verifying weights while an engine loads them.
+
+## Transfer and storage
+
+- [relay-distribution](relay-distribution.md): The relay topology and the block size.
+- [relay-duties](relay-duties.md): Relay roles on workers that restart or are overloaded.
+- [origin-sites](origin-sites.md): Adding the bandwidth of origins in several sites.
+- [congestion-control](congestion-control.md): BBR and the number of connections under packet loss.
+- [tensor-codec](tensor-codec.md): Lossless compression of tensors and of their differences.
+- [coded-transfer](coded-transfer.md): Where blocks are coded, and how nodes agree on a base version.
+- [block-hash](block-hash.md): BLAKE3 or SHA-256.
+- [worker-intake](worker-intake.md): The CPU cost of a transfer.
+- [transfer-memory](transfer-memory.md): The memory use of a transfer.
+- [version-store](version-store.md): Turning blocks into durable, verified files.
+- [push-checks](push-checks.md): Refusing incomplete models at the push.
+
+## Operations
+
+- [access](access.md): API keys, credentials, revocations and join tokens.
+- [worker-updates](worker-updates.md): Updating all workers, and replacing dead ones.
+- [health-and-usage](health-and-usage.md): Health problems, traffic rates and usage records.
+- [operator-views](operator-views.md): Bake evidence, a client's version, slow workers and pausing.
+
+## Test methods
+
+- [virtual-time-tests](virtual-time-tests.md): Running real nodes in virtual time, and the layout of CI.
+- [simulation](simulation.md): Deterministic simulation of the control group, and its mutations.
+- [lab-supervisor](lab-supervisor.md): Running a fleet of processes on one machine.
+- [load-and-check](load-and-check.md): Checking every response of a large run.
+- [fault-suite](fault-suite.md): Every fault in every phase of a rollout, on real processes.
+- [peak-load-scenarios](peak-load-scenarios.md): Measuring cutovers and failures at peak load.
+
+## Measurements and reviews
+
+- [full-size](full-size.md): The runs on separate machines, up to 720 workers. [full-size/](full-size/) has their input files.
+- [measurements](measurements.md): Earlier figures, and details that the performance page omits.
+- [baseline](baseline.md): The baseline commit, and comparisons with it.
+- [peer-comparison](peer-comparison.md): Transfer times compared with aria2.
+- [promise-audit](promise-audit.md): Audits of the promises with a separate client and checker.
+- [test-review](test-review.md): Whether changed tests are as strict as those that they replaced.
+- [structure-review](structure-review.md): Bugs and structural problems found by reading the code.
