@@ -16,7 +16,44 @@
 // once and faster links take more. Every other request names a block: the rarest
 // of a sample of those that the source has announced.
 //
-// Inside a site, a worker subscribes to a logarithmic number of neighbors.
+// A site that finishes its share takes over another's from the far end. A site whose
+// origins outrun the other sites fetches from those origins alone. It stays about 1.5 s
+// ahead, which leaves its CPUs for requests, but keeps at least half of its peak rate.
+//
+// The bytes requested from a peer are limited to what it delivers in two round trips
+// plus the pipeline duration, and less in the last seconds. That keeps TCP busy through
+// packet loss, and bounds the queue on any link. A site's first requests cover 1/64 of
+// the version, up to 128 MiB. Announcements carry each block's coded size, and very
+// small blocks leave an origin's site in batches.
+//
+// # Inside a site
+//
+// Workers form a ring, and each subscribes to those 1, 3, 7, 15, ... positions before
+// it. It requests rare blocks among those that it needs in the next few seconds, so files
+// fill in nearly ascending order, and can be read and flushed during the transfer.
+//
+// In a large site, of 48 or more workers, those with wide-area traffic leave the local
+// uploads to the rest. An owner offers each new block to one neighbor. Owners and contacts
+// announce it to their other neighbors a second late, so those ask them only when the
+// rest of the site is saturated.
+//
+// # Roles
+//
+// A large site has one owner for each stripe, and a smaller site one for two stripes.
+// Except in a site with an origin, contacts are not owners, so that an owner's requests
+// do not queue behind its own uploads.
+//
+// Workers are ranked by a hash of their names. The first two are the default owners, the
+// next two the default contacts, and the next four their backups. A large site doubles these
+// numbers. These workers monitor each other. A role's preference list is its default worker, its
+// backup, the other backups, and then the workers with another role. If all are lost, the
+// next healthy worker owns all stripes. There is no election, because two workers that
+// briefly claim one stripe only fetch some blocks twice.
+//
+// A worker that is slow, or was restarted, frozen, disconnected or busy with a more urgent
+// version, is not healthy until it is within 3 s of its neighbors. Blocks that it is copying
+// from another version count as held. In a site of eight or more workers, the backup then
+// keeps the role for that version.
 //
 // # Parts
 //

@@ -1,0 +1,86 @@
+// Package dispatch implements the behavior that docs/routing.md describes, with the following algorithms.
+//
+// # Choosing a worker
+//
+// A worker's load is its streams from all routers. A router counts its own, and every
+// frame from the worker carries the total. A worker's backlog is the estimated prefill
+// time of this router's streams on it that have no token yet.
+//
+// Package balance maps a conversation to a worker by rendezvous hashing, so routers agree
+// without an index. That worker serves unless it is full, its utilization exceeds both 25%
+// and Config.AffinityLoadFactor times the mean, or its backlog exceeds the request's own
+// prefill by 100 ms. The fallback is the less utilized of two random workers whose
+// backlog is within 100 ms of the least. Affinity therefore never causes spill.
+//
+// A new worker's weight rises from 10% to 100% in balance.RampDuration. A worker is
+// ejected after three consecutive slow windows of at least sweepInterval, and each repeated
+// ejection lasts twice as long. A worker that drains a version accepts resumptions. It gets a
+// new request only if no worker of the site has the version ready, and no rollout waits for it.
+//
+// The leader drains the workers with the last names first. Streams that cannot migrate
+// therefore go to the first names, in a pool that is as large as their share of the load,
+// and other streams to the rest. A pool overflows above 1.25 times the site's utilization, or
+// above balance.MaxStartBacklog. Only the engine's adapter knows whether a stream can resume,
+// so a worker outside that pool refuses one that cannot, before its prefill.
+//
+// # Spill
+//
+// Each peer reports its spare slots for each version. It withholds localReserve from new
+// requests, except during a rollout, and offers them nothing without a lease. Reports are
+// a round trip old, so the choice is random, weighted by spare slots over the square of the
+// round trip. The serving router admits the request, and holds its first token until the fence.
+//
+// The path to a peer has one link, and another for each 32 KiB of prompts in a round
+// trip, up to 32. A lost packet then delays few streams, and spill reaches the path's rate
+// without BBR. A saturated path keeps one link for each 8 KiB that it delivers in a round trip.
+//
+//   - A link that queues for over spill.MaxQueueingDelay gets resumptions, but no new requests or migrations.
+//   - For 4 s after all links of a path did so, a link gets a new request only once it has begun to send its others.
+//   - A request that a link has not begun to send within backlogTimeout returns to the wait queue as a retry.
+//   - Requests leave a silent link after peerSilenceTimeout. If the whole path is silent,
+//     streams without a token leave after suspicionTimeout.
+//
+// # Waiting
+//
+// Each version has its own queues, as does each cohort that waits for a cutover. The latter
+// count toward neither Config.QueueLimit nor the delay at which new requests are refused.
+// Slots go to resumptions, then retries, then new requests, each by priority and then
+// oldest first. Low priority follows all of those, and migrations yield to queued requests.
+// A request is admitted under the lease again when it leaves the queue. A worker's refusal that
+// takes over suspicionTimeout counts as a failed attempt, so the request may then wait for Config.ResumeTimeout.
+//
+// During a rollout, a request also waits while every worker exceeds balance.MaxStartBacklog,
+// so that it can take a worker that finishes loading later, or one of another site. Peers then
+// report their longest wait. A request that has waited 0.5 s and a round trip longer than
+// that joins the peer's queue, in order of arrival, for up to spill.TransferTimeout.
+//
+// # Resumption and migration
+//
+// A checkpoint lets another engine continue from the token IDs of the prompt and the response.
+// On vLLM the response's tokens first pass through the engine's parsers again. The worker
+// discards those events, and refuses the stream unless their text equals the client's.
+//
+// A migration hides the target's prefill behind a reserve of tokens (package pacing). It costs
+// one prefill, and needs neither a prefix cache nor equal sampling. The reserve covers the
+// prefill and its queue, as estimated from recent first tokens, and grows after a late target.
+// At 20 tokens/s, each second of coverage takes 0.2 s to build. If the prefill exceeds
+// warmUpThreshold and the engines report cached tokens, the target first caches the prompt
+// while the stream runs at full speed.
+//
+// All routers of a site empty the same worker first: the one with the least prefill to repeat.
+// A target accepts firstSourceBacklog from that worker, and migrationBacklog from the others.
+// During a rollout, targets fill in order of name, so that few streams move twice. A site that
+// has no slot for a spilled stream asks the ingress router to move it.
+//
+// # Suspects
+//
+// Package suspect has the records, and dispatch applies these rules:
+//
+//   - A crash makes each open request a suspect, unless the same body has recently succeeded.
+//   - A stall's suspects are the requests that preceded the unanswered probe, including those whose
+//     clients have disconnected. No other copy of them starts for 10 s.
+//   - An answer clears a suspect, as do suspect.ClearingTokenCount tokens after a resumption.
+//   - Suspects that arrived within 1 s of the crash and had no token are the likeliest cause. They start
+//     on an engine one at a time, each after the previous one's first token or after 1 s, and a
+//     crash in that period counts against that request alone. trialWaitTimeout bounds their wait.
+package dispatch
