@@ -53,6 +53,22 @@ it batches for seconds: its open streams had gaps of 1.9-4.4 s, against 0.6-1.8.
 nginx, in `scripts/overload-nginx` at 5x and alternating with the final runs, completed 2,435, 2,590 and 2,258, so the router has 1.2x its median. Three
 earlier pairs, while other processes used the reserved cores, had 1,608-2,758 for nginx and 137-761 for the router.
 
+## Routers that share a full site
+
+A router learned of a freed slot from its own stream's last frame, and its sibling up to 25 ms later, so slots stayed where they were.
+`sibling_test.go` has two routers before four real workers of 16 slots, in virtual time.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| A full worker announces a free slot at once, and requests wait for a delay by priority and age | Share of the slots for the router whose equal flood starts 1 s later | 14-24% | 49-53% |
+| | High-priority requests served beside a sibling's flood | 20-27% | 99-100% |
+| Resumed streams are preempted last | Most retries of one low-priority stream; all retries | 15-16; 390 | 10-11; 390 |
+| The 5% headroom also applies to the site. Below 20 slots a worker's own was 0. | The same | 10-11; 390 | 3-5; 86-120 |
+
+The delay leaves a slot of a full site idle for up to 20 ms between streams, which is 0.2% of a 10 s stream. Relaying each router's
+oldest request through the workers would give an exact order, but needs a new message and a rule for routers that fail, and was not built.
+Ending a stream at its fifth preemption was built and reverted: it saved 8% of the retries, and failed 15% of the streams.
+
 ## What failed
 
 - **The queue ran empty.** Refusing until the oldest waiter was young drained it, which restored the burst allowance. The short limit now lasts while a rank is refused.

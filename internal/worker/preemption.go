@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"container/list"
 	"fmt"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -18,6 +19,15 @@ func (t *streamTable) hasSlotLocked(request *workerv1.Request) bool {
 	return len(t.open) < t.slotCount || core.Priority(request.Priority) > core.PriorityLow && t.preemptible.Len() > 0
 }
 
+// addPreemptibleLocked makes a new stream the next to be preempted, because it has the least work to lose.
+// A resumed stream becomes the last, or it would repeat its prefill at every preemption.
+func (t *streamTable) addPreemptibleLocked(started *stream, request *workerv1.Request) *list.Element {
+	if request.IsResumption {
+		return t.preemptible.PushFront(started)
+	}
+	return t.preemptible.PushBack(started)
+}
+
 // reserveLocked requires hasSlotLocked. It reserves the memory for request's body and then frees
 // a slot, or returns the refusal.
 func (t *streamTable) reserveLocked(request *workerv1.Request) (memorybudget.Reservation, *workerv1.End) {
@@ -28,7 +38,6 @@ func (t *streamTable) reserveLocked(request *workerv1.Request) (memorybudget.Res
 		return memory, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_MEMORY, fmt.Sprintf("a body of %v exceeds its key's share of request_memory", size))
 	}
 	if len(t.open) >= t.slotCount {
-		// The newest stream has the least work to lose.
 		preempted := t.preemptible.Back().Value.(*stream)
 		t.releaseLocked(preempted, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_PREEMPTED, "a request of higher priority needs the slot"))
 		preempted.Flush()

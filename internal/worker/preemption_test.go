@@ -41,6 +41,19 @@ func TestFullWorkerPreemptsTheNewestLowPriorityStreamOfAnyRouter(t *testing.T) {
 	})
 }
 
+func TestFullWorkerPreemptsAResumedStreamLast(t *testing.T) {
+	runWithFixture(t, func(config *Config) { config.SlotCount = 2 }, func(t *testing.T, f *fixture) {
+		v1 := f.activateVersion(f.pushVersion("v1"))
+		uninterrupted := f.sendRequest(t, newEndlessRequest(v1, core.PriorityLow, 0))
+		resumption := newEndlessRequest(v1, core.PriorityLow, 0)
+		resumption.IsResumption = true
+		resumed := f.sendRequest(t, resumption)
+		f.startEndlessStream(v1)
+		f.waitUntil(uninterrupted.hasEnded)
+		f.waitForTokens(resumed, 1)
+	})
+}
+
 func TestWorkerRefusesABodyBeyondItsKeysShareOfMemory(t *testing.T) {
 	runWithFixture(t, func(config *Config) { config.RequestMemory = 4 << 20 }, func(t *testing.T, f *fixture) {
 		v1 := f.activateVersion(f.pushVersion("v1"))

@@ -62,12 +62,17 @@ func (r *routerSet) getSilence() time.Duration {
 	return silence
 }
 
+// setLoad tells every router at once if the worker becomes full or stops being full, because they compete for that slot.
 func (r *routerSet) setLoad(streamCount, preemptibleCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	isUrgent := max(r.streamCount, streamCount) >= int(r.status.GetSlotCount())
 	r.streamCount, r.preemptibleCount = streamCount, preemptibleCount
 	for _, session := range r.sessions {
 		session.SetLoads(streamCount, preemptibleCount)
+		if isUrgent {
+			session.SendLoad()
+		}
 	}
 }
 

@@ -42,7 +42,7 @@ type streamTable struct {
 	instances map[core.Digest]*loadedInstance
 	// Each open stream occupies one slot, and leaves only by releaseLocked.
 	open map[streamKey]*stream
-	// preemptible has the open streams of low priority, oldest first.
+	// preemptible has the open streams of low priority. The last is preempted first.
 	preemptible  list.List
 	shuttingDown bool
 }
@@ -110,7 +110,7 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &stream{streamKey: key, table: t, instance: instance, candidate: candidate, cancel: cancel, isStreamed: request.IsStreamed, bodySize: len(request.Body), memory: memory}
 	if core.Priority(request.Priority) == core.PriorityLow {
-		started.preemptibleElement = t.preemptible.PushBack(started)
+		started.preemptibleElement = t.addPreemptibleLocked(started, request)
 	}
 	if request.NeedsIsolation {
 		instance.isolated = candidate

@@ -71,6 +71,9 @@ func (s *Session) SetLoads(streamCount, preemptibleCount int) {
 	}
 }
 
+// SendLoad sends a changed load without waiting for loadFlushDelay.
+func (s *Session) SendLoad() { s.flushSignal.Notify() }
+
 func (s *Session) flushLoad() {
 	s.loadFlushScheduled.Store(false)
 	// The first load also changes the interval of heartbeats.

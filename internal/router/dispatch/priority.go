@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Low priority leaves one in headroomDivisor of each worker's slots free, so that
+	// Low priority leaves one in headroomDivisor of each worker's and each site's slots free, so that
 	// ordinary variation of the other traffic preempts nothing and keeps its affinity.
 	headroomDivisor = 20
 	// maxLowPriorityBacklog is the prefill backlog above which a worker is not idle, whatever its free slots.
@@ -55,13 +55,24 @@ func (w *worker) supportsPreemption() bool {
 // chooseIdleWorker places a low-priority request. None starts while a rollout has workers
 // out of service, because its prefill would delay the migrations and the queued requests.
 func (p *workerPool) chooseIdleWorker(request *slotRequest, isEligible func(*worker) bool) placement {
-	if p.isReloading() {
+	if p.isReloading() || !p.hasIdleSlot(isEligible) {
 		return placement{}
 	}
 	estimate := p.prefill.GetEstimate()
 	return p.chooseInView(request, viewIdle, func(candidate *worker) bool {
 		return isEligible(candidate) && candidate.supportsPreemption() && candidate.getBacklog(estimate) <= maxLowPriorityBacklog
 	})
+}
+
+// hasIdleSlot applies the headroom to the whole site, because that of a small worker rounds to 0.
+func (p *workerPool) hasIdleSlot(isEligible func(*worker) bool) bool {
+	var slotCount, load int
+	for _, listed := range p.members {
+		if isEligible(listed) {
+			slotCount, load = slotCount+listed.getSlotCount(), load+listed.getLoad()
+		}
+	}
+	return slotCount-load > slotCount/headroomDivisor
 }
 
 func (p *workerPool) isReloading() bool {

@@ -208,6 +208,7 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 		stream: s, now: now, digest: s.getDigest(), affinityKey: s.request.GetAffinityKey(), byteCount: len(s.request.GetBody()),
 		needsIsolation: s.request.GetNeedsIsolation(), mayUsePeer: !s.isFromPeer, isRetry: s.retry.budget.HasFailed(),
 		hasFailedAtPeer: s.retry.hasFailedAtPeer, avoidsDraining: s.retry.avoidsDraining, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
+		arbitrationDelay: s.getArbitrationDelay(now),
 	}
 	switch {
 	case isLowPriority(s.request):

@@ -24,6 +24,8 @@ type slotRequest struct {
 	maxBacklog time.Duration
 	// maxRoundTrip limits the distance of a peer.
 	maxRoundTrip time.Duration
+	// arbitrationDelay is the least time since a worker was full.
+	arbitrationDelay time.Duration
 
 	needsIsolation, mayUsePeer, isRetry, hasFailedAtPeer, avoidsDraining bool
 	// isMigration is also set with spill.PurposeLowPriority. isPeerMigration means that another site has sent it.

@@ -28,6 +28,9 @@ type worker struct {
 	// foreignLoad is the streams of other routers, as of the latest frame. This
 	// router's own are counted exactly, so a burst cannot outrun the estimate.
 	foreignLoad atomic.Int64
+	// isFull belongs to the link's goroutine. slotFreedAt is when it last became false, or nil.
+	isFull      bool
+	slotFreedAt atomic.Pointer[time.Time]
 
 	// scheduler.mutex guards the remaining fields, and the methods that read them.
 	status    workerStatus
@@ -85,6 +88,7 @@ func (w *worker) applyRegistry(registry *controlv1.Registry) {
 
 // sampleLoad needs no lock.
 func (w *worker) sampleLoad() {
+	w.sampleFullness()
 	w.foreignLoad.Store(max(int64(w.client.PeerLoad())-w.streamCount.Load(), 0))
 }
 

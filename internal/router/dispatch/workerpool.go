@@ -100,7 +100,7 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 	estimate := p.prefill.GetEstimate()
 	p.candidates, p.candidateLoads = p.candidates[:0], p.candidateLoads[:0]
 	for _, candidate := range p.members {
-		if isEligible(candidate) && request.acceptsUpstream(candidate.upstream) {
+		if isEligible(candidate) && request.acceptsUpstream(candidate.upstream) && !candidate.isArbitrating(request) {
 			p.candidates = append(p.candidates, candidate)
 			p.candidateLoads = append(p.candidateLoads, balance.Worker{
 				NameHash:  candidate.nameHash,
@@ -181,6 +181,9 @@ func (p *workerPool) sampleOffer(now time.Time) spill.Offer {
 		Resumption: p.countSpareSlots(now, viewPreemptible, 0, func(status workerStatus) []core.Digest {
 			return slices.Concat(status.readyDigests, status.drainingDigests)
 		}),
+	}
+	for digest, slotCount := range p.countSpareSlots(now, viewFree, 1.0/headroomDivisor, listReady) {
+		offer.Idle[digest] = min(offer.Idle[digest], slotCount)
 	}
 	for digest := range offer.Start {
 		// Other sites' migrations get only what this site's drains do not need.

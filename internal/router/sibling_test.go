@@ -1,0 +1,139 @@
+package router_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/model/relay"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
+	"github.com/gulmora/gulmora/internal/router/routertest"
+	"github.com/gulmora/gulmora/internal/worker"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+)
+
+const (
+	// A mean stream lasts 2 s, so the 64 slots of a sharedSite complete siteCapacity requests a second.
+	meanTokenCount = 20
+	tokenInterval  = 100 * time.Millisecond
+	siteCapacity   = 32.0
+	loadDuration   = 20 * time.Second
+)
+
+// sharedSite is two routers before the same real workers.
+type sharedSite struct {
+	first, second *testRouter
+	keys          map[string]string
+	clients       sync.WaitGroup
+	loadCount     uint64
+}
+
+func startSharedSite(fleet *testFleet) *sharedSite {
+	fleet.logger = slog.New(slog.DiscardHandler)
+	fleet.addRealWorkers("east", 4, 16)
+	return &sharedSite{keys: fleet.addPriorityKeys(), first: fleet.addRouter("east"), second: fleet.addRouter("east")}
+}
+
+// addRealWorkers also adds an origin that has the current version.
+func (f *testFleet) addRealWorkers(site core.SiteName, workerCount, slotCount int) {
+	origin, originMember := f.nodes.NewNode("origin", core.RoleOrigin, site)
+	members, config := []core.Member{originMember}, worker.DefaultConfig()
+	config.SlotCount, config.Engine.Type = slotCount, worker.EngineFake
+	config.Engine.Fake.FirstTokenDelay, config.Engine.Fake.TokenInterval = tokenInterval, tokenInterval
+	for range workerCount {
+		self, member := f.nodes.NewNode(f.newNodeName(site, core.RoleWorker), core.RoleWorker, site)
+		members = append(members, member)
+		nodetest.Start(f.test, func(ctx context.Context) error { return worker.Run(ctx, self, config, worker.Dependencies{}) })
+	}
+	versions := enginetest.OpenStore(f.test)
+	manifest := enginetest.Files{"weights": []byte("v1")}.StageComplete(f.test, versions).Manifest()
+	digest, seeder := manifest.Digest(), relay.NewService(origin, versions, relay.DefaultConfig())
+	seeder.SetDesiredState(relay.DesiredState{Members: members, Digests: []core.Digest{digest}})
+	nodetest.Start(f.test, origin.Serve)
+	nodetest.Start(f.test, seeder.Run)
+	for _, member := range members {
+		f.control.AddMember(member)
+	}
+	f.control.Update(func(state routertest.ControlState) {
+		state.Desired.Current = &controlv1.Version{Name: "v1", Digest: digest[:], SizeBytes: manifest.TotalBytes()}
+	})
+	f.siteSlots[site] += workerCount * slotCount
+}
+
+type loadResult struct{ sentCount, completedCount, tokenCount atomic.Int64 }
+
+func (r *loadResult) getCompletedShare() float64 {
+	return float64(r.completedCount.Load()) / float64(r.sentCount.Load())
+}
+
+// getUtilization returns the share of a sharedSite's capacity that the completed requests have used.
+func (r *loadResult) getUtilization() float64 {
+	return float64(r.tokenCount.Load()) / (siteCapacity * meanTokenCount * loadDuration.Seconds())
+}
+
+// startLoad sends Poisson arrivals at utilization times siteCapacity for loadDuration.
+func (s *sharedSite) startLoad(target *testRouter, keyName string, utilization float64) *loadResult {
+	s.loadCount++
+	result, random := &loadResult{}, rand.New(rand.NewPCG(s.loadCount, 0))
+	s.clients.Go(func() {
+		for endsAt := time.Now().Add(loadDuration); time.Now().Before(endsAt); {
+			tokenCount := meanTokenCount/2 + random.Int64N(meanTokenCount+1)
+			body := fmt.Sprintf(`{"stream":true,"max_tokens":%d,"messages":[{"role":"user","content":"%d"}]}`, tokenCount, random.Int())
+			s.clients.Go(func() {
+				result.sentCount.Add(1)
+				text, _ := io.ReadAll((<-target.startChat(body, "Authorization", s.keys[keyName])).reader)
+				if strings.Contains(string(text), "[DONE]") {
+					result.completedCount.Add(1)
+					result.tokenCount.Add(tokenCount)
+				}
+			})
+			time.Sleep(time.Duration(random.ExpFloat64() / (utilization * siteCapacity) * float64(time.Second)))
+		}
+	})
+	return result
+}
+
+func TestRoutersOfAFullSiteShareItsSlots(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		site := startSharedSite(fleet)
+		early := site.startLoad(site.first, "normal", 3)
+		time.Sleep(time.Second)
+		late := site.startLoad(site.second, "normal", 3)
+		site.clients.Wait()
+		require.InDelta(t, 0.5, late.getUtilization(), 0.15)
+		require.Greater(t, early.getUtilization()+late.getUtilization(), 0.95)
+	})
+}
+
+func TestHighPriorityPrecedesTheQueueOfAnotherRouter(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		site := startSharedSite(fleet)
+		site.startLoad(site.first, "normal", 3)
+		time.Sleep(2 * time.Second)
+		high := site.startLoad(site.second, "high", 0.25)
+		site.clients.Wait()
+		require.Greater(t, high.getCompletedShare(), 0.95)
+	})
+}
+
+func TestSiteOfSmallWorkersSeldomRepeatsALowPriorityPrefill(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		site := startSharedSite(fleet)
+		low := site.startLoad(site.first, "low", 2)
+		site.startLoad(site.second, "normal", 0.8)
+		site.clients.Wait()
+		require.Less(t, float64(site.first.readMetric("retries_total"))/float64(low.completedCount.Load()), 1.5)
+		require.Greater(t, low.getUtilization(), 0.15)
+	})
+}
