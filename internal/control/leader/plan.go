@@ -29,6 +29,8 @@ type capacityPlan struct {
 	planner.Plan
 	fleet      *measuredFleet
 	stateIndex uint64
+	// liveSites change with the leases, which stateIndex does not cover.
+	liveSites  []state.SiteGate
 	policy     planner.Policy
 	computedAt clock.Instant
 }
@@ -37,11 +39,15 @@ func (p *capacityPlan) hasExpired(now clock.Instant) bool {
 	return now.Sub(p.computedAt) >= max(minPlanLifetime, time.Duration(len(p.Workers))*planLifetimePerWorker)
 }
 
+func (p *capacityPlan) hasLiveSites(gate state.Gate) bool {
+	return slices.EqualFunc(p.liveSites, gate.Sites, func(first, second state.SiteGate) bool { return first.Name == second.Name })
+}
+
 func (a assessment) getPlan() *capacityPlan {
 	stateIndex, policy := a.state.GetDesiredState().GetLogIndex(), a.newPolicy()
-	if a.plan == nil || a.plan.stateIndex != stateIndex || a.plan.policy != policy || a.plan.hasExpired(a.now) {
+	if a.plan == nil || a.plan.stateIndex != stateIndex || a.plan.policy != policy || !a.plan.hasLiveSites(a.gate) || a.plan.hasExpired(a.now) {
 		fleet := a.measureFleet()
-		a.plan = &capacityPlan{Plan: planner.ComputePlan(&fleet.Fleet, policy), fleet: fleet, stateIndex: stateIndex, policy: policy, computedAt: a.now}
+		a.plan = &capacityPlan{Plan: planner.ComputePlan(&fleet.Fleet, policy), fleet: fleet, stateIndex: stateIndex, liveSites: a.gate.Sites, policy: policy, computedAt: a.now}
 	}
 	return a.plan
 }
