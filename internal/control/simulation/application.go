@@ -135,7 +135,8 @@ func (a *checkedApplication) Advance(consensus.Log) { a.Coordinator.Advance(a) }
 func (a *checkedApplication) Propose(data []byte) (consensus.Position, error) {
 	position, err := a.node.replica.Propose(data)
 	if err == nil {
-		a.node.world.checker.checkProposal(position, proposalRecord{data, a.node.world.now, a.countReportedStreams()}, a.node.Now().Boot.Sub(a.leadershipChangedAt))
+		record := proposalRecord{data, a.node.world.now, a.countReportedStreams(), a.listVisibleWorkers()}
+		a.node.world.checker.checkProposal(position, record, a.node.Now().Boot.Sub(a.leadershipChangedAt))
 	}
 	return position, err
 }

@@ -16,14 +16,20 @@ const clientCohortCount = 5
 type receivedRenewal struct {
 	request    *controlv1.RenewRequest
 	receivedAt clock.Instant
+	// workers is also set if request omits them because they have not changed.
+	workers []*controlv1.WorkerReport
 }
 
 // Renew records which load the leader can know of.
 func (a *checkedApplication) Renew(request *controlv1.RenewRequest, reply func(*controlv1.RenewResponse, error)) {
 	renewal := request.GetRenewal()
-	known := a.renewals[renewal.GetRouter()].request.GetRenewal()
+	previous, workers := a.renewals[renewal.GetRouter()], request.GetReport().GetWorkers()
+	known := previous.request.GetRenewal()
+	if request.GetWorkersHash() == 0 && renewal.GetIncarnation() == known.GetIncarnation() {
+		workers = previous.workers
+	}
 	if a.node.leadership.IsLeader && (renewal.GetIncarnation() != known.GetIncarnation() || renewal.GetSequence() > known.GetSequence()) {
-		a.renewals[renewal.GetRouter()] = receivedRenewal{request, a.node.Now().Boot}
+		a.renewals[renewal.GetRouter()] = receivedRenewal{request, a.node.Now().Boot, workers}
 	}
 	a.Coordinator.Renew(request, reply)
 }
@@ -38,6 +44,38 @@ func (a *checkedApplication) countReportedStreams() int {
 		}
 	}
 	return streamCount
+}
+
+// listVisibleWorkers returns, by worker name, the reports of each worker that all fresh renewals of its live, undrained site list.
+func (a *checkedApplication) listVisibleWorkers() map[core.NodeName][]*controlv1.WorkerReport {
+	visible, now := map[core.NodeName][]*controlv1.WorkerReport{}, a.node.Now().Boot
+	for _, listed := range a.node.world.sites {
+		reports, renewalCount, isLive := map[string][]*controlv1.WorkerReport{}, 0, false
+		for _, source := range listed.routers {
+			if renewal, isKnown := a.renewals[string(source.Name)]; isKnown && now.Sub(renewal.receivedAt) < reportLifetime {
+				renewalCount++
+				isLive = isLive || a.isLiveHolder(renewal.request.GetRenewal())
+				for _, report := range renewal.workers {
+					reports[report.GetName()] = append(reports[report.GetName()], report)
+				}
+			}
+		}
+		if !isLive || slices.Contains(a.GetState().GetDesiredState().GetRegistry().GetDrainedSites(), string(listed.name)) {
+			continue
+		}
+		for name, workerReports := range reports {
+			if len(workerReports) == renewalCount {
+				visible[core.NodeName(name)] = workerReports
+			}
+		}
+	}
+	return visible
+}
+
+func (a *checkedApplication) isLiveHolder(renewal *controlv1.Renewal) bool {
+	return !renewal.GetRelinquished() && slices.ContainsFunc(a.GetState().ListHolders(), func(holder *controlv1.Holder) bool {
+		return state.IsLive(holder) && holder.GetRenewal().GetRouter() == renewal.GetRouter() && holder.GetRenewal().GetIncarnation() == renewal.GetIncarnation()
+	})
 }
 
 func (w *world) listWorkers() []*worker {
@@ -89,10 +127,6 @@ func countMovingCohorts(desired *controlv1.DesiredState, version string) (count 
 	return count
 }
 
-func (w *worker) isDrainedIn(desired *controlv1.DesiredState) bool {
-	return slices.Contains(desired.GetRegistry().GetDrainedSites(), string(w.Site))
-}
-
 // hasAcceptedShedding also covers an idle fleet, in which nothing is shed.
 func hasAcceptedShedding(rollout *controlv1.Rollout, proposal proposalRecord) bool {
 	return rollout.GetOptions().GetUrgent() || rollout.GetOptions().GetAcceptShedding() || proposal.cohortStreamCount == 0
@@ -124,10 +158,12 @@ func (c *checker) checkLoadedCapacity(replicated *state.State, proposal proposal
 		loadedAt, wasLoaded := counted.loadedAt[version]
 		return wasLoaded && loadedAt >= c.getOldestSample(proposal.proposedAt)
 	})
-	// These slots were visible to the leader for as long as any of its reports can be old.
 	previous := desired.GetPrevious().GetName()
 	previousSlotCount := c.world.sumAssignedSlots(desired, previous, func(counted *worker) bool {
-		return !counted.isDrainedIn(desired) && counted.unavailableAt[previous] < c.getOldestSample(proposal.proposedAt)
+		reports := proposal.visibleWorkers[counted.Name]
+		return len(reports) > 0 && !slices.ContainsFunc(reports, func(report *controlv1.WorkerReport) bool {
+			return !controlapi.IsReady(controlapi.FindWorkerVersion(report, desired.GetPrevious().GetDigest()))
+		})
 	})
 	countExcessStreams := func(cohortCount int) int {
 		return max(cohortCount*proposal.cohortStreamCount-slotCount, 0) + max((clientCohortCount-cohortCount)*proposal.cohortStreamCount-previousSlotCount, 0)
@@ -154,21 +190,21 @@ func (c *checker) checkAssignedCapacity(state *state.State, previousResidents []
 	if hasAcceptedShedding(state.GetIncomingRollout(), proposal) {
 		return
 	}
+	fleetSlotCount := 0
+	for _, counted := range c.world.listWorkers() {
+		if proposal.visibleWorkers[counted.Name] != nil {
+			fleetSlotCount += counted.SlotCount
+		}
+	}
 	for index, moved := range c.world.listWorkers() {
 		version := previousResidents[index]
-		destination := controlapi.GetResidentVersion(desired, moved.Name).GetName()
-		if version == "" || version == destination {
+		if version == "" || version == controlapi.GetResidentVersion(desired, moved.Name).GetName() {
 			continue
 		}
-		// After a loss of workers, a version may have to share its workers with an overloaded one.
-		destinationSlotCount := c.world.sumAssignedSlots(desired, destination, func(counted *worker) bool {
-			return counted != moved && !counted.isDrainedIn(desired) && counted.unavailableAt[destination] < c.getOldestSample(proposal.proposedAt)
-		})
-		if destinationSlotCount < cohortCounts[destination]*proposal.cohortStreamCount {
-			continue
-		}
+		// If the whole fleet has fewer slots than streams, a version keeps its cohorts' share of them.
+		fairSlotCount := max(fleetSlotCount*cohortCounts[version]/clientCohortCount, 1)
 		slotCount := c.world.sumAssignedSlots(desired, version, func(*worker) bool { return true })
-		if streamCount := cohortCounts[version] * proposal.cohortStreamCount; slotCount < streamCount {
+		if streamCount := cohortCounts[version] * proposal.cohortStreamCount; slotCount < min(streamCount, fairSlotCount) {
 			reportViolation(InvariantAvailability, "%s leaves %s, which admits %d streams and keeps %d slots", moved.Name, version, streamCount, slotCount)
 		}
 	}

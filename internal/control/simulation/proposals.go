@@ -6,6 +6,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -20,6 +21,8 @@ type proposalRecord struct {
 	proposedAt time.Duration
 	// cohortStreamCount is the load of each cohort that routers had reported to the proposer.
 	cohortStreamCount int
+	// visibleWorkers is the proposer's result of listVisibleWorkers.
+	visibleWorkers map[core.NodeName][]*controlv1.WorkerReport
 }
 
 // checkProposal records an entry that its proposer appended after leading for tenure.

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -39,8 +38,6 @@ type worker struct {
 	downUntil   time.Duration
 	// loadedAt is, by version name, when the worker last had that version ready.
 	loadedAt map[string]time.Duration
-	// unavailableAt is, by version name, when the worker last did not serve that version through every router of its site.
-	unavailableAt map[string]time.Duration
 	// report is replaced, never modified.
 	report *controlv1.WorkerReport
 }
@@ -57,10 +54,9 @@ func newSite(w *world, name core.SiteName) *site {
 	}
 	for index, slotCount := range chooseOne(w.random, []int{69, 1, 30}, []int{35, 35, 30}, []int{20, 20, 20, 20, 20}, []int{siteSlotCount}) {
 		added := &worker{
-			Member:        newMember(core.NodeName(fmt.Sprint(name, "-worker", index+1)), core.RoleWorker, name),
-			advanceRate:   chooseOne(w.random, 0.1, 0.6, 1, 1, 1),
-			loadedAt:      map[string]time.Duration{},
-			unavailableAt: map[string]time.Duration{},
+			Member:      newMember(core.NodeName(fmt.Sprint(name, "-worker", index+1)), core.RoleWorker, name),
+			advanceRate: chooseOne(w.random, 0.1, 0.6, 1, 1, 1),
+			loadedAt:    map[string]time.Duration{},
 		}
 		added.SlotCount = slotCount
 		added.report = &controlv1.WorkerReport{Name: string(added.Name), SingleResident: w.drawBoolean(w.parameters.singleResidentRate)}
@@ -109,7 +105,7 @@ func (s *site) advanceWorker(staging *worker) {
 	staging.setVersions(versions)
 }
 
-// recordVerifiedVersions updates verifiedAt, loadedAt and unavailableAt. It must run before any worker loses
+// recordVerifiedVersions updates verifiedAt and loadedAt. It must run before any worker loses
 // a version. It shares no code with the commit gate.
 func (s *site) recordVerifiedVersions() {
 	for _, version := range modelVersions {
@@ -126,19 +122,11 @@ func (s *site) recordVerifiedVersions() {
 			if state == controlv1.VersionState_VERSION_STATE_READY {
 				counted.loadedAt[version.GetName()] = s.world.now
 			}
-			if state != controlv1.VersionState_VERSION_STATE_READY || !s.isReachable(counted) {
-				counted.unavailableAt[version.GetName()] = s.world.now
-			}
 		}
 		if slotCount >= 70 {
 			s.verifiedAt[version.GetName()] = s.world.now
 		}
 	}
-}
-
-func (s *site) isReachable(member *worker) bool {
-	return slices.ContainsFunc(s.routers, (*router).hasLease) &&
-		!slices.ContainsFunc(s.routers, func(source *router) bool { return source.holder != nil && !source.isConnectedTo(member) })
 }
 
 func (w *worker) isRunning(now time.Duration) bool { return now >= w.downUntil }

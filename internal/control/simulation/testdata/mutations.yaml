@@ -411,6 +411,13 @@
     - file: control/planner/allocator.go
       old: "if isShedding {"
       new: "if true {"
+- name: overloaded-version-takes-all-workers
+  rule: A version keeps its share of the workers when the other one is overloaded.
+  faults: [worker loss, site outage]
+  edits:
+    - file: control/planner/allocator.go
+      old: "if isShedding {"
+      new: "if isShedding || a.sumSlots(matchReady(Incoming)) < a.SumDemand(a.Cohorts[Incoming]).GetStreamCount() {"
 - name: command-clears-assignments
   rule: No command changes the assignments.
   edits:
