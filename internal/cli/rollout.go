@@ -77,8 +77,8 @@ func newRolloutStartCommand() *cobra.Command {
 All clients move at once, unless that would delay requests by more than --max-delay.
 They then move in waves if they have client IDs, and otherwise with the least delay.
 With --bake, the control group compares the version with the current one, and rolls
-it back if it is worse. A
-bake that lacks evidence holds until it has some, or until promote or the deadline.
+it back if it is worse. A bake that lacks evidence holds until it has some, or until
+promote or the deadline.
 
 The exit status is 0 once the epoch is active for every client and the bake has
 passed, and 1 if the rollout aborts or rolls back.

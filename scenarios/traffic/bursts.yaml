@@ -1,6 +1,6 @@
 # The Azure code trace with its interarrival CV of 13, which steady.yaml scales down.
 # A stream takes 1.4 s, so 3,566 requests/s occupy 65% of the 7,680 slots. The limits are
-# those of the steady state. Smaller sites miss them: see docs/performance.md.
+# those of the steady state. Smaller sites miss them: see journal/peak-load-scenarios.md.
 format_version: 1
 extends: base/peak.yaml
 topology: {site_count: 3, workers: 10, slots: 256, network: {site_bandwidth: 480Mbit}}

@@ -1,19 +1,3 @@
-// Package planner decides which version each worker holds, and which cohorts
-// move in the next wave. It is a pure function of the leader's measurements, and
-// keeps no state: after a failover, a fault or an operator's command, the next
-// plan starts from what is loaded then.
-//
-// Every decision comes from one queueing model, the projection, which predicts the
-// longest wait of a request after a wave. A plan has four steps:
-//
-//  1. The forecast projects all remaining waves with the preferred margin. If that
-//     delays requests by more than Policy.MaxDelay, it does so with the fallback margin.
-//  2. If that exceeds the routers' queue too, the rollout stalls.
-//  3. The allocator gives Incoming every worker that Outgoing does not need with that margin.
-//  4. All remaining cohorts move if their delay is within its limit, and waiting would not
-//     shorten it much. Otherwise those move that Incoming admits without a delay.
-//
-// So swaps of seconds yield one step, and restarts of minutes yield waves.
 package planner
 
 import (

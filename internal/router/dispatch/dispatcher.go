@@ -1,29 +1,3 @@
-// Package dispatch admits requests under the router's lease and runs each as a
-// Stream on an upstream: a worker of this site, or a peer, which is a router of
-// another site. A stream whose upstream fails resumes on another one, and
-// one on a draining worker migrates.
-//
-// A request flows one way, and so does its response:
-//
-//	Dispatcher, spillSession → Stream → scheduler → workerPool, peerPool, wait queue → upstream
-//	upstream's link → receiver → Stream → response → Sink
-//
-// The connector, the monitor and the drainer drive those types, which know none of the three.
-// The decisions that need no I/O are in packages balance, pacing, prefill, retry, spill, suspect and waitqueue.
-//
-// A stream has no goroutine. Each upstream's receiver buffers tokens in their
-// streams and passes those streams to the flusher, which writes once for
-// each. Tokens that arrive while a stream waits for the flusher share its write,
-// so the cost of a token falls as the router approaches saturation.
-//
-// The lock order is Stream.mutex, scheduler.mutex, upstream.mutex.
-//
-// The caller's duties, in order:
-//
-//  1. Call New before the node serves its port.
-//  2. Call Run, and pass each desired state to ApplyDesiredState.
-//  3. Call Start for each request.
-//  4. Call Drain, then end Run's context.
 package dispatch
 
 import (
