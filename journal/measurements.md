@@ -791,3 +791,47 @@ failed runs, the hypervisor withheld up to 40% of the CPU time.
 
 Saturated processors delay every stream, by up to **24 s** in these runs, and routers refuse requests once their leases lapse.
 
+
+## Rollout times after the refactoring
+
+The target was to stay within 2% of d2754fa. Each commit ran three times, alternately, on an otherwise idle 32-core AMD EPYC VM.
+Disks were in memory, which was written once beforehand. Five fleets ran at once on disjoint cores: 9 or 10 for a 12-site fleet, which used
+3.5-6.7 on average, and 2 for `origin-sites`, which used 1.4-1.7. The main job is `git show 23dfd9f:scenarios/main-job.yaml` with `rate: 240`.
+
+| Scenario | d2754fa, seconds | 8f0e406, seconds | Change of the median |
+| --- | --- | --- | --- |
+| `site-cap` | 116.48, 116.70, 116.40 | 116.73, 116.51, 116.59 | +0.1% |
+| `pair-cap` | 117.52, 117.49, 117.48 | 117.63, 117.48, 117.47 | 0.0% |
+| `uneven-links` | 120.96, 120.34, 120.53 | 121.50, 124.15, 120.78 | +0.8% |
+| `rollout-faults` | 118.92, 118.43, 118.72 | 119.89, 119.77, 119.21 | +0.9% |
+| `changed-chunks` | 14.68, 14.65, 14.72 | 14.70, 14.66, 14.68 | 0.0% |
+| `origin-sites/equal` | 62.63, 62.48, 62.51 | 62.62, 62.64, 62.50 | +0.2% |
+| `origin-sites/unequal` | 63.33, 62.58, 62.37 | 62.94, 63.23, 62.75 | +0.6% |
+| `origin-sites/three-sites` | 64.45, 63.18, 63.59 | 63.95, 64.27, 63.76 | +0.6% |
+| `origin-sites/origin-loss` | 111.33, 108.93, 109.01 | 110.20, 111.32, 109.71 | +1.1% |
+| 23dfd9f's main job | 56.30, 56.83, 55.87 | 56.00, 55.91, 55.74 | -0.7% |
+| Its rollback | 1.06, 1.06, 1.05 | 1.05, 1.07, 1.06 | 0.0% |
+
+```sh
+TMPDIR=/dev/shm taskset -c 0-8 gulmora lab run scenarios/performance/site-cap.yaml --output /dev/shm/site-cap
+```
+
+All 60 runs met their scenario's limits, with no violation and no unserved request. Every median is within 2%. These figures were worse:
+
+| Measure | d2754fa | 8f0e406 |
+| --- | --- | --- |
+| The second run of `uneven-links` | 120.34 s | 124.15 s, +3.2% |
+| CPU seconds of the whole VM, generators and emulated links included | 6,999, 6,787, 6,914 | 7,047, 7,191, 7,024; median +1.9% |
+| Cut streams in `rollout-faults` | 27, 25, 24 | 27, 30, 38 |
+| Cut streams in the main job | 92, 104, 112 | 132, 105, 99 |
+| `rollout-faults` from start to exit, setup and draining included | 174, 174, 172 s | 181, 183, 181 s |
+
+The hypervisor withheld 366, 7 and 32 CPU seconds from d2754fa's runs, and 152, 308 and 12 from those of 8f0e406. That may explain
+the slow `uneven-links` run. The causes of the other differences were not established.
+
+**Not measured:**
+
+- `releases/urgent-fix` and `releases/fine-tune`. They were queued behind `changed-chunks`, which takes 153 s with its setup and
+  not the estimated 45 s. The run's time limit ended the first in all six runs, and the second never started.
+- The main job on 764dad2. Its last figures, 73.1 s and a rollback of 10.56 s, come from 8-core VMs, where d2754fa took 65.5 s.
+  They are not comparable with this table.
