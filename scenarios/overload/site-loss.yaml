@@ -21,8 +21,11 @@ timeline:
   - {name: outage, at: upgrade.committed, targets: [site3], fault: {kind: crash}}
 windows:
   - {name: own, sites: [site1], from: outage.start, max_failed_fraction: 0.001}
-  - {name: moved, sites: [site3], from: outage.start + 2s}
+  - {name: both, sites: [site1, site3], from: outage.start + 2s}
 cooldown: 10s
 matrix:
   - - {name: conversations, traffic: {site_rates: {site1: 190, site2: 10, site3: 190}}}
     - {name: short, traffic: {site_rates: {site1: 1500, site2: 10, site3: 1500}, mix: [{prompt_tokens: {mean: 200}, output_tokens: {mean: 16}}]}}
+  # All clients share one address, as behind a proxy, or those of site 3 have their own.
+  - - {name: one-address}
+    - {name: own-address, traffic: {clients: {source_ips: {site3: 127.0.0.3}}}}

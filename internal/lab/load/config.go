@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -131,6 +132,8 @@ type Clients struct {
 	// Failover maps a site to the one that its clients try next. The default is
 	// a random site.
 	Failover map[core.SiteName]core.SiteName `yaml:"failover"`
+	// SourceIPs maps a site to the local address of its clients, at whichever site they connect.
+	SourceIPs map[core.SiteName]netip.Addr `yaml:"source_ips"`
 	// HealthCheckInterval, unless 0, emulates a geographic load balancer that
 	// polls /readyz and withdraws the routers that fail. Probes ignore it.
 	HealthCheckInterval time.Duration `yaml:"health_check_interval"`
@@ -242,6 +245,9 @@ func (c Clients) validate() error {
 func (c Config) listSites() []core.SiteName {
 	var sites []core.SiteName
 	for site := range c.SiteRates {
+		sites = append(sites, site)
+	}
+	for site := range c.Clients.SourceIPs {
 		sites = append(sites, site)
 	}
 	for from, to := range c.Clients.Failover {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,7 @@ const minHealthCheckTimeout = time.Second
 type endpoint struct {
 	url       *url.URL
 	tlsConfig *tls.Config
-	newPool   func() connectionPool
+	newPool   func(*net.Dialer) connectionPool
 	// pools maps each clientPopulation to its connectionPool.
 	pools sync.Map
 	// isWithdrawn is set while the latest health check has failed.
@@ -36,12 +37,22 @@ type endpoint struct {
 type clientPopulation struct {
 	site  core.SiteName
 	group string
+	// sourceIP is the zero value if the kernel chooses it.
+	sourceIP netip.Addr
+}
+
+func (c clientPopulation) newDialer() *net.Dialer {
+	dialer := &net.Dialer{KeepAlive: -1, Control: enableAllSourcePorts}
+	if c.sourceIP.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: c.sourceIP.AsSlice()}
+	}
+	return dialer
 }
 
 func (e *endpoint) getPool(clients clientPopulation) connectionPool {
 	pool, isFound := e.pools.Load(clients)
 	if !isFound {
-		pool, _ = e.pools.LoadOrStore(clients, e.newPool())
+		pool, _ = e.pools.LoadOrStore(clients, e.newPool(clients.newDialer()))
 	}
 	return pool.(connectionPool)
 }
@@ -91,11 +102,11 @@ func newEndpoint(rawURL string, tlsConfig *tls.Config, usesHTTP2 bool) (*endpoin
 		created.tlsConfig.NextProtos = []string{"http/1.1"}
 	}
 	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme))
-	created.newPool = func() connectionPool {
+	created.newPool = func(dialer *net.Dialer) connectionPool {
 		if usesHTTP2 {
-			return newHTTP2Pool(parsed.Scheme, address, created.tlsConfig)
+			return newHTTP2Pool(parsed.Scheme, address, created.tlsConfig, dialer)
 		}
-		return &http1Pool{address: address, tlsConfig: created.tlsConfig}
+		return &http1Pool{address: address, tlsConfig: created.tlsConfig, dialer: dialer}
 	}
 	return created, nil
 }

@@ -31,6 +31,7 @@ const (
 type http1Pool struct {
 	address   string
 	tlsConfig *tls.Config
+	dialer    *net.Dialer
 
 	mutex sync.Mutex
 	// idle is ordered by idleSince.
@@ -57,8 +58,7 @@ func (p *http1Pool) openExchange(ctx context.Context, timeout time.Duration) (ex
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	dialer := net.Dialer{KeepAlive: -1, Control: enableAllSourcePorts}
-	raw, err := dialer.DialContext(ctx, "tcp", p.address)
+	raw, err := p.dialer.DialContext(ctx, "tcp", p.address)
 	if err != nil {
 		return nil, err
 	}

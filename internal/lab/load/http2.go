@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -39,8 +40,8 @@ type sharedConnection struct {
 	isRetired   bool
 }
 
-func newHTTP2Pool(scheme, address string, tlsConfig *tls.Config) *http2Pool {
-	transport := &http.Transport{TLSClientConfig: tlsConfig.Clone(), Protocols: new(http.Protocols), DisableCompression: true}
+func newHTTP2Pool(scheme, address string, tlsConfig *tls.Config, dialer *net.Dialer) *http2Pool {
+	transport := &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: tlsConfig.Clone(), Protocols: new(http.Protocols), DisableCompression: true}
 	if tlsConfig == nil {
 		transport.Protocols.SetUnencryptedHTTP2(true)
 	} else {

@@ -71,7 +71,8 @@ func (c *Clients) shouldRetry(record *history.Record) bool {
 func (g *Generator) sendAttempt(ctx context.Context, next *request, ingress *site, record *history.Record) {
 	clients := &g.config.Clients
 	router := ingress.selectRouter()
-	conn, err := router.getPool(clientPopulation{next.site.name, next.Group}).openExchange(ctx, min(clients.ConnectTimeout, cmp.Or(next.firstTokenTimeout, clients.ConnectTimeout)))
+	pool := router.getPool(clientPopulation{next.site.name, next.Group, clients.SourceIPs[next.site.name]})
+	conn, err := pool.openExchange(ctx, min(clients.ConnectTimeout, cmp.Or(next.firstTokenTimeout, clients.ConnectTimeout)))
 	if err != nil {
 		recordTransportError(ctx, next, record, err)
 		return

@@ -22,10 +22,13 @@ func callSocket(trap, descriptor uintptr, buffer []byte, flags uintptr) (int, sy
 	return int(byteCount), errno
 }
 
-// getPeerWindow returns 0 before Linux 5.4.
+// getPeerWindow returns 0 before Linux 5.4. unix.GetsockoptTCPInfo would wake the runtime's monitor thread (journal/overload.md).
 func getPeerWindow(descriptor uintptr) int {
-	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+	var info unix.TCPInfo
+	infoSize := uint32(unix.SizeofTCPInfo)
+	_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&infoSize)), 0)
+	if errno != 0 {
 		return 0
 	}
 	return int(info.Snd_wnd)

@@ -30,14 +30,16 @@ const (
 	minTurnCost = quantum / 64
 	// maxStreamDelay is the wait of open streams' tokens above which no turn starts.
 	maxStreamDelay = 200 * time.Millisecond
+	// maxHandshakeStreamDelay is lower, because a further connection only adds to a saturated router's delay.
+	maxHandshakeStreamDelay = 25 * time.Millisecond
 	// streamPollInterval is the time between checks of that wait.
 	streamPollInterval = 5 * time.Millisecond
 )
 
 // Gate is safe for concurrent use.
 type Gate struct {
-	// Refusals paces refusals of requests, and Rejections those of connections.
-	Refusals, Rejections *Pacer
+	// Refusals paces refusals of requests, and the others those of connections.
+	Refusals, PlaintextRejections, TLSRejections *Pacer
 
 	processorCount int
 	getStreamDelay func() time.Duration
@@ -57,8 +59,10 @@ type Gate struct {
 func NewGate(getStreamDelay func() time.Duration) *Gate {
 	processorCount := runtime.GOMAXPROCS(0)
 	return &Gate{
-		Refusals: newPacer(refusalShare * float64(processorCount)), Rejections: newPacer(rejectionShare * float64(processorCount)),
-		processorCount: processorCount, getStreamDelay: getStreamDelay, needsYield: wakeup.NewSignal(),
+		Refusals:            newPacer(refusalShare * float64(processorCount)),
+		PlaintextRejections: newPacer(plaintextRejectionShare * float64(processorCount)),
+		TLSRejections:       newPacer(tlsRejectionShare * float64(processorCount)),
+		processorCount:      processorCount, getStreamDelay: getStreamDelay, needsYield: wakeup.NewSignal(),
 	}
 }
 
@@ -76,11 +80,11 @@ func (g *Gate) IsOverloaded() bool {
 	return time.Since(g.queue.delayedAt) < burstDelay
 }
 
-// IsEstablished reports whether a connection from acceptedAt predates the present overload.
-func (g *Gate) IsEstablished(acceptedAt time.Time) bool {
+// GetEstablishedCutoff returns the time before which connections count as established. It is constant during an overload.
+func (g *Gate) GetEstablishedCutoff() (cutoff time.Time, isOverloaded bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.queue.isEstablished(acceptedAt, time.Now())
+	return g.queue.getEstablishedCutoff(time.Now())
 }
 
 // GetDelay returns the longest wait of any work that has no turn yet.
@@ -141,7 +145,11 @@ func (g *Gate) countTurnLocked(rank Rank, change int) {
 // canStartLocked keeps one turn from large bodies, which can take a processor for a long time.
 func (g *Gate) canStartLocked(rank Rank) bool {
 	hasSlot := g.runningCount <= g.processorCount && (rank != RankLargeBody || g.runningCounts[rank] < g.processorCount)
-	return hasSlot && g.hasQuantumLocked() && g.getStreamDelay() <= maxStreamDelay
+	delayLimit := maxStreamDelay
+	if rank <= RankHandshake {
+		delayLimit = maxHandshakeStreamDelay
+	}
+	return hasSlot && g.hasQuantumLocked() && g.getStreamDelay() <= delayLimit
 }
 
 func (g *Gate) hasQuantumLocked() bool {
@@ -178,12 +186,18 @@ func (g *Gate) Run(ctx context.Context) error {
 			return nil
 		case <-g.needsYield:
 		}
-		if g.getStreamDelay() > maxStreamDelay {
+		if g.isWaitingForStreams() {
 			_ = backoff.Sleep(ctx, streamPollInterval)
 		}
 		yielder.Yield()
 		g.update(func() { g.usedDuration = 0 })
 	}
+}
+
+func (g *Gate) isWaitingForStreams() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.hasQuantumLocked() && g.queue.length > 0 && g.runningCount == 0
 }
 
 func (g *Gate) update(change func()) {

@@ -135,9 +135,11 @@ func TestConnectionsOfASurgeStayNewUntilTheOverloadEnds(t *testing.T) {
 		gate.offerLoad(RankNewClient, 2, 2*establishedAge)
 		require.True(t, gate.IsOverloaded())
 		require.False(t, gate.Admit(RankHandshake))
-		require.Equal(t, []bool{true, false}, []bool{gate.IsEstablished(earlier), gate.IsEstablished(surge)})
+		cutoff, isOverloaded := gate.GetEstablishedCutoff()
+		require.Equal(t, []bool{true, true, false}, []bool{isOverloaded, earlier.Before(cutoff), surge.Before(cutoff)})
 		time.Sleep(overloadGap)
-		require.True(t, gate.IsEstablished(surge))
+		cutoff, isOverloaded = gate.GetEstablishedCutoff()
+		require.Equal(t, []bool{false, true}, []bool{isOverloaded, surge.Before(cutoff)})
 		require.True(t, gate.Admit(RankHandshake))
 	})
 }

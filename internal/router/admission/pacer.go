@@ -6,9 +6,12 @@ import (
 )
 
 const (
-	// These are the shares of each processor for refusing requests and connections.
-	refusalShare   = 0.1
-	rejectionShare = 0.12
+	// These are the shares of each processor for refusing requests, plaintext connections and TLS connections.
+	// A plaintext connection gets a 503 for a third of the cost of reading a large request, which ends its
+	// retries early. A TLS connection gets no answer, so it may as well wait in the kernel's queue.
+	refusalShare            = 0.04
+	plaintextRejectionShare = 0.25
+	tlsRejectionShare       = 0.06
 	// maxPacingDelay bounds both the delay of a refusal and the burst that has none.
 	maxPacingDelay = 500 * time.Millisecond
 )

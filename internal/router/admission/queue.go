@@ -17,7 +17,9 @@ const (
 	RankLargeBody
 	// RankNewClient is any other request of normal priority on a connection that is not established.
 	RankNewClient
-	// RankNormal is one on an established connection.
+	// RankEstablishedHandshake is that of a client whose other connections are established.
+	RankEstablishedHandshake
+	// RankNormal is a small request of normal priority on an established connection.
 	RankNormal
 	// RankHigh is a request of high priority.
 	RankHigh
@@ -39,7 +41,7 @@ const (
 	// maxWait ends the wait of admitted work whose rank has had no turn for that long.
 	maxWait = 5 * time.Second
 	// An overload starts with a longWait, and ends after overloadGap without one.
-	overloadGap = 10 * time.Second
+	overloadGap = 3 * time.Second
 	// establishedAge covers the time from the first connections of a surge to its first delay.
 	establishedAge = 2 * time.Second
 	// intervalSmoothing is the divisor of the moving average of the time between turns.
@@ -105,11 +107,11 @@ func (q *queue) hasShortDelay(rank Rank, now time.Time) bool {
 	return len(own.waiters) < burstCount || delay <= longWait || predictedDelay <= burstDelay
 }
 
-func (q *queue) isEstablished(acceptedAt, now time.Time) bool {
+func (q *queue) getEstablishedCutoff(now time.Time) (cutoff time.Time, isOverloaded bool) {
 	if now.Sub(q.delayedAt) < overloadGap {
-		now = q.overloadedSince
+		return q.overloadedSince.Add(-establishedAge), true
 	}
-	return now.Sub(acceptedAt) > establishedAge
+	return now.Add(-establishedAge), false
 }
 
 func (q *queue) push(rank Rank, now time.Time) <-chan bool {

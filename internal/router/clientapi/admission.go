@@ -43,7 +43,7 @@ func (s *Server) rankRequest(request *http.Request, priority core.Priority, sour
 		return admission.RankHigh
 	case request.ContentLength >= int64(largeBodyStart) || request.Header.Get("Content-Encoding") != "":
 		return admission.RankLargeBody
-	case s.gate.IsEstablished(source.acceptedAt):
+	case s.established.isEstablished(source):
 		return admission.RankNormal
 	default:
 		return admission.RankNewClient
@@ -59,7 +59,7 @@ func (s *Server) rankReads(request *http.Request, source *socket, rank admission
 
 // paceRefusal precedes the response to a request that overload has refused. On HTTP/1.1 it reads
 // the body if that keeps the connection usable, because the client would otherwise open another.
-func (s *Server) paceRefusal(request *http.Request) {
+func (s *Server) paceRefusal(header http.Header, request *http.Request) {
 	size := units.Bytes(request.ContentLength)
 	switch {
 	case request.ProtoMajor == 2:
@@ -69,13 +69,19 @@ func (s *Server) paceRefusal(request *http.Request) {
 	default:
 		size = 0
 	}
+	// A plaintext connection is cheap to replace, and its replacement is cheaper to refuse.
+	if request.ProtoMajor == 1 && s.options.TLS == nil && s.gate.Refusals.IsExhausted() {
+		header.Set("Connection", "close")
+	}
 	time.Sleep(s.gate.Refusals.Charge(refusalCost + time.Duration(min(size, maxDiscardedSize)/units.KiB)*discardCost))
 }
 
 // admitConnection reports whether to serve a new connection. Without TLS one costs little,
 // so its request gets a refusal of its own for as long as the router can afford those.
-func (s *Server) admitConnection() (rank admission.Rank, isAdmitted bool) {
+func (s *Server) admitConnection(hasCredit bool) (rank admission.Rank, isAdmitted bool) {
 	switch {
+	case hasCredit:
+		return admission.RankEstablishedHandshake, true
 	case s.gate.Refusals.IsExhausted() && s.gate.IsOverloaded():
 		return 0, false
 	case s.options.TLS == nil || s.gate.Admit(admission.RankHandshake):
@@ -87,12 +93,14 @@ func (s *Server) admitConnection() (rank admission.Rank, isAdmitted bool) {
 
 // rejectConnection blocks the accept loop if rejections exceed their share. The kernel's queue then holds or drops the rest.
 func (s *Server) rejectConnection(conn net.Conn) {
+	pacer := s.gate.TLSRejections
 	if s.options.TLS == nil {
+		pacer = s.gate.PlaintextRejections
 		_, _ = io.WriteString(conn, s.plaintextRejection) // A new socket's buffer is empty.
 	}
 	_ = conn.Close()
 	s.options.Usage.RecordRejectedConnection(codeOverloaded)
-	time.Sleep(s.gate.Rejections.Charge(rejectionCost))
+	time.Sleep(pacer.Charge(rejectionCost))
 }
 
 func encodeRejection() string {
@@ -113,6 +121,10 @@ func (s *Server) withHandshakeTurns(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		source, hasTurn := findSocket(hello.Conn), false
+		// The overload may have become known after the accept.
+		if source.rank == admission.RankHandshake && s.established.isEstablished(source) {
+			source.rank = admission.RankEstablishedHandshake
+		}
 		// One pass of the accept loop can admit more than the queue holds.
 		if s.gate.Admit(source.rank) {
 			source.handshakeTurn, hasTurn = s.gate.TakeTurn(source.rank)

@@ -57,7 +57,7 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 		}
 		// A refusal for any other cause costs as much, and then competes with admitted work.
 		if refusal.Code == codeOverloaded || s.gate.IsOverloaded() {
-			s.paceRefusal(request)
+			s.paceRefusal(writer.Header(), request)
 		}
 		s.rankReads(request, call.source, admission.RankLow)
 		s.refuseCall(writer, call, refusal)

@@ -80,6 +80,7 @@ type Server struct {
 	// plaintextRejection is a whole HTTP/1.1 response.
 	plaintextRejection string
 	sockets            *socketSet
+	established        establishedClients
 
 	http1Server          *http1server.Server
 	http2Server          *http2server.Server
@@ -104,6 +105,7 @@ func NewServer(options Options) (*Server, error) {
 		parser:             newRequestParser(options.Limits.MaxTokens),
 		keyLimits:          keyLimits{limiters: map[string]*rate.Limiter{}, streamCounts: map[string]int{}},
 		sockets:            sockets,
+		established:        establishedClients{gate: gate, sockets: sockets},
 	}
 	if options.TLS != nil {
 		server.options.TLS = server.withHandshakeTurns(options.TLS)
@@ -177,12 +179,14 @@ func (s *Server) acceptConnections(ctx context.Context, listener net.Listener) {
 }
 
 func (s *Server) startConnection(ctx context.Context, conn net.Conn) {
-	handshakeRank, isAdmitted := s.admitConnection()
+	hasCredit := s.established.takeCredit(conn)
+	handshakeRank, isAdmitted := s.admitConnection(hasCredit)
 	if !isAdmitted || s.sockets.isFull() {
 		s.rejectConnection(conn)
 		return
 	}
 	accepted := s.sockets.addSocket(conn)
+	accepted.hasCredit.Store(hasCredit)
 	if s.options.TLS != nil {
 		accepted.rank = handshakeRank
 		go s.negotiateProtocol(ctx, accepted)

@@ -39,6 +39,8 @@ type socket struct {
 	hasTimedOut atomic.Bool
 
 	acceptedAt time.Time
+	// hasCredit means that the socket counts as established, whatever its age.
+	hasCredit atomic.Bool
 	// isExcess means that the connection limit was reached at acceptedAt.
 	isExcess bool
 	// The reading goroutine owns the remaining fields.
