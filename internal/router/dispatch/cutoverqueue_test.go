@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/lease"
 )
 
 func TestRequestsWaitThroughACutoverEvenIfNoWorkerHasTheVersion(t *testing.T) {
@@ -42,6 +43,21 @@ func TestShortageThatOutlastsTheTimeoutRefusesAtOnce(t *testing.T) {
 		first.requireReceived("no_capacity")
 		f.startRequest(&workerv1.Request{}).requireReceived("no_capacity")
 		second.requireReceived("")
+	})
+}
+
+func TestCutoverPauseExtendsAWaitOnlyByItsOwnDuration(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.assignDrains()
+		waiting := f.startRequest(&workerv1.Request{})
+		f.advanceTime(13 * time.Second)
+		f.admissions.Store(core.SelectCohort(0), lease.ErrPaused)
+		f.advanceTime(2 * time.Second)
+		f.admissions.Clear()
+		f.advanceTime(6 * time.Second)
+		waiting.requireReceived("")
+		f.advanceTime(2 * time.Second)
+		waiting.requireReceived("no_capacity")
 	})
 }
 

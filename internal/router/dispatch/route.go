@@ -21,6 +21,8 @@ const trialWaitTimeout = 30 * time.Second
 // retryState is the state of a stream's search for an upstream that serves it. A token resets it.
 type retryState struct {
 	budget retry.Budget
+	// pausedAt is when admission was last found paused.
+	pausedAt time.Time
 	// excluded is the upstreams that were tried since the stream last waited.
 	excluded        []*upstream
 	hasFailedAtPeer bool
@@ -91,12 +93,12 @@ func (s *Stream) admit(now time.Time) (isAdmitted bool) {
 	}
 	if s.queueEntry.IsQueuedFor(s.getCutoverQueue()) {
 		// The lease bounds a pause, which therefore costs no budget.
-		s.retry.budget.Renew(now)
-		s.retry.budget.RaiseTimeout(now, s.getSlotTimeout(now))
+		s.retry.budget.Postpone(now.Sub(s.retry.pausedAt))
 	}
 	admission, err := s.services.lease.Admit(s.getCohort())
 	switch minEpoch := core.Epoch(s.request.GetMinEpoch()); {
 	case errors.Is(err, lease.ErrPaused):
+		s.retry.pausedAt = now
 		s.services.scheduler.enqueue(s, &s.queueEntry, waitqueue.Position{Key: s.getCutoverQueue(), StartedAt: s.retry.budget.GetStartTime()})
 	case errors.Is(err, lease.ErrNoEpoch) && !s.retry.budget.HasExpired(now):
 		// The operator can learn of the first epoch before this router does.

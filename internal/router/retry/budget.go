@@ -49,6 +49,9 @@ func (b *Budget) Renew(now time.Time) {
 	b.renewedAt, b.timeout = now, 0
 }
 
+// Postpone excludes duration from the wait. Unlike Renew, it keeps the time that was already spent.
+func (b *Budget) Postpone(duration time.Duration) { b.renewedAt = b.renewedAt.Add(duration) }
+
 // GetStartTime orders waiting requests. No renewal changes it.
 func (b *Budget) GetStartTime() time.Time { return b.startedAt }
 
