@@ -73,27 +73,43 @@ func TestRouterRenewsThroughFollowerWhenLeaderIsUnreachable(t *testing.T) {
 	})
 }
 
+func (c *cluster) replaceOnlyControl() {
+	replacement := c.newNode("replacement", core.RoleControl)
+	require.NoError(c.t, c.operator.AddNodes(c.t.Context(), []core.Member{replacement}))
+	c.startControl(replacement.Name)
+	c.waitUntil("the new control node votes", func() bool { return c.nodes[replacement.Name].CheckReadiness() == nil })
+	// control-0 can leave before it answers, and the retry must then reach its successor.
+	c.operator = client.New(c.fleet.NewOperatorDialer(), []core.Member{c.controls[0], replacement})
+	require.NoError(c.t, c.operator.RemoveNode(c.t.Context(), "control-0"))
+	c.operator = client.New(c.fleet.NewOperatorDialer(), []core.Member{replacement})
+	c.waitUntil("the removed control node leaves", func() bool {
+		return c.getStatus().GetLeader() == "replacement" && c.nodes["control-0"].CheckReadiness() != nil
+	})
+}
+
 func TestRouterFollowsReplacementOfEveryControlNode(t *testing.T) {
-	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+	runWithCluster(t, 1, func(_ *testing.T, c *cluster) {
 		keeper := c.startRouter()
 		c.rollOut("v1")
 		time.Sleep(2 * time.Second) // The router's watch, which was refused before the election, reconnects.
-		replacement := c.newNode("replacement", core.RoleControl)
-		require.NoError(t, c.operator.AddNodes(t.Context(), []core.Member{replacement}))
-		c.startControl(replacement.Name)
-		c.waitUntil("the new control node votes", func() bool { return c.nodes[replacement.Name].CheckReadiness() == nil })
-		// control-0 can leave before it answers, and the retry must then reach its successor.
-		c.operator = client.New(c.fleet.NewOperatorDialer(), []core.Member{c.controls[0], replacement})
-		require.NoError(t, c.operator.RemoveNode(t.Context(), "control-0"))
-		c.operator = client.New(c.fleet.NewOperatorDialer(), []core.Member{replacement})
-		c.waitUntil("the removed control node leaves", func() bool {
-			return c.getStatus().GetLeader() == "replacement" && c.nodes["control-0"].CheckReadiness() != nil
-		})
+		c.replaceOnlyControl()
 		c.rollOut("v2")
 		c.stops["control-0"]()
 
 		c.rollOut("v3")
 		c.waitForAdmission(keeper, 3, "v3")
+	})
+}
+
+func TestRouterThatMissedReplacementOfEveryControlNodeGetsALease(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.replaceOnlyControl()
+		c.stops["control-0"]()
+
+		keeper := c.startRouter()
+		nodetest.Start(t, c.nodes["router"].Serve)
+		c.rollOut("v1")
+		c.waitForAdmission(keeper, 1, "v1")
 	})
 }
 

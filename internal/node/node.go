@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -51,6 +52,7 @@ type Node struct {
 	adminListener net.Listener // Nil without Config.AdminListen.
 	readiness     atomic.Pointer[func() error]
 	registry      atomic.Pointer[controlv1.Registry]
+	control       atomic.Pointer[client.Client]
 }
 
 // New loads the node's credentials, creates its data directory and binds its
@@ -90,6 +92,7 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 	}
 	node.SetReadiness(func() error { return errors.New("the node is starting") })
 	node.registerDiagnostics()
+	node.Server.HandleHTTP(announcementPath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveAnnouncement))
 	if node.Revocations, err = revocation.Open(config.DataDir, credentials, logger); err != nil {
 		return nil, err
 	}

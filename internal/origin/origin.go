@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -62,9 +61,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Serve(ctx) })
 	group.Go(func() error { return o.relay.Run(ctx) })
-	group.Go(func() error {
-		return client.New(n.Dialer, n.Config.Controls).WatchDesiredState(ctx, o.applyDesiredState)
-	})
+	group.Go(func() error { return n.NewControlClient().WatchDesiredState(ctx, o.applyDesiredState) })
 	group.Go(func() error { return versions.RunScrubLoop(ctx, config.ScrubInterval) })
 	group.Go(func() error { return o.runCollectionLoop(ctx) })
 	return group.Wait()

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
@@ -40,11 +41,13 @@ type Client struct {
 	// GetEpochRecord, if set before the first call, supplies the record that each watch reports.
 	GetEpochRecord func() *controlv1.EpochRecord
 
-	dialer *transport.Dialer
+	dialer       *transport.Dialer
+	controlAdded wakeup.Signal
 
-	mutex     sync.Mutex
-	controls  []core.Member
-	preferred core.NodeName // Empty until a control node has responded.
+	mutex       sync.Mutex
+	controls    []core.Member
+	preferred   core.NodeName // Empty until a control node has responded.
+	respondedAt time.Time
 	// unresponsive is the last preferred node that another one responded before.
 	unresponsive   core.NodeName
 	unresponsiveAt time.Time
@@ -53,7 +56,7 @@ type Client struct {
 // New returns a Client that contacts controls. WatchDesiredState and
 // GetDesiredState replace them with the registered control nodes.
 func New(dialer *transport.Dialer, controls []core.Member) *Client {
-	return &Client{dialer: dialer, controls: controls}
+	return &Client{dialer: dialer, controlAdded: wakeup.NewSignal(), controls: controls}
 }
 
 // Dialer returns the client's dialer, for calls to other nodes with the same credential.
@@ -63,6 +66,17 @@ func (c *Client) setControls(controls []core.Member) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.controls = controls
+}
+
+// AddControl adds a control node to contact until the next registry arrives. It has no
+// effect while the known ones respond, so a deposed leader cannot divert the calls.
+func (c *Client) AddControl(control core.Member) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.respondedAt) > attemptTimeout && !slices.Contains(c.controls, control) {
+		c.controls = append(slices.Clip(c.controls), control)
+		c.controlAdded.Notify()
+	}
 }
 
 // listControls returns the control nodes, and the name of the preferred one if that is among them.
@@ -89,7 +103,7 @@ func (c *Client) recordResponse(preferred, responder, leader core.NodeName) {
 	if responder != preferred {
 		c.unresponsive, c.unresponsiveAt = preferred, time.Now()
 	}
-	c.preferred = leader
+	c.preferred, c.respondedAt = leader, time.Now()
 	if leader == c.unresponsive && time.Since(c.unresponsiveAt) < forwardingPeriod {
 		c.preferred = responder
 	}

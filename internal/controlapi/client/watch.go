@@ -74,6 +74,7 @@ func (c *Client) WatchControls(ctx context.Context, onUpdate func(*controlv1.Wat
 		select {
 		case <-ctx.Done():
 			return
+		case <-c.controlAdded:
 		case update := <-updates:
 			if registry := update.GetDesiredState().GetRegistry(); registry.GetLogIndex() > registryIndex {
 				registryIndex = registry.GetLogIndex()

@@ -76,7 +76,7 @@ func New(router *node.Node, callbacks Callbacks) (*Keeper, error) {
 	metrics := promauto.With(router.Metrics)
 	keeper := &Keeper{
 		node:          router,
-		client:        client.New(router.Dialer, router.Config.Controls),
+		client:        router.NewControlClient(),
 		callbacks:     callbacks,
 		reportChanged: wakeup.NewSignal(),
 		holder:        lease.NewHolder(router.Identity.Name, router.Identity.Site, router.Incarnation, file.GetRecord()),

@@ -1,0 +1,32 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
+)
+
+const announcementInterval = 10 * time.Second
+
+// announceLeadership sends the leader's address to every router and origin until ctx ends.
+// One that missed the replacement of every control node has no other source for it.
+func (s *server) announceLeadership(ctx context.Context) {
+	for backoff.Sleep(ctx, announcementInterval) == nil {
+		registry := s.prober.registry.Load()
+		self := controlapi.FindMember(registry, s.node.Config.Name)
+		if self == nil || s.group.GetStatus().Leader != s.node.Config.Name {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		var calls sync.WaitGroup
+		for _, member := range controlapi.ListMembers(registry, core.RoleRouter, core.RoleOrigin) {
+			calls.Go(func() { _ = s.node.AnnounceLeader(callContext, member, self.GetAddress()) }) // Health problems report unreachable nodes.
+		}
+		calls.Wait()
+		cancel()
+	}
+}

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const (
+	announcementPath = "/leader"
+	addressParameter = "address"
+)
+
+// NewControlClient returns a client that also learns of control nodes from AnnounceLeader, until the next call.
+func (n *Node) NewControlClient() *client.Client {
+	control := client.New(n.Dialer, n.Config.Controls)
+	n.control.Store(control)
+	return control
+}
+
+func (n *Node) serveAnnouncement(_ http.ResponseWriter, request *http.Request) {
+	if control := n.control.Load(); control != nil {
+		leader := transport.PeerFromContext(request.Context())
+		control.AddControl(core.Member{Name: leader.Name, Role: leader.Role, Site: leader.Site, Address: request.FormValue(addressParameter)})
+	}
+}
+
+// AnnounceLeader tells recipient that this control node leads, and is registered at address.
+func (n *Node) AnnounceLeader(ctx context.Context, recipient core.Member, address string) error {
+	httpClient, baseURL := n.Dialer.HTTPClient(recipient)
+	_, err := transport.FetchBody(ctx, httpClient, baseURL+announcementPath+"?"+url.Values{addressParameter: {address}}.Encode())
+	return err
+}
