@@ -33,10 +33,11 @@ type periodList []AdmissionPeriod
 func ListAdmissionPeriods(rollouts []*controlv1.Rollout, cohort core.Cohort) []AdmissionPeriod {
 	var periods periodList
 	for _, rollout := range rollouts {
-		if rollout.GetEpoch() == 0 {
+		// A rollout that is known only from an epoch record has an epoch, but no times.
+		if rollout.GetEpoch() == 0 || rollout.GetCommitted() == nil && len(rollout.GetWaves()) == 0 {
 			continue
 		}
-		if rollout.GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY && len(periods) > 0 {
+		if IsRecovery(rollout) && len(periods) > 0 {
 			periods[len(periods)-1].EndsInRecovery = true
 		}
 		own := EpochVersion{core.Epoch(rollout.GetEpoch()), core.VersionName(rollout.GetVersion())}
@@ -56,6 +57,11 @@ func ListAdmissionPeriods(rollouts []*controlv1.Rollout, cohort core.Cohort) []A
 		}
 	}
 	return periods
+}
+
+// IsRecovery reports whether an override or a restore committed rollout.
+func IsRecovery(rollout *controlv1.Rollout) bool {
+	return rollout.GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY || rollout.GetRecovered()
 }
 
 func findWaveResult(wave *controlv1.Wave, cohort core.Cohort, moved EpochVersion) EpochVersion {

@@ -131,6 +131,27 @@ func TestRolledBackVersionStaysWithdrawnAfterRestoreOfAnEarlierBackup(t *testing
 	}
 }
 
+func TestLookupMarksThePeriodWhoseRolloutsARestoreLost(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"bake":     {`start_rollout {version: "v2" options {canary_share: 0.1 bake {seconds: 3600}}}`},
+		"rollback": {startV2, `start_rollout {version: "v3"}`, `undo_rollout {}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, true)
+			backup := f.takeBackup()
+			for _, command := range commands {
+				f.execute(command)
+				f.runFor(20 * time.Second)
+			}
+			f.restoreBackup(backup)
+			f.runUntilRecovered()
+			period := controlapi.ListAdmissionPeriods(f.GetState().ListRollouts(), core.DefaultCohort)[0]
+			require.Equal(t, []controlapi.EpochVersion{{Epoch: 1, Version: "v1"}}, period.Candidates)
+			require.True(t, period.EndsInRecovery)
+		})
+	}
+}
+
 func TestUndoEndsABakeThatARestoreResumed(t *testing.T) {
 	f := newFleet(t, true)
 	backup := f.takeBackup()

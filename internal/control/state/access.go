@@ -199,10 +199,7 @@ const (
 
 // wasOverridden reads both histories: the audit log starts at cluster version 3, and a fleet without a version has no rollouts.
 func (s *State) wasOverridden() bool {
-	isRecovery := func(rollout *controlv1.Rollout) bool {
-		return rollout.GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY
-	}
-	return slices.ContainsFunc(s.snapshot.GetRollouts(), isRecovery) || slices.ContainsFunc(s.ListChanges(), func(change *controlv1.Change) bool {
+	return slices.ContainsFunc(s.snapshot.GetRollouts(), controlapi.IsRecovery) || slices.ContainsFunc(s.ListChanges(), func(change *controlv1.Change) bool {
 		return change.GetOperation() == OperationOverride || change.GetOperation() == OperationRestore
 	})
 }

@@ -56,6 +56,7 @@ func (t transition) restoreServingState(finish *controlv1.FinishRecovery) error 
 		// It keeps its kind, so that commands such as an undo mean what they did before the loss.
 		proto.Merge(rollout, unfinished)
 		rollout.Id, rollout.State, rollout.Epoch = t.index, controlv1.RolloutState_ROLLOUT_STATE_STAGING, 0
+		rollout.Recovered = true
 	}
 	t.desired.PreviousEpoch, t.desired.Previous, t.desired.LaggingGroups = serving.GetPreviousEpoch(), serving.GetPrevious(), nil
 	if lagging := core.DecodeCohortSet(serving.GetLaggingCohorts()); !lagging.IsEmpty() {

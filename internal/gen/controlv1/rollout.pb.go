@@ -182,7 +182,9 @@ type Rollout struct {
 	// The committed waves, oldest first. It lacks those below cluster version 4.
 	Waves []*Wave `protobuf:"bytes,52,rep,name=waves,proto3" json:"waves,omitempty"`
 	// The rest of the bake's time, while it has no verdict. It is not logged.
-	BakeTimeLeft  *durationpb.Duration `protobuf:"bytes,53,opt,name=bake_time_left,json=bakeTimeLeft,proto3" json:"bake_time_left,omitempty"`
+	BakeTimeLeft *durationpb.Duration `protobuf:"bytes,53,opt,name=bake_time_left,json=bakeTimeLeft,proto3" json:"bake_time_left,omitempty"`
+	// An override or a restore recreated this rollout, under its own kind, from epoch records.
+	Recovered     bool `protobuf:"varint,54,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *Rollout) GetBakeTimeLeft() *durationpb.Duration {
 		return x.BakeTimeLeft
 	}
 	return nil
+}
+
+func (x *Rollout) GetRecovered() bool {
+	if x != nil {
+		return x.Recovered
+	}
+	return false
 }
 
 // Wave records which epoch each cohort got from one commit on. Times are the leader's wall clock.
@@ -912,7 +921,7 @@ var File_gulmora_control_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\xcb\t\n" +
+	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\xe9\t\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.gulmora.control.v1.RolloutKindR\x04kind\x126\n" +
@@ -943,7 +952,8 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"bakeWaived\x122\n" +
 	"\x06paused\x183 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06paused\x12.\n" +
 	"\x05waves\x184 \x03(\v2\x18.gulmora.control.v1.WaveR\x05waves\x12?\n" +
-	"\x0ebake_time_left\x185 \x01(\v2\x19.google.protobuf.DurationR\fbakeTimeLeft\"\xc2\x01\n" +
+	"\x0ebake_time_left\x185 \x01(\v2\x19.google.protobuf.DurationR\fbakeTimeLeft\x12\x1c\n" +
+	"\trecovered\x186 \x01(\bR\trecovered\"\xc2\x01\n" +
 	"\x04Wave\x12=\n" +
 	"\fcommitted_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vcommittedAt\x12=\n" +
 	"\factivated_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vactivatedAt\x12<\n" +
