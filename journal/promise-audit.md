@@ -9,6 +9,7 @@ Neither audit found a violation of the five promises. The first found seven smal
 A [third audit](#third-audit) covers waves, canaries, migration, coded transfer, a real engine and upgrades.
 A [fourth](#fourth-audit) adds the HTTP/1.1 server, spill over several connections and a site's loss between waves.
 A [fifth](#fifth-audit) repeats it after changes to spill, migration and the planner.
+A [sixth](#sixth-audit) covers swaps, one-step cutovers, overload and recovery in each phase.
 
 ## Promises and checks
 
@@ -276,3 +277,71 @@ had 15 waves and 0 failures in 27,043 requests. Seven other runs there also pass
 | The router that takes those bursts now refuses more requests, most of them small. | Open: 552 and 726 responses with status 503, against 96 in one run at e6e1046 |
 | Requests that had left a backlog waited for up to 20 s in the queue of resumptions. A stream whose worker then failed timed out behind them, although a slot became free. | Found by reading, reproduced in a test, and fixed in 1a07e29 |
 | A slow worker that is alone on its version in its site is never ejected. | Open; found by reading |
+
+## Sixth audit
+
+A model that had written none of the code wrote a new recorder and checker. It wrote the two fixes below, so it is not independent
+of those. An earlier audit of the same features lost its records, and is not counted here.
+
+| Promise | Rule |
+| --- | --- |
+| 1, 3 | Header and chunks have one epoch, and an epoch has one version, also across recoveries. Every token is recomputed: for vLLM, by the auditor's own Llama in NumPy. |
+| 2 | For each client ID on any key, and for all other traffic, no request returns less than an earlier first byte or a finished rollout command. |
+| 4 | No client gets a version that is stalled at the gate or aborted. Every stored share is at least 70%. |
+| 5 | A request ends with `[DONE]`, one error event, or 429 or 503 with `Retry-After`. A reset needs a killed or flooded router. No site answers one TTL after it loses the control group, or for a re-created group. |
+| Recovery keeps each client's version | No client moves against the direction of the rollout or rollback, or at all during a pause or a bake. A rolled-back version still needs `--force`. |
+| Cutovers, upgrades and updates fail no request; low priority displaces no other | No failure in those windows. `--max-streams` holds, and no lease lapses under overload. |
+| `rollout lookup` and usage records | Both agree with what the client got. |
+
+Each of the 12 rules must reject a mutated record in every run.
+
+Fleets have 2 to 4 uneven sites and 4 to 11 workers, mostly at 55-65% utilization, under open-loop HTTP/1.1 traffic.
+
+| Scenario | Events |
+| --- | --- |
+| `onestep` | A killed leader, worker or router, a frozen worker or a partition, at three offsets in a rollout with swaps and in a late rollback |
+| `chaos` | Random `start`, `undo`, `abort`, `pause`, `promote`, canaries and bad releases every 0.2-7 s, over two profiles, with random faults |
+| `swaps` | Four vLLM workers with shared prefixes: 30 rapid commands, a killed worker and leader, a skipped tensor, a rollout during an audit, a restore during a rollback |
+| `stale` | vLLM starts to keep a stale tensor only after its first check has passed. |
+| `overload` | A rollout, a rollback and two kills during a flood of low priority, of normal priority, or of gzip bodies |
+| `recovery` | An override, a restore of a current and of an early backup, and a re-created group, in each of 12 phases; control disks from snapshots; a restart of every router and worker |
+| `upgrade` | From d2754fa, in the guide's order and in reverse, with a rollout and a rollback halfway through each role; then a restore of the old backup |
+| `walk` | [The operator's tasks](#the-operators-tasks) |
+
+| Count | Before the fixes: 8f0e406 with the leader's announcement |
+| --- | --- |
+| Runs; failed | 72; 9 |
+| Requests; completed; canceled | 210,537; 181,701; 3,411 |
+| 503 `no_lease`; other refusals | 14,090; 8,340 |
+| Errors of bad releases; error events | 700; 82 |
+| Reset or refused by a killed or flooded router | 2,213 |
+| Tokens checked | 4,781,628 |
+| Epochs; swaps; faults | 394; 972; 367 |
+
+Eight of the nine failures are the first three findings below. The other was the audit's own: it ran a plain `undo` after an override, which
+requires `--to`. The docs now say so.
+
+| Finding | State |
+| --- | --- |
+| In `stale`, 183 responses had wrong tokens in the 34 s until the audit's verdict. | Open, and documented: an audit bounds such a fault of the engine, and does not prevent it. The run had a `swap_audit_delay` of 5 s and a spare worker. The default is 2 min, and a busy fleet waits longer. |
+| After a restore of an early backup, `rollout lookup` named a wrong version without its warning, in six runs. A resumed rollout keeps its kind, which had been the only mark of a recovery. A lost rollback also overwrote the period before it. | Fixed in c4eb59e |
+| Under a flood of normal priority, a high-priority request was refused, and one router starved beside its sibling. | 0c4a10a addresses it. |
+| In that run, requests waited up to 40 s, because a second cutover restarted the 20 s limit. | 1feea32 addresses it. |
+| A router that missed the replacement of every control node never found the group. | Fixed in f136c51: the leader announces itself to routers and origins. A worker without any router still depends on its `controls`. |
+| A mismatched audit stops every swapped engine at once. In `stale` that refused 40 requests over 22 s. | Kept. Those engines were giving wrong answers, and a rolling restart would prolong that by several starts. The cost is that one faulty machine can cause such an outage, once for each profile. |
+| A 10% canary that started on an idle fleet took seven of eight workers. When traffic then began, first tokens took up to 7 s, with 3 s loads. None failed. | Open. With long loads, such a step in traffic would be refused. |
+
+### The operator's tasks
+
+One fleet from `gulmora init`, installed with `deploy/` and the tests' stand-ins for SSH and systemd, under load. Each step follows the docs.
+
+| Task | Result |
+| --- | --- |
+| Judge a canary | Works. Headless Chromium's first screen at 1280 x 800 shows the shares, a bake without evidence, a healthy and a failing one, and the rollback's cause. |
+| Find a user's version | Works, and the pseudonym selects that user's usage records. It was wrong after a restore; see above. |
+| Find a worker at half speed | Works in `node list`, `status`, the dashboard and the metrics. |
+| Pause and resume | Works across the leader's crash. No client moved, and six of eight workers kept the old version. |
+| Update workers | Works for settings and binaries, with a joined worker. A broken binary stopped it after one worker, and a repetition repaired that one. |
+| Update 120 workers within 5 engine loads | **Missed**: 5.40 loads in one run of `PREFILL_PERCENT=30 scripts/time-update`, with no failure in 44,215 requests. Clients held a median of 65.6% of the slots, but workers reported 68.3% at the start. After a first batch of 18, three more would need 34 spare workers. The scheduler found fewer, and used four of up to 26. |
+| Replace a worker; ephemeral workers | Works. A running worker's name and fewer slots are refused. The replacement ended a stall at 60%. |
+| Remove a version | Works: every running worker and origin deleted it. Before that, `model list` counted 0 workers for a retained version. |
