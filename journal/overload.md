@@ -69,6 +69,19 @@ The delay leaves a slot of a full site idle for up to 20 ms between streams, whi
 oldest request through the workers would give an exact order, but needs a new message and a rule for routers that fail, and was not built.
 Ending a stream at its fifth preemption was built and reverted: it saved 8% of the retries, and failed 15% of the streams.
 
+## Processor time of tokens and refusals
+
+| Change | Cause | Before | After |
+| --- | --- | --- | --- |
+| `TCP_INFO` through a raw system call | An ordinary call, 350 a second, woke the runtime's monitor thread. The profile's difference was mostly in the kernel. | A token costs 6% more than in d2754fa, over 6 simultaneous pairs | 0% over 4 such pairs; 3.5% over 18 alternating ones, whose three means were 0.5%, 2.2% and 8.4% |
+| Refusals get 4% instead of 10%, and then close plaintext connections; their rejections get 25% instead of 12% | Draining refused bodies took 16% of the core, and paced retries outlasted the spike. | gzip at 10x: 112/s, and 57 failures after 3 s | 151/s and 0, in one later run. On 3 cores of another VM: 78-80/s and 0. |
+| No handshake while tokens wait 25 ms, and 6% for TLS rejections | Handshakes took 25% of the core and accepts 17%. They now take 23% and 9%. | TLS at 5x: 2,511/s | 3,895/s in one later run, with less steal time; 3,051-3,492 on the other VM |
+| An address may add one connection for each established one | A cutover's pause of 0.8 s makes 0.32 s requests need 3.4 times the connections. | 2.2-2.6% of the surviving site's short requests fail, with one address for all clients | 1.0-2.3%, with a second address for the lost site's clients |
+| Three for each, and an overload ends after 3 s instead of 10 | The overload at the start of the traffic could outlast the site's loss. | 1.0-2.3% | 1.6-2.8% |
+| Those handshakes bypass the delay test | 1,200 handshakes predict over 1 s. | 1.6-2.8% | 0 in the first run |
+
+With one address the router cannot tell the two sites' new connections apart, and that case still misses.
+
 ## What failed
 
 - **The queue ran empty.** Refusing until the oldest waiter was young drained it, which restored the burst allowance. The short limit now lasts while a rank is refused.

@@ -125,8 +125,8 @@ func (s *Server) withHandshakeTurns(config *tls.Config) *tls.Config {
 		if source.rank == admission.RankHandshake && s.established.isEstablished(source) {
 			source.rank = admission.RankEstablishedHandshake
 		}
-		// One pass of the accept loop can admit more than the queue holds.
-		if s.gate.Admit(source.rank) {
+		// One pass of the accept loop can admit more than the queue holds. Credits have their own bound.
+		if source.hasCredit.Load() || s.gate.Admit(source.rank) {
 			source.handshakeTurn, hasTurn = s.gate.TakeTurn(source.rank)
 		}
 		if !hasTurn || rawsocket.PeekInput(source) == rawsocket.InputClosed {
