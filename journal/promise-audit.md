@@ -293,7 +293,8 @@ of those. An earlier audit of the same features lost its records, and is not cou
 | Cutovers, upgrades and updates fail no request; low priority displaces no other | No failure in those windows. `--max-streams` holds, and no lease lapses under overload. |
 | `rollout lookup` and usage records | Both agree with what the client got. |
 
-Each of the 12 rules must reject a mutated record in every run.
+Each of the 12 rules must reject a mutated record in every run. A binary that ignores lease expiry, the hold and the pause of an early release
+failed both of its runs, with 36 epochs out of order and 155 responses without a lease.
 
 Fleets have 2 to 4 uneven sites and 4 to 11 workers, mostly at 55-65% utilization, under open-loop HTTP/1.1 traffic.
 
@@ -308,28 +309,41 @@ Fleets have 2 to 4 uneven sites and 4 to 11 workers, mostly at 55-65% utilizatio
 | `upgrade` | From d2754fa, in the guide's order and in reverse, with a rollout and a rollback halfway through each role; then a restore of the old backup |
 | `walk` | [The operator's tasks](#the-operators-tasks) |
 
-| Count | Before the fixes: 8f0e406 with the leader's announcement |
-| --- | --- |
-| Runs; failed | 72; 9 |
-| Requests; completed; canceled | 210,537; 181,701; 3,411 |
-| 503 `no_lease`; other refusals | 14,090; 8,340 |
-| Errors of bad releases; error events | 700; 82 |
-| Reset or refused by a killed or flooded router | 2,213 |
-| Tokens checked | 4,781,628 |
-| Epochs; swaps; faults | 394; 972; 367 |
+| Count | 8f0e406 with the leader's announcement | Repeated at 4f3cee1 |
+| --- | --- | --- |
+| Runs; failed | 72; 9 | 30; 3 |
+| Requests; completed; canceled | 210,537; 181,701; 3,411 | 110,108; 88,196; 1,875 |
+| 503 `no_lease`; other refusals | 14,090; 8,340 | 4,990; 13,798 |
+| Errors of bad releases; error events | 700; 82 | 112; 23 |
+| Reset or refused by a killed router | 2,213 | 1,114 |
+| Tokens checked | 4,781,628 | 2,443,753 |
+| Epochs; swaps; faults | 394; 972; 367 | 177; 503; 187 |
+| Wrong responses, all from faults injected into vLLM | 183 | 27 |
+| Other violations of the five promises | 0 | 0 |
 
-Eight of the nine failures are the first three findings below. The other was the audit's own: it ran a plain `undo` after an override, which
+In the first column, eight of the nine failures are the first three findings below. The other was the audit's own: it ran a plain `undo` after an override, which
 requires `--to`. The docs now say so.
 
 | Finding | State |
 | --- | --- |
 | In `stale`, 183 responses had wrong tokens in the 34 s until the audit's verdict. | Open, and documented: an audit bounds such a fault of the engine, and does not prevent it. The run had a `swap_audit_delay` of 5 s and a spare worker. The default is 2 min, and a busy fleet waits longer. |
 | After a restore of an early backup, `rollout lookup` named a wrong version without its warning, in six runs. A resumed rollout keeps its kind, which had been the only mark of a recovery. A lost rollback also overwrote the period before it. | Fixed in c4eb59e |
-| Under a flood of normal priority, a high-priority request was refused, and one router starved beside its sibling. | 0c4a10a addresses it. |
-| In that run, requests waited up to 40 s, because a second cutover restarted the 20 s limit. | 1feea32 addresses it. |
+| Under a flood of normal priority, a high-priority request was refused, and one router starved beside its sibling. | The routers are even since 0c4a10a. At 4f3cee1 one high-priority request still got `no_capacity` without waiting, which failed that run: open. |
+| In that run, requests waited up to 40 s, because a second cutover restarted the 20 s limit. | Fixed in 1feea32: 20.1 s |
 | A router that missed the replacement of every control node never found the group. | Fixed in f136c51: the leader announces itself to routers and origins. A worker without any router still depends on its `controls`. |
 | A mismatched audit stops every swapped engine at once. In `stale` that refused 40 requests over 22 s. | Kept. Those engines were giving wrong answers, and a rolling restart would prolong that by several starts. The cost is that one faulty machine can cause such an outage, once for each profile. |
 | A 10% canary that started on an idle fleet took seven of eight workers. When traffic then began, first tokens took up to 7 s, with 3 s loads. None failed. | Open. With long loads, such a step in traffic would be refused. |
+
+The other two failures at 4f3cee1 were not repeated, and their findings are open:
+
+| Finding | Evidence |
+| --- | --- |
+| A rollback during an audit can wait for a whole engine start. | In `swaps`, `undo` came 3 s after an audit began, and took 67 s. The leader assigned one worker, and no other until the audited one had restarted. The other three then swapped in under 0.3 s each. |
+| A fresh start is trusted. | In that run, the audit's restart met the skipped tensor that was meant for a swap. vLLM started anyway, and gave 27 wrong responses in 12 s. In the earlier run a swap met it, and was rejected. |
+| A version without clients can be left on one worker. | In `onestep`, a stream got the error event when its worker was killed 14 s after the rollback. Promise 1 permits that. |
+
+Not covered: HTTP/2, TLS to clients, clock faults, power loss, GPUs, and commits after 4f3cee1. Up to 14 fleets shared six cores, and the
+recorder lagged by up to 5.1 s, so these runs measure no latency.
 
 ### The operator's tasks
 
