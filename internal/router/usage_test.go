@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -53,4 +54,26 @@ func TestEachAuthenticatedRequestHasOneUsageRecordWithoutContent(t *testing.T) {
 			`["refused","test",null,null,"model_not_found",null,null,0]`,
 		}, records)
 	})
+}
+
+func TestRequestCanceledBeforeAnyOutputHasItsSizeInTheUsageRecord(t *testing.T) {
+	for _, body := range []string{streamedChat, unstreamedChat} {
+		t.Run(body, func(t *testing.T) {
+			runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+				fleet.addWorker("east", 4)
+				east := fleet.addRouter("east")
+				conn := east.openConnection().Conn
+				_, err := fmt.Fprintf(conn, "POST /v1/chat/completions HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", east.secret, len(body), body)
+				require.NoError(t, err)
+				fleet.receiveStream()
+				require.NoError(t, conn.Close())
+				east.waitForMetric("requests_total", 1)
+				east.stop()
+
+				record, err := os.ReadFile(filepath.Join(east.node.Config.DataDir, "usage", "usage.jsonl"))
+				require.NoError(t, err)
+				require.Equal(t, fmt.Sprintf(`["canceled",%d,null]`, len(body)), gjson.GetBytes(record, "[outcome,request_bytes,prompt_tokens]").Raw)
+			})
+		})
+	}
 }

@@ -39,6 +39,7 @@ type call struct {
 	// clientHash is 0 without a client ID.
 	clientHash      uint64
 	clientPseudonym apikey.Pseudonym
+	bodySize        uint32
 	receivedAt      time.Time
 	// firstTokenAt is zero until output is streamed.
 	firstTokenAt  time.Time
@@ -101,7 +102,7 @@ func isShortText(text string, sizeLimit int) bool {
 func (c *call) describeUsage(failure *apiError) usage.Request {
 	request := usage.Request{
 		ID: c.requestID, KeyName: c.key.Name, Priority: c.key.Priority, Client: c.clientPseudonym, Epoch: c.label.Epoch, Version: c.label.Version, Site: c.label.Site, Worker: c.label.Worker,
-		Code: usage.CodeSuccess, QueueDuration: c.queueDuration,
+		Code: usage.CodeSuccess, QueueDuration: c.queueDuration, BodySize: c.bodySize,
 		PromptTokenCount: c.usage.PromptTokenCount, CachedTokenCount: c.usage.CachedTokenCount, OutputTokenCount: c.usage.OutputTokenCount,
 		ReceivedAt: c.receivedAt, FirstTokenAt: c.firstTokenAt, EndedAt: time.Now(),
 	}

@@ -56,7 +56,7 @@ func (s *Server) readCompletionRequest(request *http.Request, rank admission.Ran
 			return nil, refusal
 		}
 	}
-	sink.isStreamed = parsed.IsStreamed
+	sink.isStreamed, sink.call.bodySize = parsed.IsStreamed, uint32(len(body))
 	return &workerv1.Request{
 		Endpoint:      sink.endpoint,
 		Body:          body,

@@ -27,6 +27,7 @@ func appendRecord(line []byte, request *Request, router pki.Identity) []byte {
 	line = appendField(line, "epoch", isAnswered, request.Epoch, appendCount)
 	line = appendField(line, "version", isAnswered, request.Version, appendText)
 	line = appendField(line, "outcome", true, request.Code, appendText)
+	line = appendField(line, "request_bytes", request.BodySize > 0, request.BodySize, appendCount)
 	line = appendField(line, "prompt_tokens", hasPromptCount, request.PromptTokenCount, appendCount)
 	line = appendField(line, "cached_tokens", hasPromptCount && request.Code == CodeSuccess, request.CachedTokenCount, appendCount)
 	line = appendField(line, "output_tokens", true, request.OutputTokenCount, appendCount)

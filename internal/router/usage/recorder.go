@@ -35,6 +35,8 @@ type Request struct {
 	Code    string
 	// IsForLimit means that Code names a limit on load.
 	IsForLimit bool
+	// BodySize is the decoded size of a valid body, or 0. It measures a prompt that no engine has counted.
+	BodySize uint32
 	// PromptTokenCount is 0 if the engine has not reported it.
 	PromptTokenCount, CachedTokenCount, OutputTokenCount uint32
 	// FirstTokenAt is zero unless output was streamed.
