@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v4"
@@ -35,6 +36,9 @@ func Decode(content []byte, target any) error {
 		tagAmbiguousScalars(&document)
 		err = document.Load(target, yaml.WithKnownFields())
 	}
+	if loadErrors, isLoadError := errors.AsType[*yaml.LoadErrors](err); isLoadError {
+		addKeysToMessages(&document, loadErrors)
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
@@ -49,6 +53,26 @@ func Decode(content []byte, target any) error {
 		return validator.Validate()
 	}
 	return nil
+}
+
+// addKeysToMessages names the key of each invalid value. The library names only its line and a Go type.
+func addKeysToMessages(document *yaml.Node, loadErrors *yaml.LoadErrors) {
+	keysByPosition := map[[2]int]string{}
+	var indexKeys func(parent *yaml.Node)
+	indexKeys = func(parent *yaml.Node) {
+		for index, node := range parent.Content {
+			if parent.Kind == yaml.MappingNode && index%2 == 1 && node.Kind == yaml.ScalarNode {
+				keysByPosition[[2]int{node.Line, node.Column}] = parent.Content[index-1].Value
+			}
+			indexKeys(node)
+		}
+	}
+	indexKeys(document)
+	for _, loadError := range loadErrors.Errors {
+		if key, isValue := keysByPosition[[2]int{loadError.Mark.Line, loadError.Mark.Column}]; isValue {
+			loadError.Message = key + ": " + strings.Replace(loadError.Message, "into time.Duration", "into a duration such as 500ms, 90s or 2h", 1)
+		}
+	}
 }
 
 var leadingZeroPattern = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
@@ -77,8 +101,9 @@ func DecodeGenerated(content []byte, target any) error {
 	lines := bytes.Split(content, []byte("\n"))
 	var problems []error
 	for _, loadError := range loadErrors.Errors {
-		line := lines[max(loadError.Mark.Line-1, 0)]
-		problems = append(problems, fmt.Errorf("%q: %s", bytes.TrimSpace(line), loadError.Message))
+		line := string(bytes.TrimSpace(lines[max(loadError.Mark.Line-1, 0)]))
+		key, _, _ := strings.Cut(line, ":")
+		problems = append(problems, fmt.Errorf("%q: %s", line, strings.TrimPrefix(loadError.Message, key+": ")))
 	}
 	return errors.Join(problems...)
 }

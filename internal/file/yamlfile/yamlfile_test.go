@@ -41,7 +41,7 @@ func TestLoadErrorsNameFileAndCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"name: a\ntimeuot: 2s":  "timeuot",
 		"name: a\nname: b":      "already defined",
-		"name: a\ntimeout: 10":  "time.Duration",
+		"name: a\ntimeout: 10":  "line 2: timeout: cannot construct !!int `10` into a duration such as",
 		"name: a\n---\nname: b": "second YAML document",
 		"":                      "name is required",
 	} {
