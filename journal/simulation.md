@@ -63,6 +63,8 @@ run a unit test instead. That showed that the 2 s rule for workers had no test, 
 
 ## Searches with lost histories and the delay-based planner
 
+A [later review](test-review.md#changes-from-d2754fa-to-8f0e406) narrowed the last two exemptions below, and found that seed 7119 was a fault of the leader.
+
 Seeds 1 to 100,000 ran in batches of 500 while the code changed, from a48e416 to 7a0741e. None violated a safety invariant. Six ended
 their batch early, and all six were the simulation's own:
 

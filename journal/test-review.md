@@ -169,3 +169,66 @@ A model that wrote neither commit read them, ran the removed tests on later code
 | 453c9d2 derived `linkLifetime` from another constant. | It is still 9 s. | As strict |
 | 29e4912 replaced `TestRequestThatNoProbeConfirmsFailsAtSpillTimeout` by two tests. | The deadline's assertions remain. Each test fails when its rule is disabled. | Stricter |
 | 29e4912 made the silent peer stop reading, where it had answered pings. | The old peer passed 40 of 40 runs in virtual time, without the 5 s silence margin that the test then had. | The test was not wrong, and the change dropped a case. It now runs with both peers. |
+
+## Changes from d2754fa to 8f0e406
+
+A model that wrote none of them read the differences of all 161 changed or deleted files.
+
+| Change | Evidence | Verdict |
+| --- | --- | --- |
+| Router, relay, origin, worker, keeper and control tests run in memory, in virtual time. | No assertion was removed. The 120 s silence margin and the slowed clocks are gone. | Stricter |
+| The availability invariant lets a wave relieve an overloaded version, and a rollback commit without a loaded worker. | Both are the planner's design. But any worker that was briefly unreachable counted as lost, so the old version had 0 slots in 607 of 1,946 waves. | Less strict, and it hid the fault below. Slots now come from the reports that the leader had. |
+| It lets a worker move to an overloaded version. | That exempted 2,492 of 17,849 moves in 3,000 seeds, and none needed it. A mutant that takes all workers failed at seed 816, and now at 132. | Less strict. A version now keeps its need, or its cohorts' share of an overloaded fleet. |
+| It skips the entry that ends a recovery. | No worker followed the backup's assignments. `TestRestoreKeepsEachWorkersAssignment` covers that entry. | Justified |
+| `TestMutations` | `go test ./...` runs all 95 mutants, and each test must pass without its mutant. Rare ones use a unit test. | Stricter |
+| The planner's model queues a request for 20 s, where it refused it. | No refusals no longer meant no delay. | Less strict. Delays must now be under 1 s, and under 3 s for an undo after the last wave. |
+| Two stall tests and `nothing-fits.yaml` have longer loads, or expect a queue. | The queue now covers their inputs. The model still runs those, with limits on the delay. | Justified |
+| Tests of the old margin, migration gaps, protocols before d2754fa and the bake without clients were deleted. | Their rules were removed or replaced, and the new ones have tests. | Justified |
+| Wave scenarios set `max_delay: 0s`, and the fault suite's rate rose from 110 to 125. | They would otherwise take one step. No limit changed. | Stricter |
+| The two llama-server tests at peak get waves from a canary, and their undo needs none. | The load and the checks of every response remain. | Less strict: no real engine now runs a rollback in waves. Not restored, because a rollback takes the fastest plan by design. |
+| `main-job.yaml` uses swaps. | The old file is `main-job-restarts.yaml`, unchanged but for a comment. | As strict |
+| The six-worker vLLM test audits at 30% load, after 41 refusals at 65%. | The product was fixed to postpone the audit. The test keeps 65% beyond `swap_audit_delay`, and requires that no engine restarts. Not run in this review. | Justified. Such a fleet is never audited at its peak. |
+| `cutover/faults.yaml` drains for 25 s, not 5 s. | With 5 s, three of four cases passed, two at a time on 2 cores. In `one-step/largest-site/commit`, the generator canceled 23 queued requests at the end. None was refused, and first tokens took 4.9 s at the median and at most 9.4 s. | The old test was wrong to call them failed, but the new one is less strict: nothing notices that the queue still stands a minute after the loss. Not restored, and that queue is not fixed. |
+
+Seeds 7119 and 92648 had been attributed to the simulation. With the tighter invariant, 7119 and 11442 showed the leader's fault: it made a plan while no
+site was live, and reused it when one returned. A rollback then moved every client to a version with too few loaded slots, or none. All three pass since a plan
+ends with its set of live sites (`TestRollbackAfterEveryLeaseHasLapsedWaitsForLoadedWorkers`).
+
+## Tests of the faults found at d2754fa
+
+Each test failed when `go test -overlay` disabled the rule beside it. Names omit `Test`.
+
+| Fault | Disabled rule | Test |
+| --- | --- | --- |
+| A1 | A group must continue a node's history. | `RoutersRefuseAGroupThatLostTheirHistory`, `RestartedWorkerRefusesAnEpochBelowItsRecord` |
+| A2 | Revocations return after a restore. | `RestoreOfAnOldBackupWithoutOneControlNodeKeepsRevocations` |
+| A3 | Recovery restores each cohort's version. | `RestoreOfAnyEarlierPhaseKeepsEachCohortsVersion` |
+| A4 | Client IDs count on any key. | `ClientIDSelectsTheCohortOnAnyKey` |
+| A5 | `Content-Range` and the encoding are checked. | `OnlyTheRequestedBytesAreAccepted` |
+| A6 | A push checks files and shards. | `IncompleteModelsAreRefused`, `PushOfATruncatedModelIsRefused` |
+| A7 | Version-control data is left out. | `ScanLeavesOutVersionControlAndCaches` |
+| A8 | A resumption keeps the server's limit. | `ContinuationKeepsTheServersTokenLimitAndTemperature`, on vLLM and llama-server |
+| A9 | A bake needs evidence, and routers that sample. | `ABakeWithoutEvidenceHoldsUntilEvidenceArrives`, `ABakeIsRefusedWhileARouterCannotSample` |
+| A10 | Unanswered requests are a signal. | `AVersionThatDoesNotAnswerIsRolledBack` |
+| A11 | The leader names rolled-back versions. | `DesiredStateNamesTheVersionsThatRollbacksReplaced`, `RolloutOfThePreviousVersionIsNoRollback` |
+| A12 | A rolled-back version needs `--force`. | `RolledBackVersionStartsOnlyWithForce` |
+| B1 | A drain evicts hung requests. | `DrainWaitsOnlyForResponsesThatProgress` |
+| B2 | A stall starts a suspicion. | `StallIsAttributedToRequestsBeforeTheProbeEvenIfCanceled`, `StallsQuarantineOnlyUntilAnEngineRecovers` |
+| B3 | A removal keeps the group redundant. | `RemovalThatLeavesNoRedundancyNeedsConfirmation` |
+| B4 | An unusable release unloads nothing. | `ComputePlan` |
+| B5 | HAProxy uses HTTP/1.1 (d2754fa's file). | `ClientThatStopsReadingDelaysNoOtherBehindHAProxy` |
+| B6 | The wait for an fsync is bounded. | `SlowWritesDelayRenewalsOnceAndAreReported` |
+| B7 | `status` advises an override when needed. | `OverrideIsAdvisedOnlyIfTheRunningMembersCannotVote` |
+| B8 | SIGHUP is ignored, and files open read-only. | `NodeSurvivesSIGHUP`, `CompleteVersionLoadsFromAReadOnlyDisk` |
+| C1 | The environment disables mmap. | `LlamaServerMapsNoModelFileWithoutAnArgument`, on b9222. conda-forge offered no later build, so b10884 is not tested. |
+| C2 | Tensors match by rank (d2754fa's encoder). | `RepeatedTensorNamesMatchTheirOwnRank`. Four ranks of 8 MiB with a drift of 1e-4 took 55.1% of their bytes, and now 19.3%, as one rank does. |
+| C3 | Unknown GGUF types get a length. | `GGUFTensorOfUnknownTypeEndsAtTheNext`, `EveryFormatIsCodedAfterResharding` |
+| C4 | Token IDs are optional. | `ContinuationEqualsTheUninterruptedResponseWithADraftModel` |
+| C5 | The probe accepts an embedding. | `EmbeddingServerPassesTheProbe`, only on vLLM |
+| C6 | `response.failed` passes, with its sequence number. | `FailureOfAResponseContinuesItsEvents` |
+| C7 | A rejected implicit limit is removed. | `RejectedImplicitLimitIsRemovedFromAStreamedResponse` |
+| C8 | The prompt's count comes with the first event. | `ContinuousUsageReachesOnlyThePrelude`, `EachAuthenticatedRequestHasOneUsageRecordWithoutContent`. Where no engine has counted the prompt, `prompt_tokens` is still null, and the record has only `request_bytes`. |
+| C9 | A cache key or client ID is part of the affinity. | `LaterTurnsOfEqualOpeningsFindTheirWorkerUnderLoad`. On 8 workers at 50% utilization, 12-13% of later turns found their worker, and now 87-89%, as with distinct openings. |
+| C10 | An empty release file is refused, and a URL may name one object. | `EmptyFileIsRefusedOnlyAtAPush`, `URLNamesAPrefixOrOneObject` |
+| C11 | The addressing style is configurable. | `AddressingStyle`. The AWS SDK now handles the other two inputs, so `CredentialSources` has no rule of ours to disable. |
+| C12 | An ambiguous request closes its connection. | `ChunkedRequestWithAContentLengthIsTheLast` |
