@@ -74,13 +74,68 @@ Ending a stream at its fifth preemption was built and reverted: it saved 8% of t
 | Change | Cause | Before | After |
 | --- | --- | --- | --- |
 | `TCP_INFO` through a raw system call | An ordinary call, 350 a second, woke the runtime's monitor thread. The profile's difference was mostly in the kernel. | A token costs 6% more than in d2754fa, over 6 simultaneous pairs | 0% over 4 such pairs; 3.5% over 18 alternating ones, whose three means were 0.5%, 2.2% and 8.4% |
-| Refusals get 4% instead of 10%, and then close plaintext connections; their rejections get 25% instead of 12% | Draining refused bodies took 16% of the core, and paced retries outlasted the spike. | gzip at 10x: 112/s, and 57 failures after 3 s | 151/s and 0, in one later run. On 3 cores of another VM: 78-80/s and 0. |
+| Refusals get 4% instead of 10%, and then close plaintext connections; their rejections get 25% instead of 12% | Draining refused bodies took 16% of the core, and paced retries outlasted the spike. | gzip at 10x: 112/s, and 57 failures after 3 s | 151/s and 0 in a later run, but a simultaneous pair had only 163/s before and 172 after. On 3 cores of another VM: 78-80/s and 0. |
 | No handshake while tokens wait 25 ms, and 6% for TLS rejections | Handshakes took 25% of the core and accepts 17%. They now take 23% and 9%. | TLS at 5x: 2,511/s | 3,895/s in one later run, with less steal time; 3,051-3,492 on the other VM |
 | An address may add one connection for each established one | A cutover's pause of 0.8 s makes 0.32 s requests need 3.4 times the connections. | 2.2-2.6% of the surviving site's short requests fail, with one address for all clients | 1.0-2.3%, with a second address for the lost site's clients |
 | Three for each, and an overload ends after 3 s instead of 10 | The overload at the start of the traffic could outlast the site's loss. | 1.0-2.3% | 1.6-2.8% |
-| Those handshakes bypass the delay test | 1,200 handshakes predict over 1 s. | 1.6-2.8% | 0 in the first run |
+| Those handshakes bypass the delay test | 1,200 handshakes predict over 1 s. | 1.6-2.8% | 0 in three runs, on the shared VM |
 
 With one address the router cannot tell the two sites' new connections apart, and that case still misses.
+
+## Every target
+
+At 1feea32; `short/own-address` and nginx at bfd65b2.
+`gulmora lab run scenarios/overload/FILE.yaml --case CASE`, with a router on one core. Ranges of three runs, with up to six cases at once
+on 32 cores; † marks a VM that other work shared. Rates are completed requests a second. *Previous* is the router of d2754fa.
+
+| File and case | Target | Measured | Previous |
+| --- | --- | --- | --- |
+| `tls`, `http1/1x` | | 2,454-2,550 | |
+| `http1/2x` | 2,000 | 2,781-3,153 | |
+| `http1/5x` | 2,000 | 3,051-3,492 | 23-783 |
+| `http1/10x` | 1,250 | 2,807-3,571 | 83-138 |
+| `http2/5x` | 2,000 | 6,105-7,689 | 6,074-10,399 |
+| `http2/10x` | 1,250 | 7,975-9,669 | 9,601-10,744 |
+| `gzip` on 3 cores, `http1/1x` | | 148-197 | |
+| `http1/2x` | 160 | **133-165** | 2-22 |
+| `http1/5x` | 160 | **113-125** | 3-16 |
+| `http1/10x` | 100 | **78-80** | 2-9 |
+| `http2/2x` | 160 | **145-158** | |
+| `http2/5x` | 160 | **130-163** | |
+| `http2/10x` | 100 | 109-155 | |
+| Those runs with a lapse, a dropped worker or a cut stream | 0 | 0 of 42 | 15 of 21 |
+| Those with failures over 3 s after the spike | 0 | **5 of 42, with 1-20 requests** | 15 of 21, with 951-6,038 |
+| Attempts refused before the spike, at up to 70% of capacity | 0 | 0 | 0-37 |
+| `tls`, `http1/5x`, over `scripts/overload-nginx` † | 2x | **1.12-1.49x** | |
+| CPU µs a token, mean of 18 alternating runs | +2% | **16.3 (+3.5%)** | 15.8 |
+| `bodies` under `ulimit -d 4194304` †: a router's peak MiB with `gzip` | 2,731 | 956-960 | |
+| With `plain` | 2,731 | 1,854-1,882 | |
+| The largest worker's peak MiB in those cases | | 315-469 | |
+| Other keys' failed requests in `bodies`, and in `never-read` after 55 s † | 0 | 0 | |
+| `low-priority` on 2 cores †: normal requests refused | 0 | 0 | |
+| Rise of their p99 first token | 100 ms | **5-293 ms, over the target in 2 of 6** | |
+| Low-priority rate; 61 fills 90% of the slots | 61 | 67-72 | |
+| `low-priority-rollout`, `alone`: rollout | | 8.0-9.7 s | |
+| `with-low` | As `alone` | **8.6-15.5 s** | |
+| `alone`: normal p99 first token | | 1.68-2.01 s | |
+| `with-low` | As `alone` | **2.27-2.60 s** | |
+| `site-loss`, the surviving site's failed requests: `conversations/one-address` | 0.1% | 0 | |
+| `short/own-address` † | 0.1% | 0 | 64-95% |
+| `short/one-address` | 0.1% | **2.2-2.6%** | |
+| `waves/high-utilization` on 7 cores: lapses, cut streams and failed requests | 0 | 0 | |
+| Its rollout | 330 s | 157-158 s | |
+| `traffic/spill-during-transfer`, `unlimited`, on 8 cores †: lapses and cut streams | 0 | 0 | 0 |
+| Rise of spilled requests' p99 | 60 ms | **69 ms (42-371)** | 48 ms (35-738) |
+
+```sh
+scripts/overload-nginx ./gulmora 0 1-7 15.625
+go test ./internal/router/benchmark -run '^$' -bench Unsaturated/plaintext/router -benchtime 1x
+```
+
+With HTTP/2 the previous router completes more, but leaves gaps of 3.7-5.1 s in open streams, against under 1 s.
+
+nginx completed 4,006, 3,405 and 2,650 a second, and the router 4,475, 4,265 and 3,955. The gzip flood at 10x completed 151 and 172 a second on
+4 cores of the shared VM, twice the table's figure. That difference, the slow rollout with low priority and the rest of the CPU cost were not profiled.
 
 ## What failed
 
