@@ -829,9 +829,18 @@ All 60 runs met their scenario's limits, with no violation and no unserved reque
 The hypervisor withheld 366, 7 and 32 CPU seconds from d2754fa's runs, and 152, 308 and 12 from those of 8f0e406. That may explain
 the slow `uneven-links` run. The causes of the other differences were not established.
 
-**Not measured:**
+`releases/urgent-fix` and `releases/fine-tune` were **not compared**. They were queued behind `changed-chunks`, which takes 153 s with its
+setup and not the estimated 45 s. The run's time limit ended the first in all six runs, and the second never started.
 
-- `releases/urgent-fix` and `releases/fine-tune`. They were queued behind `changed-chunks`, which takes 153 s with its setup and
-  not the estimated 45 s. The run's time limit ended the first in all six runs, and the second never started.
-- The main job on 764dad2. Its last figures, 73.1 s and a rollback of 10.56 s, come from 8-core VMs, where d2754fa took 65.5 s.
-  They are not comparable with this table.
+### Beside 764dad2
+
+Three rounds on another such VM. The two commits ran **side by side, not alternately**, on 10 cores each, and exchanged cores
+after each round. `releases/fine-tune` ran on the other 12. All nine runs met their limits, with no violation and no unserved request.
+
+| Measure | 764dad2 | 5a0b880 |
+| --- | --- | --- |
+| 23dfd9f's main job | 65.44, 65.48, 65.51 s | 56.02, 56.72, 56.91 s |
+| Every healthy worker has the version | 56.72, 56.68, 56.80 s | 55.41, 56.09, 56.27 s |
+| Its rollback | 10.50, 10.51, 10.50 s | 0.96, 1.06, 1.05 s |
+| Cut streams | 105, 114, 102 | 101, 107, 105 |
+| `releases/fine-tune`, for which d2754fa published 49.7 s (49.3-49.8) | | 49.57, 49.51, 49.27 s |
