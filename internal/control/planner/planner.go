@@ -201,13 +201,18 @@ func (p *planner) getPreloadSlotLimit() float64 {
 	if !p.isFirstWave() {
 		return math.Inf(1)
 	}
-	singleResidentSlots := p.sumSlots(matchSingleResident)
-	return max(p.sumSlots(matchAll)-singleResidentSlots/2, p.margin.getSlots(p.totalStreams))
+	return max(p.getEqualShareSlots(), p.margin.getSlots(p.totalStreams))
 }
 
-// getHoldSlotLimit leaves Outgoing enough for all cohorts, unless Incoming needs those slots itself.
+// getEqualShareSlots returns the slots of each version if they divide the single-resident workers equally.
+func (p *planner) getEqualShareSlots() float64 {
+	return p.sumSlots(matchAll) - p.sumSlots(matchSingleResident)/2
+}
+
+// getHoldSlotLimit leaves Outgoing enough for all cohorts, and at least an equal share, unless Incoming needs those slots itself.
 func (p *planner) getHoldSlotLimit() float64 {
-	return max(p.getNeededSlots(Incoming), p.sumSlots(matchAll)-p.margin.getSlots(p.totalStreams)-p.getLargestWorkerSlots(matchAll))
+	spareSlots := p.sumSlots(matchAll) - p.margin.getSlots(p.totalStreams) - p.getLargestWorkerSlots(matchAll)
+	return max(p.getNeededSlots(Incoming), min(spareSlots, p.getEqualShareSlots()))
 }
 
 // getNeededSlots returns the ready slots that the version of role must keep.

@@ -20,8 +20,11 @@ const (
 
 // selectWave returns the cohorts that should move now. It requires a forecast that fits the queue.
 func (p *planner) selectWave(forecast forecast) core.CohortSet {
-	// A new version may fail to load. An earlier one's requests would only wait for its first worker.
-	if p.sumSlots(matchReady(Incoming)) == 0 && (!p.IsRollback || p.sumSlots((*Worker).IsLoading) > 0) {
+	isLoadingQuickly := func(worker *Worker) bool {
+		return worker.IsLoading() && (worker.LoadDuration-worker.PhaseDuration).Abs().Seconds() <= slowReloadRatio*p.reloadTime
+	}
+	// A new version may fail to load. An earlier one's requests would only wait for its first worker, unless the others can overtake it.
+	if p.sumSlots(matchReady(Incoming)) == 0 && (!p.IsRollback || p.sumSlots(isLoadingQuickly) > 0) {
 		return core.CohortSet{}
 	}
 	state := p.newProjection(p.margin, false).wait(activationDelay)

@@ -99,3 +99,19 @@ func TestRollbackWaitsForItsSwapsAlthoughSomeWorkersAreReady(t *testing.T) {
 		require.Equal(t, isDue, f.getWaveShare() == 1, phaseDuration)
 	}
 }
+
+func TestRollbackDoesNotWaitForAWorkerThatRestarts(t *testing.T) {
+	getWaveShare := func(loadDuration time.Duration) float64 {
+		f := newTestFleet(2, 2, 16, swapTime).withLoad(0.55).withIncoming(1, statesLoading, 0)
+		f.IsRollback, f.Workers[0].LoadDuration = true, loadDuration
+		return f.getWaveShare()
+	}
+	require.Zero(t, getWaveShare(swapTime))
+	require.InDelta(t, 1, getWaveShare(restartTime), 0)
+}
+
+func TestBakeOnAnIdleFleetLeavesHalfOfTheWorkers(t *testing.T) {
+	f := newTestFleet(2, 4, 16, restartTime).withClientIDs().withMovedShare(0.1).withLoad(0).withIncoming(4, statesReady, 0)
+	f.IsHeld = true
+	require.Len(t, f.listAssigned(), 4)
+}
