@@ -35,9 +35,9 @@ const (
 	logprobTolerance = 1e-3
 )
 
-// newExactChat returns a greedy request. All have a common prefix of two blocks of vLLM's cache.
-func newExactChat(promptIndex int, hasLogprobs bool) openai.ChatCompletionNewParams {
-	chat := newChat(exactTokenCount)
+// newChat returns a greedy request. All have a common prefix of two blocks of vLLM's cache.
+func (l *exactLoad) newChat(promptIndex int, hasLogprobs bool) openai.ChatCompletionNewParams {
+	chat := newChat(int64(l.tokenCount))
 	chat.Messages[0] = openai.UserMessage(strings.Repeat("m1w1 m2w2 m3w3 ", 100) + fmt.Sprint("m1w", promptIndex))
 	if hasLogprobs {
 		chat.Logprobs = openai.Bool(true)
@@ -47,7 +47,8 @@ func newExactChat(promptIndex int, hasLogprobs bool) openai.ChatCompletionNewPar
 
 // exactLoad compares every response of a fleet with that of a freshly started engine.
 type exactLoad struct {
-	server enginetest.Server
+	server     enginetest.Server
+	tokenCount int
 
 	mutex sync.Mutex
 	// expected has the answer to each prompt, by version.
@@ -61,7 +62,11 @@ type exactLoad struct {
 
 // newExactLoad knows the versions of startFleet.
 func newExactLoad(t *testing.T, server enginetest.Server) *exactLoad {
-	load := &exactLoad{server: server, expected: map[string][]openai.ChatCompletionChoice{}, logprobCounts: map[int]int{}}
+	return newExactLoadWithLength(t, server, exactTokenCount)
+}
+
+func newExactLoadWithLength(t *testing.T, server enginetest.Server, tokenCount int) *exactLoad {
+	load := &exactLoad{server: server, tokenCount: tokenCount, expected: map[string][]openai.ChatCompletionChoice{}, logprobCounts: map[int]int{}}
 	var group errgroup.Group
 	for seed := uint64(1); seed <= 2; seed++ {
 		group.Go(load.prepareVersion(t, fmt.Sprint("v", seed), server.GenerateModel(seed)))
@@ -83,7 +88,7 @@ func (l *exactLoad) prepareVersion(t *testing.T, name string, files enginetest.F
 		defer loaded.Close()
 		var answers []openai.ChatCompletionChoice
 		for index := range exactPromptCount {
-			body, err := json.Marshal(newExactChat(index, true))
+			body, err := json.Marshal(l.newChat(index, true))
 			if err != nil {
 				return err
 			}
@@ -106,13 +111,13 @@ func (l *exactLoad) checkResponse(ctx context.Context, client openai.Client) err
 	promptIndex, hasLogprobs := rand.IntN(exactPromptCount), rand.IntN(4) == 0
 	chunkLimit := math.MaxInt
 	if !hasLogprobs && rand.IntN(4) == 0 {
-		chunkLimit = 1 + rand.IntN(exactTokenCount)
+		chunkLimit = 1 + rand.IntN(l.tokenCount)
 	}
 	l.mutex.Lock()
 	minimumEpoch := l.highestEpoch
 	l.mutex.Unlock()
 	var response *http.Response
-	stream := client.Chat.Completions.NewStreaming(ctx, newExactChat(promptIndex, hasLogprobs), option.WithResponseInto(&response))
+	stream := client.Chat.Completions.NewStreaming(ctx, l.newChat(promptIndex, hasLogprobs), option.WithResponseInto(&response))
 	defer stream.Close()
 	var completion openai.ChatCompletionAccumulator
 	for chunkCount := 0; chunkCount < chunkLimit && stream.Next(); chunkCount++ {

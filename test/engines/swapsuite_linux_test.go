@@ -79,8 +79,10 @@ func TestSwapSuite200SwapsEqualFreshStarts(t *testing.T) {
 	requireSwapSuite(t)
 	t.Parallel()
 	const workerCount, rolloutCount = 3, 200
+	// A drain migrates only streams that would outlast it, which short ones do not on idle cores.
+	const tokenCount = 250
 	server, _ := enginetest.GetSwappingVLLMServer(t)
-	load, lab := newExactLoad(t, server), startSwapFleet(t, server, workerCount)
+	load, lab := newExactLoadWithLength(t, server, tokenCount), startSwapFleet(t, server, workerCount)
 	load.startLoops(t, lab, 6)
 	startCount := lab.countEngineStarts(t)
 	for index := 1; index <= rolloutCount; index++ {
