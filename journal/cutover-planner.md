@@ -59,6 +59,10 @@ Each of 40 mutations of the planner's rules fails a test; the mutations were app
   token rose from 2 s to 5-7 s in the model.
 - **Ignoring a queue that already exists.** After the loss of a site left the others 87% full, each plan accepted another wave with up to 17 s of delay.
 - **Forecasting that queue's decline.** With 2% of headroom it takes ten minutes, so the forecast never ended. It now assumes a short queue, and the plan waits for one.
+- **Keeping a site's last old worker while the new version has enough slots.** In `main-job.yaml`, a release that starts 15 s after a cutover stages in
+  55-60 s instead of 51. The slowest site took in about 4 MB more than the others, which is 8 s of its scaled link; offers and probes were 0.3 MB. The guess was
+  that the last packing steps, which cross sites, cause it. One run each: 6,496 migrations and 59.0 s without the rule, and 6,254 and 60.5 s with it. Reverted.
+  Not yet examined: migrations that other sites refuse or that overrun, each of which sends its prompt again.
 
 ## Limits
 
@@ -67,3 +71,5 @@ Each of 40 mutations of the planner's rules fails a test; the mutations were app
 - The longest first token on 12 sites is 4.6-6.3 s, while the hundredth longest is about 3 s: the queue's order across sites is not exact.
 - The margin for a lost site protects each version's slots, not a rollout's time. With survivors near 90%, waves take minutes or stall.
 - A fluid model has no tail. Predictions of 2 s were followed by longest waits of 4-5 s.
+- A site that drains two of five workers at once sometimes finishes neither for 4 s, where others free the first in 1.3-2.5 s. That site then sets the rollout time.
+- After the largest site is lost in a one-step cutover, the others' queues can stand for over a minute, with first tokens of 5-9 s.

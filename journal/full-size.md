@@ -401,3 +401,12 @@ Limits of this plan:
   their real share of a link. At one tenth they take 7 times, so the rehearsal does not show that they fit.
 - Sites of 11 have two workers that fetch across the wide area, and sites of 110 have four. Two routers share a site's workers, not ten.
 - The limits above on pair caps, the MTU, the pushes and the origin's disk still apply.
+
+### Outcome
+
+The full-size run was not made, because no rehearsal is known to have passed every step.
+
+| Rehearsal | Result |
+| --- | --- |
+| One machine, `scenarios/main-job.yaml` | No violation, but the weekly release missed 60 s. |
+| One tenth, 94 VMs, at 6ae8220 | The healthy rollout was active after 53.8 s. The records of the other steps were lost before they were read. |

@@ -792,6 +792,167 @@ failed runs, the hypervisor withheld up to 40% of the CPU time.
 Saturated processors delay every stream, by up to **24 s** in these runs, and routers refuse requests once their leases lapse.
 
 
+### Coded releases
+
+`performance/releases` and `performance/release-faults`: 140 MB of [synthetic](../docs/models.md#synthetic-weights) BF16 weights, a floor of 112 s,
+and 240 requests/s, with five fleets at once on 32 cores.
+
+| Release | Wire bytes (target) | Rollout | Over the floor (target) |
+| --- | --- | --- | --- |
+| No base | 66.9% (68) | 81.3 s (80.9-**83.6**) | 0.726 (0.73) |
+| Fine-tune, drift 1e-3 | 39.8% (41) | 49.7 s (49.3-49.8) | 0.444 (0.46) |
+| The same with faults | 39.9% | 51.1 s (50.3-51.5) | 0.456 (0.52) |
+| Urgent fix, drift 1.6e-5 | 8.2% (9) | 16.0 s (14.1-20.3) | **0.143** (0.13) |
+| The same fleet alone on the machine | 8.2% (9) | 13.1 s (13.1-13.2) | 0.117 (0.13) |
+| Resharded | 0.05% (0.5) | 4.43 s (4.39-**4.51**) | 0.0396 (0.04) |
+| Random bytes | 100.0% (100.1) | 118.8 s (118.3-120.6) | **1.061** (previous) |
+| Previous | 100% | 118.4 s (118.4-118.8) | 1.057 |
+| aria2 1.36, best arrangement, on the fine-tune's files and 3 cores | 100% | 132 s (126-158) | 1.18 |
+| aria2, the fine-tune as `zstd -19` | 76.9% | 120 s (111-125) | 1.07 |
+| aria2, as `xdelta3 -9 -S djw` | 80.9% | 127 s (105-130) | 1.13 |
+
+Pushes took 0.8-1.5 s. aria2 (`gulmora lab peer FILE --arrangement chain --files DIR`) got random bytes of the compressed sizes, and ran without compression
+time, TLS, fsync or requests. The fine-tune is 2.5 times as fast as its fastest raw run, and 2.1 times its fastest compressed one.
+
+Trained weights, every 64th row of RoBERTa-base, take 66.7% with no base, 22.6% for a fine-tune of 600 steps (target 25), 19.1% for a merged
+LoRA, 6.1% for 100 small steps and 1.3% for one.
+
+At an unscaled 10 Gb/s between two one-worker sites, on 32 cores with disks in memory, a 12 GB fine-tune rolls out in 4.9 s
+(4.5-**28.3**), against a floor of 9.6 s and 10.6 s previously. Its push takes 3.9 s instead of 2.4. The slow run was the first to use that
+much of the VM's memory, and was not profiled. `scripts/time-release` measures this.
+
+| Codec, raw GB/s on one thread | Encode | Decode |
+| --- | --- | --- |
+| Target: dense; sparse | 0.7 | 1.5; 3 |
+| BF16 fine-tune | 0.90 (0.74-1.15) | 1.94 (**1.39**-2.07) |
+| BF16 with no base | 1.09 (**0.69**-1.16) | 2.99 (1.81-3.14) |
+| Urgent fix, which is dense | 0.70 (**0.69**-0.71) | 1.63 (1.58-1.88) |
+| One step, which is sparse | 2.3 (1.9-3.3) | 7.4 (6.5-12.0) |
+| F16 fine-tune | **0.59** (0.59-1.07) | **1.36** (1.24-2.16) |
+| F32 fine-tune | **0.47** (0.47-0.83) | **0.87** (0.87-1.46) |
+| FP8, Q8_0 and Q4_0 | **0.17-0.34** | **0.30-0.63** |
+| BF16 fine-tune on four threads | 2.3 (2.3-2.8) | 4.6 (4.4-6.1) |
+
+```sh
+go test ./internal/model/codec -run '^$' -bench Release -cpu 1
+```
+
+### Bad and good releases
+
+`releases/bad`: the same fleet with `--canary 1% --bake 2m`. One run of each case, two at once on 14 cores.
+
+| The version | Gone after its commit (target 30 s) | Clients reached (target 2%) |
+| --- | --- | --- |
+| Rejects the system prompt, returns 500, or crashes | 5.6-7.1 s | 0.5-1.0% |
+| Returns 500, and the leader is lost | 8.9 s | 0.8% |
+| Hangs, or runs 5 times slower | 15.2-16.2 s | 0.5-0.8% |
+| Any of these, in `releases/bad-without-ids` | 4.4-15.2 s | All move |
+
+In one run of `releases/good`, with site loss, bursts and a bad client, none of 50 rollouts was rolled back.
+
+A slow version's open streams count as demand. In `releases/after-slow`, where they hold half of six workers' slots, the next rollout takes 47 s instead of 6.
+
+### Random bytes
+
+`performance/FILE`, on 8 cores, which the fleets nearly saturate, with TLS and fsync. Run one case at a time.
+
+| File | Floor | Target | Over the floor | Previous |
+| --- | --- | --- | --- | --- |
+| `site-cap` | 112 s | 1.10 | 1.04 (1.04-1.06) | 1.05 (1.04-1.05) |
+| `pair-cap` | 112 s | 1.25 | 1.05 | 1.06 |
+| `uneven-links` | 112 s | 1.25 | 1.09 (1.08-1.11) | 1.13 |
+| `rollout-faults` | 112 s | 1.25 | 1.07 (1.06-1.07) | 1.07 (1.06-1.07) |
+| `origin-sites` on 2 cores: equal; unequal | 60 s | 1.15 | 1.07 (1.05-1.07); 1.07 (1.04-1.11) | 2.05; 4.06 |
+| The faster origin lost | 105 s | 1.20 | 1.06 (1.05-1.13) | 2.32 |
+| `changed-chunks` | 11.2 s | 1.52 | 1.31 (1.30-1.49) | 1.41 (1.41-1.48) |
+| `role-restarts/before`, on 5 cores | 60 s | 1.25 | 1.14 | 1.12 |
+| `site-size`, 60 workers a site, two runs on 32 cores | 60 s | | 1.17-1.19 | 1.18-1.19 |
+| `unscaled`: 12 GB at 10 Gb/s and 250 ms, on 32 cores | 9.6 s | | 1.20 | 1.88 |
+
+`unscaled` reaches 90% of the cap after 2 s (target 3), and then stays at 95% or more. In simulation, without TCP, processors or disks, 120 random
+fleets take 1.06 times the floor at p95 (target 1.2) and 1.13 at worst. 12 x 60 workers take 1.01 for 140 GB, and 30 x 200 take 1.08 for 40 GB; each needs half an hour.
+
+```sh
+go test ./internal/model/relay/simulation -run RandomTopologies -v -seeds 3
+go test ./internal/model/relay/simulation -run '^$' -bench 'FullScale/(12x60|30x200-40GB)' -benchtime 1x -timeout 0
+```
+
+#### Real TCP
+
+3 sites x 4 workers on separate 2-core VMs: MTU 1500, 150-250 ms, 100 Mbit/s for each pair of sites, CUBIC as the system's default, and
+`gulmora rollout start` for 1.5 GB. The floor is 60 s.
+
+| Measure | Loss | With BBR permitted (target) | Without (target), one run | Previous, one run |
+| --- | --- | --- | --- | --- |
+| Rollout over the floor | 0.1% | **1.158** (1.145-1.182; 1.15) | 1.22 (1.5) | 6% staged after 60 s |
+| | 1% | 1.19 (1.18-1.20; 1.3) | 1.35 (1.5) | 1% staged after 60 s |
+| Least time left of one remote router's 10 s lease | 0.1% | 8.2 s | 8.5 s | 8.1 s |
+| | 1% | 7.7 s | 8.1 s | 8.2 s |
+| Spilled requests served | 0.1% | 100% | 100% | 1.2% |
+| | 1% | 100% | **66%** | 0.1% |
+
+For spill, a site without workers gets 300 requests/s of 64 kB for 15 s: 154 Mbit/s over links of 200. Those runs preceded the [bound on a saturated path's queue](../docs/routing.md#spill), which can lower the 66%.
+
+### Failures at peak load
+
+`traffic/FILE`, on 8 cores with `GOMAXPROCS=4`: two resident versions, 65% utilization and 118 requests/s. No request failed at a
+surviving site, except under overload. A *delay* is the slowest first token minus the steady median.
+
+| File | Measure | Target | Measured |
+| --- | --- | --- | --- |
+| `cutover` | Delay | 500 ms | 257 ms (250-363) |
+| | Rollback | 2 s | 1.05 s |
+| `rollback-unreachable-site` | Rollback | 12 s | 10.1 s |
+| `site-loss-in-cutover`, `leader-loss` | Delay, over 21 runs | 1.5 s | 0.28-1.12 s |
+| `site-loss-in-rollout` | Rise of the p99 first token | 500 ms | 211-330 ms |
+| `worker-loss` | Token gap: a crash; a whole site's; a freeze | 0.5; 0.5; 2 s | 0.11; 0.47; 1.31 s |
+| `overload` | Requests/s completed at twice the capacity of 182 | 173 | 185 (181-185) |
+| `spill-overload`, a smaller fleet on one core | Requests completed; streams cut; median spilled first token | | 68% (67-69); 0; 4.4 s. Previously 65% (63-65); 0-69; 2.8 s |
+| `spill-during-transfer` | [Rise of spilled requests' p99](congestion-control.md#spill-beside-a-transfer): on 32 cores; on 8 saturated ones | 100 ms | 68 ms (48-76); **559 ms** (69-668). Previously 28 ms (21-34); 60 ms (53-83) |
+
+### Router beside nginx
+
+The router and nginx 1.22 each have one core. Requests have 1,155 prompt and 211 output tokens, in vLLM's events, over HTTP/1.1.
+Medians and ranges of at least four runs:
+
+| Measure | gulmora | nginx | Ratio (target) |
+| --- | --- | --- | --- |
+| CPU µs a token at 20,000 tokens/s | 15.5 (14.4-16.4) | 20.3 (17.7-21.2) | 0.76 (0.85) |
+| With TLS | 17.4 (16.6-19.7) | 26.9 (22.9-31.2) | 0.65 (0.85) |
+| Unstreamed | 2.2 (2.1-2.5) | 0.88 (0.64-1.17) | **2.5** (1.2) |
+| Thousand tokens/s with TLS, at a p99 within 100 ms | 221 (217-230) | 110 (83-121) | 2.0 (2); single pairs **1.8** to 2.4 |
+| KB a stream with TLS, one run | 23 | 45 | |
+| A worker's CPU µs a token at 1,000 streams | 18.2 (15.4-20.7) | 20.2 (18.8-23.3) | 0.90 (1) |
+
+```sh
+go test ./internal/router/benchmark -run '^$' -bench . -benchtime 1x -count 3 -timeout 1h
+```
+
+Socket writes alone cost 11 µs a token. An unstreamed response is all per-request cost, and its system calls, parsing and TLS to the
+worker alone exceed the target. Usage records and metrics take 0.1-0.9% of a router's CPU profile (target 3%).
+
+For sizing, allow 8 cores and 1 GB for each 10,000 streams of 20 tokens/s, plus the traffic of a lost site and a lost router.
+
+### Workers and control
+
+| Measure | Target | Measured | Method |
+| --- | --- | --- | --- |
+| From the command to the first block of 12 GB | 1.5 s | 0.28 s (0.27-0.37); previously 8.1 s (6.4-9.1) | `scripts/time-release` |
+| Peak heap there: worker; origin | 512 MB | 261; 114 MB | The same |
+| A restarted worker serves, with a 10 s read and a 10 s load | 12 s | 11.2 s (11.2-11.3); previously 57 s (56-58) | `performance/worker-restart` |
+| Decoding adds to a busy worker's p99 first token | 100 ms | 17 ms (15-32) | `performance/release-busy-worker` |
+| A key change reaches 8 routers | 2 s | 0.21-0.52 s | `key create` and `key revoke` in a lab |
+| 50 workers join during a rollout | No failed request | None; they serve after 3.5-4.5 s | `go test ./test/access -run Fifty -v` |
+| Renewals at 12 x 60 workers: steady; staging | | 11; 230 kB/s | `go test ./internal/control -bench ControlTraffic` |
+| `gulmora demo` on 2 cores | 120 s | 97 s (92-99) | `taskset -c 0,1 gulmora demo` |
+
+### Correctness
+
+| Check | Result | Command |
+| --- | --- | --- |
+| Fault suite | 0 violations in 319 cases. [**Five missed a limit**](fault-suite.md#a-starved-host): one delayed a first token by 1.56 s (limit 1.5), and four ran on a starved host. | `gulmora lab run scenarios/faults/*.yaml --parallel 2`, on 8 cores |
+| Deterministic simulation | 0 violations in 100,000 seeds | `go test ./internal/control/simulation -timeout 0 -run TestSeeds -seeds 100000` |
+
 ## Rollout times after the refactoring
 
 The target was to stay within 2% of d2754fa. Each commit ran three times, alternately, on an otherwise idle 32-core AMD EPYC VM.

@@ -76,4 +76,6 @@ their batch early, and all six were the simulation's own:
 | 92648 | availability | The planner commits a rollback when no worker has or loads any version. That is now permitted for rollbacks only. |
 
 A second search covered seeds 1 to 56,500, at 398c0c2 and from seed 12,501 at 716e504, before it was stopped. Its one report, seed 7119, was
-the last row again, and passes at 716e504. A seed takes about 0.12 s of CPU. No search has covered 100,000 seeds at one commit.
+the last row again, and passes at 716e504. A seed takes about 0.12 s of CPU.
+
+With the narrower exemptions, all 100,000 seeds passed at 0f6f405, in 28 minutes on 8 cores.

@@ -38,6 +38,7 @@ with a load average of 35-140 on 26 cores. Each row is one run.
 - The miss of 5.35 came from recomputing equal batches after a small rise in load: they shrank from 34 to 26, and left seven
   workers for a fifth load. The run that followed had a slightly lower load, so it does not isolate the fix;
   `TestSmallRiseOfLoadAddsNoEngineLoad` covers it.
+- An independent run of `PREFILL_PERCENT=30 scripts/time-update` missed with 5.40 loads, and 0 of 44,215 failed. Its workers reported 68.3% utilization, which needs five batches.
 - With prefill, the first token's p99 over the whole run was 2.1 s, and its maximum 7.2 s.
 - Not measured: real SSH, and copying a new binary to 120 machines. The runs change one setting.
 
