@@ -65,3 +65,38 @@ run, the replacement is as strict.
 - Without the write timeout, the client would read the finished response without an error, and the test would fail.
 - It no longer asserts that the worker's stream is canceled. `TestSlowReaderGetsErrorAndDelaysNoOtherStream` does,
   for the same protocols. Neither covers a backlog overflow followed by a write timeout on the same stream.
+
+## The changes after d2754fa
+
+A model that wrote none of this code read the Go files that were added between d2754fa and 0f6f405. Files that only changed were searched by
+script, for names, conditions and repeated lines. Not read: tests and the engines' fixtures, the simulations, generated code and the Python plugin.
+
+- `deadcode -test ./...` reports nothing. Both `legacy.go` files are gone.
+- The longest runs of repeated lines are generated code, imports, field lists, flag definitions and locked getters.
+- `Stream` has 44 methods instead of 66, and `Dispatcher` 9 instead of 64. `store.Version` declares 8 instead of 61.
+- `retryState` and `drainSource` have replaced `search` and `evacuation`.
+
+| Finding | Change |
+| --- | --- |
+| A traffic group's `behavior: Never_Read` was rejected, although its `priority` ignores letter case. | Accepted, with a test |
+| The worker converted an error to valid UTF-8 in five places, and had one restart reason twice. | `encodeError`, and a constant |
+| The metaphor `Obstacle` had returned as `SwapObstacle`. | `NoSwapReason` |
+| The planner's `projection.wait` did not wait. | `advanceWithoutWave` |
+| `controlapi/history.go` checked a log's continuity, beside `admissionhistory.go`. `core/fingerprint.go` held `RequestHash`. | `continuity.go`, `requesthash.go` |
+| A limit of the worker's configuration was in `preemption.go`. | Moved to `config.go` |
+| Five conditions in the lab's runner, the block coder and the push claimed or closed something. | Separate statements |
+
+These are left. The router and the leader were being changed during the review.
+
+| Finding | Why, or what to do |
+| --- | --- |
+| Conditions still have side effects. Most are Go's idioms, such as `backoff.Sleep(ctx, d) == nil` and `CompareAndSwap`. Others are not: `gate.Admit`, `consumeBytes`, `propose`, `deferState`, `verifyRejectedBlock`, `trackIdleTime`, `tryCount`, `recordEvent`, and the simulation's faults. | Most depend on a short circuit or on the order of cases, so each needs its own restructuring. |
+| `BeginRelease` still means early activation, and the plugin's reply still has `obstacles`. | They are names in the log's schema and in the plugin's protocol. |
+| "Fingerprint" is a request's hash, an engine's digests and a process's hashes. "Admission" is a lease's and the router's gate. | The first two fingerprints are in commands or schemas. |
+| `consensus.Replica` has 85 methods, `state.transition` 72, `state.State` 70 and `leader` 67. | Split the types, as was done for `Dispatcher`. |
+| `dispatch/priority.go` holds slot views, memory refusals, preemption and slot failures. `dispatch.scheduler` also relays suspects and desired states. | Split by job. |
+| `dispatch.Stream` ends an attempt with the same three statements in `preempt` and `abandonAttempt`. `canServe` shadows `isLoading` with another meaning. | Merge, and rename. |
+| `leader.findMostCommon` and `cli.findMostCommonSettings` select the same way. | One generic function. |
+| The planner, `swapcheck` and `rolling` each compute a margin for random arrivals, of 3, 3 and 2 standard deviations. | The formulas differ, so merging them changes behavior. |
+| `leader.discountStarvation` repeats the purpose of `starvation.Clock`. | The leader has an injected clock, and `Clock` reads the system's. |
+| `expireWaiters` also records the overload, `countRestarting` deletes entries, `listDrainSources` records start times, and `checkRouterHistory` stores its result. | Name them for their effects. |

@@ -1,7 +1,7 @@
 /*
  * Every control disk is replaced by an earlier copy, which may be the founding data or a
  * backup. That group runs for any time, and is then overridden
- * (internal/controlapi/history.go, internal/control/state/servingstate.go). The copy,
+ * (internal/controlapi/continuity.go, internal/control/state/servingstate.go). The copy,
  * the replacement and the override each happen in any phase of a bake, a wave or a rollback.
  *
  * One router restarts at any time, on an intact disk. No cohort's epoch may fall or change its

@@ -29,6 +29,9 @@ func (t *EngineType) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// minRequestMemory holds the largest body that a router accepts, with its checkpoint.
+const minRequestMemory = 64 * units.MiB
+
 // Config is the worker section of a node's configuration file.
 type Config struct {
 	// SlotCount limits concurrent streams, over all versions.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +33,7 @@ func (m *diskMonitor) run(ctx context.Context) {
 		switch err, hadFailed := m.probeDisk(), m.getFailure() != ""; {
 		case err != nil && !hadFailed:
 			m.logger.Error("the data directory accepts no writes", "error", err)
-			m.failure.Store(new(strings.ToValidUTF8(err.Error(), "\uFFFD")))
+			m.failure.Store(new(encodeError(err)))
 			m.changed.Notify()
 		case err == nil && hadFailed:
 			m.logger.Info("the data directory accepts writes again")

@@ -15,6 +15,7 @@ const (
 	startingPeriod = 10 * time.Second
 
 	checkRestartReason = "the worker checks that a swap equals a fresh start"
+	secondEngineReason = "it starts beside the loaded version"
 )
 
 // engineView is one instant of the worker's engines, from which it reports how it loads each version.
@@ -45,9 +46,9 @@ func (v engineView) forecastLoad(digest core.Digest) *controlv1.LoadForecast {
 	case hasSource:
 		forecast = v.history.forecastLoad(v.desired, source, target.Inspection)
 	case !isResident && !v.isSingleResident && v.hasRoomFor(digest):
-		forecast = v.history.forecastStart(cmp.Or(target.SwapObstacle, "it starts beside the loaded version"))
+		forecast = v.history.forecastStart(cmp.Or(target.NoSwapReason, secondEngineReason))
 	default:
-		forecast = v.history.forecastStart(cmp.Or(target.SwapObstacle, state.restartReason, "no engine is running"))
+		forecast = v.history.forecastStart(cmp.Or(target.NoSwapReason, state.restartReason, "no engine is running"))
 	}
 	if forecast.GetSwaps() {
 		forecast.HostMemoryProblem = target.lockProblem
@@ -80,7 +81,7 @@ func (v engineView) forecastNextRelease() *controlv1.LoadForecast {
 		return nil
 	}
 	if !v.isSingleResident && v.hasRoomFor(core.Digest{}) {
-		return v.history.forecastStart(cmp.Or(source.inspection.SwapObstacle, "it starts beside the loaded version"))
+		return v.history.forecastStart(cmp.Or(source.inspection.NoSwapReason, secondEngineReason))
 	}
 	forecast := v.history.forecastLoad(v.desired, source.inspection, source.inspection)
 	if prepared := v.prepared[current]; forecast.GetSwaps() && prepared != nil && !prepared.canBeLocked {
@@ -93,7 +94,7 @@ func (v engineView) forecastNextRelease() *controlv1.LoadForecast {
 func (v engineView) describeEngine(digest core.Digest) *controlv1.EngineReport {
 	state, isResident := v.residents[digest]
 	prepared := v.prepared[digest]
-	if !isResident || state.failure != nil || prepared == nil || prepared.failure != nil || v.history.getSwapObstacle(prepared.Inspection) != "" {
+	if !isResident || state.failure != nil || prepared == nil || prepared.failure != nil || v.history.getNoSwapReason(prepared.Inspection) != "" {
 		return nil
 	}
 	needsCheck := controlapi.NeedsSwapCheck(v.history.findVerdict(v.desired, prepared.Inspection), digest[:])
@@ -119,7 +120,7 @@ func (v engineView) addToReport(report *controlv1.WorkerReport) {
 // findCheck returns the check that the worker must do with the version of digest, or nil.
 func (v engineView) findCheck(digest core.Digest) *controlv1.SwapCheck {
 	prepared := v.prepared[digest]
-	if string(v.check.GetDigest()) != string(digest[:]) || prepared == nil || prepared.failure != nil || prepared.SwapObstacle != "" {
+	if string(v.check.GetDigest()) != string(digest[:]) || prepared == nil || prepared.failure != nil || prepared.NoSwapReason != "" {
 		return nil
 	}
 	return v.check

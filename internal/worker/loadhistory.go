@@ -27,8 +27,8 @@ type loadHistory struct {
 
 type engineRecord struct {
 	platform string
-	// swapObstacle is what only a running engine could tell.
-	swapObstacle string
+	// noSwapReason is what only a running engine could tell.
+	noSwapReason string
 	swapDuration time.Duration
 }
 
@@ -55,9 +55,9 @@ func (h *loadHistory) recordStart(duration time.Duration) {
 	h.startDuration = duration
 }
 
-// getSwapObstacle returns why no verdict lets an engine of inspection swap, or "".
-func (h *loadHistory) getSwapObstacle(inspection engine.Inspection) string {
-	return cmp.Or(inspection.SwapObstacle, h.getRecord(inspection).swapObstacle)
+// getNoSwapReason returns why no verdict lets an engine of inspection swap, or "".
+func (h *loadHistory) getNoSwapReason(inspection engine.Inspection) string {
+	return cmp.Or(inspection.NoSwapReason, h.getRecord(inspection).noSwapReason)
 }
 
 func (h *loadHistory) getScope(inspection engine.Inspection) *controlv1.SwapScope {
@@ -72,7 +72,7 @@ func (h *loadHistory) findVerdict(desired *controlv1.DesiredState, inspection en
 // forecastLoad returns how an engine that holds source changes to target.
 func (h *loadHistory) forecastLoad(desired *controlv1.DesiredState, source, target engine.Inspection) *controlv1.LoadForecast {
 	verdict := h.findVerdict(desired, target)
-	switch reason := cmp.Or(h.getSwapObstacle(target), source.Profile.DescribeDifference(target.Profile)); {
+	switch reason := cmp.Or(h.getNoSwapReason(target), source.Profile.DescribeDifference(target.Profile)); {
 	case reason != "":
 		return h.forecastStart(reason)
 	case verdict == nil:

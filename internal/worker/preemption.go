@@ -11,9 +11,6 @@ import (
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
 
-// minRequestMemory holds the largest body that a router accepts, with its checkpoint.
-const minRequestMemory = 64 * units.MiB
-
 // hasSlotLocked reports whether a slot is free, or held by a stream that request may preempt.
 func (t *streamTable) hasSlotLocked(request *workerv1.Request) bool {
 	return len(t.open) < t.slotCount || core.Priority(request.Priority) > core.PriorityLow && t.preemptible.Len() > 0

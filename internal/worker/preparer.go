@@ -165,7 +165,7 @@ func (p *preparer) prepareVersion(ctx context.Context, digest core.Digest, job *
 	switch {
 	case result.failure != nil:
 		return result.failure
-	case result.SwapObstacle != "":
+	case result.NoSwapReason != "":
 		<-ctx.Done()
 		return nil
 	default:

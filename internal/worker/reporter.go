@@ -80,7 +80,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 			version.Draining = state.loaded && !controlapi.IsReady(version)
 		}
 		if problem != nil {
-			version.Error = strings.ToValidUTF8(problem.Error(), "\uFFFD")
+			version.Error = encodeError(problem)
 		}
 		report.Versions = append(report.Versions, version)
 	}
@@ -157,3 +157,6 @@ func checkReadiness(status *workerv1.Status, desired *controlv1.DesiredState) er
 	}
 	return nil
 }
+
+// encodeError returns err's message as valid UTF-8, without which a report cannot be marshaled.
+func encodeError(err error) string { return strings.ToValidUTF8(err.Error(), "\uFFFD") }

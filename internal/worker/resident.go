@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"strings"
 	"sync"
 	"time"
 
@@ -157,7 +156,7 @@ func (r *residentRunner) loadEngine(ctx context.Context, version *resident, prep
 		r.logger.Error("swap failed, so the engine restarts", "digest", version.digest, "error", err)
 		r.metrics.failedSwaps.Inc()
 		version.updateState(func(state *residentState) {
-			state.hasEngine, state.engineState, state.restartReason = false, engineState{}, strings.ToValidUTF8(err.Error(), "\uFFFD")
+			state.hasEngine, state.engineState, state.restartReason = false, engineState{}, encodeError(err)
 		})
 		r.changed.Notify()
 	case check != nil:

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -35,7 +34,7 @@ func (l *loader) checkSwap(ctx context.Context, weights *store.Version, prepared
 	if ctx.Err() == nil {
 		sample.Scope, sample.SwapDuration = l.history.getScope(prepared.Inspection), encodeDuration(l.history.getRecord(prepared.Inspection).swapDuration)
 		if err != nil {
-			sample.Error = strings.ToValidUTF8(err.Error(), "\uFFFD")
+			sample.Error = encodeError(err)
 		}
 		l.history.completeCheck(check, sample)
 		l.changed.Notify()
@@ -109,7 +108,7 @@ func (l *loader) auditSwap(ctx context.Context, loaded *loadedEngine, check *con
 
 // describeStart records what a freshly started engine can tell about swaps, and its fingerprint if a check may need it.
 func (l *loader) describeStart(ctx context.Context, started *loadedEngine, digest []byte) {
-	if started.inspection.SwapObstacle != "" {
+	if started.inspection.NoSwapReason != "" {
 		return
 	}
 	err := l.recordPlatform(ctx, started)
@@ -129,9 +128,9 @@ func (l *loader) recordPlatform(ctx context.Context, started *loadedEngine) erro
 		return ctx.Err()
 	}
 	l.history.updateRecord(started.inspection, func(record *engineRecord) {
-		record.platform, record.swapObstacle = platform, ""
+		record.platform, record.noSwapReason = platform, ""
 		if err != nil {
-			record.swapObstacle = strings.ToValidUTF8(err.Error(), "\uFFFD")
+			record.noSwapReason = encodeError(err)
 		}
 	})
 	return err
@@ -147,5 +146,5 @@ func (l *loader) takeFingerprint(ctx context.Context, loaded *loadedEngine) (*co
 	return fingerprint, nil
 }
 
-// getSwappable requires an inspection without a SwapObstacle.
+// getSwappable requires an inspection without a NoSwapReason.
 func (e *loadedEngine) getSwappable() engine.Swappable { return e.Instance.(engine.Swappable) }

@@ -56,9 +56,9 @@ func (p *planner) getDelayLimit(remainingDemand float64) float64 {
 // forecastWaves moves as many cohorts in each round as Incoming admits without a
 // delay. Where none can move so, it moves as few as free a worker, and lets their requests queue.
 func (p *planner) forecastWaves(margin margin) forecast {
-	state := p.newProjection(margin, true).wait(0)
+	state := p.newProjection(margin, true).advanceWithoutWave(0)
 	result := forecast{seconds: state.getLastArrival(2 * p.reloadTime)}
-	state = state.wait(result.seconds)
+	state = state.advanceWithoutWave(result.seconds)
 	if state.readySlots == 0 && !p.IsRollback {
 		return forecast{delay: math.Inf(1)} // No worker would have passed the version's checks.
 	}
@@ -92,7 +92,7 @@ func (p *planner) forecastWaves(margin margin) forecast {
 		if remaining = remaining.Subtract(wave); remaining.IsEmpty() {
 			return result
 		}
-		state = state.withDemand(p.getMovedDemand(remaining)).wait(p.reloadTime)
+		state = state.withDemand(p.getMovedDemand(remaining)).advanceWithoutWave(p.reloadTime)
 		result.seconds += p.reloadTime
 	}
 	return forecast{delay: math.Inf(1)}

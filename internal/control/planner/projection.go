@@ -205,8 +205,8 @@ func (j projection) predictDelay(delayLimit float64) float64 {
 	return delay
 }
 
-// wait returns the projection after some seconds without a wave.
-func (j projection) wait(seconds float64) projection {
+// advanceWithoutWave returns the projection after some seconds without a wave.
+func (j projection) advanceWithoutWave(seconds float64) projection {
 	later, _ := j.advance(seconds, math.Inf(1))
 	return later
 }

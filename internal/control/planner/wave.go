@@ -27,7 +27,7 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 	if p.sumSlots(matchReady(Incoming)) == 0 && (!p.IsRollback || p.sumSlots(isLoadingQuickly) > 0) {
 		return core.CohortSet{}
 	}
-	state := p.newProjection(p.margin, false).wait(activationDelay)
+	state := p.newProjection(p.margin, false).advanceWithoutWave(activationDelay)
 	var wave core.CohortSet
 	switch canary := p.selectCanary(forecast.firstDemandLimit); {
 	case !canary.IsEmpty():
@@ -63,7 +63,7 @@ func (p *planner) isLastWaveDue(state projection, forecast forecast) bool {
 	}
 	delayLimit := p.getDelayLimit(p.SumDemand(p.remaining).GetStreamCount())
 	// A few workers that never left a version must not start its wave long before the others have swapped.
-	if p.reloadTime <= briefReloadTime && state.wait(1).readySlots < minReadyShare*state.wait(p.reloadTime).readySlots {
+	if p.reloadTime <= briefReloadTime && state.advanceWithoutWave(1).readySlots < minReadyShare*state.advanceWithoutWave(p.reloadTime).readySlots {
 		delayLimit = negligibleDelay
 	}
 	return p.isWaveDue(state, p.remaining, delayLimit)
@@ -81,7 +81,7 @@ func (p *planner) isWaveDue(state projection, wave core.CohortSet, delayLimit fl
 		minReduction = minReductionAboveLimit
 	}
 	for seconds := 0.5; minReduction*seconds < delay && seconds < p.reloadTime; seconds *= 2 {
-		if state.wait(seconds).withDemand(demand).predictDelay(delay) < delay-minReduction*seconds {
+		if state.advanceWithoutWave(seconds).withDemand(demand).predictDelay(delay) < delay-minReduction*seconds {
 			return false
 		}
 	}

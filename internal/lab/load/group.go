@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,6 +18,12 @@ import (
 
 // Behavior is what a group's clients do with each request.
 type Behavior string
+
+// UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
+func (b *Behavior) UnmarshalText(text []byte) error {
+	*b = Behavior(strings.ToLower(string(text)))
+	return nil
+}
 
 const (
 	// BehaviorNeverRead reads only the response's headers, and then keeps the connection open.

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 )
 
 func TestGroupSendsItsOwnKeyAndFewDistinctCompressedBodies(t *testing.T) {
@@ -34,4 +36,10 @@ func TestGroupSendsItsOwnKeyAndFewDistinctCompressedBodies(t *testing.T) {
 		bodies[string(body)] = true
 	}
 	require.Len(t, bodies, 3)
+}
+
+func TestGroupBehaviorIgnoresLetterCase(t *testing.T) {
+	var group Group
+	require.NoError(t, yamlfile.Decode([]byte("behavior: Never_Read"), &group))
+	require.Equal(t, BehaviorNeverRead, group.Behavior)
 }

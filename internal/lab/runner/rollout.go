@@ -36,7 +36,8 @@ func (r *run) runRollout(ctx context.Context, step scenario.Step) error {
 }
 
 func (r *run) followRollout(ctx context.Context, tracker *rolloutTracker, rollout *controlv1.Rollout) error {
-	if !r.claimRolloutID(rollout.GetId()) {
+	isClaimed := r.claimRolloutID(rollout.GetId())
+	if !isClaimed {
 		return fmt.Errorf("version %s is already active or staging", rollout.GetVersion())
 	}
 	r.markEvent(tracker.step, "staging "+rollout.GetVersion())

@@ -100,7 +100,8 @@ func (t *rolloutTracker) observeRollout(rollout *controlv1.Rollout) {
 	}
 	switch event {
 	case scenario.EventStalled, scenario.EventActive, scenario.EventAborted:
-		if !t.recordEvent(event, time.Now()) {
+		isNewEvent := t.recordEvent(event, time.Now())
+		if !isNewEvent {
 			return
 		}
 		t.run.markEvent(t.step, t.describeState())

@@ -47,7 +47,8 @@ func (t *rolloutTracker) observeCommit(rollout *controlv1.Rollout, waveCount int
 	for waveIndex := range waveCount {
 		t.recordWave(waveIndex+1, commit.Latest)
 	}
-	if t.recordEvent(scenario.EventCommitted, commit.Latest) {
+	isNewEvent := t.recordEvent(scenario.EventCommitted, commit.Latest)
+	if isNewEvent {
 		t.run.markEvent(t.step, fmt.Sprintf("committed as epoch %d", commit.Epoch))
 	} else {
 		t.run.markEvent(t.step, fmt.Sprintf("wave %d, with %.0f%% of the traffic moved so far", waveCount, 100*rollout.GetProgress().GetMovedShare()))

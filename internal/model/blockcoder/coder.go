@@ -89,7 +89,8 @@ func New(versions *store.Store, options Options) *Coder {
 func (c *Coder) Run(ctx context.Context) {
 	for backoff.Sleep(ctx, idleCheckPeriod) == nil {
 		c.buffers.Clear()
-		if c.cache.closeIfIdle(c.options.CacheIdleTimeout) {
+		hasClosed := c.cache.closeIfIdle(c.options.CacheIdleTimeout)
+		if hasClosed {
 			c.planners.Purge()
 			c.rejected.Purge()
 		}

@@ -139,7 +139,8 @@ func (s blockSender) writeFrames(batches <-chan []int) error {
 	var encoded []byte
 	for batch := range batches {
 		for _, index := range batch {
-			if !s.takeBlock(index) {
+			hasTaken := s.takeBlock(index)
+			if !hasTaken {
 				continue
 			}
 			data, err := s.model.readBlock(index, buffer)

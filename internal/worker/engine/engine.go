@@ -19,7 +19,7 @@ type Engine interface {
 	// be called while the weights are still being staged. ctx bounds only the call.
 	Load(ctx context.Context, weights *store.Version) (Instance, error)
 	// LoadRandom starts an engine as for weights, but with random parameters. weights
-	// must be complete, and have no SwapObstacle.
+	// must be complete, and have no NoSwapReason.
 	LoadRandom(ctx context.Context, weights *store.Version) (Swappable, error)
 }
 

@@ -11,9 +11,9 @@ import (
 // Inspection is what an engine can tell about a version without loading it.
 type Inspection struct {
 	Profile profile.Profile
-	// SwapObstacle is why an engine that holds the version cannot swap. If it is
+	// NoSwapReason is why an engine that holds the version cannot swap. If it is
 	// empty, the version's instances implement Swappable.
-	SwapObstacle string
+	NoSwapReason string
 }
 
 // Swappable is an instance whose process can outlive it.

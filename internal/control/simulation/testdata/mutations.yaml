@@ -629,7 +629,7 @@
   rule: A node refuses a group that does not continue its history.
   faults: [founding data reinstalled, crash]
   edits:
-    - file: controlapi/history.go
+    - file: controlapi/continuity.go
       old: "switch branch := FindBranch(lineage, position.GetLogIndex()); {"
       new: "switch branch := FindBranch(lineage, position.GetLogIndex()); { case true:"
 - name: branch-begins-at-first-change
@@ -645,7 +645,7 @@
   rule: A node refuses a group that has reused the log index of its last state.
   unit_test: {package: controlapi, name: TestContinuityOfAHistory}
   edits:
-    - file: controlapi/history.go
+    - file: controlapi/continuity.go
       old: "case areDifferentIDs(position.GetLeaderId(), branch.GetLeaderId()):"
       new: "case branch == nil && false:"
 

@@ -28,7 +28,7 @@ func (e *Engine) Inspect(weights *store.Version) (engine.Inspection, error) {
 		return engine.Inspection{}, fmt.Errorf("%s: %w", DefectFileName, err)
 	}
 	if e.config.SwapDelay == nil {
-		return engine.Inspection{SwapObstacle: "the fake engine has no swap_delay"}, nil
+		return engine.Inspection{NoSwapReason: "the fake engine has no swap_delay"}, nil
 	}
 	computed, err := profile.Compute(weights, profile.Options{
 		Command: append([]string{settings.Engine, fmt.Sprint(settings.IsBaseModel)}, settings.Arguments...), IgnoredPaths: []string{DefectFileName},

@@ -60,7 +60,7 @@ func (e *Engine) Inspect(weights *store.Version) (engine.Inspection, error) {
 	}
 	inspection := engine.Inspection{Profile: computed}
 	if !config.canSwap() {
-		inspection.SwapObstacle = "the engine's command lacks vLLM's --worker-extension-cls " + vllmplugin.SwapExtension
+		inspection.NoSwapReason = "the engine's command lacks vLLM's --worker-extension-cls " + vllmplugin.SwapExtension
 	}
 	return inspection, nil
 }
