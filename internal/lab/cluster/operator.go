@@ -200,7 +200,7 @@ func (o *Operator) waitForRouters(ctx context.Context, hasEpoch bool) error {
 }
 
 // WaitUntilCurrent waits until all of nodes are ready and the workers among them
-// have loaded the current version, except one that is restarting it to check a swap. It returns the current epoch.
+// have loaded the current version. It returns the current epoch.
 func (o *Operator) WaitUntilCurrent(ctx context.Context, nodes []clusterfile.Node) (core.Epoch, error) {
 	var status *controlv1.Status
 	err := WaitUntil(ctx, func() (err error) {
@@ -209,8 +209,7 @@ func (o *Operator) WaitUntilCurrent(ctx context.Context, nodes []clusterfile.Nod
 		}
 		copies := ListWorkerCopies(status, core.VersionName(status.GetVersion()))
 		for _, node := range nodes {
-			mustBeReady := node.Role == core.RoleWorker && string(node.Name) != status.GetSwaps().GetCheckingWorker()
-			if held := copies[node.Name]; mustBeReady && held.GetState() != controlv1.VersionState_VERSION_STATE_READY {
+			if held := copies[node.Name]; node.Role == core.RoleWorker && held.GetState() != controlv1.VersionState_VERSION_STATE_READY {
 				return fmt.Errorf("%s has version %s in state %s with %d bytes staged %s", node.Name, status.GetVersion(), held.GetState(), held.GetStagedBytes(), held.GetError())
 			}
 		}
