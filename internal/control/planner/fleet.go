@@ -105,6 +105,11 @@ func (w *Worker) isArriving() bool {
 	return w.IsLoading() && (!w.IsDraining() || w.PhaseDuration <= overdueDrainTime)
 }
 
+// estimateLoadTimeLeft returns seconds. A worker that is late is expected to be as late again.
+func (w *Worker) estimateLoadTimeLeft() float64 {
+	return (w.LoadDuration - w.PhaseDuration).Abs().Seconds()
+}
+
 func (f *Fleet) sumSlots(matches func(*Worker) bool) float64 {
 	var slots float64
 	for index := range f.Workers {

@@ -88,8 +88,7 @@ func (p *planner) newProjection(margin margin, isOptimistic bool) projection {
 		case worker.IsDraining():
 			draining = append(draining, worker)
 		default:
-			// A worker that is late is expected to be as late again.
-			result.arrivals = append(result.arrivals, arrival{math.Abs((worker.LoadDuration - worker.PhaseDuration).Seconds()), worker.Slots})
+			result.arrivals = append(result.arrivals, arrival{worker.estimateLoadTimeLeft(), worker.Slots})
 		}
 	}
 	slices.SortStableFunc(result.candidates, compareReloads)

@@ -21,7 +21,7 @@ const (
 // selectWave returns the cohorts that should move now. It requires a forecast that fits the queue.
 func (p *planner) selectWave(forecast forecast) core.CohortSet {
 	isLoadingQuickly := func(worker *Worker) bool {
-		return worker.IsLoading() && (worker.LoadDuration-worker.PhaseDuration).Abs().Seconds() <= slowReloadRatio*p.reloadTime
+		return worker.IsLoading() && worker.estimateLoadTimeLeft() <= slowReloadRatio*p.reloadTime
 	}
 	// A new version may fail to load. An earlier one's requests would only wait for its first worker, unless the others can overtake it.
 	if p.sumSlots(matchReady(Incoming)) == 0 && (!p.IsRollback || p.sumSlots(isLoadingQuickly) > 0) {
