@@ -40,6 +40,13 @@ Real processes, `scenarios/cutover/one-step.yaml` on 6 sites, one 8-core VM a ru
 | Queued waves are the smallest that free a worker, and wait for a short queue (the largest site lost between waves) | 39-379 failed, in five of five runs | 0 in four; the fifth stalled at 91-101% utilization |
 | The cold cache after a swap is in the model (long prompts, rise of the p99) | 3.6-3.8 s | 3.9-4.0 s: no gain. It makes the prediction right (3.9 s instead of 0), so that clients with IDs get waves. |
 
+An independent audit led to two further rules. Each has a planner test that failed first, and neither was timed again on real processes.
+
+| Rule | Without it |
+| --- | --- |
+| A rollback does not wait for a worker whose load takes over two reloads | 67 s on four vLLM workers with 0.3 s swaps, one of which was restarting for an audit |
+| A bake leaves the old version half of the workers | A 10% canary on an idle fleet took 7 of 8, and later traffic waited 7 s |
+
 ## The sweep
 
 `go test ./internal/control/leader -v -run 'TestMeasureCutover' -model-seeds 1 -first-model-seed 100` runs the real leader against a model of
