@@ -39,6 +39,7 @@ with a load average of 35-140 on 26 cores. Each row is one run.
   workers for a fifth load. The run that followed had a slightly lower load, so it does not isolate the fix;
   `TestSmallRiseOfLoadAddsNoEngineLoad` covers it.
 - An independent run of `PREFILL_PERCENT=30 scripts/time-update` missed with 5.40 loads, and 0 of 44,215 failed. Its workers reported 68.3% utilization, which needs five batches.
+  A repeat at e123aa9 took 5.31 loads at 68.2%, and 0 of 42,714 failed.
 - With prefill, the first token's p99 over the whole run was 2.1 s, and its maximum 7.2 s.
 - Not measured: real SSH, and copying a new binary to 120 machines. The runs change one setting.
 
