@@ -1,5 +1,5 @@
 /*
- * Leases, waves, the scheduled fence and early release (internal/control/state,
+ * Leases, waves, the scheduled fence and early activation (internal/control/state,
  * internal/control/leader, internal/lease).
  *
  * Time is discrete and unbounded: each timer counts down to 0. Any step may be
@@ -36,7 +36,7 @@
 #define ATTEMPT_COUNT 2
 #endif
 
-/* Each attempt at early release has two phases: releasing (odd), then canceled (even). */
+/* Each attempt at early activation has two phases: releasing (odd), then canceled (even). */
 #define SCHEDULED 0
 #define ACTIVE (2 * ATTEMPT_COUNT + 1)
 

@@ -10,8 +10,8 @@ import (
 const (
 	// significanceLevel is low because the leader repeats each test throughout a bake.
 	significanceLevel = 1e-5
-	// A result between suspicionLevel and significanceLevel neither fails nor passes a bake.
-	suspicionLevel = 1e-2
+	// A result between inconclusiveLevel and significanceLevel neither fails nor passes a bake.
+	inconclusiveLevel = 1e-2
 	// The null hypothesis allows a signal toleratedOddsRatio times the baseline's
 	// odds, plus toleratedShareMargin, and toleratedSlowdown times its latency.
 	toleratedOddsRatio   = 2
@@ -111,7 +111,7 @@ func (s signal) compareGroups(candidate, baseline group) *controlv1.SignalCompar
 	result.PValue = boundTailProbability(result.SampleCount, result.Share, result.ToleratedShare)
 
 	// Clients of one faulty machine or site fail together, so their samples are not independent.
-	if sites := candidate.listSites(); result.PValue < suspicionLevel && len(sites) >= minSiteCountToOmit {
+	if sites := candidate.listSites(); result.PValue < inconclusiveLevel && len(sites) >= minSiteCountToOmit {
 		for _, site := range sites {
 			sampleCount, share := candidate.omitSite(site).measureShare(observe)
 			result.PValue = max(result.PValue, boundTailProbability(sampleCount, share, result.ToleratedShare))
@@ -127,7 +127,7 @@ func (s signal) compareGroups(candidate, baseline group) *controlv1.SignalCompar
 		isAttributable = result.Share > 0.5
 	}
 	result.Regression = isAttributable && result.PValue < significanceLevel
-	result.Suspected = isAttributable && result.PValue < suspicionLevel && !result.Regression
+	result.Suspected = isAttributable && result.PValue < inconclusiveLevel && !result.Regression
 	return result
 }
 

@@ -78,7 +78,7 @@ func (s *server) Watch(ctx context.Context, call *connect.Request[controlv1.Watc
 }
 
 // waitForUpdate returns when changed is closed or ctx ends. Meanwhile it tells the
-// watcher whenever a slow disk delays an early release, so that routers keep their queues.
+// watcher whenever a slow disk delays an early activation, so that routers keep their queues.
 func (s *server) waitForUpdate(ctx context.Context, stream *connect.ServerStream[controlv1.WatchResponse], phase controlv1.CutoverPhase, changed <-chan struct{}) (err error) {
 	var ticks <-chan time.Time
 	if phase == controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING {

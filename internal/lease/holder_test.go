@@ -105,7 +105,7 @@ func TestPushedCommitGrantsNothingUntilActivation(t *testing.T) {
 	require.Equal(t, "epoch 2", describeAdmission(holder, 9999))
 }
 
-func TestEarlyReleasePausesAndCancelRestoresHeldDeadline(t *testing.T) {
+func TestEarlyActivationPausesAndCancelRestoresHeldDeadline(t *testing.T) {
 	holder := newHolder()
 	holder.NewRequest(readClock(900), nil)
 	holder.HandleDesiredState(newState(2, releasing))

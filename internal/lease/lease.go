@@ -18,7 +18,7 @@ var (
 	ErrNoEpoch = errors.New("no version is committed")
 	// ErrPaused is temporary. The caller queues the request until the Lease changes.
 	ErrPaused = errors.New("admission is paused for a cutover")
-	// ErrPauseTimeout replaces ErrPaused if no leader ends an early release in time.
+	// ErrPauseTimeout replaces ErrPaused if no leader ends an early activation in time.
 	ErrPauseTimeout = errors.New("the router released its epoch for a cutover, and has no reply from the control group")
 )
 
@@ -139,7 +139,7 @@ func (l *Lease) GetRemaining(now clock.Reading) time.Duration {
 	return l.expiry.GetRemaining(now)
 }
 
-// IsPauseTimed reports whether the timeout of an attempt at early release is running.
+// IsPauseTimed reports whether the timeout of an attempt at early activation is running.
 func (l *Lease) IsPauseTimed() bool { return l.isReleasing() && l.pause.Duration > 0 }
 
 // ExtendPause postpones ErrPauseTimeout by duration.
@@ -149,7 +149,7 @@ func (l *Lease) ExtendPause(duration time.Duration) {
 	}
 }
 
-// startPause starts the timeout of the current attempt at early release, unless it is running.
+// startPause starts the timeout of the current attempt at early activation, unless it is running.
 func (l *Lease) startPause(now clock.Reading) {
 	if l.pause.Duration == 0 {
 		l.pause = clock.Deadline{Start: now, Duration: l.pauseTimeout}

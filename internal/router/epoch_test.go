@@ -160,7 +160,7 @@ func TestFirstByteIsHeldUntilFence(t *testing.T) {
 	})
 }
 
-func TestEarlyReleaseQueuesRequestsUntilItsOutcome(t *testing.T) {
+func TestEarlyActivationQueuesRequestsUntilItsOutcome(t *testing.T) {
 	for outcome, epoch := range map[controlv1.CutoverPhase]string{phaseActive: "2", phaseCanceled: "1"} {
 		t.Run(outcome.String(), func(t *testing.T) {
 			runWithFleet(t, func(t *testing.T, fleet *testFleet) {

@@ -71,8 +71,8 @@ func (c *crashState) isIsolating() bool {
 	return silence.LastOutputAt.Before(endsAt) && (c.isolated.canceledAt.IsZero() || !silence.ProbeStartedAt.IsZero())
 }
 
-// recordRelease notes that the engine has ended a request, or that its client has canceled it.
-func (c *crashState) recordRelease(released *crashCandidate, isCanceled bool) {
+// recordRequestEnd notes that the engine has ended a request, or that its client has canceled it.
+func (c *crashState) recordRequestEnd(released *crashCandidate, isCanceled bool) {
 	switch {
 	case isCanceled && c.monitor != nil:
 		c.dropEarlyCancellations()

@@ -168,7 +168,7 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 	if end.GetHasCrashed() {
 		t.attributeCrashLocked(released, end)
 	}
-	released.instance.recordRelease(released.candidate, end == nil)
+	released.instance.recordRequestEnd(released.candidate, end == nil)
 	delete(t.open, released.streamKey)
 	released.memory.Release()
 	if released.preemptibleElement != nil {

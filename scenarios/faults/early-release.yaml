@@ -1,4 +1,4 @@
-# The leader fails during an early release. Every router stays responsive, so the next
+# The leader fails during an early activation. Every router stays responsive, so the next
 # leader must end the cutover long before the fence, which is 10 s after the commit.
 # The step is a rollback, whose time consists of the commit and the cutover alone.
 format_version: 1

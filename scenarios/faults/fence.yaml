@@ -1,5 +1,5 @@
 # Faults half a second before the scheduled fence, which is 10 s after the commit.
-# Early release is off, because it would end the cutover long before.
+# Early activation is off, because it would end the cutover long before.
 format_version: 1
 extends: base/fleet.yaml
 topology:

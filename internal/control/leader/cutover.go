@@ -12,7 +12,7 @@ import (
 )
 
 // responsivenessTimeout is the silence after which a holder is not expected to
-// acknowledge an early release.
+// acknowledge an early activation.
 const responsivenessTimeout = lease.RenewalInterval * 3 / 2
 
 // fence is the instant, on the clock of the leader that proposed the commit of
@@ -54,7 +54,7 @@ func (s step) proposeCommit(rollout *controlv1.Rollout, deferred core.CohortSet)
 	s.options.Logger.Info("commit proposed", "epoch", commit.GetEpoch(), "version", rollout.GetVersion(), "wave_index", commit.GetWaveIndex(),
 		"deferred_cohort_count", deferred.Len(), "unresponsive_routers", s.listRouters(s.isUnresponsive))
 	if s.state.GetDesiredState().GetEpoch() != 0 {
-		s.proposeEarlyRelease(&controlv1.BeginRelease{Epoch: commit.GetEpoch(), WaveIndex: commit.GetWaveIndex()})
+		s.proposeEarlyActivation(&controlv1.BeginEarlyActivation{Epoch: commit.GetEpoch(), WaveIndex: commit.GetWaveIndex()})
 	}
 }
 
@@ -69,17 +69,17 @@ func (s step) advanceCutover() {
 	case s.now >= fenceTime || desired.GetPreviousEpoch() == 0:
 		s.proposeActivation(false)
 	case desired.GetPhase() == controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING:
-		s.advanceEarlyRelease(desired.GetEpoch())
-	case isAttemptAllowed && fenceTime.Sub(s.now) > 2*s.config.EarlyReleaseTimeout && (attempt == 0 || s.canRetryRelease()):
-		s.proposeEarlyRelease(&controlv1.BeginRelease{Epoch: desired.GetEpoch(), WaveIndex: desired.GetWaveIndex(), Attempt: attempt})
+		s.advanceEarlyActivation(desired.GetEpoch())
+	case isAttemptAllowed && fenceTime.Sub(s.now) > 2*s.config.EarlyReleaseTimeout && (attempt == 0 || s.canRetryEarlyActivation()):
+		s.proposeEarlyActivation(&controlv1.BeginEarlyActivation{Epoch: desired.GetEpoch(), WaveIndex: desired.GetWaveIndex(), Attempt: attempt})
 	}
 }
 
-// canRetryRelease reports whether every live holder has acknowledged the
+// canRetryEarlyActivation reports whether every live holder has acknowledged the
 // cancellation. Each has then admitted its queued requests, so no request waits
 // through two pauses. If this leader's own attempt timed out, they must also have
 // done so within another timeout: a slower holder would miss the next attempt too.
-func (s step) canRetryRelease() bool {
+func (s step) canRetryEarlyActivation() bool {
 	if s.releaseDeadline != 0 && s.now.Sub(s.releaseDeadline) > s.config.EarlyReleaseTimeout {
 		return false
 	}
@@ -94,13 +94,13 @@ func (s step) proposeActivation(isEarly bool) {
 	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_Activate{Activate: activate}}})
 }
 
-// proposeEarlyRelease begins an attempt only if every holder is responsive.
-func (s step) proposeEarlyRelease(begin *controlv1.BeginRelease) {
-	if !s.config.EarlyRelease || isPending(s.leader, (*controlv1.Entry).GetBeginRelease) || len(s.listRouters(s.isUnresponsive)) > 0 {
+// proposeEarlyActivation begins an attempt only if every holder is responsive.
+func (s step) proposeEarlyActivation(begin *controlv1.BeginEarlyActivation) {
+	if !s.config.EarlyRelease || isPending(s.leader, (*controlv1.Entry).GetBeginEarlyActivation) || len(s.listRouters(s.isUnresponsive)) > 0 {
 		return
 	}
 	isAppended := s.propose(proposal{
-		entry: &controlv1.Entry{Operation: &controlv1.Entry_BeginRelease{BeginRelease: begin}},
+		entry: &controlv1.Entry{Operation: &controlv1.Entry_BeginEarlyActivation{BeginEarlyActivation: begin}},
 		onApplied: func(outcome) {
 			s.releaseDeadline, s.isReleaseExtended = s.readClock().Add(s.config.EarlyReleaseTimeout), false
 		},
@@ -128,8 +128,8 @@ func (l *leader) isUnresponsiveAt(holder *controlv1.Holder, now clock.Instant) b
 	return state.IsLive(holder) && (view == nil || now.Sub(view.receivedAt) > responsivenessTimeout)
 }
 
-func (s step) advanceEarlyRelease(epoch uint64) {
-	if isPending(s.leader, (*controlv1.Entry).GetCancelRelease) {
+func (s step) advanceEarlyActivation(epoch uint64) {
+	if isPending(s.leader, (*controlv1.Entry).GetCancelEarlyActivation) {
 		return
 	}
 	awaitedRouters := s.listRouters(func(holder *controlv1.Holder) bool {

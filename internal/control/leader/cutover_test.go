@@ -81,20 +81,20 @@ func TestDeadHolderDelaysRolloutByAtMostOneTTL(t *testing.T) {
 func TestCutoverDurationAndPause(t *testing.T) {
 	loseSite := func(f *fleet) { f.sites[1].isPartitioned = true }
 	for name, test := range map[string]struct {
-		hasEarlyRelease                 bool
+		hasEarlyActivation              bool
 		injectFault                     func(*fleet)
 		expectedDuration, expectedPause time.Duration
 	}{
-		"scheduled":                  {false, func(*fleet) {}, 10 * time.Second, 0},
-		"scheduled, site lost":       {false, loseSite, 10 * time.Second, 0},
-		"early release":              {true, func(*fleet) {}, 0, 0},
-		"early release, site lost":   {true, loseSite, 10 * time.Second, time.Second},
-		"early release, leader lost": {true, (*fleet).electLeader, 0, 0},
-		"canceled by a new leader":   {true, (*fleet).failOver, 0, 0},
-		"canceled, site lost":        {true, func(f *fleet) { loseSite(f); f.failOver() }, 10 * time.Second, 0},
+		"scheduled":                     {false, func(*fleet) {}, 10 * time.Second, 0},
+		"scheduled, site lost":          {false, loseSite, 10 * time.Second, 0},
+		"early activation":              {true, func(*fleet) {}, 0, 0},
+		"early activation, site lost":   {true, loseSite, 10 * time.Second, time.Second},
+		"early activation, leader lost": {true, (*fleet).electLeader, 0, 0},
+		"canceled by a new leader":      {true, (*fleet).failOver, 0, 0},
+		"canceled, site lost":           {true, func(f *fleet) { loseSite(f); f.failOver() }, 10 * time.Second, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFleet(t, test.hasEarlyRelease)
+			f := newFleet(t, test.hasEarlyActivation)
 			f.execute(startV2)
 			f.runUntilState("committed")
 			test.injectFault(f)
@@ -180,7 +180,7 @@ func TestRecoveryWaitsForOneTTLAndEveryRouter(t *testing.T) {
 	require.EqualValues(t, 3, admission.Epoch)
 }
 
-func TestRouterRefusesOnceAnEarlyReleaseHasNoOutcome(t *testing.T) {
+func TestRouterRefusesOnceAnEarlyActivationHasNoOutcome(t *testing.T) {
 	f := newFleet(t, true)
 	f.execute(startV2)
 	admit := func() error {

@@ -65,22 +65,22 @@ type site struct {
 }
 
 // newFleet returns a fleet that serves v1 at epoch 1, and has v2 and v3 registered.
-func newFleet(t *testing.T, hasEarlyRelease bool) *fleet {
-	return newFleetWithLayout(t, hasEarlyRelease, slices.Repeat([]int{workersPerSite}, siteCount), slices.Repeat([]int{slotsPerWorker}, siteCount))
+func newFleet(t *testing.T, hasEarlyActivation bool) *fleet {
+	return newFleetWithLayout(t, hasEarlyActivation, slices.Repeat([]int{workersPerSite}, siteCount), slices.Repeat([]int{slotsPerWorker}, siteCount))
 }
 
-func newFleetWithLayout(t testing.TB, hasEarlyRelease bool, workerCounts, slotCounts []int) *fleet {
-	f := newFleetWithoutEpoch(t, hasEarlyRelease, workerCounts, slotCounts)
+func newFleetWithLayout(t testing.TB, hasEarlyActivation bool, workerCounts, slotCounts []int) *fleet {
+	f := newFleetWithoutEpoch(t, hasEarlyActivation, workerCounts, slotCounts)
 	f.execute(`start_rollout {version: "v1"}`)
 	f.runUntilState("active")
 	f.runFor(3 * time.Second)
 	return f
 }
 
-func newFleetWithoutEpoch(t testing.TB, hasEarlyRelease bool, workerCounts, slotCounts []int) *fleet {
+func newFleetWithoutEpoch(t testing.TB, hasEarlyActivation bool, workerCounts, slotCounts []int) *fleet {
 	f := &fleet{t: t, now: clock.Reading{Boot: 1e12, Wall: time.Unix(1e9, 0)}, position: consensus.Position{Index: 1}, hasQuorum: true, stepInterval: stepInterval, waitTimeout: 2 * time.Minute}
 	config := leader.DefaultConfig()
-	config.EarlyRelease = hasEarlyRelease
+	config.EarlyRelease = hasEarlyActivation
 	f.Coordinator = leader.New(leader.Options{Name: "control", Incarnation: core.NewIncarnation(), Config: config, Clock: f, Logger: slog.New(slog.DiscardHandler), OnChange: func() {}})
 	members := []core.Member{{Name: "control", Role: core.RoleControl, Site: "s0", Address: "host:1"}}
 	for siteIndex, workerCount := range workerCounts {

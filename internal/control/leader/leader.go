@@ -39,7 +39,7 @@ type leader struct {
 	records               recordCollection
 	// fence is valid only for its wave, and only if this leader proposed that commit.
 	fence fence
-	// releaseDeadline is when this leader's attempt at early release is canceled.
+	// releaseDeadline is when this leader's attempt at early activation is canceled.
 	// It is zero for an attempt of an earlier leader, which is canceled at once.
 	releaseDeadline   clock.Instant
 	isReleaseExtended bool

@@ -21,7 +21,7 @@ const (
 	batchInterval = 200 * time.Millisecond
 	// expiryGracePeriod lets routers find a new leader before it expires anybody.
 	expiryGracePeriod = 2 * lease.RenewalInterval
-	// failoverAllowance lets a new leader cancel an early release before routers refuse the queued requests.
+	// failoverAllowance lets a new leader cancel an early activation before routers refuse the queued requests.
 	failoverAllowance = 2 * time.Second
 )
 

@@ -20,7 +20,7 @@ func (l *leader) discountStarvation(now clock.Instant) {
 	}
 	// Routers must be able to find a new leader, and workers to report to a recovering one.
 	l.electedAt = l.electedAt.Add(starved)
-	// Clients wait during an early release, so the leader gets one chance to read the acknowledgements.
+	// Clients wait during an early activation, so the leader gets one chance to read the acknowledgements.
 	if l.releaseDeadline != 0 && l.releaseDeadline < now && !l.isReleaseExtended {
 		l.releaseDeadline, l.isReleaseExtended = min(l.releaseDeadline.Add(starved), now.Add(starvationTolerance)), true
 	}

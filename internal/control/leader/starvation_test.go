@@ -43,7 +43,7 @@ func TestRepeatedStarvationStillExpiresADeadRouter(t *testing.T) {
 	require.Len(t, f.GetState().ListHolders(), siteCount-1)
 }
 
-func TestStarvedLeaderDoesNotCancelAnEarlyRelease(t *testing.T) {
+func TestStarvedLeaderDoesNotCancelAnEarlyActivation(t *testing.T) {
 	f := newFleet(t, true)
 	f.execute(startV2)
 	f.runUntilState("committed")

@@ -41,7 +41,7 @@ func (c *checker) checkProposal(position consensus.Position, record proposalReco
 
 // checkEntryPosition exempts cancellations: the winner of an urgent failover appends one without consensus.Log.
 func (c *checker) checkEntryPosition(entry consensus.Entry) {
-	if !bytes.Equal(c.proposals[entry.Position].data, entry.Data) && decodeEntry(entry.Data).GetCancelRelease() == nil {
+	if !bytes.Equal(c.proposals[entry.Position].data, entry.Data) && decodeEntry(entry.Data).GetCancelEarlyActivation() == nil {
 		reportViolation(InvariantLocalProposal, "entry %+v was not proposed at that position", entry.Position)
 	}
 }

@@ -26,7 +26,7 @@ type router struct {
 	// hiddenWorker is missing from reports before hiddenUntil.
 	hiddenWorker *worker
 	hiddenUntil  time.Duration
-	// delaysRelease holds back the acknowledgements of one attempt at early release.
+	// delaysRelease holds back the acknowledgements of one attempt at early activation.
 	delaysRelease bool
 
 	holder *lease.Holder // Nil while the process is down.

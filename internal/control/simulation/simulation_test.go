@@ -142,7 +142,7 @@ func TestFailoverTime(t *testing.T) {
 	}
 }
 
-// measureReleaseOutcome returns the sorted virtual times from a fault of the leader, in an early release, until some member knows the release's outcome.
+// measureReleaseOutcome returns the sorted virtual times from a fault of the leader, in an early activation, until some member knows the release's outcome.
 func measureReleaseOutcome(t *testing.T, runCount uint64, minRoundTrip time.Duration, injectFault func(*world, *controlNode)) (durations []time.Duration) {
 	for seed := range runCount {
 		w := startStableFleet(t, seed, 5, minRoundTrip)
@@ -175,7 +175,7 @@ func TestUrgentFailoverTime(t *testing.T) {
 }
 
 // A leader that returns in mid-election must not make that election fail: routers refuse requests after 3 s.
-func TestEarlyReleaseEndsUnderAThrottledLeader(t *testing.T) {
+func TestEarlyActivationEndsUnderAThrottledLeader(t *testing.T) {
 	t.Parallel()
 	durations := measureReleaseOutcome(t, *seedCount/2, 80*time.Millisecond, func(w *world, leader *controlNode) {
 		var throttle func()

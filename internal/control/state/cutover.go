@@ -24,13 +24,13 @@ func (s *State) GetNextEpoch() uint64 { return s.snapshot.GetHighestEpoch() + 1 
 func (s *State) GetFenceDelay() time.Duration { return s.snapshot.GetFenceDelay().AsDuration() }
 
 // IsPreviousEpochReleased reports whether the sender of renewal admits nothing
-// at the previous epoch during the current attempt at early release.
+// at the previous epoch during the current attempt at early activation.
 func (s *State) IsPreviousEpochReleased(renewal *controlv1.Renewal) bool {
 	isForWave := renewal.GetReleasedBelowEpoch() == s.desired.GetEpoch() && renewal.GetReleasedWaveIndex() == s.desired.GetWaveIndex()
 	return renewal.GetRelinquished() || (isForWave && renewal.GetReleaseAttempt() == s.desired.GetReleaseAttempt())
 }
 
-// GetNextReleaseAttempt returns the attempt that a BeginRelease entry must name, if one can apply.
+// GetNextReleaseAttempt returns the attempt that a BeginEarlyActivation entry must name, if one can apply.
 func (s *State) GetNextReleaseAttempt() (attempt uint32, isAllowed bool) {
 	if s.desired.GetPhase() != controlv1.CutoverPhase_CUTOVER_PHASE_RELEASE_CANCELED {
 		return 0, s.desired.GetPhase() == controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED
@@ -97,11 +97,11 @@ func (t transition) supersedeUnfinishedRollout(rollout *controlv1.Rollout) {
 	}
 }
 
-// beginRelease discards the releases of earlier attempts, because their senders have resumed admission.
-func (t transition) beginRelease(begin *controlv1.BeginRelease) error {
+// beginEarlyActivation discards the releases of earlier attempts, because their senders have resumed admission.
+func (t transition) beginEarlyActivation(begin *controlv1.BeginEarlyActivation) error {
 	attempt, isAllowed := t.GetNextReleaseAttempt()
 	if !isAllowed || begin.GetEpoch() != t.desired.GetEpoch() || begin.GetWaveIndex() != t.desired.GetWaveIndex() || begin.GetAttempt() != attempt {
-		return fmt.Errorf("epoch %d does not allow attempt %d at early release", begin.GetEpoch(), begin.GetAttempt())
+		return fmt.Errorf("epoch %d does not allow attempt %d at early activation", begin.GetEpoch(), begin.GetAttempt())
 	}
 	t.desired.ReleaseAttempt = attempt
 	for _, holder := range t.ListHolders() {
@@ -111,7 +111,7 @@ func (t transition) beginRelease(begin *controlv1.BeginRelease) error {
 	return nil
 }
 
-func (t transition) cancelRelease(cancel *controlv1.CancelRelease) error {
+func (t transition) cancelEarlyActivation(cancel *controlv1.CancelEarlyActivation) error {
 	if err := t.requirePhase(cancel.GetEpoch(), controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING); err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func TestFirstOfAbortAndCommitWins(t *testing.T) {
 func TestEarlyActivationNeedsEveryHolderReleasedOrExpired(t *testing.T) {
 	m := newCommittedMachine(t)
 	require.Error(t, m.apply("activate {epoch: 2 early: true}"))
-	require.NoError(t, m.apply("begin_release {epoch: 2}"))
+	require.NoError(t, m.apply("begin_early_activation {epoch: 2}"))
 	m.renew("a1", "released_below_epoch: 2")
 	m.renew("a2", "")
 	m.renew("b1", "relinquished: true")
@@ -50,21 +50,21 @@ func TestEarlyActivationNeedsEveryHolderReleasedOrExpired(t *testing.T) {
 	require.ErrorContains(t, m.apply("activate {epoch: 2 early: true}"), "has not released")
 	m.expire("c1")
 	require.NoError(t, m.apply("activate {epoch: 2 early: true}"))
-	require.Error(t, m.apply("cancel_release {epoch: 2}"))
+	require.Error(t, m.apply("cancel_early_activation {epoch: 2}"))
 	require.True(t, m.GetLatestRollout().GetReleasedEarly())
 }
 
 func TestReleaseCountsOnlyForItsAttempt(t *testing.T) {
 	m := newCommittedMachine(t)
-	require.NoError(t, m.apply("begin_release {epoch: 2}"))
+	require.NoError(t, m.apply("begin_early_activation {epoch: 2}"))
 	for _, site := range siteNames {
 		m.renew(site+"1", "released_below_epoch: 2")
 	}
-	require.NoError(t, m.apply("cancel_release {epoch: 2}"))
+	require.NoError(t, m.apply("cancel_early_activation {epoch: 2}"))
 	require.Error(t, m.apply("activate {epoch: 2 early: true}"))
-	require.Error(t, m.apply("begin_release {epoch: 2}"))
+	require.Error(t, m.apply("begin_early_activation {epoch: 2}"))
 
-	require.NoError(t, m.apply("begin_release {epoch: 2 attempt: 1}"))
+	require.NoError(t, m.apply("begin_early_activation {epoch: 2 attempt: 1}"))
 	for _, site := range siteNames {
 		m.renew(site+"1", "released_below_epoch: 2")
 		require.ErrorContains(t, m.apply("activate {epoch: 2 early: true}"), "has not released")
@@ -73,17 +73,17 @@ func TestReleaseCountsOnlyForItsAttempt(t *testing.T) {
 	require.NoError(t, m.apply("activate {epoch: 2 early: true}"))
 }
 
-func TestEachCutoverHasThreeAttemptsAtEarlyRelease(t *testing.T) {
+func TestEachCutoverHasThreeAttemptsAtEarlyActivation(t *testing.T) {
 	m := newCommittedMachine(t)
 	for attempt := range 3 {
-		require.NoError(t, m.apply("begin_release {epoch: 2 attempt: %d}", attempt))
-		require.NoError(t, m.apply("cancel_release {epoch: 2}"))
+		require.NoError(t, m.apply("begin_early_activation {epoch: 2 attempt: %d}", attempt))
+		require.NoError(t, m.apply("cancel_early_activation {epoch: 2}"))
 	}
-	require.ErrorContains(t, m.apply("begin_release {epoch: 2 attempt: 3}"), "does not allow attempt 3")
+	require.ErrorContains(t, m.apply("begin_early_activation {epoch: 2 attempt: 3}"), "does not allow attempt 3")
 	require.NoError(t, m.apply("activate {epoch: 2}"))
 	m.stage("v3")
 	require.NoError(t, m.commit())
-	require.NoError(t, m.apply("begin_release {epoch: 3}"))
+	require.NoError(t, m.apply("begin_early_activation {epoch: 3}"))
 }
 
 func TestRecoveryCommitsNewestVersionAboveEveryReportedEpoch(t *testing.T) {

@@ -116,10 +116,10 @@ func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout,
 		return nil, t.expireLease(operation.ExpireLease)
 	case *controlv1.Entry_Commit:
 		return nil, t.commit(operation.Commit)
-	case *controlv1.Entry_BeginRelease:
-		return nil, t.beginRelease(operation.BeginRelease)
-	case *controlv1.Entry_CancelRelease:
-		return nil, t.cancelRelease(operation.CancelRelease)
+	case *controlv1.Entry_BeginEarlyActivation:
+		return nil, t.beginEarlyActivation(operation.BeginEarlyActivation)
+	case *controlv1.Entry_CancelEarlyActivation:
+		return nil, t.cancelEarlyActivation(operation.CancelEarlyActivation)
 	case *controlv1.Entry_Activate:
 		return nil, t.activate(operation.Activate)
 	case *controlv1.Entry_Preload:

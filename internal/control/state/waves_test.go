@@ -209,7 +209,7 @@ func TestRecoveryBetweenWavesKeepsAStagingRollback(t *testing.T) {
 func TestReleaseCountsOnlyForItsWave(t *testing.T) {
 	m := newSplitMachine(t, "")
 	require.NoError(t, m.commitWave())
-	require.NoError(t, m.apply("begin_release {epoch: 2 wave_index: 1}"))
+	require.NoError(t, m.apply("begin_early_activation {epoch: 2 wave_index: 1}"))
 	for _, waveIndex := range []string{"0", "1"} {
 		require.ErrorContains(t, m.apply("activate {epoch: 2 wave_index: 1 early: true}"), "has not released")
 		for _, site := range siteNames {

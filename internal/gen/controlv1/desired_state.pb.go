@@ -28,11 +28,11 @@ type CutoverPhase int32
 const (
 	// No epoch is committed.
 	CutoverPhase_CUTOVER_PHASE_UNSPECIFIED CutoverPhase = 0
-	// Routers change epoch at the fence. Early release has not been attempted.
+	// Routers change epoch at the fence. Early activation has not been attempted.
 	CutoverPhase_CUTOVER_PHASE_SCHEDULED CutoverPhase = 1
 	// Routers release the previous epoch and queue new requests.
 	CutoverPhase_CUTOVER_PHASE_RELEASING CutoverPhase = 2
-	// Early release was canceled. Routers change epoch at the fence, unless another attempt succeeds.
+	// Early activation was canceled. Routers change epoch at the fence, unless another attempt succeeds.
 	CutoverPhase_CUTOVER_PHASE_RELEASE_CANCELED CutoverPhase = 3
 	// No router admits at the previous epoch.
 	CutoverPhase_CUTOVER_PHASE_ACTIVE CutoverPhase = 4
@@ -118,7 +118,7 @@ type DesiredState struct {
 	// The versions that the latest rollbacks replace or have replaced, unless they were committed again. It is
 	// derived from the history for each receiver, and not stored.
 	RolledBackDigests [][]byte `protobuf:"bytes,50,rep,name=rolled_back_digests,json=rolledBackDigests,proto3" json:"rolled_back_digests,omitempty"`
-	// The latest attempt at early release in the latest wave, counted from 0.
+	// The latest attempt at early activation in the latest wave, counted from 0.
 	ReleaseAttempt uint32 `protobuf:"varint,11,opt,name=release_attempt,json=releaseAttempt,proto3" json:"release_attempt,omitempty"`
 	// Cap on wide-area bytes per second into each site, or 0 for none.
 	SiteBandwidthLimit int64 `protobuf:"varint,8,opt,name=site_bandwidth_limit,json=siteBandwidthLimit,proto3" json:"site_bandwidth_limit,omitempty"`

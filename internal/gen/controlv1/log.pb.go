@@ -37,8 +37,8 @@ type Entry struct {
 	//	*Entry_RenewLeases
 	//	*Entry_ExpireLease
 	//	*Entry_Commit
-	//	*Entry_BeginRelease
-	//	*Entry_CancelRelease
+	//	*Entry_BeginEarlyActivation
+	//	*Entry_CancelEarlyActivation
 	//	*Entry_Activate
 	//	*Entry_Preload
 	//	*Entry_FinishRecovery
@@ -147,19 +147,19 @@ func (x *Entry) GetCommit() *Commit {
 	return nil
 }
 
-func (x *Entry) GetBeginRelease() *BeginRelease {
+func (x *Entry) GetBeginEarlyActivation() *BeginEarlyActivation {
 	if x != nil {
-		if x, ok := x.Operation.(*Entry_BeginRelease); ok {
-			return x.BeginRelease
+		if x, ok := x.Operation.(*Entry_BeginEarlyActivation); ok {
+			return x.BeginEarlyActivation
 		}
 	}
 	return nil
 }
 
-func (x *Entry) GetCancelRelease() *CancelRelease {
+func (x *Entry) GetCancelEarlyActivation() *CancelEarlyActivation {
 	if x != nil {
-		if x, ok := x.Operation.(*Entry_CancelRelease); ok {
-			return x.CancelRelease
+		if x, ok := x.Operation.(*Entry_CancelEarlyActivation); ok {
+			return x.CancelEarlyActivation
 		}
 	}
 	return nil
@@ -266,12 +266,12 @@ type Entry_Commit struct {
 	Commit *Commit `protobuf:"bytes,6,opt,name=commit,proto3,oneof"`
 }
 
-type Entry_BeginRelease struct {
-	BeginRelease *BeginRelease `protobuf:"bytes,7,opt,name=begin_release,json=beginRelease,proto3,oneof"`
+type Entry_BeginEarlyActivation struct {
+	BeginEarlyActivation *BeginEarlyActivation `protobuf:"bytes,7,opt,name=begin_early_activation,json=beginEarlyActivation,proto3,oneof"`
 }
 
-type Entry_CancelRelease struct {
-	CancelRelease *CancelRelease `protobuf:"bytes,8,opt,name=cancel_release,json=cancelRelease,proto3,oneof"`
+type Entry_CancelEarlyActivation struct {
+	CancelEarlyActivation *CancelEarlyActivation `protobuf:"bytes,8,opt,name=cancel_early_activation,json=cancelEarlyActivation,proto3,oneof"`
 }
 
 type Entry_Activate struct {
@@ -318,9 +318,9 @@ func (*Entry_ExpireLease) isEntry_Operation() {}
 
 func (*Entry_Commit) isEntry_Operation() {}
 
-func (*Entry_BeginRelease) isEntry_Operation() {}
+func (*Entry_BeginEarlyActivation) isEntry_Operation() {}
 
-func (*Entry_CancelRelease) isEntry_Operation() {}
+func (*Entry_CancelEarlyActivation) isEntry_Operation() {}
 
 func (*Entry_Activate) isEntry_Operation() {}
 
@@ -596,8 +596,8 @@ func (x *Commit) GetDeferredCohorts() []byte {
 	return nil
 }
 
-// BeginRelease starts an attempt at early release.
-type BeginRelease struct {
+// BeginEarlyActivation starts an attempt at early activation.
+type BeginEarlyActivation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The number of canceled attempts in this wave.
@@ -607,20 +607,20 @@ type BeginRelease struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BeginRelease) Reset() {
-	*x = BeginRelease{}
+func (x *BeginEarlyActivation) Reset() {
+	*x = BeginEarlyActivation{}
 	mi := &file_gulmora_control_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BeginRelease) String() string {
+func (x *BeginEarlyActivation) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BeginRelease) ProtoMessage() {}
+func (*BeginEarlyActivation) ProtoMessage() {}
 
-func (x *BeginRelease) ProtoReflect() protoreflect.Message {
+func (x *BeginEarlyActivation) ProtoReflect() protoreflect.Message {
 	mi := &file_gulmora_control_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -632,53 +632,53 @@ func (x *BeginRelease) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BeginRelease.ProtoReflect.Descriptor instead.
-func (*BeginRelease) Descriptor() ([]byte, []int) {
+// Deprecated: Use BeginEarlyActivation.ProtoReflect.Descriptor instead.
+func (*BeginEarlyActivation) Descriptor() ([]byte, []int) {
 	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *BeginRelease) GetEpoch() uint64 {
+func (x *BeginEarlyActivation) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *BeginRelease) GetAttempt() uint32 {
+func (x *BeginEarlyActivation) GetAttempt() uint32 {
 	if x != nil {
 		return x.Attempt
 	}
 	return 0
 }
 
-func (x *BeginRelease) GetWaveIndex() uint32 {
+func (x *BeginEarlyActivation) GetWaveIndex() uint32 {
 	if x != nil {
 		return x.WaveIndex
 	}
 	return 0
 }
 
-type CancelRelease struct {
+type CancelEarlyActivation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CancelRelease) Reset() {
-	*x = CancelRelease{}
+func (x *CancelEarlyActivation) Reset() {
+	*x = CancelEarlyActivation{}
 	mi := &file_gulmora_control_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CancelRelease) String() string {
+func (x *CancelEarlyActivation) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CancelRelease) ProtoMessage() {}
+func (*CancelEarlyActivation) ProtoMessage() {}
 
-func (x *CancelRelease) ProtoReflect() protoreflect.Message {
+func (x *CancelEarlyActivation) ProtoReflect() protoreflect.Message {
 	mi := &file_gulmora_control_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -690,12 +690,12 @@ func (x *CancelRelease) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CancelRelease.ProtoReflect.Descriptor instead.
-func (*CancelRelease) Descriptor() ([]byte, []int) {
+// Deprecated: Use CancelEarlyActivation.ProtoReflect.Descriptor instead.
+func (*CancelEarlyActivation) Descriptor() ([]byte, []int) {
 	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *CancelRelease) GetEpoch() uint64 {
+func (x *CancelEarlyActivation) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
@@ -1242,7 +1242,7 @@ type Holder struct {
 	Epoch      uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// No grant of the holder outlasts the proposal of `grant_index` by more than this.
 	Ttl *durationpb.Duration `protobuf:"bytes,5,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	// Early release waits for this holder.
+	// Early activation waits for this holder.
 	MustRelease   bool `protobuf:"varint,6,opt,name=must_release,json=mustRelease,proto3" json:"must_release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1465,7 +1465,7 @@ var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xa8\t\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xda\t\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
 	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x12\x1b\n" +
@@ -1473,9 +1473,9 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\acommand\x18\x03 \x01(\v2\x1b.gulmora.control.v1.CommandH\x00R\acommand\x12D\n" +
 	"\frenew_leases\x18\x04 \x01(\v2\x1f.gulmora.control.v1.RenewLeasesH\x00R\vrenewLeases\x12D\n" +
 	"\fexpire_lease\x18\x05 \x01(\v2\x1f.gulmora.control.v1.ExpireLeaseH\x00R\vexpireLease\x124\n" +
-	"\x06commit\x18\x06 \x01(\v2\x1a.gulmora.control.v1.CommitH\x00R\x06commit\x12G\n" +
-	"\rbegin_release\x18\a \x01(\v2 .gulmora.control.v1.BeginReleaseH\x00R\fbeginRelease\x12J\n" +
-	"\x0ecancel_release\x18\b \x01(\v2!.gulmora.control.v1.CancelReleaseH\x00R\rcancelRelease\x12:\n" +
+	"\x06commit\x18\x06 \x01(\v2\x1a.gulmora.control.v1.CommitH\x00R\x06commit\x12`\n" +
+	"\x16begin_early_activation\x18\a \x01(\v2(.gulmora.control.v1.BeginEarlyActivationH\x00R\x14beginEarlyActivation\x12c\n" +
+	"\x17cancel_early_activation\x18\b \x01(\v2).gulmora.control.v1.CancelEarlyActivationH\x00R\x15cancelEarlyActivation\x12:\n" +
 	"\bactivate\x18\t \x01(\v2\x1c.gulmora.control.v1.ActivateH\x00R\bactivate\x127\n" +
 	"\apreload\x18\n" +
 	" \x01(\v2\x1b.gulmora.control.v1.PreloadH\x00R\apreload\x12M\n" +
@@ -1506,13 +1506,13 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x12oldest_fresh_index\x18\x03 \x01(\x04R\x10oldestFreshIndex\x12\x1d\n" +
 	"\n" +
 	"wave_index\x18\x04 \x01(\rR\twaveIndex\x12)\n" +
-	"\x10deferred_cohorts\x18\x05 \x01(\fR\x0fdeferredCohorts\"]\n" +
-	"\fBeginRelease\x12\x14\n" +
+	"\x10deferred_cohorts\x18\x05 \x01(\fR\x0fdeferredCohorts\"e\n" +
+	"\x14BeginEarlyActivation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1d\n" +
 	"\n" +
-	"wave_index\x18\x03 \x01(\rR\twaveIndex\"%\n" +
-	"\rCancelRelease\x12\x14\n" +
+	"wave_index\x18\x03 \x01(\rR\twaveIndex\"-\n" +
+	"\x15CancelEarlyActivation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"U\n" +
 	"\bActivate\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1593,37 +1593,37 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 
 var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
-	(*Entry)(nil),               // 0: gulmora.control.v1.Entry
-	(*RenewLeases)(nil),         // 1: gulmora.control.v1.RenewLeases
-	(*SetTtlLimit)(nil),         // 2: gulmora.control.v1.SetTtlLimit
-	(*ExpireLease)(nil),         // 3: gulmora.control.v1.ExpireLease
-	(*Commit)(nil),              // 4: gulmora.control.v1.Commit
-	(*BeginRelease)(nil),        // 5: gulmora.control.v1.BeginRelease
-	(*CancelRelease)(nil),       // 6: gulmora.control.v1.CancelRelease
-	(*Activate)(nil),            // 7: gulmora.control.v1.Activate
-	(*AssignWorkers)(nil),       // 8: gulmora.control.v1.AssignWorkers
-	(*EndBake)(nil),             // 9: gulmora.control.v1.EndBake
-	(*CompleteJoin)(nil),        // 10: gulmora.control.v1.CompleteJoin
-	(*Preload)(nil),             // 11: gulmora.control.v1.Preload
-	(*FinishRecovery)(nil),      // 12: gulmora.control.v1.FinishRecovery
-	(*RaiseClusterVersion)(nil), // 13: gulmora.control.v1.RaiseClusterVersion
-	(*Snapshot)(nil),            // 14: gulmora.control.v1.Snapshot
-	(*Holder)(nil),              // 15: gulmora.control.v1.Holder
-	(*CommandResult)(nil),       // 16: gulmora.control.v1.CommandResult
-	(*Recovery)(nil),            // 17: gulmora.control.v1.Recovery
-	nil,                         // 18: gulmora.control.v1.AssignWorkers.ChangesEntry
-	nil,                         // 19: gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	(*Action)(nil),              // 20: gulmora.control.v1.Action
-	(*Command)(nil),             // 21: gulmora.control.v1.Command
-	(*UpdateSwaps)(nil),         // 22: gulmora.control.v1.UpdateSwaps
-	(*Renewal)(nil),             // 23: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil), // 24: google.protobuf.Duration
-	(*BakeEvidence)(nil),        // 25: gulmora.control.v1.BakeEvidence
-	(*ServingState)(nil),        // 26: gulmora.control.v1.ServingState
-	(*DesiredState)(nil),        // 27: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),             // 28: gulmora.control.v1.Rollout
-	(*Change)(nil),              // 29: gulmora.control.v1.Change
-	(*EpochRecord)(nil),         // 30: gulmora.control.v1.EpochRecord
+	(*Entry)(nil),                 // 0: gulmora.control.v1.Entry
+	(*RenewLeases)(nil),           // 1: gulmora.control.v1.RenewLeases
+	(*SetTtlLimit)(nil),           // 2: gulmora.control.v1.SetTtlLimit
+	(*ExpireLease)(nil),           // 3: gulmora.control.v1.ExpireLease
+	(*Commit)(nil),                // 4: gulmora.control.v1.Commit
+	(*BeginEarlyActivation)(nil),  // 5: gulmora.control.v1.BeginEarlyActivation
+	(*CancelEarlyActivation)(nil), // 6: gulmora.control.v1.CancelEarlyActivation
+	(*Activate)(nil),              // 7: gulmora.control.v1.Activate
+	(*AssignWorkers)(nil),         // 8: gulmora.control.v1.AssignWorkers
+	(*EndBake)(nil),               // 9: gulmora.control.v1.EndBake
+	(*CompleteJoin)(nil),          // 10: gulmora.control.v1.CompleteJoin
+	(*Preload)(nil),               // 11: gulmora.control.v1.Preload
+	(*FinishRecovery)(nil),        // 12: gulmora.control.v1.FinishRecovery
+	(*RaiseClusterVersion)(nil),   // 13: gulmora.control.v1.RaiseClusterVersion
+	(*Snapshot)(nil),              // 14: gulmora.control.v1.Snapshot
+	(*Holder)(nil),                // 15: gulmora.control.v1.Holder
+	(*CommandResult)(nil),         // 16: gulmora.control.v1.CommandResult
+	(*Recovery)(nil),              // 17: gulmora.control.v1.Recovery
+	nil,                           // 18: gulmora.control.v1.AssignWorkers.ChangesEntry
+	nil,                           // 19: gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	(*Action)(nil),                // 20: gulmora.control.v1.Action
+	(*Command)(nil),               // 21: gulmora.control.v1.Command
+	(*UpdateSwaps)(nil),           // 22: gulmora.control.v1.UpdateSwaps
+	(*Renewal)(nil),               // 23: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
+	(*BakeEvidence)(nil),          // 25: gulmora.control.v1.BakeEvidence
+	(*ServingState)(nil),          // 26: gulmora.control.v1.ServingState
+	(*DesiredState)(nil),          // 27: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),               // 28: gulmora.control.v1.Rollout
+	(*Change)(nil),                // 29: gulmora.control.v1.Change
+	(*EpochRecord)(nil),           // 30: gulmora.control.v1.EpochRecord
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	20, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
@@ -1631,8 +1631,8 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
 	3,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
 	4,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
-	5,  // 5: gulmora.control.v1.Entry.begin_release:type_name -> gulmora.control.v1.BeginRelease
-	6,  // 6: gulmora.control.v1.Entry.cancel_release:type_name -> gulmora.control.v1.CancelRelease
+	5,  // 5: gulmora.control.v1.Entry.begin_early_activation:type_name -> gulmora.control.v1.BeginEarlyActivation
+	6,  // 6: gulmora.control.v1.Entry.cancel_early_activation:type_name -> gulmora.control.v1.CancelEarlyActivation
 	7,  // 7: gulmora.control.v1.Entry.activate:type_name -> gulmora.control.v1.Activate
 	11, // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
 	12, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
@@ -1685,8 +1685,8 @@ func file_gulmora_control_v1_log_proto_init() {
 		(*Entry_RenewLeases)(nil),
 		(*Entry_ExpireLease)(nil),
 		(*Entry_Commit)(nil),
-		(*Entry_BeginRelease)(nil),
-		(*Entry_CancelRelease)(nil),
+		(*Entry_BeginEarlyActivation)(nil),
+		(*Entry_CancelEarlyActivation)(nil),
 		(*Entry_Activate)(nil),
 		(*Entry_Preload)(nil),
 		(*Entry_FinishRecovery)(nil),

@@ -431,7 +431,7 @@ type Grant struct {
 	PreviousExpiry *durationpb.Duration `protobuf:"bytes,2,opt,name=previous_expiry,json=previousExpiry,proto3" json:"previous_expiry,omitempty"`
 	// From receiving the response until clients may see the committed epoch.
 	NotBefore *durationpb.Duration `protobuf:"bytes,3,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
-	// How long an early release may queue requests before the holder refuses them.
+	// How long an early activation may queue requests before the holder refuses them.
 	PauseTimeout  *durationpb.Duration `protobuf:"bytes,4,opt,name=pause_timeout,json=pauseTimeout,proto3" json:"pause_timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -564,7 +564,7 @@ type WatchResponse struct {
 	// Empty while the control node knows no leader.
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	// Sent alone and repeatedly during an early release, while the control node
+	// Sent alone and repeatedly during an early activation, while the control node
 	// knows a leader and its own disk is slow. The outcome is then late, not lost.
 	IsReleaseDelayed bool `protobuf:"varint,20,opt,name=is_release_delayed,json=isReleaseDelayed,proto3" json:"is_release_delayed,omitempty"`
 	unknownFields    protoimpl.UnknownFields

@@ -21,7 +21,7 @@ const (
 	EventStalled    Event = "stalled"    // the rollout reports a stall
 	EventProposed   Event = "proposed"   // the leader proposes the commit entry
 	EventCommitted  Event = "committed"  // the commit entry has applied
-	EventReleasing  Event = "releasing"  // the leader proposes early release
+	EventReleasing  Event = "releasing"  // the leader proposes early activation
 	EventWave       Event = "wave"       // the leader proposes a given wave, counted from 1
 	EventMoved      Event = "moved"      // a given share of the traffic has moved
 	EventBaking     Event = "baking"     // the first wave is active, and its bake has started

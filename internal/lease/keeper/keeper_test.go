@@ -181,7 +181,7 @@ func TestPushedActivationEndsTheHoldOfAFirstByte(t *testing.T) {
 	})
 }
 
-func TestKeeperPausesAdmissionBeforeItAcknowledgesAnEarlyRelease(t *testing.T) {
+func TestKeeperPausesAdmissionBeforeItAcknowledgesAnEarlyActivation(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.grantFirstLease(f.newState(7, controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE), 0)
 		f.updates <- &controlv1.WatchResponse{DesiredState: f.newState(8, controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING)}

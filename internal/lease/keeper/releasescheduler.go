@@ -12,11 +12,11 @@ const (
 	roundTripSampleCount = 8
 	// releaseMargin keeps an error in the estimates from making a near router the last to acknowledge.
 	releaseMargin = 20 * time.Millisecond
-	// maxReleaseDelay keeps one router's bad link from using up the early release timeout.
+	// maxReleaseDelay keeps one router's bad link from using up the early activation timeout.
 	maxReleaseDelay = 300 * time.Millisecond
 )
 
-// releaseScheduler shortens the pause of an early release. The leader waits for
+// releaseScheduler shortens the pause of an early activation. The leader waits for
 // the farthest router, so a nearer one keeps admitting for the difference of
 // their round trips. To the protocol, that is only a delayed message.
 type releaseScheduler struct {

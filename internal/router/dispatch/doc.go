@@ -63,7 +63,7 @@
 //   - For 4 s after all links of a path did so, a link gets a new request only once it has begun to send its others.
 //   - A request that a link has not begun to send within backlogTimeout returns to the wait queue as a retry.
 //   - Requests leave a silent link after peerSilenceTimeout. If the whole path is silent,
-//     streams without a token leave after suspicionTimeout.
+//     streams without a token leave after unresponsiveTimeout.
 //
 // # Waiting
 //
@@ -72,7 +72,7 @@
 // Slots go to resumptions, then retries, then new requests, each by priority and then
 // oldest first. Low priority follows all of those, and migrations yield to queued requests.
 // A request is admitted under the lease again when it leaves the queue. A worker's refusal that
-// takes over suspicionTimeout counts as a failed attempt, so the request may then wait for Config.ResumeTimeout.
+// takes over unresponsiveTimeout counts as a failed attempt, so the request may then wait for Config.ResumeTimeout.
 //
 // During a rollout, a request also waits while every worker exceeds balance.MaxStartBacklog,
 // so that it can take a worker that finishes loading later, or one of another site. Peers then

@@ -94,7 +94,7 @@ func (s *Stream) handleEngineError(source *upstream, end *workerv1.End) {
 // may have used it up, and so may a peer whose own attempt has failed or was evicted.
 func (s *Stream) handleRefusal(source *upstream) {
 	attemptAge := time.Since(s.lastProgressAt)
-	if attemptAge > traffic.StallThreshold || !s.response.isPinned() && !source.isPeer() && attemptAge > suspicionTimeout {
+	if attemptAge > traffic.StallThreshold || !s.response.isPinned() && !source.isPeer() && attemptAge > unresponsiveTimeout {
 		s.retryAfterFailure(source, retryRefused, true)
 	} else {
 		s.retryElsewhere(source, retryRefused)

@@ -17,9 +17,9 @@ import (
 	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
-// suspicionTimeout is the silence, of more than two heartbeats, after which an
+// unresponsiveTimeout is the silence, of more than two heartbeats, after which an
 // upstream is avoided although its link is still open.
-const suspicionTimeout = 600 * time.Millisecond
+const unresponsiveTimeout = 600 * time.Millisecond
 
 // link is what an upstream needs of a streamlink.Client.
 type link interface {
@@ -62,7 +62,7 @@ type upstream struct {
 }
 
 func newUpstream(member core.Member, client link, silenceMargin time.Duration) *upstream {
-	return &upstream{member: member, client: client, silenceTimeout: suspicionTimeout + silenceMargin, streams: map[streamlink.StreamID]*Stream{}}
+	return &upstream{member: member, client: client, silenceTimeout: unresponsiveTimeout + silenceMargin, streams: map[streamlink.StreamID]*Stream{}}
 }
 
 func (u *upstream) isPeer() bool { return u.member.Role == core.RoleRouter }

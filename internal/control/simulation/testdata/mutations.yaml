@@ -264,7 +264,7 @@
       old: "return result.GetIdempotencyKey() == key"
       new: "return false"
 
-# Early release.
+# Early activation.
 - name: activation-without-releases
   rule: An early activation applies only if every holder has released or expired.
   faults: [isolation]
@@ -287,11 +287,11 @@
       old: "t.requirePhase(activate.GetEpoch(), controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING)"
       new: "error(nil)"
     - file: control/leader/cutover.go
-      old: "if isPending(s.leader, (*controlv1.Entry).GetCancelRelease) {"
+      old: "if isPending(s.leader, (*controlv1.Entry).GetCancelEarlyActivation) {"
       new: "if false {"
     - file: control/leader/cutover.go
       old: "case s.now >= s.releaseDeadline:"
-      new: "case s.now >= s.releaseDeadline && !isPending(s.leader, (*controlv1.Entry).GetCancelRelease):"
+      new: "case s.now >= s.releaseDeadline && !isPending(s.leader, (*controlv1.Entry).GetCancelEarlyActivation):"
 - name: release-names-no-attempt
   rule: A release counts only for the attempt that it names.
   edits:

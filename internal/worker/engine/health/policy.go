@@ -35,8 +35,8 @@ type verdict struct {
 	failure error
 }
 
-// policy judges one engine. Clients' requests can only raise a suspicion; the
-// worker's own probe confirms or clears it, so no client can cause a restart.
+// policy judges one engine. Clients' requests can only trigger a check; the
+// worker's own probe decides it, so no client can cause a restart.
 // It has no I/O and reads no clock.
 type policy struct {
 	config Config

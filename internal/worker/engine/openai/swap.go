@@ -35,9 +35,9 @@ const (
 
 // rankReply is one rank's result of a method of vllmplugin.SwapExtension.
 type rankReply struct {
-	Nonce     string   `json:"nonce"`
-	Platform  string   `json:"platform"`
-	Obstacles []string `json:"obstacles"`
+	Nonce         string   `json:"nonce"`
+	Platform      string   `json:"platform"`
+	NoSwapReasons []string `json:"obstacles"`
 	// DirectoryInode identifies the directory that the rank has read.
 	DirectoryInode uint64 `json:"directory_inode"`
 	// These are digests.
@@ -119,8 +119,8 @@ func (s *server) GetPlatform(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("the engine does not support swaps: %w", err)
 	}
-	if obstacles := replies[0].Obstacles; len(obstacles) > 0 {
-		return replies[0].Platform, fmt.Errorf("the engine cannot swap: %s", strings.Join(obstacles, "; "))
+	if reasons := replies[0].NoSwapReasons; len(reasons) > 0 {
+		return replies[0].Platform, fmt.Errorf("the engine cannot swap: %s", strings.Join(reasons, "; "))
 	}
 	return replies[0].Platform, nil
 }

@@ -51,7 +51,7 @@ class SwapExtension:
 
     def gulmora_describe(self, nonce):
         device_name = torch.cuda.get_device_name() if self.device_config.device_type == "cuda" else self.device_config.device_type
-        obstacles = {
+        no_swap_reasons = {
             "its encoder cache outlives a swap": getattr(self.model_runner, "supports_mm_inputs", self.model_config.is_multimodal_model),
             "its KV connector outlives a swap": self.vllm_config.kv_transfer_config is not None,
             "vLLM returns the replies of only one data-parallel engine": self.parallel_config.data_parallel_size > 1,
@@ -59,7 +59,7 @@ class SwapExtension:
             "its model path is not the symbolic link {directory}": not os.path.islink(self.model_config.model.rstrip("/")),
         }
         return {"nonce": nonce, "platform": f"vLLM {vllm.__version__}, PyTorch {torch.__version__}, {device_name}",
-                "obstacles": [reason for reason, applies in obstacles.items() if applies]}
+                "obstacles": [reason for reason, applies in no_swap_reasons.items() if applies]}
 
     def gulmora_get_digests(self, nonce):
         return {"nonce": nonce, "parameters": compute_digest(list_parameters(self.model_runner)),
