@@ -12,7 +12,7 @@ import (
 
 // ApplyRegistry must receive each registry that the role does. Calls must not be concurrent.
 func (n *Node) ApplyRegistry(registry *controlv1.Registry) {
-	if n.registry.Swap(registry).GetLogIndex() != registry.GetLogIndex() {
+	if previous := n.registry.Swap(registry); previous.GetLogIndex() != registry.GetLogIndex() {
 		n.Revocations.ApplyRegistry(registry)
 	}
 }

@@ -73,7 +73,9 @@ func (c *collector) collectGarbage(registry *controlv1.Registry, now time.Time) 
 		if registered[digest] {
 			continue
 		}
-		if push.FindRemovalIndex(registry, digest) > c.pushes.logIndexes[digest] || c.trackIdleTime(digest, previous[digest], now) > c.idleTimeout {
+		if isRemoved := push.FindRemovalIndex(registry, digest) > c.pushes.logIndexes[digest]; isRemoved {
+			err = errors.Join(err, c.store.Remove(digest))
+		} else if idleTime := c.trackIdleTime(digest, previous[digest], now); idleTime > c.idleTimeout {
 			err = errors.Join(err, c.store.Remove(digest))
 		}
 	}

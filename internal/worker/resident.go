@@ -130,7 +130,7 @@ func (r *residentRunner) run(ctx context.Context, version *resident, prepared *p
 		r.metrics.engineFailures.Inc()
 		version.updateState(func(state *residentState) { state.failure = err })
 		r.changed.Notify()
-		if r.waitBeforeRetry(ctx, version.digest, err, &retry) != nil {
+		if err := r.waitBeforeRetry(ctx, version.digest, err, &retry); err != nil {
 			break
 		}
 	}

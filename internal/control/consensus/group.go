@@ -104,7 +104,10 @@ func addCorruptionAdvice(err error) error {
 // until then.
 func (g *Group) Run(ctx context.Context) error {
 	err := g.runUntil(func() bool { return ctx.Err() != nil })
-	if err == nil && g.replica.TransferLeadership() {
+	if err != nil {
+		return errors.Join(err, g.close())
+	}
+	if isTransferring := g.replica.TransferLeadership(); isTransferring {
 		term, deadline := g.GetStatus().Term, time.Now().Add(g.config.ElectionTimeout)
 		err = g.runUntil(func() bool {
 			status := g.GetStatus()

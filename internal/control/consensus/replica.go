@@ -234,7 +234,10 @@ func (r *Replica) Propose(data []byte) (Position, error) {
 	if len(data) == 0 || len(data) > MaxProposalBytes {
 		return Position{}, fmt.Errorf("proposal size %d must be between 1 and %d bytes", len(data), MaxProposalBytes)
 	}
-	if !r.isLeading() || r.raft.Propose(data) != nil {
+	if !r.isLeading() {
+		return Position{}, ErrNotLeader
+	}
+	if err := r.raft.Propose(data); err != nil {
 		return Position{}, ErrNotLeader
 	}
 	r.proposedIndex++

@@ -126,7 +126,8 @@ func (s step) proposeRecord(record *controlv1.EpochRecord) {
 	}
 	report := &controlv1.Renewal{Router: string(s.options.Name), SeenIndex: s.state.GetRecoveryIndex(), EpochRecord: record}
 	batch := &controlv1.RenewLeases{Renewals: []*controlv1.Renewal{report}}
-	if s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_RenewLeases{RenewLeases: batch}}}) {
+	isAppended := s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_RenewLeases{RenewLeases: batch}}})
+	if isAppended {
 		s.records.proposed = record
 	}
 }

@@ -75,7 +75,10 @@ func (c *controlNode) isReady() bool {
 }
 
 func (c *controlNode) transferLeadership() bool {
-	return c.replica != nil && !c.isPaused() && c.replica.TransferLeadership()
+	if c.replica == nil || c.isPaused() {
+		return false
+	}
+	return c.replica.TransferLeadership()
 }
 
 // finishInput flushes after an input whose result was err.

@@ -70,7 +70,10 @@ func (f fault) forgetQuorumMembership() bool {
 // forgetPendingAcknowledgement lets the pivot forget an entry that the leader can still commit.
 func (f fault) forgetPendingAcknowledgement() bool {
 	leader := f.findLeader()
-	return leader != nil && f.forgetResponseTo(leader)
+	if leader == nil {
+		return false
+	}
+	return f.forgetResponseTo(leader)
 }
 
 // forgetPendingVote lets the pivot forget a vote for a candidate that can still win.
@@ -102,7 +105,10 @@ func (f fault) forgetOwnTerm() bool {
 // startElection transfers leadership, and calls handleCandidate once a node has entered a later term.
 func (f fault) startElection(handleCandidate func(*controlNode)) bool {
 	leader := f.findLeader()
-	if leader == nil || !leader.transferLeadership() {
+	if leader == nil {
+		return false
+	}
+	if isTransferring := leader.transferLeadership(); !isTransferring {
 		return false
 	}
 	term, candidateIndex := leader.leadership.Term, -1

@@ -91,7 +91,8 @@ func (w *world) injectFault(candidates ...*machine) {
 	if len(targets) == 0 {
 		return
 	}
-	if injected := (fault{w, chooseOne(w.random, targets...), w.drawFaultLength()}); kind.inject(injected) {
+	injected := fault{w, chooseOne(w.random, targets...), w.drawFaultLength()}
+	if isInjected := kind.inject(injected); isInjected {
 		w.recordEvent("fault: "+kind.name, "target", injected.target.Name, "length", injected.length)
 	}
 }
@@ -178,7 +179,7 @@ func (f fault) restoreDisk() bool {
 }
 
 func (f fault) replaceDisk(replace func(*disk)) bool {
-	if !f.reserveMinority(f.getControl()) {
+	if isReserved := f.reserveMinority(f.getControl()); !isReserved {
 		return false
 	}
 	f.target.crashFor(chooseOne(f.random, 0, f.length))
@@ -189,7 +190,7 @@ func (f fault) replaceDisk(replace func(*disk)) bool {
 // removeControlNode unregisters the target and registers it again.
 func (f fault) removeControlNode() bool {
 	control := f.getControl()
-	if !f.reserveMinority(control) {
+	if isReserved := f.reserveMinority(control); !isReserved {
 		return false
 	}
 	control.catchUpIndex = math.MaxUint64

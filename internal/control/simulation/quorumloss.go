@@ -186,7 +186,7 @@ func (l *quorumLoss) attemptOverride() {
 		if control.replica == nil || control.isPaused() || uint64(control.Now().Wall.UnixMicro()) <= l.highestGeneration {
 			continue
 		}
-		if l.overrideOn(control) {
+		if isOverridden := l.overrideOn(control); isOverridden {
 			control.application.isOverridden, l.highestGeneration = true, control.replica.GetStatus().Generation
 			return
 		}
@@ -198,14 +198,14 @@ func (c *controlNode) isOverriding() bool {
 }
 
 func (l *quorumLoss) overrideOn(control *controlNode) bool {
-	switch {
-	case control.replica.Override(l.operator.backup) == nil:
+	if err := control.replica.Override(l.operator.backup); err == nil {
 		l.recordEvent("restore from backup", "node", control.Name)
-	case control.replica.Override(nil) == nil:
-		l.recordEvent("override", "node", control.Name)
-	default:
+		return true
+	}
+	if err := control.replica.Override(nil); err != nil {
 		return false
 	}
+	l.recordEvent("override", "node", control.Name)
 	return true
 }
 

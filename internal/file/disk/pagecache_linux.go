@@ -10,7 +10,7 @@ import (
 // GetMemoryBytes returns the machine's memory, which bounds the page cache, or math.MaxInt64 if it is unknown.
 func GetMemoryBytes() int64 {
 	var info unix.Sysinfo_t
-	if unix.Sysinfo(&info) != nil {
+	if err := unix.Sysinfo(&info); err != nil {
 		return math.MaxInt64
 	}
 	return int64(info.Totalram) * int64(info.Unit)

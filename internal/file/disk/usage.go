@@ -17,9 +17,13 @@ const CloneAlignment = 4096
 func CanClone(fileSystem FS, directory string) bool {
 	path := filepath.Join(directory, "clone-probe")
 	defer func() { _ = fileSystem.RemoveAll(path) }()
-	return WriteFile(fileSystem, path, make([]byte, CloneAlignment)) == nil && UseFile(fileSystem, path, os.O_RDWR, func(file File) error {
+	if err := WriteFile(fileSystem, path, make([]byte, CloneAlignment)); err != nil {
+		return false
+	}
+	err := UseFile(fileSystem, path, os.O_RDWR, func(file File) error {
 		return file.CloneRange(path, Range{Length: CloneAlignment}, CloneAlignment)
-	}) == nil
+	})
+	return err == nil
 }
 
 // CountSavedBytes returns by how much the sum of the files' sizes exceeds their

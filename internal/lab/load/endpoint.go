@@ -132,5 +132,6 @@ func (e *endpoint) checkReadiness(ctx context.Context, client *http.Client) bool
 		return false
 	}
 	_, err = io.Copy(io.Discard, response.Body)
-	return errors.Join(err, response.Body.Close()) == nil && response.StatusCode == http.StatusOK
+	err = errors.Join(err, response.Body.Close())
+	return err == nil && response.StatusCode == http.StatusOK
 }

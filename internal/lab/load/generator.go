@@ -77,7 +77,7 @@ func (g *Generator) Run(ctx context.Context, historyPath string) error {
 	defer stopArrivals()
 	save := func(record *history.Record) {
 		// writer.Close returns the error.
-		if writer.Write(record) != nil {
+		if err := writer.Write(record); err != nil {
 			stopArrivals()
 			cancelRequests()
 		}

@@ -32,8 +32,9 @@ type request struct {
 // sendRequest makes all attempts of one request, saves their records and returns
 // the last outcome.
 func (g *Generator) sendRequest(ctx context.Context, next *request, save func(*history.Record)) history.Outcome {
+	openCount := g.openRequestCount.Add(1)
 	defer g.openRequestCount.Add(-1)
-	if g.openRequestCount.Add(1) > int64(g.config.MaxOpenRequests) {
+	if openCount > int64(g.config.MaxOpenRequests) {
 		save(&history.Record{Request: next.Request, IngressSite: next.site.name, EndedAt: g.clock.now(), Outcome: history.Dropped})
 		return history.Dropped
 	}

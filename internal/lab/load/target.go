@@ -52,7 +52,7 @@ func (t *Target) TrustAuthority(path string) error {
 		return err
 	}
 	t.TLS = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS12}
-	if !t.TLS.RootCAs.AppendCertsFromPEM(certificates) {
+	if hasCertificate := t.TLS.RootCAs.AppendCertsFromPEM(certificates); !hasCertificate {
 		return fmt.Errorf("%s has no PEM certificate", path)
 	}
 	return nil

@@ -43,7 +43,7 @@ func (r *run) observeLogLine(line []byte) {
 		Message   string    `json:"msg"`
 		WaveIndex int       `json:"wave_index"`
 	}
-	if json.Unmarshal(line, &record) != nil {
+	if err := json.Unmarshal(line, &record); err != nil {
 		return
 	}
 	r.mutex.Lock()

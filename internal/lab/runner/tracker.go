@@ -133,8 +133,10 @@ func (t *rolloutTracker) observeWorkers(status *controlv1.Status) bool {
 	isComplete := len(t.hasVerified) == len(workers)
 	t.wireBytes.recordCopies(workers, copies)
 	t.observeStagedBytes(status, copies, isComplete)
-	if now := time.Now(); isReplicated && len(t.hasVerified) > 0 && t.recordEvent(scenario.EventReplicated, now) {
-		t.result.ReplicatedAt = now
+	if now := time.Now(); isReplicated && len(t.hasVerified) > 0 {
+		if isFirst := t.recordEvent(scenario.EventReplicated, now); isFirst {
+			t.result.ReplicatedAt = now
+		}
 	}
 	return isComplete
 }

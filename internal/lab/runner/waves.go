@@ -19,8 +19,10 @@ func (t *rolloutTracker) observeWaves(rollout *controlv1.Rollout) {
 	if waveCount := max(int(rollout.GetWaveCount()), 1); waveCount > t.result.WaveCount {
 		t.observeCommit(rollout, waveCount)
 	}
-	if rollout.GetBakeStarted() != nil && t.recordEvent(scenario.EventBaking, time.Now()) {
-		t.run.markEvent(t.step, fmt.Sprintf("baking for %v", rollout.GetOptions().GetBake().AsDuration()))
+	if rollout.GetBakeStarted() != nil {
+		if isFirst := t.recordEvent(scenario.EventBaking, time.Now()); isFirst {
+			t.run.markEvent(t.step, fmt.Sprintf("baking for %v", rollout.GetOptions().GetBake().AsDuration()))
+		}
 	}
 	movedShare := rollout.GetProgress().GetMovedShare()
 	if rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_ACTIVE {

@@ -60,7 +60,7 @@ func (p *pipe) send(ctx context.Context) {
 		quantumSize := p.path.getQuantumSize()
 		size, err := source.Read(buffer[:min(len(buffer), quantumSize)])
 		// A sender that gets no acknowledgements stops using its other resources.
-		if p.proxy.waitUntilOpen(ctx, p.path) != nil {
+		if err := p.proxy.waitUntilOpen(ctx, p.path); err != nil {
 			return
 		}
 		now := readClock()

@@ -165,7 +165,7 @@ func (p *proxy) serveConnection(ctx context.Context, client *net.TCPConn, route 
 		sendContext, stopSending := context.WithCancel(ctx)
 		deliveries.Go(func() { pipe.send(sendContext) })
 		deliveries.Go(func() {
-			if pipe.deliver(ctx) != nil {
+			if err := pipe.deliver(ctx); err != nil {
 				reset()
 			}
 			stopSending()

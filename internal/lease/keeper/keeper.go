@@ -173,7 +173,8 @@ func (k *Keeper) handleUpdate(update *controlv1.WatchResponse) {
 		k.client.SetPreferred(core.NodeName(update.GetLeader()))
 		k.holder.RequestRenewal()
 	}
-	if desired := update.GetDesiredState(); !k.release.deferState(desired) {
+	desired := update.GetDesiredState()
+	if isDeferred := k.release.deferState(desired); !isDeferred {
 		k.holder.HandleDesiredState(desired)
 		k.publishLease()
 	}

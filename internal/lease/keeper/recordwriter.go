@@ -82,7 +82,7 @@ func (w *recordWriter) run(ctx context.Context) {
 			return
 		case <-w.changed:
 		}
-		for w.writeLatest() != nil {
+		for err := w.writeLatest(); err != nil; err = w.writeLatest() {
 			if backoff.Sleep(ctx, writeRetryDelay) != nil {
 				return
 			}

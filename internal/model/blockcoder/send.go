@@ -79,7 +79,7 @@ func (c *Coder) encodeBlock(encoder *codec.Encoder, target *store.Version, key c
 	data, buffer := c.buffers.GetBuffer(extent.Length), c.buffers.GetBuffer(2*extent.Length)
 	defer c.buffers.PutBuffer(data)
 	defer c.buffers.PutBuffer(buffer)
-	if target.ReadBlock(key.index, data) != nil {
+	if err := target.ReadBlock(key.index, data); err != nil {
 		return nil, false
 	}
 	c.encodedBytes.Add(float64(len(data)))
@@ -90,7 +90,7 @@ func (c *Coder) encodeBlock(encoder *codec.Encoder, target *store.Version, key c
 	if coded := c.cache.addBlock(key, output); coded != nil {
 		return coded, true
 	}
-	if !c.uncachedBytes.TryAcquire(int64(len(output))) {
+	if isAcquired := c.uncachedBytes.TryAcquire(int64(len(output))); !isAcquired {
 		return nil, false
 	}
 	return io.NewSectionReader(bytes.NewReader(bytes.Clone(output)), 0, int64(len(output))), false

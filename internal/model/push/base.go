@@ -58,7 +58,10 @@ func (h History) recordPush(digest core.Digest, location string) {
 	if !objectstore.IsURL(location) {
 		location, err = filepath.Abs(location)
 	}
-	if h == "" || err != nil || os.MkdirAll(string(h), 0o700) != nil {
+	if h == "" || err != nil {
+		return
+	}
+	if err := os.MkdirAll(string(h), 0o700); err != nil {
 		return
 	}
 	_ = statefile.Write(filepath.Join(string(h), digest.String()), historyFormatVersion, location)

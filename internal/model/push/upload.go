@@ -185,7 +185,11 @@ func (u *upload) sendBlocks(ctx context.Context, missing *bitset.BitSet) error {
 	sender := blockSender{
 		model: u.model, coding: u.coding,
 		takeBlock: func(index int) bool {
-			return latestMissing.Load().Test(uint(index)) && (!isFirstPass || u.claimBlock(index))
+			isMissing := latestMissing.Load().Test(uint(index))
+			if isMissing && isFirstPass {
+				return u.claimBlock(index)
+			}
+			return isMissing
 		},
 		recordBlock: func(raw, wire int) {
 			rawBytes.Add(int64(raw))

@@ -62,8 +62,10 @@ func (s *Service) receiveFromSubscriber(reader *messageReader, subscriber schedu
 	if err != nil {
 		return err
 	}
-	if reject, isReject := message.(scheduler.Reject); isReject && !s.verifyRejectedBlock(reject) {
-		return nil
+	if reject, isReject := message.(scheduler.Reject); isReject {
+		if isIntact := s.verifyRejectedBlock(reject); !isIntact {
+			return nil
+		}
 	}
 	s.update(func(now time.Duration) { err = s.scheduler.HandleSubscriberMessage(now, subscriber, message) })
 	return err

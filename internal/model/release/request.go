@@ -20,7 +20,8 @@ func (r *Request) UnmarshalYAML(node *yaml.Node) error { return r.appendNode(nod
 // HasField reports whether the body is an object with the named field.
 func (r Request) HasField(name string) bool {
 	var fields map[string]json.RawMessage
-	return json.Unmarshal(r, &fields) == nil && fields[name] != nil
+	err := json.Unmarshal(r, &fields)
+	return err == nil && fields[name] != nil
 }
 
 func (r *Request) appendNode(node *yaml.Node, depth int) error {

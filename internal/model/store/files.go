@@ -125,7 +125,8 @@ func (f *fileSet) writeExtent(extent manifest.Extent, data []byte) error {
 // hasCorrectBlock reads a block into buffer, and compares it with the manifest.
 func (f *fileSet) hasCorrectBlock(index int, buffer []byte) bool {
 	extent := f.manifest.LocateBlock(index)
-	return f.readExtent(extent, buffer) == nil && f.manifest.MatchesBlock(index, buffer[:extent.Length])
+	err := f.readExtent(extent, buffer)
+	return err == nil && f.manifest.MatchesBlock(index, buffer[:extent.Length])
 }
 
 // mayHaveData reports whether the extent's file opens and the extent is no hole.

@@ -80,15 +80,24 @@ func (r pendingResolver) reuseBlock(index int, buffer []byte) bool {
 		return false
 	}
 	source := r.plan[index]
-	extent := manifest.Extent{FileIndex: int(source.fileIndex), Offset: source.offset, Length: r.manifest.BlockLength(index)}
 	if r.plan.isShared(index) && r.files.hasCorrectBlock(index, buffer) {
 		r.table.markVerified(index, source.method == reuseByLink)
-	} else if source.version.files.readExtent(extent, buffer) != nil || r.WriteBlock(index, buffer[:extent.Length]) != nil {
+	} else if err := r.copyBlock(index, buffer); err != nil {
 		if haveComparableDigests(r.manifest, source.version.manifest) {
 			r.table.markSuspect(index)
 		}
 		return false
 	}
-	r.faults.counters.reusedBytes.Add(float64(extent.Length))
+	r.faults.counters.reusedBytes.Add(float64(r.manifest.BlockLength(index)))
 	return true
+}
+
+// copyBlock reads a block's source into buffer, and stores it.
+func (r pendingResolver) copyBlock(index int, buffer []byte) error {
+	source := r.plan[index]
+	extent := manifest.Extent{FileIndex: int(source.fileIndex), Offset: source.offset, Length: r.manifest.BlockLength(index)}
+	if err := source.version.files.readExtent(extent, buffer); err != nil {
+		return err
+	}
+	return r.WriteBlock(index, buffer[:extent.Length])
 }

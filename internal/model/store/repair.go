@@ -113,7 +113,8 @@ func (s *Store) findBlockCopies(digests map[core.Digest]bool) map[core.Digest][]
 func repairCopies(copies []blockCopy) {
 	var intact []byte
 	for _, c := range copies {
-		if data := make([]byte, c.version.manifest.BlockLength(c.index)); c.version.readVerifiedBlock(c.index, data) == nil {
+		data := make([]byte, c.version.manifest.BlockLength(c.index))
+		if err := c.version.readVerifiedBlock(c.index, data); err == nil {
 			intact = data
 		}
 	}

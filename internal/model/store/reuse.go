@@ -160,7 +160,10 @@ func (p reusePlan) countSharedBytes(target *manifest.Manifest) (sharedBytes int6
 func (p reusePlan) createLinks(files *fileSet) {
 	for fileIndex := range files.manifest.Files() {
 		blocks, path := files.manifest.BlocksOfFile(fileIndex), files.getPath(fileIndex)
-		if p != nil && blocks.Start < blocks.End && p[blocks.Start].method == reuseByLink && files.fs.MkdirAll(filepath.Dir(path)) == nil {
+		if p == nil || blocks.Start >= blocks.End || p[blocks.Start].method != reuseByLink {
+			continue
+		}
+		if err := files.fs.MkdirAll(filepath.Dir(path)); err == nil {
 			_ = files.fs.Link(p[blocks.Start].getPath(), path)
 		}
 	}

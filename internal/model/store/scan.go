@@ -69,7 +69,10 @@ func (s *blockScanner) scanBlocks(ctx context.Context, bufferBytes *semaphore.We
 	shareBytes := int64(maxReadBufferBytes / getReadConcurrency(s.manifest.BlockSize()))
 	defer s.budget.buffers.Clear()
 	group, groupCtx := errgroup.WithContext(ctx)
-	for start := 0; start < blockCount && bufferBytes.Acquire(groupCtx, shareBytes) == nil; start += batchLength {
+	for start := 0; start < blockCount; start += batchLength {
+		if err := bufferBytes.Acquire(groupCtx, shareBytes); err != nil {
+			break
+		}
 		group.Go(func() error {
 			defer bufferBytes.Release(shareBytes)
 			return s.budget.buffers.UseBuffer(s.manifest.BlockSize(), func(buffer []byte) error {

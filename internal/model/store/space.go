@@ -148,7 +148,7 @@ func (s *Store) closeScratchFileLocked() {
 // because deleting a large version takes seconds.
 func (s *Store) removeDirectory(directory string) error {
 	path := filepath.Join(s.directory, deletedPrefix+rand.Text())
-	if s.options.FS.Rename(directory, path) != nil {
+	if err := s.options.FS.Rename(directory, path); err != nil {
 		return s.options.FS.RemoveAll(directory)
 	}
 	s.startDeletion(path)

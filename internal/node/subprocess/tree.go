@@ -73,7 +73,7 @@ func StartTree(options TreeOptions) (*Tree, error) {
 	tree := &Tree{programID: programID, reaper: reaper.Process, reaperInput: input, exited: make(chan struct{})}
 	go func() {
 		defer close(tree.exited)
-		if reports.Decode(&tree.exitStatus) != nil {
+		if err := reports.Decode(&tree.exitStatus); err != nil {
 			_ = syscall.Kill(-programID, syscall.SIGKILL)
 			tree.exitStatus = "the loss of its " + reaperName
 		}

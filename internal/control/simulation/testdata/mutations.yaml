@@ -213,8 +213,8 @@
       old: "DisableProposalForwarding: true"
       new: "DisableProposalForwarding: false"
     - file: control/consensus/replica.go
-      old: "!r.isLeading() || r.raft.Propose(data)"
-      new: "r.raft.Propose(data)"
+      old: "if !r.isLeading() {\n\t\treturn Position{}, ErrNotLeader\n\t}\n\tif err := r.raft.Propose(data)"
+      new: "if err := r.raft.Propose(data)"
     - file: control/consensus/replica.go
       old: "r.publishLeadership()\n\t\tr.options.Application.Advance(r)"
       new: "r.options.Application.Advance(r); r.publishLeadership()"

@@ -152,7 +152,7 @@ func (p *planner) isPreferredAmong(candidates []*core.Member) bool {
 		if worker.Name == p.self {
 			break
 		}
-		if p.watchHealth(worker) >= p.health {
+		if health := p.watchHealth(worker); health >= p.health {
 			return false
 		}
 	}

@@ -70,7 +70,7 @@ func (d *decoder) runSteps() {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for range ticker.C {
-		if d.runStep(time.Now()) == 0 {
+		if remainingCount := d.runStep(time.Now()); remainingCount == 0 {
 			return
 		}
 		if current := d.getInterval(); current != interval {

@@ -156,7 +156,8 @@ func (m *Monitor) takeObservation(probeEnd *workerv1.End) observation {
 		time: m.clock.Now(), hasOutput: m.hasOutput.Swap(false), hasError: m.hasError.Swap(false),
 		hasOpenRequest: m.openRequestCount.Load() > 0, hasOpenStream: m.openStreamCount.Load() > 0,
 	}
-	observed.hasDemand = m.hasDemand.Swap(false) || observed.hasOpenRequest
+	hadDemand := m.hasDemand.Swap(false)
+	observed.hasDemand = hadDemand || observed.hasOpenRequest
 	isRefusal := probeEnd.GetStatus() == http.StatusTooManyRequests || probeEnd.GetStatus() == http.StatusServiceUnavailable
 	switch {
 	case probeEnd == nil, isRefusal && observed.hasOpenRequest:

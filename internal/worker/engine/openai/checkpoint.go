@@ -116,9 +116,11 @@ func (c *call) findPosition(ctx context.Context, engineDialect *dialect, saved c
 		return true
 	}
 	// Decoded texts lack their leading space, so a greedy engine repeats a response that has nothing else.
-	if (clientText != "" || saved.text != "" && !isGreedy) && !tryCount(len(saved.tokenIDs)) {
-		// The last count that the search accepts is its highest.
-		sort.Search(len(saved.tokenIDs)-1, func(index int) bool { return !tryCount(index + 1) })
+	if clientText != "" || saved.text != "" && !isGreedy {
+		if retainsAll := tryCount(len(saved.tokenIDs)); !retainsAll {
+			// The last count that the search accepts is its highest.
+			sort.Search(len(saved.tokenIDs)-1, func(index int) bool { return !tryCount(index + 1) })
+		}
 	}
 	if failure != nil || found.repeatedText == "" || isGreedy {
 		return found, failure

@@ -110,10 +110,12 @@ func hashFile(weights *store.Version, fileIndex int) (core.Digest, error) {
 	if err != nil {
 		return core.Digest{}, err
 	}
-	var members map[string]json.RawMessage
-	if slices.Contains(configFiles, file.Path) && json.Unmarshal(content, &members) == nil {
-		maps.DeleteFunc(members, func(key string, _ json.RawMessage) bool { return slices.Contains(provenanceKeys, key) })
-		content, err = json.Marshal(members)
+	if slices.Contains(configFiles, file.Path) {
+		var members map[string]json.RawMessage
+		if parseErr := json.Unmarshal(content, &members); parseErr == nil {
+			maps.DeleteFunc(members, func(key string, _ json.RawMessage) bool { return slices.Contains(provenanceKeys, key) })
+			content, err = json.Marshal(members)
+		}
 	}
 	return sha256.Sum256(content), err
 }
