@@ -29,6 +29,11 @@ func Load(path string, target any) error {
 // Decode overwrites the defaults in target with one YAML document, then calls
 // target's Validate method if it has one. Unknown and repeated keys are errors.
 func Decode(content []byte, target any) error {
+	return decodeDocument(content, target, addKeysToMessages)
+}
+
+// decodeDocument returns the result of locateErrors if the library rejects keys or values.
+func decodeDocument(content []byte, target any, locateErrors func(*yaml.Node, *yaml.LoadErrors) error) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	var document yaml.Node
 	err := decoder.Decode(&document)
@@ -37,7 +42,10 @@ func Decode(content []byte, target any) error {
 		err = document.Load(target, yaml.WithKnownFields())
 	}
 	if loadErrors, isLoadError := errors.AsType[*yaml.LoadErrors](err); isLoadError {
-		addKeysToMessages(&document, loadErrors)
+		for _, loadError := range loadErrors.Errors {
+			loadError.Message = strings.Replace(loadError.Message, "into time.Duration", "into a duration such as 500ms, 90s or 2h", 1)
+		}
+		return locateErrors(&document, loadErrors)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
@@ -56,7 +64,7 @@ func Decode(content []byte, target any) error {
 }
 
 // addKeysToMessages names the key of each invalid value. The library names only its line and a Go type.
-func addKeysToMessages(document *yaml.Node, loadErrors *yaml.LoadErrors) {
+func addKeysToMessages(document *yaml.Node, loadErrors *yaml.LoadErrors) error {
 	keysByPosition := map[[2]int]string{}
 	var indexKeys func(parent *yaml.Node)
 	indexKeys = func(parent *yaml.Node) {
@@ -70,9 +78,10 @@ func addKeysToMessages(document *yaml.Node, loadErrors *yaml.LoadErrors) {
 	indexKeys(document)
 	for _, loadError := range loadErrors.Errors {
 		if key, isValue := keysByPosition[[2]int{loadError.Mark.Line, loadError.Mark.Column}]; isValue {
-			loadError.Message = key + ": " + strings.Replace(loadError.Message, "into time.Duration", "into a duration such as 500ms, 90s or 2h", 1)
+			loadError.Message = key + ": " + loadError.Message
 		}
 	}
+	return loadErrors
 }
 
 var leadingZeroPattern = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
@@ -93,19 +102,14 @@ func tagAmbiguousScalars(parent *yaml.Node) {
 // DecodeGenerated is Decode for content that the user has not seen. Its errors
 // quote the invalid lines, because their numbers match no file.
 func DecodeGenerated(content []byte, target any) error {
-	err := Decode(content, target)
-	loadErrors, isLoadError := errors.AsType[*yaml.LoadErrors](err)
-	if !isLoadError {
-		return err
-	}
-	lines := bytes.Split(content, []byte("\n"))
-	var problems []error
-	for _, loadError := range loadErrors.Errors {
-		line := string(bytes.TrimSpace(lines[max(loadError.Mark.Line-1, 0)]))
-		key, _, _ := strings.Cut(line, ":")
-		problems = append(problems, fmt.Errorf("%q: %s", line, strings.TrimPrefix(loadError.Message, key+": ")))
-	}
-	return errors.Join(problems...)
+	return decodeDocument(content, target, func(_ *yaml.Node, loadErrors *yaml.LoadErrors) error {
+		lines := bytes.Split(content, []byte("\n"))
+		var problems []error
+		for _, loadError := range loadErrors.Errors {
+			problems = append(problems, fmt.Errorf("%q: %s", bytes.TrimSpace(lines[max(loadError.Mark.Line-1, 0)]), loadError.Message))
+		}
+		return errors.Join(problems...)
+	})
 }
 
 // Encode returns value as a YAML document.

@@ -37,6 +37,11 @@ func TestLoadKeepsDefaultsAndAcceptsWindowsFiles(t *testing.T) {
 	require.Equal(t, settings{Name: "a", Timeout: time.Second}, loaded)
 }
 
+func TestErrorsInGeneratedContentQuoteTheLine(t *testing.T) {
+	require.EqualError(t, DecodeGenerated([]byte("- timeout: 10\n"), &[]settings{}),
+		`"- timeout: 10": cannot construct !!int `+"`10`"+` into a duration such as 500ms, 90s or 2h`)
+}
+
 func TestLoadErrorsNameFileAndCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"name: a\ntimeuot: 2s":  "timeuot",
