@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +16,10 @@ func TestRemovedVersionIsDeletedUnlessAnotherNameHasItsContent(t *testing.T) {
 		f.activateVersion(f.pushVersion("v3"))
 		f.activateVersion(f.pushVersion("v4"))
 		require.True(t, f.isOnDisk(removed))
+		isReported := func(version *controlv1.Version) bool {
+			return slices.ContainsFunc(f.status.Load().GetReport().GetStoredDigests(), func(digest []byte) bool { return bytes.Equal(digest, version.Digest) })
+		}
+		require.True(t, isReported(removed))
 
 		registry := f.desired.Registry
 		registry.LogIndex++
@@ -22,5 +28,7 @@ func TestRemovedVersionIsDeletedUnlessAnotherNameHasItsContent(t *testing.T) {
 		f.sendDesiredState()
 		f.waitUntil(func() bool { return !f.isOnDisk(removed) })
 		require.True(t, f.isOnDisk(renamed))
+		f.waitUntil(func() bool { return !isReported(removed) })
+		require.True(t, isReported(renamed))
 	})
 }

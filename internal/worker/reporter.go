@@ -55,6 +55,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		SingleResident:  current.singleResident,
 		RetainsPrevious: current.retainsPrevious,
 		HighestEpoch:    uint64(r.epochs.getHighest()),
+		StoredDigests:   r.listStoredDigests(),
 	}
 	status := &workerv1.Status{
 		Incarnation:    uint64(r.self.Incarnation),
@@ -95,6 +96,16 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		status.OpenPromptBytes, status.LongestPromptBytes = r.streams.measurePrompts()
 	}
 	return status
+}
+
+func (r *reporter) listStoredDigests() (digests [][]byte) {
+	for _, version := range r.versions.List() {
+		if digest := version.Manifest().Digest(); version.GetStatus().Complete {
+			digests = append(digests, digest[:])
+		}
+	}
+	slices.SortFunc(digests, bytes.Compare)
+	return digests
 }
 
 // describeStaging returns the state of digest on disk, and what blocks it.

@@ -127,10 +127,8 @@ func (l *leader) explainCutover(rollout *controlv1.Rollout, now clock.Instant) {
 func listVersionStatuses(registry *controlv1.Registry, workers []siteWorker) []*controlv1.VersionStatus {
 	copyCounts := map[string]int64{}
 	for _, worker := range workers {
-		for _, version := range worker.report.GetVersions() {
-			if controlapi.HasCompleteCopy(version) {
-				copyCounts[string(version.GetDigest())]++
-			}
+		for _, digest := range controlapi.ListCompleteDigests(worker.report) {
+			copyCounts[string(digest)]++
 		}
 	}
 	var statuses []*controlv1.VersionStatus

@@ -20,6 +20,24 @@ func TestStatusOrdersNamesByTheirNumbers(t *testing.T) {
 	require.Equal(t, "s10-router", status.GetNodes()[len(status.GetNodes())-1].GetName())
 }
 
+func TestCopyCountIncludesVersionsThatAreOnlyOnDisk(t *testing.T) {
+	f := newFleet(t, true)
+	versions := f.getStatus().GetVersions()
+	f.sites[0].sampleReport = func() *controlv1.SiteReport {
+		report := f.sites[0].newStaticReport(workersPerSite)
+		for _, worker := range report.Workers {
+			worker.StoredDigests = [][]byte{versions[0].GetDigest(), versions[2].GetDigest()}
+		}
+		return report
+	}
+	f.runFor(3 * time.Second)
+	copyCounts := map[string]int64{}
+	for _, version := range f.getStatus().GetVersions() {
+		copyCounts[version.GetName()] = version.GetVerifiedWorkerCount()
+	}
+	require.Equal(t, map[string]int64{"v1": siteCount * workersPerSite, "v2": 0, "v3": workersPerSite}, copyCounts)
+}
+
 func TestCommittedRolloutNamesUnresponsiveSites(t *testing.T) {
 	f := newFleet(t, true)
 	f.execute(startV2)

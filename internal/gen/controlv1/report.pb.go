@@ -103,8 +103,10 @@ type WorkerReport struct {
 	DiskError string   `protobuf:"bytes,50,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	Process   *Process `protobuf:"bytes,90,opt,name=process,proto3" json:"process,omitempty"`
 	// How the worker loads a future version that has the profile of its present one. Absent without an engine.
-	NextLoad      *LoadForecast `protobuf:"bytes,110,opt,name=next_load,json=nextLoad,proto3" json:"next_load,omitempty"`
-	SwapSample    *SwapSample   `protobuf:"bytes,111,opt,name=swap_sample,json=swapSample,proto3" json:"swap_sample,omitempty"`
+	NextLoad   *LoadForecast `protobuf:"bytes,110,opt,name=next_load,json=nextLoad,proto3" json:"next_load,omitempty"`
+	SwapSample *SwapSample   `protobuf:"bytes,111,opt,name=swap_sample,json=swapSample,proto3" json:"swap_sample,omitempty"`
+	// The versions that are complete on the worker's disk, also those that `versions` lacks. Sorted.
+	StoredDigests [][]byte `protobuf:"bytes,13,rep,name=stored_digests,json=storedDigests,proto3" json:"stored_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *WorkerReport) GetNextLoad() *LoadForecast {
 func (x *WorkerReport) GetSwapSample() *SwapSample {
 	if x != nil {
 		return x.SwapSample
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetStoredDigests() [][]byte {
+	if x != nil {
+		return x.StoredDigests
 	}
 	return nil
 }
@@ -846,7 +855,7 @@ var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xa8\x04\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xcf\x04\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
@@ -860,7 +869,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\aprocess\x18Z \x01(\v2\x1b.gulmora.control.v1.ProcessR\aprocess\x12=\n" +
 	"\tnext_load\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\bnextLoad\x12?\n" +
 	"\vswap_sample\x18o \x01(\v2\x1e.gulmora.control.v1.SwapSampleR\n" +
-	"swapSample\"\xf7\x03\n" +
+	"swapSample\x12%\n" +
+	"\x0estored_digests\x18\r \x03(\fR\rstoredDigests\"\xf7\x03\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
