@@ -194,6 +194,15 @@ Seeds 7119 and 92648 had been attributed to the simulation. With the tighter inv
 site was live, and reused it when one returned. A rollback then moved every client to a version with too few loaded slots, or none. All three pass since a plan
 ends with its set of live sites (`TestRollbackAfterEveryLeaseHasLapsedWaitsForLoadedWorkers`).
 
+## Changes in ce81dd2 and 9a633da
+
+A model that wrote neither change read them. It ran neither test.
+
+| Change | Evidence | Verdict |
+| --- | --- | --- |
+| `TestSwapSuite200SwapsEqualFreshStarts` streams 250 tokens, not 60. | The old test required a migration, but on idle cores its streams ended before a drain migrated any. The 200 rollouts, six loops, logprob tolerance, timeouts and assertions are unchanged, and the reference answers and the point of cancellation scale with the length. Each epoch still needs a complete response with logprobs. The other users of `exactLoad` keep 60 tokens. | The old test was wrong. The new one is as strict, and compares four times the tokens of each response. One migration in 200 rollouts passes, as before. |
+| `overload/site-loss.yaml` replaced the window `moved` (site 3's clients) by `both` (sites 1 and 3), and added the cases `own-address`. | Neither window has a limit. The only limit, 0.1% in `own`, is unchanged, and the old cases remain as `one-address`, one of which is published as a miss. But a window fails without an attempt, so `moved` proved that site 3's clients still sent requests. Site 1's own clients satisfy `both`, and hide how the moved ones fare. | Slightly less strict. `moved` is restored beside `both`. |
+
 ## Tests of the faults found at d2754fa
 
 Each test failed when `go test -overlay` disabled the rule beside it. Names omit `Test`.

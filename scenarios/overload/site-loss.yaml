@@ -21,6 +21,7 @@ timeline:
   - {name: outage, at: upgrade.committed, targets: [site3], fault: {kind: crash}}
 windows:
   - {name: own, sites: [site1], from: outage.start, max_failed_fraction: 0.001}
+  - {name: moved, sites: [site3], from: outage.start + 2s}
   - {name: both, sites: [site1, site3], from: outage.start + 2s}
 cooldown: 10s
 matrix:
