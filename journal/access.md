@@ -39,7 +39,20 @@ That still lost revocations in three cases. A backup from an older cluster versi
 missing control node blocked the upgrade of the version. Routers on ephemeral disks had nothing to report. And a router that returned
 after the recovery was ignored. Now recovery raises the cluster version without the missing nodes, every node stores the revocations,
 and a node reports them whenever a registry lacks one. The leader takes such a report only in a group that was overridden or restored.
-Workers get no registry during recovery, so they also report when a router connects, which is the only way for a router to have lost them.
+
+Workers get no registry during recovery, so at first they also reported when a router connected. That was wrong: a router with an empty
+disk connects to workers only once it has a desired state, which comes with its lease. Every such recovery had a window in which the
+revoked key was valid. The process test passed because the report usually beat its next request; beside 16 busy loops it lost by 0.6-0.8 s.
+Origins had the same window.
+
+| Option | Result |
+| --- | --- |
+| Report as soon as a watch finds the group in recovery | Not enough: nothing orders the report before the end of recovery, and a worker behind a stale router does not watch. Kept for nodes that the registry lacks. |
+| Put the revocations in the epoch record | Rejected: up to 340 kB in every worker's status and poll, also outside recovery. Origins have no record. |
+| The leader asks every registered node | Chosen: one path for all roles, and the leader knows who has answered. A node counts once its revocations have applied, and a new leader asks again. |
+
+A router's renewal also preceded the entry with its keys in the log, so a new leader could inherit a reported router without
+them. The renewal is now logged without its epoch record until the keys have applied.
 
 ## Client IDs on any key
 

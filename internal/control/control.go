@@ -107,6 +107,10 @@ func Run(ctx context.Context, host *node.Node, config Config, dependencies Depen
 		return nil
 	})
 	tasks.Go(func() error {
+		server.collectRevocations(ctx)
+		return nil
+	})
+	tasks.Go(func() error {
 		defer stopServing()
 		return server.group.Run(ctx)
 	})

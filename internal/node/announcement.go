@@ -18,6 +18,7 @@ const (
 // NewControlClient returns a client that also learns of control nodes from AnnounceLeader, until the next call.
 func (n *Node) NewControlClient() *client.Client {
 	control := client.New(n.Dialer, n.Config.Controls)
+	control.OnRecovery = n.Revocations.RequestReport // The leader cannot ask a node that its registry lacks.
 	n.control.Store(control)
 	return control
 }

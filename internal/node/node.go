@@ -93,6 +93,7 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 	node.SetReadiness(func() error { return errors.New("the node is starting") })
 	node.registerDiagnostics()
 	node.Server.HandleHTTP(announcementPath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveAnnouncement))
+	node.Server.HandleHTTP(revocationsPath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveRevocations))
 	if node.Revocations, err = revocation.Open(config.DataDir, credentials, logger); err != nil {
 		return nil, err
 	}

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"context"
-
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
@@ -33,8 +31,4 @@ func (n *Node) CallControl(call func(*client.Client) error) error {
 	}
 	defer dialer.Close()
 	return call(client.New(dialer, n.ListControls()))
-}
-
-func (n *Node) reportRevocations(ctx context.Context, revocations *controlv1.Access) error {
-	return n.CallControl(func(control *client.Client) error { return control.ReportRevocations(ctx, revocations) })
 }

@@ -136,8 +136,6 @@ type linkServer struct {
 	streams *streamTable
 	desired *desiredState
 	logger  *slog.Logger
-
-	reportRevocations func()
 }
 
 func (s *linkServer) serveRouter(ctx context.Context, conn *transport.Conn) {
@@ -148,7 +146,6 @@ func (s *linkServer) serveRouter(ctx context.Context, conn *transport.Conn) {
 	}
 	session := streamlink.NewSession(conn)
 	s.routers.addSession(session)
-	s.reportRevocations() // The router may have an empty disk, and so be unable to restore them.
 	err := session.Run(ctx, &linkHandler{server: s, session: session})
 	s.routers.removeSession(session)
 	s.streams.cancelSession(session)

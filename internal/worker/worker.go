@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -52,7 +51,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	self.SetReadiness(func() error {
 		return cmp.Or(parts.desired.getDivergence(), checkReadiness(parts.routers.getStatus(), parts.desired.getLatest()))
 	})
-	control := client.New(self.Dialer, self.Config.Controls)
+	control := self.NewControlClient()
 	control.GetEpochRecord = epochs.GetRecord
 
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
@@ -101,7 +100,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		transfers: relay.NewService(self, versions, config.Relay),
 	}
 	c.streams = newStreamTable(config, c.routers.setLoad, changed, counters, self.Logger)
-	c.links = &linkServer{site: self.Config.Site, routers: c.routers, streams: c.streams, desired: c.desired, logger: self.Logger, reportRevocations: self.Revocations.RequestReport}
+	c.links = &linkServer{site: self.Config.Site, routers: c.routers, streams: c.streams, desired: c.desired, logger: self.Logger}
 	c.stager = &stager{
 		retainedCount: config.RetainedVersionCount, versions: versions, transfers: c.transfers, epochs: epochs,
 		logger: self.Logger, orderChanged: wakeup.NewSignal(),

@@ -29,12 +29,17 @@ func (c *Coordinator) GetChanges() ([]*controlv1.Change, error) {
 }
 
 // restoreAccess logs the keys and revocations that only the renewing router still has.
-// Recovery waits for every router's renewal, so they apply before any lease is granted.
+// Recovery waits for every router's epoch record. The renewal is logged without its record
+// until they have applied, so that a later leader also waits for them.
 func (c *Coordinator) restoreAccess(request *controlv1.RenewRequest) {
-	if c.state.MergeReportedAccess(request.GetAccess()) == nil || c.state.CheckAccessRestore(request.GetAccess()) != nil {
+	if c.state.MergeReportedAccess(request.GetAccess()) == nil {
 		return
 	}
 	renewal := request.GetRenewal()
+	renewal.EpochRecord = nil
+	if c.state.CheckAccessRestore(request.GetAccess()) != nil {
+		return
+	}
 	c.Execute(&controlv1.ExecuteRequest{Actor: renewal.GetRouter(), Command: &controlv1.Command{
 		IdempotencyKey: fmt.Sprintf("%x-%d", renewal.GetIncarnation(), renewal.GetSequence()),
 		Operation:      &controlv1.Command_RestoreAccess{RestoreAccess: request.GetAccess()},
@@ -56,6 +61,47 @@ func (c *Coordinator) ReportRevocations(node, idempotencyKey string, reported *c
 	c.Execute(&controlv1.ExecuteRequest{Actor: node, Command: &controlv1.Command{
 		IdempotencyKey: idempotencyKey, Operation: &controlv1.Command_RestoreAccess{RestoreAccess: revocations},
 	}}, func(_ *controlv1.ExecuteResponse, err error) { reply(err) })
+}
+
+// ListRevocationSources returns the registered nodes whose revocations this leader has not logged
+// in the current recovery. The caller must ask each, and call CollectRevocations or RecordCollectionFailure.
+func (c *Coordinator) ListRevocationSources() []core.Member {
+	if c.leader == nil || !c.state.IsRecovering() {
+		return nil
+	}
+	members := controlapi.ListMembers(c.getRegistry(), core.RoleControl, core.RoleRouter, core.RoleWorker, core.RoleOrigin)
+	return slices.DeleteFunc(members, func(member core.Member) bool { return c.leader.records.hasRevocations[member.Name] })
+}
+
+// CollectRevocations takes all revocations that node knows. Node remains a source until they have applied.
+func (c *Coordinator) CollectRevocations(node core.NodeName, revocations *controlv1.Access) {
+	if c.leader == nil {
+		return
+	}
+	hasRevocations := c.leader.records.hasRevocations
+	idempotencyKey := fmt.Sprintf("revocations-%s-%d-%d", node, c.leadership.Term, c.readClock())
+	c.ReportRevocations(string(node), idempotencyKey, revocations, func(error) {
+		// The command is rejected if another node's report applied first.
+		hasRevocations[node] = c.state.MergeReportedAccess(controlapi.ExtractRevocations(revocations)) == nil
+	})
+}
+
+// RecordCollectionFailure ends the wait for the revocations of node, unless recovery needs its epoch record.
+func (c *Coordinator) RecordCollectionFailure(node core.NodeName, cause error) {
+	if c.leader != nil && !c.leader.records.isUnreachable[node] {
+		c.leader.records.isUnreachable[node] = true
+		c.options.Logger.Warn("revocations not collected", "source", node, "error", cause)
+	}
+}
+
+// listPendingSources returns the nodes that have neither supplied their revocations nor failed to.
+func (l *leader) listPendingSources() (names []string) {
+	for _, member := range l.ListRevocationSources() {
+		if !l.records.isUnreachable[member.Name] {
+			names = append(names, string(member.Name))
+		}
+	}
+	return names
 }
 
 type overrideRequest struct {

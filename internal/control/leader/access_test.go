@@ -1,7 +1,9 @@
 package leader_test
 
 import (
+	"crypto/sha256"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,4 +25,32 @@ func TestRestoreOfAnOldBackupWithoutOneControlNodeKeepsRevocations(t *testing.T)
 		require.EqualValues(t, 7, controlapi.FindCredential(f.GetState().GetAccess(), "bob").GetGeneration())
 		f.execute(`revoke_credential {name: "bob"}`)
 	}
+}
+
+func TestRouterCountsAsReportedOnlyOnceItsKeysAreLogged(t *testing.T) {
+	f := newFleet(t, true)
+	f.sites[0].isPartitioned = true
+	f.restoreBackup(f.takeBackup())
+	f.runFor(time.Second)
+	newRequest := func(sequence uint64) *controlv1.RenewRequest {
+		return &controlv1.RenewRequest{
+			Renewal: &controlv1.Renewal{
+				Router: "s0-router", Incarnation: 1, Sequence: sequence, SeenIndex: f.position.Index,
+				EpochRecord: &controlv1.EpochRecord{}, ClusterVersion: core.LatestClusterVersion,
+			},
+			Access: &controlv1.Access{ApiKeys: &controlv1.ApiKeySet{Keys: []*controlv1.ApiKey{{Name: "web", Sha256: make([]byte, sha256.Size)}}}},
+		}
+	}
+	f.Renew(newRequest(1000), func(*controlv1.RenewResponse, error) {})
+	f.Advance(f)
+	f.uncommitted = f.uncommitted[:1] // The next leader has the renewal, but not the entry with the keys.
+	f.electLeader()
+	require.Equal(t, []string{"s0-router"}, f.GetState().ListUnreportedRouters())
+
+	for sequence := range uint64(2) {
+		f.Renew(newRequest(1001+sequence), func(*controlv1.RenewResponse, error) {})
+		f.runFor(time.Second)
+	}
+	require.Empty(t, f.GetState().ListUnreportedRouters())
+	require.Len(t, f.GetState().GetAccess().GetApiKeys().GetKeys(), 1)
 }

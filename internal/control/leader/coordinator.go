@@ -9,6 +9,7 @@
 //  2. Call every method on the goroutine that consensus uses.
 //  3. Let Advance run after Renew and Execute, which only queue their requests.
 //  4. Not block in a reply callback or in Options.OnChange.
+//  5. Poll ListRevocationSources, without which no recovery ends.
 package leader
 
 import (

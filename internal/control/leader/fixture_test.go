@@ -151,6 +151,9 @@ func (f *fleet) runStep() {
 			f.Renew(request, func(response *controlv1.RenewResponse, _ error) { s.holder.HandleResponse(f.now, response) })
 		}
 	}
+	for _, source := range f.ListRevocationSources() {
+		f.CollectRevocations(source.Name, nil)
+	}
 	f.Advance(f)
 	f.commitEntries()
 }

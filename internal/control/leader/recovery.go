@@ -37,10 +37,15 @@ type recordCollection struct {
 	servingEpoch uint64
 	// assignments is FinishRecovery.Assignments.
 	assignments map[string]string
+	// hasRevocations has the nodes whose revocations are all in the state. isUnreachable has those that a request for them did not reach.
+	hasRevocations, isUnreachable map[core.NodeName]bool
 }
 
 func newRecordCollection() recordCollection {
-	return recordCollection{isComplete: map[string]bool{}, hasEpoch: map[string]bool{}, assignments: map[string]string{}}
+	return recordCollection{
+		isComplete: map[string]bool{}, hasEpoch: map[string]bool{}, assignments: map[string]string{},
+		hasRevocations: map[core.NodeName]bool{}, isUnreachable: map[core.NodeName]bool{},
+	}
 }
 
 func (c *recordCollection) addRecord(node string, record *controlv1.EpochRecord, isComplete bool) {
@@ -182,7 +187,9 @@ func (l *leader) listUnreportedControls() []string {
 
 func (l *leader) listUnreportedMembers(role core.Role) (names []string) {
 	for _, member := range controlapi.ListMembers(l.getRegistry(), role) {
-		if name := string(member.Name); member.Name != l.options.Name && !l.records.isComplete[name] && !l.state.IsSettled(name) {
+		name := string(member.Name)
+		hasReported := l.records.isComplete[name] && l.records.hasRevocations[member.Name]
+		if member.Name != l.options.Name && !hasReported && !l.state.IsSettled(name) {
 			names = append(names, name)
 		}
 	}
@@ -191,7 +198,7 @@ func (l *leader) listUnreportedMembers(role core.Role) (names []string) {
 
 // describeUnreportedNodes returns "" once recovery has every record that it needs.
 func (l *leader) describeUnreportedNodes() string {
-	const format = "waiting for the highest epoch of %s %s: start them, or run `gulmora node %s NAME` or `gulmora site drain SITE` for those that are lost"
+	const format = "waiting for the highest epoch and the revocations of %s %s: start them, or run `gulmora node %s NAME` or `gulmora site drain SITE` for those that are lost"
 	if routers := l.state.ListUnreportedRouters(); len(routers) > 0 {
 		return fmt.Sprintf(format, "routers", joinFirst(routers, ", "), "drain")
 	}
@@ -200,6 +207,9 @@ func (l *leader) describeUnreportedNodes() string {
 	}
 	if controls := l.listUnreportedControls(); len(controls) > 0 {
 		return fmt.Sprintf(format, "control nodes", joinFirst(controls, ", "), "remove")
+	}
+	if sources := l.listPendingSources(); len(sources) > 0 {
+		return "waiting for the revocations of nodes " + joinFirst(sources, ", ")
 	}
 	return ""
 }

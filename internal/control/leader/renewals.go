@@ -48,9 +48,9 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 	c.leader.discardDivergentCapacity(request)
 	c.leader.queuedRenewals = append(c.leader.queuedRenewals, queued)
 	c.leader.updateRouterView(queued)
-	c.restoreAccess(request)
 	c.leader.recordPersistedLimits(request)
 	c.leader.collectSiteRecords(request)
+	c.restoreAccess(request)
 }
 
 func (s step) proposeRenewals() {

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"errors"
+	"os"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -67,7 +69,30 @@ func (c *controlNode) handleTick() {
 		c.catchUpIndex = 0
 		c.world.recordEvent("control node recovered", "node", c.Name)
 	}
+	c.collectRevocations()
 	c.finishInput(c.replica.Tick())
+}
+
+// collectRevocations models only which nodes answer, because no simulated node has revocations.
+func (c *controlNode) collectRevocations() {
+	for _, source := range c.application.ListRevocationSources() {
+		if c.world.isNodeRunning(source.Name) {
+			c.application.CollectRevocations(source.Name, nil)
+		} else {
+			c.application.RecordCollectionFailure(source.Name, os.ErrDeadlineExceeded)
+		}
+	}
+}
+
+func (w *world) isNodeRunning(name core.NodeName) bool {
+	for _, site := range w.sites {
+		for _, member := range site.workers {
+			if member.Name == name {
+				return member.isRunning(w.now)
+			}
+		}
+	}
+	return slices.ContainsFunc(w.machines, func(node *machine) bool { return node.Name == name && node.isRunning() })
 }
 
 func (c *controlNode) isReady() bool {

@@ -104,6 +104,8 @@ func (c *Client) watchControl(ctx context.Context, control core.Member, updates 
 			if desired := stream.Msg().GetDesiredState(); desired != nil {
 				registry = cmp.Or(desired.Registry, registry)
 				desired.Registry = registry
+			} else if stream.Msg().GetLeader() != "" && c.OnRecovery != nil {
+				c.OnRecovery()
 			}
 			wakeup.SendUnlessDone(ctx, updates, stream.Msg())
 		}

@@ -100,7 +100,8 @@ func (s *Store) ApplyRegistry(registry *controlv1.Registry) {
 // RequestReport makes Run send the revocations, if there are any.
 func (s *Store) RequestReport() { s.needsReport.Notify() }
 
-func (s *Store) getKnown() *controlv1.Access {
+// GetKnown returns every revocation that the node has seen. The result is never modified.
+func (s *Store) GetKnown() *controlv1.Access {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.known
@@ -112,7 +113,7 @@ func (s *Store) Run(ctx context.Context, report func(context.Context, *controlv1
 	defer reporting.Wait()
 	reporting.Go(func() {
 		s.needsReport.Serve(ctx, maxRetryDelay, func() error {
-			if known := s.getKnown(); proto.Size(known) > 0 {
+			if known := s.GetKnown(); proto.Size(known) > 0 {
 				return report(ctx, known)
 			}
 			return nil
@@ -125,5 +126,5 @@ func (s *Store) Run(ctx context.Context, report func(context.Context, *controlv1
 func (s *Store) writeFiles() error {
 	return errors.Join(
 		statefile.Write(filepath.Join(s.directory, credentialsFile), formatVersion, s.credentials.GetRevocations()),
-		statefile.Write(filepath.Join(s.directory, keysFile), formatVersion, s.getKnown().GetApiKeys().GetRevokedSha256()))
+		statefile.Write(filepath.Join(s.directory, keysFile), formatVersion, s.GetKnown().GetApiKeys().GetRevokedSha256()))
 }

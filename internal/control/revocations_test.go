@@ -1,0 +1,112 @@
+package control_test
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/net/memnet"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
+)
+
+var lostRevocations = &controlv1.Access{
+	Credentials: []*controlv1.Credential{{Name: "bob", Generation: 7}},
+	ApiKeys:     &controlv1.ApiKeySet{RevokedSha256: [][]byte{[]byte("digest")}},
+}
+
+// restoreWithLostRevocations restores a backup on empty control disks. Only the node called source knows lostRevocations.
+func (c *cluster) restoreWithLostRevocations(source core.NodeName) {
+	c.getStatus()
+	quorum := consensus.Client{Dialer: c.operator.Dialer(), Controls: c.controls}
+	backup, _, err := quorum.CreateBackup(c.t.Context())
+	require.NoError(c.t, err)
+	for _, member := range c.controls {
+		c.stops[member.Name]()
+		require.NoError(c.t, os.RemoveAll(c.nodes[member.Name].Config.DataDir))
+		c.reopenNode(member.Name)
+	}
+	c.nodes[source].Revocations.Add(lostRevocations)
+	for _, member := range c.controls {
+		c.startControl(member.Name)
+	}
+	time.Sleep(5 * time.Second)
+	_, err = quorum.Override(c.t.Context(), backup)
+	require.NoError(c.t, err)
+}
+
+// startWatcher makes a node watch the control group, and report an empty epoch record.
+func (c *cluster) startWatcher(name core.NodeName) {
+	host := c.nodes[name]
+	host.Config.Controls = c.controls
+	control := host.NewControlClient()
+	control.GetEpochRecord = func() *controlv1.EpochRecord { return &controlv1.EpochRecord{} }
+	nodetest.Start(c.t, func(ctx context.Context) error {
+		return control.WatchDesiredState(ctx, func(*controlv1.DesiredState) {})
+	})
+}
+
+func (c *cluster) requireRevocationsInFirstState() {
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	var first *controlv1.DesiredState
+	require.NoError(c.t, c.operator.WatchDesiredState(ctx, func(desired *controlv1.DesiredState) {
+		if first == nil {
+			first = desired
+		}
+		cancel()
+	}))
+	require.NotNil(c.t, first, "the recovery has not ended")
+	missing := controlapi.SubtractRevocations(lostRevocations, first.GetRegistry().GetAccess())
+	require.Empty(c.t, missing.GetCredentials())
+	require.Empty(c.t, missing.GetApiKeys().GetRevokedSha256())
+}
+
+func TestFirstStateAfterARestoreHasTheRevocationsOfAnyNode(t *testing.T) {
+	for _, source := range []core.NodeName{"worker", "router", "origin", "control-0", "control-1", "control-2", "unregistered"} {
+		t.Run(string(source), func(t *testing.T) {
+			runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+				origin, originMember := c.fleet.NewNode("origin", core.RoleOrigin, "remote")
+				c.nodes["origin"] = origin
+				c.fleet.Network.SetLink("east", "remote", memnet.Link{Latency: 600 * time.Millisecond})
+				require.NoError(t, c.operator.AddNodes(t.Context(), []core.Member{originMember}))
+				c.newNode("unregistered", core.RoleWorker)
+				c.restoreWithLostRevocations(source)
+				c.startRouter()
+				c.startWatcher("worker")
+				c.startWatcher("unregistered")
+				for _, name := range []core.NodeName{"worker", "router", "origin", "unregistered"} {
+					nodetest.Start(t, c.nodes[name].Serve)
+				}
+				c.requireRevocationsInFirstState()
+			})
+		})
+	}
+}
+
+func TestRecoveryWaitsAcrossALeaderChangeForTheRevocationsOfASlowWorker(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.restoreWithLostRevocations("worker")
+		c.startRouter()
+		c.startWatcher("worker")
+		time.Sleep(time.Minute)
+		require.Contains(t, c.getStatus().GetRecovery(), "workers worker:")
+
+		firstLeader := core.NodeName(c.getStatus().GetLeader())
+		c.stops[firstLeader]()
+		c.reopenNode(firstLeader)
+		c.startControl(firstLeader)
+		time.Sleep(time.Minute)
+		require.NotEqual(t, string(firstLeader), c.getStatus().GetLeader())
+		require.Contains(t, c.getStatus().GetRecovery(), "workers worker:")
+
+		nodetest.Start(t, c.nodes["worker"].Serve)
+		c.requireRevocationsInFirstState()
+	})
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+const revocationsPath = "/revocations"
+
+func (n *Node) reportRevocations(ctx context.Context, revocations *controlv1.Access) error {
+	return n.CallControl(func(control *client.Client) error { return control.ReportRevocations(ctx, revocations) })
+}
+
+func (n *Node) serveRevocations(writer http.ResponseWriter, _ *http.Request) {
+	encoded, _ := proto.Marshal(n.Revocations.GetKnown()) // Only invalid UTF-8 fails, and the names were decoded before.
+	_, _ = writer.Write(encoded)
+}
+
+// FetchRevocations returns the revocations that member knows. It leaves no idle connection. Only a control node may call it.
+func (n *Node) FetchRevocations(ctx context.Context, member core.Member) (*controlv1.Access, error) {
+	if member.Name == n.Config.Name {
+		return n.Revocations.GetKnown(), nil
+	}
+	dialer, err := transport.NewDialer(n.Credentials, n.Config.Network)
+	if err != nil {
+		return nil, err
+	}
+	defer dialer.Close()
+	httpClient, baseURL := dialer.HTTPClient(member)
+	body, err := transport.FetchBody(ctx, httpClient, baseURL+revocationsPath)
+	revocations := &controlv1.Access{}
+	if refusal, _ := errors.AsType[transport.StatusError](err); refusal.StatusCode == http.StatusNotFound {
+		return revocations, nil // A binary of cluster version 3 lacks the path.
+	}
+	if err != nil {
+		return nil, err
+	}
+	return revocations, proto.Unmarshal(body, revocations)
+}
