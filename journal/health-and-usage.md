@@ -51,6 +51,21 @@ Each was injected into a lab of 2 or 3 sites, and read from `status` by the auth
 
 A hang of only unstreamed requests is still visible only if the worker's own monitor reports the engine.
 
+## Prompts of canceled requests
+
+An unstreamed request, or a stream before its first event, had no `prompt_tokens` after a cancellation. Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| Estimate from the body's size | Not the engine's count. `request_bytes` already allows it. |
+| Count every unstreamed prompt while it runs | Doubles the tokenization of requests that complete, and needs an event that does not pin the response. |
+| Repeat the request for one token | Exact on every engine, but a prefill for each client that left, and they leave most under overload. |
+| Send the count as a request through the dispatcher | Covers spill, but a bake would sample it, and its success would clear a suspect body. |
+| **The router asks the worker after the cancellation** | No cost for other requests, and one rate limit bounds the rest. It misses spilled requests. |
+
+vLLM's `/tokenize` has no `/v1/responses`, and lacks options of the chat template. The plugin instead runs the endpoint's own handler,
+and stops it at the call of the engine.
+
 ## The cost of usage accounting
 
 The target was 3% of the router's CPU. Comparing two binaries with the router benchmark could not resolve that. Alternating

@@ -236,7 +236,7 @@ Each test failed when `go test -overlay` disabled the rule beside it. Names omit
 | C5 | The probe accepts an embedding. | `EmbeddingServerPassesTheProbe`, only on vLLM |
 | C6 | `response.failed` passes, with its sequence number. | `FailureOfAResponseContinuesItsEvents` |
 | C7 | A rejected implicit limit is removed. | `RejectedImplicitLimitIsRemovedFromAStreamedResponse` |
-| C8 | The prompt's count comes with the first event. | `ContinuousUsageReachesOnlyThePrelude`, `EachAuthenticatedRequestHasOneUsageRecordWithoutContent`. Where no engine has counted the prompt, `prompt_tokens` is still null, and the record has only `request_bytes`. |
+| C8 | The prompt's count comes with the first event. | `ContinuousUsageReachesOnlyThePrelude`, `EachAuthenticatedRequestHasOneUsageRecordWithoutContent`. After an earlier cancellation the worker counts it: `CanceledUnstreamedRequestHasItsPromptInTheUsageRecordOnRealServers`. |
 | C9 | A cache key or client ID is part of the affinity. | `LaterTurnsOfEqualOpeningsFindTheirWorkerUnderLoad`. On 8 workers at 50% utilization, 12-13% of later turns found their worker, and now 87-89%, as with distinct openings. |
 | C10 | An empty release file is refused, and a URL may name one object. | `EmptyFileIsRefusedOnlyAtAPush`, `URLNamesAPrefixOrOneObject` |
 | C11 | The addressing style is configurable. | `AddressingStyle`. The AWS SDK now handles the other two inputs, so `CredentialSources` has no rule of ours to disable. |

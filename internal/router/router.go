@@ -36,7 +36,7 @@ type router struct {
 // config.WithdrawalDelay, lets the open ones finish within config.ShutdownTimeout, and releases the lease.
 func Run(ctx context.Context, self *node.Node, config Config, dependencies Dependencies) error {
 	recorder := usage.NewRecorder(usage.Options{
-		Log: config.UsageLog, DataDirectory: self.Config.DataDir, Router: self.Identity, Logger: self.Logger, Metrics: self.Metrics,
+		Log: config.UsageLog, DataDirectory: self.Config.DataDir, Router: self.Identity, Logger: self.Logger, Metrics: self.Metrics, Dialer: self.Dialer,
 	})
 	defer recorder.Close()
 	role, err := newRouter(self, config, recorder)

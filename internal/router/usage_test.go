@@ -3,9 +3,11 @@ package router_test
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -76,4 +78,35 @@ func TestRequestCanceledBeforeAnyOutputHasItsSizeInTheUsageRecord(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestCanceledPromptsAreCountedByTheirWorkerUpToARateLimit(t *testing.T) {
+	const largePromptSize, largeRequestCount = 7 << 20, 3 // The limit of 16 MiB admits two.
+	large := strings.Replace(unstreamedChat, "hi", strings.Repeat("a", largePromptSize), 1)
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 8).PromptTokenCount.Store(11)
+		east := fleet.addRouter("east")
+		var connections []net.Conn
+		for _, body := range append(slices.Repeat([]string{large}, largeRequestCount), streamedChat, unstreamedChat) {
+			conn := east.openConnection().Conn
+			_, err := fmt.Fprintf(conn, "POST /v1/chat/completions HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", east.secret, len(body), body)
+			require.NoError(t, err)
+			fleet.receiveStream()
+			connections = append(connections, conn)
+		}
+		for _, conn := range connections {
+			require.NoError(t, conn.Close())
+		}
+		east.waitForMetric("requests_total", len(connections))
+		require.Equal(t, 4*11, east.readMetric("usage_tokens_total"))
+		east.stop()
+
+		records, err := os.ReadFile(filepath.Join(east.node.Config.DataDir, "usage", "usage.jsonl"))
+		require.NoError(t, err)
+		var counts []string
+		for line := range strings.Lines(string(records)) {
+			counts = append(counts, fmt.Sprint(gjson.Get(line, "request_bytes").Int() > largePromptSize, " ", gjson.Get(line, "prompt_tokens").Raw))
+		}
+		require.ElementsMatch(t, []string{"true 11", "true 11", "true null", "false 11", "false 11"}, counts)
+	})
 }

@@ -95,6 +95,7 @@ func (r *resident) setDraining(draining bool, audit *controlv1.SwapCheck) {
 type residentRunner struct {
 	loader   *loader
 	previews *previewServer
+	counters *promptCounters
 	streams  *streamTable
 	routers  *routerSet
 	metrics  *metrics
@@ -176,6 +177,7 @@ func (r *residentRunner) serveEngine(ctx context.Context, version *resident, loa
 	instance := r.superviseInstance(version, loaded.Instance)
 	defer version.updateState(func(state *residentState) { state.stalled = false })
 	defer instance.Close()
+	defer r.counters.addInstance(version.digest, loaded.Instance)()
 	switch wasOffered, err := r.serveInstance(ctx, version, instance); {
 	case wasOffered && err != nil:
 		return nil, err

@@ -115,6 +115,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 				metrics: counters, logger: self.Logger, changed: changed,
 			},
 			previews: newPreviewServer(self.Server, c.desired, config.SlotCount),
+			counters: newPromptCounters(self.Server),
 			streams:  c.streams, routers: c.routers, metrics: counters, logger: self.Logger, changed: changed,
 		},
 		reporter: &reporter{

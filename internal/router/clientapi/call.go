@@ -45,6 +45,7 @@ type call struct {
 	firstTokenAt  time.Time
 	label         dispatch.Label
 	usage         dispatch.Usage
+	uncounted     usage.UncountedPrompt
 	queueDuration time.Duration
 }
 
@@ -102,7 +103,7 @@ func isShortText(text string, sizeLimit int) bool {
 func (c *call) describeUsage(failure *apiError) usage.Request {
 	request := usage.Request{
 		ID: c.requestID, KeyName: c.key.Name, Priority: c.key.Priority, Client: c.clientPseudonym, Epoch: c.label.Epoch, Version: c.label.Version, Site: c.label.Site, Worker: c.label.Worker,
-		Code: usage.CodeSuccess, QueueDuration: c.queueDuration, BodySize: c.bodySize,
+		Code: usage.CodeSuccess, QueueDuration: c.queueDuration, BodySize: c.bodySize, Uncounted: c.uncounted,
 		PromptTokenCount: c.usage.PromptTokenCount, CachedTokenCount: c.usage.CachedTokenCount, OutputTokenCount: c.usage.OutputTokenCount,
 		ReceivedAt: c.receivedAt, FirstTokenAt: c.firstTokenAt, EndedAt: time.Now(),
 	}

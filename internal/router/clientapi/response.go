@@ -145,7 +145,7 @@ func (r *response) End(result dispatch.Result) {
 		}
 	}
 	r.releaseLimits()
-	r.call.usage, r.call.queueDuration = result.Usage, result.QueueDuration
+	r.call.usage, r.call.uncounted, r.call.queueDuration = result.Usage, result.Uncounted, result.QueueDuration
 	r.server.recordOutcome(r.call, failure)
 	switch {
 	case failure == nil && r.isStreamed:

@@ -8,6 +8,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/suspect"
+	"github.com/gulmora/gulmora/internal/router/usage"
 )
 
 // Label says which weights produce a response.
@@ -58,6 +59,8 @@ type Result struct {
 	Usage Usage
 	// QueueDuration is the request's total time in this router's wait queue.
 	QueueDuration time.Duration
+	// Uncounted is zero unless the request was canceled on a worker of this site, and Usage has no prompt.
+	Uncounted usage.UncountedPrompt
 }
 
 // Usage is a request's token counts. After success they are the engine's. Otherwise

@@ -168,7 +168,11 @@ func (s *Stream) forwardEnd(end *workerv1.End) {
 }
 
 func (s *Stream) fail(failure *Failure) {
-	s.finish(Result{Failure: failure, Usage: s.response.getPartialUsage()})
+	result := Result{Failure: failure, Usage: s.response.getPartialUsage()}
+	if worker := s.attempt.upstream; failure == failureCanceled && result.Usage.PromptTokenCount == 0 && worker != nil && !worker.isPeer() {
+		result.Uncounted.Worker, result.Uncounted.Request = worker.member, s.request
+	}
+	s.finish(result)
 }
 
 // finish is the only way in which a stream ends.

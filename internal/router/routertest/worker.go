@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/net/promptcount"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -28,6 +29,8 @@ type Worker struct {
 	IsFrozen atomic.Bool
 	// LastDesiredState is the latest message from any router.
 	LastDesiredState atomic.Pointer[controlv1.DesiredState]
+	// PromptTokenCount is the answer to a request for the count of a canceled prompt.
+	PromptTokenCount atomic.Uint32
 
 	handleStream func(*Stream)
 
@@ -46,6 +49,7 @@ func StartWorker(test testing.TB, nodes *nodetest.Fleet, member core.Member, han
 	worker.status = &workerv1.Status{ClusterVersion: core.LatestClusterVersion, SlotCount: uint32(member.SlotCount), Report: &controlv1.WorkerReport{Name: string(member.Name)}}
 	worker.SetVersions(controlv1.VersionState_VERSION_STATE_READY, "v1")
 	self.Server.HandleProtocol(streamlink.Protocol, []core.Role{core.RoleRouter}, worker.serveRouter)
+	promptcount.RegisterHandler(self.Server, func(context.Context, *workerv1.Request) uint32 { return worker.PromptTokenCount.Load() })
 	worker.Stop = nodetest.Start(test, self.Serve)
 	return worker
 }

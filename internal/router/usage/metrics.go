@@ -116,7 +116,7 @@ func (m *metrics) countRequestLocked(request Request) {
 	case traffic.OutcomeRejected:
 		m.rejections.Inc()
 	}
-	if request.Epoch != 0 {
+	if request.Epoch != 0 || request.PromptTokenCount > 0 {
 		m.tokens.WithLabelValues(key, version, "prompt").Add(float64(request.PromptTokenCount))
 		m.tokens.WithLabelValues(key, version, "cached").Add(float64(request.CachedTokenCount))
 		m.tokens.WithLabelValues(key, version, "output").Add(float64(request.OutputTokenCount))

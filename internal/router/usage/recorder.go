@@ -4,21 +4,24 @@ package usage
 
 import (
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/traffic"
 )
 
 // CodeSuccess is the Code of a complete response.
 const CodeSuccess = "ok"
 
-// Request describes a request that has ended. It has no content.
+// Request describes a request that has ended.
 type Request struct {
 	ID string
 	// KeyName is empty without a valid key.
@@ -43,6 +46,8 @@ type Request struct {
 	ReceivedAt, FirstTokenAt, EndedAt time.Time
 	// QueueDuration is the time that the request spent in this router's wait queue.
 	QueueDuration time.Duration
+	// Uncounted is the only field with content. The Recorder passes it to no log.
+	Uncounted UncountedPrompt
 }
 
 func (r *Request) computeInterTokenLatency() (_ time.Duration, exists bool) {
@@ -59,6 +64,8 @@ type Options struct {
 	Router        pki.Identity
 	Logger        *slog.Logger
 	Metrics       prometheus.Registerer
+	// Dialer connects to workers for the count of an UncountedPrompt.
+	Dialer *transport.Dialer
 }
 
 // Recorder is safe for concurrent use. No method but Close waits for the disk.
@@ -66,11 +73,17 @@ type Recorder struct {
 	meter   *traffic.Meter
 	metrics *metrics
 	log     *recordLog // Nil if it is disabled.
+
+	dialer       *transport.Dialer
+	countLimiter *rate.Limiter
+	counts       sync.WaitGroup
 }
 
 // NewRecorder registers the metrics. The caller must call Close.
 func NewRecorder(options Options) *Recorder {
-	recorder := &Recorder{meter: traffic.NewMeter(time.Now()), metrics: newMetrics()}
+	recorder := &Recorder{
+		meter: traffic.NewMeter(time.Now()), metrics: newMetrics(), dialer: options.Dialer, countLimiter: rate.NewLimiter(countBytesPerSecond, countBytesPerSecond),
+	}
 	options.Metrics.MustRegister(recorder.metrics)
 	if options.Log.IsEnabled {
 		recorder.log = startLog(options.Log.openFile(options.DataDirectory), options.Router, func(recordCount int, cause error) {
@@ -100,6 +113,15 @@ func (r *Recorder) RecordRequest(request Request) {
 	if latency, exists := request.computeInterTokenLatency(); exists {
 		r.meter.ObserveInterToken(latency)
 	}
+	if prompt := request.Uncounted; prompt.Request != nil {
+		request.Uncounted = UncountedPrompt{}
+		r.storeWithPromptCount(request, prompt)
+		return
+	}
+	r.storeRequest(request)
+}
+
+func (r *Recorder) storeRequest(request Request) {
 	queueUpdate(r.metrics, &r.metrics.pendingRequests, request)
 	if r.log != nil && request.KeyName != "" {
 		r.log.addRequest(request)
@@ -120,6 +142,7 @@ func (r *Recorder) CompleteReport(report *controlv1.SiteReport) {
 
 // Close writes the remaining records.
 func (r *Recorder) Close() {
+	r.counts.Wait()
 	if r.log != nil {
 		r.log.close()
 	}

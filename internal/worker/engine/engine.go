@@ -35,6 +35,12 @@ type Instance interface {
 	Close()
 }
 
+// PromptCounter is an Instance that can count a prompt's tokens without a prefill.
+type PromptCounter interface {
+	// CountPromptTokens returns the count that the usage of request would have, or 0 if that is unknown.
+	CountPromptTokens(ctx context.Context, request *workerv1.Request) uint32
+}
+
 // Sink receives one stream's output, from one goroutine at a time. No method blocks.
 type Sink interface {
 	// WriteOutput queues a copy of the next part of a streamed response.

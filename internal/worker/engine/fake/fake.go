@@ -165,6 +165,18 @@ func (i *instance) runPrefill(ctx context.Context, request *workerv1.Request, si
 	}
 }
 
+// CountPromptTokens implements engine.PromptCounter.
+func (i *instance) CountPromptTokens(_ context.Context, request *workerv1.Request) (tokenCount uint32) {
+	_, prompts, err := parseRequest(request.Endpoint, request.Body)
+	if err != nil {
+		return 0
+	}
+	for _, prompt := range prompts {
+		tokenCount += countTokens(len(prompt))
+	}
+	return tokenCount
+}
+
 // drawFraction returns a uniform value in [0, 1) that is equal for all attempts of request, as a property of its body would be.
 func drawFraction(request *workerv1.Request) float64 {
 	return float64(xxhash.Sum64String(request.ResponseId)>>11) / (1 << 53)

@@ -9,7 +9,7 @@ import (
 	"os"
 )
 
-// ModeHeader activates the plugin for one streamed request. Clients cannot set an engine's headers.
+// ModeHeader activates the plugin for one request. Clients cannot set an engine's headers.
 const ModeHeader = "Gulmora-Plugin-Mode"
 
 // Values of ModeHeader.
@@ -19,6 +19,8 @@ const (
 	// ModeReplay also puts the ID of each token in token_ids or in a TokensEvent.
 	// The response begins with the tokens of TokenIDsArgument, and their events.
 	ModeReplay = "replay"
+	// ModeCount applies to an unstreamed request. It generates nothing, and the response is only a StartEvent.
+	ModeCount = "count"
 )
 
 // TokenIDsArgument is the member of a request's vllm_xargs whose string is a JSON array of token IDs.

@@ -5,6 +5,7 @@ import inspect
 import json
 import sys
 
+from .count import CountClient
 from .usage import UsageClient
 
 MODE_HEADER = "gulmora-plugin-mode"
@@ -35,6 +36,9 @@ def wrap_method(method):
             return await method(handler, request, raw_request)
         # The copy shares all state with handler, except for its engine client.
         handler = copy.copy(handler)
+        if mode == "count":
+            handler.engine_client = CountClient(handler.engine_client)
+            return handler.engine_client.count_prompt(functools.partial(method, handler, request, raw_request))
         client = handler.engine_client = create_client(mode, handler, request)
         response = await method(handler, request, raw_request)
         return client.stream_events(response) if inspect.isasyncgen(response) else response
