@@ -202,11 +202,18 @@ func (o *Operator) waitForRouters(ctx context.Context, hasEpoch bool) error {
 // WaitUntilCurrent waits until all of nodes are ready and the workers among them
 // have loaded the current version. It returns the current epoch.
 func (o *Operator) WaitUntilCurrent(ctx context.Context, nodes []clusterfile.Node) (core.Epoch, error) {
+	return o.WaitUntilSelectedCurrent(ctx, func(*controlv1.Status) []clusterfile.Node { return nodes })
+}
+
+// WaitUntilSelectedCurrent is WaitUntilCurrent for the nodes that selectNodes returns for the latest status.
+func (o *Operator) WaitUntilSelectedCurrent(ctx context.Context, selectNodes func(*controlv1.Status) []clusterfile.Node) (core.Epoch, error) {
 	var status *controlv1.Status
+	var nodes []clusterfile.Node
 	err := WaitUntil(ctx, func() (err error) {
 		if status, err = o.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true}); err != nil {
 			return err
 		}
+		nodes = selectNodes(status)
 		copies := ListWorkerCopies(status, core.VersionName(status.GetVersion()))
 		for _, node := range nodes {
 			if held := copies[node.Name]; node.Role == core.RoleWorker && held.GetState() != controlv1.VersionState_VERSION_STATE_READY {

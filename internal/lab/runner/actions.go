@@ -114,18 +114,3 @@ func (r *run) runCommand(ctx context.Context, step scenario.Step) error {
 	}
 	return nil
 }
-
-func (r *run) waitForCatchUp(ctx context.Context, step scenario.Step, nodes []clusterfile.Node) error {
-	deadline, start := step.CatchUp.Deadline, time.Now()
-	ctx, cancel := context.WithTimeoutCause(ctx, deadline, fmt.Errorf("the deadline of %s passed", deadline))
-	defer cancel()
-	epoch, err := r.cluster.Operator.WaitUntilCurrent(ctx, nodes)
-	if err != nil {
-		return err
-	}
-	if err := r.generator.WaitForEpoch(ctx, epoch, cluster.ListSites(nodes)); err != nil {
-		return err
-	}
-	r.markEvent(step, fmt.Sprintf("%s caught up with epoch %d in %.1fs", r.describeNodes(nodes), epoch, time.Since(start).Seconds()))
-	return nil
-}
