@@ -83,11 +83,15 @@ func (p *pool) getReleaseCost(worker *Worker) int {
 func (p *pool) releaseWorkers(yield func(*Worker) bool) {
 	// While no worker loads, the next wave may depend on any worker that the version can spare.
 	isBalanceRequired := p.sumSlots((*Worker).IsLoading) > 0
+	successor := p.newSuccessor()
 	for worker := p.takeCandidate(); worker != nil; worker = p.takeCandidate() {
 		isReady, isPlanned := worker.isReady(p.role), worker.isPlanned(p.role)
 		// A version without cohorts has no use for a worker that must load it first.
 		isUseful := isPlanned && (!p.Cohorts[p.role].IsEmpty() || worker.States[p.role] >= StateDraining)
 		if isReady && worker.Slots > p.spareReadySlots || isUseful && worker.Slots > p.sparePlannedSlots {
+			continue
+		}
+		if isReady && successor.canWaitFor(worker) {
 			continue
 		}
 		if !p.isSiteAtNeededShare(worker.SiteIndex) {
@@ -98,6 +102,7 @@ func (p *pool) releaseWorkers(yield func(*Worker) bool) {
 		if !yield(worker) {
 			return
 		}
+		successor.addWorker(worker)
 		if worker.Assignment == Incoming {
 			p.siteIncomingSlots[worker.SiteIndex] += worker.Slots
 		}

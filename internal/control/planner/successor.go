@@ -1,0 +1,52 @@
+package planner
+
+import "math"
+
+// maxDisplacedShare is the share of a worker's slots whose streams may leave their site although no version needs the worker.
+const maxDisplacedShare = 0.05
+
+// successor is the version that has all the cohorts, and gets the workers that a pool without cohorts releases.
+// Its methods accept nil, which means that there is no such version.
+type successor struct {
+	pool *pool
+	role Role
+	// neededShare is neededSlots as a share of all slots.
+	neededSlots, neededShare float64
+	// The planned slots of the fleet and of each site.
+	slots     float64
+	siteSlots []float64
+}
+
+func (p *pool) newSuccessor() *successor {
+	role := Incoming
+	if p.Cohorts[Incoming].IsEmpty() {
+		role = Outgoing
+	}
+	if !p.Cohorts[p.role].IsEmpty() || p.role == Incoming || role == Incoming && !p.remaining.IsEmpty() {
+		return nil
+	}
+	neededSlots := p.getNeededSlots(role)
+	return &successor{
+		pool: p, role: role, neededSlots: neededSlots, neededShare: neededSlots / p.sumSlots(matchAll),
+		slots: p.sumSlots(matchPlanned(role)), siteSlots: p.sumSlotsBySite(matchPlanned(role)),
+	}
+}
+
+// canWaitFor reports whether worker should keep its streams until most have ended. Moving them to other
+// sites repeats their prefill, and takes the wide-area links from the next release's transfer.
+func (s *successor) canWaitFor(worker *Worker) bool {
+	if s == nil || s.role == Outgoing && worker.States[Incoming] >= StateVerified {
+		return false
+	}
+	site := worker.SiteIndex
+	displacedCount := worker.Slots - s.pool.getFreeSlots(site)
+	return displacedCount > math.Ceil(maxDisplacedShare*worker.Slots) && s.slots >= s.neededSlots && s.siteSlots[site] >= s.neededShare*s.pool.siteSlots[site]
+}
+
+// addWorker counts a worker that the pool has released.
+func (s *successor) addWorker(worker *Worker) {
+	if s != nil && worker.IsSingleResident && worker.Assignment == s.role {
+		s.slots += worker.Slots
+		s.siteSlots[worker.SiteIndex] += worker.Slots
+	}
+}

@@ -1,0 +1,47 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newMovedFleet has six sites whose clients have all moved, and in each one worker with oldStreamCount streams of Outgoing.
+func newMovedFleet(workersPerSite int, utilization, oldStreamCount float64) *testFleet {
+	f := newTestFleet(6, workersPerSite, 100, swapTime).withMovedShare(1).withLoad(utilization).withIncoming(6*(workersPerSite-1), statesReady, 0)
+	for index := range f.Sites {
+		f.Sites[index].StreamCounts[Outgoing] = oldStreamCount
+	}
+	return f
+}
+
+func TestOldStreamsLeaveTheirSiteOnlyForAWorkerThatIsNeeded(t *testing.T) {
+	for name, test := range map[string]struct {
+		fleet             *testFleet
+		expectedKeptCount int
+	}{
+		"enough slots":        {newMovedFleet(5, 0.65, 30), 6},
+		"few streams":         {newMovedFleet(5, 0.65, 5), 2},
+		"a busy fleet":        {newMovedFleet(5, 0.8, 30), 3},
+		"sites of one worker": {newMovedFleet(1, 0.1, 30), 3},
+	} {
+		require.Equal(t, test.expectedKeptCount, len(test.fleet.Workers)-len(test.fleet.listAssigned()), name)
+	}
+}
+
+func TestRetiredStreamsLeaveTheirSiteOnceTheNextReleaseIsStaged(t *testing.T) {
+	countKept := func(incoming VersionState) int {
+		f := newTestFleet(6, 5, 100, swapTime).withLoad(0.65)
+		for index := range f.Workers {
+			f.Workers[index].States[Incoming] = incoming
+		}
+		for index := range f.Sites {
+			f.Sites[index].StreamCounts[Retired] = 30
+			f.Workers[5*index].Assignment, f.Workers[5*index].States = Retired, [RoleCount]VersionState{Incoming: incoming, Outgoing: StateVerified, Retired: StateReady}
+		}
+		f.Workers = f.computePlan().Workers
+		return int(f.sumSlots(matchPlanned(Retired))) / 100
+	}
+	require.Equal(t, 6, countKept(StateIncomplete))
+	require.Equal(t, 2, countKept(StateVerified))
+}
