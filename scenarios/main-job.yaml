@@ -35,8 +35,8 @@ traffic:
 timeline:
   - {name: first, at: 40s, rollout: {version: v2}, expect: {deadline: 60s}}
   - {name: weekly, at: first.end + 15s, rollout: {version: v3}, expect: {deadline: 60s}}
-  # The old version has left every engine by then.
-  - {name: late-rollback, at: weekly.end + 60s, rollback: {}, expect: {deadline: 7s}}
+  # Streams last up to 90 s, so the old version has left every engine by then.
+  - {name: late-rollback, at: weekly.end + 100s, rollback: {}, expect: {deadline: 7s}}
   - {name: urgent-fix, at: late-rollback.end + 45s, rollout: {version: v4}, expect: {deadline: 22s}}
 
   - {name: faulty, at: urgent-fix.end + 15s, rollout: {version: v5}, expect: {excluded_sites: [site8], deadline: 75s}}
