@@ -26,6 +26,7 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 
 - [routing](routing.md): Prefix affinity and the ejection of slow workers, without a site leader.
 - [migration](migration.md): Hiding a migration's prefill, and queueing during a cutover.
+- [spill-bytes](spill-bytes.md): The traffic between routers that delays a release just after a cutover.
 - [overload](overload.md): Admission control and priorities.
 - [hung-requests](hung-requests.md): Requests that hang engines, and releases that never answer.
 - [load-balancers](load-balancers.md): What `/readyz` means, and shared connections from a load balancer.

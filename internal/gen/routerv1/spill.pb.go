@@ -73,15 +73,8 @@ type Capacity struct {
 	// Streams of this link whose worker drains, and for which the site has no other
 	// slot. The receiver should migrate them. Only in an answer to a Probe.
 	EvictedStreamIds []uint64 `protobuf:"varint,5,rep,packed,name=evicted_stream_ids,json=evictedStreamIds,proto3" json:"evicted_stream_ids,omitempty"`
-	// The slots for low priority. The other counts include those that low-priority streams occupy.
-	IdleVersions []*VersionCapacity `protobuf:"bytes,60,rep,name=idle_versions,json=idleVersions,proto3" json:"idle_versions,omitempty"`
-	// The slots for migrations: those that the site's own drains do not need, and
-	// whose prefills its engines could start soon. Absent below cluster version 4.
-	MigrationVersions []*VersionCapacity `protobuf:"bytes,6,rep,name=migration_versions,json=migrationVersions,proto3" json:"migration_versions,omitempty"`
-	// The queues of the versions in `versions`, only while a rollout limits the capacity.
-	Queues        []*VersionQueue `protobuf:"bytes,7,rep,name=queues,proto3" json:"queues,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Capacity) Reset() {
@@ -149,32 +142,19 @@ func (x *Capacity) GetEvictedStreamIds() []uint64 {
 	return nil
 }
 
-func (x *Capacity) GetIdleVersions() []*VersionCapacity {
-	if x != nil {
-		return x.IdleVersions
-	}
-	return nil
-}
-
-func (x *Capacity) GetMigrationVersions() []*VersionCapacity {
-	if x != nil {
-		return x.MigrationVersions
-	}
-	return nil
-}
-
-func (x *Capacity) GetQueues() []*VersionQueue {
-	if x != nil {
-		return x.Queues
-	}
-	return nil
-}
-
-// VersionCapacity is the free stream slots of the workers that have one version ready.
+// VersionCapacity is the free stream slots of the workers that have one version ready. Offers
+// are frequent, so the fields after spare_slots share its digest.
 type VersionCapacity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	SpareSlots    int64                  `protobuf:"varint,2,opt,name=spare_slots,json=spareSlots,proto3" json:"spare_slots,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Digest     []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	SpareSlots int64                  `protobuf:"varint,2,opt,name=spare_slots,json=spareSlots,proto3" json:"spare_slots,omitempty"`
+	// In Capacity.versions: the slots for low priority. The other counts include those that low-priority streams occupy.
+	IdleSlots int64 `protobuf:"varint,3,opt,name=idle_slots,json=idleSlots,proto3" json:"idle_slots,omitempty"`
+	// In Capacity.resumable_versions: the slots for migrations, which are those that the site's own drains
+	// do not need, and whose prefills its engines could start soon. Absent below cluster version 4.
+	MigrationSlots int64 `protobuf:"varint,4,opt,name=migration_slots,json=migrationSlots,proto3" json:"migration_slots,omitempty"`
+	// In Capacity.versions, and only while a rollout limits the capacity.
+	Queue         *VersionQueue `protobuf:"bytes,5,opt,name=queue,proto3" json:"queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,14 +203,34 @@ func (x *VersionCapacity) GetSpareSlots() int64 {
 	return 0
 }
 
+func (x *VersionCapacity) GetIdleSlots() int64 {
+	if x != nil {
+		return x.IdleSlots
+	}
+	return 0
+}
+
+func (x *VersionCapacity) GetMigrationSlots() int64 {
+	if x != nil {
+		return x.MigrationSlots
+	}
+	return 0
+}
+
+func (x *VersionCapacity) GetQueue() *VersionQueue {
+	if x != nil {
+		return x.Queue
+	}
+	return nil
+}
+
 // VersionQueue lets a router send its oldest requests to a site whose requests wait less.
 type VersionQueue struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// All slots of the healthy workers that have the version ready.
-	SlotCount int64 `protobuf:"varint,2,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	SlotCount int64 `protobuf:"varint,1,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
 	// The wait of the oldest queued request, or 0.
-	WaitMilliseconds uint32 `protobuf:"varint,3,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
+	WaitMilliseconds uint32 `protobuf:"varint,2,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -265,13 +265,6 @@ func (*VersionQueue) Descriptor() ([]byte, []int) {
 	return file_gulmora_router_v1_spill_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *VersionQueue) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
 func (x *VersionQueue) GetSlotCount() int64 {
 	if x != nil {
 		return x.SlotCount
@@ -291,25 +284,25 @@ var File_gulmora_router_v1_spill_proto protoreflect.FileDescriptor
 const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\n" +
 	"\x1dgulmora/router/v1/spill.proto\x12\x11gulmora.router.v1\"\r\n" +
-	"\x05ProbeJ\x04\b\x01\x10\x02\"\xee\x03\n" +
+	"\x05ProbeJ\x04\b\x01\x10\x02\"\x99\x02\n" +
 	"\bCapacity\x12#\n" +
 	"\ranswers_probe\x18\x01 \x01(\bR\fanswersProbe\x12>\n" +
 	"\bversions\x18\x02 \x03(\v2\".gulmora.router.v1.VersionCapacityR\bversions\x12Q\n" +
 	"\x12resumable_versions\x18\x03 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11resumableVersions\x12'\n" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12,\n" +
-	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\x12G\n" +
-	"\ridle_versions\x18< \x03(\v2\".gulmora.router.v1.VersionCapacityR\fidleVersions\x12Q\n" +
-	"\x12migration_versions\x18\x06 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11migrationVersions\x127\n" +
-	"\x06queues\x18\a \x03(\v2\x1f.gulmora.router.v1.VersionQueueR\x06queues\"J\n" +
+	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\"\xc9\x01\n" +
 	"\x0fVersionCapacity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vspare_slots\x18\x02 \x01(\x03R\n" +
-	"spareSlots\"r\n" +
-	"\fVersionQueue\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
+	"spareSlots\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18\x02 \x01(\x03R\tslotCount\x12+\n" +
-	"\x11wait_milliseconds\x18\x03 \x01(\rR\x10waitMillisecondsB2Z0github.com/gulmora/gulmora/internal/gen/routerv1b\x06proto3"
+	"idle_slots\x18\x03 \x01(\x03R\tidleSlots\x12'\n" +
+	"\x0fmigration_slots\x18\x04 \x01(\x03R\x0emigrationSlots\x125\n" +
+	"\x05queue\x18\x05 \x01(\v2\x1f.gulmora.router.v1.VersionQueueR\x05queue\"Z\n" +
+	"\fVersionQueue\x12\x1d\n" +
+	"\n" +
+	"slot_count\x18\x01 \x01(\x03R\tslotCount\x12+\n" +
+	"\x11wait_milliseconds\x18\x02 \x01(\rR\x10waitMillisecondsB2Z0github.com/gulmora/gulmora/internal/gen/routerv1b\x06proto3"
 
 var (
 	file_gulmora_router_v1_spill_proto_rawDescOnce sync.Once
@@ -333,14 +326,12 @@ var file_gulmora_router_v1_spill_proto_goTypes = []any{
 var file_gulmora_router_v1_spill_proto_depIdxs = []int32{
 	2, // 0: gulmora.router.v1.Capacity.versions:type_name -> gulmora.router.v1.VersionCapacity
 	2, // 1: gulmora.router.v1.Capacity.resumable_versions:type_name -> gulmora.router.v1.VersionCapacity
-	2, // 2: gulmora.router.v1.Capacity.idle_versions:type_name -> gulmora.router.v1.VersionCapacity
-	2, // 3: gulmora.router.v1.Capacity.migration_versions:type_name -> gulmora.router.v1.VersionCapacity
-	3, // 4: gulmora.router.v1.Capacity.queues:type_name -> gulmora.router.v1.VersionQueue
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 2: gulmora.router.v1.VersionCapacity.queue:type_name -> gulmora.router.v1.VersionQueue
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_router_v1_spill_proto_init() }

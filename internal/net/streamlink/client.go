@@ -47,6 +47,13 @@ func NewClient(conn net.Conn, silenceTimeout time.Duration) *Client {
 	return &Client{newLink(conn, liveness{checkInterval: busyHeartbeatInterval, silenceTimeout: silenceTimeout, sendsPings: true})}
 }
 
+// EnableCompression compresses each later request. The peer must support cluster version 4.
+func (c *Client) EnableCompression() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queue.compressesStarts = true
+}
+
 // Start opens a stream. It retains only request.Body, whose bytes must not change.
 // After an error nothing was sent, and other streams are unaffected.
 func (c *Client) Start(streamID StreamID, request *workerv1.Request) error {

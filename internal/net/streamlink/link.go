@@ -204,7 +204,7 @@ func (l *link) writeFrames() {
 		if !isHeartbeatDue && !loadChanged && len(batch) == batchHeaderSize && !hasWrittenSealed {
 			continue
 		}
-		l.writeFrame(batch, nil, load)
+		l.writeFrame(frameBatch, batch, nil, load)
 		l.hasWritten.Store(true)
 		if writtenAt = time.Now(); load > 0 {
 			heartbeatTimer.Reset(computeHeartbeatDelay(writtenAt))
@@ -222,16 +222,26 @@ func (l *link) writeSealedFrames(spareBuffer []byte) (lastBatch []byte, hasWritt
 	defer l.mutex.Unlock()
 	for next := l.queue.popSealedFrame(); next != nil; next = l.queue.popSealedFrame() {
 		l.mutex.Unlock()
-		l.writeFrame(next.batch, next.attachment, l.localLoad.Load())
+		l.writeSealedFrame(next)
 		hasWritten = true
 		l.mutex.Lock()
 	}
 	return l.queue.swapPendingFrame(spareBuffer), hasWritten
 }
 
+func (l *link) writeSealedFrame(sealed *sealedFrame) {
+	if sealed.shouldCompress {
+		if compressed := compressFrame(sealed); compressed != nil {
+			l.writeFrame(frameCompressedBatch, compressed, nil, l.localLoad.Load())
+			return
+		}
+	}
+	l.writeFrame(frameBatch, sealed.batch, sealed.attachment, l.localLoad.Load())
+}
+
 // writeFrame closes the link if it fails.
-func (l *link) writeFrame(batch, attachment []byte, load uint32) {
-	header := frame.AppendHeader(batch[:0], frameBatch, len(batch)+len(attachment)-frame.HeaderSize)
+func (l *link) writeFrame(frameType frame.Type, batch, attachment []byte, load uint32) {
+	header := frame.AppendHeader(batch[:0], frameType, len(batch)+len(attachment)-frame.HeaderSize)
 	binary.BigEndian.PutUint32(batch[len(header):], load)
 	_, err := l.conn.Write(batch)
 	if err == nil && len(attachment) > 0 {
@@ -257,11 +267,18 @@ func (l *link) readFrames(handleEvent func(event) error, handleBatchEnd func()) 
 		if err := l.readPayload(reader, payload); err != nil {
 			return fmt.Errorf("read a frame of %d bytes: %w", payloadSize, err)
 		}
-		if frameType != frameBatch || len(payload) < loadSize {
+		if frameType != frameBatch && frameType != frameCompressedBatch || len(payload) < loadSize {
 			return fmt.Errorf("%w: type %d, %d bytes", errMalformedBatch, frameType, len(payload))
 		}
 		l.peerLoad.Store(binary.BigEndian.Uint32(payload))
-		err = dispatchEvents(payload[loadSize:], handleEvent)
+		events := payload[loadSize:]
+		if frameType == frameCompressedBatch {
+			events, err = decompressEvents(events)
+			if err != nil {
+				return err
+			}
+		}
+		err = dispatchEvents(events, handleEvent)
 		handleBatchEnd()
 		if err != nil {
 			return err

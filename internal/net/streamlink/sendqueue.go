@@ -10,10 +10,13 @@ type sendQueue struct {
 	// sealed is the frames that precede pending, and sealedSize is their size in bytes.
 	sealed     []*sealedFrame
 	sealedSize int64
-	// starts has each frame of sealed whose last event is an eventStart.
+	// starts has each frame of sealed whose last event is an eventStart that is large or follows a backlog.
 	starts map[StreamID]*sealedFrame
 	// pending is the last frame: batchHeaderSize reserved bytes, then events.
 	pending []byte
+	// compressesStarts seals a frame after each eventStart. No two requests then share a
+	// dictionary, through which a frame's size would reveal one's text to the other's client.
+	compressesStarts bool
 }
 
 // sealedFrame is a frame whose last event begins at lastEventOffset of batch, and ends with attachment.
@@ -21,6 +24,7 @@ type sealedFrame struct {
 	batch, attachment []byte
 	lastEventOffset   int
 	lastStreamID      StreamID
+	shouldCompress    bool
 }
 
 func (f *sealedFrame) getSize() int64 { return int64(len(f.batch) + len(f.attachment)) }
@@ -37,18 +41,20 @@ func (q *sendQueue) pushEvent(e event, byteLimit int) error {
 		return fmt.Errorf("%w: %d bytes of events, limit %d", ErrQueueFull, size, byteLimit)
 	}
 	// A request behind a backlog ends its frame, so that removeStart can remove it.
-	isBacklogged := e.kind == eventStart && (len(q.sealed) > 0 || offset >= minAttachmentSize)
-	if len(e.body) < minAttachmentSize && !isBacklogged {
+	isStart, isLarge := e.kind == eventStart, len(e.body) >= minAttachmentSize
+	isBacklogged := isStart && (isLarge || len(q.starts) > 0 || q.sealedSize+int64(offset) >= minAttachmentSize)
+	shouldCompress := isStart && q.compressesStarts
+	if !isLarge && !isBacklogged && !shouldCompress {
 		q.pending = append(appendEvent(q.pending, e), e.body...)
 		return nil
 	}
 	if size := q.sealedSize + int64(len(e.body)); size > attachmentLimit {
 		return fmt.Errorf("%w: %d bytes of bodies, limit %d", ErrQueueFull, size, int64(attachmentLimit))
 	}
-	sealed := &sealedFrame{batch: appendEvent(q.pending, e), attachment: e.body, lastEventOffset: offset, lastStreamID: e.streamID}
+	sealed := &sealedFrame{batch: appendEvent(q.pending, e), attachment: e.body, lastEventOffset: offset, lastStreamID: e.streamID, shouldCompress: shouldCompress}
 	q.sealed, q.pending = append(q.sealed, sealed), make([]byte, batchHeaderSize)
 	q.sealedSize += sealed.getSize()
-	if e.kind == eventStart {
+	if isBacklogged {
 		q.starts[e.streamID] = sealed
 	}
 	return nil

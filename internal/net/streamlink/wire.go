@@ -29,9 +29,13 @@ const (
 // reuse it on the same link.
 type StreamID uint64
 
-// frameBatch holds the sender's load in loadSize bytes, then any number of
-// events. One without events is a heartbeat.
-const frameBatch frame.Type = 1
+const (
+	// frameBatch holds the sender's load in loadSize bytes, then any number of
+	// events. One without events is a heartbeat.
+	frameBatch frame.Type = iota + 1
+	// frameCompressedBatch has the events' size as a uvarint, and their DEFLATE stream, in their place.
+	frameCompressedBatch
+)
 
 const loadSize = 4
 

@@ -105,6 +105,7 @@ type testWorker struct {
 	canceled   sync.Map // Of streamlink.StreamID.
 	// hasBacklog applies to every request without output.
 	hasBacklog atomic.Bool
+	compresses atomic.Bool
 }
 
 func (w *testWorker) Start(streamID streamlink.StreamID, request *workerv1.Request) error {
@@ -120,6 +121,7 @@ func (*testWorker) GetSilence() time.Duration              { return 0 }
 func (*testWorker) SinceLastReceive() time.Duration        { return 0 }
 func (*testWorker) IsSilent(time.Time, time.Duration) bool { return false }
 
+func (w *testWorker) EnableCompression()                    { w.compresses.Store(true) }
 func (w *testWorker) HasBacklog() bool                      { return w.hasBacklog.Load() }
 func (w *testWorker) IsBacklogged(streamlink.StreamID) bool { return w.HasBacklog() }
 

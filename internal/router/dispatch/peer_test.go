@@ -32,8 +32,8 @@ func (f *fixture) openPeerLink(site core.SiteName, index int) *testWorker {
 }
 
 func (w *testWorker) answerProbe(spareSlotCount int64) {
-	versions := []*routerv1.VersionCapacity{{Digest: digest1[:], SpareSlots: spareSlotCount}}
-	encoded, err := proto.Marshal(&routerv1.Capacity{AnswersProbe: true, ClusterVersion: core.LatestClusterVersion, Versions: versions, ResumableVersions: versions, MigrationVersions: versions})
+	versions := []*routerv1.VersionCapacity{{Digest: digest1[:], SpareSlots: spareSlotCount, MigrationSlots: spareSlotCount}}
+	encoded, err := proto.Marshal(&routerv1.Capacity{AnswersProbe: true, ClusterVersion: core.LatestClusterVersion, Versions: versions, ResumableVersions: versions})
 	require.NoError(w.fixture.t, err)
 	require.NoError(w.fixture.t, w.receiver.HandleState(encoded))
 }
@@ -144,4 +144,16 @@ func (f *fixture) countDemandedLinks() int {
 	f.scheduler.mutex.Lock()
 	defer f.scheduler.mutex.Unlock()
 	return f.scheduler.peers.members[0].path.CountNeededLinks()
+}
+
+func TestRequestsAreCompressedOnlyForAPeerThatSupportsIt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		peer := f.openPeerLink("west", 0)
+		encoded, err := proto.Marshal(&routerv1.Capacity{AnswersProbe: true, ClusterVersion: 1})
+		require.NoError(t, err)
+		require.NoError(t, peer.receiver.HandleState(encoded))
+		require.False(t, peer.compresses.Load())
+		peer.answerProbe(1)
+		require.True(t, peer.compresses.Load())
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -251,6 +252,9 @@ func (r *peerReceiver) HandleState(encoded []byte) error {
 	err := proto.Unmarshal(encoded, capacity)
 	if err != nil {
 		return fmt.Errorf("decode peer capacity: %w", err)
+	}
+	if capacity.GetClusterVersion() >= core.ClusterVersion4 {
+		r.upstream.client.EnableCompression()
 	}
 	r.services.scheduler.applyPeerCapacity(r.upstream, capacity)
 	return nil

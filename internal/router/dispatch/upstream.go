@@ -27,6 +27,7 @@ type link interface {
 	Cancel(streamID streamlink.StreamID)
 	IsBacklogged(streamID streamlink.StreamID) bool
 	HasBacklog() bool
+	EnableCompression()
 	SendState(message proto.Message)
 	SendSuspects(updates *workerv1.SuspectUpdates)
 	PeerLoad() int

@@ -14,9 +14,11 @@ const (
 	MaxQueueingDelay = 300 * time.Millisecond
 	// roundTripSmoothing is the divisor of the round trip's moving average.
 	roundTripSmoothing = 4
-	// idleProbeInterval applies while a link has no streams.
-	// Otherwise each answered probe is followed by another.
-	idleProbeInterval = 4 * time.Second
+	// Each answered probe is followed by another while a link has streams, until busyDuration after its last
+	// request. Only requests need a fresh offer and a fresh delay, and a stream can outlast them by minutes.
+	busyDuration = 2 * time.Second
+	// The intervals of probes after that, with and without streams.
+	streamingProbeInterval, idleProbeInterval = time.Second, 4 * time.Second
 )
 
 // Connection is what a Link observes of its connection.
@@ -109,7 +111,7 @@ func (l *Link[C]) IsUnused() bool { return l.isSurplus() && l.Connection.CountSt
 // RecordRequest accounts for a request of byteCount bytes that the link is about to carry.
 func (l *Link[C]) RecordRequest(now time.Time, byteCount int, isRetry bool) (effects Effects) {
 	path := l.path
-	effects.SendsProbe = l.Connection.CountStreams() == 0 && !l.isProbePending
+	effects.SendsProbe = !l.isProbePending && (l.Connection.CountStreams() == 0 || now.Sub(l.assignedAt) >= busyDuration)
 	if effects.SendsProbe {
 		l.startProbe(now)
 	}
@@ -127,7 +129,14 @@ func (l *Link[C]) RecordRequest(now time.Time, byteCount int, isRetry bool) (eff
 }
 
 func (l *Link[C]) isProbeDue(now time.Time, isUrgent bool) bool {
-	return !l.isProbePending && (isUrgent || l.Connection.CountStreams() > 0 || now.Sub(l.probeSentAt) > idleProbeInterval)
+	switch probeAge := now.Sub(l.probeSentAt); {
+	case l.isProbePending:
+		return false
+	case l.Connection.CountStreams() == 0:
+		return isUrgent || probeAge > idleProbeInterval
+	default:
+		return isUrgent || len(l.evictedStreamIDs) > 0 || now.Sub(l.assignedAt) < busyDuration || probeAge >= streamingProbeInterval
+	}
 }
 
 func (l *Link[C]) startProbe(now time.Time) {

@@ -27,6 +27,7 @@ type SpareSlots map[core.Digest]int64
 
 // Offer is what a site can serve for other sites.
 type Offer struct {
+	// The versions of Migration are among those of Resumption, and those of Idle and Queues among those of Start.
 	Start, Resumption, Migration, Idle SpareSlots
 	// Queues is empty unless requests may transfer.
 	Queues map[core.Digest]QueueState
@@ -34,10 +35,16 @@ type Offer struct {
 
 // EncodeCapacity returns the message that carries the offer.
 func (o Offer) EncodeCapacity() *routerv1.Capacity {
-	return &routerv1.Capacity{
-		Versions: o.Start.encodeVersions(), ResumableVersions: o.Resumption.encodeVersions(), IdleVersions: o.Idle.encodeVersions(),
-		MigrationVersions: o.Migration.encodeVersions(), Queues: encodeQueues(o.Queues), ClusterVersion: core.LatestClusterVersion,
+	capacity := &routerv1.Capacity{ClusterVersion: core.LatestClusterVersion}
+	for digest, slotCount := range o.Start {
+		capacity.Versions = append(capacity.Versions, &routerv1.VersionCapacity{
+			Digest: digest[:], SpareSlots: slotCount, IdleSlots: o.Idle[digest], Queue: o.Queues[digest].encodeQueue(),
+		})
 	}
+	for digest, slotCount := range o.Resumption {
+		capacity.ResumableVersions = append(capacity.ResumableVersions, &routerv1.VersionCapacity{Digest: digest[:], SpareSlots: slotCount, MigrationSlots: o.Migration[digest]})
+	}
+	return capacity
 }
 
 // IsSimilar reports whether both offers have the same versions, with counts within a factor of 2.
@@ -49,25 +56,11 @@ func (s SpareSlots) isSimilar(other SpareSlots) bool {
 	return maps.EqualFunc(s, other, func(a, b int64) bool { return max(a, b) <= 2*min(a, b) })
 }
 
-func (s SpareSlots) encodeVersions() []*routerv1.VersionCapacity {
-	versions := make([]*routerv1.VersionCapacity, 0, len(s))
-	for digest, slotCount := range s {
-		versions = append(versions, &routerv1.VersionCapacity{Digest: digest[:], SpareSlots: slotCount})
-	}
-	return versions
-}
-
+// findOfferedVersion returns nil if capacity does not offer digest for purpose.
 func findOfferedVersion(capacity *routerv1.Capacity, digest core.Digest, purpose Purpose) *routerv1.VersionCapacity {
 	versions := capacity.GetVersions()
-	switch purpose {
-	case PurposeResumption:
+	if purpose == PurposeResumption || purpose == PurposeMigration && offersMigrations(capacity) {
 		versions = capacity.GetResumableVersions()
-	case PurposeMigration:
-		if capacity.GetClusterVersion() >= core.ClusterVersion4 {
-			versions = capacity.GetMigrationVersions()
-		}
-	case PurposeLowPriority:
-		versions = capacity.GetIdleVersions()
 	}
 	for _, version := range versions {
 		if slices.Equal(version.GetDigest(), digest[:]) {
@@ -75,4 +68,20 @@ func findOfferedVersion(capacity *routerv1.Capacity, digest core.Digest, purpose
 		}
 	}
 	return nil
+}
+
+func offersMigrations(capacity *routerv1.Capacity) bool {
+	return capacity.GetClusterVersion() >= core.ClusterVersion4
+}
+
+// findOfferedSlots is false unless capacity offers digest for purpose.
+func findOfferedSlots(capacity *routerv1.Capacity, digest core.Digest, purpose Purpose) (slotCount int64, isOffered bool) {
+	switch version := findOfferedVersion(capacity, digest, purpose); {
+	case purpose == PurposeLowPriority:
+		return version.GetIdleSlots(), version != nil
+	case purpose == PurposeMigration && offersMigrations(capacity):
+		return version.GetMigrationSlots(), version != nil
+	default:
+		return version.GetSpareSlots(), version != nil
+	}
 }

@@ -137,9 +137,9 @@ func (p *Path[C]) countStreams() (streamCount int) {
 // GetSpareSlots returns the router's last offer for purpose and digest, less the streams that
 // this router has added since. isOffered is false if the router cannot serve digest.
 func (p *Path[C]) GetSpareSlots(now time.Time, digest core.Digest, purpose Purpose) (slotCount int, isOffered bool) {
-	offered := findOfferedVersion(p.capacity, digest, purpose)
-	if offered == nil || p.IsDrained || p.isSilent(now) {
+	offeredCount, isOffered := findOfferedSlots(p.capacity, digest, purpose)
+	if !isOffered || p.IsDrained || p.isSilent(now) {
 		return 0, false
 	}
-	return int(offered.GetSpareSlots()) - max(p.countStreams()-p.reportedStreamCount, 0), true
+	return int(offeredCount) - max(p.countStreams()-p.reportedStreamCount, 0), true
 }

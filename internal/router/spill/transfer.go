@@ -1,7 +1,6 @@
 package spill
 
 import (
-	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -25,20 +24,16 @@ type QueueState struct {
 	WaitDuration time.Duration
 }
 
-func encodeQueues(queues map[core.Digest]QueueState) (encoded []*routerv1.VersionQueue) {
-	for digest, queue := range queues {
-		encoded = append(encoded, &routerv1.VersionQueue{Digest: digest[:], SlotCount: int64(queue.SlotCount), WaitMilliseconds: uint32(queue.WaitDuration.Milliseconds())})
+// encodeQueue returns nil for the zero value.
+func (q QueueState) encodeQueue() *routerv1.VersionQueue {
+	if q.SlotCount == 0 {
+		return nil
 	}
-	return encoded
+	return &routerv1.VersionQueue{SlotCount: int64(q.SlotCount), WaitMilliseconds: uint32(q.WaitDuration.Milliseconds())}
 }
 
 func (p *Path[C]) findQueue(digest core.Digest) *routerv1.VersionQueue {
-	for _, queue := range p.capacity.GetQueues() {
-		if slices.Equal(queue.GetDigest(), digest[:]) {
-			return queue
-		}
-	}
-	return nil
+	return findOfferedVersion(p.capacity, digest, PurposeStart).GetQueue()
 }
 
 // GetTransferGain returns how much longer than the router's oldest request a request for digest has waited.

@@ -1,0 +1,45 @@
+# Bytes between sites after a cutover
+
+## Problem
+
+In `scenarios/main-job.yaml`, a release that starts 15 s after a cutover took 61-69 s, and the first one 56-59 s. That scenario scales the
+weights and the links down by 2,500, but not the requests, so routers' traffic takes a large share of a 4 Mbit/s link. At 10 Gb/s the
+bytes matter less, but each refused or overrun migration still costs a prefill, and CUBIC carries only 56 kB a round trip at 0.1% loss.
+
+## Measurement
+
+A temporary counter in `streamlink` summed the bytes of each kind of event on links between routers. MB in the whole fleet:
+
+| Kind | First 15 s after the commit | During the next release |
+| --- | --- | --- |
+| Requests | 34 | 15 |
+| Offers and probes | 6 | 8 |
+| Tokens | 3 | 5 |
+| Frame and TLS headers | 3 | 5 |
+
+An earlier estimate had put offers at 0.3 MB. It was wrong: an offer repeated each version's 32-byte digest in up to five lists, and a
+link with one old stream probed six times a second. Only 40% of the requests were accepted. The last site with old workers received everyone's
+longest streams, whose migrations overran on its congested link and were sent again. That site then staged 6 s after the others.
+
+## Changes
+
+The scenario's first two releases, with engines that start in 8 s; one run each, on 8 cores of a busy machine. Each row includes the earlier ones.
+
+| Change | Second release | Its slowest site staged | MB into a site | Overruns | Longest first token |
+| --- | --- | --- | --- | --- | --- |
+| None | 68.7 s | 61.4 s | 56-62 | 1,976 | 6.5 s |
+| A site keeps its last old worker while the new version has enough slots | 64.4 s | 57.1 s | 56-58 | 1,050 | 5.0 s |
+| Requests are compressed, and an offer has two digests for a version | 59.5 s | 52.6 s | 52-54 | 59 | 2.8 s |
+
+Slower probes on links without recent requests came last, and were not timed alone.
+
+- The first rule had been [tried before](cutover-planner.md#what-failed) without a gain. The next rollout makes the old version `Retired`, and
+  this time the rule covers that role too.
+- DEFLATE has a pooled writer without goroutines or channels. A shared zstd encoder has channels, which `testing/synctest` ties to one test.
+- A dictionary for the whole connection would also shrink offers and templates. It was rejected, because sizes on the wire would then reveal
+  one client's text to another that can observe the link.
+- The lab's prompts have 12 random bits in 4 bytes, so they shrink by about half, as English does.
+
+## Left
+
+Every peer sees the same offer for migrations, so several use the same slots, and the serving router refuses the rest after their prompts have crossed.
