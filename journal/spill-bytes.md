@@ -38,7 +38,7 @@ Slower probes on links without recent requests came last, and were not timed alo
 - DEFLATE has a pooled writer without goroutines or channels. A shared zstd encoder has channels, which `testing/synctest` ties to one test.
 - A dictionary for the whole connection would also shrink offers and templates. It was rejected, because sizes on the wire would then reveal
   one client's text to another that can observe the link.
-- The lab's prompts have 12 random bits in 4 bytes, so they shrink by about half, as English does.
+- A 4.6 kB prompt of the lab shrinks 2.0 times, and English of that size 1.9 times. That costs 31-43 µs to compress, and 30 µs to decompress.
 
 ## Left
 
