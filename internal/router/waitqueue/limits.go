@@ -6,7 +6,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 )
 
-// In overload, new requests are refused at once while the oldest queued
+// In overload, new requests below high priority are refused at once while the oldest queued
 // one has waited for more than the timeout / overloadDelayDivisor.
 const overloadDelayDivisor = 4
 
@@ -78,6 +78,8 @@ func (q *Queue[Item]) isOverloaded(key Key, now time.Time) bool {
 		return false
 	case key.Priority != core.PriorityLow && q.IsShortagePlanned(key.Digest, now):
 		return q.lists[key].Len() >= q.limits.Length*int(timeout/q.limits.Timeout)
+	case key.Priority == core.PriorityHigh: // It takes the next free slot, so a delay shows no excess of its own.
+		return q.lists[key].Len() >= q.limits.Length
 	default:
 		return q.lists[key].Len() >= q.limits.Length || now.Sub(first.queuedAt) > timeout/overloadDelayDivisor
 	}

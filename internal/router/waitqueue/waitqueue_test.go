@@ -69,3 +69,12 @@ func TestRepeatedPutReplacesTheDeadline(t *testing.T) {
 	queue.Put(entry, 7, position, startTime)
 	require.Empty(t, queue.ListExpired(startTime.Add(2*time.Second)))
 }
+
+func TestHighPriorityIsRefusedOnlyByLength(t *testing.T) {
+	queue, highKey := New[int](testLimits), Key{Reason: Capacity, Priority: core.PriorityHigh, Digest: capacityKey.Digest}
+	for index := range testLimits.Length + 1 {
+		offset := time.Duration(index) * testLimits.Timeout / 3
+		isQueued := queue.Put(&Entry[int]{}, index, newPosition(highKey, offset), startTime.Add(offset))
+		require.Equal(t, index < testLimits.Length, isQueued)
+	}
+}
