@@ -2,6 +2,7 @@ package rawsocket
 
 import (
 	"errors"
+	"net/netip"
 	"syscall"
 )
 
@@ -21,3 +22,5 @@ func convertError(byteCount int, err error) (int, syscall.Errno) {
 }
 
 func getPeerWindow(uintptr) int { return 0 }
+
+func acceptDescriptor(uintptr) (descriptor int, source netip.Addr) { return -1, source }

@@ -1,6 +1,7 @@
 package rawsocket
 
 import (
+	"net/netip"
 	"syscall"
 	"unsafe"
 
@@ -32,4 +33,19 @@ func getPeerWindow(descriptor uintptr) int {
 		return 0
 	}
 	return int(info.Snd_wnd)
+}
+
+// acceptDescriptor returns a negative descriptor if no connection waits, or after an error.
+func acceptDescriptor(listener uintptr) (descriptor int, source netip.Addr) {
+	descriptor, address, err := syscall.Accept4(int(listener), syscall.SOCK_CLOEXEC|syscall.SOCK_NONBLOCK)
+	if err != nil {
+		return -1, source
+	}
+	switch address := address.(type) {
+	case *syscall.SockaddrInet4:
+		source = netip.AddrFrom4(address.Addr)
+	case *syscall.SockaddrInet6:
+		source = netip.AddrFrom16(address.Addr).Unmap()
+	}
+	return descriptor, source
 }
