@@ -81,10 +81,13 @@ func (g *Gate) IsOverloaded() bool {
 }
 
 // GetEstablishedCutoff returns the time before which connections count as established. It is constant during an overload.
-func (g *Gate) GetEstablishedCutoff() (cutoff time.Time, isOverloaded bool) {
+// isContended means that there is an overload, or that any work waits.
+func (g *Gate) GetEstablishedCutoff() (cutoff time.Time, isContended bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.queue.getEstablishedCutoff(time.Now())
+	now := time.Now()
+	g.queue.advanceCutoff(now)
+	return g.queue.establishedCutoff, g.queue.isInOverload(now) || g.queue.length > 0
 }
 
 // GetDelay returns the longest wait of any work that has no turn yet.
@@ -103,9 +106,11 @@ type Turn struct {
 
 // TakeTurn blocks until work of rank may run. ok is false if that took too long.
 func (g *Gate) TakeTurn(rank Rank) (_ Turn, ok bool) {
-	granted := g.startOrEnqueue(rank)
-	if granted != nil && !<-granted {
-		return Turn{}, false
+	if granted := g.startOrEnqueue(rank); granted != nil {
+		isGranted := <-granted
+		if !isGranted {
+			return Turn{}, false
+		}
 	}
 	return Turn{g, rank, time.Now()}, true
 }

@@ -44,6 +44,8 @@ const (
 	overloadGap = 3 * time.Second
 	// establishedAge covers the time from the first connections of a surge to its first delay.
 	establishedAge = 2 * time.Second
+	// cutoffStep is the least time between two changes of the cutoff, each of which makes the caller count its connections.
+	cutoffStep = time.Second
 	// intervalSmoothing is the divisor of the moving average of the time between turns.
 	intervalSmoothing = 16
 )
@@ -66,8 +68,10 @@ type rankQueue struct {
 type queue struct {
 	ranks  [rankCount]rankQueue
 	length int
-	// overloadedSince and delayedAt are the first and the latest long wait of the latest overload.
-	overloadedSince, delayedAt time.Time
+	// delayedAt is the time of the latest long wait.
+	delayedAt time.Time
+	// establishedCutoff advances in steps of cutoffStep, and not during an overload.
+	establishedCutoff time.Time
 }
 
 func (q *queue) hasWaiter(rank Rank) bool { return len(q.ranks[rank].waiters) > 0 }
@@ -107,11 +111,12 @@ func (q *queue) hasShortDelay(rank Rank, now time.Time) bool {
 	return len(own.waiters) < burstCount || delay <= longWait || predictedDelay <= burstDelay
 }
 
-func (q *queue) getEstablishedCutoff(now time.Time) (cutoff time.Time, isOverloaded bool) {
-	if now.Sub(q.delayedAt) < overloadGap {
-		return q.overloadedSince.Add(-establishedAge), true
+func (q *queue) isInOverload(now time.Time) bool { return now.Sub(q.delayedAt) < overloadGap }
+
+func (q *queue) advanceCutoff(now time.Time) {
+	if !q.isInOverload(now) && now.Sub(q.establishedCutoff) >= establishedAge+cutoffStep {
+		q.establishedCutoff = now.Add(-establishedAge)
 	}
-	return now.Add(-establishedAge), false
 }
 
 func (q *queue) push(rank Rank, now time.Time) <-chan bool {
@@ -143,9 +148,7 @@ func (q *queue) expireWaiters(now time.Time) {
 	if q.getDelay(RankLow, now) <= longWait {
 		return
 	}
-	if now.Sub(q.delayedAt) >= overloadGap {
-		q.overloadedSince = now
-	}
+	q.advanceCutoff(now)
 	q.delayedAt = now
 	for rank := range rankCount {
 		own := &q.ranks[rank]

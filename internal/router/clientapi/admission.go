@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -43,17 +42,18 @@ func (s *Server) rankRequest(request *http.Request, priority core.Priority, sour
 		return admission.RankHigh
 	case request.ContentLength >= int64(largeBodyStart) || request.Header.Get("Content-Encoding") != "":
 		return admission.RankLargeBody
-	case s.established.isEstablished(source):
-		return admission.RankNormal
-	default:
-		return admission.RankNewClient
 	}
+	isEstablished := s.established.tryEstablish(source)
+	if isEstablished {
+		return admission.RankNormal
+	}
+	return admission.RankNewClient
 }
 
 // rankReads makes the rest of an HTTP/1.1 body arrive in turns of rank.
 func (s *Server) rankReads(request *http.Request, source *socket, rank admission.Rank) {
 	if request.ProtoMajor == 1 {
-		source.readGate, source.rank = s.gate, rank
+		source.readGate, source.rank, source.bodySize = s.gate, rank, 0
 	}
 }
 
@@ -84,35 +84,35 @@ func (s *Server) admitConnection(hasCredit bool) (rank admission.Rank, isAdmitte
 		return admission.RankEstablishedHandshake, true
 	case s.gate.Refusals.IsExhausted() && s.gate.IsOverloaded():
 		return 0, false
-	case s.options.TLS == nil || s.gate.Admit(admission.RankHandshake):
-		return admission.RankHandshake, true
-	default:
-		return admission.RankHigh, s.reservedHandshakes.Allow()
 	}
+	isAdmitted = s.options.TLS == nil || s.gate.Admit(admission.RankHandshake)
+	if isAdmitted {
+		return admission.RankHandshake, true
+	}
+	return admission.RankHigh, s.reservedHandshakes.Allow()
 }
 
 // rejectConnection blocks the accept loop if rejections exceed their share. The kernel's queue then holds or drops the rest.
-func (s *Server) rejectConnection(conn net.Conn) {
-	pacer := s.gate.TLSRejections
-	if s.options.TLS == nil {
-		pacer = s.gate.PlaintextRejections
-		_, _ = io.WriteString(conn, s.plaintextRejection) // A new socket's buffer is empty.
+func (s *Server) rejectConnection(pending rawsocket.Pending) {
+	pacer, response := s.gate.PlaintextRejections, s.plaintextRejection
+	if s.options.TLS != nil {
+		pacer, response = s.gate.TLSRejections, nil
 	}
-	_ = conn.Close()
+	pending.Reject(response)
 	s.options.Usage.RecordRejectedConnection(codeOverloaded)
 	time.Sleep(pacer.Charge(rejectionCost))
 }
 
-func encodeRejection() string {
+func encodeRejection() []byte {
 	refusal, header := newOverloadError(), http.Header{}
 	body := refusal.encodeResponse(header)
 	header.Del("Retry-After-Ms") // Every client would get the same value.
-	var encoded strings.Builder
+	var encoded bytes.Buffer
 	_ = (&http.Response{
 		StatusCode: refusal.status, ProtoMajor: 1, ProtoMinor: 1, Header: header, Close: true,
 		ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
 	}).Write(&encoded)
-	return encoded.String()
+	return encoded.Bytes()
 }
 
 // withHandshakeTurns returns a copy of config whose handshakes wait for a turn once the
@@ -122,11 +122,13 @@ func (s *Server) withHandshakeTurns(config *tls.Config) *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		source, hasTurn := findSocket(hello.Conn), false
 		// The overload may have become known after the accept.
-		if source.rank == admission.RankHandshake && s.established.isEstablished(source) {
+		isPromoted := source.rank == admission.RankHandshake && s.established.tryEstablish(source)
+		if isPromoted {
 			source.rank = admission.RankEstablishedHandshake
 		}
 		// One pass of the accept loop can admit more than the queue holds. Credits have their own bound.
-		if source.hasCredit.Load() || s.gate.Admit(source.rank) {
+		isAdmitted := source.hasCredit.Load() || s.gate.Admit(source.rank)
+		if isAdmitted {
 			source.handshakeTurn, hasTurn = s.gate.TakeTurn(source.rank)
 		}
 		if !hasTurn || rawsocket.PeekInput(source) == rawsocket.InputClosed {

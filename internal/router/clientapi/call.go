@@ -126,7 +126,8 @@ func (c *call) describeUsage(failure *apiError) usage.Request {
 func (s *Server) recordOutcome(call *call, failure *apiError) {
 	request, level := call.describeUsage(failure), slog.LevelDebug
 	s.options.Usage.RecordRequest(request)
-	if request.Outcome == traffic.OutcomeFailed && s.warningLimiter.Allow() {
+	needsWarning := request.Outcome == traffic.OutcomeFailed && s.warningLimiter.Allow()
+	if needsWarning {
 		level = slog.LevelWarn
 	}
 	if !s.options.Logger.Enabled(context.Background(), level) {

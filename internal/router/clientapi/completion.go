@@ -19,7 +19,8 @@ const headerMinEpoch = "Gulmora-Min-Epoch"
 func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandler {
 	return func(writer http.ResponseWriter, request *http.Request, call *call, key apikey.Key) *apiError {
 		rank := s.rankRequest(request, key.Priority, call.source)
-		if !s.gate.Admit(rank) {
+		isAdmitted := s.gate.Admit(rank)
+		if !isAdmitted {
 			return newOverloadError()
 		}
 		s.rankReads(request, call.source, rank)

@@ -1,7 +1,7 @@
 package clientapi
 
 import (
-	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -18,46 +18,41 @@ type establishedClients struct {
 	sockets *socketSet
 
 	mutex sync.Mutex
-	// creditCounts has the further connections of each address in the overload that has this cutoff.
+	// creditCounts has the further connections of each address, for as long as the gate has this cutoff.
 	cutoff       time.Time
-	creditCounts map[string]int
+	creditCounts map[netip.Addr]int
 }
 
-// isEstablished reports whether source predates the present overload, or has a credit of its address.
-func (c *establishedClients) isEstablished(source *socket) bool {
+// tryEstablish gives source a credit of its address, unless it has one or predates the present overload.
+func (c *establishedClients) tryEstablish(source *socket) (isEstablished bool) {
 	cutoff, _ := c.gate.GetEstablishedCutoff()
 	if source.acceptedAt.Before(cutoff) || source.hasCredit.Load() {
 		return true
 	}
-	source.hasCredit.Store(c.takeCredit(source))
+	source.hasCredit.Store(c.takeCredit(source.address))
 	return source.hasCredit.Load()
 }
 
-// takeCredit returns false outside an overload.
-func (c *establishedClients) takeCredit(conn net.Conn) bool {
-	cutoff, isOverloaded := c.gate.GetEstablishedCutoff()
-	if !isOverloaded {
+// takeCredit returns false while the gate is idle. It does not wait for an overload to be
+// measured, because the handshakes that are queued by then would starve behind the later ones.
+func (c *establishedClients) takeCredit(address netip.Addr) bool {
+	cutoff, isContended := c.gate.GetEstablishedCutoff()
+	if !isContended {
 		return false
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !cutoff.Equal(c.cutoff) {
-		c.cutoff, c.creditCounts = cutoff, map[string]int{}
+		c.cutoff, c.creditCounts = cutoff, map[netip.Addr]int{}
 		for _, open := range c.sockets.listSockets() {
 			if open.acceptedAt.Before(cutoff) {
-				c.creditCounts[getSourceHost(open)] += creditsPerConnection
+				c.creditCounts[open.address] += creditsPerConnection
 			}
 		}
 	}
-	host := getSourceHost(conn)
-	if c.creditCounts[host] == 0 {
+	if c.creditCounts[address] == 0 {
 		return false
 	}
-	c.creditCounts[host]--
+	c.creditCounts[address]--
 	return true
-}
-
-func getSourceHost(conn net.Conn) string {
-	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // A TCP address has a port.
-	return host
 }

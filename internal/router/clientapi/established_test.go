@@ -1,8 +1,10 @@
 package clientapi
 
 import (
-	"net"
+	"net/netip"
+	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,13 +12,6 @@ import (
 	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/router/admission"
 )
-
-type addressedConn struct {
-	net.Conn
-	host string
-}
-
-func (c addressedConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.host), Port: 1} }
 
 // overloadGate makes one turn wait for 200 ms.
 func overloadGate(gate *admission.Gate) {
@@ -38,28 +33,52 @@ func TestAddressGetsCreditsForItsConnectionsInEachOverload(t *testing.T) {
 		sockets, err := newSocketSet(DefaultLimits())
 		require.NoError(t, err)
 		clients := establishedClients{gate: gate, sockets: sockets}
-		known, unknown := addressedConn{host: "192.0.2.1"}, addressedConn{host: "192.0.2.2"}
-		earlier := sockets.addSocket(known)
-		sockets.addSocket(known)
+		known, unknown := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+		earlier := sockets.addSocket(nil, known)
+		sockets.addSocket(nil, known)
 		time.Sleep(5 * time.Second)
 		require.False(t, clients.takeCredit(known))
 
 		overloadGate(gate)
-		require.True(t, clients.isEstablished(earlier))
-		surge := sockets.addSocket(unknown)
-		require.False(t, clients.isEstablished(surge))
-		credited := sockets.addSocket(known)
+		require.True(t, clients.tryEstablish(earlier))
+		surge := sockets.addSocket(nil, unknown)
+		require.False(t, clients.tryEstablish(surge))
+		credited := sockets.addSocket(nil, known)
 		for range 3 {
-			require.True(t, clients.isEstablished(credited))
+			require.True(t, clients.tryEstablish(credited))
 		}
 		for range 2*creditsPerConnection - 1 {
 			require.True(t, clients.takeCredit(known))
 		}
-		require.False(t, clients.isEstablished(sockets.addSocket(known)))
+		require.False(t, clients.tryEstablish(sockets.addSocket(nil, known)))
 
 		time.Sleep(5 * time.Second)
 		overloadGate(gate)
-		require.True(t, clients.isEstablished(surge))
+		require.True(t, clients.tryEstablish(surge))
 		require.True(t, clients.takeCredit(unknown))
+	})
+}
+
+func TestHandshakeThatWaitsBeforeAnOverloadIsMeasuredGetsACredit(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		gate := admission.NewGate(func() time.Duration { return 0 })
+		sockets, err := newSocketSet(DefaultLimits())
+		require.NoError(t, err)
+		clients, known := establishedClients{gate: gate, sockets: sockets}, netip.MustParseAddr("192.0.2.1")
+		sockets.addSocket(nil, known)
+		time.Sleep(5 * time.Second)
+		go func() { _ = gate.Run(t.Context()) }()
+		for range runtime.GOMAXPROCS(0) + 2 {
+			go func() {
+				turn, _ := gate.TakeTurn(admission.RankNormal)
+				time.Sleep(time.Millisecond)
+				turn.End()
+			}()
+		}
+		synctest.Wait()
+		require.False(t, gate.IsOverloaded())
+		require.True(t, clients.takeCredit(known))
+		require.False(t, clients.takeCredit(netip.MustParseAddr("192.0.2.2")))
+		time.Sleep(time.Second)
 	})
 }

@@ -55,11 +55,11 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 		if refusal == nil {
 			return
 		}
+		s.rankReads(request, call.source, admission.RankLow)
 		// A refusal for any other cause costs as much, and then competes with admitted work.
 		if refusal.Code == codeOverloaded || s.gate.IsOverloaded() {
 			s.paceRefusal(writer.Header(), request)
 		}
-		s.rankReads(request, call.source, admission.RankLow)
 		s.refuseCall(writer, call, refusal)
 	}
 }

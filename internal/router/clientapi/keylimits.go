@@ -62,7 +62,8 @@ func (l *keyLimits) takeTokenLocked(key apikey.Key) *apiError {
 		l.limiters[key.Name] = limiter
 	}
 	now := time.Now()
-	if limiter.AllowN(now, 1) {
+	isAllowed := limiter.AllowN(now, 1)
+	if isAllowed {
 		return nil
 	}
 	refusal := newAPIError(http.StatusTooManyRequests, codeRateLimit, "the API key is limited to %v requests a second", key.RequestsPerSecond)

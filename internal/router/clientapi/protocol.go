@@ -54,7 +54,10 @@ func (s *Server) recordHandshakeFailure(failed *socket, err error) {
 	}
 	if errors.Is(err, errHandshakeRefused) {
 		s.options.Usage.RecordRejectedConnection(codeOverloaded)
-	} else if s.warningLimiter.Allow() {
+		return
+	}
+	mayLog := s.warningLimiter.Allow()
+	if mayLog {
 		s.options.Logger.Info("TLS handshake failed", "client", failed.RemoteAddr().String(), "error", err)
 	}
 }

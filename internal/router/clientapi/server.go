@@ -78,7 +78,7 @@ type Server struct {
 	gate               *admission.Gate
 	reservedHandshakes *rate.Limiter
 	// plaintextRejection is a whole HTTP/1.1 response.
-	plaintextRejection string
+	plaintextRejection []byte
 	sockets            *socketSet
 	established        establishedClients
 
@@ -163,12 +163,12 @@ func (s *Server) newHTTP2Server(handler http.Handler) *http2server.Server {
 
 func (s *Server) acceptConnections(ctx context.Context, listener net.Listener) {
 	retry := backoff.Backoff{Min: 5 * time.Millisecond, Max: time.Second}
-	for {
-		conn, err := listener.Accept()
+	for acceptor := rawsocket.NewAcceptor(listener); ; {
+		pending, err := acceptor.Accept()
 		switch {
 		case err == nil:
 			retry.Reset()
-			s.startConnection(ctx, conn)
+			s.startConnection(ctx, pending)
 		case ctx.Err() != nil:
 			return
 		default:
@@ -178,14 +178,19 @@ func (s *Server) acceptConnections(ctx context.Context, listener net.Listener) {
 	}
 }
 
-func (s *Server) startConnection(ctx context.Context, conn net.Conn) {
-	hasCredit := s.established.takeCredit(conn)
+func (s *Server) startConnection(ctx context.Context, pending rawsocket.Pending) {
+	hasCredit := s.established.takeCredit(pending.Source)
 	handshakeRank, isAdmitted := s.admitConnection(hasCredit)
 	if !isAdmitted || s.sockets.isFull() {
-		s.rejectConnection(conn)
+		s.rejectConnection(pending)
 		return
 	}
-	accepted := s.sockets.addSocket(conn)
+	conn, err := pending.Open()
+	if err != nil {
+		s.options.Logger.Debug("accepted connection failed", "client", pending.Source, "error", err)
+		return
+	}
+	accepted := s.sockets.addSocket(conn, pending.Source)
 	accepted.hasCredit.Store(hasCredit)
 	if s.options.TLS != nil {
 		accepted.rank = handshakeRank

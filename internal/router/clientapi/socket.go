@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math"
+	"net/netip"
 	"os"
 	"runtime"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/net/rawsocket"
 	"github.com/gulmora/gulmora/internal/router/admission"
 )
@@ -38,6 +40,8 @@ type socket struct {
 	// hasTimedOut means that the socket closed because the client did not read.
 	hasTimedOut atomic.Bool
 
+	// address is the client's.
+	address    netip.Addr
 	acceptedAt time.Time
 	// hasCredit means that the socket counts as established, whatever its age.
 	hasCredit atomic.Bool
@@ -51,6 +55,8 @@ type socket struct {
 	readGate *admission.Gate
 	// unyieldedSize is the bytes read since the last yield.
 	unyieldedSize int
+	// bodySize is the bytes read since rank was set.
+	bodySize units.Bytes
 }
 
 // yieldSize is about 0.2 ms of reading. Each large upload would otherwise keep its processor for 10 ms.
@@ -64,13 +70,14 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		s.yield()
 	}
 	byteCount, err := s.Conn.Read(buffer[:min(len(buffer), yieldSize)])
-	s.unyieldedSize += byteCount
+	s.unyieldedSize, s.bodySize = s.unyieldedSize+byteCount, s.bodySize+units.Bytes(byteCount)
 	return byteCount, err
 }
 
-// yield continues even without a turn, because the body has a timeout of its own.
+// yield takes no turn within maxDiscardedSize of a body, which would wait in the queue twice.
+// It continues even without a turn, because the body has a timeout of its own.
 func (s *socket) yield() {
-	if s.readGate == nil {
+	if s.readGate == nil || s.bodySize <= maxDiscardedSize {
 		runtime.Gosched()
 		return
 	}

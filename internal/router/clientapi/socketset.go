@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"syscall"
@@ -45,8 +46,8 @@ func newSocketSet(limits Limits) (*socketSet, error) {
 // isFull reports whether a further connection must close at once.
 func (s *socketSet) isFull() bool { return s.countSockets() >= s.limit+excessConnectionCount }
 
-func (s *socketSet) addSocket(conn net.Conn) *socket {
-	accepted := &socket{set: s, acceptedAt: time.Now()}
+func (s *socketSet) addSocket(conn net.Conn, address netip.Addr) *socket {
+	accepted := &socket{set: s, address: address, acceptedAt: time.Now()}
 	accepted.Init(conn)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
