@@ -364,7 +364,7 @@ type SiteReport struct {
 	// Workers that were heard from within 2 s. Omitted from a renewal if the
 	// leader already has them.
 	Workers []*WorkerReport `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
-	// Occupied slots of those workers, whichever router opened the streams.
+	// Occupied slots of those workers, whichever router opened the streams. Low priority does not count.
 	ActiveStreams int64 `protobuf:"varint,2,opt,name=active_streams,json=activeStreams,proto3" json:"active_streams,omitempty"`
 	// Wide-area bytes that workers have received while connected to this router process, by sending site.
 	ReceivedBytes map[string]int64 `protobuf:"bytes,3,rep,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`

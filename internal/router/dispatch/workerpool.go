@@ -85,13 +85,16 @@ func (p *workerPool) chooseLastResort(request *slotRequest) placement {
 	})
 }
 
-// chooseWorker prefers a free slot to one that it must preempt.
+// chooseWorker prefers a free slot to one that it must preempt. During a rollout it ignores low priority,
+// which would otherwise keep prefills from idle engines and spread the streams that must be packed.
 func (p *workerPool) chooseWorker(request *slotRequest, isEligible func(*worker) bool) placement {
 	if request.purpose == spill.PurposeLowPriority {
 		return p.chooseIdleWorker(request, isEligible)
 	}
-	if chosen := p.chooseInView(request, viewFree, isEligible); chosen.upstream != nil || chosen.isBusy {
-		return chosen
+	if !p.areDrainsAssigned {
+		if chosen := p.chooseInView(request, viewFree, isEligible); chosen.upstream != nil {
+			return chosen
+		}
 	}
 	return p.chooseInView(request, viewPreemptible, isEligible)
 }
@@ -248,7 +251,7 @@ func (p *workerPool) completeReport(report *controlv1.SiteReport, now time.Time)
 			continue
 		}
 		report.Workers = append(report.Workers, listed.status.GetReport())
-		report.ActiveStreams += int64(listed.getLoad())
+		report.ActiveStreams += int64(listed.getOccupiedSlotCount(viewPreemptible))
 		if listed.status.GetEngineStalled() {
 			report.StalledWorkers = append(report.StalledWorkers, string(listed.member.Name))
 		}
