@@ -92,8 +92,11 @@ func (g *Generator) runArrivals(ctx context.Context, random *rand.Rand, getRate 
 	for ctx.Err() == nil {
 		hasArrival := process.advance()
 		scheduledAt := startedAt.Add(process.elapsed)
-		if delay := scheduledAt.Sub(g.clock.now()); delay > 0 && backoff.Sleep(ctx, delay) != nil {
-			return
+		if delay := scheduledAt.Sub(g.clock.now()); delay > 0 {
+			err := backoff.Sleep(ctx, delay)
+			if err != nil {
+				return
+			}
 		}
 		if hasArrival {
 			handleArrival(scheduledAt)
@@ -117,7 +120,8 @@ func (g *Generator) sampleRequest(random *rand.Rand, mix requestMix, home *site,
 	if class.DistinctCount > 0 {
 		bodyRandom = rand.New(rand.NewPCG(g.config.Seed, random.Uint64N(uint64(class.DistinctCount))))
 	}
-	if random.Float64() < g.config.Clients.HopFraction && len(g.sites) > 1 {
+	hopsSites := random.Float64() < g.config.Clients.HopFraction && len(g.sites) > 1
+	if hopsSites {
 		sampled.site = g.sites[(home.index+1+random.IntN(len(g.sites)-1))%len(g.sites)]
 	}
 	sampled.Request = history.Request{
@@ -134,12 +138,14 @@ func (g *Generator) sampleRequest(random *rand.Rand, mix requestMix, home *site,
 		MaxTokens:    class.OutputTokens.sampleTokenCount(bodyRandom),
 		IsUnstreamed: class.IsUnstreamed,
 	}
-	if fraction := g.config.ClientIDs.Fraction; fraction > 0 && random.Float64() < fraction {
+	hasClientID := g.config.ClientIDs.Fraction > 0 && random.Float64() < g.config.ClientIDs.Fraction
+	if hasClientID {
 		sampled.Client = history.ClientID(1 + g.clientWeights.sampleIndex(random))
 	}
 	if !class.IsUnstreamed {
 		sampled.firstTokenTimeout = g.config.Clients.FirstTokenTimeout
-		if random.Float64() < g.config.Clients.CancelFraction {
+		isCanceled := random.Float64() < g.config.Clients.CancelFraction
+		if isCanceled {
 			sampled.cancelTokenCount = 1 + random.IntN(sampled.MaxTokens)
 		}
 	}
@@ -166,8 +172,8 @@ func (g *Generator) runProbe(ctx context.Context, probeIndex int, send func(*req
 			MaxTokens:   1,
 			IsProbe:     true,
 		}})
-		if outcome.IsFailure() && backoff.Sleep(ctx, probeFailureDelay) != nil {
-			return
+		if outcome.IsFailure() {
+			_ = backoff.Sleep(ctx, probeFailureDelay) // The loop checks ctx.
 		}
 	}
 }

@@ -29,7 +29,8 @@ func sampleGamma(random *rand.Rand, shape float64) float64 {
 		normal := random.NormFloat64()
 		root := 1 + normal/math.Sqrt(9*offset)
 		cube := root * root * root
-		if cube > 0 && math.Log(random.Float64()) < normal*normal/2+offset*(1-cube+math.Log(cube)) {
+		isAccepted := cube > 0 && math.Log(random.Float64()) < normal*normal/2+offset*(1-cube+math.Log(cube))
+		if isAccepted {
 			return offset * cube
 		}
 	}

@@ -115,10 +115,13 @@ func newEndpoint(rawURL string, tlsConfig *tls.Config, usesHTTP2 bool) (*endpoin
 func (e *endpoint) runHealthChecks(ctx context.Context, interval time.Duration) {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: e.tlsConfig}, Timeout: max(interval, minHealthCheckTimeout)}
 	defer client.CloseIdleConnections()
-	for interval > 0 && backoff.Sleep(ctx, interval) == nil {
-		if isReady := e.checkReadiness(ctx, client); ctx.Err() == nil {
-			e.isWithdrawn.Store(!isReady)
+	for interval > 0 {
+		_ = backoff.Sleep(ctx, interval) // The check fails at once after ctx has ended.
+		isReady := e.checkReadiness(ctx, client)
+		if ctx.Err() != nil {
+			return
 		}
+		e.isWithdrawn.Store(!isReady)
 	}
 }
 

@@ -41,7 +41,8 @@ func (s *site) isWithdrawn() bool {
 func (s *site) observeLocalEpoch(epoch core.Epoch) {
 	for {
 		highest := s.highestLocalEpoch.Load()
-		if uint64(epoch) <= highest || s.highestLocalEpoch.CompareAndSwap(highest, uint64(epoch)) {
+		isRecorded := uint64(epoch) <= highest || s.highestLocalEpoch.CompareAndSwap(highest, uint64(epoch))
+		if isRecorded {
 			return
 		}
 	}

@@ -70,7 +70,7 @@ type Reservation struct {
 // HasSubnets reports whether the host accepts all of 127.0.0.0/8, as Linux
 // does and macOS does not.
 func HasSubnets() bool {
-	return isFree(netip.MustParseAddrPort("127.1.0.1:0"))
+	return probePort(netip.MustParseAddrPort("127.1.0.1:0"))
 }
 
 // Reserve reserves portCount ports for each of machineCount machines. With
@@ -146,14 +146,15 @@ func isBlockFree(lock netip.AddrPort, portCount int) bool {
 
 func arePortsFree(lock netip.AddrPort, portCount int) bool {
 	for offset := range uint16(portCount) {
-		if !isFree(netip.AddrPortFrom(lock.Addr(), lock.Port()+1+offset)) {
+		isFree := probePort(netip.AddrPortFrom(lock.Addr(), lock.Port()+1+offset))
+		if !isFree {
 			return false
 		}
 	}
 	return true
 }
 
-func isFree(address netip.AddrPort) bool {
+func probePort(address netip.AddrPort) (isFree bool) {
 	listener, err := listen(address)
 	return err == nil && listener.Close() == nil
 }

@@ -84,7 +84,8 @@ func Parse(content PEM) (*Credentials, error) {
 
 func (c *Credentials) parseMaterial(contents [][]byte) (material, error) {
 	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(contents[0]) {
+	hasCertificate := authorities.AppendCertsFromPEM(contents[0])
+	if !hasCertificate {
 		return material{}, errors.New("the CA file has no PEM certificate")
 	}
 	keyPair, err := tls.X509KeyPair(contents[1], contents[2])

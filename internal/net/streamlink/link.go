@@ -94,7 +94,8 @@ func (l *link) SendSuspects(updates *workerv1.SuspectUpdates) {
 
 // Flush sends all queued events in one frame, without waiting for the write.
 func (l *link) Flush() {
-	if l.needsFlush.Load() && l.needsFlush.Swap(false) {
+	hasEvents := l.needsFlush.Load() && l.needsFlush.Swap(false)
+	if hasEvents {
 		l.flushSignal.Notify()
 	}
 }

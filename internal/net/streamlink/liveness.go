@@ -94,7 +94,9 @@ func (l *link) monitorPeer(ctx context.Context) error {
 		case <-time.After(checkTime.Sub(now)):
 		}
 		sincePing += interval
-		if sinceWrite += interval; l.hasWritten.Swap(false) {
+		sinceWrite += interval
+		hasWritten := l.hasWritten.Swap(false)
+		if hasWritten {
 			sinceWrite = interval
 		}
 		isPingDue := sincePing >= pingInterval || checkTime.Equal(checkTime.Truncate(pingInterval))

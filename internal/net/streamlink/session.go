@@ -66,7 +66,8 @@ func (s *Session) SetLoad(streamCount int) { s.SetLoads(streamCount, 0) }
 // SetLoads is SetLoad with the part of the streams that has low priority, for PeerPreemptibleLoad.
 func (s *Session) SetLoads(streamCount, preemptibleCount int) {
 	s.localLoad.Store(uint32(min(preemptibleCount, maxPreemptibleLoad))<<loadBitCount | uint32(min(streamCount, maxLoad)))
-	if s.loadFlushScheduled.CompareAndSwap(false, true) {
+	needsTimer := s.loadFlushScheduled.CompareAndSwap(false, true)
+	if needsTimer {
 		time.AfterFunc(loadFlushDelay, s.flushLoad)
 	}
 }

@@ -129,7 +129,8 @@ func (s *batchingSocket) Read(destination []byte) (count int, err error) {
 		s.unread, s.hasBacklog = s.readBuffer[:count], count == batchBytes
 	}
 	count = copy(destination, s.unread)
-	if s.unread = s.unread[count:]; len(s.unread) == 0 {
+	s.unread = s.unread[count:]
+	if len(s.unread) == 0 {
 		batchPool.Put(s.readBuffer)
 		s.readBuffer, s.unread = nil, nil
 	}

@@ -58,7 +58,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return c.Conn.Read(buffer)
 	}
 	byteCount := copy(buffer, c.unread)
-	if c.unread = c.unread[byteCount:]; len(c.unread) == 0 {
+	c.unread = c.unread[byteCount:]
+	if len(c.unread) == 0 {
 		c.unread = nil
 	}
 	return byteCount, nil
@@ -77,7 +78,8 @@ func (c *connection) serveRequests() {
 			c.setReadTimeout(options.IdleTimeout)
 			hasRequest = c.waitForRequest()
 		case outcomeDetached:
-			if hasRequest = c.watchStream(); !hasRequest {
+			hasRequest = c.watchStream()
+			if !hasRequest {
 				c.discardInput()
 			}
 		case outcomeHTTP2:
@@ -98,7 +100,8 @@ func (c *connection) serveRequests() {
 // RFC 9112 recommends, it skips empty lines before that.
 func (c *connection) waitForRequest() bool {
 	for range maxLeadingLineEndSize + 1 {
-		if c.unread = bytes.TrimLeft(c.unread, lineEnd); len(c.unread) > 0 {
+		c.unread = bytes.TrimLeft(c.unread, lineEnd)
+		if len(c.unread) > 0 {
 			break
 		}
 		if byteCount, _ := c.Conn.Read(c.firstByte[:]); byteCount == 0 {

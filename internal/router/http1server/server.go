@@ -100,7 +100,8 @@ func (s *Server) runHandlers(c *connection) {
 // waitForConnection returns nil if the calling handler goroutine must exit.
 func (s *Server) waitForConnection() *connection {
 	defer s.idleHandlerCount.Add(-1)
-	if s.idleHandlerCount.Add(1) > s.maxIdleHandlerCount {
+	idleCount := s.idleHandlerCount.Add(1)
+	if idleCount > s.maxIdleHandlerCount {
 		return nil
 	}
 	select {

@@ -47,7 +47,8 @@ func (s *Stream) WriteHeader(status int, header http.Header) {
 	head := strconv.AppendInt(append(s.head.Data, "HTTP/1.1 "...), int64(status), 10)
 	head = append(append(head, ' '), http.StatusText(status)...)
 	head = time.Now().UTC().AppendFormat(append(head, lineEnd+"Date: "...), http.TimeFormat+lineEnd)
-	if s.isChunked = s.supportsChunks && header.Get("Content-Length") == ""; s.isChunked {
+	s.isChunked = s.supportsChunks && header.Get("Content-Length") == ""
+	if s.isChunked {
 		head = append(head, "Transfer-Encoding: chunked"+lineEnd...)
 	}
 	if header.Get("Connection") == "close" {
@@ -76,7 +77,8 @@ func (s *Stream) GetBacklogSize() int { return s.conn.GetBacklogSize() }
 
 func (s *Stream) sendBody(body []byte, isEnd bool) {
 	buffer := s.head
-	if s.head = nil; buffer == nil {
+	s.head = nil
+	if buffer == nil {
 		buffer = bufferpool.Acquire()
 	}
 	output := buffer.Data

@@ -32,7 +32,8 @@ func (w *receiveWindow) consumeBytes(size int) (isWithinWindow bool) {
 
 // releaseBytes sends one WINDOW_UPDATE for each quarter of the window.
 func (w *receiveWindow) releaseBytes(size int, framer *http2.Framer, streamID uint32) {
-	if w.releasedSize += size; w.releasedSize >= receiveWindowSize/4 {
+	w.releasedSize += size
+	if w.releasedSize >= receiveWindowSize/4 {
 		_ = framer.WriteWindowUpdate(streamID, uint32(w.releasedSize))
 		w.usedSize, w.releasedSize = w.usedSize-w.releasedSize, 0
 	}
@@ -126,11 +127,20 @@ func (b *requestBody) discardData() {
 	b.setError(errStreamClosed)
 }
 
+func (b *requestBody) receiveFrame(frame *http2.DataFrame) error {
+	isWithinWindow := b.window.consumeBytes(int(frame.Length))
+	if !isWithinWindow {
+		return newStreamError(b.stream.id, http2.ErrCodeFlowControl)
+	}
+	return b.appendData(frame.Data(), frame.StreamEnded())
+}
+
 // appendData buffers nothing if it returns an error.
 func (b *requestBody) appendData(data []byte, isEnd bool) error {
 	if b.stream.isResponseSent {
 		b.isComplete = isEnd
-		if b.releaseWindows(len(data)); isEnd {
+		b.releaseWindows(len(data))
+		if isEnd {
 			b.stream.close()
 		}
 		return nil
@@ -154,18 +164,18 @@ func (c *connection) releaseWindow(size int) { c.receiveWindow.releaseBytes(size
 
 func (c *connection) handleData(frame *http2.DataFrame) error {
 	stream, err := c.findStream(frame.StreamID)
-	paddedSize := int(frame.Length)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case !c.receiveWindow.consumeBytes(paddedSize):
+	}
+	paddedSize := int(frame.Length)
+	isWithinWindow := c.receiveWindow.consumeBytes(paddedSize)
+	switch {
+	case !isWithinWindow:
 		return errFlowControl
 	case stream == nil || stream.body.isComplete:
 		err = newStreamError(frame.StreamID, http2.ErrCodeStreamClosed)
-	case !stream.body.window.consumeBytes(paddedSize):
-		err = newStreamError(frame.StreamID, http2.ErrCodeFlowControl)
 	default:
-		err = stream.body.appendData(frame.Data(), frame.StreamEnded())
+		err = stream.body.receiveFrame(frame)
 	}
 	if err != nil {
 		c.releaseWindow(paddedSize)

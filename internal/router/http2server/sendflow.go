@@ -80,7 +80,8 @@ func (c *connection) sendQueuedData() {
 		stream := c.sendQueue.Front().Value.(*Stream)
 		c.sendQueue.MoveToBack(stream.queueElement)
 		data := stream.unsent[:min(len(stream.unsent), stream.getSendableSize())]
-		if stream.unsent = stream.unsent[len(data):]; len(stream.unsent) == 0 {
+		stream.unsent = stream.unsent[len(data):]
+		if len(stream.unsent) == 0 {
 			stream.unsent = nil
 		}
 		stream.recordProgress()
@@ -91,7 +92,8 @@ func (c *connection) sendQueuedData() {
 
 func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {
 	if frame.StreamID == 0 {
-		if c.sendWindow += int(frame.Increment); c.sendWindow > maxWindowSize {
+		c.sendWindow += int(frame.Increment)
+		if c.sendWindow > maxWindowSize {
 			return errFlowControl
 		}
 	} else {
@@ -99,7 +101,8 @@ func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {
 		if stream == nil {
 			return err
 		}
-		if stream.windowOffset += int(frame.Increment); stream.getSendWindow() > maxWindowSize {
+		stream.windowOffset += int(frame.Increment)
+		if stream.getSendWindow() > maxWindowSize {
 			return newStreamError(stream.id, http2.ErrCodeFlowControl)
 		}
 		stream.updateSendQueue()
