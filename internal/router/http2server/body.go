@@ -12,32 +12,7 @@ import (
 	"golang.org/x/net/http2"
 )
 
-// receiveWindowSize is the window of a connection and of each stream. It bounds
-// the bytes of a connection's request bodies that handlers have not read.
-const receiveWindowSize = 1 << 20
-
 var errStreamClosed = errors.New("the HTTP/2 stream is closed")
-
-// receiveWindow is the flow control of what a client sends. The zero value is a full window.
-type receiveWindow struct {
-	// usedSize counts the received bytes that no WINDOW_UPDATE has returned.
-	// releasedSize is the part of them that is no longer buffered.
-	usedSize, releasedSize int
-}
-
-func (w *receiveWindow) consumeBytes(size int) (isWithinWindow bool) {
-	w.usedSize += size
-	return w.usedSize <= receiveWindowSize
-}
-
-// releaseBytes sends one WINDOW_UPDATE for each quarter of the window.
-func (w *receiveWindow) releaseBytes(size int, framer *http2.Framer, streamID uint32) {
-	w.releasedSize += size
-	if w.releasedSize >= receiveWindowSize/4 {
-		_ = framer.WriteWindowUpdate(streamID, uint32(w.releasedSize))
-		w.usedSize, w.releasedSize = w.usedSize-w.releasedSize, 0
-	}
-}
 
 // requestBody is the receiving half of a stream, and its http.Request.Body.
 type requestBody struct {
@@ -50,9 +25,11 @@ type requestBody struct {
 	isComplete bool
 	// needsContinue means that the client waits for status 100.
 	needsContinue bool
-	deadline      time.Time
-	err           error
-	changed       sync.Cond
+	// isWindowExtended means that extendWindow has sent its WINDOW_UPDATE.
+	isWindowExtended bool
+	deadline         time.Time
+	err              error
+	changed          sync.Cond
 }
 
 // Read returns os.ErrDeadlineExceeded if it would have to wait past Server.ReadTimeout.
@@ -60,6 +37,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	c := b.stream.connection
 	c.mutex.Lock()
 	defer c.flushAndUnlock()
+	b.extendWindow()
 	if !b.isReadable() {
 		b.waitForData()
 	}
@@ -79,9 +57,13 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 }
 
 // Close discards the rest of the body, so that it occupies none of the connection's window.
+// Closing a large body early tells the connection that the server is refusing such bodies.
 func (b *requestBody) Close() error {
 	b.stream.connection.mutex.Lock()
 	defer b.stream.connection.flushAndUnlock()
+	if b.contentLength > reducedWindowSize && (!b.isComplete || b.unread.Len() > 0) {
+		b.stream.connection.reduceInitialWindow()
+	}
 	b.discardData()
 	return nil
 }
@@ -99,8 +81,8 @@ func (b *requestBody) isReadable() bool { return b.unread.Len() > 0 || b.isCompl
 func (b *requestBody) waitForData() {
 	if b.needsContinue {
 		b.stream.sendHeader(http.StatusContinue, nil)
-		b.stream.connection.flushOutput()
 	}
+	b.stream.connection.flushOutput()
 	defer time.AfterFunc(time.Until(b.deadline), b.handleReadTimeout).Stop()
 	for !b.isReadable() {
 		b.changed.Wait()

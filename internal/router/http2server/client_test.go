@@ -157,6 +157,9 @@ func (c *frameClient) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case "/discard":
 		_ = request.Body.Close()
 		<-c.test.Context().Done()
+	case "/refuse":
+		_ = request.Body.Close()
+		time.Sleep(time.Second)
 	case "/block":
 		<-c.test.Context().Done()
 	case "/body":

@@ -52,7 +52,9 @@ type connection struct {
 	idleTimer *time.Timer
 
 	receiveWindow receiveWindow
-	sendWindow    int
+	// windowReducedAt is the time of the latest refusal while streams start with reducedWindowSize, and otherwise zero.
+	windowReducedAt time.Time
+	sendWindow      int
 	// initialSendWindow is the client's SETTINGS_INITIAL_WINDOW_SIZE.
 	initialSendWindow int
 	// sendQueue holds the streams that wait for sendWindow or for space in output.

@@ -134,3 +134,17 @@ func TestClosedBodyOccupiesNoWindow(t *testing.T) {
 		client.requireReply(client.writeFullFrames(1, receiveWindowSize/4), "WINDOW_UPDATE 0 262144", "WINDOW_UPDATE 1 262144")
 	})
 }
+
+func TestRefusalOfALargeBodyReducesTheWindowsOfLaterStreams(t *testing.T) {
+	runWithClient(t, func(_ *testing.T, client *frameClient) {
+		writeLargeRequest := func(streamID uint32, path string) error {
+			return client.writeRequest(streamID, http.MethodPost, path, "content-length", "4000000")
+		}
+		client.requireReply(writeLargeRequest(1, "/discard"), "WINDOW_UPDATE 1 1032192", "SETTINGS")
+		client.requireReply(writeLargeRequest(3, "/refuse"))
+		client.requireFramesAfter(time.Second, "HEADERS 3 200", "DATA 3 0 END", "WINDOW_UPDATE 3 1032192")
+		client.requireReply(writeLargeRequest(5, "/"), "WINDOW_UPDATE 5 1032192")
+		time.Sleep(reductionDuration - time.Second)
+		client.requireReply(writeLargeRequest(7, "/"), "SETTINGS")
+	})
+}

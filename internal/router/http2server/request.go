@@ -33,6 +33,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	if !isValid {
 		return newStreamError(frame.StreamID, http2.ErrCodeProtocol)
 	}
+	c.restoreInitialWindow()
 	c.startHandler(frame, request)
 	return nil
 }

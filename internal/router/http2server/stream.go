@@ -131,6 +131,7 @@ func (s *Stream) finishResponse() {
 	}
 	s.isResponseSent = true
 	s.body.discardData()
+	s.body.extendWindow() // Some clients read no response until they have sent the whole body.
 	s.scheduleReset(max(time.Until(s.body.deadline), lingerTimeout), http2.ErrCodeNo)
 }
 
