@@ -125,7 +125,11 @@ func (r *response) sampleWindow() (isReading bool) {
 	if _, isHTTP2 := r.writer.(http2Writer); isHTTP2 {
 		return true
 	}
-	unreadDuration, needsProbe := r.window.observeWindow(r.call.source.GetPeerWindow(), time.Now())
+	var window int
+	if r.window.needsWindow() {
+		window = r.call.source.GetPeerWindow()
+	}
+	unreadDuration, needsProbe := r.window.observeWindow(window, time.Now())
 	if needsProbe {
 		r.unsent.Data = append(r.unsent.Data, windowProbe...)
 	}

@@ -26,8 +26,12 @@ type windowMonitor struct {
 	fallingSince time.Time
 }
 
-// observeWindow reports whether windowProbe must follow. unreadDuration is 0 unless the window has closed: that
-// of a client which reads can also fall for a long time, from a size that an earlier burst gave it.
+// needsWindow is false until the sample that precedes the first probe. Most responses end before
+// that, and make no system call for it.
+func (m *windowMonitor) needsWindow() bool { return m.sampleCount >= probePeriod-2 }
+
+// observeWindow reports whether windowProbe must follow. window is 0 if it is unknown. unreadDuration is 0 unless the window
+// has closed: that of a client which reads can also fall for a long time, from a size that an earlier burst gave it.
 func (m *windowMonitor) observeWindow(window int, now time.Time) (unreadDuration time.Duration, needsProbe bool) {
 	isClosed := window < len(windowProbe)
 	isFalling := window < m.previousWindow || isClosed && window == m.previousWindow && !m.fallingSince.IsZero()

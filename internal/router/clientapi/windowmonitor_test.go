@@ -43,3 +43,18 @@ func TestWindowThatFallsButStaysOpenIsThatOfAReader(t *testing.T) {
 		require.Zero(t, unreadDuration)
 	}
 }
+
+func TestWindowIsFirstReadOneSampleBeforeTheFirstProbe(t *testing.T) {
+	var monitor windowMonitor
+	for range probePeriod - 2 {
+		require.False(t, monitor.needsWindow())
+		unreadDuration, needsProbe := monitor.observeWindow(0, time.Now())
+		require.Zero(t, unreadDuration)
+		require.False(t, needsProbe)
+	}
+	for _, expectsProbe := range []bool{false, true} {
+		require.True(t, monitor.needsWindow())
+		_, needsProbe := monitor.observeWindow(64<<10, time.Now())
+		require.Equal(t, expectsProbe, needsProbe)
+	}
+}

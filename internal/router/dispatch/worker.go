@@ -45,6 +45,8 @@ type worker struct {
 // workerStatus is a validated message. Status is nil before the first one arrives.
 type workerStatus struct {
 	*workerv1.Status
+	// slotCount is a copy, which saves each frame and each placement a cache miss.
+	slotCount                     int
 	readyDigests, drainingDigests []core.Digest
 }
 
@@ -54,6 +56,7 @@ func decodeWorkerStatus(encoded []byte, name core.NodeName) (workerStatus, error
 	if err != nil {
 		return status, fmt.Errorf("decode worker status: %w", err)
 	}
+	status.slotCount = int(status.GetSlotCount())
 	// The gate trusts this name, so it must be the one in the worker's certificate.
 	if reportedName := status.GetReport().GetName(); reportedName != string(name) {
 		return status, fmt.Errorf("worker status has name %q, expected %q", reportedName, name)
@@ -94,7 +97,7 @@ func (w *worker) sampleLoad() {
 
 func (w *worker) getLoad() int { return int(w.streamCount.Load() + w.foreignLoad.Load()) }
 
-func (w *worker) getSlotCount() int { return int(w.status.GetSlotCount()) }
+func (w *worker) getSlotCount() int { return w.status.slotCount }
 
 func (w *worker) getBacklog(estimate prefill.Estimate) time.Duration {
 	return estimate.GetDuration(int(w.prefillByteCount.Load()))
