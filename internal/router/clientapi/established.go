@@ -8,8 +8,9 @@ import (
 	"github.com/gulmora/gulmora/internal/router/admission"
 )
 
-// creditsPerConnection covers responses that take four times as long, as short ones do in a cutover's pause.
-const creditsPerConnection = 3
+// creditsPerConnection covers short responses in a cutover's pause, which take four times as long, and as
+// much traffic again from a lost site's clients behind the same proxy (journal/overload.md).
+const creditsPerConnection = 6
 
 // establishedClients lets each source address add to the connections that it had before an overload, because
 // slower responses make the same traffic need more of them. Credits bound what a flood from such an address gains.
