@@ -146,6 +146,14 @@ func TestEachWindowLimitPassesAndFails(t *testing.T) {
 	require.ErrorContains(t, evaluate("max_spilled_p99_increase: 1h"), "no samples")
 }
 
+func TestWindowOfClientsThatFailedOverNeedsACompletedRequestAndNoLimit(t *testing.T) {
+	var moved Traffic
+	require.Len(t, Limits{}.evaluate(moved, Traffic{}), 1)
+	moved.CompletedCount = 1
+	require.Empty(t, Limits{}.evaluate(moved, Traffic{}))
+	require.Len(t, Limits{MaxFailedAttempts: new(0)}.evaluate(moved, Traffic{}), 2)
+}
+
 func TestRolloutExpectations(t *testing.T) {
 	input := newInput(t)
 	for expectYAML, expectedError := range map[string]string{

@@ -127,9 +127,6 @@ func divide(count int, denominator float64) float64 {
 // evaluate fails a limit that has no samples, so that no limit passes vacuously.
 func (l Limits) evaluate(measured, baseline Traffic) []Expectation {
 	checks := expectationList{subject: "window " + measured.Name}
-	if measured.AdmittedAttemptCount+measured.FailedAttemptCount == 0 {
-		checks.add("attempts", "at least 1", 0, false)
-	}
 	failedCount, requestCount := measured.UnservedCount+measured.CutCount, float64(max(measured.RequestCount, 1))
 	checks.addMaxCount("max_failed", l.MaxFailed, failedCount)
 	checks.addMaximum("max_failed_fraction", l.MaxFailedFraction, divide(failedCount, requestCount))
@@ -161,6 +158,11 @@ func (l Limits) evaluate(measured, baseline Traffic) []Expectation {
 		} else {
 			checks.addMaxDuration(latency.key, latency.limit, latency.measured)
 		}
+	}
+	// Attempts count at the site that receives them, so clients that have failed over have only requests.
+	hasOnlyRequests := len(checks.results) == 0 && measured.CompletedCount > 0
+	if measured.AdmittedAttemptCount+measured.FailedAttemptCount == 0 && !hasOnlyRequests {
+		checks.add("attempts", "at least 1", 0, false)
 	}
 	return checks.results
 }
