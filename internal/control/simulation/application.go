@@ -62,7 +62,8 @@ func (a *checkedApplication) Apply(entry consensus.Entry) error {
 		return nil
 	}
 	a.cursor.EntryCount++
-	if isNewest := w.checker.checkEntry(a.node, a.cursor, entry); !isNewest {
+	isNewest := w.checker.checkEntry(a.node, a.cursor, entry)
+	if !isNewest {
 		return nil
 	}
 	w.checker.checkEntryPosition(entry)

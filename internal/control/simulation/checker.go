@@ -218,7 +218,8 @@ func (c *checker) checkCommandResult(generation uint64, command *controlv1.Comma
 		return
 	}
 	key := command.GetIdempotencyKey()
-	if first, _ := recordOnce(c.rolloutIDsByKey, generationKey[string]{generation, key}, rollout.GetId()); first != rollout.GetId() {
+	first, _ := recordOnce(c.rolloutIDsByKey, generationKey[string]{generation, key}, rollout.GetId())
+	if first != rollout.GetId() {
 		reportViolation(InvariantCommands, "%s returned rollout %d, and then rollout %d", key, first, rollout.GetId())
 	}
 	if command.GetAbortRollout() != nil && rollout != nil {
@@ -227,7 +228,8 @@ func (c *checker) checkCommandResult(generation uint64, command *controlv1.Comma
 }
 
 func (c *checker) checkRolloutOutcome(generation uint64, rollout *controlv1.Rollout, isAborted bool) {
-	if first, _ := recordOnce(c.isAbortedByRollout, generationKey[uint64]{generation, rollout.GetId()}, isAborted); first != isAborted {
+	first, _ := recordOnce(c.isAbortedByRollout, generationKey[uint64]{generation, rollout.GetId()}, isAborted)
+	if first != isAborted {
 		reportViolation(InvariantCommands, "rollout %d is both aborted and committed", rollout.GetId())
 	}
 }

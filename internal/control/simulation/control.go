@@ -47,7 +47,8 @@ func (c *controlNode) start() {
 	c.application = &checkedApplication{node: c, Coordinator: leader.New(leader.Options{
 		Name: c.Name, Incarnation: core.Incarnation(w.random.Uint64() | 1), Config: w.parameters.coordinator, Clock: c, Logger: logger, OnChange: func() { c.isChanged = true },
 	})}
-	if w.drawBoolean(w.parameters.rebootRate) {
+	isReboot := w.drawBoolean(w.parameters.rebootRate)
+	if isReboot {
 		c.markers = consensus.MemoryMarkerStore{}
 	}
 	var err error
@@ -108,7 +109,8 @@ func (c *controlNode) transferLeadership() bool {
 
 // finishInput flushes after an input whose result was err.
 func (c *controlNode) finishInput(err error) {
-	if err == nil && !c.world.drawBoolean(batchRate) {
+	shouldFlush := err == nil && !c.world.drawBoolean(batchRate)
+	if shouldFlush {
 		err = c.replica.Flush()
 	}
 	if errors.Is(err, errPowerLoss) {
@@ -124,7 +126,8 @@ func (c *controlNode) finishInput(err error) {
 
 func (c *controlNode) notifyWatchers() {
 	for _, watcher := range c.world.routers {
-		if c.world.drawBoolean(watchRate) {
+		isWatching := c.world.drawBoolean(watchRate)
+		if isWatching {
 			update := c.application.NewWatchResponse(watcher.Site, 0)
 			c.world.network.sendMessage(c.machine, watcher.machine, func() { watcher.handleDesiredState(update.GetDesiredState()) })
 		}
@@ -162,7 +165,9 @@ func (w *world) callLeader(caller *machine, handle func(*controlNode)) {
 		server.finishInput(nil)
 	}
 	first := chooseOne(w.random, w.controls...)
-	if leader := w.findLeader(); leader != nil && w.drawBoolean(0.5) {
+	leader := w.findLeader()
+	prefersLeader := leader != nil && w.drawBoolean(0.5)
+	if prefersLeader {
 		first = leader
 	}
 	w.network.sendMessage(caller, first.machine, func() {

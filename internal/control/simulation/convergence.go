@@ -40,7 +40,8 @@ func (w *world) findUnmetCondition() string {
 	}
 	for _, checked := range w.routers {
 		for cohort := range core.Cohort(clientCohortCount) {
-			if admission, _ := w.checker.checkAdmission(checked, cohort); string(admission.Version) != finalVersion.GetName() || admission.IsHeld {
+			admission, _ := w.checker.checkAdmission(checked, cohort)
+			if string(admission.Version) != finalVersion.GetName() || admission.IsHeld {
 				return fmt.Sprintf("%s does not serve the final version to cohort %d: its admission is %+v", checked.Name, cohort, admission)
 			}
 		}

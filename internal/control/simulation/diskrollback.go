@@ -138,7 +138,8 @@ func (w *world) forgetResponseTo(requester *controlNode) bool {
 		requester.pauseFor(resumeAt - w.now)
 		rollback.restorePivot()
 	})
-	if w.drawBoolean(0.5) {
+	erasesRequester := w.drawBoolean(0.5)
+	if erasesRequester {
 		w.runAfter(resumeAt-w.now, func() { rollback.eraseRequester(requester) })
 	}
 	return true
@@ -163,7 +164,8 @@ func (d *diskRollback) restorePivot() {
 	d.pivot.endCrash()
 	d.network.setCut(d.pivot, d.halves[0], false)
 	d.network.setCut(d.pivot, d.halves[1], true)
-	if d.drawBoolean(0.75) {
+	healsCut := d.drawBoolean(0.75)
+	if healsCut {
 		d.runAfter(time.Second, func() { d.network.setCut(d.pivot, d.halves[1], false) })
 	}
 	d.waitUntil(3*stepTimeout, func() bool {

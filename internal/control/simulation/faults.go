@@ -65,7 +65,8 @@ func listFaultKinds() []faultKind {
 func (w *world) scheduleRandomFault() {
 	w.runAfter(w.drawUniform(0, 2*w.parameters.meanFaultInterval), func() {
 		control := w.findLeader()
-		if control == nil || w.drawBoolean(0.6) {
+		isRandomTarget := control == nil || w.drawBoolean(0.6)
+		if isRandomTarget {
 			control = chooseOne(w.random, w.controls...)
 		}
 		w.injectFault(control.machine, chooseOne(w.random, w.routers...).machine)
@@ -75,7 +76,11 @@ func (w *world) scheduleRandomFault() {
 
 // triggerFault may inject faults right after a protocol step, at its participants.
 func (w *world) triggerFault(participants ...*machine) {
-	for w.drawBoolean(w.parameters.triggerRate) {
+	for {
+		isTriggered := w.drawBoolean(w.parameters.triggerRate)
+		if !isTriggered {
+			return
+		}
 		delay := chooseOne(w.random, 0, w.drawUniform(0, 2*w.parameters.maxRoundTrip))
 		w.runAfter(delay, func() { w.injectFault(participants...) })
 	}
@@ -92,7 +97,8 @@ func (w *world) injectFault(candidates ...*machine) {
 		return
 	}
 	injected := fault{w, chooseOne(w.random, targets...), w.drawFaultLength()}
-	if isInjected := kind.inject(injected); isInjected {
+	isInjected := kind.inject(injected)
+	if isInjected {
 		w.recordEvent("fault: "+kind.name, "target", injected.target.Name, "length", injected.length)
 	}
 }

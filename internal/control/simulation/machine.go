@@ -103,7 +103,8 @@ func (m *machine) crashProcess() {
 }
 
 func (m *machine) endCrash() {
-	if m.crashCount--; m.isRunning() {
+	m.crashCount--
+	if m.isRunning() {
 		m.world.logger.Info("process started", "node", m.Name)
 		m.startProcess()
 	}

@@ -34,7 +34,8 @@ func newNetwork(w *world) *network {
 func (n *network) sendMessage(sender, recipient *machine, receive func()) {
 	w, path := n.world, &n.links[sender.index][recipient.index]
 	faultRate := w.parameters.messageFaultRate
-	if w.drawBoolean(faultRate) {
+	isLost := w.drawBoolean(faultRate)
+	if isLost {
 		return
 	}
 	var deliver func()
@@ -48,11 +49,13 @@ func (n *network) sendMessage(sender, recipient *machine, receive func()) {
 		}
 	}
 	delay := path.delay + w.drawUniform(0, w.parameters.maxJitter)
-	if w.drawBoolean(faultRate) {
+	isDelayed := w.drawBoolean(faultRate)
+	if isDelayed {
 		delay += w.drawFaultLength()
 	}
 	w.runAfter(delay, deliver)
-	if w.drawBoolean(faultRate) {
+	isDuplicated := w.drawBoolean(faultRate)
+	if isDuplicated {
 		w.runAfter(delay+w.drawFaultLength(), deliver)
 	}
 }

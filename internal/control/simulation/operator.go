@@ -61,7 +61,8 @@ func (o *operator) scheduleRandomCommand() {
 		}
 		o.scheduleRandomCommand()
 		o.executeCommand(o.drawCommand(), nil)
-		if o.backup == nil || o.world.drawBoolean(0.05) {
+		needsBackup := o.backup == nil || o.world.drawBoolean(0.05)
+		if needsBackup {
 			o.takeBackup()
 		}
 	})
@@ -79,7 +80,8 @@ func (o *operator) takeBackup() {
 func (o *operator) drawCommand() *controlv1.Command {
 	w := o.world
 	version := chooseOne(w.random, modelVersions[1:]...).GetName()
-	switch draw := w.random.Float64(); {
+	draw := w.random.Float64()
+	switch {
 	case draw < 0.45:
 		return newStartCommand(version, &controlv1.RolloutOptions{
 			StageOnly: w.drawBoolean(0.25), Urgent: w.drawBoolean(0.25), AcceptShedding: w.drawBoolean(0.1), Force: true,

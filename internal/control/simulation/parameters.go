@@ -58,7 +58,8 @@ func drawParameters(random *rand.Rand) parameters {
 	drawn.raft.SnapshotEntryCount = chooseOne[uint64](random, 8, 64, 4096)
 	enabledShare := chooseOne(random, 0.15, 0.4, 1)
 	for _, kind := range listFaultKinds() {
-		if random.Float64() < enabledShare {
+		isEnabled := random.Float64() < enabledShare
+		if isEnabled {
 			drawn.faultKinds = append(drawn.faultKinds, kind)
 		}
 	}

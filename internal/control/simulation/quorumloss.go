@@ -39,7 +39,8 @@ func (f fault) loseQuorum() bool {
 // loseQuorumExceptStaleSite stops the target and one site's routers, and loses the
 // other control nodes two epochs later. Of that site, only the workers know those epochs.
 func (f fault) loseQuorumExceptStaleSite() bool {
-	if f.now > faultDuration/2 || f.drawBoolean(0.7) {
+	isSkipped := f.now > faultDuration/2 || f.drawBoolean(0.7)
+	if isSkipped {
 		return false
 	}
 	staleSite, staleEpoch := chooseOne(f.random, f.sites...), f.checker.committedEpoch
@@ -52,12 +53,14 @@ func (f fault) loseQuorumExceptStaleSite() bool {
 // loseQuorumAfterTTLRaise stops the target and perhaps one site, raises the lease
 // TTL, and loses the other control nodes once a router holds a long lease.
 func (f fault) loseQuorumAfterTTLRaise() bool {
-	if f.checker.visibleEpoch == 0 || f.drawBoolean(0.7) {
+	isSkipped := f.checker.visibleEpoch == 0 || f.drawBoolean(0.7)
+	if isSkipped {
 		return false
 	}
 	witnessSite := chooseOne(f.random, f.sites...)
 	var stoppedRouters []*router
-	if f.drawBoolean(0.5) {
+	stopsWitness := f.drawBoolean(0.5)
+	if stopsWitness {
 		stoppedRouters = witnessSite.routers
 		for _, member := range witnessSite.workers {
 			member.downUntil = f.now + longLeaseTTL/2
@@ -118,14 +121,17 @@ func (f fault) loseQuorumExcept(survivors []*controlNode, witnessSite *site) boo
 			control.crashFor(0)
 		}
 		control.markers = consensus.MemoryMarkerStore{}
-		if f.drawBoolean(erasureRate) {
+		isErased := f.drawBoolean(erasureRate)
+		if isErased {
 			control.disk.eraseContent()
 		}
 	}
-	if f.drawBoolean(0.5) {
+	isolatesRouter := f.drawBoolean(0.5)
+	if isolatesRouter {
 		fault{f.world, chooseOne(f.random, f.routers...).machine, 2 * f.parameters.coordinator.LeaseTTL}.isolateTarget()
 	}
-	if f.drawBoolean(0.75) {
+	damagesSites := f.drawBoolean(0.75)
+	if damagesSites {
 		lossRate, restartRate := chooseOne(f.random, 0, 0.7, 1), chooseOne(f.random, 0.5, 1)
 		for _, damaged := range f.sites {
 			loss.damageSite(damaged, lossRate, restartRate)
@@ -148,7 +154,8 @@ func (w *world) beginQuorumLoss(leader *controlNode, witnessSite *site) *quorumL
 
 // damageSite cuts a site off, or restarts some of its nodes on replaced disks.
 func (l *quorumLoss) damageSite(damaged *site, lossRate, restartRate float64) {
-	if damaged != l.witnessSite && l.drawBoolean(lossRate) {
+	isLost := damaged != l.witnessSite && l.drawBoolean(lossRate)
+	if isLost {
 		isRouter := func(node *machine) bool { return node.Site == damaged.name && node.Role == core.RoleRouter }
 		l.network.blockLinks(siteLossDuration, func(sender, recipient *machine) bool { return isRouter(sender) || isRouter(recipient) })
 		for _, member := range damaged.workers {
@@ -157,12 +164,14 @@ func (l *quorumLoss) damageSite(damaged *site, lossRate, restartRate float64) {
 		return
 	}
 	for _, member := range damaged.routers {
-		if l.drawBoolean(restartRate) {
+		isReplaced := l.drawBoolean(restartRate)
+		if isReplaced {
 			fault{l.world, member.machine, l.drawFaultLength()}.replaceRouterDisk()
 		}
 	}
 	for _, member := range damaged.workers {
-		if l.drawBoolean(restartRate) {
+		isReplaced := l.drawBoolean(restartRate)
+		if isReplaced {
 			member.downUntil = max(member.downUntil, l.now+l.drawUniform(0, siteLossDuration))
 			l.replaceRecordDisk(&member.recordDisk)
 		}

@@ -134,7 +134,8 @@ func (r *router) probeLease() {
 	var holdDuration time.Duration
 	for cohort := range core.Cohort(clientCohortCount) {
 		admissions := r.heldAdmissions[cohort]
-		if admission, isAdmitted := r.world.checker.checkAdmission(r, cohort); isAdmitted && (len(admissions) == 0 || admissions[len(admissions)-1].Epoch != admission.Epoch) {
+		admission, isAdmitted := r.world.checker.checkAdmission(r, cohort)
+		if isAdmitted && (len(admissions) == 0 || admissions[len(admissions)-1].Epoch != admission.Epoch) {
 			admissions = append(admissions, admission)
 		}
 		r.heldAdmissions[cohort] = admissions[:0]

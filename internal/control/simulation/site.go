@@ -94,7 +94,8 @@ func (s *site) advanceWorker(staging *worker) {
 			continue
 		}
 		state := max(staging.getVersionState(version), controlv1.VersionState_VERSION_STATE_FETCHING)
-		if s.world.drawBoolean(staging.advanceRate) {
+		isAdvancing := s.world.drawBoolean(staging.advanceRate)
+		if isAdvancing {
 			state = min(state+1, controlv1.VersionState_VERSION_STATE_READY)
 		}
 		if staging.report.GetSingleResident() && version.GetName() != controlapi.GetResidentVersion(s.desired, staging.Name).GetName() {
