@@ -198,3 +198,52 @@ func TestRequestInPrefillRestartsAtOnceIfARolloutWaitsForItsWorker(t *testing.T)
 		require.Same(t, target, f.receiveAttempt(0).worker)
 	})
 }
+
+func TestDrainOfARolloutPrecedesQueuedRequests(t *testing.T) {
+	const slotCount, briefTokenCount, longTokenCount = 8, 40, 1200
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		source := f.addEngine(slotCount, digest1)
+		var clients []*testClient
+		for range slotCount / 2 {
+			clients = append(clients, f.startPrompt("", 10, longTokenCount))
+		}
+		time.Sleep(time.Second)
+		target := f.addEngine(slotCount, digest1)
+		f.assignDrains()
+		// The target is full, and has a queue for 8 s. The first of its streams end after 2 s.
+		for range 5 * slotCount {
+			f.startPrompt("", 10, briefTokenCount)
+		}
+		source.drainVersion()
+		require.Less(t, waitUntilEmpty(source)[0], 3*time.Second)
+		waitUntilEmpty(target)
+		for _, client := range clients {
+			client.requireConsistent(longTokenCount)
+		}
+	})
+}
+
+func TestDrainOfARolloutLeavesPrefillToRequestsThatHaveWaited(t *testing.T) {
+	const streamCount, requestCount = 60, 20
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		source := f.addEngine(streamCount, digest1)
+		f.calibratePrefill()
+		for range streamCount {
+			f.startPrompt("", testPromptSize, 600)
+			time.Sleep(testPrefillDuration)
+		}
+		time.Sleep(time.Second)
+		target := f.addEngine(2*streamCount, digest1)
+		f.assignDrains()
+		source.drainVersion()
+		var clients []*testClient
+		for range requestCount {
+			time.Sleep(3 * testPrefillDuration)
+			clients = append(clients, f.startPrompt("", testPromptSize, 10))
+		}
+		waitUntilEmpty(source, target)
+		for _, client := range clients {
+			require.Less(t, client.firstTokenAt.Sub(client.stream.startedAt), maxPrecededWait+firstSourceBacklog+time.Second/2)
+		}
+	})
+}

@@ -27,6 +27,8 @@ const (
 	// A worker takes a router's migrations up to a prefill backlog. The first source may queue most of its
 	// streams at once. While a source has a stream to start, later ones use only the engines that it leaves idle.
 	firstSourceBacklog, migrationBacklog, idleBacklog = 600 * time.Millisecond, 200 * time.Millisecond, 20 * time.Millisecond
+	// Once a request has waited for maxPrecededWait, the first source keeps its claim to slots, but gets only the prefill that new requests leave.
+	maxPrecededWait = time.Second
 	// A prefill above warmUpThreshold runs first without a reserve, if the engines cache it.
 	warmUpThreshold = 2 * time.Second
 	// minDrainDuration is about what a worker's drain takes anyway. No stream that ends earlier migrates.
@@ -44,6 +46,8 @@ type drainPass struct {
 	desired  *controlv1.DesiredState
 	estimate prefill.Estimate
 	versions map[core.Digest]*versionDrain
+	// precedesQueue is that of the current source.
+	precedesQueue bool
 	// hasWaitingStreams means that the next pass can probably start a target.
 	hasWaitingStreams bool
 	startedCount      int
@@ -91,13 +95,18 @@ func (d *drainer) run(ctx context.Context) {
 
 func (p *drainPass) getVersion(digest core.Digest) *versionDrain {
 	if p.versions[digest] == nil {
-		p.versions[digest] = &versionDrain{migrationTargets: p.scheduler.surveyMigrationTargets(digest, p.now), maxBacklog: firstSourceBacklog, nextMaxBacklog: firstSourceBacklog, isBusy: map[bool]bool{}}
+		targets, maxBacklog := p.scheduler.surveyMigrationTargets(digest, p.now), firstSourceBacklog
+		if targets.longestWait > maxPrecededWait {
+			maxBacklog = migrationBacklog
+		}
+		p.versions[digest] = &versionDrain{migrationTargets: targets, maxBacklog: maxBacklog, nextMaxBacklog: maxBacklog, isBusy: map[bool]bool{}}
 	}
 	return p.versions[digest]
 }
 
 // drainSource begins with the longest streams, so that the shortest may end while they wait.
 func (p *drainPass) drainSource(source drainSource) {
+	p.precedesQueue = source.precedesQueue
 	for _, version := range p.versions {
 		version.maxBacklog = version.nextMaxBacklog
 	}
@@ -144,7 +153,11 @@ func (p *drainPass) drainSource(source drainSource) {
 // is free. It would otherwise finish its prefill only to repeat it on another worker.
 func (p *drainPass) shouldRestart(stream *Stream) bool {
 	return stream.state == stateStarting && stream.response.phase == phaseEmpty && stream.request.GetIsStreamed() &&
-		len(p.desired.GetAssignments()) > 0 && p.getVersion(stream.getDigest()).localSlotCount > 0
+		len(p.desired.GetAssignments()) > 0 && p.getVersion(stream.getDigest()).localSlotCount > 0 && !p.yieldsToQueue(stream)
+}
+
+func (p *drainPass) yieldsToQueue(stream *Stream) bool {
+	return p.getVersion(stream.getDigest()).isSlotAwaited && !p.precedesQueue
 }
 
 func canMigrate(stream *Stream, now time.Time) bool {
@@ -172,7 +185,10 @@ func (p *drainPass) advanceMigration(stream *Stream) {
 	version, warmed := p.getVersion(stream.getDigest()), stream.migration.getWarmedTarget()
 	mayUsePeer := !stream.isFromPeer && warmed == nil && (version.spareSlotCount < 0 || version.localSlotCount == 0 || stream.attempt.upstream.isPeer())
 	if warmed == nil {
-		isClaimed := version.claimSlot(mayUsePeer)
+		isClaimed := false
+		if !p.yieldsToQueue(stream) {
+			isClaimed = version.claimSlot(mayUsePeer)
+		}
 		if !isClaimed {
 			if sink, isSpilled := stream.response.sink.(*spillSink); isSpilled {
 				sink.requestMigration()
@@ -227,6 +243,7 @@ func (v *versionDrain) claimSlot(mayUsePeer bool) (isClaimed bool) {
 func (p *drainPass) assignTarget(stream *Stream, warmed *upstream, mayUsePeer bool) attempt {
 	request := stream.newSlotRequest(p.now)
 	request.setMigration(mayUsePeer, stream.migration.listAvoided(p.now), p.getVersion(stream.getDigest()).maxBacklog)
+	request.precedesQueue = p.precedesQueue
 	if warmed == nil {
 		return p.scheduler.assignMigrationSlot(request)
 	}

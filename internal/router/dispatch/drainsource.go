@@ -24,6 +24,16 @@ type drainSource struct {
 	age  time.Duration
 	// isBlockingLoad means that the worker serves nothing new until these streams have left.
 	isBlockingLoad bool
+	// precedesQueue means that the worker is the result of findLeadingDrain.
+	precedesQueue bool
+}
+
+func (w *worker) newDrainSource(siteWorkerCount int) drainSource {
+	return drainSource{upstream: w.upstream, streamCount: w.getLoad(), cost: estimateDrainCost(w, siteWorkerCount)}
+}
+
+func compareDrainSources(a, b drainSource) int {
+	return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.streamCount, b.streamCount), cmp.Compare(b.upstream.member.Name, a.upstream.member.Name))
 }
 
 func (s drainSource) includesStream(stream *Stream) bool {
@@ -41,6 +51,9 @@ type migrationTargets struct {
 	// spareSlotCount is localSlotCount less what this site's drains need.
 	spareSlotCount   int
 	longestRoundTrip time.Duration
+	// isSlotAwaited means that a queued stream needs these slots, and longestWait is the age of the oldest.
+	isSlotAwaited bool
+	longestWait   time.Duration
 }
 
 // listDrainSources puts the workers first that can be empty soonest. If free slots are scarce, they then empty whole workers.
@@ -48,7 +61,7 @@ func (s *scheduler) listDrainSources(now time.Time) (sources []drainSource) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, connected := range s.workers.members {
-		source := drainSource{upstream: connected.upstream, streamCount: connected.getLoad(), cost: estimateDrainCost(connected, len(s.workers.members))}
+		source := connected.newDrainSource(len(s.workers.members))
 		if !connected.isLeaving(now) {
 			source.digests = connected.status.drainingDigests
 			if len(source.digests) == 0 {
@@ -58,6 +71,7 @@ func (s *scheduler) listDrainSources(now time.Time) (sources []drainSource) {
 		}
 		connected.drainStartedAt = cmp.Or(connected.drainStartedAt, now)
 		source.age, source.isBlockingLoad = now.Sub(connected.drainStartedAt), len(connected.status.readyDigests) == 0
+		source.precedesQueue = slices.ContainsFunc(source.digests, func(digest core.Digest) bool { return s.workers.findLeadingDrain(digest).upstream == source.upstream })
 		sources = append(sources, source)
 	}
 	for _, listed := range s.peers.members {
@@ -67,9 +81,7 @@ func (s *scheduler) listDrainSources(now time.Time) (sources []drainSource) {
 			}
 		}
 	}
-	slices.SortFunc(sources, func(a, b drainSource) int {
-		return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.streamCount, b.streamCount), cmp.Compare(b.upstream.member.Name, a.upstream.member.Name))
-	})
+	slices.SortFunc(sources, compareDrainSources)
 	s.isDrainingStreams = slices.ContainsFunc(sources, func(source drainSource) bool { return source.upstream.CountStreams() > 0 })
 	return sources
 }
@@ -82,14 +94,34 @@ func estimateDrainCost(source *worker, workerCount int) int64 {
 	return source.status.GetOpenPromptBytes()/int64(workerCount) + source.status.GetLongestPromptBytes()
 }
 
-// surveyMigrationTargets finds no local slot while a queued stream needs one.
+// findLeadingDrain returns the worker that a rollout can empty of digest soonest, or the zero value. Its streams precede
+// new requests. In a site with a queue, it would otherwise keep all of its slots unused until its longest stream has ended.
+func (p *workerPool) findLeadingDrain(digest core.Digest) (leading drainSource) {
+	if !p.areDrainsAssigned {
+		return leading
+	}
+	for _, listed := range p.members {
+		if !listed.isDrainingVersion(digest) || len(listed.status.readyDigests) > 0 || listed.unmovableCount > 0 || listed.getLoad() == 0 {
+			continue
+		}
+		if source := listed.newDrainSource(len(p.members)); leading.upstream == nil || compareDrainSources(source, leading) < 0 {
+			leading = source
+		}
+	}
+	return leading
+}
+
+// areFreeSlotsClaimed reports whether the leading drain needs all free slots for digest.
+func (p *workerPool) areFreeSlotsClaimed(digest core.Digest, now time.Time) bool {
+	claimedCount := p.findLeadingDrain(digest).streamCount
+	return claimedCount > 0 && p.surveyMigrationTargets(digest, now).localSlotCount <= claimedCount
+}
+
 func (s *scheduler) surveyMigrationTargets(digest core.Digest, now time.Time) (targets migrationTargets) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queue.IsSlotAwaited(digest) {
-		return targets
-	}
 	targets = s.workers.surveyMigrationTargets(digest, now)
+	targets.isSlotAwaited, targets.longestWait = s.queue.IsSlotAwaited(digest), s.queue.GetLongestWait(digest, now)
 	for _, listed := range s.peers.members {
 		if slotCount, _ := listed.path.GetSpareSlots(now, digest, spill.PurposeMigration); slotCount > 0 {
 			targets.remoteSlotCount += slotCount

@@ -166,12 +166,12 @@ func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position
 	return s.reserveSlotLocked(request, chosen)
 }
 
-// assignMigrationSlot returns the zero attempt unless a slot is free that no queued stream needs.
+// assignMigrationSlot returns the zero attempt unless a slot is free that no queued stream needs, or request precedes the queue.
 // A stream that comes from another site also yields to this site's drains.
 func (s *scheduler) assignMigrationSlot(request *slotRequest) attempt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queue.IsSlotAwaited(request.digest) || request.isPeerMigration && s.workers.surveyMigrationTargets(request.digest, request.now).spareSlotCount <= 0 {
+	if s.queue.IsSlotAwaited(request.digest) && !request.precedesQueue || request.isPeerMigration && s.workers.surveyMigrationTargets(request.digest, request.now).spareSlotCount <= 0 {
 		return attempt{}
 	}
 	return s.reserveSlotLocked(request, s.choosePreferredLocked(request))

@@ -30,6 +30,8 @@ type slotRequest struct {
 	needsIsolation, mayUsePeer, isRetry, hasFailedAtPeer, avoidsDraining bool
 	// isMigration is also set with spill.PurposeLowPriority. isPeerMigration means that another site has sent it.
 	isMigration, isPeerMigration bool
+	// precedesQueue means that a migration may take a slot for which new requests wait.
+	precedesQueue bool
 	// Of a new stream, at most one is set. mayBeUnmovable means that only an engine can tell.
 	isUnmovable, mayBeUnmovable bool
 	// waitsForPrefill means that the request queues at the router, not behind an engine's backlog.

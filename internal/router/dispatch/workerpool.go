@@ -69,6 +69,9 @@ func (p *workerPool) hasVersion(digest core.Digest) bool {
 }
 
 func (p *workerPool) chooseHealthyWorker(request *slotRequest) placement {
+	if request.purpose == spill.PurposeStart && p.areFreeSlotsClaimed(request.digest, request.now) {
+		return placement{isBusy: true}
+	}
 	return p.chooseWorker(request, func(candidate *worker) bool {
 		return candidate.isReady(request.digest) && candidate.isHealthy(request.now)
 	})
@@ -189,6 +192,7 @@ func (p *workerPool) sampleOffer(now time.Time) spill.Offer {
 		offer.Idle[digest] = min(offer.Idle[digest], slotCount)
 	}
 	for digest := range offer.Start {
+		offer.Start[digest] = max(offer.Start[digest]-int64(p.findLeadingDrain(digest).streamCount), 0)
 		// Other sites' migrations get only what this site's drains do not need.
 		offer.Migration[digest] = int64(max(min(p.surveyMigrationTargets(digest, now).spareSlotCount, p.countPrefillRoom(digest, migrationBacklog, now)), 0))
 	}
