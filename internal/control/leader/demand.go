@@ -3,17 +3,48 @@ package leader
 import (
 	"bytes"
 	"math"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/control/planner"
 	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// dividedPrefillTimeConstant is how slowly the estimate of prefill follows the routers' reports while workers have assignments.
+	dividedPrefillTimeConstant = 5 * time.Minute
+	// prefillRecoveryTime is how long the routers' means still include that period.
+	prefillRecoveryTime = 30 * time.Second
 )
 
 // fleetDemand is the load of all running routers.
 type fleetDemand struct {
 	planner.Load
 	sampledAt clock.Instant
+	// These are Fleet.PrefillSlots and Fleet.ColdPrefillSlots for each stream, as of prefillSampledAt.
+	prefillRatio, coldPrefillRatio float64
+	prefillSampledAt               clock.Instant
+	// prefillRecoversAt is when the reports are valid again.
+	prefillRecoversAt clock.Instant
+}
+
+// limitPrefill lowers fleet's measured prefill to the estimate. Routers measure the time to a first token, which includes
+// the wait behind migrations and on packed workers. A cutover thus doubles the measurement, although its requests cost no more.
+func (d *fleetDemand) limitPrefill(fleet *planner.Fleet, isDivided bool, now clock.Instant) {
+	streamCount, weight := max(d.SumDemand(core.GetAllCohorts()).Smoothed, 1), 1.0
+	if isDivided {
+		d.prefillRecoversAt = now.Add(prefillRecoveryTime)
+	}
+	if now < d.prefillRecoversAt {
+		weight = -math.Expm1(-now.Sub(d.prefillSampledAt).Seconds() / dividedPrefillTimeConstant.Seconds())
+	}
+	d.prefillRatio += weight * (fleet.PrefillSlots/streamCount - d.prefillRatio)
+	d.coldPrefillRatio += weight * (fleet.ColdPrefillSlots/streamCount - d.coldPrefillRatio)
+	d.prefillSampledAt = now
+	fleet.PrefillSlots = min(fleet.PrefillSlots, d.prefillRatio*streamCount)
+	fleet.ColdPrefillSlots = min(fleet.ColdPrefillSlots, d.coldPrefillRatio*streamCount)
 }
 
 // listRouterReports returns the reports of site's running routers.

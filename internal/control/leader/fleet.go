@@ -49,6 +49,7 @@ func (a assessment) measureFleet() *measuredFleet {
 		measured.OccupiedSlots = float64(a.getSiteView(site.Site, a.now).report.GetActiveStreams())
 		fleet.Sites = append(fleet.Sites, measured)
 	}
+	a.demand.limitPrefill(&fleet.Fleet, len(desired.GetAssignments()) > 0 && !a.awaitsFirstReports(a.now), a.now)
 	a.progress.reloads.updateWorkers(fleet, a.now)
 	return fleet
 }

@@ -66,6 +66,8 @@ type loadedFleet struct {
 	meters  []loadmeter.Meter
 	reports []*controlv1.SiteReport
 	streams []*modelStream
+	// leadingDrains is the result of listLeadingDrains at the start of the step.
+	leadingDrains []*modelInstance
 
 	// stagedAt is when each site has the files of the target version.
 	stagedAt []clock.Instant

@@ -136,9 +136,8 @@ var cutoverFaults = map[string]func(*loadedFleet){
 	},
 }
 
-// runWithFault returns the time of a rollout in which fault begins after delay. The largest site has 30% of the slots.
+// runWithFault returns the time of a rollout in which fault begins after delay.
 func runWithFault(t *testing.T, options loadOptions, fault string, delay time.Duration) (time.Duration, *loadedFleet) {
-	options.workerCounts = []int{12, 10, 10, 8}
 	f := newLoadedFleet(t, options)
 	start := f.now.Boot
 	f.execute(startV2)
@@ -152,9 +151,14 @@ func runWithFault(t *testing.T, options loadOptions, fault string, delay time.Du
 
 func listFaultCases(instantCount int) map[string]func(*testing.T, uint64) (time.Duration, *loadedFleet) {
 	cases := map[string]func(*testing.T, uint64) (time.Duration, *loadedFleet){}
-	waves := newSwapOptions(0.6)
+	// In each fleet, the first site has 30% of the slots.
+	oneStep := newSwapOptions(0.6)
+	oneStep.workerCounts = []int{12, 10, 10, 8}
+	waves := oneStep
 	waves.anonymousShare, waves.loadTime = 0, 30*time.Second
-	for plan, options := range map[string]loadOptions{"one step": newSwapOptions(0.6), "waves": waves} {
+	smallWaves := waves
+	smallWaves.workerCounts, smallWaves.slotCount, smallWaves.utilization, smallWaves.loadTime = []int{6, 3, 4, 3, 4}, 24, 0.62, 20*time.Second
+	for plan, options := range map[string]loadOptions{"one step": oneStep, "waves": waves, "waves on 20 workers": smallWaves} {
 		for fault := range cutoverFaults {
 			for index := range instantCount {
 				delay := (3 * options.loadTime * time.Duration(2*index+1) / time.Duration(2*instantCount)).Round(modelInterval)
@@ -209,4 +213,11 @@ func TestEstimateIsStableDuringABake(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, slices.Min(waveCounts), uint32(3))
 	require.LessOrEqual(t, slices.Max(waveCounts)-slices.Min(waveCounts), uint32(1), waveCounts)
+}
+
+func TestPrefillQueuesOfPackedWorkersDoNotPostponeTheWave(t *testing.T) {
+	t.Parallel()
+	options := newSwapOptions(0.55)
+	options.seed = 200
+	require.Less(t, newLoadedFleet(t, options).runRollout(startV2), 7500*time.Millisecond)
 }

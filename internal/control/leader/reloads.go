@@ -50,7 +50,8 @@ func (t *reloadTracker) updateWorkers(fleet *measuredFleet, now clock.Instant) {
 			t.excesses = slices.Insert(t.excesses, position, excess)
 		}
 	}
-	if t.phases = phases; len(t.excesses) > 0 {
+	t.phases = phases
+	if len(t.excesses) > 0 {
 		for index := range fleet.Workers {
 			fleet.Workers[index].LoadDuration += max(t.excesses[len(t.excesses)/2], 0)
 		}

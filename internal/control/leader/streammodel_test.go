@@ -67,6 +67,7 @@ func (f *loadedFleet) advanceStreams() {
 	for siteIndex := range f.prefillBacklogs {
 		f.prefillBacklogs[siteIndex] *= 1 - float64(modelInterval)/float64(backlogTimeConstant)
 	}
+	f.leadingDrains = f.listLeadingDrains()
 	fullVersions := map[string]bool{}
 	f.streams = slices.DeleteFunc(f.streams, func(stream *modelStream) bool {
 		isOpen := f.advanceStream(stream, fullVersions)
@@ -174,6 +175,10 @@ func (f *loadedFleet) rankDrainingWorkers() map[*modelWorker]int {
 func (f *loadedFleet) findFreeInstance(version string, stream *modelStream, isMigration bool) *modelInstance {
 	var best *modelInstance
 	lowestCost := math.Inf(1)
+	var isClaimed []bool
+	if !isMigration {
+		isClaimed = f.listClaimedSites(version)
+	}
 	for _, worker := range f.workers {
 		backlog := max(worker.prefillEndsAt.Sub(f.now.Boot), 0)
 		cost := backlog.Seconds()
@@ -186,11 +191,50 @@ func (f *loadedFleet) findFreeInstance(version string, stream *modelStream, isMi
 		if cost >= lowestCost || worker.streamCount == worker.slotCount || f.sites[worker.siteIndex].isPartitioned || backlog >= maxPrefillBacklog {
 			continue
 		}
-		if instance := worker.findInstance(version); instance != nil && instance.isLoaded && instance.drainStart == 0 {
+		if instance := worker.findReadyInstance(version); instance != nil && (isMigration || !isClaimed[worker.siteIndex]) {
 			best, lowestCost = instance, cost
 		}
 	}
 	return best
+}
+
+func (w *modelWorker) findReadyInstance(version string) *modelInstance {
+	if instance := w.findInstance(version); instance != nil && instance.isLoaded && instance.drainStart == 0 {
+		return instance
+	}
+	return nil
+}
+
+// listLeadingDrains returns, for each site, the draining instance whose streams precede new requests, or nil.
+func (f *loadedFleet) listLeadingDrains() []*modelInstance {
+	drains := make([]*modelInstance, len(f.sites))
+	for _, worker := range f.workers {
+		if len(worker.instances) != 1 || worker.instances[0].drainStart == 0 || worker.pinnedCount > 0 || worker.streamCount == 0 {
+			continue
+		}
+		if leading := drains[worker.siteIndex]; leading == nil || worker.streamCount < leading.streamCount {
+			drains[worker.siteIndex] = worker.instances[0]
+		}
+	}
+	return drains
+}
+
+// listClaimedSites reports, for each site, whether its leading drain needs all free slots for version.
+func (f *loadedFleet) listClaimedSites(version string) []bool {
+	isClaimed := make([]bool, len(f.sites))
+	for siteIndex, leading := range f.leadingDrains {
+		if leading == nil || leading.version != version {
+			continue
+		}
+		freeSlotCount := 0
+		for _, worker := range f.workers {
+			if worker.siteIndex == siteIndex && worker.findReadyInstance(version) != nil {
+				freeSlotCount += worker.slotCount - worker.streamCount
+			}
+		}
+		isClaimed[siteIndex] = freeSlotCount <= leading.streamCount
+	}
+	return isClaimed
 }
 
 // addStream does nothing if i is nil. delta is 1 or -1.

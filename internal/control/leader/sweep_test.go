@@ -80,6 +80,8 @@ func listSweepCases() map[string]loadOptions {
 		"free-prefill":     func(o *loadOptions) { o.prefillShare = 0 },
 		"heavy-prefill":    func(o *loadOptions) { o.prefillShare = 0.55 },
 		"1x3":              func(o *loadOptions) { o.workerCounts = []int{3} },
+		"2x3":              func(o *loadOptions) { o.workerCounts = []int{3, 3} },
+		"6x3":              func(o *loadOptions) { o.workerCounts = slices.Repeat([]int{3}, 6) },
 		"3x2":              func(o *loadOptions) { o.workerCounts = []int{2, 2, 2} },
 		"4-slots":          func(o *loadOptions) { o.workerCounts, o.slotCount = []int{4, 4}, 4 },
 		"12x5":             func(o *loadOptions) { o.workerCounts, o.slotCount = slices.Repeat([]int{5}, 12), 100 },
