@@ -74,14 +74,22 @@ func (a allocator) sumAwaitedSlots() (slots float64) {
 	return slots
 }
 
-// assignFirstWorker gives Incoming one worker if it has none, and Outgoing then keeps neededSlots.
-func (a allocator) assignFirstWorker(neededSlots float64) {
-	if a.sumSlots(matchPlanned(Incoming)) > 0 {
-		return
-	}
-	for worker := range a.newPool(Outgoing, neededSlots, func(worker *Worker) bool { return worker.States[Incoming] >= StateVerified }).releaseWorkers {
+// releaseEarly gives Incoming getEarlyReleaseSlots, although Outgoing needs them.
+func (a allocator) releaseEarly() {
+	slots := a.getEarlyReleaseSlots()
+	for worker := range a.newPool(Outgoing, 1, func(worker *Worker) bool { return worker.States[Incoming] >= StateVerified }).releaseWorkers {
 		a.assignIncoming(worker)
-		return
+		slots -= worker.Slots
+		if slots <= 0 {
+			return
+		}
+	}
+}
+
+// revokeDrains is restoreOutgoing for the workers that have not unloaded Outgoing. It leaves an early release alone.
+func (a allocator) revokeDrains() {
+	if a.sumSlots((*Worker).IsLoading) >= a.getEarlyReleaseSlots()+a.getLargestWorkerSlots(matchAll) {
+		a.restoreOutgoing(func(worker *Worker) bool { return worker.IsSingleResident && worker.States[Outgoing] == StateDraining })
 	}
 }
 
@@ -100,7 +108,8 @@ func (a allocator) assignPreviewWorker() {
 		return
 	}
 	for worker := range a.newPool(Incoming, a.getNeededSlots(Incoming), matchSingleResident).releaseWorkers {
-		if assignedCount--; assignedCount < 1 {
+		assignedCount--
+		if assignedCount < 1 {
 			return
 		}
 		worker.Assignment = Outgoing

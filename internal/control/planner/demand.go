@@ -91,7 +91,8 @@ func (l *Load) SumDemand(cohorts core.CohortSet) Demand {
 
 // getAgeShare returns an age limit in seconds, and the share of the streams that are younger. Without streams it is 1.
 func (l *Load) getAgeShare(index int) (limit, share float64) {
-	if share = 1; l.openCount > 0 {
+	share = 1
+	if l.openCount > 0 {
 		share = l.youngerCounts[index] / l.openCount
 	}
 	return ageLimits[index], share
@@ -114,7 +115,8 @@ func (l *Load) getTurnover(seconds float64) float64 {
 // findAgeLimit returns the first age limit, in seconds, below which are minShare of the streams, and their share.
 func (l *Load) findAgeLimit(minShare float64) (limit, share float64) {
 	for index := range l.youngerCounts {
-		if limit, share = l.getAgeShare(index); share >= minShare {
+		limit, share = l.getAgeShare(index)
+		if share >= minShare {
 			break
 		}
 	}
@@ -129,7 +131,8 @@ func (l *Load) getMeanDuration() float64 {
 
 // getDrainTime returns the seconds until streamCount open streams have probably all ended.
 func (l *Load) getDrainTime(streamCount float64) float64 {
-	if streamCount = min(streamCount, l.openCount); streamCount < 1 {
+	streamCount = min(streamCount, l.openCount)
+	if streamCount < 1 {
 		return 0
 	}
 	limit, _ := l.findAgeLimit(1 - 0.5/streamCount)

@@ -13,7 +13,8 @@
 //  4. All remaining cohorts move if their delay is within its limit, and waiting would not
 //     shorten it much. Otherwise those move that Incoming admits without a delay.
 //
-// So swaps of seconds yield one step, and restarts of minutes yield waves.
+// So swaps of seconds yield one step, and restarts of minutes yield waves. If the fleet is too full
+// for either, one worker reloads at a time, and the version with more slots queues its requests.
 //
 // # Margins and cohorts
 //

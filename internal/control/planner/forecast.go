@@ -10,10 +10,14 @@ import (
 const (
 	// negligibleDelay is the predicted wait, in seconds, that counts as none.
 	negligibleDelay = 0.1
-	// queueLimitShare is the share of the routers' queue timeout that a plan may use. The rest covers errors of the prediction.
-	queueLimitShare = 0.85
+	// A plan may use a share of the routers' queue timeout within these bounds. The rest covers errors of the prediction.
+	minQueueLimitShare, maxQueueLimitShare = 0.6, 0.85
+	// delayNoiseFactor / sqrt(streams) mean streams is two standard deviations of the delay in a shortage of settlingStreamCount mean streams.
+	delayNoiseFactor = 6
 	// briefReloadTime is the seconds of the longest reload with which a delay of the last wave affects few requests.
 	briefReloadTime = 20
+	// lastWaveDelayShare of Policy.MaxDelay applies to the last of several waves. The longest time to a first token is about 1.7 times the prediction.
+	lastWaveDelayShare = 0.6
 	// maxRoundCount ends the forecast of a plan that would not finish in practice.
 	maxRoundCount = 200
 )
@@ -27,13 +31,17 @@ type forecast struct {
 	delay float64
 	// queuedWave is the next wave if it cannot avoid a delay, and otherwise empty.
 	queuedWave core.CohortSet
+	// needsEarlyRelease means that Outgoing must now give up workers that it needs, and let its requests queue.
+	needsEarlyRelease bool
 	// firstDemandLimit is the demand that Incoming can carry after the first round.
 	firstDemandLimit float64
 }
 
 // getQueueLimit returns the longest delay that a plan may add.
 func (p *planner) getQueueLimit() time.Duration {
-	return max(time.Duration(queueLimitShare*float64(p.QueueTimeout))-p.getCurrentDelay(), 0)
+	noiseShare := delayNoiseFactor * p.meanDuration / math.Sqrt(max(p.totalStreams, 1)) / p.QueueTimeout.Seconds()
+	limitShare := min(max(1-noiseShare, minQueueLimitShare), maxQueueLimitShare)
+	return max(time.Duration(limitShare*float64(p.QueueTimeout))-p.getCurrentDelay(), 0)
 }
 
 // getCurrentDelay returns how long the fleet's requests already wait.
@@ -45,25 +53,25 @@ func (p *planner) getCurrentDelay() time.Duration {
 // A rollout accepts a delay for one step, which may follow a canary, and while reloads are brief. Other waves wait for loaded workers.
 func (p *planner) getDelayLimit(remainingDemand float64) float64 {
 	var limit time.Duration
-	if p.IsRollback {
+	switch {
+	case p.IsRollback:
 		limit = p.getQueueLimit()
-	} else if p.reloadTime <= briefReloadTime || remainingDemand >= (1-maxCanaryExcess*p.CanaryShare-minWaveShare)*p.totalStreams {
+	case remainingDemand >= (1-maxCanaryExcess*p.CanaryShare-minWaveShare)*p.totalStreams:
 		limit = min(p.MaxDelay, p.getQueueLimit())
+	case p.reloadTime <= briefReloadTime:
+		limit = min(toDuration(lastWaveDelayShare*p.MaxDelay.Seconds()), p.getQueueLimit())
 	}
 	return max(limit.Seconds(), negligibleDelay)
 }
 
-// forecastWaves moves as many cohorts in each round as Incoming admits without a
-// delay. Where none can move so, it moves as few as free a worker, and lets their requests queue.
-func (p *planner) forecastWaves(margin margin) forecast {
-	state := p.newProjection(margin, true).advanceWithoutWave(0)
-	result := forecast{seconds: state.getLastArrival(2 * p.reloadTime)}
-	state = state.advanceWithoutWave(result.seconds)
+// forecastWaves moves as many cohorts in each round as Incoming admits without a delay. Where none can move so, it takes a queuedStep.
+func (p *planner) forecastWaves(margin margin, mayReleaseEarly bool) forecast {
+	state, result := p.forecastFirstReloads(margin, mayReleaseEarly)
 	if state.readySlots == 0 && !p.IsRollback {
 		return forecast{delay: math.Inf(1)} // No worker would have passed the version's checks.
 	}
 	result.firstDemandLimit = margin.getStreamLimit(state.readySlots)
-	wasSettled := false
+	wasSettled, isReloading := false, result.seconds > 0
 	for remaining := p.remaining; result.roundCount < maxRoundCount && result.seconds < maxRoundCount*p.reloadTime; {
 		delayLimit := p.getDelayLimit(p.SumDemand(remaining).GetStreamCount())
 		if delay := state.withDemand(p.totalStreams).predictDelay(delayLimit); delay <= delayLimit {
@@ -73,29 +81,75 @@ func (p *planner) forecastWaves(margin margin) forecast {
 		wave := p.selectCohorts(remaining, state.findDemandLimit())
 		isSettled := state.outgoingStreams-state.getOutgoingDemand() <= minWaveShare*p.totalStreams
 		if p.isNegligible(wave) && isSettled && (wasSettled || result.roundCount == 0 && p.isFirstWave()) {
-			if wave = p.selectSmallestWave(remaining); result.roundCount == 0 {
-				result.queuedWave = wave
-			}
-			state.queuedCount, state.backlog = 0, 0 // Such a wave waits for a short queue.
-			queueLimit := p.getQueueLimit().Seconds()
-			delay := state.withDemand(p.getMovedDemand(remaining.Subtract(wave))).predictDelay(queueLimit)
-			if delay > max(queueLimit, negligibleDelay) {
+			step := p.chooseQueuedStep(state, remaining, mayReleaseEarly)
+			result.addQueuedStep(step, isReloading)
+			if result.delay > max(p.getQueueLimit().Seconds(), negligibleDelay) {
 				break
 			}
-			result.delay = max(result.delay, delay)
+			state, wave = step.state, step.wave
 		} else if p.isNegligible(wave) {
 			wave = core.CohortSet{}
 		}
-		if wasSettled = isSettled && wave.IsEmpty(); !wave.IsEmpty() {
+		wasSettled, remaining = isSettled && wave.IsEmpty(), remaining.Subtract(wave)
+		if !wave.IsEmpty() {
 			result.roundCount++
 		}
-		if remaining = remaining.Subtract(wave); remaining.IsEmpty() {
+		if remaining.IsEmpty() {
 			return result
 		}
 		state = state.withDemand(p.getMovedDemand(remaining)).advanceWithoutWave(p.reloadTime)
 		result.seconds += p.reloadTime
 	}
 	return forecast{delay: math.Inf(1)}
+}
+
+// forecastFirstReloads returns the projection after the current reloads. A fleet that has no spare worker releases its first one early.
+func (p *planner) forecastFirstReloads(margin margin, mayReleaseEarly bool) (projection, forecast) {
+	state := p.newProjection(margin, true).advanceWithoutWave(0)
+	seconds := state.getLastArrival(state.migrationsEndAt + slowReloadRatio*p.reloadTime)
+	state = state.advanceWithoutWave(seconds)
+	if mayReleaseEarly && seconds == 0 && p.sumSlots(matchPlanned(Incoming)) == 0 {
+		if released, reloadSeconds, delay := state.releaseEarly(); delay <= p.getQueueLimit().Seconds()/2 {
+			return released, forecast{seconds: reloadSeconds, delay: delay, needsEarlyRelease: true}
+		}
+	}
+	return state, forecast{seconds: seconds}
+}
+
+// queuedStep is a round in which one version's requests queue while a worker reloads. Either a
+// wave overloads Incoming and thereby frees the worker, or Outgoing releases it before the wave.
+type queuedStep struct {
+	// state is the projection at the time of wave.
+	state          projection
+	wave           core.CohortSet
+	delay          float64
+	isEarlyRelease bool
+}
+
+// chooseQueuedStep returns the option with less delay, which usually queues the version with more slots.
+func (p *planner) chooseQueuedStep(state projection, remaining core.CohortSet, mayReleaseEarly bool) queuedStep {
+	state.queuedCount, state.backlog = 0, 0 // Both options wait for a short queue.
+	wave := p.selectSmallestWave(remaining)
+	delay := state.withDemand(p.getMovedDemand(remaining.Subtract(wave))).predictDelay(p.getQueueLimit().Seconds())
+	if released, _, releaseDelay := state.releaseEarly(); mayReleaseEarly && releaseDelay < delay {
+		if laterWave := p.selectCohorts(remaining, released.findDemandLimit()); !p.isNegligible(laterWave) {
+			return queuedStep{state: released, wave: laterWave, delay: releaseDelay, isEarlyRelease: true}
+		}
+	}
+	return queuedStep{state: state, wave: wave, delay: delay}
+}
+
+// addQueuedStep must precede the count of step's round. isReloading means that earlier reloads end first.
+func (f *forecast) addQueuedStep(step queuedStep, isReloading bool) {
+	switch {
+	case f.roundCount > 0:
+	case step.isEarlyRelease:
+		f.needsEarlyRelease = f.needsEarlyRelease || !isReloading
+	default:
+		f.queuedWave = step.wave
+		step.delay += f.delay // The wave inherits the queue of the first worker's early release.
+	}
+	f.delay = max(f.delay, step.delay)
 }
 
 // getMovedDemand returns the demand of all cohorts except remaining.

@@ -52,12 +52,8 @@ func (p *planner) newMinimalMargin(toleratedDelay time.Duration) margin {
 // newFallbackMargin lets random arrivals use half of the routers' queue.
 func (p *planner) newFallbackMargin() margin { return p.newMinimalMargin(p.getQueueLimit() / 2) }
 
-// getSlotsWithoutFirstWorker returns what Outgoing must keep in a fleet that has no spare worker. Its requests
-// then queue while the first worker's streams end and it reloads, for up to half of what the routers permit.
-func (p *planner) getSlotsWithoutFirstWorker() float64 {
-	seconds := p.getDrainTime(p.getLargestWorkerSlots(matchAll)) + p.reloadTime
-	return max(p.totalStreams*getSufficientShare(seconds, p.getQueueLimit()/2), 1)
-}
+// getEarlyReleaseSlots returns the least slots that an early release takes from Outgoing. They carry a wave that is not negligible.
+func (p *planner) getEarlyReleaseSlots() float64 { return max(1.5*minWaveShare*p.totalStreams, 1) }
 
 // newPreferredMargin adds the configured slack, and enough for no request to fail after the loss of a site.
 func (p *planner) newPreferredMargin() margin {

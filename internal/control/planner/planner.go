@@ -113,14 +113,20 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 		} else if p.ShouldWithdraw || !p.IsBlocked {
 			allocator.assignPreviewWorker()
 		}
-		allocator.restoreOutgoing(matchSingleResident)
+		if stallReason == StallNone && !p.ShouldWithdraw {
+			// A lost site blocks the gate until its leases expire. A wave then relieves Outgoing sooner than a second reload would.
+			allocator.revokeDrains()
+		} else {
+			allocator.restoreOutgoing(matchSingleResident)
+		}
 	case isShedding:
 		allocator.growIncoming(p.sumSlots(matchAll)/2, true)
 		plan.Wave = p.selectSheddingWave()
 	default:
 		allocator.growIncoming(p.getPreloadSlotLimit(), false)
-		if len(allocator.listWorkers(matchPlanned(Incoming))) > 1 {
-			allocator.restoreOutgoing(func(worker *Worker) bool { return worker.IsSingleResident && worker.States[Outgoing] == StateDraining })
+		allocator.revokeDrains()
+		if forecast.needsEarlyRelease && p.isQueueShort() {
+			allocator.releaseEarly()
 		}
 		plan.Wave = p.selectWave(forecast)
 	}
@@ -175,19 +181,15 @@ func (p *planner) chooseMargin() (forecast, StallReason) {
 	if p.sumSlots(hasFailed) > 0 && p.sumSlots(matchPlanned(Incoming)) == 0 {
 		return forecast{}, StallFailure
 	}
-	if preferred := p.forecastWaves(p.margin); preferred.delay <= p.getDelayLimit(p.totalStreams) {
+	if preferred := p.forecastWaves(p.margin, false); preferred.delay <= p.getDelayLimit(p.totalStreams) {
 		return preferred, StallNone
 	}
-	fallback := *p
-	fallback.Workers, fallback.margin = slices.Clone(p.Workers), p.newFallbackMargin()
-	if p.isFirstWave() && !p.IsBlocked && !p.IsHeld {
-		allocator{&fallback}.assignFirstWorker(p.getSlotsWithoutFirstWorker())
-	}
-	result := fallback.forecastWaves(fallback.margin)
+	fallbackMargin := p.newFallbackMargin()
+	result := p.forecastWaves(fallbackMargin, true)
 	if math.IsInf(result.delay, 1) {
 		return forecast{}, StallLoad
 	}
-	*p = fallback
+	p.margin = fallbackMargin
 	return result, StallNone
 }
 

@@ -15,6 +15,9 @@ const (
 	minSparePrefillShare = 0.1
 	// settlingStreamCount is how many mean streams it takes for almost all open streams to end.
 	settlingStreamCount = 4
+	// lastStreamProbability is the expected number of streams at which Outgoing's last worker counts as empty.
+	// In a fleet of a few workers, the delay is proportional to the longest stream, which varies widely.
+	lastStreamProbability = 0.1
 	// minDemand gives an idle fleet an arrival rate, so that the delay of a request is defined.
 	minDemand = 1e-3
 	// The steps of a projection start at firstStep seconds, and grow by stepGrowth each, to a horizon of about an hour.
@@ -131,13 +134,31 @@ func (j *projection) releaseWorkers(now, incomingSlots float64) {
 	neededSlots := j.outgoingStreams
 	if outgoingDemand := j.getOutgoingDemand(); outgoingDemand > 0 || j.movedDemand == 0 {
 		neededSlots = j.margin.getSlotsForOpenStreams(outgoingDemand, j.outgoingStreams) + getSharedNeed(j.margin.getSlots(j.movedDemand), incomingSlots, j.sharedSlots)
-	} else if neededSlots < 0.5 {
+	} else if neededSlots < lastStreamProbability {
 		neededSlots = 0
 	}
 	for ; len(j.candidates) > 0 && j.outgoingSlots+j.sharedSlots-j.candidates[0].slots >= neededSlots; j.candidates = j.candidates[1:] {
 		j.outgoingSlots -= j.candidates[0].slots
 		j.scheduleReload(j.candidates[0], now)
 	}
+}
+
+// releaseEarly returns j after Outgoing has given up getEarlyReleaseSlots, and those have reloaded. That
+// takes some seconds, in which its requests wait up to delay. delay is infinite if Outgoing has too few workers.
+func (j projection) releaseEarly() (_ projection, seconds, delay float64) {
+	j.arrivals = slices.Clone(j.arrivals)
+	for slots := j.getEarlyReleaseSlots(); slots > 0; j.candidates = j.candidates[1:] {
+		if len(j.candidates) == 0 || j.outgoingSlots+j.sharedSlots <= j.candidates[0].slots {
+			return j, 0, math.Inf(1)
+		}
+		slots, j.outgoingSlots = slots-j.candidates[0].slots, j.outgoingSlots-j.candidates[0].slots
+		j.scheduleReload(j.candidates[0], 0)
+		seconds = max(seconds, j.arrivals[len(j.arrivals)-1].seconds)
+	}
+	slots := j.outgoingSlots + j.sharedSlots - getSharedNeed(j.margin.getSlots(j.movedDemand), j.readySlots, j.sharedSlots)
+	shortageShare := max(1-j.margin.getStreamLimit(slots)/max(j.getOutgoingDemand(), minDemand), 0)
+	// The streams above the remaining slots queue at once, which adds a mean stream's duration.
+	return j.advanceWithoutWave(seconds), seconds, shortageShare * (seconds + j.meanDuration)
 }
 
 // withDemand returns j after a wave that raises Incoming's demand to movedDemand.

@@ -9,7 +9,7 @@ const (
 	activationDelay = 0.7
 	// A wave waits a second if that reduces its delay by these many seconds. Within Policy.MaxDelay it
 	// avoids only making requests wait for the same workers. Above it, it seeks nearly the least delay.
-	minReductionWithinLimit, minReductionAboveLimit = 0.75, 0.25
+	minReductionWithinLimit, minReductionAboveLimit = 0.75, 0.15
 	// delayTolerance is the seconds by which a wave that cannot avoid a delay may exceed the least one.
 	delayTolerance = 1.5
 	// minReadyShare is the share of the current reloads that should end within a second of a wave that delays requests.
@@ -37,9 +37,7 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 	case p.isLastWaveDue(state, forecast):
 		wave = p.remaining
 	case !forecast.queuedWave.IsEmpty():
-		// The delays of several such waves must not add up.
-		isQueueShort := p.isFirstWave() || p.getCurrentDelay().Seconds() <= delayTolerance
-		if isQueueShort && p.isWaveDue(state, forecast.queuedWave, min(forecast.delay+delayTolerance, p.getQueueLimit().Seconds())) {
+		if (p.isFirstWave() || p.isQueueShort()) && p.isWaveDue(state, forecast.queuedWave, min(forecast.delay+delayTolerance, p.getQueueLimit().Seconds())) {
 			wave = forecast.queuedWave
 		} else {
 			wave = p.selectPartialWave(0)
@@ -55,6 +53,9 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 	}
 	return wave
 }
+
+// isQueueShort is the condition for each step that delays requests, so that the delays of several do not add up.
+func (p *planner) isQueueShort() bool { return p.getCurrentDelay().Seconds() <= delayTolerance }
 
 // isLastWaveDue gives up the preferred margin if that lacks only workers whose time is unknown. A rollout first waits while they arrive.
 func (p *planner) isLastWaveDue(state projection, forecast forecast) bool {

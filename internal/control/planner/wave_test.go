@@ -86,10 +86,39 @@ func TestSlowWorkerThatHoldsTwoVersionsDelaysOnlyTheSlack(t *testing.T) {
 }
 
 func TestFullFleetMovesOneWorkerAtATimeWhileItsQueueIsShort(t *testing.T) {
-	f := newTestFleet(1, 10, 100, 25*time.Second).withClientIDs().withMovedShare(0.3).withLoad(0.93).withIncoming(3, statesReady, 0)
-	require.InDelta(t, 0.11, f.getWaveShare(), 0.01)
-	f.QueuedCount = 300
-	require.Zero(t, f.getWaveShare())
+	// The version with more slots queues its requests: first Outgoing, and later Incoming.
+	early := newTestFleet(1, 10, 100, 25*time.Second).withClientIDs().withMovedShare(0.3).withLoad(0.93).withIncoming(3, statesReady, 0)
+	late := newTestFleet(1, 10, 100, 25*time.Second).withClientIDs().withMovedShare(0.62).withLoad(0.93).withIncoming(6, statesReady, 0)
+	require.Len(t, early.listAssigned(), 4)
+	require.InDelta(t, 0.03, early.getWaveShare(), 0.01)
+	require.Len(t, late.listAssigned(), 6)
+	require.InDelta(t, 0.11, late.getWaveShare(), 0.01)
+	for workerCount, f := range map[int]*testFleet{3: early, 6: late} {
+		f.QueuedCount = 300
+		require.Len(t, f.listAssigned(), workerCount)
+		require.Zero(t, f.getWaveShare())
+	}
+}
+
+func TestRestartsOfAnAlmostFullFleetDoNotStall(t *testing.T) {
+	f := newTestFleet(6, 10, 32, restartTime).withClientIDs().withMovedShare(0.03).withLoad(0.95).withIncoming(2, statesReady, 0)
+	require.Equal(t, StallNone, f.computePlan().StallReason)
+	require.Len(t, f.listAssigned(), 4)
+}
+
+func TestBlockedGateRevertsNoLoadUntilTheRolloutStalls(t *testing.T) {
+	f := newTestFleet(4, 5, 100, 20*time.Second).withClientIDs().withLoad(0.86).withIncoming(6, statesLoading, 5*time.Second)
+	f.IsBlocked = true
+	require.Len(t, f.listAssigned(), 6)
+	f.ShouldWithdraw = true
+	require.Len(t, f.listAssigned(), 1)
+}
+
+func TestFleetOfThreeWorkersStallsOnlyIfItsLongestStreamsOutlastTheQueue(t *testing.T) {
+	// Two workers carry all requests until the last old stream has ended.
+	for utilization, expected := range map[float64]StallReason{0.73: StallNone, 0.85: StallLoad} {
+		require.Equal(t, expected, newTestFleet(1, 3, 32, swapTime).withLoad(utilization).computePlan().StallReason, utilization)
+	}
 }
 
 func TestRollbackWaitsForItsSwapsAlthoughSomeWorkersAreReady(t *testing.T) {
