@@ -7,7 +7,7 @@
 //
 // The caller's duties, in order:
 //
-//  1. Call Admit before it spends anything on a request or a connection.
+//  1. Call Admit before it spends anything on a request or a connection, and Readmit after waiting for a body.
 //  2. Call TakeTurn before computing, and end the turn before waiting for the client.
 //  3. Pace each refusal, so that refusing takes only a share of the processors.
 package admission
@@ -71,6 +71,14 @@ func (g *Gate) Admit(rank Rank) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.queue.admit(rank, time.Now())
+}
+
+// Readmit repeats Admit for work whose input has arrived since. Admit counts no work that still waits
+// for its client, so it can pass a whole flood. Readmit refuses only what exceeds a burst.
+func (g *Gate) Readmit(rank Rank) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.queue.readmit(rank, time.Now())
 }
 
 // IsOverloaded reports whether any work has had a long wait within the last second.

@@ -93,22 +93,28 @@ func (q *queue) admit(rank Rank, now time.Time) bool {
 	if rank == RankHandshake && slices.ContainsFunc(q.ranks[rank+1:], func(higher rankQueue) bool { return higher.isRefusing(now) }) {
 		return false
 	}
-	isAdmitted := q.length == 0 || q.hasShortDelay(rank, now)
+	own := &q.ranks[rank]
+	if own.isRefusing(now) && q.predictDelay(rank, now) > standingDelay {
+		own.refusedAt = now
+		return false
+	}
+	return q.readmit(rank, now)
+}
+
+// readmit trusts the prediction only after a long wait, which shows that turnInterval is current.
+func (q *queue) readmit(rank Rank, now time.Time) bool {
+	own := &q.ranks[rank]
+	isAdmitted := len(own.waiters) < burstCount || q.getDelay(rank, now) <= longWait || q.predictDelay(rank, now) <= burstDelay
 	if !isAdmitted {
-		q.ranks[rank].refusedAt = now
+		own.refusedAt = now
 	}
 	return isAdmitted
 }
 
-// hasShortDelay also predicts the delay, because by the time that it is measured, a flood has queued
-// many times as much. It does so only after a long wait, which shows that turnInterval is current.
-func (q *queue) hasShortDelay(rank Rank, now time.Time) bool {
-	own, delay := &q.ranks[rank], q.getDelay(rank, now)
-	predictedDelay := max(delay, time.Duration(len(own.waiters))*own.turnInterval)
-	if own.isRefusing(now) {
-		return predictedDelay <= standingDelay
-	}
-	return len(own.waiters) < burstCount || delay <= longWait || predictedDelay <= burstDelay
+// predictDelay is needed because by the time that a delay is measured, a flood has queued many times as much.
+func (q *queue) predictDelay(rank Rank, now time.Time) time.Duration {
+	own := &q.ranks[rank]
+	return max(q.getDelay(rank, now), time.Duration(len(own.waiters))*own.turnInterval)
 }
 
 func (q *queue) isInOverload(now time.Time) bool { return now.Sub(q.delayedAt) < overloadGap }

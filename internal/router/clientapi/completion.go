@@ -89,6 +89,10 @@ func (s *Server) readBody(request *http.Request, rank admission.Rank, sink *resp
 	if refusal != nil {
 		return nil, parsed, refusal
 	}
+	isAdmitted := s.gate.Readmit(rank)
+	if !isAdmitted {
+		return nil, parsed, newOverloadError()
+	}
 	turn, hasTurn := s.gate.TakeTurn(rank)
 	if !hasTurn {
 		return nil, parsed, newOverloadError()
