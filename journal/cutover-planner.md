@@ -40,12 +40,33 @@ Real processes, `scenarios/cutover/one-step.yaml` on 6 sites, one 8-core VM a ru
 | Queued waves are the smallest that free a worker, and wait for a short queue (the largest site lost between waves) | 39-379 failed, in five of five runs | 0 in four; the fifth stalled at 91-101% utilization |
 | The cold cache after a swap is in the model (long prompts, rise of the p99) | 3.6-3.8 s | 3.9-4.0 s: no gain. It makes the prediction right (3.9 s instead of 0), so that clients with IDs get waves. |
 
-An independent audit led to two further rules. Each has a planner test that failed first, and neither was timed again on real processes.
+An independent audit led to two further rules. Each has a planner test that failed first, and one run with fake engines.
 
-| Rule | Without it |
-| --- | --- |
-| A rollback does not wait for a worker whose load takes over two reloads | 67 s on four vLLM workers with 0.3 s swaps, one of which was restarting for an audit |
-| A bake leaves the old version half of the workers | A 10% canary on an idle fleet took 7 of 8, and later traffic waited 7 s |
+| Rule | Without it | With it |
+| --- | --- | --- |
+| A rollback does not wait for a worker whose load takes over two reloads | 67 s on four vLLM workers with 0.3 s swaps, one of which was restarting for an audit | 1.8 s with 1 s swaps (`rollback-in-audit.yaml`) |
+| A bake leaves the old version half of the workers | A 10% canary on an idle fleet took 7 of 8, and later traffic waited 7 s | 4 of 8, and 0.14 s (`idle-bake.yaml`) |
+
+## Full fleets and stuck drains
+
+A second round traced each plan in the model, and each second of the clients' history on real processes. "Model" is `TestMeasureCutovers` or `TestMeasureCutoverFaults`, from seed 200.
+
+| Cause | Change | Before | After |
+| --- | --- | --- | --- |
+| One queued request stopped all of a site's migrations. Three of five workers cannot hold 65% of five, so such a site had a queue until the commit. | The site's first drain claims slots for its streams, ahead of new requests | `small-sites.yaml`: one site's first drain ended after 7.5 s; rollout 10.8 s, rollback 6.9 s | All within 2 s; 5.2 s and 5.9 s |
+| That drain then also took all prefill | It yields prefill once a request has waited for 1 s | Longest first token in a dispatcher test: 6.1 s | Under 2.1 s |
+| On 12 sites most spilled attempts were refused, and the oldest request then asked one peer after another, for 2-3 s | A refused request waits 300 ms for its own site | `one-step.yaml`, 12 sites: longest first token 4.2 s, 9,596 refusals | 3.4 s and 4,670 |
+| Routers measure prefill by the time to a first token, which doubles on packed workers. The planner then predicted a long delay, and waited. | While workers have assignments, the estimate rises with a time constant of 5 min | Model, 55%, no IDs: 22 s with 1 s swaps, and 36 s with 4 s | 4.0 s and 7.0 s, measured together with the first row |
+| In a full fleet, the only step overloaded the new version by one worker. With one or two workers, that is a delay of half a reload or more. | The version with less delay queues: an early release, or a queued wave | Model, 90%, 180 s restarts: stalled | 3,079 s and 47 waves, with 12.7 s of delay |
+| A lost site blocks the gate for 10 s, and a blocked plan returned loading workers to the old version, which cost a second reload. | Only drains are revoked, until the rollout stalls | With the previous row, `faults.yaml`, waves, largest site lost in the drain: two stalls, over 350 s, first tokens up to 17 s | No stall, 211 s, 7.1 s |
+| The last old worker waits for its longest stream. The plan assumed the median of that maximum. | It assumes the 90th percentile, and a small fleet uses as little as 60% of the queue timeout | Model, three workers at 80%: the rollback refused 33-36 requests | It stalls |
+| The longest first token is about 1.7 times the fluid prediction | The last of several waves uses 60% of `max_delay` | Model, 80%, IDs, 8 s swaps: 28 s, with 4.6 s of delay | At 50%: 41 s, with 2.4 s |
+
+**Three workers at 80% do not fit the queue.** Two workers carry the load until the last old stream ends, which takes 60-90 s. They serve 83% of it, which adds 10-15 s of delay.
+The first worker alone serves 42% for about 11 s, which adds 5 s, and the standard deviation of the sum is about 4 s. The timeout is 20 s. The plan fits up to 76%.
+
+**The queue after the loss of a large site is arithmetic.** In `faults.yaml` the survivors have 336 slots for 290-305 streams, and the last old worker keeps 24 of them
+for a minute. The history showed all other slots in use. The lease's 10 s leave about 170 queued requests, and the spare slots remove 1-3 a second.
 
 ## The sweep
 
@@ -54,9 +75,9 @@ streams, with prefill, migration and a queue, but without message delays. It had
 streams, skewed lengths and clients, pinned streams and mixed fleets, and 96 of a fault in mid-cutover. None refused a request. It found:
 
 - Client IDs made a rollout at 40-55% slower than none: a small wave went first, and the rest then waited for no delay.
-- A fleet of three workers stalled at 65%, because it had no spare one. It now starts if the queue covers the first worker's drain. At 80% it still stalls.
+- A fleet of three workers stalled at 65%, because it had no spare one.
 - A first batch of fewer workers than sites (12 x 5 at 80%) takes two swaps until every site has served. That is the floor.
-- At 90%, waves of 180 s stall intermittently: the idle slots are within the noise of the load.
+- At 90%, waves of 180 s stalled intermittently: the idle slots are within the noise of the load.
 
 Each of 40 mutations of the planner's rules fails a test; the mutations were applied with `go test -overlay`, and are not committed.
 
@@ -66,6 +87,8 @@ Each of 40 mutations of the planner's rules fails a test; the mutations were app
   token rose from 2 s to 5-7 s in the model.
 - **Ignoring a queue that already exists.** After the loss of a site left the others 87% full, each plan accepted another wave with up to 17 s of delay.
 - **Forecasting that queue's decline.** With 2% of headroom it takes ten minutes, so the forecast never ended. It now assumes a short queue, and the plan waits for one.
+- **Starting the later drains 1.8 s early, instead of 0.8 s.** A draining worker is no target, and the old engines' prefill already limits the packing: 8 engine-seconds
+  for each worker with Mooncake's prompts. The second batch drained no sooner, and the model's delay rose by 0.1-0.3 s. The p99 rose by 3.0 and 3.2 s in one run, against 3.2 and 3.7 s, but at a lower load.
 - **Keeping a site's last old worker while the new version has enough slots.** In `main-job.yaml`, a release that starts 15 s after a cutover stages in
   55-60 s instead of 51. The slowest site took in about 4 MB more than the others, which is 8 s of its scaled link; offers and probes were 0.3 MB. The guess was
   that the last packing steps, which cross sites, cause it. One run each: 6,496 migrations and 59.0 s without the rule, and 6,254 and 60.5 s with it. Reverted.
@@ -75,8 +98,7 @@ Each of 40 mutations of the planner's rules fails a test; the mutations were app
 
 - With Mooncake's prompts the p99 first token rises by 2.0-3.9 s, against a target of 3. Cold prefill needs half of the engines, the first swaps free
   under a third, and the next follow only as old streams end. A fluid estimate of that floor is 3 s.
-- The longest first token on 12 sites is 4.6-6.3 s, while the hundredth longest is about 3 s: the queue's order across sites is not exact.
-- The margin for a lost site protects each version's slots, not a rollout's time. With survivors near 90%, waves take minutes or stall.
+  The slowest requests have a long prompt, or follow one from the site's other router: a router sees only its own backlog on an engine.
+- The margin for a lost site protects each version's slots, not a rollout's time. With survivors near 90%, one worker reloads at a time, so waves take minutes.
 - A fluid model has no tail. Predictions of 2 s were followed by longest waits of 4-5 s.
-- A site that drains two of five workers at once sometimes finishes neither for 4 s, where others free the first in 1.3-2.5 s. That site then sets the rollout time.
 - After the largest site is lost in a one-step cutover, the others' queues can stand for over a minute, with first tokens of 5-9 s.

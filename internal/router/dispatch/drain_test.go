@@ -247,3 +247,24 @@ func TestDrainOfARolloutLeavesPrefillToRequestsThatHaveWaited(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestThatAPeerRefusesInACutoverWaitsForItsOwnSite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		local := f.addWorker(1, digest1)
+		_, occupying := f.openStream()
+		f.addPeerLink("west", 0, 8)
+		f.addPeerLink("north", 0, 8)
+		f.assignDrains()
+		startRefusedRequest := func() {
+			f.startRequest(&workerv1.Request{})
+			f.receiveAttempt(0).sendEnd(&workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY})
+			f.requireNoAttempt(peerRetryDelay / 2)
+		}
+		startRefusedRequest()
+		occupying.finish()
+		require.Same(t, local, f.receiveAttempt(peerRetryDelay/4).worker)
+
+		startRefusedRequest()
+		require.NotSame(t, local, f.receiveAttempt(peerRetryDelay).worker)
+	})
+}

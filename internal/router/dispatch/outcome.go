@@ -93,6 +93,9 @@ func (s *Stream) handleEngineError(source *upstream, end *workerv1.End) {
 // handleRefusal counts a late refusal as a failure, which renews the budget. A worker that was frozen
 // may have used it up, and so may a peer whose own attempt has failed or was evicted.
 func (s *Stream) handleRefusal(source *upstream) {
+	if source.isPeer() {
+		s.retry.peerRefusedAt = time.Now()
+	}
 	attemptAge := time.Since(s.lastProgressAt)
 	if attemptAge > traffic.StallThreshold || !s.response.isPinned() && !source.isPeer() && attemptAge > unresponsiveTimeout {
 		s.retryAfterFailure(source, retryRefused, true)

@@ -14,6 +14,8 @@ const (
 	maxRestartDuration = 10 * time.Minute
 	// minRestartingShare of a site's workers restart together only in an update of the fleet.
 	minRestartingShare = 0.1
+	// peerRetryDelay is how long a request that a peer has refused waits for its own site's workers.
+	peerRetryDelay = 300 * time.Millisecond
 )
 
 // restartTracker follows the workers that have shut down in good order, until they serve again. The zero value is empty.
@@ -44,4 +46,10 @@ func isRolloutLimitingCapacity(desired *controlv1.DesiredState, workers *workerP
 	// The first rollout takes no capacity away.
 	isReplacing := desired.GetTarget() != nil && desired.GetCurrent() != nil || desired.GetPrevious() != nil && controlapi.IsWavePending(desired)
 	return isUpdating || isReplacing || len(desired.GetAssignments()) > 0
+}
+
+// isPeerRetryDelayed requires a planned shortage. All sites then compete for the few offered slots, so most attempts are
+// refused. A refused request is the oldest of its site, and gets a local slot sooner than it could ask one peer after another.
+func (p *workerPool) isPeerRetryDelayed(request *slotRequest) bool {
+	return request.now.Sub(request.peerRefusedAt) < peerRetryDelay && p.countReadySlots(request.digest, request.now) > 0
 }

@@ -26,6 +26,7 @@ type retryState struct {
 	// excluded is the upstreams that were tried since the stream last waited.
 	excluded        []*upstream
 	hasFailedAtPeer bool
+	peerRefusedAt   time.Time
 	// avoidsDraining means that the stream was evicted from a draining worker.
 	avoidsDraining bool
 	// isPeerMigration and ingressWait are the is_migration and queued_milliseconds of a peer's request.
@@ -210,7 +211,7 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 		stream: s, now: now, digest: s.getDigest(), affinityKey: s.request.GetAffinityKey(), byteCount: len(s.request.GetBody()),
 		needsIsolation: s.request.GetNeedsIsolation(), mayUsePeer: !s.isFromPeer, isRetry: s.retry.budget.HasFailed(),
 		hasFailedAtPeer: s.retry.hasFailedAtPeer, avoidsDraining: s.retry.avoidsDraining, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
-		arbitrationDelay: s.getArbitrationDelay(now),
+		arbitrationDelay: s.getArbitrationDelay(now), peerRefusedAt: s.retry.peerRefusedAt,
 	}
 	switch {
 	case isLowPriority(s.request):

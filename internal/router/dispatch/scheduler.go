@@ -153,6 +153,9 @@ func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position
 		return attempt{}
 	}
 	request.waitsForPrefill = request.purpose == spill.PurposeStart && s.queue.IsShortagePlanned(request.digest, request.now)
+	if request.waitsForPrefill && s.workers.isPeerRetryDelayed(request) {
+		request.mayUsePeer = false
+	}
 	chosen := s.choosePreferredLocked(request)
 	if chosen.upstream == nil && !chosen.isBusy {
 		chosen = s.workers.chooseLastResort(request)

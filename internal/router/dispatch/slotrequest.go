@@ -24,6 +24,8 @@ type slotRequest struct {
 	maxBacklog time.Duration
 	// maxRoundTrip limits the distance of a peer.
 	maxRoundTrip time.Duration
+	// peerRefusedAt is zero unless a peer has refused the request.
+	peerRefusedAt time.Time
 	// arbitrationDelay is the least time since a worker was full.
 	arbitrationDelay time.Duration
 
