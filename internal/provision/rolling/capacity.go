@@ -1,6 +1,7 @@
 package rolling
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	// The demand is the higher of two means of the open streams. The short one follows a rise. The
-	// long one ignores a dip, because a worker that restarts in one stays out for minutes.
+	// The demand is the higher of the open streams' short mean and long median. The mean follows a rise. The median
+	// ignores a dip, because a worker that restarts in one stays out for minutes, and a spike that has ended.
 	shortDemandWindow = 10 * time.Second
 	longDemandWindow  = 3 * time.Minute
 	// spareDeviations is the headroom for random arrivals, in standard deviations. It matters for small fleets.
@@ -32,7 +33,12 @@ func (m *demandMeter) addSample(status *controlv1.Status, now time.Time) float64
 		sample.streamCount += site.GetActiveStreams()
 	}
 	m.samples = append(slices.DeleteFunc(m.samples, func(old demandSample) bool { return now.Sub(old.takenAt) > longDemandWindow }), sample)
-	return max(m.computeMean(now.Add(-shortDemandWindow)), m.computeMean(now.Add(-longDemandWindow)))
+	return max(m.computeMean(now.Add(-shortDemandWindow)), m.computeMedian())
+}
+
+func (m *demandMeter) computeMedian() float64 {
+	sorted := slices.SortedFunc(slices.Values(m.samples), func(a, b demandSample) int { return cmp.Compare(a.streamCount, b.streamCount) })
+	return float64(sorted[len(sorted)/2].streamCount)
 }
 
 func (m *demandMeter) computeMean(since time.Time) float64 {
@@ -94,13 +100,14 @@ func (c *capacity) canSpare(worker *controlv1.NodeStatus) bool {
 		float64(c.servingSlots-slots) >= c.requiredSlots && (site.restartingSlots == 0 || site.restartingSlots+slots <= site.servingSlots-slots)
 }
 
-// countSpareWorkers returns how many workers of the mean size the fleet can do without, the restarting ones included.
-func (c *capacity) countSpareWorkers() int {
+// countSpareWorkers returns how many workers of the mean size the fleet can do without
+// at loadFactor times its load, the restarting ones included.
+func (c *capacity) countSpareWorkers(loadFactor float64) int {
 	slots, workerCount := c.servingSlots, len(c.isServing)+c.restartingCount
 	for _, site := range c.sites {
 		slots += site.restartingSlots
 	}
-	return int(min(1-c.requiredSlots/float64(max(slots, 1)), 0.5) * float64(workerCount))
+	return int(min(1-loadFactor*c.requiredSlots/float64(max(slots, 1)), 0.5) * float64(workerCount))
 }
 
 func (c *capacity) withdrawWorker(worker *controlv1.NodeStatus) {

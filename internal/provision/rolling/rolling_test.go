@@ -186,6 +186,79 @@ func TestSmallRiseOfLoadAddsNoEngineLoad(t *testing.T) {
 	})
 }
 
+// setUtilizationAfter changes the load of a fleet that has one site.
+func (f *fleet) setUtilizationAfter(delay time.Duration, utilization float64) {
+	f.timers.Go(func() {
+		time.Sleep(delay)
+		f.editStatus(func() { *f.status.Sites[0].ActiveStreams = int64(utilization * float64(len(f.status.Nodes)*slotCount)) })
+	})
+}
+
+func TestFourEngineLoadsSufficeUpTo70PercentUtilization(t *testing.T) {
+	for _, workerCount := range []int{120, 240} {
+		for _, utilization := range []float64{0.6, 0.66, 0.68, 0.69, 0.7} {
+			runWithFleet(t, 2, workerCount/2, utilization, func(t *testing.T, f *fleet) {
+				startedAt := time.Now()
+				_, err := f.runUpdate(t)
+				require.NoError(t, err)
+				require.Less(t, time.Since(startedAt), 9*loadTime/2, "%d workers at %v", workerCount, utilization)
+				require.LessOrEqual(t, f.peakUtilization, 0.95)
+			})
+		}
+	}
+}
+
+func TestLateFailureBreaksAtMostAQuarterAndLeavesHeadroom(t *testing.T) {
+	for _, workerCount := range []int{20, 60, 120} {
+		for percent := 10; percent <= 80; percent += 2 {
+			runWithFleet(t, 1, workerCount, float64(percent)/100, func(t *testing.T, f *fleet) {
+				f.goal, f.failureDelay = "bad", loadTime
+				_, err := f.runUpdate(t)
+				require.ErrorContains(t, err, "the update stopped")
+				f.timers.Wait()
+				require.LessOrEqual(t, len(f.restartCounts), workerCount/4, "at %d%%", percent)
+				require.LessOrEqual(t, f.peakUtilization, 0.95/1.05, "%d workers at %d%%", workerCount, percent)
+			})
+		}
+	}
+}
+
+func TestUpdateThatBeginsInADipTakesFourEngineLoads(t *testing.T) {
+	for _, c := range []struct {
+		dipUtilization, utilization float64
+		dipDuration                 time.Duration
+	}{{0.62, 0.69, loadTime / 8}, {0.655, 0.69, 7 * loadTime / 8}, {0.62, 0.675, 3 * loadTime / 4}} {
+		runWithFleet(t, 1, 120, c.dipUtilization, func(t *testing.T, f *fleet) {
+			f.setUtilizationAfter(c.dipDuration, c.utilization)
+			startedAt := time.Now()
+			_, err := f.runUpdate(t)
+			require.NoError(t, err)
+			require.Less(t, time.Since(startedAt), 9*loadTime/2, "%+v", c)
+		})
+	}
+}
+
+func TestSpikeThatHasEndedAddsNoEngineLoad(t *testing.T) {
+	runWithFleet(t, 1, 120, 0.69, func(t *testing.T, f *fleet) {
+		f.setUtilizationAfter(loadTime/4, 0.85)
+		f.setUtilizationAfter(5*loadTime/8, 0.69)
+		startedAt := time.Now()
+		_, err := f.runUpdate(t)
+		require.NoError(t, err)
+		require.Less(t, time.Since(startedAt), 9*loadTime/2)
+	})
+}
+
+func TestDipRestartsNoMoreWorkersThanTheUsualLoadAllows(t *testing.T) {
+	runWithFleet(t, 1, 120, 0.69, func(t *testing.T, f *fleet) {
+		f.setUtilizationAfter(3*loadTime/4, 0.3)
+		f.setUtilizationAfter(5*loadTime/4, 0.69)
+		_, err := f.runUpdate(t)
+		require.NoError(t, err)
+		require.LessOrEqual(t, f.peakUtilization, 0.95)
+	})
+}
+
 func TestDeadWorkerIsReportedButStopsNothing(t *testing.T) {
 	runWithFleet(t, 2, 5, 0.3, func(t *testing.T, f *fleet) {
 		f.setState("site0-0", stateUnreachable, "")

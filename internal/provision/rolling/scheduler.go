@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -11,8 +12,15 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// maxStagingCount bounds the copies that share the operator's link.
-const maxStagingCount = 16
+const (
+	// maxStagingCount bounds the copies that share the operator's link.
+	maxStagingCount = 16
+	// A setting that fails late breaks the whole first batch until the operator repairs it. An enlarged
+	// first batch therefore has at most maxFirstBatchShare of the workers, and the others can
+	// carry firstBatchLoadFactor times the load.
+	maxFirstBatchShare   = 0.25
+	firstBatchLoadFactor = 1.05
+)
 
 type command struct {
 	step   Step
@@ -29,15 +37,20 @@ type scheduler struct {
 	order  []*task
 	demand demandMeter
 
+	// firstBatchSize and batchSize never fall. If the load rises, canSpare limits the batches without adding a whole one.
 	firstBatchSize, batchSize int
-	maxConcurrentCount        int
+	// initialBatchSize is firstBatchSize before it grew. The workers that it gained may have begun too late to save a batch.
+	initialBatchSize int
+	// laterCount is the number of workers whose restart had not begun when the first one served again.
+	laterCount         int
+	maxConcurrentCount int
 	// waitReason is why no worker is restarting, since waitStartedAt. It is empty while one is.
 	waitReason    string
 	waitStartedAt time.Time
 }
 
 func newScheduler(options Options) *scheduler {
-	return &scheduler{options: options, tasks: map[string]*task{}, firstBatchSize: options.FirstBatchSize}
+	return &scheduler{options: options, tasks: map[string]*task{}}
 }
 
 func listWorkers(status *controlv1.Status) []*controlv1.NodeStatus {
@@ -197,37 +210,50 @@ func findRolloutConflict(status *controlv1.Status) string {
 	return ""
 }
 
-// getRestartLimit returns how many workers that were not broken may be restarting.
-func (s *scheduler) getRestartLimit(available *capacity, now time.Time) int {
-	spareCount := max(available.countSpareWorkers(), 1)
+// updateRestartLimit returns how many workers that were not broken may be restarting.
+func (s *scheduler) updateRestartLimit(available *capacity, now time.Time) int {
+	spareCount := max(available.countSpareWorkers(1), 1)
 	switch {
 	case s.countTasks(isUpdated) > 0:
-		// Equal batches take as many engine loads as the largest ones would, and leave more headroom.
-		// The size never falls: if the load rises, canSpare limits the batches without adding a whole one.
-		remainingCount := max(len(s.order)-s.firstBatchSize, 1)
-		s.batchSize = max(s.batchSize, divideRoundingUp(remainingCount, divideRoundingUp(remainingCount, spareCount)))
+		s.laterCount = max(s.laterCount, s.countTasks(func(t *task) bool { return t.state < stateActivating }), 1)
+		s.batchSize = max(s.batchSize, computeEqualBatchSize(s.laterCount, spareCount),
+			computeEqualBatchSize(max(len(s.order)-s.initialBatchSize, 1), spareCount))
 		return s.batchSize
 	case s.countTasks(func(t *task) bool { return t.state == stateLoading && now.Sub(t.enteredAt) >= startObservationTime }) > 0:
-		s.firstBatchSize = cmp.Or(s.firstBatchSize, chooseFirstBatchSize(len(s.order), spareCount))
+		// The first estimates of the demand are noisy, so the first batch may grow while it loads.
+		size := cmp.Or(s.options.FirstBatchSize, chooseFirstBatchSize(len(s.order), spareCount, available.countSpareWorkers(firstBatchLoadFactor)))
+		s.firstBatchSize, s.initialBatchSize = max(s.firstBatchSize, size), cmp.Or(s.initialBatchSize, size)
 		return s.firstBatchSize
 	default:
 		return 1
 	}
 }
 
-// chooseFirstBatchSize returns half of spareCount, or up to two thirds if that saves a batch.
-func chooseFirstBatchSize(workerCount, spareCount int) int {
+// chooseFirstBatchSize returns half of spareCount, or up to safeCount if that saves a batch at the present
+// load or at firstBatchLoadFactor times that load. safeCount is the spare workers at the latter.
+func chooseFirstBatchSize(workerCount, spareCount, safeCount int) int {
 	half := divideRoundingUp(spareCount, 2)
-	if remainder := workerCount % spareCount; 3*remainder <= 2*spareCount {
-		return max(half, remainder)
+	enlarged := min(computeEqualBatchSize(workerCount, spareCount), safeCount, int(math.Ceil(maxFirstBatchShare*float64(workerCount))))
+	savesBatch := func(batchSize int) bool {
+		return divideRoundingUp(workerCount-enlarged, batchSize) < divideRoundingUp(workerCount-half, batchSize)
+	}
+	// A difference of one worker may be only rounding.
+	if enlarged > half && (savesBatch(spareCount) || safeCount < spareCount-1 && savesBatch(safeCount)) {
+		return enlarged
 	}
 	return half
+}
+
+// computeEqualBatchSize returns the smallest size that takes no more batches than maxSize, and so leaves the most headroom.
+func computeEqualBatchSize(workerCount, maxSize int) int {
+	return divideRoundingUp(workerCount, divideRoundingUp(workerCount, maxSize))
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 func (s *scheduler) activateWorkers(available *capacity, now time.Time) (commands []command) {
-	restartingCount, limit := s.countTasks(func(t *task) bool { return t.isRestarting() && !t.wasBroken }), s.getRestartLimit(available, now)
+	limit := s.updateRestartLimit(available, now)
+	restartingCount := s.countTasks(func(t *task) bool { return t.isRestarting() && !t.wasBroken })
 	isAllowed := func(t *task) bool {
 		// A worker's state is unknown while its site has no router, or the leader is new.
 		if t.state != stateStaged || t.worker.GetState() == controlv1.NodeState_NODE_STATE_UNKNOWN {
