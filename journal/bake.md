@@ -72,3 +72,9 @@ at their end; at 45 s none did.
 Of the 10 cases of `TestAVersionThatDoesNotAnswerIsRolledBack`, 9 miss the defect with neither of the first two changes, and 5 with only the first.
 A version that fails half of the requests of a thin canary is still not always found in 25 s: of 30 seeds, 22 roll back, 7 now hold and 1 passes,
 where 8 had no regression before. In 120 s all 30 roll back.
+
+## Streams that their clients abandon
+
+A cancellation after more than 8 tokens counted as a complete answer, because clients stop long streams on purpose. A version that hung after 20
+tokens therefore passed whenever its clients' read timeout was below the 5 s of a hang: 4 of 4 model bakes, at 2 s and 4 s. A cancellation
+after a sweep without output now counts as "no output". It is not a hang, whose confirmation time of 2 s is shorter than the prefills that follow a cutover.

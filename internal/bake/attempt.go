@@ -77,6 +77,9 @@ func (a *Attempt) Cancel() {
 	a.recorder.mutex.Lock()
 	defer a.recorder.mutex.Unlock()
 	switch tokenCount := a.tokenCount.Load(); {
+	case a.idleSweepCount > 0 && tokenCount == a.sweptTokenCount:
+		// A client whose timeout is shorter than hangSweepCount sweeps leaves before the stream counts as hung.
+		a.endLocked(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNANSWERED)
 	case tokenCount > intervalTokenCount:
 		a.endLocked(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED)
 	case tokenCount == 0 && a.recorder.readClock().Sub(a.startedAt) >= minUnansweredTime:

@@ -123,6 +123,26 @@ func TestAVersionThatDoesNotAnswerIsRolledBack(t *testing.T) {
 	}
 }
 
+func TestCancellationCountsAgainstAStreamOnlyIfItWasSilent(t *testing.T) {
+	for _, canaryPercent := range []uint64{0, 1} {
+		for _, cancelTicks := range []int{1, 2 * ticksPerSecond, 4 * ticksPerSecond} {
+			t.Run(fmt.Sprintf("canary=%d/cancelTicks=%d", canaryPercent, cancelTicks), func(t *testing.T) {
+				t.Parallel()
+				fleet := modelFleet{canaryPercent: canaryPercent, modify: func(r *modelRequest, _ *rand.Rand) {
+					if r.isCandidate {
+						r.tokenCount, r.cancelTicks = 20, cancelTicks
+					}
+				}}
+				for seed := range *seedCount {
+					verdict, isSilent := fleet.runBake(seed), cancelTicks > 1
+					assert.Equal(t, isSilent, verdict.Regression != nil, "seed %d", seed)
+					assert.Equal(t, !isSilent, verdict.MayPass, "seed %d", seed)
+				}
+			})
+		}
+	}
+}
+
 func TestClientTimeoutsOnSlowResponsesDoNotFailAGoodVersion(t *testing.T) {
 	for _, canaryPercent := range []uint64{0, 1, 50} {
 		t.Run(fmt.Sprint("canary=", canaryPercent), func(t *testing.T) {

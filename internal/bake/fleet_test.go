@@ -43,6 +43,8 @@ type modelRequest struct {
 	isUnstreamed bool
 	// timeoutTicks, unless it is 0, is how long the client waits for the first output.
 	timeoutTicks int
+	// cancelTicks, unless it is 0, replaces the end: the client cancels that long after the last token.
+	cancelTicks int
 }
 
 // modelFleet runs real recorders and a real judge on virtual time.
@@ -142,9 +144,13 @@ func (f *modelFleet) scheduleOutput(attempt *Attempt, remaining modelRequest, de
 		if attempt.NeedsTokens() {
 			attempt.ObserveTokens(min(remaining.tokenCount, 1))
 		}
-		if remaining.tokenCount--; remaining.tokenCount > 0 {
+		remaining.tokenCount--
+		switch {
+		case remaining.tokenCount > 0:
 			f.scheduleOutput(attempt, remaining, remaining.intervalTicks)
-		} else {
+		case remaining.cancelTicks > 0:
+			f.events[f.tick+remaining.cancelTicks] = append(f.events[f.tick+remaining.cancelTicks], attempt.Cancel)
+		default:
 			attempt.End(remaining.outcome)
 		}
 	})

@@ -96,7 +96,7 @@ var signalDescriptions = map[controlv1.BakeSignal]string{
 	controlv1.BakeSignal_BAKE_SIGNAL_ERRORS:         "engine errors (5xx)",
 	controlv1.BakeSignal_BAKE_SIGNAL_CRASHES:        "engine crashes",
 	controlv1.BakeSignal_BAKE_SIGNAL_HANGS:          "hung streams",
-	controlv1.BakeSignal_BAKE_SIGNAL_UNANSWERED:     "requests without any output",
+	controlv1.BakeSignal_BAKE_SIGNAL_UNANSWERED:     "requests that waited too long for output",
 	controlv1.BakeSignal_BAKE_SIGNAL_RESPONSE_TIME:  "unstreamed responses",
 	controlv1.BakeSignal_BAKE_SIGNAL_FIRST_TOKEN:    "waits for the first token",
 	controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL: "token intervals",

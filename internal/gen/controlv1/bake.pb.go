@@ -35,7 +35,7 @@ const (
 	AttemptOutcome_ATTEMPT_OUTCOME_CRASHED AttemptOutcome = 4
 	// A started stream had no output for 5 s.
 	AttemptOutcome_ATTEMPT_OUTCOME_HUNG AttemptOutcome = 5
-	// The client left, or the response timed out, after at least 1 s without any output.
+	// The client left, or the response timed out, after at least 1 s without output.
 	AttemptOutcome_ATTEMPT_OUTCOME_UNANSWERED AttemptOutcome = 6
 )
 
