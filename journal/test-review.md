@@ -239,5 +239,5 @@ Each test failed when `go test -overlay` disabled the rule beside it. Names omit
 | C8 | The prompt's count comes with the first event. | `ContinuousUsageReachesOnlyThePrelude`, `EachAuthenticatedRequestHasOneUsageRecordWithoutContent`. After an earlier cancellation the worker counts it: `CanceledUnstreamedRequestHasItsPromptInTheUsageRecordOnRealServers`. |
 | C9 | A cache key or client ID is part of the affinity. | `LaterTurnsOfEqualOpeningsFindTheirWorkerUnderLoad`. On 8 workers at 50% utilization, 12-13% of later turns found their worker, and now 87-89%, as with distinct openings. |
 | C10 | An empty release file is refused, and a URL may name one object. | `EmptyFileIsRefusedOnlyAtAPush`, `URLNamesAPrefixOrOneObject` |
-| C11 | The addressing style is configurable. | `AddressingStyle`. The AWS SDK now handles the other two inputs, so `CredentialSources` has no rule of ours to disable. |
+| C11 | The addressing style is configurable. | `AddressingStyle`. The AWS SDK handles the other two inputs. `CredentialSources` fails if the client falls back to the default profile, and if it forces the metadata client on. |
 | C12 | An ambiguous request closes its connection. | `ChunkedRequestWithAContentLengthIsTheLast` |

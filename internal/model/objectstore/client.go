@@ -65,9 +65,10 @@ func readProfileAddressingStyle() string {
 	if err != nil {
 		return ""
 	}
-	section := "profile " + environment.SharedConfigProfile
-	if cmp.Or(environment.SharedConfigProfile, config.DefaultSharedConfigProfile) == config.DefaultSharedConfigProfile {
-		section = config.DefaultSharedConfigProfile
+	profile := cmp.Or(environment.SharedConfigProfile, config.DefaultSharedConfigProfile)
+	section := "profile " + profile
+	if profile == config.DefaultSharedConfigProfile && !file.HasSection(section) {
+		section = profile
 	}
 	for _, line := range file.Section(section).Key("s3").NestedValues() {
 		if key, value, _ := strings.Cut(line, "="); strings.TrimSpace(key) == "addressing_style" {

@@ -197,6 +197,8 @@ func TestAddressingStyle(t *testing.T) {
 	require.Equal(t, "store.test", store.getLastRequest(t).Host)
 	require.NoError(t, os.WriteFile(os.Getenv("AWS_CONFIG_FILE"), []byte("[default]\r\ns3 =\r\n  addressing_style = virtual\r\n"), 0o600))
 	require.Equal(t, "models.store.test", store.getLastRequest(t).Host)
+	require.NoError(t, os.WriteFile(os.Getenv("AWS_CONFIG_FILE"), []byte("[profile default]\ns3 =\n  addressing_style = virtual\n"), 0o600))
+	require.Equal(t, "models.store.test", store.getLastRequest(t).Host)
 	t.Setenv(addressingStyleVariable, "Path")
 	require.Equal(t, "store.test", store.getLastRequest(t).Host)
 	t.Setenv(addressingStyleVariable, "dns")
