@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -18,8 +19,8 @@ import (
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
 
-// Without a handler, the signal ends the test's process.
-func TestNodeSurvivesSIGHUP(t *testing.T) {
+// startOrigin runs a node in this process, and returns once it listens.
+func startOrigin(t *testing.T) (isListening func() bool) {
 	fleet, addresses := nodetest.NewFleet(t), nodetest.ReserveAddresses(t, 2)
 	config := DefaultConfig()
 	config.Role, config.Node = core.RoleOrigin, node.Config{
@@ -32,13 +33,37 @@ func TestNodeSurvivesSIGHUP(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "config.yaml")
 	require.NoError(t, os.WriteFile(path, encoded, 0o600))
 	nodetest.Start(t, func(ctx context.Context) error { return Run(ctx, core.RoleOrigin, path, Dependencies{}) })
-	isListening := func() bool {
+	isListening = func() bool {
 		conn, err := net.Dial("tcp", addresses[0])
 		return err == nil && conn.Close() == nil
 	}
 	require.Eventually(t, isListening, time.Minute, 10*time.Millisecond)
+	return isListening
+}
 
+// Without a handler, the signal ends the test's process.
+func TestNodeSurvivesSIGHUP(t *testing.T) {
+	isListening := startOrigin(t)
 	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
 	time.Sleep(100 * time.Millisecond) // The signal is delivered asynchronously.
 	require.True(t, isListening())
+}
+
+func TestNodeSurvivesTheExitOfItsLogReader(t *testing.T) {
+	const childVariable = "GULMORA_TEST_HAS_CLOSED_LOG"
+	if os.Getenv(childVariable) != "" {
+		isListening := startOrigin(t)
+		_, err := os.Stderr.WriteString("a log line\n")
+		require.ErrorIs(t, err, syscall.EPIPE)
+		require.True(t, isListening())
+		return
+	}
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, reader.Close())
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env, child.Stderr = append(os.Environ(), childVariable+"=1"), writer
+	output, err := child.Output()
+	require.NoError(t, err, "%s", output)
 }
