@@ -48,6 +48,12 @@ rejected, because one old worker would stop the fleet. A router with an empty di
 A pending wave counts as active, because routers pass its fence without the leader. Without the assignments, every single-resident
 worker would fall back to the previous version at once. Of 56 pairs of backup phase and loss phase, 32 failed before, and none does now.
 
+The record first ignored the registry. On real processes: copy the control disks, revoke a key and an admin, stop every node, put the copies back,
+erase one router, and start all. That router served the key, the admin worked, and `status` showed no problem, because every recorded position
+preceded the copy. A router already rewrote its record for each registry, so its position now advances too. A worker's advances only for a revocation,
+since each of 6,000 joins would otherwise cost every worker an fsync. Accepting a node's revocations in any group would need no outage,
+but would let any worker revoke every admin.
+
 ## Running the mutants
 
 A mutation used to cost one build, so the default run only checked that the edits applied. Now each mutated function begins with one copy of its body for each

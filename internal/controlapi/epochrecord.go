@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -50,6 +51,7 @@ func newServingState(desired *controlv1.DesiredState, node core.NodeName) *contr
 		UnfinishedRollout: desired.GetUnfinishedRollout(),
 		StagingRollback:   desired.GetStagingRollback(),
 		AssignedVersion:   FindAssignment(desired, node).GetName(),
+		RevocationsHash:   hashRevocations(desired.GetRegistry().GetAccess()),
 	}
 	serving.IsPreviousRolledBack = slices.ContainsFunc(desired.GetRolledBackDigests(), func(digest []byte) bool {
 		return bytes.Equal(digest, desired.GetPrevious().GetDigest())
@@ -60,6 +62,17 @@ func newServingState(desired *controlv1.DesiredState, node core.NodeName) *contr
 	return serving
 }
 
+// hashRevocations is 0 if access has none. Each revocation appends a digest or raises a generation.
+func hashRevocations(access *controlv1.Access) (hash uint64) {
+	if digests := access.GetApiKeys().GetRevokedSha256(); len(digests) > 0 {
+		hash = xxhash.Sum64(digests[len(digests)-1]) + uint64(len(digests))
+	}
+	for _, credential := range access.GetCredentials() {
+		hash += credential.GetGeneration()
+	}
+	return hash
+}
+
 // isSameServingState ignores the log index, so that other changes of the desired state cause no write.
 func isSameServingState(serving, recorded *controlv1.ServingState) bool {
 	logIndex := serving.GetPosition().GetLogIndex()
@@ -68,10 +81,14 @@ func isSameServingState(serving, recorded *controlv1.ServingState) bool {
 	return proto.Equal(serving, recorded)
 }
 
-// AdvanceRecordedRegistry is AdvanceEpochRecord for the part that only routers keep.
-func AdvanceRecordedRegistry(record *controlv1.EpochRecord, registry *controlv1.Registry) *controlv1.EpochRecord {
-	if registry.GetLogIndex() > record.GetRegistry().GetLogIndex() {
+// AdvanceRecordedRegistry is AdvanceEpochRecord for the part that only routers keep, and must follow it with the same
+// desired. It also advances the position, so that a restarted router refuses a group that has lost the registry's change.
+func AdvanceRecordedRegistry(record *controlv1.EpochRecord, desired *controlv1.DesiredState) *controlv1.EpochRecord {
+	if registry := desired.GetRegistry(); registry.GetLogIndex() > record.GetRegistry().GetLogIndex() {
 		record = CopyEpochRecord(record)
+		if record.Serving != nil {
+			record.Serving.Position = getStatePosition(desired)
+		}
 		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(ListRecordHolders(registry))}
 		for _, member := range record.Registry.Members {
 			member.KeySha256 = FindMember(registry, member.GetName()).GetKeySha256()

@@ -225,7 +225,7 @@ func (h *Holder) HandleDesiredState(desired *controlv1.DesiredState) {
 	h.seenIndex = max(h.seenIndex, h.stateIndex)
 	h.isRecovering = false
 	h.lease.applyDesiredState(desired)
-	h.record = controlapi.AdvanceRecordedRegistry(controlapi.AdvanceEpochRecord(h.record, desired, h.name), h.desired.GetRegistry())
+	h.record = controlapi.AdvanceRecordedRegistry(controlapi.AdvanceEpochRecord(h.record, desired, h.name), h.desired)
 	h.RequestRenewal()
 }
 

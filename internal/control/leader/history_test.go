@@ -241,6 +241,36 @@ func TestRoutersRefuseACopyThatLostOnlyALaterWave(t *testing.T) {
 	require.Zero(t, f.getRemainingLease(0))
 }
 
+func TestRestartedNodesDetectACopyThatLostOnlyARegistryChange(t *testing.T) {
+	createKey := func(name string) string {
+		return fmt.Sprintf(`import_keys {keys {name: %q sha256: "%032s"}}`, name, name)
+	}
+	for command, isRevocation := range map[string]bool{
+		`revoke_key {name: "web"}`: true, `revoke_credential {name: "bob"}`: true, createKey("batch"): false, newRegistration("v4", "v4"): false,
+	} {
+		f := newFleet(t, true)
+		f.execute(createKey("web"))
+		recordWorkerState := func(record *controlv1.EpochRecord) *controlv1.EpochRecord {
+			return controlapi.AdvanceEpochRecord(record, f.NewWatchResponse("s0", 0).GetDesiredState(), "s0-w0")
+		}
+		olderDisk, olderRecord := f.takeBackup(), recordWorkerState(nil)
+		f.execute(command)
+		f.runFor(time.Second)
+		workerRecord := recordWorkerState(olderRecord)
+		for _, s := range f.sites {
+			s.restartRouter(s.holder.GetEpochRecord())
+		}
+		f.replaceControlDisks(olderDisk, `drain_node {name: "s0-w0" drained: true}`)
+		f.runFor(2 * time.Second)
+		require.Zero(t, f.getRemainingLease(0), command)
+		require.True(t, f.HasLostHistory(), command)
+
+		// A worker writes its record only for a revocation.
+		err := controlapi.CheckContinuity(controlapi.GetPosition(workerRecord, nil), f.NewWatchResponse("s0", 0).GetDesiredState())
+		require.Equal(t, isRevocation, err != nil, command)
+	}
+}
+
 func TestRouterWithAnEmptyDiskGetsNoLeaseIfItsWorkersKnowALaterEpoch(t *testing.T) {
 	f := newFleet(t, true)
 	olderDisk := f.takeBackup()

@@ -115,7 +115,7 @@ func (x *EpochRecord) GetServing() *ServingState {
 // pending wave counts as active, because routers pass its fence on their own.
 type ServingState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first desired state with this content in its branch.
+	// The first desired state with this content in its branch, or on a router's disk a later one with a new registry.
 	Position      *HistoryPosition `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Current       *Version         `protobuf:"bytes,2,opt,name=current,proto3" json:"current,omitempty"`
 	PreviousEpoch uint64           `protobuf:"varint,3,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
@@ -130,8 +130,10 @@ type ServingState struct {
 	AssignedVersion string `protobuf:"bytes,9,opt,name=assigned_version,json=assignedVersion,proto3" json:"assigned_version,omitempty"`
 	// `current` replaced `previous` in a rollback.
 	IsPreviousRolledBack bool `protobuf:"varint,10,opt,name=is_previous_rolled_back,json=isPreviousRolledBack,proto3" json:"is_previous_rolled_back,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Changes with each revocation, so that `position` advances and a group that has lost one is refused.
+	RevocationsHash uint64 `protobuf:"fixed64,11,opt,name=revocations_hash,json=revocationsHash,proto3" json:"revocations_hash,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServingState) Reset() {
@@ -234,6 +236,13 @@ func (x *ServingState) GetIsPreviousRolledBack() bool {
 	return false
 }
 
+func (x *ServingState) GetRevocationsHash() uint64 {
+	if x != nil {
+		return x.RevocationsHash
+	}
+	return 0
+}
+
 var File_gulmora_control_v1_epoch_record_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_epoch_record_proto_rawDesc = "" +
@@ -245,7 +254,7 @@ const file_gulmora_control_v1_epoch_record_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x129\n" +
 	"\tttl_limit\x18\x04 \x01(\v2\x1c.gulmora.control.v1.TtlLimitR\bttlLimit\x128\n" +
 	"\bregistry\x18\x05 \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12:\n" +
-	"\aserving\x18\x06 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\"\xcb\x04\n" +
+	"\aserving\x18\x06 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\"\xf6\x04\n" +
 	"\fServingState\x12?\n" +
 	"\bposition\x18\x01 \x01(\v2#.gulmora.control.v1.HistoryPositionR\bposition\x125\n" +
 	"\acurrent\x18\x02 \x01(\v2\x1b.gulmora.control.v1.VersionR\acurrent\x12%\n" +
@@ -257,7 +266,8 @@ const file_gulmora_control_v1_epoch_record_proto_rawDesc = "" +
 	"\x0frollback_target\x18\b \x01(\v2\x1b.gulmora.control.v1.VersionR\x0erollbackTarget\x12)\n" +
 	"\x10assigned_version\x18\t \x01(\tR\x0fassignedVersion\x125\n" +
 	"\x17is_previous_rolled_back\x18\n" +
-	" \x01(\bR\x14isPreviousRolledBackB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	" \x01(\bR\x14isPreviousRolledBack\x12)\n" +
+	"\x10revocations_hash\x18\v \x01(\x06R\x0frevocationsHashB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_epoch_record_proto_rawDescOnce sync.Once
