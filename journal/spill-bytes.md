@@ -30,8 +30,12 @@ The scenario's first two releases, with engines that start in 8 s; one run each,
 | None | 68.7 s | 61.4 s | 56-62 | 1,976 | 6.5 s |
 | A site keeps its last old worker while the new version has enough slots | 64.4 s | 57.1 s | 56-58 | 1,050 | 5.0 s |
 | Requests are compressed, and an offer has two digests for a version | 59.5 s | 52.6 s | 52-54 | 59 | 2.8 s |
+| Slower probes on links without recent requests | 60.1, 65.0 s | 53.0, 58.2 s | 54-56 | 292 | 3.0 s |
+| A worker is freed early for 1 stream that must leave its site, not for 5% of its slots | 61.0 s | 53.9 s | 53-55 | 269 | 4.6 s |
+| The new version's need is that after one reload, not its final one | 60.9 s | 53.5 s | 52-53 | 69 | 2.4 s |
 
-Slower probes on links without recent requests came last, and were not timed alone.
+The last three rows are within the noise of that machine in time. In bytes, the 5% had sent 1.7 MB of the longest streams to one or two sites in the
+middle of the next transfer, against 0.5 MB. The last change halved the requests that cross sites in a cutover, from 8,300 to 4,300.
 
 - The first rule had been [tried before](cutover-planner.md#what-failed) without a gain. The next rollout makes the old version `Retired`, and
   this time the rule covers that role too.
@@ -41,5 +45,9 @@ Slower probes on links without recent requests came last, and were not timed alo
 - A 4.6 kB prompt of the lab shrinks 2.0 times, and English of that size 1.9 times. That costs 31-43 µs to compress, and 30 µs to decompress.
 
 ## Left
+
+Of a weekly release's 60 s, the coded bytes take 45.2, the relay's start, end and messages 4.5, and the previous cutover's streams 2-3. The rest is
+the gate's report (0.4), a drain (1.2-3), the swap (4) and the commit (1). Emptying a worker in the last seconds of staging would hide the drain. It was not
+built: the leader would have to assign workers whose files are not yet verified, and to withdraw them when a transfer stalls near its end.
 
 Every peer sees the same offer for migrations, so several use the same slots, and the serving router refuses the rest after their prompts have crossed.

@@ -1,9 +1,7 @@
 package planner
 
-import "math"
-
-// maxDisplacedShare is the share of a worker's slots whose streams may leave their site although no version needs the worker.
-const maxDisplacedShare = 0.05
+// maxDisplacedCount is the streams that may leave their site to free a worker that no version needs yet.
+const maxDisplacedCount = 1
 
 // successor is the version that has all the cohorts, and gets the workers that a pool without cohorts releases.
 // Its methods accept nil, which means that there is no such version.
@@ -25,7 +23,9 @@ func (p *pool) newSuccessor() *successor {
 	if !p.Cohorts[p.role].IsEmpty() || p.role == Incoming || role == Incoming && !p.remaining.IsEmpty() {
 		return nil
 	}
-	neededSlots := p.getNeededSlots(role)
+	// The successor's streams grow as those of the pool end. A worker that starts to drain now adds slots after one reload.
+	survivorCount := p.countStreams(p.role) * (1 - p.getTurnover(p.reloadTime+packingLead))
+	neededSlots := max(p.margin.getSlotsForOpenStreams(max(p.totalStreams-survivorCount, 0), p.countStreams(role)), p.ColdPrefillSlots/maxPrefillUtilization)
 	return &successor{
 		pool: p, role: role, neededSlots: neededSlots, neededShare: neededSlots / p.sumSlots(matchAll),
 		slots: p.sumSlots(matchPlanned(role)), siteSlots: p.sumSlotsBySite(matchPlanned(role)),
@@ -40,7 +40,7 @@ func (s *successor) canWaitFor(worker *Worker) bool {
 	}
 	site := worker.SiteIndex
 	displacedCount := worker.Slots - s.pool.getFreeSlots(site)
-	return displacedCount > math.Ceil(maxDisplacedShare*worker.Slots) && s.slots >= s.neededSlots && s.siteSlots[site] >= s.neededShare*s.pool.siteSlots[site]
+	return displacedCount > maxDisplacedCount && s.slots >= s.neededSlots && s.siteSlots[site] >= s.neededShare*s.pool.siteSlots[site]
 }
 
 // addWorker counts a worker that the pool has released.

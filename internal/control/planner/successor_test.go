@@ -2,6 +2,7 @@ package planner
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,12 +22,24 @@ func TestOldStreamsLeaveTheirSiteOnlyForAWorkerThatIsNeeded(t *testing.T) {
 		expectedKeptCount int
 	}{
 		"enough slots":        {newMovedFleet(5, 0.65, 30), 6},
-		"few streams":         {newMovedFleet(5, 0.65, 5), 2},
+		"one stream":          {newMovedFleet(5, 0.65, 1), 2},
 		"a busy fleet":        {newMovedFleet(5, 0.8, 30), 3},
 		"sites of one worker": {newMovedFleet(1, 0.1, 30), 3},
 	} {
 		require.Equal(t, test.expectedKeptCount, len(test.fleet.Workers)-len(test.fleet.listAssigned()), name)
 	}
+}
+
+func TestOldStreamsStayUntilTheirSlotsAreNeededWithinAReload(t *testing.T) {
+	countKept := func(loadDuration time.Duration) int {
+		f := newTestFleet(6, 5, 100, loadDuration).withMovedShare(1).withLoad(0.6).withIncoming(6*3, statesReady, 0)
+		for index := range f.Sites {
+			f.Sites[index].StreamCounts = [RoleCount]float64{Incoming: 192, Outgoing: 108}
+		}
+		return len(f.Workers) - len(f.listAssigned())
+	}
+	require.Equal(t, 12, countKept(swapTime))
+	require.Less(t, countKept(restartTime), 8)
 }
 
 func TestRetiredStreamsLeaveTheirSiteOnceTheNextReleaseIsStaged(t *testing.T) {
