@@ -39,7 +39,7 @@ func TestOldStreamsStayUntilTheirSlotsAreNeededWithinAReload(t *testing.T) {
 		return len(f.Workers) - len(f.listAssigned())
 	}
 	require.Equal(t, 12, countKept(swapTime))
-	require.Less(t, countKept(restartTime), 8)
+	require.Equal(t, 9, countKept(restartTime), "1,800 streams and their margin need 21 of the 30 workers")
 }
 
 func TestRetiredStreamsLeaveTheirSiteOnceTheNextReleaseIsStaged(t *testing.T) {
