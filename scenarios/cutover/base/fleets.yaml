@@ -18,7 +18,7 @@ traffic:
   clients: {hop_fraction: 0.02}
 timeline:
   - {name: upgrade, at: 40s, rollout: {version: v2}}
-  - {name: undo, at: upgrade.active + 60s, rollback: {}}
+  - {name: undo, at: upgrade.active + 100s, rollback: {}}
 windows:
   - {name: all, max_failed: 0}
   - {name: steady, from: 15s, to: upgrade.start}
