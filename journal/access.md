@@ -51,6 +51,9 @@ Origins had the same window.
 | Put the revocations in the epoch record | Rejected: up to 340 kB in every worker's status and poll, also outside recovery. Origins have no record. |
 | The leader asks every registered node | Chosen: one path for all roles, and the leader knows who has answered. A node counts once its revocations have applied, and a new leader asks again. |
 
+Repetition did not reproduce the failure: on 4 cores beside 8 busy loops, the process test passed 12 of 12 times before the change and 36 of 36 after it,
+and 24 of 24 beside 16 loops. `FirstStateAfterARestoreHasTheRevocationsOfAnyNode` checks the order on virtual time, and failed for every role but control nodes.
+
 A router's renewal also preceded the entry with its keys in the log, so a new leader could inherit a reported router without
 them. The renewal is now logged without its epoch record until the keys have applied.
 

@@ -25,3 +25,7 @@ requests that only a commit restarted. A draining worker now loses every request
 
 Cutting every stream at a fixed drain timeout was rejected: a reasoning response that cannot resume may run for ten minutes, and waiting for it
 costs only rollout time.
+
+A rollout *forward* from such a release is slower to recover. With 2 workers in a site, one resident version and 6 hung streams, the new version
+was active in 2 s, but one worker kept the old version ready for those streams. It was not draining, so they waited until their clients left after
+200 s; the bound is `first_token_timeout`. Unstreamed requests on the draining worker restarted after 63 s. This is not fixed.
