@@ -68,6 +68,17 @@ The first worker alone serves 42% for about 11 s, which adds 5 s, and the standa
 **The queue after the loss of a large site is arithmetic.** In `faults.yaml` the survivors have 336 slots for 290-305 streams, and the last old worker keeps 24 of them
 for a minute. The history showed all other slots in use. The lease's 10 s leave about 170 queued requests, and the spare slots remove 1-3 a second.
 
+All ten `largest-site` cases of `faults.yaml` then ran once, four at a time on four cores. None stalled: one step took 19-29 s, and waves 147-270 s. Two had failures at other
+sites. The load generator reported an overloaded host in both, but each shows a defect of its own:
+
+- `one-step/largest-site/reload` refused 115 requests. The rollout's queue timeout ends 20 s after the last assignment, and the queue was still 5 s long and shrinking.
+  The other one-step cases probably end before that instant.
+- `waves/largest-site/load` refused one. The new version's queue reached 20 s while the old version's was short. The likely cause is that routers report one queue for
+  both versions, and the planner subtracts that backlog from all cohorts equally.
+
+`full-fleets.yaml` checks three points of the sweep on real processes, with no failed request: three workers at 70% took 17 s, two sites of three at 80% took 13 s, and
+waves of 15 s swaps at 90% took 257 s, with first tokens of up to 8 s.
+
 ## The sweep
 
 `go test ./internal/control/leader -v -run 'TestMeasureCutover' -model-seeds 1 -first-model-seed 100` runs the real leader against a model of
@@ -101,4 +112,5 @@ Each of 40 mutations of the planner's rules fails a test; the mutations were app
   The slowest requests have a long prompt, or follow one from the site's other router: a router sees only its own backlog on an engine.
 - The margin for a lost site protects each version's slots, not a rollout's time. With survivors near 90%, one worker reloads at a time, so waves take minutes.
 - A fluid model has no tail. Predictions of 2 s were followed by longest waits of 4-5 s.
-- After the largest site is lost in a one-step cutover, the others' queues can stand for over a minute, with first tokens of 5-9 s.
+- After the largest site is lost in a one-step cutover, the others' queues can stand for over a minute, with first tokens of 5-13 s.
+- `long-prompts.yaml` on 12 sites probably needs more than 8 cores. In two runs the control group lost its leader and leases lapsed, and the second took 30 s and refused 405 requests.
