@@ -82,6 +82,30 @@ Ending a stream at its fifth preemption was built and reverted: it saved 8% of t
 
 With one address the router cannot tell the two sites' new connections apart, and that case still misses.
 
+## Profiles of the missed targets
+
+On a 32-core VM with a load average of 85-270. One core completed 130-166 gzip requests a second there instead of 200, so `gzip.yaml`'s
+base load was 85-108% of the capacity, and its 5x was 6-8x. Single runs unless a row says otherwise.
+
+| Change | Cause | Before | After |
+| --- | --- | --- | --- |
+| A body of up to 1 MiB is read without a turn | A connection's byte count outlived its request, so bodies queued twice, and refused ones waited to be discarded. | gzip at 2x: refusal p99 1.23 s | 0.51 s |
+| Rejections as bare descriptors | `net.Listener` makes eight further system calls for each. | Accepting and rejecting at 5x: 16% of the core | 14% |
+| A 16 KiB HTTP/2 window for 2 s after a large refusal | Refused clients still sent their whole bodies. | HTTP/2 at 5x: 103/s, and 15% in the frame reader | 117/s and 9%, simultaneously |
+| A second admission when the body has arrived | Admitted requests that wait for their bodies are in no queue. 1,300 then queued at once, for 9 s. | HTTP/2 at 10x, three runs: 59-112/s, and 3 cut streams | 95-119/s, and none |
+| Credits from a handshake's first wait | Those queued before the overload was measured starved behind later ones. | 149 of the surviving site's timeouts in the first 0.5 s | 0-1 |
+| Six credits instead of three | One address needs about 5.5. | `short/one-address` at 900/s a site: 1.3% fail | 0 in three runs |
+| High priority is refused only by the queue's length | One request that had waited 188 ms for a slot made the next fail at once. | Shown by a test | |
+| Reports and a rollout's placement ignore low priority | It counted as demand, and hid idle engines behind slots that could be preempted. | Shown by tests | No measured gain in rollout time |
+| No `TCP_INFO` in a response's first 112 KiB, and a copy of each worker's slot count | These were 0.8 of the 2.2 points by which the profile outside `sendto` exceeded d2754fa's. | | Below the noise: 12 simultaneous pairs gave 0.75-1.65x |
+
+- **gzip on 3 cores.** The generator and the workers saturate the other two, and requests start up to 1.8 s late, in bursts. Nothing of theirs runs on the router's core
+  but the kernel's loopback delivery. Decompression is 55% of a busy router, at 110-140 MB/s. An own decoder was not built: it would raise the peak, and not the share of it that a flood leaves.
+- **One address at 1,500/s a site** still fails 2.0-2.7%, now by timeouts. The pause and the lost site need about 3,000 RSA handshakes in 5 s, and the router signs 250-370 a second beside its
+  traffic. With an ECDSA certificate, one request of 30,000 failed. A quantum that grew with the delay made it worse: 1.5% at up to 64 ms, and 51% at 100 ms, because slower responses need more connections.
+- **The slow rollouts with low priority** are not slow cutovers. One of 13.9 s was active as early as the others, and one site returned its first own token 6 s later. The cause is unknown.
+- **The reduced window** works with curl 7.88 and httpx 0.28. A stream that a client opens before it reads the `SETTINGS` can get a negative window, as RFC 9113 allows. By its source, httpcore 1.0.9 does not wait on one.
+
 ## Every target
 
 At 1feea32; `short/own-address` and nginx at bfd65b2.
@@ -135,7 +159,7 @@ go test ./internal/router/benchmark -run '^$' -bench Unsaturated/plaintext/route
 With HTTP/2 the previous router completes more, but leaves gaps of 3.7-5.1 s in open streams, against under 1 s.
 
 nginx completed 4,006, 3,405 and 2,650 a second, and the router 4,475, 4,265 and 3,955. The gzip flood at 10x completed 151 and 172 a second on
-4 cores of the shared VM, twice the table's figure. That difference, the slow rollout with low priority and the rest of the CPU cost were not profiled.
+4 cores of the shared VM, twice the table's figure.
 
 ## What failed
 
