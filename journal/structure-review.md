@@ -90,8 +90,8 @@ These are left. The router and the leader were being changed during the review.
 
 | Finding | Why, or what to do |
 | --- | --- |
-| Conditions still have side effects. Most are Go's idioms, such as `backoff.Sleep(ctx, d) == nil` and `CompareAndSwap`. Others are not: `gate.Admit`, `consumeBytes`, `propose`, `deferState`, `verifyRejectedBlock`, `trackIdleTime`, `tryCount`, `recordEvent`, and the simulation's faults. | Most depend on a short circuit or on the order of cases, so each needs its own restructuring. |
-| `BeginRelease` still means early activation, and the plugin's reply still has `obstacles`. | They are names in the log's schema and in the plugin's protocol. |
+| Some conditions still have side effects: `backoff.Sleep(ctx, d) == nil`, `Scan`, `TryLock`, atomic updates and the simulation's random draws. | They are Go's idioms. |
+| The key `early_release` means early activation, and the plugin's reply still has `obstacles`. | They are names in the configuration and in the plugin's protocol. |
 | "Fingerprint" is a request's hash, an engine's digests and a process's hashes. "Admission" is a lease's and the router's gate. | The first two fingerprints are in commands or schemas. |
 | `consensus.Replica` has 85 methods, `state.transition` 72, `state.State` 70 and `leader` 67. | Split the types, as was done for `Dispatcher`. |
 | `dispatch/priority.go` holds slot views, memory refusals, preemption and slot failures. `dispatch.scheduler` also relays suspects and desired states. | Split by job. |

@@ -43,6 +43,34 @@ with a load average of 35-140 on 26 cores. Each row is one run.
 - With prefill, the first token's p99 over the whole run was 2.1 s, and its maximum 7.2 s.
 - Not measured: real SSH, and copying a new binary to 120 machines. The runs change one setting.
 
+## The fifth batch at 68%
+
+Prefill raises the script's utilization to about 68%, so 32-34 workers are spare. A first batch of half that leaves over three
+batches' worth. Five batches always exceed five loads, because each adds a drain of about 4 s. Polling costs 0.2 s a batch.
+
+`PREFILL_PERCENT=30 scripts/time-update` on 4 cores, of which the fleet and the generator need about 3.5. Each row is one run.
+
+| Scheduler | Staging's priority | First batch | Engine loads | Failed | Generator's delay, p99 |
+| --- | --- | --- | --- | --- | --- |
+| Before | Normal | 20 | 5.74 | 250 of 46,552 | 1.86 s |
+| A first batch of up to a quarter that may grow, and a median for the long window | Normal, with a session for each node | 19, and 30 after 26 s | 4.81 | 12 of 39,701 | 2.50 s |
+| The same | Lowest | 30 after 23 s | 4.74 | 0 of 39,112 | 0.79 s |
+| The same | Lowest | 19, and 30 after 56 s | **5.21** | 0 of 41,962 | 0.21 s |
+| The same | Lowest | 28 | 4.59 | 0 of 38,198 | 0.64 s |
+| Final: it plans for 5% more load, and late growth does not shrink later batches | Lowest | 30 | 4.58 | 0 of 37,851 | 0.59 s |
+| Final, while another workload used the same cores | Lowest | 27, then 30 | 4.79 | **2,509 of 39,108** | 7.74 s |
+| Final, likewise | Lowest | 21, then 26 | **5.24** | **31 of 43,530** | 2.09 s |
+
+- The final code has one undisturbed run. In the other two, the generator could not connect in time (1,848 and 31 attempts), and in the
+  first of them routers also refused 632 attempts for lack of a lease. They need repeating on idle cores.
+- In each of the four runs without failures, 5-10 probes exceeded their own limit of 2 s to the first token.
+- Each staging command has its own session, so Linux gave it as much CPU as the whole fleet. The script now lowers their priority.
+  The old scheduler was not measured with that, and neither was each change alone.
+- The miss of 5.21 began in a dip, and grew its first batch too late. Those workers then had four loads before them, and had also
+  lowered the batch size from 34 to 30. `TestUpdateThatBeginsInADipTakesFourEngineLoads` covers it.
+- With a mean, a stall of 25 s kept the later batches at 25 workers. `TestSpikeThatHasEndedAddsNoEngineLoad` covers the median.
+- The cost: a setting that fails late can break 30 of 120 workers at 65-70% utilization, not 19-22. The others then run at 87-90%.
+
 ## Replacement
 
 A token must not take over a running worker, or shrink the gate's total.
