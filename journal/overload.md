@@ -103,7 +103,7 @@ base load was 85-108% of the capacity, and its 5x was 6-8x. Single runs unless a
   but the kernel's loopback delivery. Decompression is 55% of a busy router, at 110-140 MB/s. An own decoder was not built: it would raise the peak, and not the share of it that a flood leaves.
 - **One address at 1,500/s a site** still fails 2.0-2.7%, now by timeouts. The pause and the lost site need about 3,000 RSA handshakes in 5 s, and the router signs 250-370 a second beside its
   traffic. With an ECDSA certificate, one request of 30,000 failed. A quantum that grew with the delay made it worse: 1.5% at up to 64 ms, and 51% at 100 ms, because slower responses need more connections.
-- **The slow rollouts with low priority** are not slow cutovers. One of 13.9 s was active as early as the others, and one site returned its first own token 6 s later. The cause is unknown.
+- **The slow rollouts with low priority** are not slow cutovers. One of 13.9 s was active as early as the others, and one site returned its first own token 6 s later. Its workers' logs show no swap before the commit, so the planner's first round probably had none of them.
 - **The reduced window** works with curl 7.88 and httpx 0.28. A stream that a client opens before it reads the `SETTINGS` can get a negative window, as RFC 9113 allows. By its source, httpcore 1.0.9 does not wait on one.
 
 ## Every target
