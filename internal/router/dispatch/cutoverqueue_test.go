@@ -129,3 +129,25 @@ func TestCutoverQueuesAtTheRouterSoThatLaterWorkersShareThePrefill(t *testing.T)
 		require.Equal(t, requestCount, first.countPrefills()-calibrationCount+second.countPrefills())
 	})
 }
+
+func TestQueueThatARolloutLeavesKeepsItsTimeoutUntilARequestExpires(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.addWorker(1, digest1)
+		f.assignDrains()
+		for range 6 {
+			f.startRequest(&workerv1.Request{})
+		}
+		f.ApplyDesiredState(&controlv1.DesiredState{})
+		// One request arrives and one ends in each second, so each waits for 5 s.
+		for range 60 {
+			f.receiveAttempt(time.Second).finish()
+			waiting := f.startRequest(&workerv1.Request{})
+			f.advanceTime(time.Second)
+			waiting.requireReceived("")
+		}
+		f.advanceTime(time.Minute)
+		refused := f.startRequest(&workerv1.Request{})
+		f.advanceTime(4 * time.Second)
+		refused.requireReceived("no_capacity")
+	})
+}

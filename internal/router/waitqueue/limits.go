@@ -29,7 +29,9 @@ type rolloutWindow struct {
 }
 
 // SetRolloutActive records whether a rollout takes workers out of service.
+// A queue that the rollout has left keeps it active, because a nearly full fleet needs minutes to serve one.
 func (q *Queue[Item]) SetRolloutActive(isActive bool, now time.Time) {
+	isActive = isActive || q.hasRolloutBacklog(now)
 	if !isActive && q.rollout.isActive {
 		q.rollout.endedAt = now
 	}
@@ -37,6 +39,16 @@ func (q *Queue[Item]) SetRolloutActive(isActive bool, now time.Time) {
 	if !q.IsRolloutLimitingCapacity(now) {
 		q.rollout.expiredAt = nil
 	}
+}
+
+// hasRolloutBacklog reports whether a planned shortage has a queue that would count as overload without the rollout.
+func (q *Queue[Item]) hasRolloutBacklog(now time.Time) bool {
+	for key := range q.lists {
+		if q.IsShortagePlanned(key.Digest, now) && q.GetLongestWait(key.Digest, now) > q.limits.Timeout/overloadDelayDivisor {
+			return true
+		}
+	}
+	return false
 }
 
 // IsRolloutLimitingCapacity outlasts the rollout, which ends when the last workers
