@@ -10,6 +10,7 @@ A [third audit](#third-audit) covers waves, canaries, migration, coded transfer,
 A [fourth](#fourth-audit) adds the HTTP/1.1 server, spill over several connections and a site's loss between waves.
 A [fifth](#fifth-audit) repeats it after changes to spill, migration and the planner.
 A [sixth](#sixth-audit) covers swaps, one-step cutovers, overload and recovery in each phase.
+A [seventh](#seventh-audit) follows the changes since b0f0dc2, such as compressed spill and the collection of revocations.
 
 ## Promises and checks
 
@@ -359,3 +360,62 @@ One fleet from `gulmora init`, installed with `deploy/` and the tests' stand-ins
 | Update 120 workers within 5 engine loads | **Missed**: 5.40 loads in one run of `PREFILL_PERCENT=30 scripts/time-update`, with no failure in 44,215 requests. Clients held a median of 65.6% of the slots, but workers reported 68.3% at the start. After a first batch of 18, three more would need 34 spare workers. The scheduler found fewer, and used four of up to 26. |
 | Replace a worker; ephemeral workers | Works. A running worker's name and fewer slots are refused. The replacement ended a stall at 60%. |
 | Remove a version | Works: every running worker and origin deleted it. Before that, `model list` counted 0 workers for a retained version. |
+
+## Seventh audit
+
+A model that had written none of the code wrote a new recorder and checker in Python, outside the repository. It found no violation of the
+five promises, and wrote no fix.
+
+| Promise | Rule |
+| --- | --- |
+| 1, 3 | Header, chunks, fingerprint and history agree on one epoch and version. Every token is recomputed: for vLLM, by the auditor's own Llama in NumPy, which must rank it within 0.002 of the best logit. |
+| 2 | For each client ID, and for all other traffic, no request returns less than an earlier first byte or a finished rollout command. Probes follow each new epoch. |
+| 4 | Every stored share is at least 70%, and no client gets a version that is stalled at 69%. |
+| 5 | A request ends with `[DONE]`, one error event, or 429 or 503 with `Retry-After`. A reset needs a killed or paused router. No site answers one TTL after it loses the control group. |
+| A revocation holds | The key gets no response from 2 s after the command, also across a recovery. |
+| Recovery keeps each client's version | No client moves against the rollout's direction, or at all in a pause or a bake. |
+| Cutovers and upgrades fail no request; priorities and `--max-streams` hold | No failure in those windows, and none of high priority during a flood. |
+| Usage | A request has at most one record, which agrees with the response. A canceled request's `prompt_tokens` is exact or `null`. |
+
+Each of the 15 rules must reject mutated records, 22 in all, in every run. Fleets have 2 to 4 sites and 4 to 12 workers, except the one worker of `http2`.
+Load is open-loop, over HTTP/1.1 and HTTP/2, with compressible and random prompts of up to 3 MB. Their sizes cluster at the limits of compression.
+
+| Scenario (runs) | Events |
+| --- | --- |
+| `onestep` (17) | Two rollouts with swaps and their rollbacks, each with a killed leader, worker, router or site, a paused worker or router, or a partition; once without faults |
+| `back` (6), `full` (2) | Eight consecutive releases and rollbacks; a rollout and a rollback at 80% and 90% utilization |
+| `chaos` (12) | Random commands every 0.1-4 s, mostly with random faults and erased disks |
+| `spill` (5) | A site with 6 slots takes all the load during rollouts, drains and kills, also on 30 Mbit/s links |
+| `overload` (7), `http2` (1), `backlog` (2) | Floods of low priority, normal priority and large bodies; the loss of a third of the fleet in a cutover |
+| `recovery` (18) | An override, also from a stale log, and a restore of an early backup, in seven phases. No, one or all routers have erased disks. In four runs only workers have the revocations. |
+| `upgrade` (3) | From d2754fa, in the guide's order and in reverse. Old and new routers spill to each other in both directions. |
+| `vllm` (2) | Four vLLM workers: swaps, rapid commands, a killed leader and a killed worker |
+| `gate` (1), `restarting` (2) | 69% stalls and 70% commits; a rollout while engines restart |
+
+A change to the queue landed during the audit, so the later runs use it.
+
+| Count | db6969a | 128e823 |
+| --- | --- | --- |
+| Runs; failed | 29; 0 | 49; 0 |
+| Requests; completed; canceled | 63,235; 25,387; 1,436 | 107,263; 55,386; 2,528 |
+| 503 `no_lease`; 401 for revoked or lost keys | 17,371; 12,433 | 22,431; 14,708 |
+| Other refusals; error events, all `preempted` | 5,850; 30 | 10,571; 31 |
+| Reset or refused by a killed router | 728 | 1,608 |
+| Tokens checked | 843,259 | 1,981,050 |
+| Epochs; swaps; migrations; faults | 163; 623; 1,972; 101 | 273; 1,234; 4,901; 200 |
+| Spilled bodies under 512 B; under 16 KiB; under 2 MiB; larger | 2,174; 2,022; 265; 29 | 4,455; 4,088; 456; 39 |
+| Canceled before any output; those with a prompt count, all exact | 975; 439 | 1,728; 796 |
+| Violations of the five promises | 0 | 0 |
+
+The upgrades failed none of 4,453 requests. One further run ended before its traffic began: the recorder expected a first rollout to swap on
+workers that hold two versions. Trial runs on starved cores, with a recorder lag of up to 98 s, had timeouts and refusals, and are not counted.
+
+| Finding | State |
+| --- | --- |
+| On vLLM, one rollout took 76 s instead of about 1 s after a worker was killed. No request failed. | Its logs were not kept. An audit had probably restarted a second worker. With the fake engine and 25 s starts, a rollout took 4.5 s with one of four workers restarting, and 29 s with two. |
+| The sixth audit's refusal of a high-priority request under a flood of normal priority | Not seen in three runs |
+| `recovery` also passed three times on b0f0dc2, which could briefly serve a revoked key. | The scenario misses that race, even at 190 requests a second. It is no evidence for 07bb26b, only against a regression. |
+
+Not covered: TLS to clients, floods of connections, `/v1/responses`, bad releases, faults inside vLLM, llama-server, clock faults, power loss and GPUs.
+`vllm`, `gate`, `http2` and the flood of large bodies ran only at db6969a. Up to nine fleets shared six cores, and the recorder lagged by up to 5.9 s,
+so these runs measure no latency.

@@ -203,6 +203,23 @@ A model that wrote neither change read them. It ran neither test.
 | `TestSwapSuite200SwapsEqualFreshStarts` streams 250 tokens, not 60. | The old test required a migration, but on idle cores its streams ended before a drain migrated any. The 200 rollouts, six loops, logprob tolerance, timeouts and assertions are unchanged, and the reference answers and the point of cancellation scale with the length. Each epoch still needs a complete response with logprobs. The other users of `exactLoad` keep 60 tokens. | The old test was wrong. The new one is as strict, and compares four times the tokens of each response. One migration in 200 rollouts passes, as before. |
 | `overload/site-loss.yaml` replaced the window `moved` (site 3's clients) by `both` (sites 1 and 3), and added the cases `own-address`. | Neither window has a limit. The only limit, 0.1% in `own`, is unchanged, and the old cases remain as `one-address`, one of which is published as a miss. But a window fails without an attempt, so `moved` proved that site 3's clients still sent requests. Site 1's own clients satisfy `both`, and hide how the moved ones fare. | Slightly less strict. `moved` is restored beside `both`. |
 
+## Changes from b0f0dc2 to 128e823
+
+A model that wrote none of them read the changes to existing tests, scenarios, scripts and the lab.
+
+| Change | Evidence | Verdict |
+| --- | --- | --- |
+| A catch-up gives an auditing worker a second deadline (2407b65). | At most one worker gets it, and only while the leader names it and an audit is pending. Its site must still serve within the first deadline, and it must return within the second. | Justified: the old test counted a planned restart as a failure to recover. As strict for every other node. |
+| The late rollback comes after 100 s, not 60 s, in `main-job.yaml` (6afe991) and `cutover/base/fleets.yaml` (ab6dbee). | Rollback time is defined after the old version has left every engine. Since bdac5a6 a site keeps its last old worker until its streams end, which takes up to 90 s. No limit changed. One run of `small-sites.yaml` with the old 60 s also met every limit, with a rollback of 6.0 s. | Justified. But those scenarios no longer roll back while old workers remain, and nothing asserts that none remains at 100 s. |
+| A window without limits passes with a completed request and no attempt (d07f849). | Attempts count at the receiving site, so `moved` could never pass. A window with a limit still needs an attempt, and a test covers both. | The old rule was wrong. As strict: `moved` still fails if its clients send nothing, and now also if none is served. |
+| `scripts/time-update` stages at the lowest priority (b7e59df). | Staging is still inside the timed command. The load, the fleet and the check are unchanged. | Justified. The script no longer shows how staging competes with a node on the same machine. |
+| The leader's model gives a site's first drain precedence (efa9a9d). | Routers do so since 7423940. With that rule disabled by `go test -overlay`, the package's tests still pass, so none depends on it. The model lacks the routers' lower share of prefill after 1 s. No limit changed, and three fleets were added. | Stricter |
+| The leader's fixture answers each collection of revocations at once (07bb26b). | No recovery ends without that. `access_test.go` and `revocations_test.go` have new tests of the collection. | As strict |
+| `TestFullFleetMovesOneWorkerAtATimeWhileItsQueueIsShort` expects a wave of 3%, not 11%. | The planner's rule changed by design (bcdeb35). A later state still expects 11%, and both now assert the assigned workers. | Stricter |
+| `TestOldStreamsStayUntilTheirSlotsAreNeededWithinAReload` expects 9 workers, not under 8 (79e48a5). | 1,800 streams and their margin need 21 of 30 workers. The value is exact, and differs from the 12 with swaps. | The first expectation was wrong. As strict. |
+| A shard in `TestIncompleteModelsAreRefused` is an archive, not `x`. | Text in that file is now refused for its own reason. The expected error is the same. | As strict |
+| Renames, and side effects moved out of conditions in the load generator, the runner and the emulator | The random draws keep their order and conditions. | Equivalent |
+
 ## Tests of the faults found at d2754fa
 
 Each test failed when `go test -overlay` disabled the rule beside it. Names omit `Test`.
