@@ -59,6 +59,8 @@ type site struct {
 	holder        *lease.Holder
 	isPartitioned bool
 	streamCount   int64
+	// areDrainsImminent is that of the latest renewal.
+	areDrainsImminent bool
 	// getTargetState returns the state of the target version on a worker.
 	getTargetState func(workerIndex int) controlv1.VersionState
 	sampleReport   func() *controlv1.SiteReport
@@ -148,7 +150,10 @@ func (f *fleet) runStep() {
 			if !f.omitsWorkerReports {
 				request.WorkersHash = 1
 			}
-			f.Renew(request, func(response *controlv1.RenewResponse, _ error) { s.holder.HandleResponse(f.now, response) })
+			f.Renew(request, func(response *controlv1.RenewResponse, _ error) {
+				s.holder.HandleResponse(f.now, response)
+				s.areDrainsImminent = response.GetAreDrainsImminent()
+			})
 		}
 	}
 	for _, source := range f.ListRevocationSources() {

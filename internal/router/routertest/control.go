@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,8 @@ type ControlState struct {
 type Control struct {
 	controlv1connect.UnimplementedNodeServiceHandler
 	Member core.Member
+	// AreDrainsImminent is copied to each response.
+	AreDrainsImminent atomic.Bool
 
 	mutex    sync.Mutex
 	state    ControlState
@@ -128,6 +131,8 @@ func (c *Control) Renew(_ context.Context, request *connect.Request[controlv1.Re
 		LogIndex:     c.state.Desired.GetLogIndex(),
 		DesiredState: c.state.Desired,
 		Grant:        grant,
+
+		AreDrainsImminent: c.AreDrainsImminent.Load(),
 	}), nil
 }
 
