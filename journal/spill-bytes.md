@@ -44,10 +44,31 @@ middle of the next transfer, against 0.5 MB. The last change halved the requests
   one client's text to another that can observe the link.
 - A 4.6 kB prompt of the lab shrinks 2.0 times, and English of that size 1.9 times. That costs 31-43 µs to compress, and 30 µs to decompress.
 
+All changes together, with the planner's of the same period, in three alternating runs on an idle 32-core VM:
+
+| Measure | b0f0dc2 | ab6dbee |
+| --- | --- | --- |
+| First release | 56.4-58.1 s | 55.7-56.7 s |
+| Second release | 65.5-67.9 s | 58.1-60.6 s |
+| Urgent fix | 21.4-25.8 s | 20.5-22.6 s |
+| Overruns | About 2,500 | 300-380 |
+
+## Emptying workers before the gate
+
+A worker must verify before it drains, so the leader cannot hide the drain behind the transfer. Commit d8d526c tried it in the routers instead. The leader
+announced the end of staging 20 s ahead, and new requests then avoided the last fifth of each site's workers. Two simultaneous pairs, on 8 cores each:
+
+| Measure | Without | With |
+| --- | --- | --- |
+| From the end of staging until every client has moved, six rollouts | 5.1-6.0 s | 5.2-7.3 s |
+| Migrated streams | 8,291-8,295 | 7,733-7,876 |
+
+It was reverted. The first drain took 0.4 s instead of 1.3 s, but the slowest of 12 sites sets the time. Where the emptied worker was the last to report its files as
+verified, the planner drained a full one, into neighbours that were now fuller. Where a worker still held the previous release, the others had no room to empty one.
+
 ## Left
 
 Of a weekly release's 60 s, the coded bytes take 45.2, the relay's start, end and messages 4.5, and the previous cutover's streams 2-3. The rest is
-the gate's report (0.4), a drain (1.2-3), the swap (4) and the commit (1). Emptying a worker in the last seconds of staging would hide the drain. It was not
-built: the leader would have to assign workers whose files are not yet verified, and to withdraw them when a transfer stalls near its end.
+the gate's report (0.4), a drain (1.2-3), the swap (4) and the commit (1).
 
 Every peer sees the same offer for migrations, so several use the same slots, and the serving router refuses the rest after their prompts have crossed.

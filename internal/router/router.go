@@ -100,10 +100,9 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 	}
 	role := &router{node: self, keys: options.Keys, usage: recorder}
 	role.keeper, err = keeper.New(self, keeper.Callbacks{
-		SampleReport:      role.sampleReport,
-		OnDesiredState:    role.applyDesiredState,
-		SetDrainsImminent: func(areImminent bool) { role.dispatcher.SetDrainsImminent(areImminent) },
-		GetAccess:         role.keys.GetReport,
+		SampleReport:   role.sampleReport,
+		OnDesiredState: role.applyDesiredState,
+		GetAccess:      role.keys.GetReport,
 	})
 	if err != nil {
 		return nil, err

@@ -49,26 +49,6 @@ func TestConversationStaysOnOneWorkerThroughEitherRouter(t *testing.T) {
 	})
 }
 
-func TestLastWorkerGetsNoRequestWhileItsDrainIsImminent(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
-		var lastWorker *routertest.Worker
-		for range 5 {
-			lastWorker = fleet.addWorker("east", 256)
-		}
-		east := fleet.addRouter("east")
-		for _, areImminent := range []bool{true, false} {
-			fleet.control.AreDrainsImminent.Store(areImminent)
-			time.Sleep(2 * time.Second)
-			usedWorkers := map[*routertest.Worker]bool{}
-			for conversation := range 64 {
-				usedWorkers[fleet.sendConversation(east, conversation, 0)] = true
-			}
-			require.Equal(t, !areImminent, usedWorkers[lastWorker])
-			require.GreaterOrEqual(t, len(usedWorkers), 4)
-		}
-	})
-}
-
 func TestUnavailableWorkerGetsNoRequest(t *testing.T) {
 	for name, makeUnavailable := range map[string]func(*testFleet, *routertest.Worker){
 		"loading": func(_ *testFleet, worker *routertest.Worker) {

@@ -59,8 +59,6 @@ type site struct {
 	holder        *lease.Holder
 	isPartitioned bool
 	streamCount   int64
-	// areDrainsImminent is that of the latest renewal.
-	areDrainsImminent bool
 	// getTargetState returns the state of the target version on a worker.
 	getTargetState func(workerIndex int) controlv1.VersionState
 	sampleReport   func() *controlv1.SiteReport
@@ -150,10 +148,7 @@ func (f *fleet) runStep() {
 			if !f.omitsWorkerReports {
 				request.WorkersHash = 1
 			}
-			f.Renew(request, func(response *controlv1.RenewResponse, _ error) {
-				s.holder.HandleResponse(f.now, response)
-				s.areDrainsImminent = response.GetAreDrainsImminent()
-			})
+			f.Renew(request, func(response *controlv1.RenewResponse, _ error) { s.holder.HandleResponse(f.now, response) })
 		}
 	}
 	for _, source := range f.ListRevocationSources() {

@@ -52,8 +52,6 @@ type leader struct {
 	demand                                   fleetDemand
 	plan                                     *capacityPlan
 	reviewedAt, lastAssignmentAt, lastJoinAt clock.Instant
-	// drainsImminentUntil ends RenewResponse.AreDrainsImminent, unless a review extends it.
-	drainsImminentUntil clock.Instant
 }
 
 // proposal is an entry and what to do with its outcome.

@@ -97,13 +97,12 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.D
 	renewal, now := queued.request.GetRenewal(), l.readClock()
 	site := controlapi.FindMember(l.getRegistry(), renewal.GetRouter()).GetSite()
 	response := &controlv1.RenewResponse{
-		Incarnation:       renewal.GetIncarnation(),
-		Sequence:          renewal.GetSequence(),
-		LogIndex:          index,
-		DesiredState:      l.state.NewDesiredState(core.SiteName(site), queued.request.GetRegistryIndex()),
-		ProcessingTime:    durationpb.New(now.Sub(queued.receivedAt.Boot)),
-		LongestRoundTrip:  durationpb.New(l.getLongestRoundTrip(now)),
-		AreDrainsImminent: now < l.drainsImminentUntil,
+		Incarnation:      renewal.GetIncarnation(),
+		Sequence:         renewal.GetSequence(),
+		LogIndex:         index,
+		DesiredState:     l.state.NewDesiredState(core.SiteName(site), queued.request.GetRegistryIndex()),
+		ProcessingTime:   durationpb.New(now.Sub(queued.receivedAt.Boot)),
+		LongestRoundTrip: durationpb.New(l.getLongestRoundTrip(now)),
 	}
 	if stateIndex := queued.request.GetStateIndex(); response.DesiredState != nil && response.DesiredState.GetLogIndex() == stateIndex {
 		response.DesiredState = &controlv1.DesiredState{LogIndex: stateIndex}

@@ -82,9 +82,6 @@ func (s step) reviewRollout(a assessment) {
 		s.options.Logger.Warn("rollout stalled", "version", described.GetVersion(), "reason", described.GetReason())
 	}
 	s.progress.isStalled = isStalled
-	if a.areDrainsImminent() {
-		s.drainsImminentUntil = s.now.Add(2 * reviewInterval)
-	}
 
 	// A stage-only rollout may wait for its promotion indefinitely.
 	if a.hasDeadlinePassed() && (isStalled || !a.rollout.GetOptions().GetStageOnly()) {

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/gulmora/gulmora/internal/control/planner"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -17,8 +16,6 @@ const (
 	stagingRateWindow = 15 * time.Second
 	// minStagingRateWindow spans a few renewals, each of which is a step in the staged share.
 	minStagingRateWindow = 2 * time.Second
-	// drainNoticeTime is how long before the end of staging routers learn of the drains. Most streams end within it.
-	drainNoticeTime = 20 * time.Second
 )
 
 // stagedShare is a sample of a site's progress.
@@ -87,19 +84,6 @@ func (a assessment) estimateStaging() *controlv1.StagingProgress {
 		staging.TimeLeft = durationpb.New(longestTimeLeft.Round(time.Second))
 	}
 	return staging
-}
-
-// areDrainsImminent reports whether the gate should pass within drainNoticeTime, and workers must then unload a version.
-func (a assessment) areDrainsImminent() bool {
-	if a.rollout.GetEpoch() != 0 || a.rollout.GetOptions().GetStageOnly() || a.state.IsRolloutHeld() || a.progress.isStalled || a.isGateExpected() {
-		return false
-	}
-	for _, site := range a.gate.Sites {
-		if timeLeft, isKnown := a.getSiteProgress(site.Name).estimateTimeLeft(); !site.Passes() && (!isKnown || timeLeft > drainNoticeTime) {
-			return false
-		}
-	}
-	return slices.ContainsFunc(a.getPlan().Workers, func(worker planner.Worker) bool { return worker.IsSingleResident })
 }
 
 // describePacketLoss names the sources of workers that packet loss limits, or returns "".

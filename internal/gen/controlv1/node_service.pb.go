@@ -324,10 +324,8 @@ type RenewResponse struct {
 	ProcessingTime *durationpb.Duration `protobuf:"bytes,8,opt,name=processing_time,json=processingTime,proto3" json:"processing_time,omitempty"`
 	// The maximum of RenewRequest.round_trip over the running routers.
 	LongestRoundTrip *durationpb.Duration `protobuf:"bytes,9,opt,name=longest_round_trip,json=longestRoundTrip,proto3" json:"longest_round_trip,omitempty"`
-	// A rollout's staging is about to end, and the workers with the last names then drain.
-	AreDrainsImminent bool `protobuf:"varint,10,opt,name=are_drains_imminent,json=areDrainsImminent,proto3" json:"are_drains_imminent,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RenewResponse) Reset() {
@@ -421,13 +419,6 @@ func (x *RenewResponse) GetLongestRoundTrip() *durationpb.Duration {
 		return x.LongestRoundTrip
 	}
 	return nil
-}
-
-func (x *RenewResponse) GetAreDrainsImminent() bool {
-	if x != nil {
-		return x.AreDrainsImminent
-	}
-	return false
 }
 
 // Grant is a lease. Durations are on the holder's clock: the margin for clock
@@ -915,7 +906,7 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\bposition\x18G \x01(\v2#.gulmora.control.v1.HistoryPositionR\bposition\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18H \x01(\tR\tdiskError\x122\n" +
-	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\xdc\x03\n" +
+	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\xac\x03\n" +
 	"\rRenewResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -925,9 +916,7 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12!\n" +
 	"\fworkers_hash\x18\a \x01(\x06R\vworkersHash\x12B\n" +
 	"\x0fprocessing_time\x18\b \x01(\v2\x19.google.protobuf.DurationR\x0eprocessingTime\x12G\n" +
-	"\x12longest_round_trip\x18\t \x01(\v2\x19.google.protobuf.DurationR\x10longestRoundTrip\x12.\n" +
-	"\x13are_drains_imminent\x18\n" +
-	" \x01(\bR\x11areDrainsImminent\"\xf8\x01\n" +
+	"\x12longest_round_trip\x18\t \x01(\v2\x19.google.protobuf.DurationR\x10longestRoundTrip\"\xf8\x01\n" +
 	"\x05Grant\x121\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06expiry\x12B\n" +
 	"\x0fprevious_expiry\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0epreviousExpiry\x128\n" +

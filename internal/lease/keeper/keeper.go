@@ -36,8 +36,6 @@ type Callbacks struct {
 	// OnDesiredState receives each newer state, registry included, before any
 	// admission at its epoch. It must not modify the state.
 	OnDesiredState func(*controlv1.DesiredState)
-	// SetDrainsImminent, if set, receives each RenewResponse.AreDrainsImminent.
-	SetDrainsImminent func(bool)
 	// GetAccess, if set, returns RenewRequest.Access.
 	GetAccess func(isRecovering bool) *controlv1.Access
 }
@@ -191,9 +189,6 @@ func (k *Keeper) handleResult(result renewalResult) {
 		k.reports.leaderHash = result.response.GetWorkersHash()
 		k.holder.HandleResponse(k.node.Clock.Now(), result.response)
 		k.publishLease()
-		if k.callbacks.SetDrainsImminent != nil {
-			k.callbacks.SetDrainsImminent(result.response.GetAreDrainsImminent())
-		}
 	}
 	if err := k.holder.GetDivergence(); err != nil && renewalError == "" {
 		renewalError = fmt.Sprintf("router %s %v", k.node.Identity.Name, err)

@@ -10,8 +10,6 @@ const (
 	maxSeparatedShare = 0.8
 	// MaxStartBacklog is the prefill backlog above which a new request is better served by another worker.
 	MaxStartBacklog = 300 * time.Millisecond
-	// Before a rollout's drains, requests avoid firstDrainShare of the workers, until the others reach maxPackedUtilization.
-	firstDrainShare, maxPackedUtilization = 0.2, 0.9
 )
 
 // Pools divides a site's workers, in order of name, by whether their streams can migrate. The
@@ -44,8 +42,6 @@ type Policy struct {
 	// AffinityLoadFactor is the loadFactor of ChooseByAffinity. 0 turns affinity off.
 	AffinityLoadFactor float64
 	Pools              Pools
-	// AreDrainsImminent means that the last workers are about to drain.
-	AreDrainsImminent bool
 }
 
 // Choice is a worker's index.
@@ -59,12 +55,6 @@ func (p Policy) ChooseWorker(workers []Worker, request Request) (choice Choice, 
 	start, end := p.Pools.MovableStart, len(workers)
 	if request.IsUnmovable {
 		start, end = 0, p.Pools.UnmovableEnd
-	}
-	if drainStart := int(math.Round((1 - firstDrainShare) * float64(len(workers)))); p.AreDrainsImminent && start < drainStart && drainStart < end {
-		if choice, ok = p.chooseBeforeDrains(workers[start:end], drainStart-start, request); ok {
-			choice.Index += start
-			return choice, true
-		}
 	}
 	if end-start == len(workers) {
 		return p.chooseAmong(workers, request)
@@ -86,23 +76,6 @@ func (p Policy) ChooseWorker(workers []Worker, request Request) (choice Choice, 
 	}
 	choice.Index, ok = ChooseByLoad(workers)
 	return Choice{Index: choice.Index}, ok
-}
-
-// chooseBeforeDrains prefers the workers below the index drainStart. ok is false if request would wait on its choice, or nearly fill it.
-func (p Policy) chooseBeforeDrains(workers []Worker, drainStart int, request Request) (choice Choice, ok bool) {
-	isAcceptable := func(choice Choice) bool {
-		worker := workers[choice.Index]
-		return worker.getNextUtilization() <= maxPackedUtilization && (choice.HasAffinity || worker.Backlog <= MaxStartBacklog)
-	}
-	if choice, ok = p.chooseAmong(workers[:drainStart], request); ok && isAcceptable(choice) {
-		return choice, true
-	}
-	if index, ok := ChooseByLoad(workers[:drainStart]); ok && isAcceptable(Choice{Index: index}) {
-		return Choice{Index: index}, true
-	}
-	index, ok := ChooseByLoad(workers[drainStart:])
-	choice = Choice{Index: drainStart + index}
-	return choice, ok && isAcceptable(choice)
 }
 
 func (p Policy) chooseAmong(workers []Worker, request Request) (Choice, bool) {

@@ -44,29 +44,6 @@ func TestUnmovableStreamsStayOnFewWorkersAndTheLoadStaysEven(t *testing.T) {
 	}
 }
 
-func TestWorkersThatDrainFirstGetOnlyWhatTheOthersCannotTake(t *testing.T) {
-	for streamCount, expectedLastLoad := range map[int]int{325: 0, 400: 40, 500: 100} {
-		workers, random := newWorkers(100, 100, 100, 100, 100), rand.New(rand.NewPCG(1, 2))
-		policy := Policy{AffinityLoadFactor: 1.25, Pools: SplitPools(len(workers), 0), AreDrainsImminent: true}
-		for range streamCount {
-			choice, ok := policy.ChooseWorker(workers, Request{AffinityKey: random.Uint64()})
-			require.True(t, ok)
-			workers[choice.Index].Load++
-		}
-		require.InDelta(t, expectedLastLoad, workers[4].Load, 10, "%d streams", streamCount)
-	}
-}
-
-func TestWorkerThatDrainsFirstServesInsteadOfAPrefillBacklog(t *testing.T) {
-	workers := newWorkers(8, 8, 8, 8, 8)
-	for index := range 4 {
-		workers[index].Backlog = time.Second
-	}
-	choice, ok := Policy{AffinityLoadFactor: 1.25, Pools: SplitPools(5, 0), AreDrainsImminent: true}.ChooseWorker(workers, Request{})
-	require.True(t, ok)
-	require.Equal(t, 4, choice.Index)
-}
-
 func TestPoolsNeverCauseARefusal(t *testing.T) {
 	for freeIndex := range 4 {
 		for _, isUnmovable := range []bool{false, true} {

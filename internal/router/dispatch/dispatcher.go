@@ -82,13 +82,6 @@ func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 	d.scheduler.applyDesiredState(desired)
 }
 
-// SetDrainsImminent sets whether new requests avoid the workers that a rollout drains first.
-func (d *Dispatcher) SetDrainsImminent(areImminent bool) {
-	d.scheduler.mutex.Lock()
-	defer d.scheduler.mutex.Unlock()
-	d.scheduler.workers.areDrainsImminent = areImminent
-}
-
 // Start runs a client's request, and takes ownership of it. A refusal can reach
 // sink before Start returns.
 func (d *Dispatcher) Start(request *workerv1.Request, sink Sink) *Stream {

@@ -48,9 +48,6 @@
 // above balance.MaxStartBacklog. Only the engine's adapter knows whether a stream can resume,
 // so a worker outside that pool refuses one that cannot, before its prefill.
 //
-// The leader announces those drains shortly before the end of staging. New requests then avoid the
-// last fifth of the workers while others have room, so that few streams remain there to migrate.
-//
 // # Spill
 //
 // Each peer reports its spare slots for each version. It withholds localReserve from new

@@ -31,8 +31,6 @@ type workerPool struct {
 	members []*worker
 	// areDrainsAssigned means that the leader divides the workers between versions, and waits for their drains.
 	areDrainsAssigned bool
-	// areDrainsImminent means that it will do so within seconds.
-	areDrainsImminent bool
 	unmovable         unmovableShare
 	restarts          restartTracker
 	// receivedBytes is SiteReport.ReceivedBytes. It never decreases.
@@ -123,7 +121,7 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 	if request.isMigration {
 		return p.chooseMigrationCandidate(pools, request.maxBacklog)
 	}
-	policy := balance.Policy{AffinityLoadFactor: p.config.AffinityLoadFactor, Pools: pools, AreDrainsImminent: p.areDrainsImminent}
+	policy := balance.Policy{AffinityLoadFactor: p.config.AffinityLoadFactor, Pools: pools}
 	choice, ok := policy.ChooseWorker(p.candidateLoads, balance.Request{
 		AffinityKey: request.affinityKey, PrefillDuration: estimate.GetDuration(request.byteCount), IsUnmovable: request.isUnmovable,
 	})

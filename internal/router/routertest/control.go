@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,8 +42,6 @@ type ControlState struct {
 type Control struct {
 	controlv1connect.UnimplementedNodeServiceHandler
 	Member core.Member
-	// AreDrainsImminent is copied to each response.
-	AreDrainsImminent atomic.Bool
 
 	mutex    sync.Mutex
 	state    ControlState
@@ -131,8 +128,6 @@ func (c *Control) Renew(_ context.Context, request *connect.Request[controlv1.Re
 		LogIndex:     c.state.Desired.GetLogIndex(),
 		DesiredState: c.state.Desired,
 		Grant:        grant,
-
-		AreDrainsImminent: c.AreDrainsImminent.Load(),
 	}), nil
 }
 
