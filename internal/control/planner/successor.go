@@ -34,13 +34,18 @@ func (p *pool) newSuccessor() *successor {
 
 // canWaitFor reports whether worker should keep its streams until most have ended. Moving them to other
 // sites repeats their prefill, and takes the wide-area links from the next release's transfer.
+// During that transfer even an empty worker waits, so that it loads only Incoming, and needs no drain for it.
 func (s *successor) canWaitFor(worker *Worker) bool {
-	if s == nil || s.role == Outgoing && worker.States[Incoming] >= StateVerified {
+	if s == nil {
+		return false
+	}
+	isStaging := s.role == Outgoing && worker.IsSingleResident && s.pool.IsBlocked && !s.pool.ShouldWithdraw && !s.pool.IsHeld
+	if s.role == Outgoing && !isStaging && worker.States[Incoming] >= StateVerified {
 		return false
 	}
 	site := worker.SiteIndex
-	displacedCount := worker.Slots - s.pool.getFreeSlots(site)
-	return displacedCount > maxDisplacedCount && s.slots >= s.neededSlots && s.siteSlots[site] >= s.neededShare*s.pool.siteSlots[site]
+	shouldWait := isStaging || worker.Slots-s.pool.getFreeSlots(site) > maxDisplacedCount
+	return shouldWait && s.slots >= s.neededSlots && s.siteSlots[site] >= s.neededShare*s.pool.siteSlots[site]
 }
 
 // addWorker counts a worker that the pool has released.

@@ -58,3 +58,30 @@ func TestRetiredStreamsLeaveTheirSiteOnceTheNextReleaseIsStaged(t *testing.T) {
 	require.Equal(t, 6, countKept(StateIncomplete))
 	require.Equal(t, 2, countKept(StateVerified))
 }
+
+func TestIdleRetiredWorkerWaitsForTheReleaseThatIsStaging(t *testing.T) {
+	for name, test := range map[string]struct {
+		utilization               float64
+		isBlocked, shouldWithdraw bool
+		expectedRole              Role
+	}{
+		"staging":            {utilization: 0.6, isBlocked: true, expectedRole: Retired},
+		"staged":             {utilization: 0.6, expectedRole: Incoming},
+		"stalled":            {utilization: 0.6, isBlocked: true, shouldWithdraw: true, expectedRole: Outgoing},
+		"needed by Outgoing": {utilization: 0.95, isBlocked: true, expectedRole: Outgoing},
+	} {
+		f := newTestFleet(6, 5, 100, swapTime).withLoad(test.utilization)
+		f.IsBlocked, f.ShouldWithdraw = test.isBlocked, test.shouldWithdraw
+		for index := range f.Sites {
+			f.Workers[5*index].Assignment, f.Workers[5*index].States = Retired, [RoleCount]VersionState{Incoming: StateVerified, Outgoing: StateVerified, Retired: StateReady}
+		}
+		workers, matchCount := f.computePlan().Workers, 0
+		for index := range f.Sites {
+			if workers[5*index].Assignment == test.expectedRole {
+				matchCount++
+			}
+		}
+		// A stalled rollout keeps one worker for previews.
+		require.GreaterOrEqual(t, matchCount, 5, name)
+	}
+}
