@@ -57,3 +57,7 @@ Time until a release has an outcome, with a leader that stops for 0.2-0.8 s at a
 | Before early pre-votes | 1.04 | 5.50 | 5.77 |
 | Early pre-votes | 0.86 | 4.95 | 5.47 |
 | Both | 0.82 | 1.58 | 2.40 |
+
+The same race later refused 10 requests in `leader/staging/slow-machine`, where no failover is urgent. The group had no leader for 5.4 s: the two voters with the
+longest logs had the last slots, and their first pre-votes only taught them the new term. The rule now applies to every election. With a leader that stops for
+1.4-2.2 s at a time, the longest time without a leader fell from 6.0 s to 0.14 s (`TestThrottledLeaderIsReplacedInOneElection`).

@@ -41,14 +41,12 @@ func (r *Replica) observePreVote(request *raftpb.Message) {
 	}
 }
 
-// recordPledge makes a member that supports a candidate in an urgent failover ignore the old leader for one
+// recordPledge makes a member that supports a candidate ignore the old leader for one
 // campaign slot. A slow leader could otherwise return between the pre-vote and the vote, lose its term to a
 // candidate that can no longer win, and leave the group without a leader for a whole election timeout.
 func (r *Replica) recordPledge() {
-	if r.options.Application.IsFailoverUrgent() {
-		r.election.pledgeTickCount = countTicks(r.options.Config.ElectionTimeout) / campaignSlotsPerTimeout
-		r.election.pledgeTerm = r.raft.BasicStatus().GetTerm()
-	}
+	r.election.pledgeTickCount = countTicks(r.options.Config.ElectionTimeout) / campaignSlotsPerTimeout
+	r.election.pledgeTerm = r.raft.BasicStatus().GetTerm()
 }
 
 func (r *Replica) isPledgedAgainst(message *raftpb.Message) bool {

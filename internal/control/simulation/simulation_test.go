@@ -178,15 +178,34 @@ func TestUrgentFailoverTime(t *testing.T) {
 func TestEarlyActivationEndsUnderAThrottledLeader(t *testing.T) {
 	t.Parallel()
 	durations := measureReleaseOutcome(t, *seedCount/2, 80*time.Millisecond, func(w *world, leader *controlNode) {
-		var throttle func()
-		throttle = func() {
-			length := w.drawUniform(200*time.Millisecond, 800*time.Millisecond)
-			leader.pauseFor(length)
-			w.runAfter(length+time.Millisecond, throttle)
-		}
-		throttle()
+		w.throttleControl(leader, 200*time.Millisecond, 800*time.Millisecond)
 	})
 	require.Less(t, slices.Max(durations), 3*time.Second)
+}
+
+// Leases lapse if the group has no leader for several seconds after a slow one has delayed their renewals.
+func TestThrottledLeaderIsReplacedInOneElection(t *testing.T) {
+	t.Parallel()
+	var durations []time.Duration
+	for seed := range *seedCount {
+		w := startStableFleet(t, seed, 5, 80*time.Millisecond)
+		throttled := w.findLeader()
+		w.throttleControl(throttled, 1400*time.Millisecond, 2200*time.Millisecond)
+		require.True(t, w.runUntil(5*time.Minute, func() bool { return w.findLeader() != throttled }), "seed %d", seed)
+		deposedAt := w.now
+		require.True(t, w.runUntil(6*time.Minute, w.hasLeader), "seed %d", seed)
+		durations = append(durations, w.now-deposedAt)
+	}
+	slices.Sort(durations)
+	t.Logf("median %v, p90 %v, p99 %v, maximum %v", durations[len(durations)/2], durations[len(durations)*9/10], durations[len(durations)*99/100], slices.Max(durations))
+	require.Less(t, slices.Max(durations), consensus.DefaultConfig().ElectionTimeout)
+}
+
+// throttleControl pauses node repeatedly, and lets it run for a millisecond in between.
+func (w *world) throttleControl(node *controlNode, minPause, maxPause time.Duration) {
+	length := w.drawUniform(minPause, maxPause)
+	node.pauseFor(length)
+	w.runAfter(length+time.Millisecond, func() { w.throttleControl(node, minPause, maxPause) })
 }
 
 func (w *world) hasLeader() bool { return w.findLeader() != nil }
