@@ -94,3 +94,7 @@ of 1.4 s on every control node, the cancellation took 5.6 s, and `control-disk/c
 | A control node that knows a leader and is inside a slow write also restarts it, through its watch streams (chosen) | 0, 0, 0 |
 
 A longer timeout would delay every refusal after a real loss of the quorum.
+
+`control-disk/wave/all-slow` later refused 180 requests, which was first blamed on a busy host. The logs showed that the leader sent no notice. After any change of
+the state, its watch streams waited for the goroutine that was writing. The followers sent none either, because they applied the release 2.6 s after the leader.
+A stream now sends notices from a goroutine that never waits for that one, and in every phase.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/control"
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -33,6 +34,18 @@ type cluster struct {
 	nodes    map[core.NodeName]*node.Node
 	stops    map[core.NodeName]func()
 	operator *client.Client
+	// writeDelay is added to each Raft write of every control node.
+	writeDelay atomic.Int64
+}
+
+type delayedStorage struct {
+	consensus.Storage
+	delay *atomic.Int64
+}
+
+func (s delayedStorage) Save(update consensus.Update) error {
+	time.Sleep(time.Duration(s.delay.Load()))
+	return s.Storage.Save(update)
 }
 
 func runWithCluster(t *testing.T, controlCount int, test func(*testing.T, *cluster)) {
@@ -75,7 +88,9 @@ func (c *cluster) startControl(name core.NodeName) {
 	host := c.nodes[name]
 	host.Config.Controls = c.controls
 	c.stops[name] = nodetest.Start(c.t, func(ctx context.Context) error {
-		return control.Run(ctx, host, control.DefaultConfig(), control.Dependencies{})
+		return control.Run(ctx, host, control.DefaultConfig(), control.Dependencies{
+			WrapStorage: func(storage consensus.Storage) consensus.Storage { return delayedStorage{storage, &c.writeDelay} },
+		})
 	})
 }
 

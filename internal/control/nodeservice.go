@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -45,17 +46,42 @@ func (s *server) Renew(ctx context.Context, call *connect.Request[controlv1.Rene
 
 // Watch implements controlv1connect.NodeServiceHandler. A node that has not
 // caught up refuses, because a caller that has just started would accept its old state.
-func (s *server) Watch(ctx context.Context, call *connect.Request[controlv1.WatchRequest], stream *connect.ServerStream[controlv1.WatchResponse]) error {
-	if err := s.group.CheckReady(); err != nil {
+//
+// After the first state it also reports slow writes, so that routers keep their queues during an early
+// activation. It does so in every phase, because the activation's own entry may wait for such a write.
+func (s *server) Watch(ctx context.Context, call *connect.Request[controlv1.WatchRequest], stream *connect.ServerStream[controlv1.WatchResponse]) (err error) {
+	if err = s.group.CheckReady(); err != nil {
 		return toConnectError(err)
 	}
-	peer, registryIndex := transport.PeerFromContext(ctx), call.Msg.GetRegistryIndex()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	updates, ended := make(chan *controlv1.WatchResponse), make(chan error, 1)
+	go func() { ended <- s.produceUpdates(ctx, call.Msg, updates) }()
+	var ticks <-chan time.Time
+	for err == nil {
+		select {
+		case update := <-updates:
+			err, ticks = stream.Send(update), time.Tick(releaseDelayCheckInterval)
+		case <-ticks:
+			if s.group.IsInSlowWrite() && s.group.GetStatus().Leader != "" {
+				err = stream.Send(&controlv1.WatchResponse{IsReleaseDelayed: true})
+			}
+		case err = <-ended:
+			return err
+		}
+	}
+	return err
+}
+
+// produceUpdates sends the current state and each change to updates, until ctx ends. It blocks during writes to disk.
+func (s *server) produceUpdates(ctx context.Context, request *controlv1.WatchRequest, updates chan<- *controlv1.WatchResponse) error {
+	peer, registryIndex := transport.PeerFromContext(ctx), request.GetRegistryIndex()
 	for {
 		var response *controlv1.WatchResponse
 		var changed <-chan struct{}
 		err := s.group.Do(ctx, func() {
 			if peer.Role.IsNode() {
-				s.coordinator.RecordWatch(peer.Name, call.Msg)
+				s.coordinator.RecordWatch(peer.Name, request)
 			}
 			response, changed = s.coordinator.NewWatchResponse(peer.Site, registryIndex), s.changes.subscribe()
 		})
@@ -68,33 +94,11 @@ func (s *server) Watch(ctx context.Context, call *connect.Request[controlv1.Watc
 		if registry := response.GetDesiredState().GetRegistry(); registry != nil {
 			registryIndex = registry.GetLogIndex()
 		}
-		if err := stream.Send(response); err != nil {
-			return err
-		}
-		if err := s.waitForUpdate(ctx, stream, response.GetDesiredState().GetPhase(), changed); err != nil || ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
-// waitForUpdate returns when changed is closed or ctx ends. Meanwhile it tells the
-// watcher whenever a slow disk delays an early activation, so that routers keep their queues.
-func (s *server) waitForUpdate(ctx context.Context, stream *connect.ServerStream[controlv1.WatchResponse], phase controlv1.CutoverPhase, changed <-chan struct{}) (err error) {
-	var ticks <-chan time.Time
-	if phase == controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING {
-		ticks = time.Tick(releaseDelayCheckInterval)
-	}
-	for err == nil {
+		wakeup.SendUnlessDone(ctx, updates, response)
 		select {
-		case <-ticks:
-			if s.group.IsInSlowWrite() && s.group.GetStatus().Leader != "" {
-				err = stream.Send(&controlv1.WatchResponse{IsReleaseDelayed: true})
-			}
 		case <-changed:
-			return nil
 		case <-ctx.Done():
 			return nil
 		}
 	}
-	return err
 }

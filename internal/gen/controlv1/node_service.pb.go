@@ -564,8 +564,8 @@ type WatchResponse struct {
 	// Empty while the control node knows no leader.
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	// Sent alone and repeatedly during an early activation, while the control node
-	// knows a leader and its own disk is slow. The outcome is then late, not lost.
+	// Sent alone and repeatedly while the control node knows a leader and its own
+	// disk is slow. The outcome of an early activation is then late, not lost.
 	IsReleaseDelayed bool `protobuf:"varint,20,opt,name=is_release_delayed,json=isReleaseDelayed,proto3" json:"is_release_delayed,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

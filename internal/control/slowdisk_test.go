@@ -1,0 +1,42 @@
+package control_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
+)
+
+func TestWatchersLearnOfEverySlowWriteWhileTheStateChanges(t *testing.T) {
+	const changeCount, changeInterval = 100, 100 * time.Millisecond
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.startRouter()
+		c.rollOut("v1")
+		for index := range changeCount {
+			nodetest.Start(t, func(ctx context.Context) error {
+				time.Sleep(time.Duration(index+1) * changeInterval)
+				c.writeDelay.Store(int64(1400 * time.Millisecond))
+				name := fmt.Sprint("other-", index)
+				_ = c.operator.RegisterVersion(ctx, core.VersionName(name), sha256.Sum256([]byte(name)), 1) // The test may end first.
+				return nil
+			})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), changeCount*changeInterval+time.Second)
+		defer cancel()
+		noticedAt, longestGap := time.Now(), time.Duration(0)
+		c.nodes["router"].NewControlClient().WatchControls(ctx, func(update *controlv1.WatchResponse) {
+			if update.GetIsReleaseDelayed() {
+				noticedAt, longestGap = time.Now(), max(longestGap, time.Since(noticedAt))
+			}
+		})
+		c.writeDelay.Store(0)
+		require.Less(t, max(longestGap, time.Since(noticedAt)), time.Second)
+	})
+}
