@@ -34,6 +34,7 @@ Real processes, `scenarios/cutover/one-step.yaml` on 6 sites, one 8-core VM a ru
 | Change | Without | With |
 | --- | --- | --- |
 | A worker is kept for a site whose report is late (12 sites) | 11.1, 10.2 and 5.5 s: that site waited for the second round | 5.3-6.1 s |
+| That site's whole share is kept, because a rise of the load by 1.3% took the one worker | 14.6 s in one `long-prompts.yaml` run, in which one site got none of the first 40 workers | Shown by a test |
 | The 30% rule, at 80% with free prefill: two workers that never left the old version had started its wave | Longest first token 5.6-6.0 s | 3.8-5.0 s |
 | No wave fills the slots that the last one needs (model, 30 s restarts: healthy; with faults) | 145; 171-179 s | 138-143; 166-170 s |
 | The last wave may use `max_delay` while reloads are brief (model, client IDs: 55% with 4 s; 80% with 8 s) | 13.5; 51 s | 7.1; 21.5 s |

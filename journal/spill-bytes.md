@@ -66,9 +66,22 @@ announced the end of staging 20 s ahead, and new requests then avoided the last 
 It was reverted. The first drain took 0.4 s instead of 1.3 s, but the slowest of 12 sites sets the time. Where the emptied worker was the last to report its files as
 verified, the planner drained a full one, into neighbours that were now fuller. Where a worker still held the previous release, the others had no room to empty one.
 
+## Keeping the previous release's workers
+
+Those traces showed the real loss. During the next transfer, the planner kept returning the previous release's last workers to the current version. Their streams crossed
+sites, and a worker that began that swap just before the gate needed a second one, while it counted as its site's share of the first round. Such a worker now waits for the
+new version, unless the current one needs its slots or the rollout stalls.
+
+| On 16 cores, one run each | Before | After |
+| --- | --- | --- |
+| An urgent fix 45 s after a cutover; 19.4-19.6 s without one | 21.7 s | 19.5 s |
+
+On 8 cores of the same machine it had taken 22.8-23.5 s, because decoding competes with the traffic. Three alternating pairs on an idle VM gave no result: their
+time limit ended each run before its report.
+
 ## Left
 
-Of a weekly release's 60 s, the coded bytes take 45.2, the relay's start, end and messages 4.5, and the previous cutover's streams 2-3. The rest is
+Of a weekly release's 60 s, the coded bytes take 45.2, the relay's start, end and messages 4.5, and the previous cutover's streams 1. The rest is
 the gate's report (0.4), a drain (1.2-3), the swap (4) and the commit (1).
 
 Every peer sees the same offer for migrations, so several use the same slots, and the serving router refuses the rest after their prompts have crossed.
