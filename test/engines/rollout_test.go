@@ -52,12 +52,19 @@ func TestInterruptedStreamEndsWithTheErrorEvent(t *testing.T) {
 	stream := lab.clients[0].Chat.Completions.NewStreaming(t.Context(), newChat(8000), option.WithJSONSet("logprobs", true), option.WithResponseInto(&response))
 	defer stream.Close()
 	require.True(t, stream.Next(), stream.Err())
+	// A client that paused during the commands below could exceed backlog_size.
+	finishReasons := make(chan string, 1)
+	go func() {
+		var reasons strings.Builder
+		for stream.Next() {
+			reasons.WriteString(stream.Current().Choices[0].FinishReason)
+		}
+		finishReasons <- reasons.String()
+	}()
 	// The other site has the version loaded, but cannot continue the stream exactly.
 	for _, worker := range []string{"-worker1", "-worker2"} {
 		lab.Run(t, "lab", "fault", "kill", response.Header.Get("Gulmora-Site")+worker)
 	}
-	for stream.Next() {
-		require.Empty(t, stream.Current().Choices[0].FinishReason)
-	}
+	require.Empty(t, <-finishReasons)
 	require.ErrorContains(t, stream.Err(), "not_resumable")
 }
