@@ -34,7 +34,6 @@ Real processes, `scenarios/cutover/one-step.yaml` on 6 sites, one 8-core VM a ru
 | Change | Without | With |
 | --- | --- | --- |
 | A worker is kept for a site whose report is late (12 sites) | 11.1, 10.2 and 5.5 s: that site waited for the second round | 5.3-6.1 s |
-| That site's whole share is kept, because a rise of the load by 1.3% took the one worker | 14.6 s in one `long-prompts.yaml` run, in which one site got none of the first 40 workers | Shown by a test |
 | The 30% rule, at 80% with free prefill: two workers that never left the old version had started its wave | Longest first token 5.6-6.0 s | 3.8-5.0 s |
 | No wave fills the slots that the last one needs (model, 30 s restarts: healthy; with faults) | 145; 171-179 s | 138-143; 166-170 s |
 | The last wave may use `max_delay` while reloads are brief (model, client IDs: 55% with 4 s; 80% with 8 s) | 13.5; 51 s | 7.1; 21.5 s |
@@ -115,3 +114,8 @@ Each of 40 mutations of the planner's rules fails a test; the mutations were app
 - A fluid model has no tail. Predictions of 2 s were followed by longest waits of 4-5 s.
 - After the largest site is lost in a one-step cutover, the others' queues can stand for over a minute, with first tokens of 5-13 s.
 - `long-prompts.yaml` on 12 sites probably needs more than 8 cores. In two runs the control group lost its leader and leases lapsed, and the second took 30 s and refused 405 requests.
+- A site whose report is late sometimes gets no worker of the first round, and then serves its own first token one swap later: 14.6 s in one `long-prompts.yaml` run.
+  The guess was that a rise of the load took the one worker that is kept for it. Commit 5c017c1 kept its whole share, and a site still got none in two of four
+  runs on an overloaded host, so it was reverted. The cause is unknown.
+- A 1.4x burst during waves of 20 s restarts refused 61-945 requests, in all five such cases of `faults.yaml`. Four ran on an overloaded host. The other 45 cases passed,
+  including all ten of the largest site.

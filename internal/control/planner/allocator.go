@@ -41,7 +41,7 @@ func (a allocator) growIncoming(slotLimit float64, isShedding bool) {
 	if !a.Cohorts[Outgoing].IsEmpty() {
 		// Workers that hold both versions have one set of slots.
 		sharedSlots := a.sumSlots(func(worker *Worker) bool { return worker.isReady(Incoming) && worker.isReady(Outgoing) })
-		neededSlots += getSharedNeed(a.getNeededSlots(Incoming), a.sumSlots(matchReady(Incoming)), sharedSlots) + a.sumAwaitedSlots(neededSlots)
+		neededSlots += getSharedNeed(a.getNeededSlots(Incoming), a.sumSlots(matchReady(Incoming)), sharedSlots) + a.sumAwaitedSlots()
 	}
 	if isShedding {
 		neededSlots = 0
@@ -59,13 +59,10 @@ func (a allocator) growIncoming(slotLimit float64, isShedding bool) {
 	}
 }
 
-// sumAwaitedSlots returns the share of the slots above neededSlots, and at least one worker's, for each site in which every worker
-// still fetches Incoming. If the other sites or a rise of the load took those, such a site would spill its requests until the next round.
-func (a allocator) sumAwaitedSlots(neededSlots float64) (slots float64) {
-	awaitedSlots, spareShare := a.sumSlotsBySite(matchAll), 1-neededSlots/max(a.sumSlots(matchAll), 1)
-	for index := range awaitedSlots {
-		awaitedSlots[index] *= spareShare
-	}
+// sumAwaitedSlots returns one worker's slots for each site in which every worker still fetches Incoming. If the other
+// sites took all of Outgoing's spare slots, such a site would spill its requests until the next round.
+func (a allocator) sumAwaitedSlots() (slots float64) {
+	awaitedSlots := make([]float64, len(a.Sites))
 	for _, worker := range a.Workers {
 		awaitedSlots[worker.SiteIndex] = max(awaitedSlots[worker.SiteIndex], worker.Slots)
 	}

@@ -111,18 +111,3 @@ func TestSiteWhoseReportIsLateStillGetsAWorker(t *testing.T) {
 	}
 	require.Less(t, f.listAssigned()[0], 10)
 }
-
-func TestSiteWithALateReportReloadsInTheFirstRoundAlthoughTheLoadRises(t *testing.T) {
-	const workersPerSite = 10
-	f := newTestFleet(12, workersPerSite, 50, swapTime).withLoad(0.65)
-	for index := range workersPerSite {
-		f.Workers[index].States[Incoming] = StateIncomplete
-	}
-	for _, index := range f.listAssigned() {
-		f.Workers[index].Assignment, f.Workers[index].States = Incoming, statesDraining
-	}
-	for index := range workersPerSite {
-		f.Workers[index].States[Incoming] = StateVerified
-	}
-	require.Less(t, f.withLoad(0.665).listAssigned()[0], workersPerSite)
-}
