@@ -1005,3 +1005,54 @@ after each round. `releases/fine-tune` ran on the other 12. All nine runs met th
 | Its rollback | 10.50, 10.51, 10.50 s | 0.96, 1.06, 1.05 s |
 | Cut streams | 105, 114, 102 | 101, 107, 105 |
 | `releases/fine-tune`, for which d2754fa published 49.7 s (49.3-49.8) | | 49.57, 49.51, 49.27 s |
+
+## Cutovers and overload at b0f0dc2
+
+`cutover/FILE`, each on 8 cores: 10 workers a site, and otherwise the main job's conditions. Rollout times start at the end of staging.
+
+| File | Sites | Target | Rollout | Rollback | Longest first token (target) |
+| --- | --- | --- | --- | --- | --- |
+| `one-step` | 6 | 7 s | 5.4-5.7 s | 6.3-6.5 s | 3.2-3.8 s (5) |
+| | 12 | 7 s | 5.3-6.1 s | 6.3-6.8 s | **4.6-5.8 s** (5) |
+| `high-utilization`: 80% | 6 | 7 s | 5.2-6.0 s | 6.2-6.4 s | 5.9-7.1 s (12) |
+| Two runs | 12 | 7 s | 5.8 s | 6.0-6.2 s | 5.6-6.3 s (12) |
+| `long-prompts`: Mooncake's lengths | 6 | 10 s | 6.0-7.0 s | 6.9-8.1 s | p99 rises **2.0-3.9 s** (3) |
+| | 12 | 10 s | **7.1-14.8 s** | 8.1-8.4 s | p99 rises **3.2-3.8 s** (3) |
+| `slow-swaps`: 15 s, IDs | 6 | 60 s | 29.8-31.5 s | 17.4-29.7 s | |
+| | 12 | 60 s | 31.1-31.4 s | 17.2-17.5 s | |
+| `pinned-streams`: 30% cannot migrate, IDs | 6 | 45 s | 17.2-21.8 s | 6.4-7.5 s | |
+| | 12 | 45 s | 19.4-27.5 s | 6.3-6.9 s | |
+| `canary`: a 30 s bake | 6 | 45 s | 35.3-35.5 s | 5.8-6.1 s | |
+| | 12 | 45 s | 35.4-40.7 s | 6.0-6.7 s | |
+| `restarts`: 180 s, IDs, free prefill; two runs | 6 | 620 s | 540-541 s | 449-468 s | |
+
+No request failed, with three exceptions. The third 12-site run at 80% was short of CPU: it took **43 s and refused 7,710 requests** as leases lapsed.
+Two other 12-site runs **cut 14 streams** as too slow, under a rule that is now stricter about its evidence. The previous release stalls in `one-step`, or takes 131 s.
+
+`overload/FILE`, with a router on one core. Rates are completed requests a second during the spike. † marks a machine that other work shared.
+
+| File and case | Target | Measured | Previous |
+| --- | --- | --- | --- |
+| `tls`, HTTP/1.1, at 2x the capacity | 2,000 | 2,781-3,153 | |
+| 5x | 2,000 | 3,051-3,492 | 23-783 |
+| 10x | 1,250 | 2,807-3,571 | 83-138 |
+| HTTP/2, 5x | 2,000 | 6,105-7,689 | 6,074-10,399 |
+| 10x | 1,250 | 7,975-9,669 | 9,601-10,744 |
+| `gzip`, HTTP/1.1, 2x | 160 | **133-165** | 2-22 |
+| 5x | 160 | **113-125** | 3-16 |
+| 10x | 100 | **78-80** | 2-9 |
+| HTTP/2, 2x and 5x | 160 | **130-163** | |
+| 10x | 100 | 109-155 | |
+| Runs with a lapsed lease, a dropped worker or a cut stream | 0 | 0 of 42 | 15 of 21 |
+| Runs with failures over 3 s after the spike | 0 | **5 of 42** | 15 of 21 |
+| `tls` at 5x, over nginx † | 2x | **1.12-1.49x** | |
+| CPU µs a token without overload, mean of 18 runs | +2% | **16.3** | 15.8 |
+| `bodies` under `ulimit -d 4194304`: a router's peak † | 2,731 MiB | 956-1,882 MiB | |
+| `low-priority`: normal requests refused † | 0 | 0 | |
+| Rise of their p99 first token † | 100 ms | **5-293 ms** | |
+| `low-priority-rollout`, against its case without low priority | 8.0-9.7 s | **8.6-15.5 s** | |
+| `site-loss`, the surviving site's failed requests: conversations | 0.1% | 0 | |
+| Short requests † | 0.1% | 0 | 64-95% |
+| Short requests, with all clients at one address | 0.1% | **2.2-2.6%** | |
+| `waves/high-utilization` on 7 cores: failed requests | 0 | 0 | 76-10,209 |
+| `traffic/spill-during-transfer` on 8 cores: rise of the spilled p99 † | 60 ms | **42-371 ms** | 35-738 ms |
