@@ -258,3 +258,8 @@ Each test failed when `go test -overlay` disabled the rule beside it. Names omit
 | C10 | An empty release file is refused, and a URL may name one object. | `EmptyFileIsRefusedOnlyAtAPush`, `URLNamesAPrefixOrOneObject` |
 | C11 | The addressing style is configurable. | `AddressingStyle`. The AWS SDK handles the other two inputs. `CredentialSources` fails if the client falls back to the default profile, and if it forces the metadata client on. |
 | C12 | An ambiguous request closes its connection. | `ChunkedRequestWithAContentLengthIsTheLast` |
+
+## A client that paused
+
+`TestInterruptedStreamEndsWithTheErrorEvent` once ended with `client_too_slow` on a loaded host, because its client read nothing while two commands ran.
+Commit 04f9a9d keeps it reading. A model that had not written the change found every assertion and limit kept.
