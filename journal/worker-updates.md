@@ -62,7 +62,7 @@ batches' worth. Five batches always exceed five loads, because each adds a drain
 | Final, likewise | Lowest | 21, then 26 | **5.24** | **31 of 43,530** | 2.09 s |
 
 - The final code has one undisturbed run. In the other two, the generator could not connect in time (1,848 and 31 attempts), and in the
-  first of them routers also refused 632 attempts for lack of a lease. They need repeating on idle cores.
+  first of them routers also refused 632 attempts for lack of a lease. Three later runs on 4-8 cores of their own took 4.35-4.48 loads, and no request failed.
 - In each of the four runs without failures, 5-10 probes exceeded their own limit of 2 s to the first token.
 - Each staging command has its own session, so Linux gave it as much CPU as the whole fleet. The script now lowers their priority.
   The old scheduler was not measured with that, and neither was each change alone.
