@@ -44,7 +44,7 @@ func (q *Queue[Item]) SetRolloutActive(isActive bool, now time.Time) {
 // hasRolloutBacklog reports whether a planned shortage has a queue that would count as overload without the rollout.
 func (q *Queue[Item]) hasRolloutBacklog(now time.Time) bool {
 	for key := range q.lists {
-		if q.IsShortagePlanned(key.Digest, now) && q.GetLongestWait(key.Digest, now) > q.limits.Timeout/overloadDelayDivisor {
+		if q.IsShortagePlanned(key.Digest, now) && indicatesOverload(q.GetLongestWait(key.Digest, now), q.limits.Timeout) {
 			return true
 		}
 	}
@@ -93,6 +93,10 @@ func (q *Queue[Item]) isOverloaded(key Key, now time.Time) bool {
 	case key.Priority == core.PriorityHigh: // It takes the next free slot, so a delay shows no excess of its own.
 		return q.lists[key].Len() >= q.limits.Length
 	default:
-		return q.lists[key].Len() >= q.limits.Length || now.Sub(first.queuedAt) > timeout/overloadDelayDivisor
+		return q.lists[key].Len() >= q.limits.Length || indicatesOverload(now.Sub(first.queuedAt), timeout)
 	}
+}
+
+func indicatesOverload(longestWait, timeout time.Duration) bool {
+	return longestWait > timeout/overloadDelayDivisor
 }
