@@ -21,8 +21,9 @@ const maxLostCacheShare = 0.5
 type measuredFleet struct {
 	planner.Fleet
 	// versions have distinct digests, or are nil.
-	versions    [planner.RoleCount]*controlv1.Version
-	workerNames []string
+	versions      [planner.RoleCount]*controlv1.Version
+	workerNames   []string
+	loadForecasts []loadForecast
 	// lacksReport means that the workers of a live site are unknown.
 	lacksReport bool
 }
@@ -50,6 +51,7 @@ func (a assessment) measureFleet() *measuredFleet {
 		fleet.Sites = append(fleet.Sites, measured)
 	}
 	a.demand.limitPrefill(&fleet.Fleet, len(desired.GetAssignments()) > 0 && !a.awaitsFirstReports(a.now), a.now)
+	setLoadDurations(fleet.Workers, fleet.loadForecasts)
 	a.progress.reloads.updateWorkers(fleet, a.now)
 	return fleet
 }
@@ -149,7 +151,7 @@ func (f *measuredFleet) addWorker(reported siteWorker, desired *controlv1.Desire
 			worker.HasStaleReport = true
 		}
 	}
-	worker.LoadDuration = getLoadDuration(versions)
+	f.loadForecasts = append(f.loadForecasts, newLoadForecast(reported.report, versions))
 	f.Workers, f.workerNames = append(f.Workers, worker), append(f.workerNames, name)
 }
 

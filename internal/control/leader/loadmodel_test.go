@@ -71,6 +71,8 @@ type loadedFleet struct {
 
 	// stagedAt is when each site has the files of the target version.
 	stagedAt []clock.Instant
+	// inspectionTime is how long after that its workers begin to forecast the version's load.
+	inspectionTime time.Duration
 
 	totalSlotCount int
 	nextArrival    clock.Instant
@@ -223,6 +225,7 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 			continue
 		}
 		reported := &controlv1.WorkerReport{Name: worker.name, SingleResident: !worker.holdsTwoVersions, Binary: &controlv1.Binary{ClusterVersion: core.LatestClusterVersion}}
+		reported.NextLoad = &controlv1.LoadForecast{Duration: durationpb.New(worker.loadTime)}
 		reported.RetainsPrevious = worker.holdsTwoVersions && controlapi.FindAssignment(desired, worker.name) != nil
 		for _, version := range []*controlv1.Version{desired.GetCurrent(), desired.GetPrevious(), desired.GetTarget()} {
 			if version != nil {
@@ -243,6 +246,9 @@ func (f *loadedFleet) describeVersion(worker *modelWorker, version *controlv1.Ve
 		if version.GetName() != "v1" && f.now.Boot < f.stagedAt[worker.siteIndex] {
 			described.State, described.StagedBytes = fetching, int64(f.now.Boot)
 		}
+		if version.GetName() != "v1" && f.now.Boot < f.stagedAt[worker.siteIndex].Add(f.inspectionTime) {
+			described.LoadForecast = nil
+		}
 	case instance.fails && f.now.Boot >= instance.readyAt:
 		described.State, described.Error = failed, "the probe failed"
 	case !instance.isLoaded:
@@ -250,7 +256,7 @@ func (f *loadedFleet) describeVersion(worker *modelWorker, version *controlv1.Ve
 	case instance.drainStart != 0:
 		described.Draining = true
 	default:
-		described.State = ready
+		described.State, described.LoadForecast = ready, nil
 	}
 	return described
 }

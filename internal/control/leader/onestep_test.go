@@ -221,3 +221,15 @@ func TestPrefillQueuesOfPackedWorkersDoNotPostponeTheWave(t *testing.T) {
 	options.seed = 200
 	require.Less(t, newLoadedFleet(t, options).runRollout(startV2), 7500*time.Millisecond)
 }
+
+func TestSiteThatPassesTheGateBeforeItsInspectionSwapsInTheFirstRound(t *testing.T) {
+	t.Parallel()
+	const stagingTime = 3 * time.Second
+	options := newSwapOptions(0.72)
+	options.workerCounts = slices.Repeat([]int{5}, 12)
+	f := newLoadedFleet(t, options)
+	f.stagedAt[0], f.inspectionTime = f.now.Boot.Add(stagingTime), 1500*time.Millisecond
+	result := f.measureCutover(startV2)
+	require.Zero(t, result.refusalCount)
+	require.Less(t, result.duration, stagingTime+7500*time.Millisecond)
+}

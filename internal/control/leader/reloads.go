@@ -1,21 +1,15 @@
 package leader
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/planner"
 	"github.com/gulmora/gulmora/internal/core/clock"
-	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-const (
-	// reportDelay is the typical time from a change of a worker's state until the leader has it.
-	reportDelay = 400 * time.Millisecond
-	// unknownLoadDuration applies to a worker that has measured no load.
-	unknownLoadDuration = 3 * time.Minute
-)
+// reportDelay is the typical time from a change of a worker's state until the leader has it.
+const reportDelay = 400 * time.Millisecond
 
 // reloadTracker times the drains and loads of one rollout, as this leader sees them.
 type reloadTracker struct {
@@ -56,15 +50,4 @@ func (t *reloadTracker) updateWorkers(fleet *measuredFleet, now clock.Instant) {
 			fleet.Workers[index].LoadDuration += max(t.excesses[len(t.excesses)/2], 0)
 		}
 	}
-}
-
-// getLoadDuration returns a worker's forecast for the first of versions that has one. Without
-// any, as from a worker of cluster version 3, it returns a measured reload, which includes a drain.
-func getLoadDuration(versions [planner.RoleCount]*controlv1.WorkerVersion) time.Duration {
-	var forecast, reload time.Duration
-	for _, version := range versions {
-		forecast = cmp.Or(forecast, version.GetLoadForecast().GetDuration().AsDuration())
-		reload = cmp.Or(reload, version.GetReloadDuration().AsDuration())
-	}
-	return cmp.Or(forecast, reload, unknownLoadDuration)
 }

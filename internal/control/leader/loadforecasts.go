@@ -1,0 +1,55 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/planner"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// unknownLoadDuration applies to a worker that has measured no load.
+const unknownLoadDuration = 3 * time.Minute
+
+// loadForecast has the load durations that one worker reports. 0 means unknown.
+type loadForecast struct {
+	// incoming is unknown until the worker has inspected the version's files, which can be after its site passes the gate.
+	incoming time.Duration
+	// sameProfile applies to a version with the profile of the loaded one.
+	sameProfile time.Duration
+	// otherVersion is the forecast for another version or, from a worker of cluster version 3, a measured reload, which includes a drain.
+	otherVersion time.Duration
+}
+
+func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount]*controlv1.WorkerVersion) loadForecast {
+	var forecast, reload time.Duration
+	for _, version := range versions {
+		forecast = cmp.Or(forecast, version.GetLoadForecast().GetDuration().AsDuration())
+		reload = cmp.Or(reload, version.GetReloadDuration().AsDuration())
+	}
+	return loadForecast{
+		incoming:     versions[planner.Incoming].GetLoadForecast().GetDuration().AsDuration(),
+		sameProfile:  report.GetNextLoad().GetDuration().AsDuration(),
+		otherVersion: cmp.Or(forecast, reload),
+	}
+}
+
+// setLoadDurations sets each worker's LoadDuration from the forecast with its index. For a worker that has not
+// inspected the incoming version, the others show whether the version needs a restart, and sameProfile whether the worker does.
+func setLoadDurations(workers []planner.Worker, forecasts []loadForecast) {
+	var knownDurations []time.Duration
+	for _, forecast := range forecasts {
+		if forecast.incoming != 0 {
+			knownDurations = append(knownDurations, forecast.incoming)
+		}
+	}
+	slices.Sort(knownDurations)
+	for index, forecast := range forecasts {
+		var estimate time.Duration
+		if workers[index].States[planner.Incoming] != planner.StateReady && forecast.sameProfile != 0 && len(knownDurations) > 0 {
+			estimate = max(forecast.sameProfile, knownDurations[len(knownDurations)/2])
+		}
+		workers[index].LoadDuration = cmp.Or(forecast.incoming, estimate, forecast.otherVersion, unknownLoadDuration)
+	}
+}
