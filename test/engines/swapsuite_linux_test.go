@@ -5,9 +5,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -143,11 +145,53 @@ func TestSwapSuiteOutageWith2GB(t *testing.T) {
 	t.Logf("out of service for swaps %v, and for restarts %v; the shortest restart is %.1f times the longest swap", swaps, restarts, slices.Min(restarts).Seconds()/slices.Max(swaps).Seconds())
 }
 
+// startArrivals sends Poisson arrivals, and fails the test at any error. It also replaces each response
+// whose end leaves fewer than minimumOpenCount requests open. stop waits for the open responses.
+func (l *exactLoad) startArrivals(t *testing.T, lab *fleet, requestsPerSecond float64, minimumOpenCount int) (stop func()) {
+	return nodetest.Start(t, func(ctx context.Context) error {
+		var openCount atomic.Int64
+		sendRequests := func() {
+			for ctx.Err() == nil && !t.Failed() {
+				openCount.Add(1)
+				assert.NoError(t, l.checkResponse(t.Context(), lab.clients[rand.IntN(len(lab.clients))]))
+				if openCount.Add(-1) >= int64(minimumOpenCount) {
+					return
+				}
+			}
+		}
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for arrival := time.Now(); backoff.Sleep(ctx, time.Until(arrival)) == nil; {
+			arrival = arrival.Add(time.Duration(rand.ExpFloat64() / requestsPerSecond * float64(time.Second)))
+			requests.Go(sendRequests)
+		}
+		return nil
+	})
+}
+
+// waitForOpenStreams returns the number of occupied slots of all workers, once it is at least minimumCount.
+func (f *fleet) waitForOpenStreams(t *testing.T, minimumCount int) (streamCount int) {
+	waitUntil(t, func() error {
+		streamCount = 0
+		for _, worker := range f.File.NodesWithRole(core.RoleWorker) {
+			streamCount += int(labtest.ReadMetric(t, worker, "gulmora_worker_open_streams"))
+		}
+		if streamCount < minimumCount {
+			return fmt.Errorf("%d streams are open, expected at least %d", streamCount, minimumCount)
+		}
+		return nil
+	})
+	return streamCount
+}
+
 // A step takes 50 ms, as a large model's does. Otherwise any number of streams would saturate the CPU.
 func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
 	requireSwapSuite(t)
 	const (
-		workersPerSite, slotsPerWorker = 3, 16
+		workersPerSite, slotsPerWorker      = 3, 16
+		peakUtilization, offPeakUtilization = 0.65, 0.3
+		// A request has no slot while it is in transit between its client and its worker.
+		inTransitRequestCount = 2
 		// 3 in 16 streams are canceled, on average halfway.
 		meanStreamDuration = exactTokenCount * 50 * time.Millisecond * 29 / 32
 	)
@@ -161,33 +205,21 @@ func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
 	lab := startFleet(t, fleetOptions{server: server, sites: sites, controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "30s")})
 	lab.waitForStatus(t, "6 workers will swap weights.")
 	slotCount, startCount := len(sites)*workersPerSite*slotsPerWorker, lab.countEngineStarts(t)
-	startLoad := func(utilization float64) (stop func()) {
-		return nodetest.Start(t, func(ctx context.Context) error {
-			var requests sync.WaitGroup
-			defer requests.Wait()
-			for arrival := time.Now(); backoff.Sleep(ctx, time.Until(arrival)) == nil; {
-				arrival = arrival.Add(time.Duration(rand.ExpFloat64() * float64(meanStreamDuration) / utilization / float64(slotCount)))
-				requests.Go(func() { assert.NoError(t, load.checkResponse(t.Context(), lab.clients[rand.IntN(len(lab.clients))])) })
-			}
-			return nil
-		})
-	}
-	stopLoad := startLoad(0.65)
+	saturationRate := float64(slotCount) / meanStreamDuration.Seconds()
+	peakStreamCount := int(math.Ceil(peakUtilization * float64(slotCount)))
+	stopLoad := load.startArrivals(t, lab, peakUtilization*saturationRate, peakStreamCount+inTransitRequestCount)
 	for _, arguments := range [][]string{{"rollout", "start", "v2"}, {"rollout", "undo"}, {"rollout", "start", "v2", "--force"}} {
 		load.waitForLogprobs(t, lab, 60)
-		var openStreams float64
-		for _, worker := range lab.File.NodesWithRole(core.RoleWorker) {
-			openStreams += labtest.ReadMetric(t, worker, "gulmora_worker_open_streams")
-		}
+		streamCount := lab.waitForOpenStreams(t, peakStreamCount)
 		startTime := time.Now()
 		lab.Run(t, arguments...)
-		t.Logf("%v took %.1f s, from %.0f of %d slots in use", arguments, time.Since(startTime).Seconds(), openStreams, slotCount)
+		t.Logf("%v took %.1f s, from %d of %d slots in use", arguments, time.Since(startTime).Seconds(), streamCount, slotCount)
 	}
 	// These responses outlast swap_audit_delay. Five workers cannot carry the peak, so the audit must wait for its end.
 	load.waitForLogprobs(t, lab, 200)
 	require.Equal(t, startCount, lab.countEngineStarts(t))
 	stopLoad()
-	stopLoad = startLoad(0.3)
+	stopLoad = load.startArrivals(t, lab, offPeakUtilization*saturationRate, 0)
 	lab.waitForEngineStarts(t, startCount+1)
 	lab.waitForStatus(t, "6 workers will swap weights.")
 	stopLoad()
