@@ -106,11 +106,12 @@ func (r *reconciler) isLoaded(digest core.Digest) bool {
 }
 
 // newEngineView returns a view without the residents' states. A version that may
-// come by a swap counts as prepared only once its files are verified.
+// come by a swap counts as prepared only once its files are verified, and not while a block awaits its repair.
 func (r *reconciler) newEngineView(desired *controlv1.DesiredState) engineView {
 	prepared := r.preparer.getResults()
 	maps.DeleteFunc(prepared, func(digest core.Digest, result *preparation) bool {
-		return result.failure == nil && !result.isVerified && r.residents[digest] == nil && r.runner.canSwap(result.Inspection)
+		isVerified := result.isVerified && r.stager.isComplete(digest)
+		return result.failure == nil && !isVerified && r.residents[digest] == nil && r.runner.canSwap(result.Inspection)
 	})
 	return engineView{
 		desired: desired, history: r.history, prepared: prepared, residents: map[core.Digest]residentState{},

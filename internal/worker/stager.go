@@ -96,7 +96,7 @@ func (s *stager) directRelay(order *stagingOrder) {
 func (s *stager) listRelayedDigests(current plan) []core.Digest {
 	digests := current.listFetched()
 	for _, digest := range s.retained {
-		if version, found := s.versions.Lookup(digest); found && version.GetStatus().Complete && !slices.Contains(digests, digest) {
+		if s.isComplete(digest) && !slices.Contains(digests, digest) {
 			digests = append(digests, digest)
 		}
 	}
@@ -156,6 +156,11 @@ func (s *stager) canDeferDeletion(order *stagingOrder) bool {
 	// The factor of 2 leaves space for the cache of coded blocks.
 	spareBytes, err := s.versions.GetSpareBytes()
 	return err == nil && spareBytes >= 2*target.GetSizeBytes()
+}
+
+func (s *stager) isComplete(digest core.Digest) bool {
+	version, found := s.versions.Lookup(digest)
+	return found && version.GetStatus().Complete
 }
 
 func (s *stager) isRehashing(digest core.Digest) bool {

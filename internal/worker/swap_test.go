@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/release"
@@ -252,18 +253,46 @@ func TestHostMemoryHoldsTheVersionThatIsNeededNext(t *testing.T) {
 	})
 }
 
+func (f *fixture) getWeightsPath(version *controlv1.Version) string {
+	_, directory, err := store.InspectVersion(f.workerNode.Config.DataDir, controlapi.GetDigest(version))
+	require.NoError(f.test, err)
+	return filepath.Join(directory, "weights")
+}
+
+// corruptWeightsSilently preserves the file's modification time.
+func (f *fixture) corruptWeightsSilently(version *controlv1.Version) {
+	path := f.getWeightsPath(version)
+	before, err := os.Stat(path)
+	require.NoError(f.test, err)
+	enginetest.CorruptFile(f.test, path)
+	require.NoError(f.test, os.Chtimes(path, before.ModTime(), before.ModTime()))
+}
+
+func TestWorkerDrainsOnlyAfterItHasVerifiedTheTarget(t *testing.T) {
+	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
+		v1, v2 := f.startSwappableVersion(), f.pushVersion("v2")
+		f.stageVersion(v2)
+		// Without a seeder, the worker cannot repair the file.
+		f.desired.Registry = &controlv1.Registry{LogIndex: 2, Members: controlapi.EncodeMembers([]core.Member{f.member})}
+		f.sendDesiredState()
+		time.Sleep(time.Second)
+		f.corruptWeightsSilently(v2)
+		time.Sleep(2 * preparationPollInterval)
+		f.setTarget(v2, workerName)
+		require.Never(t, func() bool { return f.getVersionReport(v1).GetState() != stateReady }, loadDelay, 10*time.Millisecond)
+
+		f.desired.Registry = &controlv1.Registry{LogIndex: 3, Members: controlapi.EncodeMembers(f.members)}
+		f.sendDesiredState()
+		require.True(t, f.waitForState(v2, stateReady).GetEngine().GetSwapped())
+	})
+}
+
 func TestFileThatChangesAfterItsVerificationIsRepairedBeforeServing(t *testing.T) {
 	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
 		v1 := f.startSwappableVersion()
 		expected := f.runRequest(v1, 3).text
 		f.activateVersion(f.pushVersion("v2"))
-		_, directory, err := store.InspectVersion(f.workerNode.Config.DataDir, controlapi.GetDigest(v1))
-		require.NoError(t, err)
-		path := filepath.Join(directory, "weights")
-		before, err := os.Stat(path)
-		require.NoError(t, err)
-		enginetest.CorruptFile(t, path)
-		require.NoError(t, os.Chtimes(path, before.ModTime(), before.ModTime()))
+		f.corruptWeightsSilently(v1)
 		require.Equal(t, expected, f.runRequest(f.activateVersion(v1), 3).text)
 	})
 }
