@@ -85,6 +85,20 @@ func TestTheFirstScreenShowsTheSharesTheEvidenceAndTheCauseOfARollback(t *testin
 	}
 }
 
+func TestPageSaysWhichWorkersWillSwapAndWhyOthersWillNot(t *testing.T) {
+	page, source := openDashboard(t, 1280)
+	source.update(func() {
+		source.status.Rollout, source.rollouts = nil, nil
+		source.status.Swaps = &controlv1.SwapStatus{Description: "1 worker will swap weights"}
+		source.status.Nodes[1].NextLoad = &controlv1.LoadForecast{Swaps: true}
+		source.status.Nodes[2].NextLoad = &controlv1.LoadForecast{RestartReason: "config.json differs"}
+	})
+	page.WaitForText("#swaps", "^1 worker will swap weights$")
+	requireOnFirstScreen(t, page, "#swaps")
+	page.WaitForCount(`#sites .worker[title$="will swap weights"]`, 1)
+	page.WaitForCount(`#sites .worker[title$="will start an engine (config.json differs)"]`, 1)
+}
+
 func TestAnOpenPageSaysThatARestartHasChangedItsAddress(t *testing.T) {
 	t.Parallel()
 	var current atomic.Pointer[http.Handler]
