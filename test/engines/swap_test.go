@@ -2,10 +2,12 @@ package engines
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,11 +35,23 @@ func startSwapFleet(t *testing.T, server enginetest.Server, workerCounts ...int)
 	return lab
 }
 
-func (f *fleet) countSwaps(t *testing.T) (count int) {
+func (f *fleet) countSwaps(t *testing.T) int { return f.countWorkerLogLines(t, "engine swapped") }
+
+func (f *fleet) countWorkerLogLines(t *testing.T, message string) (count int) {
 	for _, worker := range f.File.NodesWithRole(core.RoleWorker) {
-		count += len(f.listLogLines(t, worker.Name, "engine swapped"))
+		count += len(f.listLogLines(t, worker.Name, message))
 	}
 	return count
+}
+
+// measureTimeUntilLoaded returns the time between worker's latest log line with startMessage and its latest return to service.
+func (f *fleet) measureTimeUntilLoaded(t *testing.T, worker core.NodeName, startMessage string) time.Duration {
+	var times [2]struct{ Time time.Time }
+	for index, message := range []string{startMessage, "version loaded"} {
+		lines := f.listLogLines(t, worker, message)
+		require.NoError(t, json.Unmarshal(lines[len(lines)-1], &times[index]))
+	}
+	return times[1].Time.Sub(times[0].Time).Round(time.Millisecond)
 }
 
 func (f *fleet) getSwapStatus(t *testing.T) *controlv1.SwapStatus {
@@ -69,6 +83,18 @@ func TestSwapsOnVLLM(t *testing.T) {
 	load, lab := newExactLoad(t, server), startSwapFleet(t, server, workerCount)
 	load.startLoops(t, lab, 3)
 
+	t.Run("the first release of a profile costs each worker a start and one worker a swap", func(t *testing.T) {
+		lab.waitUntilCurrent(t)
+		// The worker that checks starts with random weights, and first aborts any ordinary start that it has just begun.
+		require.LessOrEqual(t, lab.countEngineStarts(t), workerCount+1)
+		require.Equal(t, workerCount-1, lab.countWorkerLogLines(t, "engine started"))
+		require.Equal(t, 1, lab.countWorkerLogLines(t, "swap check started"))
+		require.Equal(t, 1, lab.countSwaps(t))
+		for _, worker := range lab.File.NodesWithRole(core.RoleWorker) {
+			t.Logf("%s was ready %v after its engine's start, with %d swaps", worker.Name,
+				lab.measureTimeUntilLoaded(t, worker.Name, "engine process started"), len(lab.listLogLines(t, worker.Name, "engine swapped")))
+		}
+	})
 	t.Run("a rollout and its rollback start no engine", func(t *testing.T) {
 		lab.waitForStatus(t, "3 workers will swap weights")
 		startCount, swapCount := lab.countEngineStarts(t), lab.countSwaps(t)
@@ -80,7 +106,8 @@ func TestSwapsOnVLLM(t *testing.T) {
 		require.GreaterOrEqual(t, lab.countSwaps(t), swapCount+2*workerCount)
 	})
 	for fault, isInCI := range map[string]bool{
-		"fail-halfway": true, "skip-k_proj": false, "hang-before-reload": false, "hang-halfway": true, "hang-after-reload": false, "hang-reset": false,
+		"fail-halfway": true, "skip-k_proj": false,
+		"hang-before-reload": false, "hang-halfway": true, "hang-after-reload": false, "hang-reset": false, "hang-probe": false,
 	} {
 		t.Run(fault+" ends in a restart", func(t *testing.T) {
 			if !isInCI {

@@ -3,7 +3,6 @@ package engines
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -104,16 +103,6 @@ func TestSwapSuite200SwapsEqualFreshStarts(t *testing.T) {
 	require.Positive(t, migrationCount)
 }
 
-// measureLatestOutage returns the time between the end of worker's latest drain and its return to service.
-func (f *fleet) measureLatestOutage(t *testing.T, worker core.NodeName) time.Duration {
-	var times [2]struct{ Time time.Time }
-	for index, message := range []string{"version drained", "version loaded"} {
-		lines := f.listLogLines(t, worker, message)
-		require.NoError(t, json.Unmarshal(lines[len(lines)-1], &times[index]))
-	}
-	return times[1].Time.Sub(times[0].Time)
-}
-
 func TestSwapSuiteOutageWith2GB(t *testing.T) {
 	requireSwapSuite(t)
 	const worker = "site1-worker1"
@@ -134,7 +123,7 @@ func TestSwapSuiteOutageWith2GB(t *testing.T) {
 		for index, version := range []string{"v2", "v1", "other", "v1"} {
 			lab.Run(t, "rollout", "start", version, "--force", "--urgent")
 			lab.waitUntilCurrent(t)
-			if outage := lab.measureLatestOutage(t, worker).Round(time.Millisecond); index < 2 {
+			if outage := lab.measureTimeUntilLoaded(t, worker, "version drained"); index < 2 {
 				swaps = append(swaps, outage)
 			} else if version == "v1" {
 				restarts = append(restarts, outage)

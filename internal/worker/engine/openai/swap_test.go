@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -26,6 +28,19 @@ import (
 func TestSwapsNeedAPrivateSocket(t *testing.T) {
 	config := newTestEngine(t, "vllm", "{directory}", "--port={port}", "--worker-extension-cls="+vllmplugin.SwapExtension).config
 	require.ErrorContains(t, config.Validate(), "must listen on --uds {socket}")
+}
+
+func TestDocumentedCommandsSwapOnlyWhereSupported(t *testing.T) {
+	page, err := os.ReadFile("../../../../docs/engines.md")
+	require.NoError(t, err)
+	canSwapByProgram := map[string]bool{}
+	for _, setting := range regexp.MustCompile(`command: \[[^]]*]`).FindAll(page, -1) {
+		config := DefaultConfig()
+		require.NoError(t, yamlfile.Decode(setting, &config))
+		require.NoError(t, config.Validate())
+		canSwapByProgram[config.Command[0]] = config.canSwap()
+	}
+	require.Equal(t, map[string]bool{"vllm": true, "llama-server": false, "python3": false}, canSwapByProgram)
 }
 
 func TestRestartsOfOneProfileShareADirectoryName(t *testing.T) {
@@ -42,6 +57,21 @@ func TestRestartsOfOneProfileShareADirectoryName(t *testing.T) {
 	readme, err := os.ReadFile(filepath.Join(restarted.link, "README.md"))
 	require.NoError(t, err)
 	require.Equal(t, "3", string(readme))
+}
+
+func TestVLLMHasOneCompileCacheKeyForVersionsOfOneProfile(t *testing.T) {
+	server, _ := enginetest.GetSwappingVLLMServer(t)
+	adapter, versions := newTestEngine(t, server.Command...), enginetest.OpenStore(t)
+	adapter.config.Environment = server.Environment
+	getCacheKey := func(seed uint64) string {
+		loaded := loadInstance(t, adapter, server.GenerateModel(seed).StageComplete(t, versions))
+		defer loaded.Close()
+		response, err := loaded.postJSON(t.Context(), "/collective_rpc", []byte(`{"method":"get_compile_cache_key"}`))
+		require.NoError(t, err)
+		require.NotEmpty(t, gjson.Get(response, "results.0.config").String())
+		return response
+	}
+	require.Equal(t, getCacheKey(1), getCacheKey(2))
 }
 
 // swapFixture is one vLLM with two ranks, and the answers of fresh starts.

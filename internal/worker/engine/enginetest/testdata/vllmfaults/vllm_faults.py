@@ -47,7 +47,21 @@ def get_all_weights(original, loader, model_config, model):
 
 def reset_prefix_cache(original, core):
     apply_faults("reset", core.vllm_config.model_config.model)
+    core.awaits_probe = True
     return original(core)
+
+
+def add_request(original, core, *arguments):
+    """The first request after a reset of the prefix cache is the worker's probe."""
+    if vars(core).pop("awaits_probe", False):
+        apply_faults("probe", core.vllm_config.model_config.model)
+    return original(core, *arguments)
+
+
+def get_compile_cache_key(worker):
+    """Returns the factors of the cache key in vllm/compilation/backends.py, except those of the installed code."""
+    from vllm import envs
+    return {"environment": envs.compute_hash(), "config": worker.vllm_config.compute_hash()}
 
 
 def copy_one_weight(original, model, *arguments):
@@ -71,9 +85,12 @@ def register():
     from vllm.model_executor.model_loader import base_loader, default_loader
     from vllm.v1.engine.core import EngineCore
     from vllm.v1.worker.cpu_model_runner import CPUModelRunner
+    from vllm.v1.worker.cpu_worker import CPUWorker
+    CPUWorker.get_compile_cache_key = get_compile_cache_key
     wrap_method(CPUModelRunner, "reload_weights", reload_weights)
     wrap_method(default_loader.DefaultModelLoader, "get_all_weights", get_all_weights)
     wrap_method(EngineCore, "reset_prefix_cache", reset_prefix_cache)
+    wrap_method(EngineCore, "add_request", add_request)
     if "DERIVED_TENSOR" in os.environ:
         wrap_method(base_loader, "process_weights_after_loading", copy_one_weight)
     if "STEP_SECONDS" in os.environ:
