@@ -51,6 +51,11 @@ func (c Config) Validate() error {
 	return nil
 }
 
+// countCampaignSlotTicks returns the ticks between the campaigns of successive candidates.
+func (c Config) countCampaignSlotTicks() int {
+	return countTicks(c.ElectionTimeout) / campaignSlotsPerTimeout
+}
+
 // getVoteLifetime returns how long after requesting votes a candidate counts them.
 func (c Config) getVoteLifetime() time.Duration { return c.ElectionTimeout }
 

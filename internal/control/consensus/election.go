@@ -134,8 +134,7 @@ func (r *Replica) isCandidateAboveFloor(request *raftpb.Message) bool {
 // request, and comes from a voter with an older log, or an equal log and a higher
 // Raft ID. If both granted the other's request, they would split the vote.
 func (r *Replica) hasCampaignPriority(request *raftpb.Message) bool {
-	slotTickCount := countTicks(r.options.Config.ElectionTimeout) / campaignSlotsPerTimeout
-	if r.raft.BasicStatus().RaftState != raft.StatePreCandidate || r.election.silentTickCount >= slotTickCount {
+	if r.raft.BasicStatus().RaftState != raft.StatePreCandidate || r.election.silentTickCount >= r.options.Config.countCampaignSlotTicks() {
 		return false
 	}
 	return cmp.Or(r.lastPosition.Position.Compare(getCandidatePosition(request)), cmp.Compare(request.GetFrom(), r.raftID)) > 0

@@ -45,7 +45,7 @@ func (r *Replica) observePreVote(request *raftpb.Message) {
 // campaign slot. A slow leader could otherwise return between the pre-vote and the vote, lose its term to a
 // candidate that can no longer win, and leave the group without a leader for a whole election timeout.
 func (r *Replica) recordPledge() {
-	r.election.pledgeTickCount = countTicks(r.options.Config.ElectionTimeout) / campaignSlotsPerTimeout
+	r.election.pledgeTickCount = r.options.Config.countCampaignSlotTicks()
 	r.election.pledgeTerm = r.raft.BasicStatus().GetTerm()
 }
 
