@@ -44,7 +44,7 @@ func Run(ctx context.Context, role core.Role, configPath string, dependencies De
 	}
 	defer self.Close()
 	slog.SetDefault(self.Logger)
-	ignoreHangups(ctx)
+	handleNonFatalSignals(ctx)
 	if role == core.RoleWorker {
 		if self.Process, err = fingerprint.DescribeProcess(self.Incarnation, configPath); err != nil {
 			self.Logger.Warn("cannot hash the binary or the settings", "error", err)

@@ -8,11 +8,11 @@ import (
 	"syscall"
 )
 
-// ignoreHangups logs each SIGHUP until ctx ends. Log rotation and a closed terminal
-// send it, and by default it would end the process. Unlike signal.Ignore, a handler
+// handleNonFatalSignals discards SIGPIPE, and logs each SIGHUP until ctx ends. By default,
+// either would end the process. Log rotation and a closed terminal send SIGHUP, and a write
+// to a piped log whose reader has exited raises SIGPIPE. Unlike signal.Ignore, a handler
 // is not inherited by engines.
-func ignoreHangups(ctx context.Context) {
-	// A closed terminal also ends the reader of a piped log. Without a handler, the next log line would end the process.
+func handleNonFatalSignals(ctx context.Context) {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
