@@ -30,6 +30,7 @@ type Dependencies struct {
 
 // Run runs the node that the file at configPath describes, until ctx ends.
 func Run(ctx context.Context, role core.Role, configPath string, dependencies Dependencies) error {
+	handleNonFatalSignals(ctx)
 	config, err := LoadConfig(configPath)
 	if err != nil {
 		return err
@@ -44,7 +45,6 @@ func Run(ctx context.Context, role core.Role, configPath string, dependencies De
 	}
 	defer self.Close()
 	slog.SetDefault(self.Logger)
-	handleNonFatalSignals(ctx)
 	if role == core.RoleWorker {
 		if self.Process, err = fingerprint.DescribeProcess(self.Incarnation, configPath); err != nil {
 			self.Logger.Warn("cannot hash the binary or the settings", "error", err)

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -41,12 +42,30 @@ func startOrigin(t *testing.T) (isListening func() bool) {
 	return isListening
 }
 
-// Without a handler, the signal ends the test's process.
-func TestNodeSurvivesSIGHUP(t *testing.T) {
-	isListening := startOrigin(t)
+// sendSIGHUP ends the test's process unless that has a handler.
+func sendSIGHUP(t *testing.T) {
 	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
 	time.Sleep(100 * time.Millisecond) // The signal is delivered asynchronously.
+}
+
+func TestNodeSurvivesSIGHUP(t *testing.T) {
+	isListening := startOrigin(t)
+	sendSIGHUP(t)
 	require.True(t, isListening())
+}
+
+func TestNodeSurvivesSIGHUPWhileItStarts(t *testing.T) {
+	signal.Reset(syscall.SIGHUP) // Earlier tests have installed handlers.
+	path := filepath.Join(t.TempDir(), "config.yaml")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	result := make(chan error, 1)
+	go func() { result <- Run(t.Context(), core.RoleOrigin, path, Dependencies{}) }()
+	// OpenFile returns once Run has opened the FIFO, and Run blocks until writer is closed.
+	writer, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	sendSIGHUP(t)
+	require.NoError(t, writer.Close())
+	require.ErrorContains(t, <-result, path)
 }
 
 func TestNodeSurvivesTheExitOfItsLogReader(t *testing.T) {
