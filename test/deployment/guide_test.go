@@ -205,6 +205,10 @@ func TestDeploymentGuide(t *testing.T) {
 		"gulmora node update": func() {
 			require.NotContains(t, w.runScript("gulmora node list"), "differs")
 			require.Contains(t, readFile(t, w.getPath("machines/east-worker-1/etc/gulmora/worker/config.yaml")), "retained_versions: 4")
+			require.Contains(t, w.runScript(`head -c 100000 "$(command -v gulmora)" > truncated
+				process_ids=$(cat machines/*/pid)
+				gulmora node update --binary truncated --timeout 30s && exit 1
+				test "$(cat machines/*/pid)" = "$process_ids"`), "the binary does not run")
 		},
 		"--name east-worker-3": func() {
 			require.Regexp(t, `east-worker-3 .*differs`, w.runScript(`gulmora node wait east-worker-3
