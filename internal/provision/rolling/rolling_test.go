@@ -176,6 +176,24 @@ func TestBadSettingsStopTheUpdateAndCanBeRepaired(t *testing.T) {
 	}
 }
 
+func TestRepetitionWaitsForTheFirstBatchOfAnInterruptedUpdate(t *testing.T) {
+	for goal, expectedRestartCount := range map[string]int{"bad": 6, "new": 40} {
+		runWithFleet(t, 2, 20, 0.65, func(t *testing.T, f *fleet) {
+			f.goal, f.failureDelay = goal, loadTime
+			ctx, cancel := context.WithTimeout(t.Context(), loadTime/4)
+			defer cancel()
+			_, err := rolling.Run(ctx, f, f.options)
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+
+			_, err = f.runUpdate(t)
+			require.Equal(t, goal == "bad", err != nil, "error: %v", err)
+			f.timers.Wait()
+			require.Len(t, f.restartCounts, expectedRestartCount)
+			require.Equal(t, 1, f.restartCounts["site0-0"])
+		})
+	}
+}
+
 func TestSmallRiseOfLoadAddsNoEngineLoad(t *testing.T) {
 	runWithFleet(t, 1, 120, 0.65, func(t *testing.T, f *fleet) {
 		startedAt := time.Now()

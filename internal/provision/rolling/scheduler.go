@@ -67,7 +67,7 @@ func ListPending(status *controlv1.Status, options Options) []*controlv1.NodeSta
 // advance returns the commands to start. After an error or isFinished, it must not be called again.
 func (s *scheduler) advance(status *controlv1.Status, now time.Time) (commands []command, isFinished bool, err error) {
 	if len(s.demand.samples) == 0 {
-		s.adoptEarlierFailures(status)
+		s.adoptEarlierRestarts(status, now)
 	}
 	demand := s.demand.addSample(status, now)
 	s.addTasks(status)
@@ -89,9 +89,9 @@ func (s *scheduler) advance(status *controlv1.Status, now time.Time) (commands [
 	return commands, false, s.recordWait(waitReason, now)
 }
 
-// adoptEarlierFailures counts the workers that already fail with the goal, unless another serves with
+// adoptEarlierRestarts counts the workers that already fail or still load with the goal, unless another serves with
 // the same binary and settings. Otherwise each repetition of a bad update would break another batch.
-func (s *scheduler) adoptEarlierFailures(status *controlv1.Status) {
+func (s *scheduler) adoptEarlierRestarts(status *controlv1.Status, now time.Time) {
 	current := slices.DeleteFunc(listWorkers(status), func(worker *controlv1.NodeStatus) bool {
 		return s.options.IsForced || !s.options.IsSelected(worker) || !worker.GetRunning() || s.options.FindDifference(worker) != ""
 	})
@@ -99,11 +99,21 @@ func (s *scheduler) adoptEarlierFailures(status *controlv1.Status) {
 		isProven := slices.ContainsFunc(current, func(other *controlv1.NodeStatus) bool {
 			return hasLoadedEngine(other) && other.GetProcess().GetSettingsHash() == worker.GetProcess().GetSettingsHash()
 		})
-		if worker.GetState() == controlv1.NodeState_NODE_STATE_FAILED && !isProven {
-			t := &task{worker: worker}
-			s.tasks[worker.GetName()], s.order = t, append(s.order, t)
+		t := &task{worker: worker}
+		switch {
+		case isProven:
+			continue
+		case worker.GetState() == controlv1.NodeState_NODE_STATE_FAILED:
 			s.failTask(t, fmt.Errorf("it has this binary and these settings already, and cannot load its version: %s", worker.GetReason()))
+		// During a rollout, workers load without a restart.
+		case worker.GetState() == controlv1.NodeState_NODE_STATE_LOADING && findRolloutConflict(status) == "":
+			t.newIncarnation, t.reportedAt = worker.GetProcess().GetIncarnation(), now
+			t.setState(stateLoading, now)
+			s.options.ReportEvent(worker.GetName() + " is already loading with this binary and these settings")
+		default:
+			continue
 		}
+		s.tasks[worker.GetName()], s.order = t, append(s.order, t)
 	}
 }
 
