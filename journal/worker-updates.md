@@ -71,6 +71,19 @@ batches' worth. Five batches always exceed five loads, because each adds a drain
 - With a mean, a stall of 25 s kept the later batches at 25 workers. `TestSpikeThatHasEndedAddsNoEngineLoad` covers the median.
 - The cost: a setting that fails late can break 30 of 120 workers at 65-70% utilization, not 19-22. The others then run at 87-90%.
 
+## Repeating a bad update
+
+The command keeps no state, so a repetition must recognize the previous run's damage in the workers' reports. It recognized only a failed
+load. Following the docs on a fleet of 12 workers found two other cases.
+
+| Sequence | Broken workers | Fix |
+| --- | --- | --- |
+| Interrupt while the first batch loads, and repeat | 2 with `--first-batch 1`; 11 of 40, not 6, in the unit test | Workers that load with unproven settings count toward the first batch. |
+| Install a truncated binary, and repeat | One more for each run | `stage-node` runs the binary on the machine, so no worker restarts. |
+
+A worker that exits for an invalid setting still looks like any dead machine. Stopping for it would let one broken machine block every
+update, so each repetition of such an update still stops one more worker.
+
 ## Replacement
 
 A token must not take over a running worker, or shrink the gate's total.
