@@ -31,10 +31,10 @@ type response struct {
 	writer        responseWriter
 	expander      openaiwire.Expander
 	unsent        *bufferpool.Buffer // Nil while nothing is buffered.
-	server        *Server
 	hasSentHeader bool
 	// unsampledSize is the bytes written since window's last sample.
 	unsampledSize int
+	server        *Server
 
 	isStreamed bool
 	window     windowMonitor
@@ -100,10 +100,17 @@ func (r *response) AppendKeepAlive() {
 	unsent.Data = append(unsent.Data, openaiwire.KeepAlive...)
 }
 
+// Prefetch reads the first and the last field that a write touches, and follows the pointers to the socket.
+func (r *response) Prefetch() { r.isBacklogFull() }
+
+func (r *response) isBacklogFull() bool {
+	return r.writer.GetBacklogSize() > int(r.server.options.Limits.BacklogSize)
+}
+
 // Flush judges the backlog of earlier writes, so that one large write after a
 // pause of the router does not count against the client.
 func (r *response) Flush() bool {
-	if r.writer.GetBacklogSize() > int(r.server.options.Limits.BacklogSize) {
+	if r.isBacklogFull() {
 		return false
 	}
 	// Outputs can expand to nothing, and some proxies close a connection that has empty HTTP/2 frames.

@@ -231,6 +231,7 @@ type testClient struct {
 
 func (c *testClient) Begin(label Label) { c.unsent = fmt.Appendf(c.unsent, "epoch%d ", label.Epoch) }
 func (c *testClient) AppendKeepAlive()  {}
+func (c *testClient) Prefetch()         {}
 
 func (c *testClient) AppendOutput(output openaiwire.Output, mayMerge bool) {
 	c.unsent = c.expander.AppendEvents(c.unsent, output, mayMerge)

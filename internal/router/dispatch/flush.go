@@ -135,6 +135,10 @@ func (f *flusher) flushStreams(list *flushList) {
 	if !list.submittedAt.IsZero() {
 		f.delay.Store(int64(time.Since(list.submittedAt)))
 	}
+	// In a short loop, the cache misses of several streams overlap.
+	for _, stream := range list.streams[:list.length] {
+		stream.response.sink.Prefetch()
+	}
 	for _, stream := range list.streams[:list.length] {
 		stream.mutex.Lock()
 		stream.isFlushPending = false

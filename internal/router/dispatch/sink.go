@@ -47,6 +47,9 @@ type Sink interface {
 	Flush() bool
 	// End sends the rest of the response.
 	End(result Result)
+	// Prefetch reads the memory that the next Flush needs, and has no other effect.
+	// Unlike the other methods, it may be called concurrently with them, and after End.
+	Prefetch()
 }
 
 // Result is how a request ended.

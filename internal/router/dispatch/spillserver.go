@@ -186,6 +186,8 @@ func (s *spillSink) AppendOutput(output openaiwire.Output, _ bool) {
 // AppendKeepAlive does nothing: the link has heartbeats.
 func (*spillSink) AppendKeepAlive() {}
 
+func (*spillSink) Prefetch() {}
+
 func (s *spillSink) Flush() bool {
 	s.session.link.Flush()
 	return true
