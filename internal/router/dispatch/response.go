@@ -37,7 +37,7 @@ type response struct {
 	tokenCount uint32
 	pending    pendingText
 	sink       Sink
-	// checkpoint is all text records that the sink has. It is kept only in phaseResumable.
+	// checkpoint is all text records before those in pending. It is kept only in phaseResumable.
 	checkpoint checkpoint
 
 	label Label
@@ -54,11 +54,12 @@ type hold struct {
 	end     *workerv1.End
 }
 
-// pendingText is a response's latest text records, which its sink has not received.
-// It lies in the Stream, so that receiving a token touches no other memory.
+// pendingText is a response's latest text records, which are not in its checkpoint.
+// It lies in the Stream, so that receiving a token touches no other memory, and a flush no checkpoint.
 type pendingText struct {
-	tokenCount, size uint8
-	records          [pendingTextCapacity]byte
+	// The sink has the first sentSize bytes. tokenCount counts the tokens in the others.
+	tokenCount, sentSize, size uint8
+	records                    [pendingTextCapacity]byte
 }
 
 func (p *pendingText) hasCapacityFor(output openaiwire.Output) bool {
@@ -111,7 +112,7 @@ func (r *response) appendOutput(output openaiwire.Output, mayMerge bool) {
 		r.pending.size += uint8(copy(r.pending.records[r.pending.size:], output.Data))
 		r.pending.tokenCount += uint8(output.TokenCount)
 	} else {
-		r.appendToSink(output, false)
+		r.appendToSink(output)
 	}
 }
 
@@ -120,17 +121,29 @@ func cloneOutput(output openaiwire.Output) openaiwire.Output {
 	return output
 }
 
-func (r *response) movePendingToSink(mayMerge bool) {
-	if pending := &r.pending; pending.size > 0 {
-		r.appendToSink(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: int(pending.tokenCount), Data: pending.records[:pending.size]}, mayMerge)
-		pending.tokenCount, pending.size = 0, 0
+func (r *response) copyPendingToSink(mayMerge bool) {
+	if pending := &r.pending; pending.size > pending.sentSize {
+		r.sink.AppendOutput(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: int(pending.tokenCount), Data: pending.records[pending.sentSize:pending.size]}, mayMerge)
+		pending.tokenCount, pending.sentSize = 0, pending.size
 	}
 }
 
-func (r *response) appendToSink(output openaiwire.Output, mayMerge bool) {
-	r.sink.AppendOutput(output, mayMerge)
-	if output.Kind == openaiwire.OutputText && r.phase == phaseResumable {
-		r.checkpoint.appendRecords(output.Data)
+func (r *response) movePendingToSink(mayMerge bool) {
+	r.copyPendingToSink(mayMerge)
+	r.appendToCheckpoint(r.pending.records[:r.pending.size])
+	r.pending.sentSize, r.pending.size = 0, 0
+}
+
+func (r *response) appendToSink(output openaiwire.Output) {
+	r.sink.AppendOutput(output, false)
+	if output.Kind == openaiwire.OutputText {
+		r.appendToCheckpoint(output.Data)
+	}
+}
+
+func (r *response) appendToCheckpoint(records []byte) {
+	if r.phase == phaseResumable {
+		r.checkpoint.appendRecords(records)
 	}
 }
 
@@ -152,7 +165,11 @@ func (r *response) flush(mayMerge bool) (isAccepted bool) {
 	if !r.isPinned() {
 		return true
 	}
-	r.movePendingToSink(mayMerge)
+	if mayMerge {
+		r.movePendingToSink(true) // A saturated router needs all of pending until its next flush.
+	} else {
+		r.copyPendingToSink(false)
+	}
 	return r.sink.Flush()
 }
 
