@@ -18,6 +18,7 @@ const headerMinEpoch = "Gulmora-Min-Epoch"
 
 func (s *Server) newCompletionHandler(endpoint workerv1.Endpoint) endpointHandler {
 	return func(writer http.ResponseWriter, request *http.Request, call *call, key apikey.Key) *apiError {
+		call.source.recordRequest(call.receivedAt)
 		rank := s.rankRequest(request, key.Priority, call.source)
 		isAdmitted := s.gate.Admit(rank)
 		if !isAdmitted {

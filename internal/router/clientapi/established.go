@@ -44,16 +44,28 @@ func (c *establishedClients) takeCredit(address netip.Addr) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !cutoff.Equal(c.cutoff) {
-		c.cutoff, c.creditCounts = cutoff, map[netip.Addr]int{}
-		for _, open := range c.sockets.listSockets() {
-			if open.acceptedAt.Before(cutoff) {
-				c.creditCounts[open.address] += creditsPerConnection
-			}
-		}
+		c.cutoff, c.creditCounts = cutoff, countCredits(c.sockets.listSockets(), cutoff)
 	}
 	if c.creditCounts[address] == 0 {
 		return false
 	}
 	c.creditCounts[address]--
 	return true
+}
+
+// countCredits counts an address's idle connections as one, because they carry no traffic that could need more.
+func countCredits(sockets []*socket, cutoff time.Time) map[netip.Addr]int {
+	creditCounts, hasIdleSocket := map[netip.Addr]int{}, map[netip.Addr]bool{}
+	for _, open := range sockets {
+		switch {
+		case open.isIdleSince(cutoff):
+			hasIdleSocket[open.address] = true
+		case open.acceptedAt.Before(cutoff):
+			creditCounts[open.address] += creditsPerConnection
+		}
+	}
+	for address := range hasIdleSocket {
+		creditCounts[address] += creditsPerConnection
+	}
+	return creditCounts
 }

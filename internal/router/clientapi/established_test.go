@@ -82,3 +82,17 @@ func TestHandshakeThatWaitsBeforeAnOverloadIsMeasuredGetsACredit(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestIdleConnectionsOfAnAddressGetTheCreditsOfOne(t *testing.T) {
+	cutoff := time.Now()
+	active, idle := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+	var sockets []*socket
+	for address, requestedAt := range map[netip.Addr]time.Time{active: cutoff.Add(time.Second), idle: cutoff.Add(-time.Second)} {
+		for range 10 {
+			added := &socket{address: address, acceptedAt: cutoff.Add(-time.Minute)}
+			added.recordRequest(requestedAt)
+			sockets = append(sockets, added)
+		}
+	}
+	require.Equal(t, map[netip.Addr]int{active: 10 * creditsPerConnection, idle: creditsPerConnection}, countCredits(sockets, cutoff))
+}

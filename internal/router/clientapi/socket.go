@@ -43,6 +43,8 @@ type socket struct {
 	// address is the client's.
 	address    netip.Addr
 	acceptedAt time.Time
+	// requestOffset is the time from acceptedAt to the latest request, or 0 before the first.
+	requestOffset atomic.Int64
 	// hasCredit means that the socket counts as established, whatever its age.
 	hasCredit atomic.Bool
 	// isExcess means that the connection limit was reached at acceptedAt.
@@ -57,6 +59,16 @@ type socket struct {
 	unyieldedSize int
 	// bodySize is the bytes read since rank was set.
 	bodySize units.Bytes
+}
+
+func (s *socket) recordRequest(receivedAt time.Time) {
+	s.requestOffset.Store(int64(receivedAt.Sub(s.acceptedAt)))
+}
+
+// isIdleSince reports whether the socket's latest request precedes start.
+func (s *socket) isIdleSince(start time.Time) bool {
+	offset := time.Duration(s.requestOffset.Load())
+	return offset > 0 && s.acceptedAt.Add(offset).Before(start)
 }
 
 // yieldSize is about 0.2 ms of reading. Each large upload would otherwise keep its processor for 10 ms.
