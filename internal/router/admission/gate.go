@@ -7,9 +7,10 @@
 //
 // The caller's duties, in order:
 //
-//  1. Call Admit before it spends anything on a request or a connection, and Readmit after waiting for a body.
-//  2. Call TakeTurn before computing, and end the turn before waiting for the client.
-//  3. Pace each refusal, so that refusing takes only a share of the processors.
+//  1. Call Admit before it spends anything on a request or a connection.
+//  2. Wait for a body between BeginReceive and EndReceive, and then call Readmit.
+//  3. Call TakeTurn before computing, and end the turn before waiting for the client.
+//  4. Pace each refusal, so that refusing takes only a share of the processors.
 package admission
 
 import (
@@ -26,6 +27,10 @@ import (
 const (
 	// quantum is the time of turns for each processor between two yields.
 	quantum = 4 * time.Millisecond
+	// The quantum grows by the wait beyond standingDelay, over extensionDivisor. Refusals cannot shorten
+	// the wait of admitted work, whereas tokens share reads and writes if their goroutines run less often.
+	extensionDivisor    = 16
+	maxQuantumExtension = 7 * quantum
 	// minTurnCost stands for the work that even a short turn causes in other goroutines.
 	minTurnCost = quantum / 64
 	// maxStreamDelay is the wait of open streams' tokens above which no turn starts.
@@ -52,7 +57,9 @@ type Gate struct {
 	runningCount  int
 	// usedDuration is the cost of the turns since the last yield.
 	usedDuration time.Duration
-	isStopped    bool
+	// quantumExtension follows the delay at the last yield.
+	quantumExtension time.Duration
+	isStopped        bool
 }
 
 // NewGate returns a Gate, which needs Run. getStreamDelay returns how long tokens wait to be written.
@@ -73,8 +80,21 @@ func (g *Gate) Admit(rank Rank) bool {
 	return g.queue.admit(rank, time.Now())
 }
 
-// Readmit repeats Admit for work whose input has arrived since. Admit counts no work that still waits
-// for its client, so it can pass a whole flood. Readmit refuses only what exceeds a burst.
+// BeginReceive makes Admit count a request of rank that waits for its body, until EndReceive.
+func (g *Gate) BeginReceive(rank Rank) { g.addReceivingCount(rank, 1) }
+
+// EndReceive must follow BeginReceive, also if the body has failed.
+func (g *Gate) EndReceive(rank Rank) { g.addReceivingCount(rank, -1) }
+
+func (g *Gate) addReceivingCount(rank Rank, change int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	own := &g.queue.ranks[rank]
+	own.receivingCount = max(own.receivingCount+change, 0)
+}
+
+// Readmit repeats Admit for work whose input has arrived since. Admit refuses nothing until some
+// work waits for a turn, so it can pass a whole flood. Readmit refuses only what exceeds a burst.
 func (g *Gate) Readmit(rank Rank) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -166,7 +186,7 @@ func (g *Gate) canStartLocked(rank Rank) bool {
 }
 
 func (g *Gate) hasQuantumLocked() bool {
-	return g.usedDuration < time.Duration(g.processorCount)*quantum
+	return g.usedDuration < time.Duration(g.processorCount)*(quantum+g.quantumExtension)
 }
 
 func (g *Gate) startTurnsLocked() {
@@ -203,8 +223,13 @@ func (g *Gate) Run(ctx context.Context) error {
 			_ = backoff.Sleep(ctx, streamPollInterval)
 		}
 		yielder.Yield()
-		g.update(func() { g.usedDuration = 0 })
+		g.update(g.renewQuantumLocked)
 	}
+}
+
+func (g *Gate) renewQuantumLocked() {
+	excessDelay := max(g.queue.getDelay(RankHandshake, time.Now())-standingDelay, 0)
+	g.usedDuration, g.quantumExtension = 0, min(excessDelay/extensionDivisor, maxQuantumExtension)
 }
 
 func (g *Gate) isWaitingForStreams() bool {

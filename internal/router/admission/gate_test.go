@@ -170,6 +170,18 @@ func TestLargeBodiesLeaveATurnForOtherWork(t *testing.T) {
 	})
 }
 
+func TestQuantumGrowsOnlyWhileAdmittedWorkWaitsBeyondTheStandingDelay(t *testing.T) {
+	for wait, expected := range map[time.Duration]time.Duration{standingDelay: 0, standingDelay + extensionDivisor*quantum: quantum, maxWait: maxQuantumExtension} {
+		bubble.Run(t, func(t *testing.T) {
+			gate := NewGate(func() time.Duration { return 0 })
+			gate.queue.push(RankLow, time.Now().Add(-maxWait))
+			gate.queue.push(RankEstablishedHandshake, time.Now().Add(-wait))
+			gate.renewQuantumLocked()
+			require.Equal(t, expected, gate.quantumExtension)
+		})
+	}
+}
+
 func TestPacerDelaysOnlyWhatExceedsItsShare(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		pacer := newPacer(0.1)

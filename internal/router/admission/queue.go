@@ -38,6 +38,8 @@ const (
 	// A burst of up to burstCount waiters is admitted whatever its delay. A few large prompts, or a
 	// machine that pauses the process, are no flood.
 	burstCount = 256
+	// A flood starts and ends when the refused share of a rank's work passes these values.
+	floodStartShare, floodEndShare = 0.85, 0.75
 	// maxWait ends the wait of admitted work whose rank has had no turn for that long.
 	maxWait = 5 * time.Second
 	// An overload starts with a longWait, and ends after overloadGap without one.
@@ -62,6 +64,12 @@ type rankQueue struct {
 	turnInterval time.Duration
 	grantedAt    time.Time
 	refusedAt    time.Time
+	// receivingCount is the admitted requests whose bodies have not arrived. It is reset whenever
+	// the rank has no waiter, so that uploads which stall or fail cannot leave the processors idle.
+	receivingCount int
+	// refusedShare is a moving average over about burstCount decisions.
+	refusedShare float64
+	isFlooded    bool
 }
 
 // queue holds the work that waits for a turn, and estimates its delay. It reads no clock.
@@ -77,6 +85,14 @@ type queue struct {
 func (q *queue) hasWaiter(rank Rank) bool { return len(q.ranks[rank].waiters) > 0 }
 
 func (r *rankQueue) isRefusing(now time.Time) bool { return now.Sub(r.refusedAt) < burstDelay }
+
+// getStallDuration returns the time for which the rank has had a waiter and no turn.
+func (r *rankQueue) getStallDuration(now time.Time) time.Duration {
+	if len(r.waiters) == 0 {
+		return 0
+	}
+	return min(now.Sub(r.waiters[0].queuedAt), now.Sub(r.grantedAt))
+}
 
 // getDelay returns the longest wait of the waiters that precede new work of rank.
 func (q *queue) getDelay(rank Rank, now time.Time) (delay time.Duration) {
@@ -94,11 +110,29 @@ func (q *queue) admit(rank Rank, now time.Time) bool {
 		return false
 	}
 	own := &q.ranks[rank]
-	if own.isRefusing(now) && q.predictDelay(rank, now) > standingDelay {
-		own.refusedAt = now
-		return false
+	if !q.hasWaiter(rank) {
+		own.receivingCount = 0
 	}
-	return q.readmit(rank, now)
+	delay := q.predictDelay(rank, now) + time.Duration(own.receivingCount)*own.turnInterval
+	exceedsLimit := own.isRefusing(now) && delay > standingDelay || own.receivingCount >= burstCount && delay > burstDelay
+	isAdmitted := !exceedsLimit && q.readmit(rank, now)
+	own.recordDecision(isAdmitted, now)
+	return isAdmitted
+}
+
+// recordDecision restores burstDelay when a flood ends, so that its last retries wait. Under standingDelay
+// they would displace new requests, whose retries would displace the next ones.
+func (r *rankQueue) recordDecision(isAdmitted bool, now time.Time) {
+	r.refusedShare -= r.refusedShare / burstCount
+	if !isAdmitted {
+		r.refusedShare, r.refusedAt = r.refusedShare+1.0/burstCount, now
+	}
+	switch {
+	case r.refusedShare > floodStartShare:
+		r.isFlooded = true
+	case r.isFlooded && r.refusedShare < floodEndShare:
+		r.isFlooded, r.refusedAt = false, time.Time{}
+	}
 }
 
 // readmit trusts the prediction only after a long wait, which shows that turnInterval is current.
@@ -112,9 +146,11 @@ func (q *queue) readmit(rank Rank, now time.Time) bool {
 }
 
 // predictDelay is needed because by the time that a delay is measured, a flood has queued many times as much.
+// It ignores the age of rank's own waiters while they get turns. Those of one burst have the same age, which would
+// refuse all work until the queue is empty, and then admit the next burst.
 func (q *queue) predictDelay(rank Rank, now time.Time) time.Duration {
 	own := &q.ranks[rank]
-	return max(q.getDelay(rank, now), time.Duration(len(own.waiters))*own.turnInterval)
+	return max(q.getDelay(rank+1, now), own.getStallDuration(now), time.Duration(len(own.waiters))*own.turnInterval)
 }
 
 func (q *queue) isInOverload(now time.Time) bool { return now.Sub(q.delayedAt) < overloadGap }
@@ -157,8 +193,7 @@ func (q *queue) expireWaiters(now time.Time) {
 	q.advanceCutoff(now)
 	q.delayedAt = now
 	for rank := range rankCount {
-		own := &q.ranks[rank]
-		for q.hasWaiter(rank) && min(now.Sub(own.waiters[0].queuedAt), now.Sub(own.grantedAt)) > maxWait {
+		for q.ranks[rank].getStallDuration(now) > maxWait {
 			q.pop(rank).granted <- false
 		}
 	}

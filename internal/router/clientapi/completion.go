@@ -85,7 +85,9 @@ func (s *Server) readBody(request *http.Request, rank admission.Rank, sink *resp
 	reader := bodyReader{limits: &s.options.Limits, memory: &sink.memory}
 	isCompressed, refusal := checkEncoding(request)
 	if refusal == nil {
+		s.gate.BeginReceive(rank)
 		body, refusal = reader.receiveBody(request)
+		s.gate.EndReceive(rank)
 	}
 	if refusal != nil {
 		return nil, parsed, refusal
