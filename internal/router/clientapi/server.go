@@ -116,6 +116,12 @@ func NewServer(options Options) (*Server, error) {
 // RunGate must run for as long as Serve does.
 func (s *Server) RunGate(ctx context.Context) error { return s.gate.Run(ctx) }
 
+// IsOverloaded reports whether any work has had a long wait for a processor within the last second.
+func (s *Server) IsOverloaded() bool { return s.gate.IsOverloaded() }
+
+// IsSaturated reports whether the router is overloaded, or any work waits for a processor.
+func (s *Server) IsSaturated() bool { return s.gate.GetDelay() > 0 || s.gate.IsOverloaded() }
+
 // Serve accepts connections until ctx ends, then closes listener and every
 // connection. The caller drains the dispatcher before it ends ctx.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {

@@ -35,10 +35,10 @@ type Dispatcher struct {
 }
 
 // New returns a Dispatcher, and registers its metrics and the spill protocol on router.
-// The bodies that other sites send count against requestMemory.
-func New(router *node.Node, config Config, lease Lease, requestMemory *memorybudget.Budget) *Dispatcher {
+// The bodies that other sites send count against requestMemory. isSaturated reports whether new work waits for a processor.
+func New(router *node.Node, config Config, lease Lease, requestMemory *memorybudget.Budget, isSaturated func() bool) *Dispatcher {
 	dispatcher := newDispatcher(config, router.Identity.Site, lease, router.Logger, router.Metrics)
-	dispatcher.requestMemory = requestMemory
+	dispatcher.requestMemory, dispatcher.isSaturated = requestMemory, isSaturated
 	dispatcher.connector.dialer = router.Dialer
 	router.Server.HandleProtocol(SpillProtocol, []core.Role{core.RoleRouter}, dispatcher.spillServer.serveConnection)
 	return dispatcher

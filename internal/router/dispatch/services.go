@@ -40,6 +40,8 @@ type services struct {
 	suspects  *suspect.Table
 	// requestMemory bounds the bodies that peers send. It is nil in tests.
 	requestMemory *memorybudget.Budget
+	// isSaturated reports whether the router's processors are short, so that a latency includes its own delay.
+	isSaturated func() bool
 	// publishSuspect is scheduler.sendSuspectUpdate. One value saves each request an allocation.
 	publishSuspect func(*workerv1.SuspectUpdate)
 	// streams has each Stream from its start until it is done.
@@ -55,6 +57,7 @@ func newServices(config Config, site core.SiteName, lease Lease, logger *slog.Lo
 	return &services{
 		config: config, site: site, lease: lease, logger: logger, metrics: metrics, recorder: newRecorder(),
 		scheduler: scheduler, prefill: meter, suspects: suspect.NewTable(), publishSuspect: scheduler.sendSuspectUpdate,
+		isSaturated: func() bool { return false },
 	}
 }
 

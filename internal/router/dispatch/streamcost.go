@@ -35,7 +35,7 @@ func (s *Stream) endPrefill(started *attempt, now time.Time) {
 		promptTokenCount := cmp.Or(int(s.response.promptTokenCount), len(s.request.GetBody())/prefill.BytesPerToken)
 		s.services.metrics.repeatedPrefillTokens.Add(float64(promptTokenCount + int(s.request.GetResumeTokenCount())))
 	} else if !isLowPriority(s.request) {
-		s.services.prefill.RecordFirstToken(now, byteCount, now.Sub(s.lastProgressAt), started.hadBacklog)
+		s.services.prefill.RecordFirstToken(now, byteCount, now.Sub(s.lastProgressAt), started.hadBacklog || s.services.isSaturated())
 	}
 }
 

@@ -65,16 +65,16 @@ type Meter struct {
 	startedAt     time.Time
 }
 
-// RecordFirstToken adds a new stream of byteCount bytes. hadBacklog means that it was
-// queued behind another prompt of this router, so that latency overstates its own cost.
-func (m *Meter) RecordFirstToken(now time.Time, byteCount int, latency time.Duration, hadBacklog bool) {
+// RecordFirstToken adds a new stream of byteCount bytes. wasDelayed means that it waited
+// behind another prompt of this router or for the router's processors, so that latency overstates its own cost.
+func (m *Meter) RecordFirstToken(now time.Time, byteCount int, latency time.Duration, wasDelayed bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.startedAt.IsZero() {
 		m.startedAt = now
 	}
 	m.waitSeconds, m.waitUpdatedAt = m.getWaitSecondsLocked(now)+max(latency.Seconds()-m.tokenInterval.getValue(), 0), now
-	if !hadBacklog {
+	if !wasDelayed {
 		m.latency.addSample(latency.Seconds(), 1)
 		m.promptSize.addSample(float64(byteCount), 1)
 	}
