@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease/keeper"
 	"github.com/gulmora/gulmora/internal/node"
+	"github.com/gulmora/gulmora/internal/node/heapbudget"
 	"github.com/gulmora/gulmora/internal/router/clientapi"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/keyring"
@@ -49,6 +50,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 			return fmt.Errorf("client_listen: %w", err)
 		}
 	}
+	defer heapbudget.RaiseGrowthWhile(role.api.IsOverloaded)()
 	self.SetReadiness(role.checkReadiness)
 	self.Logger.Info("client API listening", "address", listener.Addr().String())
 
