@@ -155,6 +155,8 @@ func (c *Cluster) startNodes() error {
 		}
 	}
 	c.cleanups = append(c.cleanups, func() error { return c.forEachMachine(c.File.Nodes, (*machine).close) })
+	// Routers close first, so that their logs do not report the other nodes' shutdown as lost links.
+	c.cleanups = append(c.cleanups, func() error { return c.forEachMachine(c.File.NodesWithRole(core.RoleRouter), (*machine).close) })
 	return c.forEachMachine(c.File.Nodes, (*machine).start)
 }
 
