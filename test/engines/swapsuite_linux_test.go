@@ -3,6 +3,7 @@ package engines
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -16,9 +17,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -61,6 +64,53 @@ func TestSwapSuiteChangedProfilesRestart(t *testing.T) {
 			load.waitForLogprobs(t, lab, 3)
 		}
 	}
+}
+
+// TestSwapsOnVLLM kills a worker at the later steps, which run inside the engine.
+func TestSwapSuiteWorkerKilledBeforeTheReload(t *testing.T) {
+	requireSwapSuite(t)
+	t.Parallel()
+	server, _ := enginetest.GetSwappingVLLMServer(t, "STEP_SECONDS=0.02")
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, 1)
+	worker := lab.File.NodesWithRole(core.RoleWorker)[0]
+	restartWorker := func() {
+		startCount := lab.countEngineStarts(t)
+		lab.Run(t, "lab", "fault", "kill", string(worker.Name))
+		lab.Run(t, "lab", "fault", "start", string(worker.Name))
+		lab.waitForEngineStarts(t, startCount+1)
+	}
+
+	lab.Run(t, "rollout", "start", "v2", "--stage-only")
+	lab.waitForStatus(t, "For v2, 1 worker will swap weights")
+	restartWorker()
+	lab.waitUntilCurrent(t)
+	require.NoError(t, load.checkResponse(t.Context(), lab.clients[0]))
+	lab.Run(t, "rollout", "abort")
+
+	// The stream has no worker to migrate to, so it keeps the drain open.
+	stream := lab.clients[0].Chat.Completions.NewStreaming(t.Context(), newChat(10_000))
+	defer stream.Close()
+	require.True(t, stream.Next(), stream.Err())
+	lab.Run(t, "rollout", "start", "v2", "--force", "--urgent", "--detach")
+	waitUntil(t, func() error {
+		status, err := lab.Operator.GetStatus(t.Context(), &controlv1.GetStatusRequest{IncludeNodes: true})
+		for _, node := range status.GetNodes() {
+			if node.GetName() == string(worker.Name) && !slices.ContainsFunc(node.GetVersions(), controlapi.IsReady) {
+				return nil
+			}
+		}
+		return errors.Join(fmt.Errorf("%s has not begun to drain", worker.Name), err)
+	})
+	require.Positive(t, labtest.ReadMetric(t, worker, "gulmora_worker_open_streams"))
+	restartWorker()
+	for stream.Next() {
+		require.Regexp(t, `^( ?m1w\d+)*$`, stream.Current().Choices[0].Delta.Content)
+	}
+	require.Error(t, stream.Err())
+	lab.waitUntilRolledOut(t)
+	lab.waitUntilCurrent(t)
+	load.startLoops(t, lab, 1)
+	load.waitForLogprobs(t, lab, 1)
 }
 
 func (f *fleet) sumEngineMemory(t *testing.T, worker core.NodeName) (residentBytes int) {
