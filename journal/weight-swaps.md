@@ -53,9 +53,48 @@ which against the last row's swaps would be a ratio of 14-33.
   fresh start's text, and no engine restarted. Each engine's 2,114 MB grew by about 3 MB in the first 100 swaps, and by 0.2-1.1 MB in the second.
 - Six workers at 65% of 96 slots, with 50 ms steps and a 600 KB model: rollouts took 1.7 and 3.6 s, and 0 of 2,550 requests failed. The rollback
   command returned after 0.1 s. Only the audit restarted an engine.
+- That 65% was the mean of Poisson arrivals, so rollouts began at as little as 52%. The load now also keeps at least 65 requests open. On five cores,
+  a rollout, its rollback and another rollout began with 66, 65 and 66 of 96 slots in use, and took 1.2, 1.0 and 0.6 s. 0 of 2,256 requests failed.
+- At a profile's first release, the worker that checked was ready 37.1 s after its engine's start, and its two peers after 34.9 and 36.8 s.
+
+## Memory growth
+
+The target is none, but an engine grew by 4-5 MB in 200 swaps. **Requests cause most of that, and the swaps about 0.5 MB.**
+Figures are the resident memory of the API server and the engine core together, since the end of the first iteration. The model has 21 tensors.
+
+| `TestSwapSuite200SwapsEqualFreshStarts`, one run each | Responses | Growth of the three engines, MB |
+| --- | --- | --- |
+| Unchanged | 3,632 | 4.2, 4.8, 5.7; at most 0.8 of it in the second 100 swaps |
+| The same load, without a rollout after the first | 3,500 | 10.5, 11.5, 11.8 |
+
+To separate the causes, a script called one engine directly, and a thread in each process sampled `smaps_rollup`, glibc's `mallinfo2` and
+`sys.getallocatedblocks`.
+
+| Each iteration | Growth after 200, MB | At the end of the run |
+| --- | --- | --- |
+| vLLM's `reload_weights` alone | 0.5 | 17.3 MB after 12,535; linear |
+| `gulmora_swap` | 0.4 | 14.2 MB after 10,174; the same slope |
+| `gulmora_swap`, a reset of the prefix cache and a probe | 0.7 | 9.0 MB after 5,985 |
+| 1-6 concurrent chats, without a swap | 5.7; 6.1 | 13.2 MB after 2,950 |
+| Both of the last two | 6.4; 7.0 | 13.8 MB after 2,499 |
+| Both, with `gc.collect` and `malloc_trim` in `gulmora_swap` | 4.9 | |
+
+- **Each reload leaks 64 bytes for each tensor, without a bound.** That is 42 Python objects and 1.35 KB a swap here, with or without our hook.
+  It needs no vLLM: 21,000 calls of `get_tensor` in safetensors 0.8.0 leave 42,002 objects of 28 bytes, the size of an integer. That matches PyO3's
+  `PySlice::new`, whose source never releases the integers that it passes to `PySlice_New`. A model of 1,000 tensors would lose 64 KB a swap in each rank.
+- **The API server levels off.** With chats and swaps, it grew by 3.1 MB in the first 663 requests, and by 0.2 MB in the last 3,487 of 8,629.
+  At the end, 39% of its growth was free memory that glibc retained.
+- **The engine core had not levelled off after 10,229 requests.** vLLM's `Request` has a reference cycle, and Python ran no full collection in
+  that time. After a forced one, 3.7 objects a request remained without swaps, probably the prefix cache's. With swaps, none did: a run of 2,499 swaps
+  ended with 75,941 more objects than a run of 695, and `get_tensor` accounts for 75,768.
+
+The hook is unchanged. A collection and a trim take 1 ms on this model, but remove only 1.5-2 MB of 2 GB, which swaps did not cause. vLLM's `eager`
+load strategy does not call `get_tensor`, but copies each file into memory during the outage; it was not run.
 
 ## What went wrong
 
+- **A worker drained for a target that it could not load.** A version stayed prepared after one of its blocks was found corrupt, so an
+  assignment took the worker out of service until the repair. No test had covered the order of the verification and the drain.
 - **An audit caused refusals.** Five of six workers carried the mean load with 15% slack, but not its random peaks: 41 requests got 503. A worker is
   now spare only with three standard deviations on top, so a small fleet audits off-peak.
 - **Every fleet ran two checks.** The leader trusted `needs_check` in reports that predated its own verdict.
