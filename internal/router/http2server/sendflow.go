@@ -34,7 +34,8 @@ func (s *Stream) sendBody(body []byte, isEnd bool) {
 		return
 	}
 	wasBlocked := len(s.unsent) > 0
-	s.unsent, s.isResponseComplete = append(s.unsent, body...), isEnd
+	s.setUnsent(append(s.unsent, body...))
+	s.isResponseComplete = isEnd
 	if isEnd || !wasBlocked {
 		s.scheduleReset(s.connection.server.WriteTimeout, http2.ErrCodeCancel)
 	}
@@ -80,9 +81,9 @@ func (c *connection) sendQueuedData() {
 		stream := c.sendQueue.Front().Value.(*Stream)
 		c.sendQueue.MoveToBack(stream.queueElement)
 		data := stream.unsent[:min(len(stream.unsent), stream.getSendableSize())]
-		stream.unsent = stream.unsent[len(data):]
+		stream.setUnsent(stream.unsent[len(data):])
 		if len(stream.unsent) == 0 {
-			stream.unsent = nil
+			stream.setUnsent(nil)
 		}
 		stream.recordProgress()
 		stream.sendDataFrame(data, stream.isResponseComplete && stream.unsent == nil)

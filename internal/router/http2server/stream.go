@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -25,6 +26,8 @@ type Stream struct {
 	windowOffset int
 	// unsent is the part of the response that is not yet in a DATA frame.
 	unsent []byte
+	// unsentSize is len(unsent), for readers without the mutex.
+	unsentSize atomic.Int64
 	// isResponseComplete means that END_STREAM follows unsent.
 	isResponseComplete bool
 	// isResponseSent means that END_STREAM was sent, and the request is incomplete.
@@ -67,11 +70,7 @@ func (s *Stream) AnnounceShutdown() {
 
 // GetBacklogSize returns the written bytes that wait for flow control or for the
 // socket. The caller must end the response when they pass its limit.
-func (s *Stream) GetBacklogSize() int {
-	s.connection.mutex.Lock()
-	defer s.connection.mutex.Unlock()
-	return len(s.unsent)
-}
+func (s *Stream) GetBacklogSize() int { return int(s.unsentSize.Load()) }
 
 // The remaining methods require the connection's mutex.
 
@@ -88,6 +87,11 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame, request *http.Req
 	c.streams[stream.id], c.lastAcceptedID = stream, stream.id
 	c.resetIdleTimer()
 	return stream
+}
+
+func (s *Stream) setUnsent(unsent []byte) {
+	s.unsent = unsent
+	s.unsentSize.Store(int64(len(unsent)))
 }
 
 func (s *Stream) sendHeader(status int, header http.Header) {
@@ -161,7 +165,8 @@ func (s *Stream) reset(code http2.ErrCode) {
 // close is the only way in which a stream ends. It is called once.
 func (s *Stream) close() {
 	c := s.connection
-	s.isClosed, s.unsent = true, nil
+	s.isClosed = true
+	s.setUnsent(nil)
 	s.updateSendQueue()
 	s.stopResetTimer()
 	s.body.discardData()
