@@ -135,6 +135,18 @@ func (l *Load) getDrainTime(streamCount float64) float64 {
 	if streamCount < 1 {
 		return 0
 	}
-	limit, _ := l.findAgeLimit(1 - 0.5/streamCount)
-	return limit
+	return l.getTurnoverTime(1 - 0.5/streamCount)
+}
+
+// getTurnoverTime is the inverse of getTurnover.
+func (l *Load) getTurnoverTime(turnover float64) float64 {
+	var lowerLimit, lowerShare float64
+	for index := range l.youngerCounts {
+		limit, share := l.getAgeShare(index)
+		if share >= turnover {
+			return lowerLimit + (limit-lowerLimit)*(turnover-lowerShare)/(share-lowerShare)
+		}
+		lowerLimit, lowerShare = limit, share
+	}
+	return lowerLimit
 }
