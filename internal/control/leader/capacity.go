@@ -130,7 +130,8 @@ func (a assessment) estimateProgress() *controlv1.WaveProgress {
 	if plan.StallReason != planner.StallNone || a.rollout.GetEpoch() == 0 && !a.gate.Passes() {
 		return progress
 	}
-	timeLeft := plan.TimeLeft + a.estimateBakeTime()
-	progress.EstimatedWaveCount, progress.TimeLeft = a.rollout.GetWaveCount()+uint32(plan.RoundCount), durationpb.New(timeLeft.Round(time.Second))
+	waveCount, timeLeft := a.estimateRemainingWaves()
+	timeLeft += a.estimateBakeTime()
+	progress.EstimatedWaveCount, progress.TimeLeft = a.rollout.GetWaveCount()+waveCount, durationpb.New(timeLeft.Round(time.Second))
 	return progress
 }

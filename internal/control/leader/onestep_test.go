@@ -233,3 +233,17 @@ func TestSiteThatPassesTheGateBeforeItsInspectionSwapsInTheFirstRound(t *testing
 	require.Zero(t, result.refusalCount)
 	require.Less(t, result.duration, stagingTime+7500*time.Millisecond)
 }
+
+func TestEstimateDuringABakeDoesNotFollowTheNoiseOfASmallFleet(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{4, 4, 4}, slotCount: 24, utilization: 0.68, loadTime: 30 * time.Second})
+	f.execute(`start_rollout {version: "v2" options {canary_share: 0.05 bake {seconds: 600}}}`)
+	f.runFor(time.Minute)
+	getWaveCount := func() uint32 { return f.getStatus().GetRollout().GetProgress().GetEstimatedWaveCount() }
+	for range 120 {
+		waveCount := getWaveCount()
+		require.Greater(t, waveCount, uint32(1))
+		f.runFor(time.Second)
+		require.InDelta(t, waveCount, getWaveCount(), 1)
+	}
+}

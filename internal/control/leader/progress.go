@@ -23,6 +23,7 @@ type rolloutProgress struct {
 	feasibleAt clock.Instant
 	isStalled  bool
 	reloads    reloadTracker
+	hold       holdEstimate
 }
 
 type siteProgress struct {

@@ -76,6 +76,7 @@ func (a assessment) hasDeadlinePassed() bool {
 
 func (s step) reviewRollout(a assessment) {
 	a.recordStaging()
+	a.updateHoldEstimate()
 	described := a.describeRollout()
 	isStalled := described.GetState() == controlv1.RolloutState_ROLLOUT_STATE_STALLED
 	if isStalled && !s.progress.isStalled {
