@@ -161,6 +161,61 @@ With HTTP/2 the previous router completes more, but leaves gaps of 3.7-5.1 s in 
 nginx completed 4,006, 3,405 and 2,650 a second, and the router 4,475, 4,265 and 3,955. The gzip flood at 10x completed 151 and 172 a second on
 4 cores of the shared VM, twice the table's figure.
 
+## Admission in waves, and a lost site's handshakes
+
+On 8 cores of a 32-core Xeon VM with a load average of up to 155. *Before* is 32857ec. Three alternating runs each.
+
+| Case and measure | Before | After all changes |
+| --- | --- | --- |
+| `gzip`, `http2/10x`: completed a second | 127, 130, 109 | 182, 188, 149 |
+| Its failures over 3 s after the spike | 0, 0, 8 | 0, 0, 0 |
+| `site-loss`, `short/one-address`: own failed requests | 2.64%, 1.18%, 0.62% | 0, **0.86%**, 0 |
+| Handshakes a second beside the traffic | 186, 274, 381 | 517, 372, 532 |
+| Requests spilled from idle workers | 42%, 33%, 26% | 0-0.3% |
+| Longest gap in a stream, which is the cost | 167-215 ms | 264-327 ms |
+| `short/own-address`: own failed requests | 0 | 0 |
+| The lost site's failed requests | 3,117, 6,678, 2,219 | 1,319, 1,246, 1,623 |
+
+Another lab was still stopping during the first seconds of the first gzip run. Single runs afterward completed 191 and 165 a second with gzip on HTTP/1.1 at 5x and 10x,
+211 and 191 on HTTP/2 at 2x and 5x, 4,084 with TLS on HTTP/1.1 at 5x, and 10,108 on HTTP/2 at 10x. None had a late failure. `bodies` peaked at 961 and 1,894 MiB.
+
+### Each option
+
+Single runs unless a cell lists more. First on `gzip`, `http2/10x`, where two earlier runs had 49 and 104 a second, and 17 and 1 late failures.
+
+| Option | Cause | Completed a second; late failures | Kept |
+| --- | --- | --- | --- |
+| Predict from the queue's length, not its oldest waiter's age; with the longer quantum below | A burst's waiters have one age, so all work was refused until the queue was empty. | 148; 4 | Yes |
+| Reserve a virtual turn for each admitted large body | Bodies in transit were in no queue. | 111; 5. Reservations outlived their requests, and refused at a wait of 140 ms. | No |
+| Count bodies in transit only while refusing, and extend the quantum from a wait of 100 ms | | 42; 261, under the profiler. Without the count 21; 277. The first wave admitted over 2,400 requests, which timed out. | No |
+| Count them against the burst too, and extend from 500 ms | | 166; 0, with a steady wait of 560 ms | Yes |
+| A new burst when a flood ends | At 70% load a backlog drains at 55 a second, so retries displaced new requests for 3 s more. | Late failures without: 0, 8, 0. With: 0, 0, 0. | Yes |
+| `GOGC` of 400 during an overload | Collections took 9% of the core. | 166 to 176 | Yes |
+
+Then on `site-loss`, `short/one-address`, where two earlier runs failed 1.7%.
+
+| Option | Cause | Own failed requests | Kept |
+| --- | --- | --- | --- |
+| A quantum of 12 ms | Handshakes got 35% of the core. | 1.9%, and 64% spilled. That probably also defeated the earlier growing quantum. | No |
+| No limit on the prefill backlog | The router's own delay counted as prefill time. A spilled request holds its connection 80 ms longer, and needs compression. | 1.1% | No |
+| The same with quanta of 12, 24 and 48 ms | | 0.73%, 0.003%, 0.54% | No |
+| No prefill samples at saturation, and a quantum that grows to 32 ms | | 0, 0.80%, 2.46%, 0.99%, 0.17%; 253, 402 and 432 handshakes a second in the last three | Yes |
+| With `GOGC` of 400 during an overload, interleaved with those three | Collections took 8%. | 0.19%, 0, 1.26%; 441, 524 and 405 a second | Yes |
+| With `GOGC=400` always | | 0, 0.09%, but it raises every router's memory. | No |
+| An address's idle connections count as one | In `own-address`, the other site's clients had once failed over for a second. Their 500 idle connections gave their flood the own clients' rank. | With a 2.5 s pause of `site3-router1` at 1 s added to that case: own p99 first token 2.27, 1.20, 2.50 s before, and 1.11, 0.93, 1.11 s after; 1, 0, 1 failures and none | Yes |
+
+### What remains
+
+- **One address is at the core's limit.** The router cannot tell the two sites' handshakes apart, so it must complete all 2,950-3,400 within about 6.2 s: the pause
+  plus the clients' timeout. At 1.15 ms each, 86% of it in the RSA signature, they take 3.4-3.9 s. The 3,000 requests a second take about half of the core, or another 3 s.
+  Each run with over 500 handshakes a second had no failure, and each one under 450 missed. Own vectorized RSA code was not built.
+- **The closed worker connection** was probably the lab's shutdown, which killed all nodes at once. In two runs of a 100-node fleet, routers logged 5 and 1 such `EOF`s, all within 80 ms after
+  the final metrics were saved. Routers now stop first, and three runs had none. The original run's logs were not available.
+- **`spill-during-transfer` on 7 cores** has no fix. The rise of the spilled p99 in ms, with the generator's own p99 send delay, was 196.7 (26.9), 90.1 (13.4), 114.4 (16.4) before,
+  and 61.6 (6.3), 296.1 (25.8), 384.2 (35.4) after. The cores are about 50% busy before the transfer and 97% during it. Workers take 50% of that time, routers 19%, the network emulator 18% and the generator 9%, so a
+  router's admission cannot shorten the kernel's run queue. The `half` case left 12% idle, and rose 46 ms. The largest avoidable part is the runtime's monitor thread, at 7%, which the workers' ordinary
+  system calls wake. Raw socket calls there were not tried.
+
 ## What failed
 
 - **The queue ran empty.** Refusing until the oldest waiter was young drained it, which restored the burst allowance. The short limit now lasts while a rank is refused.
