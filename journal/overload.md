@@ -214,7 +214,8 @@ Then on `site-loss`, `short/one-address`, where two earlier runs failed 1.7%.
 - **`spill-during-transfer` on 7 cores** has no fix. The rise of the spilled p99 in ms, with the generator's own p99 send delay, was 196.7 (26.9), 90.1 (13.4), 114.4 (16.4) before,
   and 61.6 (6.3), 296.1 (25.8), 384.2 (35.4) after. The cores are about 50% busy before the transfer and 97% during it. Workers take 50% of that time, routers 19%, the network emulator 18% and the generator 9%, so a
   router's admission cannot shorten the kernel's run queue. The `half` case left 12% idle, and rose 46 ms. The largest avoidable part is the runtime's monitor thread, at 7%, which the workers' ordinary
-  system calls wake. Raw socket calls there were not tried.
+  system calls wake. Raw socket calls there were not tried. Of the runs after, the first had only the changes above, and the others were at fb57f52.
+  A further pair gave 149.4 (22.9) with only those changes, and 206.6 (22.9) at fb57f52.
 
 ## What failed
 
