@@ -92,6 +92,30 @@ streams, skewed lengths and clients, pinned streams and mixed fleets, and 96 of 
 
 Each of 40 mutations of the planner's rules fails a test; the mutations were applied with `go test -overlay`, and are not committed.
 
+Three further seeds (700, 800 and 801) ran all 140 cases and 144 faults. No fault case refused a request. Two other runs did: 85 requests at 90% with 180 s restarts, and one in a
+fleet of 32 slots at 80%. In both, random arrivals exceed the idle slots. With client IDs, only three workers or 32 slots at 80% stall. Without them these stall too, because
+`(1 - first round's slots / demand) x reload` exceeds the queue's 17 s: 180 s restarts from 55%, 30 s swaps from 80%, half of the workers restarting, and all streams pinned.
+Three rollbacks stall for 19-92 s directly after their rollout: at 90% with 15 s swaps and in the fleet of 32 slots, where its queue remains, and at 80% with 30% of the streams pinned,
+probably because those are then spread over all workers.
+
+A drain's time was rounded up to the next age limit, by up to 41%. Interpolating it shortened two of six rollbacks at 65% with 30% pinned, from 15.9 and 17.9 s to 6.4 and 7.7 s.
+
+## The last site's first round
+
+A site whose report came last sometimes got no worker of the first round, and served its own first token one swap later: 14.6 s in one `long-prompts.yaml` run.
+The first guess was that a rise of the load took the one worker that is kept for it. Commit 5c017c1 kept its whole share, did not help, and was reverted.
+
+A trace of every plan showed that the last sites' workers were chosen out of order. A worker reports a complete copy before it has inspected the files, and so has no forecast
+at the instant at which its site passes the gate. The leader assumed 3 minutes, and the planner releases slow workers last. The model always gave a forecast, which hid this.
+Such a worker now gets the median forecast of the others, or its own for an unchanged profile if that is longer. With the gap in the model, the test's rollout took 14.6 s
+before the change, and under 10.5 s after it, with 3 s of staging.
+
+## Refusals in a burst
+
+The five `waves/burst` cases of `faults.yaml` once refused 61-945 requests, four of them on an overloaded host. The guess was a defect of the planner, and no trace shows one.
+On the same code, with a core for each fleet, they refused none, nor did 12 cases with new seeds and bursts of 30 and 90 s. The longest first token took 11.4 s.
+With half a core for each, none of those 12 passed: generators ran 2-11 s late, control groups lost their leaders, and nearly all refusals were `no_lease`.
+
 ## What failed
 
 - **Committing a rollback before any worker is ready.** It ends the bad version a swap earlier, but no client gets the old one sooner, and the longest first
@@ -114,8 +138,3 @@ Each of 40 mutations of the planner's rules fails a test; the mutations were app
 - A fluid model has no tail. Predictions of 2 s were followed by longest waits of 4-5 s.
 - After the largest site is lost in a one-step cutover, the others' queues can stand for over a minute, with first tokens of 5-13 s.
 - `long-prompts.yaml` on 12 sites probably needs more than 8 cores. In two runs the control group lost its leader and leases lapsed, and the second took 30 s and refused 405 requests.
-- A site whose report is late sometimes gets no worker of the first round, and then serves its own first token one swap later: 14.6 s in one `long-prompts.yaml` run.
-  The guess was that a rise of the load took the one worker that is kept for it. Commit 5c017c1 kept its whole share, and a site still got none in two of four
-  runs on an overloaded host, so it was reverted. The cause is unknown.
-- A 1.4x burst during waves of 20 s restarts refused 61-945 requests, in all five such cases of `faults.yaml`. Four ran on an overloaded host. The other 45 cases passed,
-  including all ten of the largest site.

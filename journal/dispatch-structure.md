@@ -53,4 +53,5 @@ of 211 tokens on 20 workers, as the best of 60 rounds in three alternate runs.
 | After the split | 125-127 ns | 3.9 µs |
 | With the prefill estimate, the pools and priorities | 124-128 ns | 4.6-5.0 µs |
 
-A stream of 211 tokens costs the router about 3,600 µs, so both steps together add about 0.1%.
+A stream of 211 tokens costs the router about 3,600 µs, so both steps together add about 0.1%. That conclusion was wrong: with sockets the caches are cold,
+and the router had become [5% slower](router-cpu.md#comparing-two-routers-within-2).

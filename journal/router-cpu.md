@@ -117,12 +117,29 @@ f486d35 against its parent, which already has the raw clock call. Medians and ra
 
 The ranges overlap, but three medians gain 13-20%, above the 10% that was required to keep the package.
 
+## Comparing two routers within 2%
+
+Alternating runs vary by 25% on a shared host, so ten pairs of d2754fa and 32857ec gave a mean of -1.3% and a median of +5%. The VM has no cycle counter.
+Starting both benchmarks at once under one `taskset` puts both routers on the same core, at about 30% each, where they share its noise. With 20 s windows the ratio then varies by 3%.
+They also evict each other's cache lines, so the method weighs misses more than a router alone would.
+
+| Plaintext CPU a token, over d2754fa's | Mean of 6 pairs | Range |
+| --- | --- | --- |
+| 32857ec, with 4 s windows | 1.056 | 1.01-1.10 |
+| One short loop reads each flushed stream's path to its socket, so that the misses overlap | 1.023 | 0.99-1.05 |
+| Sent text stays in the stream until 126 bytes are there, so that most flushes touch no checkpoint page; the loop also reads the response's second cache line | 0.995 | 0.98-1.04 |
+
+So the regression was real. A profile spread it over many cache misses in larger structs, which the benchmark of [dispatch](dispatch-structure.md#cpu) without sockets could not show.
+On HTTP/2 the loop gained nothing (1.05-1.10) while it took the connection's mutex, which serializes the misses. With an atomic backlog size the ratio is 1.00-1.06.
+
+The same method confirms `http1server`: unstreamed requests cost 0.81-0.84 of net/http's at 200,000 tokens/s in four pairs, and 0.86-0.90 at 20,000 in three.
+
 ## Tried and dropped
 
 | Idea | Result |
 | --- | --- |
 | A flusher sleeps 2 ms after each pass, so that more writes share warm caches | 16.4 µs a token (13.8-16.7) against 15.6 (13.2-15.9), worse in each of six pairs, and a median latency of 2.7 ms against 0.3 |
-| Load a flush list's streams, responses, templates and sockets in three passes before the first write | Flushers outside `sendto` for each 100 inside: 46-52 to 39-43 saturated with TLS, and 20-22 to 14-15 in plaintext. That is 3% of the profile. |
+| Load a flush list's streams, responses, templates and sockets in three passes before the first write | Flushers outside `sendto` for each 100 inside: 46-52 to 39-43 saturated with TLS, and 20-22 to 14-15 in plaintext. That is 3% of the profile. One such pass was added later, as above. |
 | Huge pages for the heap, again | The same ratio: 45-50 to 35-38, about 6% of the profile, and 3% of a plaintext token. The sustained rate was higher in three of six pairs, and the p99 at a fixed rate rose from 67-84 ms to 94-134. |
 
 ## The memory case's extra tokens
