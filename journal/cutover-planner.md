@@ -114,7 +114,7 @@ before the change, and under 10.5 s after it, with 3 s of staging.
 
 The five `waves/burst` cases of `faults.yaml` once refused 61-945 requests, four of them on an overloaded host. The guess was a defect of the planner, and no trace shows one.
 On the same code, with a core for each fleet, they refused none, nor did 12 cases with new seeds and bursts of 30 and 90 s. The longest first token took 11.4 s.
-With half a core for each, none of those 12 passed: generators ran 2-11 s late, control groups lost their leaders, and nearly all refusals were `no_lease`.
+With half a core for each, nine of those 12 had failed when the run was stopped: generators ran 2-11 s late, control groups lost their leaders, and nearly all refusals were `no_lease`.
 
 ## What failed
 
