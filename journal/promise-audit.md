@@ -11,6 +11,7 @@ A [fourth](#fourth-audit) adds the HTTP/1.1 server, spill over several connectio
 A [fifth](#fifth-audit) repeats it after changes to spill, migration and the planner.
 A [sixth](#sixth-audit) covers swaps, one-step cutovers, overload and recovery in each phase.
 A [seventh](#seventh-audit) follows the changes since b0f0dc2, such as compressed spill and the collection of revocations.
+An [eighth](#eighth-audit) follows those from 32857ec to 4c7904c, such as the deferred checkpoint.
 
 ## Promises and checks
 
@@ -419,3 +420,33 @@ workers that hold two versions. Trial runs on starved cores, with a recorder lag
 Not covered: TLS to clients, floods of connections, `/v1/responses`, bad releases, faults inside vLLM, llama-server, clock faults, power loss and GPUs.
 `vllm`, `gate`, `http2` and the flood of large bodies ran only at db6969a. Up to nine fleets shared six cores, and the recorder lagged by up to 5.9 s,
 so these runs measure no latency.
+
+## Eighth audit
+
+A model that had written none of the code read the changes from 32857ec to 4c7904c, and wrote a new recorder and checker outside the
+repository. It found no violation of the five promises, and wrote no fix.
+
+The 12 rules cover text, labels, usage, epoch order after a first byte and after a command, the history, unique epochs, stored shares, a stall at 50%,
+stream endings, refusals and a cut-off site. Each rejects a mutated record. Load is open-loop, and half of it uses HTTP/2.
+
+| | Fake engine, 3 sites of 4 workers, three runs | llama-server, 2 sites of 4 workers, one run |
+| --- | --- | --- |
+| Events | Swaps, canaries and rollbacks; killed, paused, drained and corrupt workers; a killed leader; a paused router; a partition, once of the leader's site | A rollout and a rollback; 19 kills, 16 pauses and 16 drains of workers |
+| Requests; completed; canceled | 19,337; 18,545; 418 | 271; 264; 7 |
+| 503 `no_lease` at the cut-off site; at the paused router | 205; 168 | 0; 0 |
+| Error events | 1 | 0 |
+| Tokens checked | 1,610,873 | 73,280 |
+| Epochs; swaps | 29; 166 | 3; 0 |
+| Attempts that continued a response; migrations | 1,242; 773 | 184; 35 |
+
+**The fake engine cannot reveal a wrong checkpoint**, because it resumes from the token count alone. The evidence for 8cfd624 is therefore the
+llama-server run, in which a proxy paced the tokens, and each text had to equal a bare server's. With a binary whose checkpoint omits the pending
+text, 17 of 57 responses were wrong. `TestPromptOfAnyLengthMigratesWithOnePrefillAndNoGap` also fails with that defect.
+`Sink.Prefetch` (269ab1b) reads only atomics and fields that are constant after dispatch. The race detector reported nothing in 482 further requests.
+
+| Observation | Assessment |
+| --- | --- |
+| The error event was `worker_failed`, after a kill of the last worker with that stream's retired version. | Promise 1 permits it, as in the third audit. |
+| `--canary 20%` reached 27 to 41 of 60 client IDs, and 30-39% of all requests, in four canaries. | The documented limit is on cohorts, and the one whose cohorts were counted moved 41 of 256. With few IDs, exposure can far exceed the flag's value. |
+
+Not covered: overload, so the changes to admission were only read; also vLLM, TLS, router crashes, recovery, bad releases, clock faults and power loss.

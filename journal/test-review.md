@@ -220,6 +220,17 @@ A model that wrote none of them read the changes to existing tests, scenarios, s
 | A shard in `TestIncompleteModelsAreRefused` is an archive, not `x`. | Text in that file is now refused for its own reason. The expected error is the same. | As strict |
 | Renames, and side effects moved out of conditions in the load generator, the runner and the emulator | The random draws keep their order and conditions. | Equivalent |
 
+## Changes from 32857ec to 4c7904c
+
+A model that wrote none of them read the changes to existing tests, fixtures and the lab. It ran none of these tests.
+
+| Change | Evidence | Verdict |
+| --- | --- | --- |
+| The leader's load model reports `NextLoad`, and no forecast for a version that is ready or not yet inspected (c5f7d0d). | No limit, load or seed changed. | As strict |
+| The swap suite's peak keeps 65 requests open, and each command waits for 65% of the slots (0276435). | The Poisson arrivals and every assertion remain. But the wait that must outlast `swap_audit_delay` (30 s) counts about 800 requests, not time. They took about 35 s at the old rate, and the added requests shorten that by an unmeasured amount. | Stricter for rollouts. Slightly less strict for the postponed audit, which nothing asserts to be due. Not changed. |
+| The lab kills routers before the other nodes when it closes (fb57f52). | No test or check matches the warning that this avoids, and every node is still closed. | As strict |
+| `TestSwapsOnVLLM` and the deployment guide's test have further cases. Worker, signal and outage tests share new helpers. | No assertion was removed. | As strict or stricter |
+
 ## Tests of the faults found at d2754fa
 
 Each test failed when `go test -overlay` disabled the rule beside it. Names omit `Test`.
