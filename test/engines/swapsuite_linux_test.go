@@ -231,6 +231,7 @@ func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
 		peakUtilization, offPeakUtilization = 0.65, 0.3
 		// A request has no slot while it is in transit between its client and its worker.
 		inTransitRequestCount = 2
+		auditDelay            = 30 * time.Second
 		// 3 in 16 streams are canceled, on average halfway.
 		meanStreamDuration = exactTokenCount * 50 * time.Millisecond * 29 / 32
 	)
@@ -241,7 +242,7 @@ func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
 		sites[index].SlotCount = slotsPerWorker
 	}
 	load := newExactLoad(t, server)
-	lab := startFleet(t, fleetOptions{server: server, sites: sites, controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "30s")})
+	lab := startFleet(t, fleetOptions{server: server, sites: sites, controlSettings: yamlfile.Settings{}.With("swap_audit_delay", auditDelay.String())})
 	lab.waitForStatus(t, "6 workers will swap weights.")
 	slotCount, startCount := len(sites)*workersPerSite*slotsPerWorker, lab.countEngineStarts(t)
 	saturationRate := float64(slotCount) / meanStreamDuration.Seconds()
@@ -254,7 +255,8 @@ func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
 		lab.Run(t, arguments...)
 		t.Logf("%v took %.1f s, from %d of %d slots in use", arguments, time.Since(startTime).Seconds(), streamCount, slotCount)
 	}
-	// These responses outlast swap_audit_delay. Five workers cannot carry the peak, so the audit must wait for its end.
+	// Five workers cannot carry the peak, so the audit must wait for its end.
+	time.Sleep(auditDelay)
 	load.waitForLogprobs(t, lab, 200)
 	require.Equal(t, startCount, lab.countEngineStarts(t))
 	stopLoad()
