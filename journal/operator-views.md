@@ -36,3 +36,8 @@ must not pass, because with no wave left that would end the rollout and unload t
 The first layout had every health problem above the versions. At 390 px, three problems pushed the bake's evidence off the first screen, so the
 list now has a height limit and a count. An address that survives a restart was rejected: another local user could bind the port meanwhile,
 and learn the secret path from an open tab.
+
+## The estimate during a bake
+
+On 12 workers at 64%, one of six walks saw the dashboard estimate 4, 5, 8, 6, 4 and 3 waves in consecutive seconds. Each was one plan's forecast, which follows
+a rise of the load at once. The earlier test had 60 workers, whose load is too steady to show it. During a bake or a pause, the status now has the mean of about 30 s of forecasts.

@@ -216,6 +216,12 @@ Then on `site-loss`, `short/one-address`, where two earlier runs failed 1.7%.
   router's admission cannot shorten the kernel's run queue. The `half` case left 12% idle, and rose 46 ms. The largest avoidable part is the runtime's monitor thread, at 7%, which the workers' ordinary
   system calls wake. Raw socket calls there were not tried. Of the runs after, the first had only the changes above, and the others were at fb57f52.
   A further pair gave 149.4 (22.9) with only those changes, and 206.6 (22.9) at fb57f52.
+  Four rotating runs each then gave 227-319 at 32857ec and 123-537 at 4c7904c, which shows no difference. But 23dfd9f gave 61-114 against 238-384 at 4c7904c, in three alternating runs on the same cores,
+  so the cost was added between 23dfd9f and 32857ec. It has not been bisected.
+- **Leases lapsed in one run of `waves/high-utilization`** on 7 cores that were 87% busy, and six requests were refused. The group elected five leaders in 17 s.
+  The first three elections each came 1-2 s after an early release began, during which followers use the short timeout of the [urgent failover](control-starvation.md#the-urgent-failover).
+  Each new leader retried the release, and was deposed in turn. Not tried: no retry after a change of leader, or no early release by a leader that has recently been starved.
+- **`gzip` missed its goodput in 4 of 18 runs** at 4c7904c, by up to 21%. Three were in one series. Its limits are 80% and 50% of a fixed 200 requests/s, and that series measured no peak of its own.
 
 ## What failed
 

@@ -47,6 +47,10 @@ NaN search and the digest would save 0.13 s, but a sum of floats loses low bits 
 The load differed between these runs, so they do not isolate the probe's gain. An idle machine starts this model in 13-19 s,
 which against the last row's swaps would be a ratio of 14-33.
 
+On another host, with the same hook, two runs gave swaps of 1.78-2.29 s and ratios of 10.6 and 11.4, which miss the target of 15. There one thread takes 0.42 s to fill 2 GB,
+0.49 s to copy it, 0.30 s to search it and 0.27 s for its digest. With the probe's pass that is the whole outage. The test's engine has one thread; more were not tried.
+On that CPU the search takes 3.3 s for 2 GB of BF16, probably because `sum(dtype=float32)` converts a copy. The test's model is float32, and the hook is unchanged.
+
 ## Other results
 
 - 200 rollouts of three workers, 601 swaps, under shared prefixes, 1,062 cancellations and 139 migrations: 5,708 responses had a
