@@ -1,11 +1,13 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 	"github.com/gulmora/gulmora/internal/health"
@@ -33,9 +35,22 @@ func (s *server) Execute(ctx context.Context, call *connect.Request[controlv1.Ex
 			s.coordinator.Execute(request, reply)
 		},
 		forward: func(httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.ExecuteResponse], error) {
+			if err := s.checkForwardedCommand(ctx, request.GetCommand()); err != nil {
+				return nil, err
+			}
 			return controlv1connect.NewOperatorServiceClient(httpClient, baseURL).Execute(ctx, connect.NewRequest(request))
 		},
 	}.serve(ctx, s)
+}
+
+// checkForwardedCommand keeps command from a leader of an earlier release, which would log it unchecked. The
+// error is no definite refusal: this member's state may be stale, and the leader may get the command directly.
+func (s *server) checkForwardedCommand(ctx context.Context, command *controlv1.Command) error {
+	var refusal error
+	err := s.group.Do(ctx, func() {
+		refusal = controlapi.GetRequirement(command).Check(s.coordinator.GetState().GetClusterVersion())
+	})
+	return cmp.Or(err, refusal)
 }
 
 // GetStatus implements controlv1connect.OperatorServiceHandler.

@@ -16,8 +16,10 @@ const (
 	ClusterVersion3 uint32 = 3
 	// ClusterVersion4 adds swaps, the one-step cutover, pauses and priorities.
 	ClusterVersion4 uint32 = 4
+	// ClusterVersion5 corrects rules of recovery and registration, and starts every member from the leader's state.
+	ClusterVersion5 uint32 = 5
 	// LatestClusterVersion is the highest version that this binary supports.
-	LatestClusterVersion = ClusterVersion4
+	LatestClusterVersion = ClusterVersion5
 )
 
 // binaryVersion is set by the linker in release archives.

@@ -1,6 +1,9 @@
 package leader
 
 import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -35,8 +38,42 @@ func (s step) proposeClusterVersion() {
 			return
 		}
 	}
-	if version > s.state.GetClusterVersion() {
-		raise := &controlv1.RaiseClusterVersion{Version: version}
-		s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_RaiseClusterVersion{RaiseClusterVersion: raise}}})
+	if version <= s.state.GetClusterVersion() || !s.canRaiseTo(version) {
+		return
 	}
+	raise := &controlv1.RaiseClusterVersion{Version: version}
+	if version >= core.ClusterVersion5 {
+		s.proposeRenewals()
+		var err error
+		if raise.LeaderState, err = s.encodeStateAfterPending(); err != nil {
+			s.options.Logger.Error("cluster version not raised", "error", err)
+			return
+		}
+	}
+	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_RaiseClusterVersion{RaiseClusterVersion: raise}}})
+}
+
+func (s step) canRaiseTo(version uint32) bool {
+	// Cluster version 4 would take the lease of each of these routers.
+	if version == core.ClusterVersion4 && s.state.HasKeyLimits() && len(s.state.ListOutdatedHolders(version)) > 0 {
+		return false
+	}
+	// The raise gives every member this leader's state, so that must continue what the routers have seen.
+	return s.state.IsRecovering() || !s.awaitsFirstReports(s.now) && !s.HasLostHistory()
+}
+
+// encodeStateAfterPending returns the state to which the next proposal applies, if it commits.
+func (l *leader) encodeStateAfterPending() ([]byte, error) {
+	encoded, err := l.state.EncodeSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	future, err := state.DecodeSnapshot(encoded)
+	if err != nil {
+		return nil, err
+	}
+	for _, pending := range l.pending {
+		_, _ = future.Apply(pending.position.Index, proto.CloneOf(pending.entry)) // A rejection is part of the state.
+	}
+	return future.EncodeSnapshot()
 }

@@ -64,8 +64,8 @@ func TestClusterVersionRisesOnlyWhenEveryControlNodeSupportsIt(t *testing.T) {
 
 	f.RecordBinary("second", core.GetBinary())
 	f.runStep()
-	f.requireWrittenVersion(core.ClusterVersion4)
-	require.Equal(t, core.ClusterVersion4, f.sites[0].holder.GetDesiredState().GetClusterVersion())
+	f.requireWrittenVersion(core.LatestClusterVersion)
+	require.Equal(t, core.LatestClusterVersion, f.sites[0].holder.GetDesiredState().GetClusterVersion())
 }
 
 func TestRouterBelowTheOldestClusterVersionGetsNoLease(t *testing.T) {

@@ -26,11 +26,10 @@ func (c *Coordinator) Execute(request *controlv1.ExecuteRequest, reply func(*con
 		reply(nil, err)
 		return
 	}
-	if err := c.state.CheckKeySupport(request.GetCommand()); err != nil {
-		reply(nil, RejectionError{err})
-		return
-	}
 	command, err := c.leader.completeCommand(request.GetCommand())
+	if err == nil {
+		err = c.state.CheckCommand(command)
+	}
 	if err != nil {
 		reply(nil, RejectionError{err})
 		return
@@ -53,7 +52,7 @@ func (l *leader) completeCommand(command *controlv1.Command) (*controlv1.Command
 	command = proto.CloneOf(command)
 	switch operation := command.GetOperation().(type) {
 	case *controlv1.Command_StartRollout:
-		return command, l.applyRolloutDefaults(operation.StartRollout)
+		l.applyRolloutDefaults(operation.StartRollout)
 	case *controlv1.Command_UndoRollout:
 		if size := len(operation.UndoRollout.GetOptions().GetReason()); size > maxReasonBytes {
 			return nil, fmt.Errorf("the reason has %d bytes, expected at most %d", size, maxReasonBytes)
@@ -63,14 +62,12 @@ func (l *leader) completeCommand(command *controlv1.Command) (*controlv1.Command
 		if l.isBakeOverdue(l.readClock()) && l.state.GetClusterVersion() >= core.ClusterVersion4 {
 			operation.PromoteRollout.OverdueBakeRolloutId = l.state.GetBakingRollout().GetId()
 		}
-	case *controlv1.Command_PauseRollout, *controlv1.Command_ResumeRollout:
-		return command, l.state.RequireClusterVersion(core.ClusterVersion4, "a pause")
 	}
 	return command, nil
 }
 
 // applyRolloutDefaults gives start the fleet's canary and bake, unless it has its own.
-func (l *leader) applyRolloutDefaults(start *controlv1.StartRollout) error {
+func (l *leader) applyRolloutDefaults(start *controlv1.StartRollout) {
 	options := cmp.Or(start.GetOptions(), &controlv1.RolloutOptions{})
 	options.CanaryShare = cmp.Or(options.CanaryShare, new(float64(l.config.Canary)))
 	bakeTime := l.config.Bake
@@ -79,13 +76,6 @@ func (l *leader) applyRolloutDefaults(start *controlv1.StartRollout) error {
 	}
 	options.Bake = cmp.Or(options.Bake, durationpb.New(bakeTime))
 	start.Options = options
-	if options.GetUrgent() || options.GetCanaryShare() == 0 && options.GetBake().AsDuration() == 0 {
-		return nil
-	}
-	if err := l.state.RequireRouterVersion(core.ClusterVersion4, "a canary or a bake"); err != nil {
-		return fmt.Errorf("%w; `--canary 0 --bake 0` starts the rollout without them", err)
-	}
-	return nil
 }
 
 func (s step) proposeCommands() {

@@ -56,32 +56,21 @@ func (t transition) importKeys(keys []*controlv1.ApiKey) error {
 		if len(keySet.GetKeys()) > controlapi.MaxKeyCount {
 			return fmt.Errorf("the fleet would have %d API keys, above the limit of %d", len(keySet.GetKeys()), controlapi.MaxKeyCount)
 		}
+		if slices.ContainsFunc(keys, controlapi.HasKeyLimits) {
+			t.snapshot.HasUncheckedKeyLimits = false
+		}
 		return nil
 	})
 }
 
-// CheckKeySupport returns an error if a node would ignore a priority or a stream limit of command's keys. The
-// leader calls it before it logs command, because members of cluster version 3 would accept the entry.
-func (s *State) CheckKeySupport(command *controlv1.Command) error {
-	keys := append([]*controlv1.ApiKey{command.GetCreateKey()}, command.GetImportKeys().GetKeys()...)
-	for _, key := range keys {
-		if priority := core.Priority(key.GetPriority()); !priority.IsValid() || key.GetMaxStreams() < 0 {
-			return fmt.Errorf("key %q: the priority is %v and max_streams is %d, expected low, normal or high, and 0 or more", key.GetName(), priority, key.GetMaxStreams())
-		}
-	}
-	if slices.ContainsFunc(keys, needsClusterVersion4) {
-		return s.RequireRouterVersion(core.ClusterVersion4, "a key with a priority or a stream limit")
-	}
-	return nil
+// HasKeyLimits reports whether a router of cluster version 3 would ignore part of a key.
+func (s *State) HasKeyLimits() bool {
+	return slices.ContainsFunc(s.GetAccess().GetApiKeys().GetKeys(), controlapi.HasKeyLimits)
 }
 
-func needsClusterVersion4(key *controlv1.ApiKey) bool {
-	return key.GetPriority() != 0 || key.GetMaxStreams() != 0
-}
-
-// hasKeyOfVersion4 reports whether a router of cluster version 3 would ignore part of a key.
-func (s *State) hasKeyOfVersion4() bool {
-	return s.GetClusterVersion() >= core.ClusterVersion4 && slices.ContainsFunc(s.GetAccess().GetApiKeys().GetKeys(), needsClusterVersion4)
+// requiresKeyLimits reports whether only routers that apply priorities and stream limits get a lease.
+func (s *State) requiresKeyLimits() bool {
+	return s.GetClusterVersion() >= core.ClusterVersion4 && !s.snapshot.GetHasUncheckedKeyLimits() && s.HasKeyLimits()
 }
 
 func validateKeys(keys []*controlv1.ApiKey) error {
@@ -224,6 +213,9 @@ func (t transition) restoreAccess(reported *controlv1.Access) error {
 // updateClientIDScope makes all routers that hold a lease select cohorts by one rule. A change of
 // the rule moves clients between cohorts, so it waits until all cohorts have one epoch.
 func (t transition) updateClientIDScope() {
+	if t.IsRecovering() && t.GetClusterVersion() >= core.ClusterVersion5 {
+		return // No router holds a lease, so finishRecovery decides by their reports.
+	}
 	isSupported := t.RequireRouterVersion(core.ClusterVersion4, "a client ID on any key") == nil
 	if isSupported != t.desired.GetClientIdsOnAnyKey() && !controlapi.AreCohortsSplit(t.desired) {
 		t.desired.ClientIdsOnAnyKey = isSupported

@@ -127,11 +127,11 @@ func TestKeyWithAPriorityNeedsEveryRouterToSupportIt(t *testing.T) {
 	require.NoError(t, m.execute("import_keys {}"))
 	create := m.parseEntry(fmt.Sprintf(`command {idempotency_key: "a" create_key {name: "batch" sha256: %s priority: -1}}`, formatDigest("batch")))
 	m.renew("a1", "cluster_version: 3")
-	require.ErrorContains(t, m.CheckKeySupport(create.GetCommand()), "upgrade a1")
+	require.ErrorContains(t, m.CheckCommand(create.GetCommand()), "upgrade a1")
 	m.renew("a1", "cluster_version: 4")
-	require.NoError(t, m.CheckKeySupport(create.GetCommand()))
+	require.NoError(t, m.CheckCommand(create.GetCommand()))
 	require.NoError(t, m.applyEntry(create))
 	require.ErrorContains(t, m.CheckGrant(&controlv1.Renewal{Router: "a2", ClusterVersion: core.ClusterVersion3}), "priorities")
 	create.GetCommand().GetCreateKey().Priority = 2
-	require.ErrorContains(t, m.CheckKeySupport(create.GetCommand()), "expected low, normal or high")
+	require.ErrorContains(t, m.CheckCommand(create.GetCommand()), "expected low, normal or high")
 }

@@ -28,6 +28,9 @@ func (s *State) RecordChange(change *controlv1.Change) {
 
 // executeAndRecord describes command first, because execute takes ownership of its messages.
 func (t transition) executeAndRecord(command *controlv1.Command) (*controlv1.Rollout, error) {
+	if t.followsVersion3Rules() {
+		clearVersion4Fields(command)
+	}
 	// A node's hedged calls each log its registration, under different idempotency keys.
 	if register := command.GetRegisterNode(); register != nil {
 		if isCurrent, _ := t.CheckRegistration(register); isCurrent {

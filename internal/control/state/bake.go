@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -22,7 +23,8 @@ func (s *State) IsBakePending() bool { return s.awaitsVerdict(s.GetBakingRollout
 // hasBake is false for the first epoch, which has no version to be compared with.
 func (s *State) hasBake(rollout *controlv1.Rollout) bool {
 	options := rollout.GetOptions()
-	return options.GetBake().AsDuration() > 0 && !options.GetUrgent() && !IsRollback(rollout) && s.desired.GetPrevious() != nil
+	return options.GetBake().AsDuration() > 0 && !options.GetUrgent() && !IsRollback(rollout) &&
+		s.desired.GetPrevious() != nil && s.GetClusterVersion() >= core.ClusterVersion3
 }
 
 func (s *State) awaitsVerdict(rollout *controlv1.Rollout) bool {

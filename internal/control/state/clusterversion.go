@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 // GetClusterVersion returns the rules by which the next entry applies. A change
@@ -15,11 +17,7 @@ func (s *State) GetClusterVersion() uint32 { return s.snapshot.GetStateMachineVe
 
 // RequireClusterVersion returns an error for the operator if feature needs a higher cluster version.
 func (s *State) RequireClusterVersion(version uint32, feature string) error {
-	if s.GetClusterVersion() < version {
-		return fmt.Errorf("%s requires cluster version %d, and the fleet has version %d: upgrade every control node that `gulmora node list` shows with an older binary",
-			feature, version, s.GetClusterVersion())
-	}
-	return nil
+	return controlapi.Requirement{ClusterVersion: version, Feature: feature}.Check(s.GetClusterVersion())
 }
 
 // RequireRouterVersion is RequireClusterVersion for a feature that every serving router must also support.
@@ -48,14 +46,32 @@ func checkClusterVersion(version uint32) error {
 	return nil
 }
 
-func (t transition) raiseClusterVersion(version uint32) error {
+func (t transition) raiseClusterVersion(raise *controlv1.RaiseClusterVersion) error {
+	version := raise.GetVersion()
 	if err := checkClusterVersion(version); err != nil {
 		return err
 	}
 	if version <= t.GetClusterVersion() {
 		return fmt.Errorf("cluster version %d is not above the current version %d", version, t.GetClusterVersion())
 	}
+	if version >= core.ClusterVersion5 {
+		if err := t.adoptLeaderState(raise.GetLeaderState()); err != nil {
+			return err
+		}
+		if t.GetClusterVersion() < core.ClusterVersion4 {
+			t.snapshot.HasUncheckedKeyLimits = t.HasKeyLimits()
+		}
+	}
 	t.snapshot.StateMachineVersion = version
 	t.stampDesiredState()
 	return nil
+}
+
+// adoptLeaderState ends any difference that earlier releases have left between the members' snapshots.
+func (t transition) adoptLeaderState(encoded []byte) error {
+	leaderState, err := DecodeSnapshot(encoded)
+	if err == nil {
+		*t.State = *leaderState
+	}
+	return err
 }

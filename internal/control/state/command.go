@@ -1,10 +1,13 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -40,6 +43,11 @@ func (t transition) executeOnce(command *controlv1.Command) (*controlv1.Rollout,
 }
 
 func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, error) {
+	if t.followsVersion3Rules() {
+		if err := t.checkVersion3Command(command); err != nil {
+			return nil, err
+		}
+	}
 	// Recovery can need these commands, to exclude routers that will not return and to restore revocations.
 	switch operation := command.GetOperation().(type) {
 	case *controlv1.Command_AddNodes:
@@ -94,6 +102,35 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 	default:
 		return nil, errors.New("the command has no operation that this binary knows")
 	}
+}
+
+// CheckCommand returns why command must not enter the log: members of different
+// releases would apply it differently, or a router would ignore a part of it.
+func (s *State) CheckCommand(command *controlv1.Command) error {
+	if err := s.checkCommandSupport(command); err != nil {
+		return err
+	}
+	if s.GetClusterVersion() >= core.ClusterVersion4 {
+		return nil
+	}
+	return cmp.Or(s.checkVersion3Command(command), validateOptions(getRolloutOptions(command)))
+}
+
+func (s *State) checkCommandSupport(command *controlv1.Command) error {
+	for _, key := range controlapi.ListCommandKeys(command) {
+		if priority := core.Priority(key.GetPriority()); !priority.IsValid() || key.GetMaxStreams() < 0 {
+			return fmt.Errorf("key %q: the priority is %v and max_streams is %d, expected low, normal or high, and 0 or more", key.GetName(), priority, key.GetMaxStreams())
+		}
+	}
+	requirement := controlapi.GetRequirement(command)
+	if requirement.IncludesRouters {
+		return s.RequireRouterVersion(requirement.ClusterVersion, requirement.Feature)
+	}
+	return requirement.Check(s.GetClusterVersion())
+}
+
+func getRolloutOptions(command *controlv1.Command) *controlv1.RolloutOptions {
+	return cmp.Or(command.GetStartRollout().GetOptions(), command.GetUndoRollout().GetOptions())
 }
 
 func truncateText(text string) string { return fmt.Sprintf("%.*s", maxTextLength, text) }

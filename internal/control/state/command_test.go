@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -170,9 +171,9 @@ func TestOtherStateMachineVersionIsAnError(t *testing.T) {
 	encoded, err := proto.Marshal(&controlv1.Entry{StateMachineVersion: core.LatestClusterVersion + 1})
 	require.NoError(t, err)
 	_, err = state.DecodeEntry(encoded)
-	require.ErrorContains(t, err, "the cluster version is 5")
+	require.ErrorContains(t, err, fmt.Sprint("the cluster version is ", core.LatestClusterVersion+1))
 	_, err = state.DecodeSnapshot(encoded)
-	require.ErrorContains(t, err, "the cluster version is 5")
+	require.ErrorContains(t, err, fmt.Sprint("the cluster version is ", core.LatestClusterVersion+1))
 }
 
 func TestVersion1SnapshotIsUpgraded(t *testing.T) {

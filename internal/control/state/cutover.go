@@ -50,7 +50,7 @@ func (t transition) commit(commit *controlv1.Commit) error {
 	if expected := t.NewCommit(); commit.GetEpoch() != expected.GetEpoch() || commit.GetWaveIndex() != expected.GetWaveIndex() {
 		return fmt.Errorf("the commit names epoch %d and wave %d, expected %d and %d", commit.GetEpoch(), commit.GetWaveIndex(), expected.GetEpoch(), expected.GetWaveIndex())
 	}
-	if err := t.checkDeferredCohorts(commit); err != nil {
+	if err := cmp.Or(t.checkDeferredCohorts(commit), t.checkVersion3Split(commit)); err != nil {
 		return err
 	}
 	gate := t.EvaluateGate(commit.GetOldestFreshIndex(), (*controlv1.Holder).GetRenewal)

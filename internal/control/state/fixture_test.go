@@ -22,6 +22,8 @@ type machine struct {
 	*state.State
 	t     testing.TB
 	index uint64
+	// leaderID is that of each entry. Below cluster version 4, it selects the rules of release 141606f.
+	leaderID uint64
 }
 
 func newMachine(t testing.TB) *machine {
@@ -46,6 +48,16 @@ func newMachine(t testing.TB) *machine {
 	return m
 }
 
+func (m *machine) setClusterVersion(version uint32) {
+	encoded, err := m.EncodeSnapshot()
+	require.NoError(m.t, err)
+	// Concatenated messages merge, and the later value of a field wins.
+	override, err := proto.Marshal(&controlv1.Snapshot{StateMachineVersion: version})
+	require.NoError(m.t, err)
+	m.State, err = state.DecodeSnapshot(append(encoded, override...))
+	require.NoError(m.t, err)
+}
+
 func formatDigest(version string) string {
 	return fmt.Sprintf(`"%.16x"`, sha256.Sum256([]byte(version)))
 }
@@ -68,6 +80,7 @@ func (m *machine) applyEntry(entry *controlv1.Entry) error {
 func (m *machine) parseEntry(text string) *controlv1.Entry {
 	entry := &controlv1.Entry{}
 	require.NoError(m.t, prototext.Unmarshal([]byte(`action {actor: "alice"} `+text), entry))
+	entry.LeaderId = m.leaderID
 	return entry
 }
 

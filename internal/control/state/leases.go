@@ -34,7 +34,7 @@ func (s *State) CheckGrant(renewal *controlv1.Renewal) error {
 		return fmt.Errorf("router %s or its site %s is drained", router.GetName(), router.GetSite())
 	case controlapi.AreCohortsSplit(s.desired) && s.desired.GetClientIdsOnAnyKey() && renewal.GetClusterVersion() < core.ClusterVersion4:
 		return fmt.Errorf("a rollout in waves is in progress, and router %s runs a binary that ignores client IDs on some API keys: upgrade it", router.GetName())
-	case renewal.GetClusterVersion() < core.ClusterVersion4 && s.hasKeyOfVersion4():
+	case renewal.GetClusterVersion() < core.ClusterVersion4 && s.requiresKeyLimits():
 		return fmt.Errorf("router %s runs a binary that ignores the priorities and stream limits of API keys: upgrade it", router.GetName())
 	case !IsLive(s.findHolder(renewal.GetRouter(), renewal.GetIncarnation())):
 		return fmt.Errorf("incarnation %d of router %s has relinquished its lease", renewal.GetIncarnation(), router.GetName())
@@ -64,7 +64,7 @@ func (t transition) renewLeases(batch *controlv1.RenewLeases) {
 // because the holder counts the grant from when it sent that request.
 func (t transition) renewLease(renewal *controlv1.Renewal, batch *controlv1.RenewLeases) {
 	holder := t.findHolder(renewal.GetRouter(), renewal.GetIncarnation())
-	if t.CheckGrant(renewal) == nil {
+	if t.CheckGrant(renewal) == nil && !t.isRefusedByVersion3(renewal) {
 		if holder == nil {
 			holder = &controlv1.Holder{Renewal: renewal, Site: controlapi.FindMember(t.desired.GetRegistry(), renewal.GetRouter()).GetSite()}
 			t.snapshot.Holders = append(t.snapshot.Holders, holder)

@@ -62,6 +62,10 @@ func (t transition) recordEpoch(renewal *controlv1.Renewal) {
 	}
 	recovery.EpochRecord = MergeEpochRecords(recovery.GetEpochRecord(), reported)
 	recovery.SettledNodes = insertSorted(recovery.SettledNodes, renewal.GetRouter())
+	isRouter := hasRole(controlapi.FindMember(t.desired.GetRegistry(), renewal.GetRouter()), core.RoleRouter)
+	if t.GetClusterVersion() >= core.ClusterVersion5 && isRouter && renewal.GetClusterVersion() < core.ClusterVersion4 {
+		recovery.HasOutdatedRouter = true
+	}
 }
 
 // MergeEpochRecords returns the highest epoch, the newest version and serving state, and the longest TTL of both records.
@@ -128,6 +132,10 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 		return fmt.Errorf("routers %v have not reported their epochs", routers)
 	}
 	record := t.snapshot.GetRecovery().GetEpochRecord()
+	if t.GetClusterVersion() >= core.ClusterVersion5 {
+		// Every cohort gets an epoch above all earlier ones, so the rule may change although the cohorts are split.
+		t.desired.ClientIdsOnAnyKey = !t.GetRecovery().GetHasOutdatedRouter()
+	}
 	t.snapshot.Recovery, t.snapshot.HighestEpoch = nil, record.GetHighestEpoch()
 	t.restartLineage(finish.GetRecoveryIndex())
 	if finish.GetServing() != nil {

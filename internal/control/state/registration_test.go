@@ -6,9 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -75,13 +73,8 @@ func TestEphemeralWorkerLeavesAndReturnsWithItsOwnKeyOnly(t *testing.T) {
 
 func TestMachineChurnNeedsClusterVersion4(t *testing.T) {
 	m := newMachine(t)
-	encoded, err := m.EncodeSnapshot()
-	require.NoError(t, err)
-	// Concatenated messages merge, and the later value of a field wins.
-	override, err := proto.Marshal(&controlv1.Snapshot{StateMachineVersion: core.ClusterVersion3})
-	require.NoError(t, err)
-	m.State, err = state.DecodeSnapshot(append(encoded, override...))
-	require.NoError(t, err)
+	m.setClusterVersion(core.ClusterVersion3)
+	m.leaderID = 1
 	const fields = `site: "a" slots: 100 key_sha256: "key"`
 	require.ErrorContains(t, m.registerWorker("spot", fields+" ephemeral: true", "join: true"), "an ephemeral worker")
 	require.ErrorContains(t, m.registerWorker("a-worker", fields, fmt.Sprintf("join: true replaced {%s}", prototext.Format(m.findMember("a-worker")))), "the replacement of a worker")

@@ -4,6 +4,10 @@
 //
 // Decisions that depend on time, such as an expiry or a scheduled activation,
 // are made by package leader and arrive here as entries.
+//
+// Binaries of different releases apply the same log, so the effect of an entry of
+// a released cluster version never changes, and neither does that of any function
+// that Apply calls. A new rule depends on State.GetClusterVersion.
 package state
 
 import (
@@ -33,7 +37,7 @@ type transition struct {
 	*State
 	index  uint64
 	action *controlv1.Action
-	// leaderID is 0 for a change that no leader proposed.
+	// leaderID is 0 for a change that no leader proposed, and as followsVersion3Rules describes.
 	leaderID uint64
 }
 
@@ -71,12 +75,22 @@ func DecodeSnapshot(data []byte) (*State, error) {
 		return nil, errors.New("decode control snapshot: the registry is missing")
 	}
 	snapshot.StateMachineVersion = max(snapshot.GetStateMachineVersion(), core.ClusterVersion2)
+	clearRefusedPauses(snapshot)
 	return &State{snapshot: snapshot, desired: snapshot.GetDesiredState(), sites: listSites(registry)}, nil
+}
+
+// IsEqualTo reports whether encoded is a snapshot of this state.
+func (s *State) IsEqualTo(encoded []byte) bool {
+	other, err := DecodeSnapshot(encoded)
+	return err == nil && proto.Equal(s.snapshot, other.snapshot)
 }
 
 // EncodeEntry labels entry with the cluster version that it needs, and encodes it.
 func (s *State) EncodeEntry(entry *controlv1.Entry) ([]byte, error) {
 	entry.StateMachineVersion = max(s.GetClusterVersion(), entry.GetRaiseClusterVersion().GetVersion())
+	if entry.GetStateMachineVersion() < core.ClusterVersion4 {
+		entry.LeaderId = 0 // Members of cluster version 3 may apply the entry, so all must follow their rules.
+	}
 	return proto.Marshal(entry)
 }
 
@@ -123,7 +137,7 @@ func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout,
 	case *controlv1.Entry_Activate:
 		return nil, t.activate(operation.Activate)
 	case *controlv1.Entry_Preload:
-		return nil, nil
+		return nil, t.preload(operation.Preload)
 	case *controlv1.Entry_AssignWorkers:
 		return nil, t.assignWorkers(operation.AssignWorkers)
 	case *controlv1.Entry_EndBake:
@@ -138,7 +152,7 @@ func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout,
 		t.setTTLLimit(operation.SetTtlLimit)
 		return nil, nil
 	case *controlv1.Entry_RaiseClusterVersion:
-		return nil, t.raiseClusterVersion(operation.RaiseClusterVersion.GetVersion())
+		return nil, t.raiseClusterVersion(operation.RaiseClusterVersion)
 	default:
 		return nil, errors.New("the entry has no operation")
 	}

@@ -21,11 +21,30 @@ const progressInterval = 500 * time.Millisecond
 // Execute applies command at most once, however often it is retried. It sets a
 // random idempotency key if command has none. Rollout commands return their rollout.
 func (c *Client) Execute(ctx context.Context, command *controlv1.Command) (*controlv1.Rollout, error) {
+	if err := c.checkRequirement(ctx, command); err != nil {
+		return nil, err
+	}
 	if command.IdempotencyKey == "" {
 		command.IdempotencyKey = rand.Text()
 	}
 	response, err := callOperator(ctx, c, 0, controlv1connect.OperatorServiceClient.Execute, &controlv1.ExecuteRequest{Command: command})
 	return response.GetRollout(), err
+}
+
+// checkRequirement refuses command itself, because a leader of an earlier release ignores the fields that it does not know.
+func (c *Client) checkRequirement(ctx context.Context, command *controlv1.Command) error {
+	requirement := controlapi.GetRequirement(command)
+	if requirement.ClusterVersion == 0 {
+		return nil
+	}
+	status, err := c.GetStatus(ctx, &controlv1.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	if err := requirement.Check(status.GetClusterVersion()); err != nil {
+		return RejectionError{connect.NewError(connect.CodeFailedPrecondition, err)}
+	}
+	return nil
 }
 
 // GetStatus returns the leader's view of the fleet.

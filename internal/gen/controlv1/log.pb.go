@@ -29,7 +29,7 @@ type Entry struct {
 	StateMachineVersion uint32 `protobuf:"varint,1,opt,name=state_machine_version,json=stateMachineVersion,proto3" json:"state_machine_version,omitempty"`
 	// The operator of a command, otherwise the leader.
 	Action *Action `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
-	// Branch.leader_id of the proposer. It is ignored below cluster version 4.
+	// Branch.leader_id of the proposer. Below cluster version 4 only release 141606f sets it, which selects that release's rules.
 	LeaderId uint64 `protobuf:"fixed64,70,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
@@ -941,9 +941,10 @@ func (x *CompleteJoin) GetWorkers() []string {
 	return nil
 }
 
-// Preload occurs only in stored logs of cluster version 2. It has no effect, because the leader computes assignments again.
+// Preload occurs only in stored logs of cluster version 2. It assigns no worker, because the leader computes assignments again.
 type Preload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	RolloutId     uint64                 `protobuf:"varint,1,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,6 +977,13 @@ func (x *Preload) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Preload.ProtoReflect.Descriptor instead.
 func (*Preload) Descriptor() ([]byte, []int) {
 	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Preload) GetRolloutId() uint64 {
+	if x != nil {
+		return x.RolloutId
+	}
+	return 0
 }
 
 // FinishRecovery commits an epoch above all reported ones.
@@ -1043,8 +1051,10 @@ func (x *FinishRecovery) GetAssignments() map[string]string {
 
 // RaiseClusterVersion selects the rules by which all later entries apply.
 type RaiseClusterVersion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The leader's encoded Snapshot just before this entry, which replaces each member's. Absent below cluster version 5.
+	LeaderState   []byte `protobuf:"bytes,2,opt,name=leader_state,json=leaderState,proto3" json:"leader_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1096,13 @@ func (x *RaiseClusterVersion) GetVersion() uint32 {
 	return 0
 }
 
+func (x *RaiseClusterVersion) GetLeaderState() []byte {
+	if x != nil {
+		return x.LeaderState
+	}
+	return nil
+}
+
 // Snapshot is the whole replicated state.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1112,9 +1129,11 @@ type Snapshot struct {
 	// Oldest first.
 	Changes []*Change `protobuf:"bytes,41,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Member.key_sha256 of the ephemeral workers that have left. They may return, although removed_nodes has them.
-	DepartedKeys  [][]byte `protobuf:"bytes,90,rep,name=departed_keys,json=departedKeys,proto3" json:"departed_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DepartedKeys [][]byte `protobuf:"bytes,90,rep,name=departed_keys,json=departedKeys,proto3" json:"departed_keys,omitempty"`
+	// The keys' priorities and stream limits date from cluster version 3, whose leaders did not check the routers.
+	HasUncheckedKeyLimits bool `protobuf:"varint,100,opt,name=has_unchecked_key_limits,json=hasUncheckedKeyLimits,proto3" json:"has_unchecked_key_limits,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1229,6 +1248,13 @@ func (x *Snapshot) GetDepartedKeys() [][]byte {
 		return x.DepartedKeys
 	}
 	return nil
+}
+
+func (x *Snapshot) GetHasUncheckedKeyLimits() bool {
+	if x != nil {
+		return x.HasUncheckedKeyLimits
+	}
+	return false
 }
 
 // Holder is a router incarnation whose expiry is not logged yet.
@@ -1392,8 +1418,10 @@ type Recovery struct {
 	RegistryIndex uint64 `protobuf:"varint,4,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
 	// The operator has removed a router during this recovery.
 	HasRemovedRouter bool `protobuf:"varint,5,opt,name=has_removed_router,json=hasRemovedRouter,proto3" json:"has_removed_router,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A router below cluster version 4 has reported. False below cluster version 5.
+	HasOutdatedRouter bool `protobuf:"varint,6,opt,name=has_outdated_router,json=hasOutdatedRouter,proto3" json:"has_outdated_router,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -1457,6 +1485,13 @@ func (x *Recovery) GetRegistryIndex() uint64 {
 func (x *Recovery) GetHasRemovedRouter() bool {
 	if x != nil {
 		return x.HasRemovedRouter
+	}
+	return false
+}
+
+func (x *Recovery) GetHasOutdatedRouter() bool {
+	if x != nil {
+		return x.HasOutdatedRouter
 	}
 	return false
 }
@@ -1534,17 +1569,20 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\bevidence\x18\x04 \x01(\v2 .gulmora.control.v1.BakeEvidenceR\bevidence\x12\"\n" +
 	"\finconclusive\x18\x05 \x01(\bR\finconclusive\"(\n" +
 	"\fCompleteJoin\x12\x18\n" +
-	"\aworkers\x18\x01 \x03(\tR\aworkers\"\x15\n" +
-	"\aPreloadJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x8a\x02\n" +
+	"\aworkers\x18\x01 \x03(\tR\aworkers\".\n" +
+	"\aPreload\x12\x1d\n" +
+	"\n" +
+	"rollout_id\x18\x01 \x01(\x04R\trolloutIdJ\x04\b\x02\x10\x03\"\x8a\x02\n" +
 	"\x0eFinishRecovery\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12:\n" +
 	"\aserving\x18\x02 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\x12U\n" +
 	"\vassignments\x18\x03 \x03(\v23.gulmora.control.v1.FinishRecovery.AssignmentsEntryR\vassignments\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"/\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\x9b\x05\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
+	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xd4\x05\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1558,7 +1596,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\rgrantable_ttl\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\fgrantableTtl\x12#\n" +
 	"\rremoved_nodes\x18( \x03(\tR\fremovedNodes\x124\n" +
 	"\achanges\x18) \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges\x12#\n" +
-	"\rdeparted_keys\x18Z \x03(\fR\fdepartedKeys\"\xda\x01\n" +
+	"\rdeparted_keys\x18Z \x03(\fR\fdepartedKeys\x127\n" +
+	"\x18has_unchecked_key_limits\x18d \x01(\bR\x15hasUncheckedKeyLimits\"\xda\x01\n" +
 	"\x06Holder\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1f\n" +
@@ -1571,13 +1610,14 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x02 \x01(\x04R\trolloutId\x12\x1c\n" +
-	"\trejection\x18\x03 \x01(\tR\trejection\"\xe5\x01\n" +
+	"\trejection\x18\x03 \x01(\tR\trejection\"\x95\x02\n" +
 	"\bRecovery\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12#\n" +
 	"\rsettled_nodes\x18\x02 \x03(\tR\fsettledNodes\x12B\n" +
 	"\fepoch_record\x18\x03 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12%\n" +
 	"\x0eregistry_index\x18\x04 \x01(\x04R\rregistryIndex\x12,\n" +
-	"\x12has_removed_router\x18\x05 \x01(\bR\x10hasRemovedRouterB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x12has_removed_router\x18\x05 \x01(\bR\x10hasRemovedRouter\x12.\n" +
+	"\x13has_outdated_router\x18\x06 \x01(\bR\x11hasOutdatedRouterB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_log_proto_rawDescOnce sync.Once
