@@ -176,7 +176,7 @@ func newQuarantineClearCommand() *cobra.Command {
 				return err
 			})
 			if len(failures) > 0 {
-				return fmt.Errorf("a router that keeps the quarantine passes it on again, so repeat the command once these answer: %w", errors.Join(failures...))
+				return fmt.Errorf("these routers keep the quarantine until they reach another router, so repeat the command once they answer: %w", errors.Join(failures...))
 			}
 			return printMessage(command, map[string]any{"cleared": cleared}, "Quarantines cleared: %d.", len(cleared))
 		}),

@@ -12,13 +12,14 @@ import (
 )
 
 const (
-	// isolationPeriod is how long a request that needs isolation keeps the next one waiting, unless it
-	// has output earlier. An engine that can hang must also have had some output after that period.
-	isolationPeriod = time.Second
 	// Failures within crashPeriod of an instance's first belong to the same crash.
 	crashPeriod = 30 * time.Second
 	// maxCanceledCount bounds crashState.canceled.
 	maxCanceledCount = 256
+	// Of several suspects, those without tokens learn of a crash after minEndDelay plus their age / endDelayDivisor,
+	// and at most maxEndDelay. Resumptions then reach other engines first, followed by the likeliest causes.
+	minEndDelay, maxEndDelay = 100 * time.Millisecond, 300 * time.Millisecond
+	endDelayDivisor          = 50
 )
 
 // silenceMonitor is an instance that can hang.
@@ -29,46 +30,53 @@ type silenceMonitor interface{ GetSilence() health.Silence }
 type crashState struct {
 	// monitor is nil for an instance that cannot hang.
 	monitor silenceMonitor
-	// isolated is the latest request that needed isolation, until the engine ends it.
-	isolated *crashCandidate
+	// trials is the requests of suspected bodies, at least until the end of their risk periods.
+	trials []*crashCandidate
 	// canceled is the requests whose clients have left since about the engine's last output, oldest first.
 	// A client's timeout does not end a hang that its request has caused.
-	canceled  []*crashCandidate
-	crashID   uint64
-	crashedAt time.Time
-	// stallSuspects is not empty while crashID identifies a stall that has not ended.
-	stallSuspects []*crashCandidate
+	canceled []*crashCandidate
+	// These describe the latest crash or stall.
+	crashID      uint64
+	crashedAt    time.Time
+	suspectCount int
+	stallState
 }
 
 // crashCandidate is what attribution needs of one request.
 type crashCandidate struct {
-	hash                  core.RequestHash
-	requestID             string
-	startedAt, canceledAt time.Time
-	isTrial               bool
-	hasTokens             atomic.Bool
-	isSuspected           bool
+	hash                     core.RequestHash
+	requestID                string
+	startedAt, canceledAt    time.Time
+	isStreamed, isResumption bool
+	// earlierCrashCount is 0 unless the request is on trial. earlierCrashAge is its body's age at the latest of those crashes.
+	earlierCrashCount uint32
+	earlierCrashAge   time.Duration
+	tokenCount        atomic.Int64
+	// These describe the instance's latest crash or stall.
+	isSuspected, isAmbiguous bool
+	crashAge                 time.Duration
 }
 
 // newCrashCandidate hashes the body, so the caller should hold no lock.
 func newCrashCandidate(request *workerv1.Request) *crashCandidate {
-	return &crashCandidate{
+	candidate := &crashCandidate{
 		hash: core.HashRequest(int32(request.GetEndpoint()), request.GetBody()), requestID: request.GetRequestId(),
-		startedAt: time.Now(), isTrial: request.GetNeedsIsolation(),
+		startedAt: time.Now(), isStreamed: request.GetIsStreamed(), isResumption: request.GetIsResumption(),
+		earlierCrashCount: request.GetCrashCount(), earlierCrashAge: time.Duration(request.GetCrashAgeMilliseconds()) * time.Millisecond,
 	}
+	if request.GetNeedsIsolation() {
+		candidate.earlierCrashCount = max(candidate.earlierCrashCount, 1)
+	}
+	return candidate
 }
 
-func (c *crashState) isIsolating() bool {
-	if c.isolated == nil || c.isolated.hasTokens.Load() {
-		return false
-	}
-	endsAt := c.isolated.startedAt.Add(isolationPeriod)
-	if isInPeriod := time.Now().Before(endsAt); isInPeriod || c.monitor == nil {
-		return isInPeriod
-	}
-	// An engine without requests or a probe is silent for a good reason.
-	silence := c.monitor.GetSilence()
-	return silence.LastOutputAt.Before(endsAt) && (c.isolated.canceledAt.IsZero() || !silence.ProbeStartedAt.IsZero())
+func (c *crashCandidate) hasTokens() bool { return c.tokenCount.Load() > 0 }
+
+func (c *crashCandidate) isTrial() bool { return c.earlierCrashCount > 0 }
+
+// isNew reports whether the engine failed directly after the arrival of this request, which is not on trial.
+func (c *crashCandidate) isNew() bool {
+	return !c.isTrial() && !c.hasTokens() && c.crashAge <= isolationPeriod
 }
 
 // recordRequestEnd notes that the engine has ended a request, or that its client has canceled it.
@@ -80,8 +88,8 @@ func (c *crashState) recordRequestEnd(released *crashCandidate, isCanceled bool)
 		if len(c.canceled) < maxCanceledCount {
 			c.canceled = append(c.canceled, released)
 		}
-	case c.isolated == released:
-		c.isolated = nil
+	case released.isTrial():
+		c.trials = slices.DeleteFunc(c.trials, func(trial *crashCandidate) bool { return trial == released })
 	}
 }
 
@@ -91,17 +99,51 @@ func (c *crashState) dropEarlyCancellations() {
 	c.canceled = slices.DeleteFunc(c.canceled, func(candidate *crashCandidate) bool { return candidate.canceledAt.Before(earliest) })
 }
 
-// selectSuspects starts a new crash. Its suspects are the request in isolation if there is one, and otherwise all candidates.
-func (c *crashState) selectSuspects(candidates []*crashCandidate) (suspects []*crashCandidate) {
-	c.crashID, c.crashedAt = rand.Uint64()|1, time.Now()
-	isIsolating := c.isIsolating()
+// selectSuspects starts a new crash, which happened at failedAt. Its suspects are the trial that has repeated an
+// earlier crash if there is one, and otherwise all candidates.
+func (c *crashState) selectSuspects(candidates []*crashCandidate, failedAt time.Time) (suspects []*crashCandidate) {
 	for _, candidate := range candidates {
-		candidate.isSuspected = !isIsolating || candidate == c.isolated
+		candidate.crashAge = max(failedAt.Sub(candidate.startedAt), 0)
+	}
+	cause := c.findCause(candidates)
+	for _, candidate := range candidates {
+		candidate.isAmbiguous = cause == nil || candidate.hash != cause.hash
+		candidate.isSuspected = !candidate.isAmbiguous || cause == nil || !cause.isTrial()
 		if candidate.isSuspected {
 			suspects = append(suspects, candidate)
 		}
 	}
+	c.crashID, c.crashedAt, c.suspectCount = rand.Uint64()|1, time.Now(), len(suspects)
 	return suspects
+}
+
+// findCause returns a candidate whose body is a likelier cause of the failure than every other, or nil.
+func (c *crashState) findCause(candidates []*crashCandidate) *crashCandidate {
+	if only := findOnlyBody(candidates); only != nil {
+		return only
+	}
+	newCandidates := filterCandidates(candidates, (*crashCandidate).isNew)
+	trials := c.listTrialsAtRisk(candidates)
+	switch trial := findOnlyBody(trials); {
+	case trial != nil && (len(newCandidates) == 0 || trial.earlierCrashCount > 1 || trial.hasRepeatedCrashAge()):
+		return trial
+	case slices.ContainsFunc(candidates, (*crashCandidate).isTrial):
+		return nil
+	default:
+		return findOnlyBody(newCandidates)
+	}
+}
+
+// findOnlyBody returns the first of candidates if all have the same body, and otherwise nil.
+func findOnlyBody(candidates []*crashCandidate) *crashCandidate {
+	if len(candidates) == 0 || slices.ContainsFunc(candidates, func(other *crashCandidate) bool { return other.hash != candidates[0].hash }) {
+		return nil
+	}
+	return candidates[0]
+}
+
+func filterCandidates(candidates []*crashCandidate, isIncluded func(*crashCandidate) bool) []*crashCandidate {
+	return slices.DeleteFunc(slices.Clone(candidates), func(candidate *crashCandidate) bool { return !isIncluded(candidate) })
 }
 
 func (t *streamTable) listCandidatesLocked(instance *loadedInstance) (candidates []*crashCandidate) {
@@ -113,49 +155,19 @@ func (t *streamTable) listCandidatesLocked(instance *loadedInstance) (candidates
 	return candidates
 }
 
-// attributeCrashLocked sets the suspected_crash_id of end, the End of crashed. The restart of a
-// stalled engine is the same crash as its stall.
-func (t *streamTable) attributeCrashLocked(crashed *stream, end *workerv1.End) {
-	state := &crashed.instance.crashState
+// attributeCrashLocked completes end, the End of crashed, and returns the delay before it may be sent.
+// The restart of a stalled engine is the same crash as its stall.
+func (t *streamTable) attributeCrashLocked(crashed *stream, end *workerv1.End) (delay time.Duration) {
+	state, candidate := &crashed.instance.crashState, crashed.candidate
 	if len(state.stallSuspects) == 0 && time.Since(state.crashedAt) > crashPeriod {
-		state.selectSuspects(t.listCandidatesLocked(crashed.instance))
+		state.selectSuspects(t.listCandidatesLocked(crashed.instance), time.Now())
 	}
-	if crashed.candidate.isSuspected {
-		end.SuspectedCrashId = state.crashID
+	if !candidate.isSuspected {
+		return 0
 	}
-}
-
-// attributeStall returns what routers must learn when the engine of digest stalls or recovers. The
-// candidates are the requests that the engine had received before the probe that it does not answer.
-func (t *streamTable) attributeStall(digest core.Digest, isStalled bool) *workerv1.SuspectUpdates {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	instance := t.instances[digest]
-	if instance == nil || instance.monitor == nil {
-		return nil
+	end.SuspectedCrashId, end.IsCrashAmbiguous, end.CrashAgeMilliseconds = state.crashID, candidate.isAmbiguous, uint32(candidate.crashAge.Milliseconds())
+	if state.suspectCount == 1 || candidate.hasTokens() || candidate.isResumption {
+		return 0
 	}
-	if !isStalled {
-		updates := instance.encodeStall(workerv1.SuspectUpdate_KIND_RECOVERED, digest)
-		instance.stallSuspects, instance.crashedAt = nil, time.Time{}
-		return updates
-	}
-	instance.dropEarlyCancellations()
-	probeStartedAt := instance.monitor.GetSilence().ProbeStartedAt
-	candidates := slices.Concat(t.listCandidatesLocked(instance), instance.canceled)
-	candidates = slices.DeleteFunc(candidates, func(candidate *crashCandidate) bool { return candidate.startedAt.After(probeStartedAt) })
-	if len(candidates) > 0 {
-		instance.stallSuspects = instance.selectSuspects(candidates)
-	}
-	return instance.encodeStall(workerv1.SuspectUpdate_KIND_STALLED, digest)
-}
-
-func (c *crashState) encodeStall(kind workerv1.SuspectUpdate_Kind, digest core.Digest) *workerv1.SuspectUpdates {
-	updates := &workerv1.SuspectUpdates{}
-	for _, suspect := range c.stallSuspects {
-		updates.Updates = append(updates.Updates, &workerv1.SuspectUpdate{
-			Kind: kind, Fingerprint: suspect.hash.GetFingerprint(digest), CrashId: c.crashID, RequestId: suspect.requestID,
-			WasStreaming: suspect.hasTokens.Load() && !suspect.isTrial,
-		})
-	}
-	return updates
+	return min(minEndDelay+candidate.crashAge/endDelayDivisor, maxEndDelay)
 }

@@ -25,7 +25,7 @@ func TestCrashIsAttributedToTheRequestInIsolation(t *testing.T) {
 			streams, router := connectStreamTable(t, digest, silentInstance{})
 			var started [3]*testStream
 			for index := range started {
-				started[index] = router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], NeedsIsolation: index > 0})
+				started[index] = router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], Body: []byte{byte(index)}, NeedsIsolation: index > 0})
 			}
 			time.Sleep(crashDelay)
 			streams.abortInstance(digest)
@@ -33,6 +33,79 @@ func TestCrashIsAttributedToTheRequestInIsolation(t *testing.T) {
 			require.Equal(t, isOrdinarySuspected, started[0].end.Load().SuspectedCrashId != 0)
 			require.NotZero(t, started[1].end.Load().SuspectedCrashId)
 			require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, started[2].getErrorCode())
+		})
+	}
+}
+
+func TestCrashHasOneCauseOnlyIfNoOtherBodyIsAsLikely(t *testing.T) {
+	type arrival struct {
+		age                  time.Duration
+		crashCount, crashAge uint32
+		expected             string
+	}
+	for name, arrivals := range map[string][]arrival{
+		"only request":             {{age: time.Minute, expected: "cause"}},
+		"ordinary requests":        {{age: 3 * time.Second, expected: "ambiguous"}, {age: 2 * time.Second, expected: "ambiguous"}},
+		"one new request":          {{age: 3 * time.Second, expected: "ambiguous"}, {expected: "cause"}},
+		"two trials at risk":       {{2 * time.Second, 1, 3000, "ambiguous"}, {2 * time.Second, 1, 2000, "ambiguous"}},
+		"one trial at risk":        {{time.Minute, 0, 0, "cleared"}, {2 * time.Second, 1, 30_000, "cleared"}, {2 * time.Second, 1, 2000, "cause"}},
+		"trial and new request":    {{2 * time.Second, 1, 6000, "ambiguous"}, {expected: "ambiguous"}},
+		"trial repeats its age":    {{6 * time.Second, 1, 6000, "cause"}, {expected: "cleared"}},
+		"trial outlives its crash": {{time.Minute, 0, 0, "ambiguous"}, {9 * time.Second, 1, 2000, "ambiguous"}},
+		"exclusive trial":          {{time.Minute, 3, 0, "cause"}, {2 * time.Second, 2, 2000, "cleared"}},
+	} {
+		bubble.Run(t, func(t *testing.T) {
+			digest, crashAt := core.Digest{1}, time.Now().Add(time.Minute)
+			streams, router := connectStreamTable(t, digest, silentInstance{})
+			var started []*testStream
+			for index, next := range arrivals {
+				time.Sleep(time.Until(crashAt.Add(-next.age)))
+				started = append(started, router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], Body: []byte{byte(index)}, CrashCount: next.crashCount, CrashAgeMilliseconds: next.crashAge}))
+			}
+			time.Sleep(time.Until(crashAt.Add(10 * time.Millisecond)))
+			streams.abortInstance(digest)
+			time.Sleep(time.Second)
+			for index, next := range arrivals {
+				end := started[index].end.Load()
+				require.Equal(t, next.expected != "cleared", end.GetSuspectedCrashId() != 0, "%s: request %d", name, index)
+				require.Equal(t, next.expected == "ambiguous", end.GetIsCrashAmbiguous(), "%s: request %d", name, index)
+			}
+		})
+	}
+}
+
+func TestIsolationLastsBeyondTheAgeOfTheEarlierCrash(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		digest := core.Digest{1}
+		_, router := connectStreamTable(t, digest, silentInstance{})
+		sendSuspect := func() *testStream {
+			started := router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], NeedsIsolation: true, CrashCount: 1, CrashAgeMilliseconds: 2000})
+			time.Sleep(3 * time.Second)
+			return started
+		}
+		require.Nil(t, sendSuspect().end.Load())
+		require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, sendSuspect().getErrorCode())
+		require.Nil(t, sendSuspect().end.Load())
+	})
+}
+
+func TestStoppingWorkerSuspectsNoRequest(t *testing.T) {
+	for _, stop := range []func(*streamTable, core.Digest){
+		(*streamTable).stopInstance,
+		func(streams *streamTable, digest core.Digest) {
+			streams.beginShutdown()
+			streams.abortInstance(digest)
+		},
+	} {
+		bubble.Run(t, func(t *testing.T) {
+			digest := core.Digest{1}
+			streams, router := connectStreamTable(t, digest, silentInstance{})
+			started := router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:]})
+			time.Sleep(time.Second)
+			stop(streams, digest)
+			time.Sleep(time.Second)
+			require.NotZero(t, started.getErrorCode())
+			require.Zero(t, started.end.Load().GetSuspectedCrashId())
 		})
 	}
 }

@@ -239,7 +239,11 @@ func (r *residentRunner) serveInstance(ctx context.Context, version *resident, i
 	r.changed.Notify()
 	defer r.changed.Notify()
 	if err = r.waitUntilDrained(ctx, version, instance); err != nil {
-		r.streams.abortInstance(version.digest)
+		if ctx.Err() == nil {
+			r.streams.abortInstance(version.digest)
+		} else {
+			r.streams.stopInstance(version.digest)
+		}
 		version.updateState(func(state *residentState) {
 			if state.loaded = false; ctx.Err() == nil {
 				state.failure = err

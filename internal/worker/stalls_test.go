@@ -3,6 +3,7 @@ package worker
 import (
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,7 +74,7 @@ func TestIsolationLastsWhileTheEngineIsSilent(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		digest := core.Digest{1}
 		streams, router := connectStreamTable(t, digest, hungInstance{createdAt: time.Now()})
-		router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "ordinary"})
+		router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "ordinary", Body: []byte("ordinary")})
 		router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "guilty", NeedsIsolation: true})
 		time.Sleep(isolationPeriod * 3 / 2)
 		innocent := router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], RequestId: "innocent", NeedsIsolation: true})
@@ -83,5 +84,38 @@ func TestIsolationLastsWhileTheEngineIsSilent(t *testing.T) {
 		recovery := streams.attributeStall(digest, false)
 		require.Equal(t, []string{"guilty"}, listRequestIDs(recovery))
 		require.Equal(t, workerv1.SuspectUpdate_KIND_RECOVERED, recovery.GetUpdates()[0].GetKind())
+	})
+}
+
+func TestStallOfFullEngineHasNoSuspectUntilASlotIsFreeAndIsAHangOnceNoRequestExplainsIt(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		digest := core.Digest{1}
+		streams, router := connectStreamTable(t, digest, hungInstance{createdAt: time.Now()})
+		var kinds []workerv1.SuspectUpdate_Kind
+		streams.slotCount, streams.publishSuspects = 2, func(updates *workerv1.SuspectUpdates) {
+			for _, update := range updates.GetUpdates() {
+				kinds = append(kinds, update.GetKind())
+			}
+		}
+		takeKinds := func(delay time.Duration) (taken []workerv1.SuspectUpdate_Kind) {
+			time.Sleep(delay)
+			streams.mutex.Lock()
+			defer streams.mutex.Unlock()
+			taken, kinds = slices.Compact(kinds), nil
+			return taken
+		}
+		first, second := router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:]}), router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:]})
+		time.Sleep(5 * time.Second)
+		require.Empty(t, streams.attributeStall(digest, true).GetUpdates())
+		require.Empty(t, takeKinds(time.Minute+time.Second))
+
+		stalled, hung := workerv1.SuspectUpdate_KIND_STALLED, workerv1.SuspectUpdate_KIND_HUNG
+		router.client.Cancel(first.streamID)
+		require.Equal(t, []workerv1.SuspectUpdate_Kind{stalled}, takeKinds(100*time.Millisecond))
+		require.Equal(t, []workerv1.SuspectUpdate_Kind{stalled}, takeKinds(time.Minute))
+		router.client.Cancel(second.streamID)
+		require.Equal(t, []workerv1.SuspectUpdate_Kind{stalled, hung}, takeKinds(hangConfirmationDelay+2*core.SuspectRenewalInterval))
+		require.Len(t, streams.attributeStall(digest, false).GetUpdates(), 2)
+		require.Empty(t, takeKinds(time.Minute))
 	})
 }

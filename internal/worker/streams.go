@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/memorybudget"
@@ -24,6 +27,7 @@ type streamKey struct {
 // loadedInstance is an instance that accepts streams.
 type loadedInstance struct {
 	engine.Instance
+	digest      core.Digest
 	streamCount int
 	crashState
 }
@@ -32,7 +36,9 @@ type loadedInstance struct {
 type streamTable struct {
 	slotCount   int
 	publishLoad func(streamCount, preemptibleCount int)
-	memory      *memorybudget.Budget
+	// publishSuspects sends updates, which may be nil, to the site's routers.
+	publishSuspects func(updates *workerv1.SuspectUpdates)
+	memory          *memorybudget.Budget
 	// changed is notified when shutdown begins.
 	changed wakeup.Signal
 	metrics *metrics
@@ -50,14 +56,14 @@ type streamTable struct {
 func newStreamTable(config Config, publishLoad func(int, int), changed wakeup.Signal, metrics *metrics, logger *slog.Logger) *streamTable {
 	return &streamTable{
 		slotCount: config.SlotCount, memory: memorybudget.New(config.RequestMemory), publishLoad: publishLoad, changed: changed, metrics: metrics, logger: logger,
-		instances: map[core.Digest]*loadedInstance{}, open: map[streamKey]*stream{},
+		instances: map[core.Digest]*loadedInstance{}, open: map[streamKey]*stream{}, publishSuspects: func(*workerv1.SuspectUpdates) {},
 	}
 }
 
 func (t *streamTable) addInstance(digest core.Digest, instance engine.Instance) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	added := &loadedInstance{Instance: instance}
+	added := &loadedInstance{Instance: instance, digest: digest}
 	added.monitor, _ = instance.(silenceMonitor)
 	t.instances[digest] = added
 }
@@ -74,13 +80,27 @@ func (t *streamTable) removeIdleInstance(digest core.Digest) bool {
 	return true
 }
 
-// abortInstance removes the instance of digest and fails its streams.
+// abortInstance removes the instance of digest, whose engine has failed, and fails its streams.
 func (t *streamTable) abortInstance(digest core.Digest) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if !t.shuttingDown {
+		t.publishSuspects(t.instances[digest].encodeStall(workerv1.SuspectUpdate_KIND_HUNG))
+	}
+	t.removeInstanceLocked(digest, &workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, ErrorMessage: "the engine stopped", HasCrashed: true})
+}
+
+// stopInstance removes the instance of digest, whose engine has not failed, and returns its streams to their routers.
+func (t *streamTable) stopInstance(digest core.Digest) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeInstanceLocked(digest, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the worker stopped the engine"))
+}
+
+func (t *streamTable) removeInstanceLocked(digest core.Digest, end *workerv1.End) {
 	for _, open := range t.open {
 		if open.instance == t.instances[digest] {
-			t.releaseLocked(open, &workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, ErrorMessage: "the engine stopped", HasCrashed: true})
+			t.releaseLocked(open, proto.CloneOf(end))
 			open.Flush()
 		}
 	}
@@ -96,7 +116,7 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 		duplicate.Flush()
 		return
 	}
-	instance, refusal := t.selectInstanceLocked(request)
+	instance, refusal := t.selectInstanceLocked(request, candidate)
 	var memory memorybudget.Reservation
 	if refusal == nil {
 		memory, refusal = t.reserveLocked(request)
@@ -112,9 +132,7 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 	if core.Priority(request.Priority) == core.PriorityLow {
 		started.preemptibleElement = t.addPreemptibleLocked(started, request)
 	}
-	if request.NeedsIsolation {
-		instance.isolated = candidate
-	}
+	instance.addTrial(candidate)
 	t.open[key] = started
 	instance.streamCount++
 	t.publishLoadLocked()
@@ -122,7 +140,7 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 }
 
 // selectInstanceLocked returns the instance for request, or the refusal.
-func (t *streamTable) selectInstanceLocked(request *workerv1.Request) (*loadedInstance, *workerv1.End) {
+func (t *streamTable) selectInstanceLocked(request *workerv1.Request, candidate *crashCandidate) (*loadedInstance, *workerv1.End) {
 	digest, err := core.DigestFromBytes(request.Digest)
 	switch instance := t.instances[digest]; {
 	case err != nil || request.Epoch == 0:
@@ -134,7 +152,7 @@ func (t *streamTable) selectInstanceLocked(request *workerv1.Request) (*loadedIn
 			fmt.Sprintf("digest %s of epoch %d is not loaded", digest.Short(), request.Epoch))
 	case !t.hasSlotLocked(request):
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, fmt.Sprintf("all %d slots are in use", t.slotCount))
-	case request.NeedsIsolation && instance.isIsolating():
+	case request.NeedsIsolation && !instance.canIsolate(candidate):
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, "another request is in isolation")
 	default:
 		return instance, nil
@@ -165,8 +183,10 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 	if t.open[released.streamKey] != released {
 		return false
 	}
-	if end.GetHasCrashed() {
-		t.attributeCrashLocked(released, end)
+	var endDelay time.Duration
+	// The signal that stops a worker often reaches its engines too.
+	if end.GetHasCrashed() && !t.shuttingDown {
+		endDelay = t.attributeCrashLocked(released, end)
 	}
 	released.instance.recordRequestEnd(released.candidate, end == nil)
 	delete(t.open, released.streamKey)
@@ -178,8 +198,17 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 	released.cancel()
 	t.publishLoadLocked()
 	t.metrics.countStream(end)
-	if end != nil {
+	switch {
+	case endDelay > 0:
+		time.AfterFunc(endDelay, func() {
+			released.session.SendEnd(released.streamID, end)
+			released.Flush()
+		})
+	case end != nil:
 		released.session.SendEnd(released.streamID, end)
+	case released.instance.isSaturated:
+		// The client's retry must not precede the stall's suspects.
+		t.publishSuspects(t.reviewStallLocked(released.instance))
 	}
 	return true
 }
@@ -235,7 +264,7 @@ type stream struct {
 func (s *stream) WriteOutput(output openaiwire.Output) {
 	s.session.SendOutput(s.streamID, output)
 	if tokenCount := output.CountNewTokens(); tokenCount > 0 {
-		s.candidate.hasTokens.Store(true)
+		s.candidate.tokenCount.Add(int64(tokenCount))
 		s.table.metrics.tokens.Add(float64(tokenCount))
 	}
 }

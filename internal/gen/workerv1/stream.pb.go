@@ -161,17 +161,19 @@ const (
 	SuspectUpdate_KIND_UNSPECIFIED SuspectUpdate_Kind = 0
 	// The request may have caused the crash with crash_id.
 	SuspectUpdate_KIND_CRASHED SuspectUpdate_Kind = 1
-	// A router has sent the request to another engine.
+	// A router has sent the request to another engine. It repeats this while the attempt runs.
 	SuspectUpdate_KIND_TRIAL_STARTED SuspectUpdate_Kind = 2
 	// That attempt ended without a verdict.
 	SuspectUpdate_KIND_TRIAL_ENDED SuspectUpdate_Kind = 3
 	// An engine has served the request.
 	SuspectUpdate_KIND_CLEARED SuspectUpdate_Kind = 4
-	// The request may have hung an engine, which counts as the crash with crash_id. Only a worker
-	// originates this kind and the next, and the routers of its site pass them to the other sites.
+	// An engine that has the request is silent. Its worker repeats this while the stall with crash_id
+	// lasts. The routers of its site pass this kind and the next two to the other sites.
 	SuspectUpdate_KIND_STALLED SuspectUpdate_Kind = 5
-	// That engine has produced output again, so its stall does not count.
+	// The stall or crash with crash_id does not count, whatever later updates say.
 	SuspectUpdate_KIND_RECOVERED SuspectUpdate_Kind = 6
+	// The stall with crash_id is a hang, and counts as a crash.
+	SuspectUpdate_KIND_HUNG SuspectUpdate_Kind = 7
 )
 
 // Enum value maps for SuspectUpdate_Kind.
@@ -184,6 +186,7 @@ var (
 		4: "KIND_CLEARED",
 		5: "KIND_STALLED",
 		6: "KIND_RECOVERED",
+		7: "KIND_HUNG",
 	}
 	SuspectUpdate_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -193,6 +196,7 @@ var (
 		"KIND_CLEARED":       4,
 		"KIND_STALLED":       5,
 		"KIND_RECOVERED":     6,
+		"KIND_HUNG":          7,
 	}
 )
 
@@ -262,8 +266,11 @@ type Request struct {
 	Checkpoint []byte `protobuf:"bytes,20,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The hash of the end user's ID, or 0 if the request has none.
 	ClientHash uint64 `protobuf:"fixed64,21,opt,name=client_hash,json=clientHash,proto3" json:"client_hash,omitempty"`
-	// The request may have crashed an engine. A worker starts one such request at a time.
+	// The request may have crashed an engine. A worker refuses it if a crash could be another suspect's too.
 	NeedsIsolation bool `protobuf:"varint,22,opt,name=needs_isolation,json=needsIsolation,proto3" json:"needs_isolation,omitempty"`
+	// The crashes and stalls that count against the body, and the age of its attempt at the latest.
+	CrashCount           uint32 `protobuf:"varint,24,opt,name=crash_count,json=crashCount,proto3" json:"crash_count,omitempty"`
+	CrashAgeMilliseconds uint32 `protobuf:"varint,25,opt,name=crash_age_milliseconds,json=crashAgeMilliseconds,proto3" json:"crash_age_milliseconds,omitempty"`
 	// Between routers only: another attempt still serves the stream, so a draining worker must not take it.
 	IsMigration bool `protobuf:"varint,30,opt,name=is_migration,json=isMigration,proto3" json:"is_migration,omitempty"`
 	// The API key's core.Priority. A worker ends a stream of low priority to start any other.
@@ -457,6 +464,20 @@ func (x *Request) GetNeedsIsolation() bool {
 	return false
 }
 
+func (x *Request) GetCrashCount() uint32 {
+	if x != nil {
+		return x.CrashCount
+	}
+	return 0
+}
+
+func (x *Request) GetCrashAgeMilliseconds() uint32 {
+	if x != nil {
+		return x.CrashAgeMilliseconds
+	}
+	return 0
+}
+
 func (x *Request) GetIsMigration() bool {
 	if x != nil {
 		return x.IsMigration
@@ -590,8 +611,12 @@ type End struct {
 	HasCrashed bool `protobuf:"varint,9,opt,name=has_crashed,json=hasCrashed,proto3" json:"has_crashed,omitempty"`
 	// Identifies that crash if this request may have caused it, and is otherwise 0.
 	SuspectedCrashId uint64 `protobuf:"fixed64,10,opt,name=suspected_crash_id,json=suspectedCrashId,proto3" json:"suspected_crash_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With suspected_crash_id: another body is as likely a cause.
+	IsCrashAmbiguous bool `protobuf:"varint,11,opt,name=is_crash_ambiguous,json=isCrashAmbiguous,proto3" json:"is_crash_ambiguous,omitempty"`
+	// With suspected_crash_id: the age of the attempt when the engine failed.
+	CrashAgeMilliseconds uint32 `protobuf:"varint,12,opt,name=crash_age_milliseconds,json=crashAgeMilliseconds,proto3" json:"crash_age_milliseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *End) Reset() {
@@ -694,6 +719,20 @@ func (x *End) GetSuspectedCrashId() uint64 {
 	return 0
 }
 
+func (x *End) GetIsCrashAmbiguous() bool {
+	if x != nil {
+		return x.IsCrashAmbiguous
+	}
+	return false
+}
+
+func (x *End) GetCrashAgeMilliseconds() uint32 {
+	if x != nil {
+		return x.CrashAgeMilliseconds
+	}
+	return 0
+}
+
 // SuspectUpdates tells routers about requests that may crash engines. Workers
 // relay it between the routers of their site.
 type SuspectUpdates struct {
@@ -750,8 +789,13 @@ type SuspectUpdate struct {
 	// The time since the crash, so that passing a record on does not prolong it.
 	AgeSeconds uint32 `protobuf:"varint,4,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	RequestId  string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// With KIND_STALLED: the request had tokens and was not on trial, so it is no evidence for a second crash.
-	WasStreaming  bool `protobuf:"varint,6,opt,name=was_streaming,json=wasStreaming,proto3" json:"was_streaming,omitempty"`
+	// With KIND_STALLED and KIND_HUNG: the request had tokens and was not on trial, so it is no evidence for a second crash.
+	WasStreaming bool `protobuf:"varint,6,opt,name=was_streaming,json=wasStreaming,proto3" json:"was_streaming,omitempty"`
+	// As End.is_crash_ambiguous and End.crash_age_milliseconds.
+	IsCrashAmbiguous     bool   `protobuf:"varint,7,opt,name=is_crash_ambiguous,json=isCrashAmbiguous,proto3" json:"is_crash_ambiguous,omitempty"`
+	CrashAgeMilliseconds uint32 `protobuf:"varint,8,opt,name=crash_age_milliseconds,json=crashAgeMilliseconds,proto3" json:"crash_age_milliseconds,omitempty"`
+	// With KIND_TRIAL_STARTED: of the copies that claim a trial at the same time, the lowest runs. A running one has 0.
+	ClaimId       uint64 `protobuf:"fixed64,9,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,11 +872,32 @@ func (x *SuspectUpdate) GetWasStreaming() bool {
 	return false
 }
 
+func (x *SuspectUpdate) GetIsCrashAmbiguous() bool {
+	if x != nil {
+		return x.IsCrashAmbiguous
+	}
+	return false
+}
+
+func (x *SuspectUpdate) GetCrashAgeMilliseconds() uint32 {
+	if x != nil {
+		return x.CrashAgeMilliseconds
+	}
+	return 0
+}
+
+func (x *SuspectUpdate) GetClaimId() uint64 {
+	if x != nil {
+		return x.ClaimId
+	}
+	return 0
+}
+
 var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\x8e\a\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xe5\a\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -866,7 +931,10 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"checkpoint\x12\x1f\n" +
 	"\vclient_hash\x18\x15 \x01(\x06R\n" +
 	"clientHash\x12'\n" +
-	"\x0fneeds_isolation\x18\x16 \x01(\bR\x0eneedsIsolation\x12!\n" +
+	"\x0fneeds_isolation\x18\x16 \x01(\bR\x0eneedsIsolation\x12\x1f\n" +
+	"\vcrash_count\x18\x18 \x01(\rR\n" +
+	"crashCount\x124\n" +
+	"\x16crash_age_milliseconds\x18\x19 \x01(\rR\x14crashAgeMilliseconds\x12!\n" +
 	"\fis_migration\x18\x1e \x01(\bR\visMigration\x12\x1a\n" +
 	"\bpriority\x18Z \x01(\x11R\bpriority\x12\x19\n" +
 	"\bkey_hash\x18[ \x01(\x06R\akeyHash\x12*\n" +
@@ -877,7 +945,7 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
-	"\x06worker\x18\x05 \x01(\tR\x06worker\"\x99\x03\n" +
+	"\x06worker\x18\x05 \x01(\tR\x06worker\"\xfd\x03\n" +
 	"\x03End\x12#\n" +
 	"\rfinish_reason\x18\x01 \x01(\tR\ffinishReason\x12,\n" +
 	"\x12prompt_token_count\x18\x02 \x01(\rR\x10promptTokenCount\x12,\n" +
@@ -891,9 +959,11 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\vhas_crashed\x18\t \x01(\bR\n" +
 	"hasCrashed\x12,\n" +
 	"\x12suspected_crash_id\x18\n" +
-	" \x01(\x06R\x10suspectedCrashId\"L\n" +
+	" \x01(\x06R\x10suspectedCrashId\x12,\n" +
+	"\x12is_crash_ambiguous\x18\v \x01(\bR\x10isCrashAmbiguous\x124\n" +
+	"\x16crash_age_milliseconds\x18\f \x01(\rR\x14crashAgeMilliseconds\"L\n" +
 	"\x0eSuspectUpdates\x12:\n" +
-	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\x83\x03\n" +
+	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\x91\x04\n" +
 	"\rSuspectUpdate\x129\n" +
 	"\x04kind\x18\x01 \x01(\x0e2%.gulmora.worker.v1.SuspectUpdate.KindR\x04kind\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x19\n" +
@@ -902,7 +972,10 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"ageSeconds\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12#\n" +
-	"\rwas_streaming\x18\x06 \x01(\bR\fwasStreaming\"\x94\x01\n" +
+	"\rwas_streaming\x18\x06 \x01(\bR\fwasStreaming\x12,\n" +
+	"\x12is_crash_ambiguous\x18\a \x01(\bR\x10isCrashAmbiguous\x124\n" +
+	"\x16crash_age_milliseconds\x18\b \x01(\rR\x14crashAgeMilliseconds\x12\x19\n" +
+	"\bclaim_id\x18\t \x01(\x06R\aclaimId\"\xa3\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_CRASHED\x10\x01\x12\x16\n" +
@@ -910,7 +983,8 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x10KIND_TRIAL_ENDED\x10\x03\x12\x10\n" +
 	"\fKIND_CLEARED\x10\x04\x12\x10\n" +
 	"\fKIND_STALLED\x10\x05\x12\x12\n" +
-	"\x0eKIND_RECOVERED\x10\x06*\x8e\x01\n" +
+	"\x0eKIND_RECOVERED\x10\x06\x12\r\n" +
+	"\tKIND_HUNG\x10\a*\x8e\x01\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\x14ENDPOINT_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19ENDPOINT_CHAT_COMPLETIONS\x10\x01\x12\x18\n" +

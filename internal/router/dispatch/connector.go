@@ -105,9 +105,9 @@ func (c *connector) runLink(ctx context.Context, key linkKey, conn net.Conn) err
 }
 
 // newReceiver also sends the link's first update of suspects, which informs a
-// router that has restarted, and subscribes to a worker's relay.
+// router that has restarted or was cut off, and subscribes to a worker's relay.
 func (c *connector) newReceiver(member core.Member, client link) receiver {
-	client.SendSuspects(&workerv1.SuspectUpdates{Updates: c.suspects.ListQuarantined(time.Now())})
+	client.SendSuspects(&workerv1.SuspectUpdates{Updates: append(c.suspects.ListRetractions(), c.suspects.ListQuarantined(time.Now())...)})
 	return receiver{services: c.services, flusher: c.flusher, upstream: newUpstream(member, client, c.config.SilenceMargin)}
 }
 

@@ -103,9 +103,11 @@
 //
 //   - A crash makes each open request a suspect, unless the same body has recently succeeded.
 //   - A stall's suspects are the requests that preceded the unanswered probe, including those whose
-//     clients have disconnected. No other copy of them starts for 10 s.
-//   - An answer clears a suspect, as do suspect.ClearingTokenCount tokens after a resumption.
-//   - Suspects that arrived within 1 s of the crash and had no token are the likeliest cause. They start
-//     on an engine one at a time, each after the previous one's first token or after 1 s, and a
-//     crash in that period counts against that request alone. trialWaitTimeout bounds their wait.
+//     clients have disconnected. No other copy of them starts for 10 s, nor while two engines are stalled.
+//   - A copy without tokens claims its trial a round trip before it starts, so that concurrent claims choose one.
+//   - An answer clears a suspect, as do suspect.ClearingTokenCount tokens after a resumption,
+//     and the quarantine of another suspect of its crash.
+//   - A suspect waits for isolation, youngest first: for an engine on which no other suspect would reach the age of its own crash
+//     at the same time. Streams resume at once after their first crash. trialWaitTimeout bounds all waits.
+//   - The worker tells whether a crash has one likely cause. Otherwise it quarantines no request, and its suspects wait longer for isolation.
 package dispatch

@@ -82,7 +82,7 @@ func (m *monitor) sweepStreams(now time.Time) {
 	for _, stream := range m.streams.listElements() {
 		stream.mutex.Lock()
 		if stream.state != stateDone {
-			stream.trial.RecordProgress(stream.getProgress(now))
+			stream.trial.Renew(stream.getProgress(now))
 			m.checkTimeouts(stream, desired, now)
 		}
 		if isStalled(stream) {

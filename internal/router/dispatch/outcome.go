@@ -5,7 +5,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
-	"github.com/gulmora/gulmora/internal/router/suspect"
 	"github.com/gulmora/gulmora/internal/traffic"
 )
 
@@ -52,16 +51,15 @@ func (s *Stream) handleEnd(end *workerv1.End) {
 
 // handleCrash applies the End of an attempt on source whose engine has died.
 func (s *Stream) handleCrash(source *upstream, end *workerv1.End, hadTokens bool) {
-	crash := suspect.Crash{ID: end.GetSuspectedCrashId(), HadTokens: hadTokens, AttemptAge: time.Since(s.lastProgressAt)}
-	if crash.ID != 0 && s.isFromPeer {
+	if end.GetSuspectedCrashId() != 0 && s.isFromPeer {
 		s.finish(Result{Failure: newEngineFailure(end), End: end})
 		return
 	}
-	crashCount := s.trial.RecordCrash(s.getProgress(time.Now()), crash)
+	evidence := s.trial.RecordCrash(s.getProgress(time.Now()), end, hadTokens)
 	switch {
-	case crashCount > 1:
+	case evidence.IsQuarantined:
 		s.failAfterAnnouncement(newQuarantineFailure(s.trial.GetFingerprint(s.getDigest())))
-	case crashCount > 0 && s.response.phase == phaseUnresumable:
+	case evidence.CrashCount > 0 && s.response.phase == phaseUnresumable:
 		s.failAfterAnnouncement(newUnresumableFailure(s.response.tokenCount))
 	default:
 		s.retryAfterFailure(source, retryEngineCrashed, true)

@@ -240,7 +240,8 @@ func (r *workerReceiver) HandleSuspects(updates *workerv1.SuspectUpdates) {
 }
 
 func isFromWorker(update *workerv1.SuspectUpdate) bool {
-	return update.GetKind() == workerv1.SuspectUpdate_KIND_STALLED || update.GetKind() == workerv1.SuspectUpdate_KIND_RECOVERED
+	kind := update.GetKind()
+	return kind == workerv1.SuspectUpdate_KIND_STALLED || kind == workerv1.SuspectUpdate_KIND_RECOVERED || kind == workerv1.SuspectUpdate_KIND_HUNG
 }
 
 // peerReceiver is the streamlink.Receiver of a peer's link.

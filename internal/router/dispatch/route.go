@@ -27,6 +27,8 @@ type retryState struct {
 	excluded        []*upstream
 	hasFailedAtPeer bool
 	peerRefusedAt   time.Time
+	// isolationEndsAt is when a suspect stops waiting for isolation.
+	isolationEndsAt time.Time
 	// avoidsDraining means that the stream was evicted from a draining worker.
 	avoidsDraining bool
 	// isPeerMigration and ingressWait are the is_migration and queued_milliseconds of a peer's request.
@@ -131,7 +133,10 @@ func (s *Stream) checkSuspicion(now time.Time) (mayRun bool) {
 		return true
 	}
 	verdict := s.trial.Admit(s.getProgress(now))
-	s.request.NeedsIsolation = s.trial.NeedsIsolation()
+	evidence := s.trial.GetEvidence(now)
+	s.request.CrashCount, s.request.CrashAgeMilliseconds = uint32(evidence.CrashCount), uint32(evidence.CrashAge.Milliseconds())
+	s.retry.isolationEndsAt = now.Add(evidence.GetIsolationTimeout(s.response.isPinned()) - s.retry.budget.GetWaitDuration(now))
+	s.request.NeedsIsolation = now.Before(s.retry.isolationEndsAt)
 	if verdict != suspect.Unsuspected {
 		s.retry.budget.RaiseTimeout(now, trialWaitTimeout)
 	}
@@ -164,7 +169,15 @@ func (s *Stream) getSlotQueue() waitqueue.Key {
 }
 
 func (s *Stream) getQueuePosition(key waitqueue.Key) waitqueue.Position {
-	return waitqueue.Position{Key: key, StartedAt: s.retry.budget.GetStartTime().Add(-s.retry.ingressWait), Deadline: s.retry.budget.GetDeadline()}
+	position := waitqueue.Position{Key: key, StartedAt: s.retry.budget.GetStartTime().Add(-s.retry.ingressWait), Deadline: s.retry.budget.GetDeadline()}
+	if endsAt := s.retry.isolationEndsAt; key.Reason == waitqueue.Isolation && !s.isFromPeer && endsAt.Before(position.Deadline) {
+		// The youngest request at a crash, which is its likeliest cause, waits longest and goes first.
+		position.StartedAt, position.Deadline = position.StartedAt.Add(time.Duration(s.request.GetCrashAgeMilliseconds())*time.Millisecond), endsAt
+	}
+	if endsAt := s.trial.GetClaimEnd(); !endsAt.IsZero() {
+		position.Deadline = endsAt
+	}
+	return position
 }
 
 // waitInQueue fails the stream instead if its budget has expired or the queue refuses it.
@@ -252,7 +265,9 @@ func (s *Stream) sendRequest(assigned *attempt, reserve []openaiwire.Output, isM
 		}
 	}
 	request.IsMigration, request.OnlyIfResumable, request.QueuedMilliseconds = isMigration, assigned.onlyIfResumable, 0
-	request.NeedsIsolation = request.NeedsIsolation && !isMigration
+	if isMigration {
+		request.NeedsIsolation, request.CrashCount = false, 0
+	}
 	if assigned.isTransfer {
 		request.QueuedMilliseconds = uint32(time.Since(s.retry.budget.GetStartTime()).Milliseconds())
 	}

@@ -41,6 +41,8 @@ type scheduler struct {
 	peers        peerPool
 	queue        *waitqueue.Queue[*Stream]
 	lastStreamID streamlink.StreamID
+	// routerCount is the routers in the registry of desired.
+	routerCount int
 	// isDrainingStreams means that the latest listDrainSources found streams of this router.
 	isDrainingStreams bool
 }
@@ -70,6 +72,7 @@ func (s *scheduler) applyDesiredState(desired *controlv1.DesiredState) {
 		update = proto.CloneOf(desired)
 		update.Registry = nil
 	} else {
+		s.routerCount = len(controlapi.ListMembers(desired.GetRegistry(), core.RoleRouter))
 		s.peers.linksChanged.Notify()
 	}
 	if s.desired.GetEpoch() != 0 && s.desired.GetEpoch() != desired.GetEpoch() {
@@ -316,8 +319,9 @@ func (s *scheduler) sendSuspectsToPeers(updates *workerv1.SuspectUpdates) {
 	}
 }
 
-// sendSuspectUpdate sends update to all other routers.
-func (s *scheduler) sendSuspectUpdate(update *workerv1.SuspectUpdate) {
+// sendSuspectUpdate is a suspect.Publisher.
+func (s *scheduler) sendSuspectUpdate(update *workerv1.SuspectUpdate) (roundTrip time.Duration) {
+	roundTrip = s.getLongestRoundTrip() + announcementMargin
 	updates := &workerv1.SuspectUpdates{Updates: []*workerv1.SuspectUpdate{update}}
 	s.sendSuspectsToPeers(updates)
 	s.mutex.Lock()
@@ -329,6 +333,10 @@ func (s *scheduler) sendSuspectUpdate(update *workerv1.SuspectUpdate) {
 			connected.client.SendSuspects(updates)
 		}
 	}
+	if s.routerCount <= 1 {
+		return 0
+	}
+	return roundTrip
 }
 
 // callWithLock returns the result of call, which runs with the scheduler's mutex held.

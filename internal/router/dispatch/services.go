@@ -43,7 +43,7 @@ type services struct {
 	// isSaturated reports whether the router's processors are short, so that a latency includes its own delay.
 	isSaturated func() bool
 	// publishSuspect is scheduler.sendSuspectUpdate. One value saves each request an allocation.
-	publishSuspect func(*workerv1.SuspectUpdate)
+	publishSuspect suspect.Publisher
 	// streams has each Stream from its start until it is done.
 	streams    lockedSet[*Stream]
 	isStopping atomic.Bool
@@ -63,7 +63,9 @@ func newServices(config Config, site core.SiteName, lease Lease, logger *slog.Lo
 
 func (s *services) applySuspects(updates *workerv1.SuspectUpdates) {
 	for _, update := range updates.GetUpdates() {
-		s.suspects.Apply(update, time.Now())
+		if retraction := s.suspects.Apply(update, time.Now()); retraction != nil {
+			s.publishSuspect(retraction)
+		}
 	}
 }
 

@@ -173,6 +173,41 @@ func TestSuspectRunsOneCopyAtATimeUntilItIsCleared(t *testing.T) {
 	})
 }
 
+func TestCopyDoesNotJoinALongTrial(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.addWorker(4, digest1)
+		f.addWorker(4, digest1)
+		f.startRequest(&workerv1.Request{Body: []byte("crash")})
+		f.receiveAttempt(0).crashEngine(1)
+		f.receiveAttempt(0)
+		second := f.startRequest(&workerv1.Request{Body: []byte("crash")})
+		f.requireNoAttempt(trialWaitTimeout + expiryInterval)
+		second.requireReceived("no_capacity")
+	})
+}
+
+func TestSuspectOfAmbiguousCrashesIsServedAndStopsWaitingForIsolation(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addWorker(4, digest1)
+		f.addWorker(4, digest1)
+		client := f.startRequest(&workerv1.Request{})
+		current := f.receiveAttempt(0)
+		for index, expectedWait := range []time.Duration{14 * time.Second, 25 * time.Second} {
+			current.sendEnd(&workerv1.End{
+				ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, HasCrashed: true, SuspectedCrashId: uint64(index + 1), IsCrashAmbiguous: true, CrashAgeMilliseconds: 3000,
+			})
+			crashedAt := time.Now()
+			for current = f.receiveAttempt(time.Second); current.request.NeedsIsolation; current = f.receiveAttempt(time.Second) {
+				current.sendEnd(&workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY})
+			}
+			require.InDelta(t, expectedWait, time.Since(crashedAt), float64(2*isolationRetryInterval))
+			require.EqualValues(t, index+1, current.request.CrashCount)
+		}
+		current.finish()
+		client.requireReceived("epoch1 ok")
+	})
+}
+
 func TestOnlyASuspectOfTwoCrashesIsQuarantinedAndOnlyForItsVersion(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		for _, digest := range []core.Digest{digest1, digest1, digest1, digest2} {

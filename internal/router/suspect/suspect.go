@@ -2,14 +2,17 @@
 // request costs the fleet at most two. It has no I/O and reads no clock.
 //
 // A request that was open during one crash is a suspect. All routers together then
-// run one copy of it at a time, its trial. An engine's answer clears it, and a
-// second crash quarantines it. Each router has a Table, and applies the updates of all routers.
+// run one copy of it at a time, its trial. An engine's answer clears it, and a further crash
+// that has no other likely cause quarantines it. Each router has a Table, and applies the updates of all routers.
 //
-// A stall counts as a crash until its engine recovers, because a long prefill also causes one.
+// A stall only delays copies of its requests, because a long prefill also causes one. It expires unless its
+// worker renews it, or confirms it as a hang. A crash that no longer counts leaves a tombstone,
+// so that a router that has missed the news cannot restore it.
 package suspect
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +29,8 @@ const (
 	RecordLifetime = 24 * time.Hour
 	// trialLifetime ends the trial of a router that has failed. It exceeds the time in which a worker detects a stall.
 	trialLifetime = 10 * time.Second
+	// stallLifetime ends the stall of a worker that has failed.
+	stallLifetime = 10 * time.Second
 	recordLimit   = 1 << 14
 	successLimit  = 1 << 12
 )
@@ -44,23 +49,17 @@ const (
 	Unsuspected Verdict = iota
 	// TrialGranted means that the caller now runs the request's trial.
 	TrialGranted
-	// TrialPending means that the request must wait for the end of another copy's trial.
+	// TrialPending means that the request must wait for the end of another copy's trial or stall.
 	TrialPending
 	// Quarantined requests are refused.
 	Quarantined
 )
 
-type record struct {
-	// crashIDs[1] is 0 until the request is quarantined, and never equals crashIDs[0].
-	crashIDs               [2]uint64
-	expiresAt, trialEndsAt time.Time
-	// isStalled means that the trial is a copy on the engine that crashIDs[0] has stalled.
-	isStalled    bool
-	requestID    string
-	refusalCount uint64
+// tombstone identifies a crash or a stall that does not count against a request.
+type tombstone struct {
+	request Fingerprint
+	crashID uint64
 }
-
-func (r *record) isQuarantined() bool { return r.crashIDs[1] != 0 }
 
 // Table is safe for concurrent use.
 type Table struct {
@@ -69,17 +68,25 @@ type Table struct {
 
 	mutex   sync.Mutex
 	records *simplelru.LRU[Fingerprint, *record]
+	// A value of tombstones is true if that crash was part of a quarantine, which other routers may still hold.
+	tombstones *simplelru.LRU[tombstone, bool]
 }
 
 // NewTable returns an empty Table.
 func NewTable() *Table {
 	records, _ := simplelru.NewLRU[Fingerprint, *record](recordLimit, nil) // Only a size below 1 is an error.
-	return &Table{records: records}
+	tombstones, _ := simplelru.NewLRU[tombstone, bool](recordLimit, nil)
+	return &Table{records: records, tombstones: tombstones}
 }
 
 func (t *Table) findRecordLocked(request Fingerprint, now time.Time) *record {
 	found, isFound := t.records.Get(request)
-	if !isFound || now.After(found.expiresAt) {
+	if !isFound {
+		return nil
+	}
+	found.failures = slices.DeleteFunc(found.failures, func(listed failure) bool { return now.After(listed.expiresAt) })
+	if len(found.failures) == 0 {
+		t.records.Remove(request)
 		return nil
 	}
 	return found
@@ -96,7 +103,7 @@ func (t *Table) Admit(request Fingerprint, holdsTrial bool, now time.Time) Verdi
 	case found.isQuarantined():
 		found.refusalCount++
 		return Quarantined
-	case !holdsTrial && now.Before(found.trialEndsAt):
+	case found.awaitsConfirmation(), !holdsTrial && now.Before(found.trialEndsAt):
 		return TrialPending
 	default:
 		found.trialEndsAt, found.isStalled = now.Add(trialLifetime), false
@@ -104,18 +111,32 @@ func (t *Table) Admit(request Fingerprint, holdsTrial bool, now time.Time) Verdi
 	}
 }
 
-// CountCrashes returns 0 for an unsuspected request, 1 for a suspect and 2 for a quarantined one.
-func (t *Table) CountCrashes(request Fingerprint, now time.Time) int {
+// hasLowerClaim reports whether another copy of request runs its trial instead of the copy with claimID.
+func (t *Table) hasLowerClaim(request Fingerprint, claimID uint64, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch found := t.findRecordLocked(request, now); {
-	case found == nil:
-		return 0
-	case found.crashIDs[1] == 0:
-		return 1
-	default:
-		return 2
+	found := t.findRecordLocked(request, now)
+	return found != nil && found.lowestClaimID < claimID
+}
+
+// Evidence summarizes what counts against a request. The zero value is that of an unsuspected one.
+type Evidence struct {
+	// CrashCount includes stalls.
+	CrashCount int
+	// CrashAge is the age of the request's attempt at the latest crash.
+	CrashAge      time.Duration
+	IsQuarantined bool
+}
+
+// GetEvidence returns what counts against request.
+func (t *Table) GetEvidence(request Fingerprint, now time.Time) Evidence {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	found := t.findRecordLocked(request, now)
+	if found == nil {
+		return Evidence{}
 	}
+	return Evidence{CrashCount: len(found.failures), CrashAge: found.failures[len(found.failures)-1].attemptAge, IsQuarantined: found.isQuarantined()}
 }
 
 // RecordSuccess notes that one engine served all of request.
@@ -129,65 +150,119 @@ func (t *Table) HasSucceeded(request Fingerprint) bool {
 	return t.successes[request%successLimit].Load() == uint64(request)
 }
 
-// Apply records an observation of any node. A repeated update has no further effect.
-func (t *Table) Apply(update *workerv1.SuspectUpdate, now time.Time) {
+// Apply records an observation of any node. A repeated update has no further effect, except that it renews
+// a stall or a trial. If update is a crash that no longer counts, Apply returns the answer for its sender.
+func (t *Table) Apply(update *workerv1.SuspectUpdate, now time.Time) (retraction *workerv1.SuspectUpdate) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	request, kind := Fingerprint(update.GetFingerprint()), update.GetKind()
+	isStall := kind == workerv1.SuspectUpdate_KIND_STALLED || kind == workerv1.SuspectUpdate_KIND_HUNG
+	key := tombstone{request, update.GetCrashId()}
 	switch found := t.findRecordLocked(request, now); {
-	case kind == workerv1.SuspectUpdate_KIND_CRASHED, kind == workerv1.SuspectUpdate_KIND_STALLED && !t.HasSucceeded(request):
-		t.recordCrashLocked(found, update, now)
+	case kind == workerv1.SuspectUpdate_KIND_CRASHED && t.tombstones.Contains(key):
+		return key.encodeRetraction()
+	case kind == workerv1.SuspectUpdate_KIND_CRASHED, isStall && !t.HasSucceeded(request) && !t.tombstones.Contains(key):
+		t.recordFailureLocked(found, update, now)
+	case kind == workerv1.SuspectUpdate_KIND_RECOVERED:
+		t.retractLocked(key, found)
 	case found == nil:
 	case kind == workerv1.SuspectUpdate_KIND_TRIAL_STARTED:
-		found.trialEndsAt, found.isStalled = now.Add(trialLifetime), false
+		found.recordClaim(update.GetClaimId(), now)
 	case kind == workerv1.SuspectUpdate_KIND_TRIAL_ENDED:
-		found.trialEndsAt = time.Time{}
+		found.trialEndsAt, found.claimedAt = time.Time{}, time.Time{}
 	case kind == workerv1.SuspectUpdate_KIND_CLEARED:
-		t.records.Remove(request)
-	case kind == workerv1.SuspectUpdate_KIND_RECOVERED:
-		t.retractCrashLocked(request, found, update.GetCrashId())
+		t.clearLocked(request, found)
 	}
+	return nil
 }
 
-// recordCrashLocked requires that found is the record for update, or nil.
-func (t *Table) recordCrashLocked(found *record, update *workerv1.SuspectUpdate, now time.Time) {
-	isStall := update.GetKind() == workerv1.SuspectUpdate_KIND_STALLED
-	expiresAt := now.Add(RecordLifetime - time.Duration(update.GetAgeSeconds())*time.Second)
-	switch {
-	case found == nil:
-		added := &record{crashIDs: [2]uint64{update.GetCrashId()}, expiresAt: expiresAt, isStalled: isStall, requestID: update.GetRequestId()}
-		if isStall {
+// recordFailureLocked requires that found is the record for update, or nil.
+func (t *Table) recordFailureLocked(found *record, update *workerv1.SuspectUpdate, now time.Time) {
+	isCrash, isFirst := update.GetKind() == workerv1.SuspectUpdate_KIND_CRASHED, found == nil
+	if isFirst {
+		found = &record{isStalled: !isCrash, requestID: update.GetRequestId()}
+		if !isCrash {
 			// A client that times out early may have sent another copy, whose engine's stall is not detected yet.
-			added.trialEndsAt = now.Add(trialLifetime)
+			found.trialEndsAt = now.Add(trialLifetime)
 		}
-		t.records.Add(Fingerprint(update.GetFingerprint()), added)
-	case update.GetCrashId() != found.crashIDs[0]:
-		if !found.isQuarantined() && !update.GetWasStreaming() {
-			found.crashIDs[1], found.expiresAt = update.GetCrashId(), expiresAt
-		}
-	case found.isStalled && !isStall:
+		t.records.Add(Fingerprint(update.GetFingerprint()), found)
+	}
+	known := found.findFailure(update.GetCrashId())
+	if found.isQuarantined() || known == nil && !isFirst && update.GetWasStreaming() {
+		return
+	}
+	if known == nil {
+		found.failures = append(found.failures, failure{crashID: update.GetCrashId(), isAmbiguous: true, attemptAge: time.Duration(update.GetCrashAgeMilliseconds()) * time.Millisecond})
+		known = &found.failures[len(found.failures)-1]
+	}
+	known.isAmbiguous = known.isAmbiguous && update.GetIsCrashAmbiguous()
+	switch {
+	case known.isConfirmed:
+	case update.GetKind() == workerv1.SuspectUpdate_KIND_STALLED:
+		known.expiresAt = now.Add(stallLifetime)
+	default:
+		found.confirmFailure(known, now.Add(RecordLifetime-time.Duration(update.GetAgeSeconds())*time.Second))
+	}
+	if isCrash && found.isStalled && known == &found.failures[0] {
 		// The stalled engine was restarted, and its streams must resume now.
 		found.trialEndsAt, found.isStalled = time.Time{}, false
 	}
-}
-
-func (t *Table) retractCrashLocked(request Fingerprint, found *record, crashID uint64) {
-	switch crashID {
-	case found.crashIDs[0]:
-		found.crashIDs = [2]uint64{found.crashIDs[1]}
-	case found.crashIDs[1]:
-		found.crashIDs[1] = 0
-	}
-	if found.crashIDs[0] == 0 {
-		t.records.Remove(request)
+	if found.isQuarantined() {
+		t.clearOtherSuspectsLocked(found)
 	}
 }
 
-// Clear forgets all crashes of request.
+// clearOtherSuspectsLocked retracts the crashes of cause, which is quarantined, from the requests that were open beside it.
+func (t *Table) clearOtherSuspectsLocked(cause *record) {
+	for _, request := range t.records.Keys() {
+		other, _ := t.records.Peek(request)
+		for _, explained := range cause.failures {
+			if other.findFailure(explained.crashID) != nil && !other.isQuarantined() {
+				t.retractLocked(tombstone{request, explained.crashID}, other)
+			}
+		}
+	}
+}
+
+// retractLocked requires that found is the record for key, or nil.
+func (t *Table) retractLocked(key tombstone, found *record) {
+	wasQuarantined, _ := t.tombstones.Peek(key)
+	t.tombstones.Add(key, wasQuarantined || found != nil && found.isQuarantined())
+	if found != nil {
+		found.failures = slices.DeleteFunc(found.failures, func(listed failure) bool { return listed.crashID == key.crashID })
+	}
+}
+
+func (t *Table) clearLocked(request Fingerprint, found *record) {
+	for _, listed := range found.failures {
+		t.tombstones.Add(tombstone{request, listed.crashID}, found.isQuarantined())
+	}
+	t.records.Remove(request)
+}
+
+// Clear retracts all crashes of request.
 func (t *Table) Clear(request Fingerprint) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.records.Remove(request)
+	if found, isFound := t.records.Peek(request); isFound {
+		t.clearLocked(request, found)
+	}
+}
+
+func (k tombstone) encodeRetraction() *workerv1.SuspectUpdate {
+	return &workerv1.SuspectUpdate{Kind: workerv1.SuspectUpdate_KIND_RECOVERED, Fingerprint: uint64(k.request), CrashId: k.crashID}
+}
+
+// ListRetractions returns the updates that end, in another Table, the quarantines that have ended in this one.
+func (t *Table) ListRetractions() (updates []*workerv1.SuspectUpdate) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, key := range t.tombstones.Keys() {
+		if wasQuarantined, _ := t.tombstones.Peek(key); wasQuarantined {
+			updates = append(updates, key.encodeRetraction())
+		}
+	}
+	return updates
 }
 
 func (t *Table) visitQuarantined(now time.Time, visit func(Fingerprint, *record)) {
@@ -210,7 +285,7 @@ func (t *Table) CountQuarantined(now time.Time) (requestCount int) {
 func (t *Table) DescribeQuarantined(now time.Time) (requests []*routerv1.QuarantinedRequest) {
 	t.visitQuarantined(now, func(request Fingerprint, found *record) {
 		requests = append(requests, &routerv1.QuarantinedRequest{
-			Fingerprint: uint64(request), RequestId: found.requestID, ExpiresAt: timestamppb.New(found.expiresAt), RefusalCount: found.refusalCount,
+			Fingerprint: uint64(request), RequestId: found.requestID, ExpiresAt: timestamppb.New(found.getExpiry()), RefusalCount: found.refusalCount,
 		})
 	})
 	return requests
@@ -219,11 +294,13 @@ func (t *Table) DescribeQuarantined(now time.Time) (requests []*routerv1.Quarant
 // ListQuarantined returns the updates that give another Table this one's quarantined requests.
 func (t *Table) ListQuarantined(now time.Time) (updates []*workerv1.SuspectUpdate) {
 	t.visitQuarantined(now, func(request Fingerprint, found *record) {
-		for _, crashID := range found.crashIDs {
-			updates = append(updates, &workerv1.SuspectUpdate{
-				Kind: workerv1.SuspectUpdate_KIND_CRASHED, Fingerprint: uint64(request), CrashId: crashID, RequestId: found.requestID,
-				AgeSeconds: uint32((RecordLifetime - found.expiresAt.Sub(now)).Seconds()),
-			})
+		for _, listed := range found.failures {
+			if listed.isConfirmed {
+				updates = append(updates, &workerv1.SuspectUpdate{
+					Kind: workerv1.SuspectUpdate_KIND_CRASHED, Fingerprint: uint64(request), CrashId: listed.crashID, RequestId: found.requestID,
+					AgeSeconds: uint32((RecordLifetime - listed.expiresAt.Sub(now)).Seconds()),
+				})
+			}
 		}
 	})
 	return updates

@@ -1,6 +1,7 @@
 package suspect
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -8,11 +9,13 @@ import (
 )
 
 const (
-	// A request that had no token when its engine crashed, at most immediateCrashAge
-	// after it arrived, is the likeliest cause. Its trial needs isolation.
-	immediateCrashAge = time.Second
 	// ClearingTokenCount tokens past the position of a crash clear a resumed request.
-	ClearingTokenCount = 16
+	ClearingTokenCount = core.ClearingTokenCount
+	// A suspect of one crash waits for isolation for up to firstIsolationTimeout less twice its age at that crash,
+	// because an old request is an unlikely cause, and would keep an engine from other suspects for long.
+	// A suspect of two waits for up to secondIsolationTimeout. Each then runs beside other suspects.
+	firstIsolationTimeout  = 20 * time.Second
+	secondIsolationTimeout = 25 * time.Second
 )
 
 // Progress is the state of a request at one instant.
@@ -22,41 +25,31 @@ type Progress struct {
 	TokenCount uint32
 }
 
-// Crash describes the end of an attempt whose engine has died.
-type Crash struct {
-	// ID is 0 if the worker has ruled the request out as the cause.
-	ID        uint64
-	HadTokens bool
-	// AttemptAge matters only without tokens.
-	AttemptAge time.Duration
-}
-
-type crashKind uint8
-
-const (
-	crashNone crashKind = iota
-	// crashImmediate followed the request's arrival within immediateCrashAge.
-	crashImmediate
-	crashLater
-)
+// Publisher sends an update to all other routers, and returns the time within which their concurrent updates arrive.
+type Publisher func(*workerv1.SuspectUpdate) (roundTrip time.Duration)
 
 // Trial is one request's part in the protocol. Only the router that has the client
 // takes part, so that all sites share one count of crashes. It is not safe for concurrent use.
 type Trial struct {
 	table       *Table
-	publish     func(*workerv1.SuspectUpdate)
+	publish     Publisher
 	requestHash core.RequestHash
 	requestID   string
 	// isRunning means that this is the one copy of the suspect with fingerprint that may run.
 	isRunning   bool
 	fingerprint Fingerprint
-	// crash is the latest crash that interrupted the request.
-	crash           crashKind
+	// announcedAt is when the other routers last learned that the trial runs.
+	announcedAt time.Time
+	// claimID is 0 unless the request waits until claimEndsAt for other copies' claims to the trial.
+	claimID     uint64
+	claimEndsAt time.Time
+	// hasCrashed means that a crash has interrupted the request, most recently at crashTokenCount.
+	hasCrashed      bool
 	crashTokenCount uint32
 }
 
-// NewTrial returns the Trial of request. publish sends an update to all other routers.
-func NewTrial(table *Table, publish func(*workerv1.SuspectUpdate), request *workerv1.Request) Trial {
+// NewTrial returns the Trial of request.
+func NewTrial(table *Table, publish Publisher, request *workerv1.Request) Trial {
 	return Trial{table: table, publish: publish, requestHash: core.HashRequest(int32(request.GetEndpoint()), request.GetBody()), requestID: request.GetRequestId()}
 }
 
@@ -68,8 +61,27 @@ func (t *Trial) GetFingerprint(digest core.Digest) Fingerprint {
 // IsRunning reports whether the request is a suspect that may run.
 func (t *Trial) IsRunning() bool { return t.isRunning }
 
-// NeedsIsolation reports whether the next attempt must start on its engine alone.
-func (t *Trial) NeedsIsolation() bool { return t.isRunning && t.crash != crashLater }
+// GetEvidence returns the zero value unless the trial is running.
+func (t *Trial) GetEvidence(now time.Time) Evidence {
+	if !t.isRunning {
+		return Evidence{}
+	}
+	return t.table.GetEvidence(t.fingerprint, now)
+}
+
+// GetIsolationTimeout returns how long an attempt must wait for an engine on which a crash can be no other suspect's.
+func (e Evidence) GetIsolationTimeout(isResumption bool) time.Duration {
+	switch {
+	case e.CrashCount >= core.ExclusiveTrialCrashCount:
+		return RecordLifetime
+	case e.CrashCount > 1:
+		return secondIsolationTimeout
+	case e.CrashCount == 0 || isResumption:
+		return 0
+	default:
+		return max(firstIsolationTimeout-2*e.CrashAge, 0)
+	}
+}
 
 // Admit returns the verdict for the next attempt.
 func (t *Trial) Admit(progress Progress) Verdict {
@@ -79,33 +91,67 @@ func (t *Trial) Admit(progress Progress) Verdict {
 	}
 	verdict := t.table.Admit(fingerprint, t.isRunning, progress.Now)
 	if verdict == TrialGranted && !t.isRunning {
-		t.applyUpdate(workerv1.SuspectUpdate_KIND_TRIAL_STARTED, fingerprint, 0, progress.Now)
+		t.claimID = 0
+		if progress.TokenCount == 0 { // A resumption does not wait.
+			t.claimID = rand.Uint64() | 1
+		}
+		t.claimEndsAt = progress.Now.Add(t.announceStart(fingerprint, progress.Now))
 	}
 	t.isRunning, t.fingerprint = verdict == TrialGranted, fingerprint
+	switch {
+	case !t.isRunning || t.claimID == 0:
+	case progress.Now.Before(t.claimEndsAt):
+		return TrialPending
+	case t.table.hasLowerClaim(fingerprint, t.claimID, progress.Now):
+		t.isRunning = false
+		return TrialPending
+	}
+	t.claimID = 0
 	return verdict
 }
 
-// RecordCrash returns the number of crashes that count against the request: 0 if this one does not.
-func (t *Trial) RecordCrash(progress Progress, crash Crash) (crashCount int) {
+// GetClaimEnd returns when to repeat an Admit that has claimed the trial, or the zero value.
+func (t *Trial) GetClaimEnd() time.Time {
+	if !t.isRunning || t.claimID == 0 {
+		return time.Time{}
+	}
+	return t.claimEndsAt
+}
+
+func (t *Trial) announceStart(fingerprint Fingerprint, now time.Time) (roundTrip time.Duration) {
+	t.announcedAt = now
+	return t.applyUpdate(&workerv1.SuspectUpdate{Kind: workerv1.SuspectUpdate_KIND_TRIAL_STARTED, ClaimId: t.claimID}, fingerprint, now)
+}
+
+// Renew keeps other copies waiting while the trial runs. The caller repeats it more often than core.SuspectRenewalInterval.
+func (t *Trial) Renew(progress Progress) {
+	t.RecordProgress(progress)
+	if t.isRunning && progress.Now.Sub(t.announcedAt) >= core.SuspectRenewalInterval {
+		t.announceStart(t.fingerprint, progress.Now)
+	}
+}
+
+// RecordCrash applies end, which an engine's death has caused. It returns the zero value if that crash does not count.
+func (t *Trial) RecordCrash(progress Progress, end *workerv1.End, hadTokens bool) Evidence {
 	t.RecordProgress(progress)
 	fingerprint := t.GetFingerprint(progress.Digest)
-	if crash.ID == 0 || t.table.HasSucceeded(fingerprint) {
-		return 0
+	if end.GetSuspectedCrashId() == 0 || t.table.HasSucceeded(fingerprint) {
+		return Evidence{}
 	}
-	t.crash, t.crashTokenCount = crashLater, progress.TokenCount
-	if !crash.HadTokens && crash.AttemptAge <= immediateCrashAge {
-		t.crash = crashImmediate
-	}
+	t.hasCrashed, t.crashTokenCount = true, progress.TokenCount
 	// A copy that was already streaming at the first crash is no evidence for a second.
-	if !crash.HadTokens || t.isRunning || t.table.CountCrashes(fingerprint, progress.Now) == 0 {
-		t.applyUpdate(workerv1.SuspectUpdate_KIND_CRASHED, fingerprint, crash.ID, progress.Now)
+	if !hadTokens || t.isRunning || t.table.GetEvidence(fingerprint, progress.Now).CrashCount == 0 {
+		t.applyUpdate(&workerv1.SuspectUpdate{
+			Kind: workerv1.SuspectUpdate_KIND_CRASHED, CrashId: end.GetSuspectedCrashId(),
+			IsCrashAmbiguous: end.GetIsCrashAmbiguous(), CrashAgeMilliseconds: end.GetCrashAgeMilliseconds(),
+		}, fingerprint, progress.Now)
 	}
-	return t.table.CountCrashes(fingerprint, progress.Now)
+	return t.table.GetEvidence(fingerprint, progress.Now)
 }
 
 // RecordAnswer clears a request that an engine has completed or rejected.
 func (t *Trial) RecordAnswer(progress Progress) {
-	if t.crash == crashNone {
+	if !t.hasCrashed {
 		t.table.RecordSuccess(t.GetFingerprint(progress.Digest))
 	}
 	t.clearSuspicion(progress)
@@ -123,7 +169,7 @@ func (t *Trial) End(progress Progress) {
 	t.RecordProgress(progress)
 	if t.isRunning {
 		t.isRunning = false
-		t.applyUpdate(workerv1.SuspectUpdate_KIND_TRIAL_ENDED, t.fingerprint, 0, progress.Now)
+		t.applyUpdate(&workerv1.SuspectUpdate{Kind: workerv1.SuspectUpdate_KIND_TRIAL_ENDED}, t.fingerprint, progress.Now)
 	}
 }
 
@@ -133,13 +179,15 @@ func (t *Trial) Abandon() { t.isRunning = false }
 
 func (t *Trial) clearSuspicion(progress Progress) {
 	t.isRunning = false
-	if fingerprint := t.GetFingerprint(progress.Digest); t.table.CountCrashes(fingerprint, progress.Now) > 0 {
-		t.applyUpdate(workerv1.SuspectUpdate_KIND_CLEARED, fingerprint, 0, progress.Now)
+	if fingerprint := t.GetFingerprint(progress.Digest); t.table.GetEvidence(fingerprint, progress.Now).CrashCount > 0 {
+		t.applyUpdate(&workerv1.SuspectUpdate{Kind: workerv1.SuspectUpdate_KIND_CLEARED}, fingerprint, progress.Now)
 	}
 }
 
-func (t *Trial) applyUpdate(kind workerv1.SuspectUpdate_Kind, fingerprint Fingerprint, crashID uint64, now time.Time) {
-	update := &workerv1.SuspectUpdate{Kind: kind, Fingerprint: uint64(fingerprint), CrashId: crashID, RequestId: t.requestID}
-	t.table.Apply(update, now)
-	t.publish(update)
+func (t *Trial) applyUpdate(update *workerv1.SuspectUpdate, fingerprint Fingerprint, now time.Time) (roundTrip time.Duration) {
+	update.Fingerprint, update.RequestId = uint64(fingerprint), t.requestID
+	if retraction := t.table.Apply(update, now); retraction != nil {
+		return 0
+	}
+	return t.publish(update)
 }
