@@ -35,6 +35,9 @@ type Relay struct {
 	replaysEvents bool
 	// hasReplayMark means that a whole event's record has had the ReplayMark.
 	hasReplayMark bool
+	// counter is nil unless the engine can omit tokens from its events. generatedCount is its count at the current event.
+	counter        *TokenCounter
+	generatedCount int
 	// consumedCount counts the calls of WriteConsumedTokens.
 	consumedCount int
 	// tail is the events from a finish_reason onward. They go with the End, so that
@@ -64,6 +67,13 @@ func (r *Relay) EnableReplay() {
 		r.tokenIDField, r.isResumable, r.replaysEvents = VLLMTokenIDs, true, true
 	}
 }
+
+// RequireTokenCounts declares that the engine can omit tokens from its events. The
+// response then resumes only if SetGeneratedCount precedes each event that has tokens.
+func (r *Relay) RequireTokenCounts() { r.counter = &TokenCounter{} }
+
+// SetGeneratedCount takes the engine's count of the generated tokens, including those of the next event.
+func (r *Relay) SetGeneratedCount(count int) { r.generatedCount = count }
 
 // HasOutput reports whether the sink has an output.
 func (r *Relay) HasOutput() bool { return r.hasOutput }
@@ -244,6 +254,12 @@ func (r *Relay) parseTokenIDs(value []byte) (isValid bool) {
 }
 
 func (r *Relay) writeRecord(text []byte) {
+	if r.counter != nil && r.isResumable {
+		var isConsistent bool
+		if r.tokenIDs, isConsistent = r.counter.MarkUnknownTokens(r.tokenIDs, r.generatedCount, len(text) > 0); !isConsistent {
+			r.writeLiteral(nil, 0)
+		}
+	}
 	r.record = openaiwire.AppendRecord(r.record[:0], text, r.tokenIDs)
 	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: max(bytes.Count(r.tokenIDs, []byte(",")), 1), Data: r.record})
 }

@@ -17,6 +17,28 @@ const promptTokenIDsName = "prompt_token_ids"
 // detokenization for a text of spaces, so the first event that is not the answer's text is recorded whole.
 const ReplayMark = "replay"
 
+// UnknownTokenID stands in a record for a token that the engine counted and did not report. It is not
+// JSON, so a worker that predates it fails to detokenize it.
+const UnknownTokenID = "?"
+
+// TokenCounter finds the tokens of a stream whose IDs no event has. The zero value is at the stream's start.
+type TokenCounter struct{ recordedCount int }
+
+// MarkUnknownTokens takes an event's tokenIDs, each with a comma, and the engine's count of the tokens up to that event.
+// It returns them after one UnknownTokenID for each missing token. isConsistent is false if generatedCount is too low for the event.
+func (c *TokenCounter) MarkUnknownTokens(tokenIDs []byte, generatedCount int, hasText bool) (marked []byte, isConsistent bool) {
+	newCount, reportedCount := generatedCount-c.recordedCount, bytes.Count(tokenIDs, []byte(","))
+	if newCount < reportedCount || hasText && newCount == 0 {
+		c.recordedCount += max(reportedCount, 1)
+		return tokenIDs, false
+	}
+	c.recordedCount = generatedCount
+	return slices.Insert(tokenIDs, 0, bytes.Repeat([]byte(UnknownTokenID+","), newCount-reportedCount)...), true
+}
+
+// GetCount returns the number of tokens up to the latest event.
+func (c *TokenCounter) GetCount() int { return c.recordedCount }
+
 // TokenIDField is a member of each chunk's choice that holds the IDs of its
 // tokens. The adapter asked the engine for it, so the client does not get it. A nil
 // *TokenIDField stands for no such member.

@@ -58,13 +58,13 @@ func (b *ggufBuilder) addArray(key string, elementType uint32, elementCount uint
 }
 
 // addTensor adds a matrix whose elements getValue supplies, row by row.
-func (b *ggufBuilder) addTensor(name string, columnCount, rowCount uint64, getValue func(rowIndex uint64) float32) {
+func (b *ggufBuilder) addTensor(name string, columnCount, rowCount uint64, getValue func(rowIndex, columnIndex uint64) float32) {
 	const dimensionCount = 2
 	info := littleEndian.AppendUint32(appendString(b.tensorInfos, name), dimensionCount)
 	info = littleEndian.AppendUint64(littleEndian.AppendUint64(info, columnCount), rowCount)
 	b.tensorInfos = littleEndian.AppendUint64(littleEndian.AppendUint32(info, ggufTensorFloat32), uint64(len(b.tensorData)))
 	for index := range columnCount * rowCount {
-		b.tensorData = appendFloat(b.tensorData, getValue(index/columnCount))
+		b.tensorData = appendFloat(b.tensorData, getValue(index/columnCount, index%columnCount))
 	}
 	b.tensorData = appendPadding(b.tensorData)
 	b.tensorCount++

@@ -3,6 +3,8 @@ package enginetest
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -13,16 +15,18 @@ const (
 	feedForwardLength = 128
 	contextLength     = 32768
 	vocabularySize    = 512
-	// firstWordToken follows <unk>, <s>, </s> and the 256 byte tokens.
-	firstWordToken = 259
+	// firstByteToken follows <unk>, <s> and </s>.
+	firstByteToken = 3
+	firstWordToken = firstByteToken + 256
 )
 
 // Token types of llama.cpp.
 const (
-	tokenNormal  = 1
-	tokenUnknown = 2
-	tokenControl = 3
-	tokenByte    = 6
+	tokenNormal      = 1
+	tokenUnknown     = 2
+	tokenControl     = 3
+	tokenUserDefined = 4
+	tokenByte        = 6
 )
 
 // LlamaModelFile is the name of the file of GenerateLlamaModel.
@@ -47,7 +51,11 @@ func GetLlamaCommand(test testing.TB) []string {
 // GenerateLlamaModel returns a 600 KB model with random weights. At temperature
 // 0 it never ends a response, and emits only the words " m<seed>w<index>", so
 // that every token identifies its model.
-func GenerateLlamaModel(seed uint64) Files {
+func GenerateLlamaModel(seed uint64) Files { return GenerateLlamaModelWithOpening(seed, nil) }
+
+// GenerateLlamaModelWithOpening is GenerateLlamaModel, except that the tokens of opening follow a line feed, with
+// which a chat's prompt ends. They must differ from each other. One that is like "<|name|>" is a control token.
+func GenerateLlamaModelWithOpening(seed uint64, opening Script) Files {
 	var builder ggufBuilder
 	builder.addString("general.architecture", "llama")
 	builder.addUint32("llama.context_length", contextLength)
@@ -56,12 +64,12 @@ func GenerateLlamaModel(seed uint64) Files {
 	builder.addUint32("llama.feed_forward_length", feedForwardLength)
 	builder.addUint32("llama.attention.head_count", headCount)
 	builder.addValue("llama.attention.layer_norm_rms_epsilon", ggufTypeFloat32, appendFloat(nil, 1e-5))
-	addVocabulary(&builder, seed)
-	addTensors(&builder, rand.New(rand.NewPCG(seed, 0)))
+	openingIDs := addVocabulary(&builder, seed, opening)
+	addTensors(&builder, rand.New(rand.NewPCG(seed, 0)), openingIDs)
 	return Files{LlamaModelFile: builder.encodeFile()}
 }
 
-func addVocabulary(builder *ggufBuilder, seed uint64) {
+func addVocabulary(builder *ggufBuilder, seed uint64, opening Script) (openingIDs []uint64) {
 	var texts, types []byte
 	addToken := func(text string, tokenType uint32) {
 		texts, types = appendString(texts, text), littleEndian.AppendUint32(types, tokenType)
@@ -72,36 +80,69 @@ func addVocabulary(builder *ggufBuilder, seed uint64) {
 	for value := range 256 {
 		addToken(fmt.Sprintf("<0x%02X>", value), tokenByte)
 	}
-	for index := range vocabularySize - firstWordToken {
+	wordIndex := 0
+	for _, text := range opening {
+		if len(text) == 1 {
+			openingIDs = append(openingIDs, firstByteToken+uint64(text[0]))
+			continue
+		}
+		tokenType := uint32(tokenUserDefined)
+		if strings.HasPrefix(text, "<|") {
+			tokenType = tokenControl
+		}
+		addToken(text, tokenType)
+		openingIDs, wordIndex = append(openingIDs, uint64(firstWordToken+wordIndex)), wordIndex+1
+	}
+	for index := wordIndex; index < vocabularySize-firstWordToken; index++ {
 		addToken(fmt.Sprintf("\u2581m%dw%d", seed, index), tokenNormal)
 	}
 	builder.addString("tokenizer.ggml.model", "llama")
 	builder.addArray("tokenizer.ggml.tokens", ggufTypeString, vocabularySize, texts)
 	builder.addArray("tokenizer.ggml.token_type", ggufTypeInt32, vocabularySize, types)
+	return openingIDs
 }
 
-func addTensors(builder *ggufBuilder, random *rand.Rand) {
-	getOne := func(uint64) float32 { return 1 }
-	getRandom := func(uint64) float32 { return float32(random.NormFloat64() * 0.1) }
-	builder.addTensor("token_embd.weight", embeddingLength, vocabularySize, getRandom)
-	builder.addTensor("output_norm.weight", embeddingLength, 1, getOne)
-	builder.addTensor("output.weight", embeddingLength, vocabularySize, func(token uint64) float32 {
-		if token < firstWordToken {
+// addTensors reserves one dimension of the hidden state for each of openingIDs. Only the embedding of the preceding token sets it.
+func addTensors(builder *ggufBuilder, random *rand.Rand, openingIDs []uint64) {
+	const openingLogitScale = 500
+	reservedCount, precedingIDs := uint64(len(openingIDs)), append([]uint64{firstByteToken + '\n'}, openingIDs...)
+	getOne := func(_, _ uint64) float32 { return 1 }
+	getRandom := func(_, _ uint64) float32 { return float32(random.NormFloat64() * 0.1) }
+	getLayerOutput := func(dimension, column uint64) float32 {
+		if dimension < reservedCount {
 			return 0
 		}
-		return getRandom(token)
+		return getRandom(dimension, column)
+	}
+	builder.addTensor("token_embd.weight", embeddingLength, vocabularySize, func(token, dimension uint64) float32 {
+		if dimension < reservedCount && token == precedingIDs[dimension] {
+			return 1
+		}
+		return getLayerOutput(dimension, token)
+	})
+	builder.addTensor("output_norm.weight", embeddingLength, 1, getOne)
+	builder.addTensor("output.weight", embeddingLength, vocabularySize, func(token, dimension uint64) float32 {
+		switch {
+		case dimension < reservedCount && token == openingIDs[dimension]:
+			return openingLogitScale
+		case token < firstWordToken || slices.Contains(openingIDs, token):
+			return 0
+		default:
+			return getLayerOutput(dimension, token)
+		}
 	})
 	for index := range blockCount {
 		formatName := func(part string) string { return fmt.Sprintf("blk.%d.%s.weight", index, part) }
 		for _, part := range []string{"attn_norm", "ffn_norm"} {
 			builder.addTensor(formatName(part), embeddingLength, 1, getOne)
 		}
-		for _, part := range []string{"attn_q", "attn_k", "attn_v", "attn_output"} {
+		for _, part := range []string{"attn_q", "attn_k", "attn_v"} {
 			builder.addTensor(formatName(part), embeddingLength, embeddingLength, getRandom)
 		}
+		builder.addTensor(formatName("attn_output"), embeddingLength, embeddingLength, getLayerOutput)
 		for _, part := range []string{"ffn_gate", "ffn_up"} {
 			builder.addTensor(formatName(part), embeddingLength, feedForwardLength, getRandom)
 		}
-		builder.addTensor(formatName("ffn_down"), feedForwardLength, embeddingLength, getRandom)
+		builder.addTensor(formatName("ffn_down"), feedForwardLength, embeddingLength, getLayerOutput)
 	}
 }

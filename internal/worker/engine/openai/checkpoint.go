@@ -3,6 +3,7 @@ package openai
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sort"
 	"strconv"
 	"strings"
@@ -29,41 +30,43 @@ type checkpoint struct {
 	// text is the answer, unless needsReplay.
 	text    string
 	summary replaySummary
-	// tokenIDs are in decimal. They can be ahead of text, because vLLM withholds
-	// the text that a stop sequence could begin with. They can also have gaps,
-	// because llama-server sends no event for a token that completes no text.
+	// tokenIDs are in decimal, or engine.UnknownTokenID. They can be ahead of text, because
+	// an engine withholds the text that a stop sequence could begin with.
 	tokenIDs []string
-	// lacksTokenIDs means that a record has text and no ID.
-	lacksTokenIDs bool
+	// boundaries are the ends of the records that have text, in order.
+	boundaries []boundary
 	// hasTruncation means that a continuation wrote some records. It releases text before a stop sequence earlier than vLLM does.
 	hasTruncation bool
 	// needsReplay means that a parser produced some records.
 	needsReplay bool
 }
 
-// decodeCheckpoint looks up the text of a record without IDs in vocabulary, which may be nil.
-func decodeCheckpoint(records []byte, vocabulary map[string]string) checkpoint {
+// boundary has an offset in a checkpoint's tokenIDs, and one in its text.
+type boundary struct{ tokenCount, textSize int }
+
+func decodeCheckpoint(records []byte) checkpoint {
 	var decoded checkpoint
-	var escaped []byte
+	var answer strings.Builder
 	for len(records) > 0 {
 		var text, tokenIDs []byte
 		text, tokenIDs, records = openaiwire.CutRecord(records)
-		if data, isEvent := openaiwire.CutRecordedEvent(text); isEvent {
-			decoded.summary.addEvent(gjson.ParseBytes(data))
-		} else {
-			decoded.summary.addText(unescapeText(text))
-			escaped = append(escaped, text...)
-		}
 		if len(tokenIDs) == 0 && len(text) > 0 {
-			decoded.lacksTokenIDs, tokenIDs = true, []byte(vocabulary[unescapeText(text)])
+			tokenIDs = []byte(engine.UnknownTokenID)
 		}
 		for entry := range strings.SplitSeq(string(tokenIDs), ",") {
 			if entry != "" {
 				decoded.applyEntry(entry)
 			}
 		}
+		if data, isEvent := openaiwire.CutRecordedEvent(text); isEvent {
+			decoded.summary.addEvent(gjson.ParseBytes(data))
+		} else if unescaped := unescapeText(text); unescaped != "" {
+			decoded.summary.addText(unescaped)
+			answer.WriteString(unescaped)
+			decoded.boundaries = append(decoded.boundaries, boundary{len(decoded.tokenIDs), answer.Len()})
+		}
 	}
-	decoded.text = unescapeText(escaped)
+	decoded.text = answer.String()
 	return decoded
 }
 
@@ -75,6 +78,7 @@ func (c *checkpoint) applyEntry(entry string) {
 	case mark == truncationMark:
 		count, _ := strconv.ParseUint(argument, 10, 31)
 		c.tokenIDs, c.hasTruncation = c.tokenIDs[:min(int(count), len(c.tokenIDs))], true
+		c.boundaries = slices.DeleteFunc(c.boundaries, func(end boundary) bool { return end.tokenCount > len(c.tokenIDs) })
 	case mark == checksumMark:
 		checksum, _ := strconv.ParseUint(argument, 10, 32)
 		c.summary.checksum = uint32(checksum)
@@ -89,46 +93,52 @@ func unescapeText(escaped []byte) string { return gjson.Parse(`"` + string(escap
 
 // position is where the engine continues a response, relative to what the client has.
 type position struct {
-	// tokenIDs are the response's tokens so far. The first retainedCount are the checkpoint's.
-	tokenIDs      []string
-	retainedCount int
+	// tokenIDs are the response's tokens so far, and a prefix of the checkpoint's.
+	tokenIDs []string
 	// unsentText is the end of the text of tokenIDs, which the client lacks.
 	unsentText string
 	// repeatedText is the client's text after tokenIDs, which the engine must generate again.
 	repeatedText string
 }
 
-// findPosition compares the checkpoint's tokens with its text, and keeps those
-// before the first gap. Only a greedy engine repeats the text after them, so for
-// any other that text is tokenized.
-func (c *call) findPosition(ctx context.Context, engineDialect *dialect, saved checkpoint, isGreedy bool) (found position, failure *workerv1.End) {
-	clientText := trimLeadingSpace(saved.text)
+// findPosition returns the end of the checkpoint's last text, if all tokens up to there are known and account for
+// the text. Otherwise only a greedy engine can continue: it repeats the text after the tokens that do.
+func (c *call) findPosition(ctx context.Context, body clientBody, engineDialect *dialect, saved checkpoint) (found position, failure *workerv1.End) {
+	if len(saved.boundaries) == 0 {
+		return position{}, nil
+	}
+	clientText, tokenIDs := trimLeadingSpace(saved.text), saved.tokenIDs[:saved.boundaries[len(saved.boundaries)-1].tokenCount]
+	if index := slices.Index(tokenIDs, engine.UnknownTokenID); index >= 0 {
+		tokenIDs = tokenIDs[:index]
+	} else {
+		text, failure := c.fetchText(ctx, engineDialect, tokenIDs)
+		if failure != nil {
+			return position{}, convertPreparationFailure(failure)
+		}
+		stops := newStopMatcher(body.members["stop"], "", engineDialect.dropsWithheldText)
+		if excess, isPrefix := strings.CutPrefix(text, clientText); isPrefix && stops.isWithheldText(excess, clientText, saved.hasTruncation) {
+			return position{tokenIDs: tokenIDs, unsentText: excess}, nil
+		}
+	}
+	if !c.isGreedy(body) {
+		return position{}, newResumptionFailure("the engine did not report the tokens of the text that the client has, and would sample others")
+	}
 	found.repeatedText = saved.text
-	tryCount := func(count int) bool {
-		text, fetchFailure := c.fetchText(ctx, engineDialect, saved.tokenIDs[:count])
-		commonSize := min(len(text), len(clientText))
+	// The last count that the search accepts is its highest.
+	sort.Search(len(tokenIDs), func(index int) bool {
+		text, fetchFailure := c.fetchText(ctx, engineDialect, tokenIDs[:index+1])
 		failure = cmp.Or(failure, fetchFailure)
-		isValidExcess := len(text) == commonSize || !engineDialect.dropsWithheldText && !strings.HasSuffix(text, "\uFFFD")
-		if failure != nil || text == "" || text[:commonSize] != clientText[:commonSize] || !isValidExcess {
-			return false
+		repeatedText, isPrefix := strings.CutPrefix(clientText, text)
+		if failure != nil || text == "" || !isPrefix {
+			return true
 		}
-		found = position{tokenIDs: saved.tokenIDs[:count], retainedCount: count, unsentText: text[commonSize:], repeatedText: clientText[commonSize:]}
-		return true
+		found = position{tokenIDs: tokenIDs[:index+1], repeatedText: repeatedText}
+		return false
+	})
+	if failure != nil {
+		return position{}, convertPreparationFailure(failure)
 	}
-	// Decoded texts lack their leading space, so a greedy engine repeats a response that has nothing else.
-	if clientText != "" || saved.text != "" && !isGreedy {
-		if retainsAll := tryCount(len(saved.tokenIDs)); !retainsAll {
-			// The last count that the search accepts is its highest.
-			sort.Search(len(saved.tokenIDs)-1, func(index int) bool { return !tryCount(index + 1) })
-		}
-	}
-	if failure != nil || found.repeatedText == "" || isGreedy {
-		return found, failure
-	}
-	text := openaiwire.Member{Name: engineDialect.textName, Value: openaiwire.QuoteString(found.repeatedText)}
-	response, failure := c.fetchObject(ctx, "/tokenize", engineDialect.tokenizeOptions, text)
-	found.tokenIDs, found.repeatedText = append(found.tokenIDs, listTokenIDs(response.Get("tokens"))...), ""
-	return found, failure
+	return found, nil
 }
 
 // fetchText returns the text of tokenIDs, without its leading space.

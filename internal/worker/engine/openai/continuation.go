@@ -1,11 +1,11 @@
 package openai
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -24,21 +24,21 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 	if failure != nil || len(promptIDs) == 0 {
 		return convertPreparationFailure(failure)
 	}
-	saved, failure = c.restoreTokenIDs(ctx, body, saved)
-	if failure != nil {
+	if failure := c.restoreTokens(ctx, body, promptIDs, &saved); failure != nil {
 		return convertPreparationFailure(failure)
 	}
-	start, failure := c.findPosition(ctx, engineDialect, saved, c.isGreedy(body))
+	start, failure := c.findPosition(ctx, body, engineDialect, saved)
 	if failure != nil {
-		return convertPreparationFailure(failure)
+		return failure
 	}
 	rest := &continuation{
 		sink:         c.sink,
 		encoder:      openaiwire.NewTextEncoder(c.request),
 		tokenIDField: engineDialect.tokenIDFields[workerv1.Endpoint_ENDPOINT_COMPLETIONS],
+		countPath:    engineDialect.countPath,
 		stops:        newStopMatcher(body.members["stop"], start.unsentText, engineDialect.dropsWithheldText),
 		repeatedText: start.repeatedText,
-		tokenIDs:     fmt.Appendf(nil, "%s%d,%s,", truncationMark, start.retainedCount, strings.Join(start.tokenIDs[start.retainedCount:], ",")),
+		tokenIDs:     fmt.Appendf(nil, "%s%d,", truncationMark, len(start.tokenIDs)),
 		end:          &workerv1.End{PromptTokenCount: uint32(len(promptIDs)), CompletionTokenCount: uint32(len(start.tokenIDs))},
 		sentCount:    c.request.ResumeTokenCount,
 		startCount:   uint32(len(start.tokenIDs)),
@@ -47,12 +47,9 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 	if remainingCount <= 0 {
 		return rest.finish("length", rest.stops.getFinalText("length"))
 	}
-	changes := append(c.listIdentityChanges(), engineDialect.tokenIDMembers...)
+	changes := slices.Concat(c.listIdentityChanges(), engineDialect.listMembers(), listSamplingMembers(body))
 	changes = append(changes, newCountMember("max_tokens", uint32(remainingCount)),
 		openaiwire.Member{Name: "prompt", Value: formatTokenIDs(append(promptIDs, start.tokenIDs...))})
-	for _, name := range samplingMembers {
-		changes = append(changes, openaiwire.Member{Name: name, Value: body.members[name].Raw})
-	}
 	request := openaiwire.AppendEditedObject(nil, `{"stream":true,"stream_options":{"include_usage":true}}`, changes...)
 	end := c.convertRejection(ctx, c.streamEvents(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), request, rest.handleEvent))
 	if end != rest.end || rest.stoppingEvent == nil {
@@ -64,6 +61,13 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 	})
 	rest.end.CompletionTokenCount -= uint32(excessCount)
 	return rest.finish("stop", text)
+}
+
+func listSamplingMembers(body clientBody) (members []openaiwire.Member) {
+	for _, name := range samplingMembers {
+		members = append(members, openaiwire.Member{Name: name, Value: body.members[name].Raw})
+	}
+	return members
 }
 
 // getMaxTokens returns the limit that applied to the uninterrupted response.
@@ -100,6 +104,10 @@ type continuation struct {
 	sink         engine.Sink
 	encoder      openaiwire.TextEncoder
 	tokenIDField *engine.TokenIDField
+	countPath    string
+	counter      engine.TokenCounter
+	// lacksCounts means that the checkpoint may lack tokens, so that no worker may continue from it.
+	lacksCounts bool
 	// stops replaces the engine's own search, which would miss a stop sequence
 	// that began before the interruption.
 	stops *stopMatcher
@@ -130,15 +138,17 @@ func (c *continuation) handleEvent(_ string, data []byte) *workerv1.End {
 		c.end.CachedTokenCount = min(uint32(cached.Uint()), c.end.PromptTokenCount)
 	}
 	c.end.FinishReason = cmp.Or(chunk.Get("choices.0.finish_reason").Str, c.end.FinishReason)
-	previousSize := len(c.tokenIDs)
-	c.tokenIDs = c.tokenIDField.AppendFromChunk(c.tokenIDs, chunk)
-	text := chunk.Get("choices.0.text").Str
-	// Text without IDs is a token that llama-server's speculative decoding accepted.
-	c.end.CompletionTokenCount += uint32(max(bytes.Count(c.tokenIDs[previousSize:], []byte(",")), min(len(text), 1)))
+	text, eventTokenIDs := chunk.Get("choices.0.text").Str, c.tokenIDField.AppendFromChunk(nil, chunk)
+	if count := chunk.Get(c.countPath); count.Exists() || text != "" || len(eventTokenIDs) > 0 {
+		marked, isConsistent := c.counter.MarkUnknownTokens(slices.Clip(eventTokenIDs), int(count.Int()), text != "")
+		c.tokenIDs = append(c.tokenIDs, marked...)
+		c.lacksCounts = c.lacksCounts || !isConsistent
+	}
+	c.end.CompletionTokenCount = c.startCount + uint32(c.counter.GetCount())
 	if count := chunk.Get("usage.completion_tokens"); count.Exists() {
 		c.end.CompletionTokenCount = c.startCount + uint32(count.Uint())
 	}
-	return c.handleText(text, c.tokenIDs[previousSize:])
+	return c.handleText(text, eventTokenIDs)
 }
 
 func (c *continuation) handleText(eventText string, eventTokenIDs []byte) *workerv1.End {
@@ -160,6 +170,9 @@ func (c *continuation) handleText(eventText string, eventTokenIDs []byte) *worke
 	if !c.hasTemplate {
 		c.hasTemplate = true
 		c.sink.WriteOutput(c.encoder.EncodeTemplate())
+	}
+	if c.lacksCounts {
+		c.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral})
 	}
 	tokenCount := max(c.end.CompletionTokenCount, c.sentCount) - c.sentCount
 	record := openaiwire.AppendRecord(nil, []byte(openaiwire.EscapeString(text)), c.tokenIDs)

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -19,25 +21,27 @@ import (
 // from its arguments, its environment and the model's files, so only the server
 // can report them.
 type serverDefaults struct {
-	// maxTokens applies to a request without a token limit, and maxTokensCap lowers
-	// that of any request. 0 is no limit.
-	maxTokens, maxTokensCap uint32
+	// chatMaxTokens applies to a chat without a token limit, and maxTokens to a completion
+	// whose max_tokens is null. maxTokensCap lowers the limit of any request. 0 is no limit.
+	chatMaxTokens, maxTokens, maxTokensCap uint32
 	// isGreedy means that a request without a temperature has temperature 0.
 	isGreedy bool
 	// allowsContinuation is false if the settings are unknown, or if one of them
 	// has state that a prompt does not restore.
 	allowsContinuation bool
+	// forbidsChatContinuation means that one of those applies to chats alone.
+	forbidsChatContinuation bool
 }
 
 // vllmLimitPattern matches vLLM's rejection of a min_tokens above the request's effective limit.
 var vllmLimitPattern = regexp.MustCompile(`min_tokens must be less than or equal to max_tokens=(\d+)`)
 
+// fetchVLLMDefaults asks each endpoint, because newer versions read a completion's null max_tokens as 16.
 func (c *call) fetchVLLMDefaults(ctx context.Context) (serverDefaults, error) {
-	// The prompt has one token.
+	// The prompt of a completion has one token.
 	contextLimit := c.model.ContextLength - 1
-	fetchLimit := func(maxTokens string) (uint32, error) {
-		_, failure := c.fetchObject(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), `{"prompt":[0]}`,
-			newCountMember("min_tokens", math.MaxInt32), openaiwire.Member{Name: "max_tokens", Value: maxTokens})
+	fetchLimit := func(endpoint workerv1.Endpoint, body string) (uint32, error) {
+		_, failure := c.fetchObject(ctx, openaiwire.GetPath(endpoint), body, newCountMember("min_tokens", math.MaxInt32))
 		match := vllmLimitPattern.FindSubmatch(failure.GetBody())
 		if match == nil {
 			return 0, fmt.Errorf("the answer to min_tokens %d names no max_tokens: %s", math.MaxInt32, engine.DescribeFailure(failure))
@@ -48,9 +52,18 @@ func (c *call) fetchVLLMDefaults(ctx context.Context) (serverDefaults, error) {
 		}
 		return uint32(limit), err
 	}
-	maxTokens, defaultError := fetchLimit("null")
-	maxTokensCap, capError := fetchLimit(strconv.FormatUint(uint64(contextLimit), 10))
-	return serverDefaults{maxTokens: maxTokens, maxTokensCap: maxTokensCap, allowsContinuation: true}, errors.Join(defaultError, capError)
+	maxTokens, defaultError := fetchLimit(workerv1.Endpoint_ENDPOINT_COMPLETIONS, `{"prompt":[0],"max_tokens":null}`)
+	maxTokensCap, capError := fetchLimit(workerv1.Endpoint_ENDPOINT_COMPLETIONS, fmt.Sprintf(`{"prompt":[0],"max_tokens":%d}`, contextLimit))
+	defaults := serverDefaults{maxTokens: maxTokens, maxTokensCap: maxTokensCap, allowsContinuation: true}
+
+	// A limit that depends on the prompt's length is the rest of the context. A base model rejects both chats.
+	shortLimit, shortError := fetchLimit(workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS, `{"messages":[{"role":"user","content":"a"}]}`)
+	longLimit, longError := fetchLimit(workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS, `{"messages":[{"role":"user","content":"a b c d"}]}`)
+	defaults.forbidsChatContinuation = shortError != nil || longError != nil
+	if shortLimit == longLimit {
+		defaults.chatMaxTokens = shortLimit
+	}
+	return defaults, errors.Join(defaultError, capError)
 }
 
 // fetchLlamaDefaults reads the settings of one-token completions, because /props omits n_predict, grammar and stop.
@@ -72,10 +85,19 @@ func (c *call) fetchLlamaDefaults(ctx context.Context) (serverDefaults, error) {
 	}
 	sampling := settings[0]
 	return serverDefaults{
-		maxTokens: getLimit(settings[1]), maxTokensCap: getLimit(settings[2]),
+		chatMaxTokens: getLimit(settings[1]), maxTokens: getLimit(settings[1]), maxTokensCap: getLimit(settings[2]),
 		isGreedy:           sampling.Get("temperature").Num <= 0,
 		allowsContinuation: sampling.Get("grammar").Str == "" && sampling.Get("mirostat").Int() == 0 && sampling.Get("stop.#").Int() == 0,
 	}, nil
+}
+
+// reasoningBudgetPattern matches llama-server's argument, and its variable, with a positive value.
+var reasoningBudgetPattern = regexp.MustCompile(`(?:--reasoning[-_]budget|LLAMA_ARG_THINK_BUDGET)[ ="']+0*[1-9]`)
+
+// hasReasoningBudget reads the command and the environment, because llama-server does not report that
+// setting. A completion has no budget, so it cannot continue a chat that has one.
+func (c Config) hasReasoningBudget() bool {
+	return reasoningBudgetPattern.MatchString(strings.Join(append(os.Environ(), c.joinTemplates()), " "))
 }
 
 // isGreedy reports whether the engine always selects the most probable token for body.

@@ -1,13 +1,18 @@
 package openai
 
 import (
+	"cmp"
 	"fmt"
+	"io"
+	"log/slog"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -91,4 +96,36 @@ func TestResponseWithoutTokensRestartsWithTheEnginesParsers(t *testing.T) {
 	outputs, _ := runStream(t, mock, request)
 	events := expandEvents(resumeStream(t, mock, request, outputs[:1]))
 	require.Equal(t, []int{1, 1}, []int{strings.Count(events, `"role"`), strings.Count(events, `"reasoning_content"`)}, events)
+}
+
+// newLimitServer returns a vLLM that reads a completion's null max_tokens as 16, and whose chats have defaultLimit.
+func newLimitServer(t *testing.T, defaultLimit int) *mockClient {
+	const contextLength = 1000
+	mock := newMockClient(t, func(writer http.ResponseWriter, request *http.Request) {
+		encoded, _ := io.ReadAll(request.Body)
+		limit := cmp.Or(int(gjson.GetBytes(encoded, "max_tokens").Int()), 16)
+		if content := gjson.GetBytes(encoded, "messages.0.content"); content.Exists() {
+			limit = min(contextLength-10-len(content.Str), defaultLimit)
+		}
+		message := fmt.Sprintf(`{"error":{"message":"min_tokens must be less than or equal to max_tokens=%d"}}`, limit)
+		newFixedResponse(http.StatusBadRequest, message)(writer, request)
+	})
+	mock.model.Owner, mock.model.ContextLength = vllmOwner, contextLength
+	mock.inspectServer(t.Context(), Config{}, slog.New(slog.DiscardHandler))
+	return mock
+}
+
+func TestChatsDoNotTakeTheDefaultLimitOfCompletions(t *testing.T) {
+	for defaultLimit, expected := range map[int]int{5000: 100, 50: 50} {
+		attempt := &call{client: newLimitServer(t, defaultLimit).client, request: newStreamedChat("{}")}
+		attempt.request.TokenLimit = 100
+		body := parseClientBody(attempt.request.Body)
+		require.NotNil(t, attempt.selectDialect(body))
+		require.Equal(t, expected, attempt.getMaxTokens(body, 1))
+		_, needsLimit := attempt.getImplicitLimit(body)
+		require.Equal(t, defaultLimit > 100, needsLimit)
+
+		attempt.request.Endpoint = textEndpoint
+		require.Equal(t, 16, attempt.getMaxTokens(parseClientBody([]byte(`{"max_tokens":null}`)), 1))
+	}
 }

@@ -18,14 +18,16 @@ type dialect struct {
 	// tokenIDMembers make the engine fill the endpoint's entry of tokenIDFields.
 	tokenIDMembers []openaiwire.Member
 	tokenIDFields  map[workerv1.Endpoint]*engine.TokenIDField
+	// countMember makes the engine count the generated tokens at countPath of each chunk. The IDs alone can have gaps:
+	// llama-server sends no event for a token that completes no text, and neither engine does for one that its parser consumes.
+	countMember openaiwire.Member
+	countPath   string
 	// fetchDefaults asks the server for its settings.
 	fetchDefaults func(c *call, ctx context.Context) (serverDefaults, error)
 	// fetchPromptIDs returns the JSON array of the tokens of the prompt of body.
 	fetchPromptIDs func(c *call, ctx context.Context, body clientBody) (gjson.Result, *workerv1.End)
-	// textName is the member that holds text for /tokenize and /detokenize.
+	// textName is the member that holds the text of /detokenize.
 	textName string
-	// tokenizeOptions are the members that make /tokenize add no special tokens.
-	tokenizeOptions string
 	// dropsWithheldText means that the engine withholds all unsent text while its end
 	// could begin a stop sequence, and never sends it if the response reaches max_tokens.
 	dropsWithheldText bool
@@ -33,7 +35,12 @@ type dialect struct {
 	needsStopArray bool
 }
 
-var returnTokenIDs = openaiwire.Member{Name: "return_token_ids", Value: "true"}
+const llamaCountPath = "timings.predicted_n"
+
+var (
+	returnTokenIDs  = openaiwire.Member{Name: "return_token_ids", Value: "true"}
+	timingsPerToken = openaiwire.Member{Name: "timings_per_token", Value: "true"}
+)
 
 // dialects is keyed by modelEntry.Owner.
 var dialects = map[string]*dialect{
@@ -43,10 +50,11 @@ var dialects = map[string]*dialect{
 			workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: engine.VLLMTokenIDs,
 			workerv1.Endpoint_ENDPOINT_COMPLETIONS:      engine.VLLMTokenIDs,
 		},
-		fetchDefaults:   (*call).fetchVLLMDefaults,
-		fetchPromptIDs:  (*call).fetchVLLMPromptIDs,
-		textName:        "prompt",
-		tokenizeOptions: `{"add_special_tokens":false}`,
+		fetchDefaults:  (*call).fetchVLLMDefaults,
+		fetchPromptIDs: (*call).fetchVLLMPromptIDs,
+		textName:       "prompt",
+		countMember:    continuousUsage,
+		countPath:      "usage.completion_tokens",
 	},
 	llamaOwner: {
 		// Probabilities after sampling cost no softmax over the whole vocabulary.
@@ -58,10 +66,16 @@ var dialects = map[string]*dialect{
 		fetchDefaults:     (*call).fetchLlamaDefaults,
 		fetchPromptIDs:    (*call).fetchLlamaPromptIDs,
 		textName:          "content",
-		tokenizeOptions:   `{"add_special":false,"parse_special":false}`,
+		countMember:       timingsPerToken,
+		countPath:         llamaCountPath,
 		dropsWithheldText: true,
 		needsStopArray:    true,
 	},
+}
+
+// listMembers returns the members that make the engine report its tokens.
+func (d *dialect) listMembers() []openaiwire.Member {
+	return append(slices.Clip(d.tokenIDMembers), d.countMember)
 }
 
 // samplingMembers have the same effect in a continuation. The others that a
@@ -79,6 +93,9 @@ var (
 func (c *call) selectDialect(body clientBody) *dialect {
 	selected := dialects[c.model.Owner]
 	if selected == nil || !c.defaults.allowsContinuation || !c.request.IsStreamed || selected.tokenIDFields[c.request.Endpoint] == nil || !hasOneTextPrompt(body) {
+		return nil
+	}
+	if c.defaults.forbidsChatContinuation && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS {
 		return nil
 	}
 	if selected.needsStopArray && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS && body.members["stop"].Type == gjson.String {

@@ -17,7 +17,7 @@ const inspectionTimeout = 2 * time.Minute
 // inspectServer records how the ready server treats requests. It must precede
 // the first request. A server that does not answer as expected still serves, but
 // its streams do not resume.
-func (c *client) inspectServer(ctx context.Context, logger *slog.Logger) {
+func (c *client) inspectServer(ctx context.Context, config Config, logger *slog.Logger) {
 	engineDialect := dialects[c.model.Owner]
 	if engineDialect == nil {
 		return
@@ -37,6 +37,10 @@ func (c *client) inspectServer(ctx context.Context, logger *slog.Logger) {
 	}
 	if !defaults.allowsContinuation {
 		logger.Warn("the engine has a default grammar, stop sequence or Mirostat, so its streams cannot resume or migrate")
+	}
+	if c.model.Owner == llamaOwner && config.hasReasoningBudget() {
+		defaults.forbidsChatContinuation = true
+		logger.Warn("the engine has a reasoning budget, so its chats cannot resume or migrate")
 	}
 	c.defaults = defaults
 }

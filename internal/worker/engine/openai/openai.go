@@ -127,7 +127,7 @@ func (e *Engine) loadInstance(ctx context.Context, weights *store.Version, extra
 		server.Close()
 		return nil, err
 	}
-	server.inspectServer(ctx, e.logger.With("digest", weights.Manifest().Digest()))
+	server.inspectServer(ctx, server.config, e.logger.With("digest", weights.Manifest().Digest()))
 	server.process.output.beginRedaction()
 	return newInstance(server, files), nil
 }

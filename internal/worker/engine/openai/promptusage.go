@@ -6,11 +6,17 @@ import (
 	"slices"
 
 	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
+)
+
+var (
+	returnProgress  = openaiwire.Member{Name: "return_progress", Value: "true"}
+	continuousUsage = openaiwire.Member{Name: "stream_options", Value: `{"include_usage":true,"continuous_usage_stats":true}`}
 )
 
 // usageExtractor passes any usage in an event to relay. It returns the data that the
@@ -19,19 +25,22 @@ type usageExtractor func(relay *engine.Relay, name string, data []byte) []byte
 
 // requestPromptUsage makes the engine report the prompt's usage at the start of a
 // stream, because a canceled stream has no last chunk. The result is nil if it cannot.
-func (c *call) requestPromptUsage(body clientBody, changes []openaiwire.Member) ([]openaiwire.Member, usageExtractor) {
+// With needsTokenCounts, it also extracts each event's count of generated tokens.
+func (c *call) requestPromptUsage(body clientBody, changes []openaiwire.Member, needsTokenCounts bool) ([]openaiwire.Member, usageExtractor) {
 	switch owner := c.model.Owner; {
 	case !c.request.IsStreamed:
 		return changes, nil
-	case c.plugin.reportsUsage:
+	case c.plugin.reportsUsage && !needsTokenCounts:
 		c.pluginMode = cmp.Or(c.pluginMode, vllmplugin.ModeUsage)
 		return changes, extractPluginEvents
 	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES:
 		return changes, nil
+	case owner == llamaOwner && needsTokenCounts:
+		return setMember(changes, returnProgress), extractLlamaTimings
 	case owner == llamaOwner && !body.members["return_progress"].Bool():
-		return setMember(changes, openaiwire.Member{Name: "return_progress", Value: "true"}), extractLlamaProgress
+		return setMember(changes, returnProgress), extractLlamaProgress
 	case (owner == vllmOwner || owner == sglangOwner) && !body.members["stream_options"].Get("continuous_usage_stats").Bool():
-		return setMember(changes, openaiwire.Member{Name: "stream_options", Value: `{"include_usage":true,"continuous_usage_stats":true}`}), extractContinuousUsage
+		return setMember(changes, continuousUsage), extractContinuousUsage
 	default:
 		return changes, nil
 	}
@@ -67,6 +76,18 @@ func extractLlamaProgress(relay *engine.Relay, _ string, data []byte) []byte {
 	return nil
 }
 
+// extractLlamaTimings removes the timings that timings_per_token adds. The last chunk has them in any case.
+func extractLlamaTimings(relay *engine.Relay, name string, data []byte) []byte {
+	data = extractLlamaProgress(relay, name, data)
+	count := gjson.GetBytes(data, llamaCountPath)
+	if !count.Exists() || gjson.GetBytes(data, "choices.0.finish_reason").Raw != "null" {
+		return data
+	}
+	relay.SetGeneratedCount(int(count.Int()))
+	data, _ = sjson.DeleteBytes(data, "timings") // Only an invalid path is an error.
+	return data
+}
+
 func extractContinuousUsage(relay *engine.Relay, _ string, data []byte) []byte {
 	usage := gjson.GetBytes(data, "usage")
 	if !usage.IsObject() || !gjson.GetBytes(data, "choices.0").Exists() {
@@ -75,5 +96,6 @@ func extractContinuousUsage(relay *engine.Relay, _ string, data []byte) []byte {
 	if !relay.HasPromptUsage() {
 		relay.SetPromptUsage(uint32(usage.Get("prompt_tokens").Uint()), 0)
 	}
+	relay.SetGeneratedCount(int(usage.Get("completion_tokens").Int()))
 	return slices.Concat(data[:usage.Index], []byte("null"), data[usage.Index+len(usage.Raw):])
 }

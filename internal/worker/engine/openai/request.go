@@ -53,9 +53,12 @@ func (c *call) listChanges(body clientBody) []openaiwire.Member {
 	if c.request.IsStreamed != body.members["stream"].Bool() {
 		changes = append(changes, openaiwire.Member{Name: "stream", Value: strconv.FormatBool(c.request.IsStreamed)})
 	}
-	// For llama-server, n_predict overrides max_tokens, and a negative one is unlimited.
-	if count, limit := body.members["n_predict"], c.request.TokenLimit; limit > 0 && count.Exists() &&
-		(count.Type != gjson.Number || count.Num < 0 || count.Num > float64(limit)) {
+	// For llama-server, n_predict overrides max_tokens, and a negative one is unlimited. It ignores one that is not a number.
+	switch count, limit := body.members["n_predict"], c.request.TokenLimit; {
+	case limit == 0 || !count.Exists():
+	case count.Type != gjson.Number:
+		changes = append(changes, openaiwire.Member{Name: "n_predict"})
+	case count.Num < 0 || count.Num > float64(limit):
 		changes = append(changes, newCountMember("n_predict", limit))
 	}
 	if c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES {
@@ -80,7 +83,7 @@ func (c *call) getImplicitLimit(body clientBody) (change openaiwire.Member, isNe
 	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES:
 		return newCountMember("max_output_tokens", limit), true
 	default:
-		return newCountMember("max_tokens", limit), body.members["max_tokens"].Raw != "0"
+		return newCountMember("max_tokens", limit), body.members["max_tokens"].Type != gjson.Number
 	}
 }
 
@@ -94,7 +97,9 @@ func (c *call) getEngineLimit(body clientBody) uint32 {
 		return c.model.ContextLength
 	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS && !body.members["max_tokens"].Exists() && c.model.ContextLength > 0:
 		return min(defaultCompletionTokens, c.model.ContextLength)
-	default:
+	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS:
 		return selectLowestLimit(c.model.ContextLength, c.defaults.maxTokens)
+	default:
+		return selectLowestLimit(c.model.ContextLength, c.defaults.chatMaxTokens)
 	}
 }

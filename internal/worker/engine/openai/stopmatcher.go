@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 )
@@ -53,6 +54,25 @@ func (m *stopMatcher) getFinalText(finishReason string) string {
 		return ""
 	}
 	return m.pending
+}
+
+// isWithheldText reports whether excess, by which the text of a checkpoint's tokens exceeds clientText, is what was withheld after a
+// record with text. Any other excess can have special tokens, which /detokenize shows and a stream hides. isContinuation means that
+// a stopMatcher wrote the record. vLLM itself withholds one character less than its longest sequence has.
+func (m *stopMatcher) isWithheldText(excess, clientText string, isContinuation bool) bool {
+	switch {
+	case m.dropsWithheldText || len(m.sequences) == 0:
+		return excess == ""
+	case clientText == "" || strings.HasSuffix(excess, "\uFFFD"): // Decoding has dropped spaces, or replaced bytes.
+		return false
+	case isContinuation:
+		return m.isSequencePrefix(excess) && !slices.Contains(m.sequences, excess)
+	}
+	longestSize := 0
+	for _, sequence := range m.sequences {
+		longestSize = max(longestSize, utf8.RuneCountInString(sequence))
+	}
+	return utf8.RuneCountInString(excess) == longestSize-1
 }
 
 func (m *stopMatcher) isSequencePrefix(text string) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -22,14 +23,14 @@ var streamPoller rawsocket.Poller
 func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	body := parseClientBody(c.request.Body)
 	engineDialect, canReplay := c.selectDialect(body), c.canReplay(body)
-	saved := decodeCheckpoint(c.request.Checkpoint, nil)
+	saved := decodeCheckpoint(c.request.Checkpoint)
 	switch hasCheckpoint := len(c.request.Checkpoint) > 0; {
 	case c.request.OnlyIfResumable && !canReplay && engineDialect == nil:
 		return newResumptionFailure("the request has only_if_resumable, and the engine reports no token IDs for it")
 	case !c.request.IsResumption:
 	case !hasCheckpoint && c.request.ResumeTokenCount == 0 && (canReplay || engineDialect != nil):
 		// A response without tokens restarts, because it may yet begin with reasoning.
-	case hasCheckpoint && canReplay && !saved.hasTruncation:
+	case hasCheckpoint && canReplay && !saved.hasTruncation && !slices.Contains(saved.tokenIDs, engine.UnknownTokenID):
 	case hasCheckpoint && engineDialect != nil && !saved.needsReplay:
 		return c.continueResponse(ctx, body, engineDialect, saved)
 	default:
@@ -39,7 +40,7 @@ func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	case canReplay:
 		return c.replayResponse(ctx, body, saved)
 	case engineDialect != nil:
-		return c.sendClientRequest(ctx, body, exchange{changes: engineDialect.tokenIDMembers, tokenIDField: engineDialect.tokenIDFields[c.request.Endpoint]})
+		return c.sendClientRequest(ctx, body, exchange{changes: engineDialect.listMembers(), tokenIDField: engineDialect.tokenIDFields[c.request.Endpoint]})
 	default:
 		return c.sendClientRequest(ctx, body, exchange{})
 	}
@@ -47,7 +48,8 @@ func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 
 // exchange is what resumption adds to a request and its response.
 type exchange struct {
-	changes      []openaiwire.Member
+	changes []openaiwire.Member
+	// tokenIDField is that of a dialect, or nil.
 	tokenIDField *engine.TokenIDField
 	// wrappers apply to the handler of the events, the innermost first.
 	wrappers []func(eventHandler) eventHandler
@@ -55,12 +57,19 @@ type exchange struct {
 
 // sendClientRequest sends body to the client's own endpoint.
 func (c *call) sendClientRequest(ctx context.Context, body clientBody, added exchange) *workerv1.End {
-	changes, extractUsage := c.requestPromptUsage(body, append(c.listChanges(body), added.changes...))
+	changes := c.listChanges(body)
+	for _, change := range added.changes {
+		changes = setMember(changes, change)
+	}
+	changes, extractUsage := c.requestPromptUsage(body, changes, added.tokenIDField != nil)
 	send := func(changes []openaiwire.Member, isRetryable func(*workerv1.End) bool) (_ *workerv1.End, hasOutput bool) {
 		path, encoded := openaiwire.GetPath(c.request.Endpoint), openaiwire.AppendEditedObject(nil, body.encoded, changes...)
 		relay := engine.NewRelay(c.request, c.sink, added.tokenIDField)
 		if !c.request.IsStreamed {
 			return c.relayBody(ctx, path, encoded, relay), false
+		}
+		if added.tokenIDField != nil {
+			relay.RequireTokenCounts()
 		}
 		filter := &openingFilter{relay: relay, extractUsage: extractUsage, isRetryable: isRetryable}
 		handle := filter.handleEvent
