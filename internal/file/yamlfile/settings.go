@@ -29,13 +29,17 @@ func (s Settings) With(path string, value any) Settings {
 	return s.Merge(Settings{key: {leaf: value}})
 }
 
-// Merge returns s with overrides applied, key by key in nested mappings. It modifies neither.
+// Merge returns s with overrides applied, key by key in nested mappings.
+// A key without a value overrides nothing. It modifies neither.
 func (s Settings) Merge(overrides Settings) Settings {
 	merged := Settings{}
 	maps.Copy(merged, s)
 	for key, value := range overrides {
-		if value.mapping != nil {
+		switch {
+		case value.mapping != nil:
 			value.mapping = merged[key].mapping.Merge(value.mapping)
+		case value.sequence == nil && value.leaf == nil:
+			value = merged[key]
 		}
 		merged[key] = value
 	}

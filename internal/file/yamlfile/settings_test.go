@@ -37,3 +37,29 @@ func TestNumberWithLeadingZeroIsAnError(t *testing.T) {
 	var target struct{ Slots int }
 	require.ErrorContains(t, Decode([]byte("slots: 010"), &target), "`010` into int")
 }
+
+func TestKeyWithoutAValueOverridesNothing(t *testing.T) {
+	var base, overrides Settings
+	require.NoError(t, Decode([]byte("limits: {max_tokens: 100}\nslots: 4\n"), &base))
+	require.NoError(t, Decode([]byte("limits:\n  # connections: 5\nslots: ~\n"), &overrides))
+	content, err := Encode(base.Merge(overrides))
+	require.NoError(t, err)
+	require.Equal(t, "limits:\n  max_tokens: 100\nslots: 4\n", string(content))
+}
+
+func TestIntegerWithAThousandsSeparatorIsAnError(t *testing.T) {
+	var target struct {
+		Slots int
+		Share float64
+		Name  string
+	}
+	require.ErrorContains(t, Decode([]byte("share: 1.000\nslots: 32.000"), &target), "line 2: slots: a number that ends in .000 is ambiguous")
+	require.NoError(t, Decode([]byte("share: 1.000\nname: 2.000\nslots: 1e3"), &target))
+	require.Equal(t, "{1000 1 2.000}", fmt.Sprint(target))
+
+	var passed Settings
+	require.NoError(t, Decode([]byte("slots: 32.000"), &passed))
+	content, err := Encode(passed)
+	require.NoError(t, err)
+	require.ErrorContains(t, DecodeGenerated(content, &target), `"slots: 32.000": a number that ends in .000`)
+}

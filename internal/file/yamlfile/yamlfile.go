@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -29,17 +28,27 @@ func Load(path string, target any) error {
 // Decode overwrites the defaults in target with one YAML document, then calls
 // target's Validate method if it has one. Unknown and repeated keys are errors.
 func Decode(content []byte, target any) error {
-	return decodeDocument(content, target, addKeysToMessages)
+	return decodeDocument(content, target, addKeysToMessages, checkUnambiguous)
+}
+
+// DecodeStored is Decode for content that an earlier release has accepted, and that cannot be edited. It
+// reads only the first document, and reads 32.000 as 32.
+func DecodeStored(content []byte, target any) error {
+	return decodeDocument(content, target, addKeysToMessages, func(*yaml.Node, *yaml.Decoder, any) error { return nil })
 }
 
 // decodeDocument returns the result of locateErrors if the library rejects keys or values.
-func decodeDocument(content []byte, target any, locateErrors func(*yaml.Node, *yaml.LoadErrors) error) error {
+// checkDocument gets the valid first document, and the decoder of the rest.
+func decodeDocument(content []byte, target any, locateErrors func(*yaml.Node, *yaml.LoadErrors) error, checkDocument func(*yaml.Node, *yaml.Decoder, any) error) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	var document yaml.Node
 	err := decoder.Decode(&document)
 	if err == nil {
 		tagAmbiguousScalars(&document)
 		err = document.Load(target, yaml.WithKnownFields())
+	}
+	if err == nil {
+		err = checkDocument(&document, decoder, target)
 	}
 	if loadErrors, isLoadError := errors.AsType[*yaml.LoadErrors](err); isLoadError {
 		for _, loadError := range loadErrors.Errors {
@@ -49,13 +58,6 @@ func decodeDocument(content []byte, target any, locateErrors func(*yaml.Node, *y
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
-	}
-	var extraDocument any
-	if err := decoder.Decode(&extraDocument); err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	if extraDocument != nil {
-		return errors.New("found a second YAML document, expected one")
 	}
 	if validator, ok := target.(interface{ Validate() error }); ok {
 		return validator.Validate()
@@ -84,21 +86,6 @@ func addKeysToMessages(document *yaml.Node, loadErrors *yaml.LoadErrors) error {
 	return loadErrors
 }
 
-var leadingZeroPattern = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
-
-// tagAmbiguousScalars marks as strings the scalars that the library would silently
-// alter: it reads 010 as 8, and drops null and ~ from a list. A string field then
-// receives their text, and any other field reports an error.
-func tagAmbiguousScalars(parent *yaml.Node) {
-	for _, node := range parent.Content {
-		isNullItem := parent.Kind == yaml.SequenceNode && node.ShortTag() == "!!null" && node.Value != ""
-		if node.Kind == yaml.ScalarNode && node.Style == 0 && (isNullItem || leadingZeroPattern.MatchString(node.Value)) {
-			node.Tag, node.Style = "!!str", yaml.DoubleQuotedStyle
-		}
-		tagAmbiguousScalars(node)
-	}
-}
-
 // DecodeGenerated is Decode for content that the user has not seen. Its errors
 // quote the invalid lines, because their numbers match no file.
 func DecodeGenerated(content []byte, target any) error {
@@ -109,7 +96,7 @@ func DecodeGenerated(content []byte, target any) error {
 			problems = append(problems, fmt.Errorf("%q: %s", bytes.TrimSpace(lines[max(loadError.Mark.Line-1, 0)]), loadError.Message))
 		}
 		return errors.Join(problems...)
-	})
+	}, checkUnambiguous)
 }
 
 // Encode returns value as a YAML document.

@@ -44,11 +44,12 @@ func TestErrorsInGeneratedContentQuoteTheLine(t *testing.T) {
 
 func TestLoadErrorsNameFileAndCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"name: a\ntimeuot: 2s":  "timeuot",
-		"name: a\nname: b":      "already defined",
-		"name: a\ntimeout: 10":  "line 2: timeout: cannot construct !!int `10` into a duration such as",
-		"name: a\n---\nname: b": "second YAML document",
-		"":                      "name is required",
+		"name: a\ntimeuot: 2s":                  "timeuot",
+		"name: a\nname: b":                      "already defined",
+		"name: a\ntimeout: 10":                  "line 2: timeout: cannot construct !!int `10` into a duration such as",
+		"name: a\n---\nname: b":                 "second YAML document",
+		"name: a\n---\n# comment\n---\nname: b": "second YAML document",
+		"":                                      "name is required",
 	} {
 		_, err := loadText(t, text)
 		require.ErrorContains(t, err, "settings.yaml", text)

@@ -4,6 +4,7 @@
 package release
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -78,7 +79,7 @@ func Read(files []manifest.File, readFile func(fileIndex int) ([]byte, error)) (
 		decoded := Release{FormatVersion: formatVersion}
 		content, err := readFile(index)
 		if err == nil {
-			err = yamlfile.Decode(content, &decoded)
+			err = yamlfile.DecodeStored(content, &decoded)
 		}
 		if err != nil {
 			return Release{}, fmt.Errorf("%s: %w", FileName, err)
@@ -117,10 +118,32 @@ func checkHasValues(content []byte) error {
 	if len(values) == 0 {
 		return fmt.Errorf("%s is empty: add the version's settings and checks, or delete the file", FileName)
 	}
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		if values[key] == nil {
-			return fmt.Errorf("%s: %s is empty: give it a value, or delete the key", FileName, key)
-		}
+	if path := findNullValue(values); path != "" {
+		return fmt.Errorf("%s: %s is empty: give it a value, in quotes if that starts with # or is null, or delete it", FileName, path[1:])
 	}
 	return nil
+}
+
+// findNullValue returns the path, such as .checks[0].expect, of the first null outside a request, or "".
+func findNullValue(parent any) string {
+	findInChild := func(name string, child any) string {
+		if path := findNullValue(child); child == nil || path != "" {
+			return name + path
+		}
+		return ""
+	}
+	var path string
+	switch parent := parent.(type) {
+	case []any:
+		for index, item := range parent {
+			path = cmp.Or(path, findInChild(fmt.Sprintf("[%d]", index), item))
+		}
+	case map[string]any:
+		for _, key := range slices.Sorted(maps.Keys(parent)) {
+			if key != "request" {
+				path = cmp.Or(path, findInChild("."+key, parent[key]))
+			}
+		}
+	}
+	return path
 }

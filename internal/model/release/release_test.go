@@ -112,14 +112,36 @@ func FuzzRead(f *testing.F) {
 	})
 }
 
+func validateText(t *testing.T, content string) error {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, FileName), []byte(content), 0o600))
+	source, err := manifest.ScanDirectory(directory)
+	require.NoError(t, err)
+	return ValidateSource(source)
+}
+
 func TestEmptyFileIsRefusedOnlyAtAPush(t *testing.T) {
 	for _, content := range []string{"", "\uFEFF\r\n", "# checks\n", "---\n", "null", "{}", "checks:\n"} {
-		directory := t.TempDir()
-		require.NoError(t, os.WriteFile(filepath.Join(directory, FileName), []byte(content), 0o600))
-		source, err := manifest.ScanDirectory(directory)
+		require.ErrorContains(t, validateText(t, content), "is empty", "%q", content)
+		_, err := decodeText(content)
 		require.NoError(t, err)
-		require.ErrorContains(t, ValidateSource(source), "is empty", "%q", content)
-		_, err = decodeText(content)
-		require.NoError(t, err)
+	}
+}
+
+func TestDroppedPatternOrCheckIsRefusedOnlyAtAPush(t *testing.T) {
+	const check = "checks:\n  - name: a\n    request: {prompt: b, stop: null}\n    forbid: sorry\n"
+	require.NoError(t, validateText(t, check+"    expect: '#### 42'\n---\n"))
+	require.NoError(t, validateText(t, example))
+	for content, expected := range map[string]string{
+		check + "    expect:\n":                            "checks[0].expect is empty",
+		check + "    expect_body: NULL\n":                  "checks[0].expect_body is empty",
+		check + "    expect: #### 42\n":                    "checks[0].expect is empty",
+		check + "  - # name: b\n":                          "checks[1] is empty",
+		"arguments:\n  - --a\n  - #b\n":                    "arguments[1] is empty",
+		"format_version: 1\n---\n# comment\n---\n" + check: "second YAML document",
+	} {
+		require.ErrorContains(t, validateText(t, content), expected)
+		_, err := decodeText(content)
+		require.NoError(t, err, content)
 	}
 }
