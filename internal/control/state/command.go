@@ -113,7 +113,7 @@ func (s *State) CheckCommand(command *controlv1.Command) error {
 	if s.GetClusterVersion() >= core.ClusterVersion4 {
 		return nil
 	}
-	return cmp.Or(s.checkVersion3Command(command), validateOptions(getRolloutOptions(command)))
+	return cmp.Or(s.checkVersion3Command(command), validateMaxDelay(cmp.Or(command.GetStartRollout().GetOptions(), command.GetUndoRollout().GetOptions())))
 }
 
 func (s *State) checkCommandSupport(command *controlv1.Command) error {
@@ -127,10 +127,6 @@ func (s *State) checkCommandSupport(command *controlv1.Command) error {
 		return s.RequireRouterVersion(requirement.ClusterVersion, requirement.Feature)
 	}
 	return requirement.Check(s.GetClusterVersion())
-}
-
-func getRolloutOptions(command *controlv1.Command) *controlv1.RolloutOptions {
-	return cmp.Or(command.GetStartRollout().GetOptions(), command.GetUndoRollout().GetOptions())
 }
 
 func truncateText(text string) string { return fmt.Sprintf("%.*s", maxTextLength, text) }

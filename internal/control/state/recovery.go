@@ -109,7 +109,7 @@ func (s *State) ListUnreportedRouters() []string {
 // excludeFromRecovery records the operator's decision not to wait for the members that match.
 func (t transition) excludeFromRecovery(matches func(*controlv1.Member) bool) {
 	for _, member := range t.desired.GetRegistry().GetMembers() {
-		if recovery := t.GetRecovery(); recovery != nil && matches(member) {
+		if recovery := t.GetRecovery(); recovery != nil && matches(member) && !t.isVersion1 {
 			recovery.SettledNodes = insertSorted(recovery.SettledNodes, member.GetName())
 		}
 	}
@@ -128,7 +128,7 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 	if !t.IsRecovering() || finish.GetRecoveryIndex() != t.GetRecoveryIndex() {
 		return fmt.Errorf("recovery %d is not in progress", finish.GetRecoveryIndex())
 	}
-	if routers := t.ListUnreportedRouters(); len(routers) > 0 {
+	if routers := slices.DeleteFunc(t.ListUnreportedRouters(), t.isExemptInVersion1); len(routers) > 0 {
 		return fmt.Errorf("routers %v have not reported their epochs", routers)
 	}
 	record := t.snapshot.GetRecovery().GetEpochRecord()

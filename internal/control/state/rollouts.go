@@ -75,24 +75,24 @@ func (t transition) undoRollout(undo *controlv1.UndoRollout) (*controlv1.Rollout
 
 // getDefaultRollbackVersion gives the same result during and after a rollback as
 // before it, so that repeating the command does not bring the bad version back.
-func (s *State) getDefaultRollbackVersion() (string, error) {
-	switch latest := cmp.Or(s.GetStagingRollout(), s.findCommittedRollout()); {
+func (t transition) getDefaultRollbackVersion() (string, error) {
+	switch latest := cmp.Or(t.GetStagingRollout(), t.findCommittedRollout()); {
 	case IsRollback(latest):
 		return latest.GetVersion(), nil
-	case s.GetStagingRollout() != nil:
+	case t.GetStagingRollout() != nil:
 		return "", fmt.Errorf("the rollout of %s is not committed: `gulmora rollout abort` ends it, "+
 			"and `gulmora rollout undo --to VERSION` also replaces the current version", latest.GetVersion())
-	case latest.GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY:
+	case latest.GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY && !t.isVersion1:
 		return "", errors.New("the current epoch follows an override or a restore, so the previous version may be one that was rolled back: " +
 			"name a version with `gulmora rollout undo --to VERSION`")
-	case s.desired.GetPrevious() == nil:
+	case t.desired.GetPrevious() == nil:
 		return "", errors.New("there is no previous version: name one with `gulmora rollout undo --to VERSION`")
 	}
-	previous := s.desired.GetPrevious().GetName()
-	switch rollback := s.findRollbackOfPrevious(); {
-	case rollback == nil || s.GetClusterVersion() < core.ClusterVersion3:
+	previous := t.desired.GetPrevious().GetName()
+	switch rollback := t.findRollbackOfPrevious(); {
+	case rollback == nil || t.GetClusterVersion() < core.ClusterVersion3:
 		return previous, nil
-	case rollback.GetVersion() == s.desired.GetCurrent().GetName():
+	case rollback.GetVersion() == t.desired.GetCurrent().GetName():
 		return rollback.GetVersion(), nil
 	default:
 		return "", fmt.Errorf("rollout %d tried to roll back the previous version %s: name a version with `gulmora rollout undo --to VERSION`", rollback.GetId(), previous)
@@ -125,6 +125,9 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 		return nil, err
 	}
 	if err := validateOptions(options); err != nil {
+		return nil, err
+	}
+	if err := validateMaxDelay(options); err != nil && !t.followsVersion3Rules() {
 		return nil, err
 	}
 	current, previous := t.desired.GetCurrent().GetName(), t.desired.GetPrevious().GetName()
@@ -178,14 +181,18 @@ func validateOptions(options *controlv1.RolloutOptions) error {
 	if bake := options.GetBake().AsDuration(); bake < 0 {
 		return fmt.Errorf("bake %v must not be negative", bake)
 	}
-	if maxDelay := options.GetMaxDelay().AsDuration(); maxDelay < 0 {
-		return fmt.Errorf("max_delay %v must not be negative", maxDelay)
-	}
 	if limit := options.GetSiteBandwidthLimit(); limit < 0 {
 		return fmt.Errorf("site_bandwidth_limit %d must not be negative", limit)
 	}
 	if deadline := options.GetDeadline().AsDuration(); deadline < 0 {
 		return fmt.Errorf("deadline %v must not be negative", deadline)
+	}
+	return nil
+}
+
+func validateMaxDelay(options *controlv1.RolloutOptions) error {
+	if maxDelay := options.GetMaxDelay().AsDuration(); maxDelay < 0 {
+		return fmt.Errorf("max_delay %v must not be negative", maxDelay)
 	}
 	return nil
 }

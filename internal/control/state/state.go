@@ -39,6 +39,8 @@ type transition struct {
 	action *controlv1.Action
 	// leaderID is 0 for a change that no leader proposed, and as followsVersion3Rules describes.
 	leaderID uint64
+	// isVersion1 means that release 764dad2 proposed the entry.
+	isVersion1 bool
 }
 
 // NewState returns a state with no members, for a node that awaits a snapshot.
@@ -119,7 +121,7 @@ func decodeVersioned(data []byte, message versionedMessage) error {
 // returns its rollout. An error means that the entry was rejected, which every
 // member does alike.
 func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout, error) {
-	t := transition{State: s, index: index, action: entry.GetAction(), leaderID: entry.GetLeaderId()}
+	t := transition{State: s, index: index, action: entry.GetAction(), leaderID: entry.GetLeaderId(), isVersion1: entry.GetStateMachineVersion() == 1}
 	switch operation := entry.GetOperation().(type) {
 	case *controlv1.Entry_Command:
 		return t.executeOnce(operation.Command)

@@ -24,9 +24,6 @@ func clearVersion4Fields(command *controlv1.Command) {
 	if promote := command.GetPromoteRollout(); promote != nil {
 		promote.OverdueBakeRolloutId = 0
 	}
-	if options := getRolloutOptions(command); options.GetMaxDelay().AsDuration() < 0 {
-		options.MaxDelay = nil
-	}
 }
 
 // checkVersion3Command returns why d2754fa refuses command although 141606f may accept it, or nil.
@@ -74,6 +71,11 @@ func (t transition) checkVersion3Split(commit *controlv1.Commit) error {
 		return nil
 	}
 	return t.RequireRouterVersion(core.ClusterVersion3, "a rollout in waves")
+}
+
+// isExemptInVersion1 reports whether a recovery of release 764dad2 did not wait for router.
+func (t transition) isExemptInVersion1(router string) bool {
+	return t.isVersion1 && controlapi.IsDrained(t.desired.GetRegistry(), controlapi.FindMember(t.desired.GetRegistry(), router))
 }
 
 // preload advances the desired state's log index, which nodes of earlier releases have seen.
