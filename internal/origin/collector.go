@@ -3,8 +3,13 @@ package origin
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -14,25 +19,27 @@ import (
 )
 
 // collector deletes an unregistered version if it was removed after its last
-// push, or if its push was abandoned. It keeps a complete version that the
+// push or registration, or if its push was abandoned. It keeps a complete version that the
 // registry merely lacks: the control group may have been restored from a backup
 // that is older than a confirmed push.
 type collector struct {
 	store       *store.Store
+	pushes      *pushLog
 	idleTimeout time.Duration
+	// state is nil until a control node has sent one.
+	state atomic.Pointer[controlv1.DesiredState]
 
 	// mutex makes the decision to delete a version atomic with respect to the
 	// start of a push.
-	mutex  sync.Mutex
-	pushes *pushLog
+	mutex sync.Mutex
 	// incomplete has the unregistered versions that lack blocks.
 	incomplete map[core.Digest]activity
 }
 
-// activity is when a version was first seen at a generation.
+// activity is when a version was first seen with verifiedBytes.
 type activity struct {
-	generation uint64
-	time       time.Time
+	verifiedBytes int64
+	time          time.Time
 }
 
 func newCollector(versions *store.Store, pushes *pushLog, idleTimeout time.Duration) *collector {
@@ -47,8 +54,18 @@ func collectRegisteredDigests(registry *controlv1.Registry) map[core.Digest]bool
 	return digests
 }
 
-// stagePush stages a version, and protects it from tombstones up to logIndex.
-func (c *collector) stagePush(ctx context.Context, digest core.Digest, encodedManifest []byte, logIndex uint64) (*store.Version, error) {
+// setState protects the registered versions from every earlier tombstone. Calls must not be concurrent.
+func (c *collector) setState(state *controlv1.DesiredState) {
+	previous, position := c.state.Swap(state), getPushPosition(state)
+	if previous.GetRegistry().GetLogIndex() != state.GetRegistry().GetLogIndex() || getPushPosition(previous).GroupID != position.GroupID {
+		for digest := range collectRegisteredDigests(state.GetRegistry()) {
+			c.pushes.recordPosition(digest, position)
+		}
+	}
+}
+
+// stagePush stages a version, and protects it from tombstones up to position.
+func (c *collector) stagePush(ctx context.Context, digest core.Digest, encodedManifest []byte, position pushPosition) (*store.Version, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	version, err := c.store.Stage(ctx, digest, encodedManifest)
@@ -56,43 +73,69 @@ func (c *collector) stagePush(ctx context.Context, digest core.Digest, encodedMa
 		return nil, err
 	}
 	delete(c.incomplete, digest)
-	return version, c.pushes.recordPush(digest, logIndex, c.store)
+	c.pushes.recordPosition(digest, position)
+	return version, c.pushes.flush()
 }
 
-// collectGarbage deletes nothing if registry is nil.
-func (c *collector) collectGarbage(registry *controlv1.Registry, now time.Time) error {
-	if registry == nil {
-		return nil
-	}
+// discardCopy deletes a version that is provably unregistered. Its errors have a Connect code.
+func (c *collector) discardCopy(digest core.Digest) (existed bool, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	registered, previous := collectRegisteredDigests(registry), c.incomplete
+	state := c.state.Load()
+	if state == nil {
+		return false, connect.NewError(connect.CodeUnavailable, errNoRegistry)
+	}
+	if c.pushes.isAheadOf(digest, state) {
+		return false, connect.NewError(connect.CodeUnavailable, fmt.Errorf("this origin's registry is older than the last push of version %s", digest.Short()))
+	}
+	if err := push.CheckUnregistered(state.GetRegistry(), digest); err != nil {
+		return false, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	_, existed = c.store.Lookup(digest)
+	if err := c.store.Remove(digest); err != nil {
+		return existed, connect.NewError(connect.CodeInternal, err)
+	}
+	return existed, nil
+}
+
+// collectGarbage deletes nothing before the first state.
+func (c *collector) collectGarbage(now time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state := c.state.Load()
+	if state == nil {
+		return nil
+	}
+	registered, previous := collectRegisteredDigests(state.GetRegistry()), c.incomplete
 	c.incomplete = map[core.Digest]activity{}
 	digests, err := c.store.ListDigests()
 	for _, digest := range digests {
 		if registered[digest] {
 			continue
 		}
-		if isRemoved := push.FindRemovalIndex(registry, digest) > c.pushes.logIndexes[digest]; isRemoved {
+		if c.pushes.isRemoved(digest, state) {
 			err = errors.Join(err, c.store.Remove(digest))
 		} else if idleTime := c.trackIdleTime(digest, previous[digest], now); idleTime > c.idleTimeout {
 			err = errors.Join(err, c.store.Remove(digest))
 		}
 	}
-	return err
+	c.pushes.dropEntries(func(digest core.Digest) bool {
+		// A later state may have registered the version.
+		return err == nil && c.state.Load() == state && !registered[digest] && !slices.Contains(digests, digest)
+	})
+	return errors.Join(err, c.pushes.flush())
 }
 
 // trackIdleTime returns for how long a version has lacked blocks with no change.
 func (c *collector) trackIdleTime(digest core.Digest, last activity, now time.Time) time.Duration {
-	var generation uint64
+	var status store.Status
 	if version, found := c.store.Lookup(digest); found {
-		if status := version.GetStatus(); status.VerifiedBytes == status.TotalBytes || status.PendingBlockCount > 0 {
+		if status = version.GetStatus(); status.VerifiedBytes == status.TotalBytes || status.PendingBlockCount > 0 {
 			return 0
 		}
-		generation = version.GetGeneration()
 	}
-	if last.time.IsZero() || last.generation != generation {
-		last = activity{generation: generation, time: now}
+	if last.time.IsZero() || last.verifiedBytes != status.VerifiedBytes {
+		last = activity{verifiedBytes: status.VerifiedBytes, time: now}
 	}
 	c.incomplete[digest] = last
 	return now.Sub(last.time)

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -23,22 +25,33 @@ func TestCollectorRules(t *testing.T) {
 	require.NoError(t, err)
 	digest := m.Digest()
 	version := &controlv1.Version{Digest: digest[:]}
-	newRegistry := func(removalIndex uint64, versions ...*controlv1.Version) *controlv1.Registry {
-		return &controlv1.Registry{Versions: versions, RemovedVersions: []*controlv1.RemovedVersion{{Version: version, LogIndex: removalIndex}}}
+	newState := func(removalIndex uint64, lineage *controlv1.Lineage, versions ...*controlv1.Version) *controlv1.DesiredState {
+		registry := &controlv1.Registry{LogIndex: removalIndex, Versions: versions, RemovedVersions: []*controlv1.RemovedVersion{{Version: version, LogIndex: removalIndex}}}
+		return &controlv1.DesiredState{LogIndex: max(removalIndex, lineage.GetRecoveryIndex()), Registry: registry, Lineage: lineage}
 	}
+	const groupID, leaderID = 1, 2
+	newLineage := func(groupID, leaderID uint64) *controlv1.Lineage {
+		return &controlv1.Lineage{GroupId: groupID, Branches: []*controlv1.Branch{{LeaderId: leaderID}}}
+	}
+	recovered, emptyState := &controlv1.Lineage{GroupId: groupID, RecoveryIndex: 1000}, &controlv1.DesiredState{Registry: &controlv1.Registry{}}
 	for name, testCase := range map[string]struct {
-		registry     *controlv1.Registry
+		state        *controlv1.DesiredState
 		isComplete   bool
 		elapsed      time.Duration
 		expectedKept bool
 	}{
 		"registry is unknown":         {nil, false, 2 * idleTimeout, true},
-		"absent from old registry":    {&controlv1.Registry{}, true, 2 * idleTimeout, true},
-		"push is interrupted":         {&controlv1.Registry{}, false, idleTimeout / 2, true},
-		"push is abandoned":           {&controlv1.Registry{}, false, 2 * idleTimeout, false},
-		"removed after push":          {newRegistry(pushIndex + 1), true, 0, false},
-		"pushed after removal":        {newRegistry(pushIndex), true, 0, true},
-		"registered under other name": {newRegistry(pushIndex+1, version), false, 2 * idleTimeout, true},
+		"absent from old registry":    {emptyState, true, 2 * idleTimeout, true},
+		"push is interrupted":         {emptyState, false, idleTimeout / 2, true},
+		"push is abandoned":           {emptyState, false, 2 * idleTimeout, false},
+		"removed after push":          {newState(pushIndex+1, newLineage(groupID, leaderID)), true, 0, false},
+		"removed without lineage":     {newState(pushIndex+1, nil), true, 0, false},
+		"pushed after removal":        {newState(pushIndex, nil), true, 0, true},
+		"registered under other name": {newState(pushIndex+1, nil, version), false, 2 * idleTimeout, true},
+		"removed by another group":    {newState(pushIndex+1, newLineage(groupID+1, leaderID)), true, 0, true},
+		"removed in another branch":   {newState(pushIndex+1, newLineage(groupID, leaderID+1)), true, 0, true},
+		"removed before a recovery":   {newState(pushIndex+1, recovered), true, 0, true},
+		"removed after a recovery":    {newState(1001, recovered), true, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
@@ -50,14 +63,15 @@ func TestCollectorRules(t *testing.T) {
 				require.NoError(t, err)
 				return newCollector(versions, pushes, idleTimeout)
 			}
-			staged, err := restartCollector().stagePush(t.Context(), digest, m.Bytes(), pushIndex)
+			staged, err := restartCollector().stagePush(t.Context(), digest, m.Bytes(), pushPosition{GroupID: groupID, LeaderID: leaderID, LogIndex: pushIndex})
 			require.NoError(t, err)
 			if testCase.isComplete {
 				require.NoError(t, staged.WriteBlock(0, content))
 			}
 			c := restartCollector()
-			require.NoError(t, c.collectGarbage(testCase.registry, time.Now()))
-			require.NoError(t, c.collectGarbage(testCase.registry, time.Now().Add(testCase.elapsed)))
+			c.setState(testCase.state)
+			require.NoError(t, c.collectGarbage(time.Now()))
+			require.NoError(t, c.collectGarbage(time.Now().Add(testCase.elapsed)))
 			_, isKept := versions.Lookup(digest)
 			require.Equal(t, testCase.expectedKept, isKept)
 		})
@@ -97,5 +111,18 @@ func TestPushLogToleratesCorruptionButNotUnknownFormat(t *testing.T) {
 		return err
 	}
 	require.NoError(t, loadContent("\x00\x00"))
-	require.ErrorContains(t, loadContent(`{"format_version": 2}`), "format_version is 2")
+	require.ErrorContains(t, loadContent(`{"format_version": 3}`), "format_version is 3")
+}
+
+func TestPushLogOfFormatVersion1KeepsItsIndexes(t *testing.T) {
+	directory, digest := t.TempDir(), core.Digest{1}
+	content := fmt.Sprintf(`{"format_version":1,"record":{"%s":10}}`, digest)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, pushLogFileName), []byte(content), 0o600))
+	for range 2 {
+		pushes, err := loadPushLog(directory, slog.Default())
+		require.NoError(t, err)
+		require.Equal(t, pushPosition{LogIndex: 10}, pushes.positions[digest])
+		pushes.recordPosition(core.Digest{2}, pushPosition{GroupID: 1, LogIndex: 11})
+		require.NoError(t, pushes.flush())
+	}
 }

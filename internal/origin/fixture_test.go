@@ -40,10 +40,11 @@ var manifestOptions = manifest.Options{ChunkSize: modelSize / 8}
 // fakeControl is a registry that one control node serves.
 type fakeControl struct {
 	controlv1connect.UnimplementedNodeServiceHandler
-	beforeRegistration func()
+	beforeRegistration, afterRegistration func()
 
 	mutex    sync.Mutex
 	registry *controlv1.Registry
+	lineage  *controlv1.Lineage
 }
 
 func (c *fakeControl) updateRegistry(change func(*controlv1.Registry)) {
@@ -56,11 +57,22 @@ func (c *fakeControl) updateRegistry(change func(*controlv1.Registry)) {
 func (c *fakeControl) getState() *controlv1.DesiredState {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &controlv1.DesiredState{LogIndex: c.registry.LogIndex, Registry: proto.CloneOf(c.registry)}
+	return &controlv1.DesiredState{LogIndex: c.registry.LogIndex, Registry: proto.CloneOf(c.registry), Lineage: c.lineage}
 }
 
 func (c *fakeControl) GetDesiredState(context.Context) (*controlv1.DesiredState, error) {
 	return c.getState(), nil
+}
+
+func (c *fakeControl) GetLatestDesiredState(context.Context) (*controlv1.DesiredState, error) {
+	return c.getState(), nil
+}
+
+// replaceState gives the group another history.
+func (c *fakeControl) replaceState(registry *controlv1.Registry, lineage *controlv1.Lineage) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.registry, c.lineage = registry, lineage
 }
 
 func (c *fakeControl) RegisterVersion(_ context.Context, name core.VersionName, digest core.Digest, sizeBytes int64) error {
@@ -69,7 +81,13 @@ func (c *fakeControl) RegisterVersion(_ context.Context, name core.VersionName, 
 	}
 	c.updateRegistry(func(registry *controlv1.Registry) {
 		registry.Versions = append(registry.Versions, &controlv1.Version{Name: string(name), Digest: digest[:], SizeBytes: sizeBytes})
+		registry.RemovedVersions = slices.DeleteFunc(registry.RemovedVersions, func(removed *controlv1.RemovedVersion) bool {
+			return removed.GetVersion().GetName() == string(name)
+		})
 	})
+	if c.afterRegistration != nil {
+		c.afterRegistration()
+	}
 	return nil
 }
 
@@ -81,9 +99,13 @@ func (c *fakeControl) removeFirstVersion() {
 }
 
 func (c *fakeControl) Watch(ctx context.Context, _ *connect.Request[controlv1.WatchRequest], stream *connect.ServerStream[controlv1.WatchResponse]) error {
+	var sent *controlv1.DesiredState
 	for backoff.Sleep(ctx, pollInterval) == nil {
-		if err := stream.Send(&controlv1.WatchResponse{DesiredState: c.getState()}); err != nil {
-			return err
+		if state := c.getState(); !proto.Equal(state, sent) {
+			if err := stream.Send(&controlv1.WatchResponse{DesiredState: state}); err != nil {
+				return err
+			}
+			sent = state
 		}
 	}
 	return nil
@@ -131,10 +153,12 @@ func (o *testOrigin) waitForReadiness(t *testing.T, pattern string) {
 }
 
 type testFleet struct {
-	control *fakeControl
-	origins []*testOrigin
-	members []core.Member
-	client  push.Client
+	nodes       *nodetest.Fleet
+	controlNode *node.Node
+	control     *fakeControl
+	origins     []*testOrigin
+	members     []core.Member
+	client      push.Client
 }
 
 func runWithFleet(t *testing.T, originCount int, config Config, test func(*testing.T, *testFleet)) {
@@ -148,7 +172,7 @@ func runWithFleetInSites(t *testing.T, sites []core.SiteName, config Config, tes
 
 func startFleet(t *testing.T, nodes *nodetest.Fleet, sites []core.SiteName, config Config) *testFleet {
 	controlNode, controlMember := nodes.NewNode("control1", core.RoleControl, "east")
-	f := &testFleet{control: &fakeControl{}}
+	f := &testFleet{nodes: nodes, controlNode: controlNode, control: &fakeControl{}}
 	f.client = push.Client{Dialer: nodes.NewOperatorDialer(), Control: f.control}
 	for i, site := range sites {
 		// A push measures its upload rate, which needs a link that takes time.

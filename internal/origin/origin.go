@@ -34,9 +34,10 @@ type origin struct {
 	desired     *desiredVersions
 	collector   *collector
 	pushedBytes atomic.Int64
-	// registry is nil until a control node has sent one.
-	registry atomic.Pointer[controlv1.Registry]
 }
+
+// getRegistry returns nil until a control node has sent one.
+func (o *origin) getRegistry() *controlv1.Registry { return o.collector.state.Load().GetRegistry() }
 
 // Run runs the role until ctx ends.
 func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependencies) error {
@@ -69,7 +70,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 
 func (o *origin) runCollectionLoop(ctx context.Context) error {
 	for backoff.Sleep(ctx, collectionInterval) == nil {
-		if err := o.collector.collectGarbage(o.registry.Load(), time.Now()); err != nil {
+		if err := o.collector.collectGarbage(time.Now()); err != nil {
 			o.node.Logger.Error("garbage collection failed", "error", err)
 		}
 		o.desired.dropRemovedPushes()
@@ -78,7 +79,7 @@ func (o *origin) runCollectionLoop(ctx context.Context) error {
 }
 
 func (o *origin) applyDesiredState(state *controlv1.DesiredState) {
-	o.registry.Store(state.GetRegistry())
+	o.collector.setState(state)
 	o.node.ApplyRegistry(state.GetRegistry())
 	o.desired.setState(state)
 }
@@ -86,14 +87,14 @@ func (o *origin) applyDesiredState(state *controlv1.DesiredState) {
 // checkReadiness fails until the origin has every registered version, so that a
 // rolling replacement of origins never removes the last complete copy.
 func (o *origin) checkReadiness() error {
-	if o.registry.Load() == nil {
+	if o.getRegistry() == nil {
 		return errNoRegistry
 	}
 	return errors.Join(o.listIncompleteVersions()...)
 }
 
 func (o *origin) listIncompleteVersions() (problems []error) {
-	for _, version := range o.registry.Load().GetVersions() {
+	for _, version := range o.getRegistry().GetVersions() {
 		state := o.describeCopy(controlapi.GetDigest(version))
 		if state.GetComplete() {
 			continue

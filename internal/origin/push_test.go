@@ -22,6 +22,8 @@ import (
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
+	"github.com/gulmora/gulmora/internal/net/memnet"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
 
 // callBeforeUpload runs action once, after the hashing and before any block is sent.
@@ -174,5 +176,23 @@ func TestPushOfATruncatedModelIsRefused(t *testing.T) {
 		request := newRequest(t, "v1", synthetic.Options{})
 		require.NoError(t, os.WriteFile(filepath.Join(request.Directory, "model.gguf"), []byte("GGUF"), 0o600))
 		f.requireRefusal(t, request, `"model.gguf": it is truncated`)
+	})
+}
+
+func TestPushReplacesOriginThatFreezesDuringUpload(t *testing.T) {
+	runWithFleet(t, 3, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		request := newRequest(t, "v1", synthetic.Options{})
+		request.StallTimeout = 3 * time.Second
+		var once sync.Once
+		request.ReportProgress = func(progress push.Progress) {
+			if progress.Step == "origin1" && progress.WireBytes > 0 {
+				once.Do(func() { f.nodes.Network.Partition(nodetest.GetHost(f.origins[0].node)) })
+			}
+		}
+		f.nodes.Network.SetLink(nodetest.ClientSite, "east", memnet.Link{Latency: time.Millisecond, BytesPerSecond: modelSize})
+		start := time.Now()
+		digest := f.publishVersion(t, request)
+		require.Less(t, time.Since(start), 2*request.StallTimeout)
+		require.True(t, f.origins[1].hasCopy(digest) && f.origins[2].hasCopy(digest))
 	})
 }

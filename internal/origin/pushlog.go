@@ -5,45 +5,110 @@ import (
 	"log/slog"
 	"maps"
 	"path/filepath"
+	"sync"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/statefile"
-	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 const (
 	pushLogFileName      = "pushes.json"
-	pushLogFormatVersion = 1
+	pushLogFormatVersion = 2
 )
 
-// pushLog orders pushes against tombstones across restarts. Without it, a
-// lagging control node could make the origin delete content that was removed and
-// then pushed again.
+// pushPosition is a position in a control group's history. An ID is 0 if it is unknown.
+type pushPosition struct {
+	GroupID  uint64 `json:"group_id"`
+	LeaderID uint64 `json:"leader_id"`
+	LogIndex uint64 `json:"log_index"`
+}
+
+// precedes is false for positions of different groups, which have no order.
+func (p pushPosition) precedes(other pushPosition) bool {
+	return p.LogIndex < other.LogIndex && (p.GroupID == other.GroupID || p.GroupID == 0 || other.GroupID == 0)
+}
+
+func getPushPosition(state *controlv1.DesiredState) pushPosition {
+	position := controlapi.GetPosition(nil, state)
+	return pushPosition{GroupID: position.GetGroupId(), LeaderID: position.GetLeaderId(), LogIndex: position.GetLogIndex()}
+}
+
+// pushLog orders pushes and registrations against tombstones, across restarts. Without
+// it, a lagging, restored or replaced control group could make the origin delete
+// content that was removed and then pushed again.
 type pushLog struct {
 	path string
-	// logIndexes has the control log index at each stored version's latest push.
-	logIndexes map[core.Digest]uint64
+
+	mutex sync.Mutex
+	// positions has the latest position at which each version was pushed, or was seen registered.
+	positions map[core.Digest]pushPosition
+	isDirty   bool
 }
 
 // loadPushLog returns an empty log if the file is absent or corrupt.
 func loadPushLog(dataDirectory string, logger *slog.Logger) (*pushLog, error) {
-	l := &pushLog{path: filepath.Join(dataDirectory, pushLogFileName), logIndexes: map[core.Digest]uint64{}}
-	stored, err := statefile.Read[map[core.Digest]uint64](l.path, pushLogFormatVersion)
-	if errors.Is(err, statefile.ErrCorrupt) {
-		logger.Warn("push log is unusable, and the next push replaces it", "error", err)
+	l := &pushLog{path: filepath.Join(dataDirectory, pushLogFileName), positions: map[core.Digest]pushPosition{}}
+	if logIndexes, err := statefile.Read[map[core.Digest]uint64](l.path, 1); err == nil {
+		for digest, logIndex := range logIndexes {
+			l.positions[digest] = pushPosition{LogIndex: logIndex}
+		}
 		return l, nil
 	}
-	maps.Copy(l.logIndexes, stored)
+	stored, err := statefile.Read[map[core.Digest]pushPosition](l.path, pushLogFormatVersion)
+	if errors.Is(err, statefile.ErrCorrupt) {
+		logger.Warn("push log is unusable, and the next write replaces it", "error", err)
+		return l, nil
+	}
+	maps.Copy(l.positions, stored)
 	return l, err
 }
 
-// recordPush durably adds an entry, and drops those of versions that are no
-// longer stored.
-func (l *pushLog) recordPush(digest core.Digest, logIndex uint64, versions *store.Store) error {
-	maps.DeleteFunc(l.logIndexes, func(recorded core.Digest, _ uint64) bool {
-		_, isStored := versions.Lookup(recorded)
-		return !isStored
-	})
-	l.logIndexes[digest] = max(l.logIndexes[digest], logIndex)
-	return statefile.Write(l.path, pushLogFormatVersion, l.logIndexes)
+// recordPosition changes only the memory, until the next flush.
+func (l *pushLog) recordPosition(digest core.Digest, position pushPosition) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if recorded, found := l.positions[digest]; !found || position != recorded && !position.precedes(recorded) {
+		l.positions[digest], l.isDirty = position, true
+	}
+}
+
+// isRemoved reports whether state has a tombstone that follows the version's position. It is false without a position.
+func (l *pushLog) isRemoved(digest core.Digest, state *controlv1.DesiredState) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	recorded, found := l.positions[digest]
+	position := &controlv1.HistoryPosition{GroupId: recorded.GroupID, LeaderId: recorded.LeaderID, LogIndex: recorded.LogIndex}
+	return found && controlapi.IsRemovedAfter(state, digest, position)
+}
+
+// isAheadOf reports whether the version was pushed at a position that state has not reached.
+func (l *pushLog) isAheadOf(digest core.Digest, state *controlv1.DesiredState) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return getPushPosition(state).precedes(l.positions[digest])
+}
+
+// dropEntries forgets the versions that match.
+func (l *pushLog) dropEntries(matches func(core.Digest) bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.DeleteFunc(l.positions, func(digest core.Digest, _ pushPosition) bool { return matches(digest) })
+}
+
+// flush makes the recorded positions durable. Calls must not be concurrent.
+func (l *pushLog) flush() error {
+	l.mutex.Lock()
+	positions, isDirty := maps.Clone(l.positions), l.isDirty
+	l.isDirty = false
+	l.mutex.Unlock()
+	if !isDirty {
+		return nil
+	}
+	err := statefile.Write(l.path, pushLogFormatVersion, positions)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isDirty = l.isDirty || err != nil
+	return err
 }

@@ -24,6 +24,7 @@ func (o *origin) registerHandlers() {
 	path, handler := originv1connect.NewOriginServiceHandler(o, connect.WithReadMaxBytes(maxRequestSize))
 	o.node.Server.HandleHTTP(path, releasers, handler)
 	o.node.Server.HandleHTTP(originv1connect.OriginServiceListCopiesProcedure, core.ListViewerRoles(), handler)
+	o.node.Server.HandleHTTP(originv1connect.OriginServiceDiscardCopyProcedure, []core.Role{core.RoleOperator}, handler)
 	o.node.Server.HandleProtocol(push.Protocol, releasers, func(_ context.Context, connection *transport.Conn) {
 		if err := push.ServeStream(connection, o.writeBlock); err != nil {
 			o.node.Logger.Warn("push stream failed", "operator", connection.Peer.Name, "error", err)
@@ -70,8 +71,9 @@ func (o *origin) BeginPush(ctx context.Context, request *connect.Request[originv
 		return nil, err
 	}
 	_, existed := o.store.Lookup(digest)
-	version, err := o.collector.stagePush(ctx, digest, request.Msg.GetManifest(), request.Msg.GetLogIndex())
-	if err == nil && existed {
+	position := pushPosition{GroupID: request.Msg.GetGroupId(), LeaderID: request.Msg.GetLeaderId(), LogIndex: request.Msg.GetLogIndex()}
+	version, err := o.collector.stagePush(ctx, digest, request.Msg.GetManifest(), position)
+	if err == nil && existed && !request.Msg.GetSkipRehash() {
 		err = version.Reverify(ctx)
 	}
 	switch {
@@ -117,7 +119,7 @@ func (o *origin) GetManifest(_ context.Context, request *connect.Request[originv
 
 // ListCopies implements originv1connect.OriginServiceHandler.
 func (o *origin) ListCopies(context.Context, *connect.Request[originv1.ListCopiesRequest]) (*connect.Response[originv1.ListCopiesResponse], error) {
-	digests := collectRegisteredDigests(o.registry.Load())
+	digests := collectRegisteredDigests(o.getRegistry())
 	for _, version := range o.store.List() {
 		digests[version.Manifest().Digest()] = true
 	}
@@ -129,23 +131,17 @@ func (o *origin) ListCopies(context.Context, *connect.Request[originv1.ListCopie
 }
 
 // DiscardCopy implements originv1connect.OriginServiceHandler.
-func (o *origin) DiscardCopy(_ context.Context, request *connect.Request[originv1.DiscardCopyRequest]) (*connect.Response[originv1.DiscardCopyResponse], error) {
+func (o *origin) DiscardCopy(ctx context.Context, request *connect.Request[originv1.DiscardCopyRequest]) (*connect.Response[originv1.DiscardCopyResponse], error) {
 	digest, err := parseDigest(request.Msg.GetDigest())
 	if err != nil {
 		return nil, err
 	}
-	registry := o.registry.Load()
-	if registry == nil {
-		return nil, connect.NewError(connect.CodeUnavailable, errNoRegistry)
-	}
-	if err := push.CheckUnregistered(registry, digest); err != nil {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
-	}
-	_, existed := o.store.Lookup(digest)
 	defer o.desired.dropRemovedPushes()
-	if err := o.store.Remove(digest); err != nil {
-		return nil, connect.NewError(connect.CodeInternal, err)
+	existed, err := o.collector.discardCopy(digest)
+	if err != nil {
+		return nil, err
 	}
+	o.node.Logger.Info("copy discarded", "digest", digest, "operator", transport.PeerFromContext(ctx).Name)
 	return connect.NewResponse(&originv1.DiscardCopyResponse{Existed: existed}), nil
 }
 

@@ -18,27 +18,46 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 )
 
-// WatchDesiredState calls onChange with each newer desired state, registry
-// included, until ctx ends. It then returns nil.
+// WatchDesiredState calls onChange with each desired state that is newer or from another
+// history, such as that of a new fleet, until ctx ends. It then returns nil. Each state has its registry.
 func (c *Client) WatchDesiredState(ctx context.Context, onChange func(*controlv1.DesiredState)) error {
-	var logIndex uint64
+	var latest *controlv1.DesiredState
 	c.WatchControls(ctx, func(update *controlv1.WatchResponse) {
-		if desired := update.GetDesiredState(); desired.GetLogIndex() > logIndex {
-			logIndex = desired.GetLogIndex()
+		if desired := update.GetDesiredState(); replacesState(desired, latest) {
+			latest = desired
 			onChange(desired)
 		}
 	})
 	return nil
 }
 
+// replacesState is false if desired is absent, or merely a delayed message.
+func replacesState(desired, latest *controlv1.DesiredState) bool {
+	return desired != nil && !controlapi.IsAncestor(controlapi.GetPosition(nil, desired), latest)
+}
+
+// GetLatestDesiredState returns a state that has every change which the group confirmed before the call.
+func (c *Client) GetLatestDesiredState(ctx context.Context) (*controlv1.DesiredState, error) {
+	status, err := c.GetStatus(ctx, &controlv1.GetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return c.waitForDesiredState(ctx, status.GetChangeIndex())
+}
+
 // GetDesiredState returns the state of the first control node that responds. It
 // can be older than one that the caller has seen.
 func (c *Client) GetDesiredState(ctx context.Context) (*controlv1.DesiredState, error) {
+	return c.waitForDesiredState(ctx, 0)
+}
+
+func (c *Client) waitForDesiredState(ctx context.Context, minLogIndex uint64) (*controlv1.DesiredState, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	var desired *controlv1.DesiredState
 	c.WatchControls(ctx, func(update *controlv1.WatchResponse) {
-		if desired = controlapi.MergeDesiredState(desired, update.GetDesiredState()); desired != nil {
+		if state := update.GetDesiredState(); state != nil && state.GetLogIndex() >= minLogIndex {
+			desired = controlapi.MergeDesiredState(desired, state)
 			cancel()
 		}
 	})
@@ -55,7 +74,7 @@ func (c *Client) WatchControls(ctx context.Context, onUpdate func(*controlv1.Wat
 	defer streams.Wait()
 	updates := make(chan *controlv1.WatchResponse)
 	cancelStreams := map[core.Member]context.CancelFunc{}
-	var registryIndex uint64
+	var latest *controlv1.DesiredState
 	for {
 		controls, _ := c.listControls()
 		for control, cancelStream := range cancelStreams {
@@ -76,9 +95,11 @@ func (c *Client) WatchControls(ctx context.Context, onUpdate func(*controlv1.Wat
 			return
 		case <-c.controlAdded:
 		case update := <-updates:
-			if registry := update.GetDesiredState().GetRegistry(); registry.GetLogIndex() > registryIndex {
-				registryIndex = registry.GetLogIndex()
-				c.setControls(controlapi.ListMembers(registry, core.RoleControl))
+			if desired := update.GetDesiredState(); replacesState(desired, latest) {
+				if registry := desired.GetRegistry(); registry.GetLogIndex() != latest.GetRegistry().GetLogIndex() {
+					c.setControls(controlapi.ListMembers(registry, core.RoleControl))
+				}
+				latest = desired
 			}
 			onUpdate(update)
 		}
@@ -89,9 +110,10 @@ func (c *Client) WatchControls(ctx context.Context, onUpdate func(*controlv1.Wat
 func (c *Client) watchControl(ctx context.Context, control core.Member, updates chan<- *controlv1.WatchResponse) {
 	service := controlv1connect.NewNodeServiceClient(c.dialer.HTTPClient(control))
 	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: time.Second}
-	var registry *controlv1.Registry
 	for ; ctx.Err() == nil; _ = retry.Wait(ctx) {
-		request := &controlv1.WatchRequest{RegistryIndex: registry.GetLogIndex(), Binary: controlapi.EncodeBinary(core.GetBinary())}
+		// Each stream begins with a registry, because the node may have returned with another history.
+		var registry *controlv1.Registry
+		request := &controlv1.WatchRequest{Binary: controlapi.EncodeBinary(core.GetBinary())}
 		if c.GetEpochRecord != nil {
 			request.EpochRecord = c.GetEpochRecord()
 		}

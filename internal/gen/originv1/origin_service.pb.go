@@ -124,7 +124,12 @@ type BeginPushRequest struct {
 	Manifest []byte                 `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// A log index that the control group reached before the push. Tombstones up
 	// to this index do not delete the pushed copy.
-	LogIndex      uint64 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	LogIndex uint64 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// The history that `log_index` belongs to, as in a HistoryPosition, or 0 if it is unknown.
+	GroupId  uint64 `protobuf:"fixed64,4,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	LeaderId uint64 `protobuf:"fixed64,5,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	// This push has already had the origin rehash its copy.
+	SkipRehash    bool `protobuf:"varint,6,opt,name=skip_rehash,json=skipRehash,proto3" json:"skip_rehash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +183,27 @@ func (x *BeginPushRequest) GetLogIndex() uint64 {
 		return x.LogIndex
 	}
 	return 0
+}
+
+func (x *BeginPushRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *BeginPushRequest) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *BeginPushRequest) GetSkipRehash() bool {
+	if x != nil {
+		return x.SkipRehash
+	}
+	return false
 }
 
 type BeginPushResponse struct {
@@ -592,11 +618,15 @@ const file_gulmora_origin_v1_origin_service_proto_rawDesc = "" +
 	"\x13pending_block_count\x18\x04 \x01(\x03R\x11pendingBlockCount\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12-\n" +
-	"\x12unavailable_chunks\x18\a \x03(\x03R\x11unavailableChunks\"c\n" +
+	"\x12unavailable_chunks\x18\a \x03(\x03R\x11unavailableChunks\"\xbc\x01\n" +
 	"\x10BeginPushRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x1b\n" +
-	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\"E\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x12\x19\n" +
+	"\bgroup_id\x18\x04 \x01(\x06R\agroupId\x12\x1b\n" +
+	"\tleader_id\x18\x05 \x01(\x06R\bleaderId\x12\x1f\n" +
+	"\vskip_rehash\x18\x06 \x01(\bR\n" +
+	"skipRehash\"E\n" +
 	"\x11BeginPushResponse\x120\n" +
 	"\x14accepts_coded_blocks\x18\x01 \x01(\bR\x12acceptsCodedBlocks\",\n" +
 	"\x12GetManifestRequest\x12\x16\n" +

@@ -65,7 +65,7 @@ func (c Client) ListCopies(ctx context.Context) ([]OriginReport, error) {
 
 // DiscardCopies deletes an unregistered version from every origin.
 func (c Client) DiscardCopies(ctx context.Context, digest core.Digest) error {
-	state, err := c.Control.GetDesiredState(ctx)
+	state, err := c.Control.GetLatestDesiredState(ctx)
 	if err := cmp.Or(err, CheckUnregistered(state.GetRegistry(), digest)); err != nil {
 		return err
 	}

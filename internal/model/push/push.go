@@ -19,7 +19,6 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/integrity"
 	"github.com/gulmora/gulmora/internal/model/manifest"
@@ -34,10 +33,7 @@ const DefaultStallTimeout = 30 * time.Second
 // HashStep is the name of the first step of a push.
 const HashStep = "hash"
 
-const (
-	requiredCopyCount    = 2
-	registryPollInterval = 50 * time.Millisecond
-)
+const requiredCopyCount = 2
 
 // Request describes a push.
 type Request struct {
@@ -83,6 +79,7 @@ func (r Request) Validate() error {
 // Control is the part of the control client that a push uses.
 type Control interface {
 	GetDesiredState(ctx context.Context) (*controlv1.DesiredState, error)
+	GetLatestDesiredState(ctx context.Context) (*controlv1.DesiredState, error)
 	RegisterVersion(ctx context.Context, name core.VersionName, digest core.Digest, sizeBytes int64) error
 }
 
@@ -111,7 +108,7 @@ func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifes
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
-	before, err := c.Control.GetDesiredState(ctx)
+	before, err := c.Control.GetLatestDesiredState(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -132,22 +129,19 @@ func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifes
 		return nil, fmt.Errorf("version %q has digest %s, and this push has %s: a name never changes its content, chunk size or block size, so choose another name",
 			request.Name, bound.Short(), digest.Short())
 	}
-	if err := c.storeCopies(ctx, request, model, before); err != nil {
+	holders, err := c.storeCopies(ctx, request, model, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := model.source.CheckUnchanged(); err != nil {
 		return nil, err
 	}
 	if err := c.Control.RegisterVersion(ctx, request.Name, digest, model.manifest.TotalBytes()); err != nil {
 		return nil, fmt.Errorf("register version %q: %w", request.Name, err)
 	}
-	after, err := c.waitForRegistration(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	// If another name for this content was removed during the push, the origins
-	// may have deleted their copies.
-	if FindRemovalIndex(after.GetRegistry(), digest) > before.GetLogIndex() {
-		if err := c.storeCopies(ctx, request, model, after); err != nil {
-			return nil, err
-		}
+	// Until the registration, a removal could delete the copies, and their origins could leave the fleet.
+	if _, err := c.storeCopies(ctx, request, model, holders); err != nil {
+		return nil, fmt.Errorf("confirm the copies after the registration; repeat the push: %w", err)
 	}
 	request.History.recordPush(digest, request.Directory)
 	return model.manifest, nil
@@ -171,67 +165,62 @@ func findVersion(versions []*controlv1.Version, name core.VersionName) (digest c
 	return core.Digest{}, false
 }
 
-// FindRemovalIndex returns the log index of the digest's latest tombstone, or 0.
-func FindRemovalIndex(registry *controlv1.Registry, digest core.Digest) (logIndex uint64) {
-	for _, removed := range registry.GetRemovedVersions() {
-		if controlapi.GetDigest(removed.GetVersion()) == digest {
-			logIndex = max(logIndex, removed.GetLogIndex())
-		}
+// storeCopies uploads to the required number of origins concurrently, and returns those uploads. When an
+// origin fails, the next unused one replaces it. holders is nil before the version's
+// registration, and afterward the earlier result, whose origins come first.
+func (c Client) storeCopies(ctx context.Context, request Request, model *model, holders []*upload) ([]*upload, error) {
+	state, err := c.Control.GetLatestDesiredState(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return logIndex
-}
-
-// waitForRegistration returns a state that has the version. A follower's state
-// can lag behind the leader's reply.
-func (c Client) waitForRegistration(ctx context.Context, request Request) (*controlv1.DesiredState, error) {
-	ctx, cancel := context.WithTimeout(ctx, request.StallTimeout)
-	defer cancel()
-	for {
-		state, err := c.Control.GetDesiredState(ctx)
-		if _, found := findVersion(state.GetRegistry().GetVersions(), request.Name); found {
-			return state, nil
-		}
-		if sleepErr := backoff.Sleep(ctx, registryPollInterval); sleepErr != nil {
-			return nil, fmt.Errorf("confirm the registration of version %q: %w", request.Name, cmp.Or(err, sleepErr))
-		}
+	if _, isRegistered := findVersion(state.GetRegistry().GetVersions(), request.Name); holders != nil && !isRegistered {
+		return nil, fmt.Errorf("version %q was removed during the push", request.Name)
 	}
-}
-
-// storeCopies uploads to the required number of origins concurrently. When an
-// origin fails, the next unused one replaces it.
-func (c Client) storeCopies(ctx context.Context, request Request, model *model, state *controlv1.DesiredState) error {
 	origins := controlapi.ListMembers(state.GetRegistry(), core.RoleOrigin)
 	if len(origins) == 0 {
-		return errors.New("the fleet has no origin: add one with `gulmora node add`")
+		return nil, errors.New("the fleet has no origin: add one with `gulmora node add`")
 	}
 	unused := make(chan *upload, len(origins))
 	shared := &transfer{model: model, request: request, state: state, codings: make(chan []coding, 1)}
 	shared.codings <- nil
+	var others []*upload
 	for _, origin := range origins {
-		unused <- &upload{transfer: shared, dialer: c.Dialer, origin: origin}
+		next := &upload{transfer: shared, client: c, origin: origin, position: controlapi.GetPosition(nil, state)}
+		if index := slices.IndexFunc(holders, func(holder *upload) bool { return holder.origin.Name == origin.Name }); index >= 0 {
+			next.continueFrom(holders[index])
+			unused <- next
+		} else {
+			others = append(others, next)
+		}
+	}
+	for _, next := range others {
+		unused <- next
 	}
 	close(unused)
-	copyCount := min(requiredCopyCount, len(origins))
+	stored := make([]*upload, min(requiredCopyCount, len(origins)))
 	group, ctx := errgroup.WithContext(ctx)
-	for range copyCount {
-		group.Go(func() error { return storeOneCopy(ctx, unused) })
+	for index := range stored {
+		group.Go(func() (err error) {
+			stored[index], err = storeOneCopy(ctx, unused)
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
-		return fmt.Errorf("store version %q on %d of %d origins: %w", request.Name, copyCount, len(origins), err)
+		return nil, fmt.Errorf("store version %q on %d of %d origins: %w", request.Name, len(stored), len(origins), err)
 	}
-	return model.source.CheckUnchanged()
+	return stored, nil
 }
 
-func storeOneCopy(ctx context.Context, unused <-chan *upload) error {
+func storeOneCopy(ctx context.Context, unused <-chan *upload) (*upload, error) {
 	var failures error
 	for next := range unused {
 		err := next.run(ctx)
 		if err == nil || errors.Is(err, manifest.ErrSourceChanged) {
-			return err
+			return next, err
 		}
 		failures = errors.Join(failures, fmt.Errorf("origin %s: %w", next.origin.Name, err))
 	}
-	return cmp.Or(failures, errors.New("every other origin failed"))
+	return nil, cmp.Or(failures, errors.New("every other origin failed"))
 }
 
 // model is a hashed model directory.

@@ -13,11 +13,12 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1"
 	"github.com/gulmora/gulmora/internal/model/manifest"
-	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 const (
@@ -33,14 +34,20 @@ const (
 	exchangeWindow = 500 * time.Millisecond
 )
 
+var errStreamsStalled = errors.New("the origin accepts no blocks")
+
 // upload brings one origin to a complete, fsynced copy of a model.
 //
 // Its first pass sends only blocks that no other upload has taken, and the origins
 // exchange them. It sends the rest only if that exchange is slower than the first pass was.
 type upload struct {
 	*transfer
-	dialer *transport.Dialer
+	client Client
 	origin core.Member
+	// position is where in the control group's history the push begins. Earlier tombstones do not delete its copy.
+	position *controlv1.HistoryPosition
+	// isRehashed means that an earlier upload of this push has completed the origin's copy.
+	isRehashed bool
 
 	acceptsCoding bool
 	// rejectionCount selects the coding: a rejection may be caused by a wrong base.
@@ -51,9 +58,17 @@ type upload struct {
 	directRate float64
 
 	hasBegun bool
-	// lastCopy is the origin's state at lastChange, when it last changed.
+	// isCopyLost means that the origin has dropped the copy, possibly for a tombstone after position.
+	isCopyLost bool
+	// lastCopy is the origin's latest state, and lastChange when that last showed progress.
 	lastCopy   *originv1.Copy
 	lastChange time.Time
+}
+
+// continueFrom takes over from a completed upload to the same origin.
+func (u *upload) continueFrom(completed *upload) {
+	u.isRehashed, u.coding = true, completed.coding
+	u.wireBytes.Store(completed.wireBytes.Load())
 }
 
 // run retries until the copy is complete, an error is permanent, or the origin's
@@ -108,6 +123,9 @@ func (u *upload) advanceCopy(ctx context.Context) (isComplete bool, err error) {
 	missing, err := u.waitForExchange(ctx)
 	if err == nil && missing.Any() {
 		sendErr := u.sendBlocks(ctx, missing)
+		if errors.Is(sendErr, errStreamsStalled) {
+			return false, sendErr
+		}
 		_, err = u.fetchState(ctx)
 		err = cmp.Or(sendErr, err)
 	}
@@ -115,12 +133,22 @@ func (u *upload) advanceCopy(ctx context.Context) (isComplete bool, err error) {
 }
 
 func (u *upload) beginPush(ctx context.Context) error {
+	if u.isCopyLost {
+		state, err := u.client.Control.GetLatestDesiredState(ctx)
+		if err != nil {
+			return err
+		}
+		u.position, u.isCopyLost = controlapi.GetPosition(nil, state), false
+	}
 	m := u.manifest
 	ctx, cancel := context.WithTimeout(ctx, u.request.StallTimeout+time.Duration(m.TotalBytes()/minRehashRate)*time.Second)
 	defer cancel()
 	digest := m.Digest()
-	request := &originv1.BeginPushRequest{Digest: digest[:], Manifest: m.Bytes(), LogIndex: u.state.GetLogIndex()}
-	response, err := newOriginClient(u.dialer, u.origin).BeginPush(ctx, connect.NewRequest(request))
+	request := &originv1.BeginPushRequest{
+		Digest: digest[:], Manifest: m.Bytes(), SkipRehash: u.isRehashed,
+		GroupId: u.position.GetGroupId(), LeaderId: u.position.GetLeaderId(), LogIndex: u.position.GetLogIndex(),
+	}
+	response, err := newOriginClient(u.client.Dialer, u.origin).BeginPush(ctx, connect.NewRequest(request))
 	u.acceptsCoding = err == nil && response.Msg.GetAcceptsCodedBlocks()
 	return err
 }
@@ -130,12 +158,13 @@ func (u *upload) fetchState(ctx context.Context) (missing *bitset.BitSet, err er
 	ctx, cancel := context.WithTimeout(ctx, u.request.StallTimeout)
 	defer cancel()
 	digest := u.manifest.Digest()
-	response, err := newOriginClient(u.dialer, u.origin).GetCopy(ctx, connect.NewRequest(&originv1.GetCopyRequest{Digest: digest[:]}))
+	response, err := newOriginClient(u.client.Dialer, u.origin).GetCopy(ctx, connect.NewRequest(&originv1.GetCopyRequest{Digest: digest[:]}))
 	if err != nil {
+		u.isCopyLost = u.isCopyLost || connect.CodeOf(err) == connect.CodeNotFound
 		return nil, err
 	}
 	state := response.Msg.GetCopy()
-	hasChanged := u.lastCopy == nil || state.GetVerifiedBytes() != u.lastCopy.GetVerifiedBytes() ||
+	hasChanged := u.lastCopy == nil || state.GetVerifiedBytes() > u.lastCopy.GetVerifiedBytes() ||
 		state.GetPendingBlockCount() != u.lastCopy.GetPendingBlockCount()
 	if hasChanged && state.GetError() == "" {
 		u.lastChange = time.Now()
@@ -171,17 +200,19 @@ func (u *upload) waitForExchange(ctx context.Context) (missing *bitset.BitSet, e
 }
 
 // sendBlocks is one pass over the missing blocks. It skips those that arrive from
-// other origins meanwhile.
+// other origins meanwhile. It ends once no block has been sent or verified for the stall timeout.
 func (u *upload) sendBlocks(ctx context.Context, missing *bitset.BitSet) error {
 	u.coding = coding{}
 	if u.acceptsCoding {
-		codings := u.listCodings(ctx, newOriginClient(u.dialer, u.origin), missing)
+		codings := u.listCodings(ctx, newOriginClient(u.client.Dialer, u.origin), missing)
 		u.coding = codings[min(u.rejectionCount, len(codings)-1)]
 	}
 	var rawBytes atomic.Int64
 	var latestMissing atomic.Pointer[bitset.BitSet]
 	latestMissing.Store(missing)
 	isFirstPass, startTime := u.acceptsCoding && u.directRate == 0, time.Now()
+	var lastSend atomic.Pointer[time.Time]
+	lastSend.Store(&startTime)
 	sender := blockSender{
 		model: u.model, coding: u.coding,
 		takeBlock: func(index int) bool {
@@ -192,6 +223,7 @@ func (u *upload) sendBlocks(ctx context.Context, missing *bitset.BitSet) error {
 			return isMissing
 		},
 		recordBlock: func(raw, wire int) {
+			lastSend.Store(new(time.Now()))
 			rawBytes.Add(int64(raw))
 			u.wireBytes.Add(int64(wire))
 		},
@@ -201,7 +233,9 @@ func (u *upload) sendBlocks(ctx context.Context, missing *bitset.BitSet) error {
 		slices.Reverse(batches) // Origins fetch in ascending order.
 	}
 	result := make(chan error, 1)
-	go func() { result <- u.runStreams(ctx, sender, batches) }()
+	streamContext, cancelStreams := context.WithCancel(ctx)
+	defer cancelStreams()
+	go func() { result <- u.runStreams(streamContext, sender, batches) }()
 	for {
 		select {
 		case err := <-result:
@@ -215,6 +249,11 @@ func (u *upload) sendBlocks(ctx context.Context, missing *bitset.BitSet) error {
 		case <-time.After(statePollInterval):
 			if missing, err := u.fetchState(ctx); err == nil {
 				latestMissing.Store(missing)
+			}
+			if min(time.Since(*lastSend.Load()), time.Since(u.lastChange)) > u.request.StallTimeout {
+				cancelStreams()
+				<-result
+				return errStreamsStalled
 			}
 		}
 	}
@@ -231,7 +270,7 @@ func (u *upload) runStreams(ctx context.Context, template blockSender, batches [
 	for range min(maxStreamCount, len(batches)) {
 		group.Go(func() (err error) {
 			sender := template
-			if sender.connection, err = u.dialer.Dial(ctx, u.origin, Protocol); err != nil {
+			if sender.connection, err = u.client.Dialer.Dial(ctx, u.origin, Protocol); err != nil {
 				return err
 			}
 			return sender.sendBatches(ctx, queue)

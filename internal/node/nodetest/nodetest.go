@@ -93,7 +93,13 @@ func (f *Fleet) NewNode(name core.NodeName, role core.Role, site core.SiteName) 
 // NewOperatorDialer returns a dialer that has the operator credential.
 func (f *Fleet) NewOperatorDialer() *transport.Dialer {
 	f.test.Helper()
-	credentials, err := pki.Load(f.Issue(pki.Identity{Name: "operator", Role: core.RoleOperator}))
+	return f.NewDialer(pki.Identity{Name: "operator", Role: core.RoleOperator})
+}
+
+// NewDialer returns a dialer with the credential of identity, on a new machine in ClientSite.
+func (f *Fleet) NewDialer(identity pki.Identity) *transport.Dialer {
+	f.test.Helper()
+	credentials, err := pki.Load(f.Issue(identity))
 	require.NoError(f.test, err)
 	_, network := f.addMachine(ClientSite)
 	dialer, err := transport.NewDialer(credentials, network)

@@ -56,7 +56,7 @@ type OriginServiceClient interface {
 	GetCopy(context.Context, *connect.Request[originv1.GetCopyRequest]) (*connect.Response[originv1.GetCopyResponse], error)
 	GetManifest(context.Context, *connect.Request[originv1.GetManifestRequest]) (*connect.Response[originv1.GetManifestResponse], error)
 	ListCopies(context.Context, *connect.Request[originv1.ListCopiesRequest]) (*connect.Response[originv1.ListCopiesResponse], error)
-	// DiscardCopy deletes a version that is not registered.
+	// DiscardCopy deletes a version that is not registered. It needs the admin role.
 	DiscardCopy(context.Context, *connect.Request[originv1.DiscardCopyRequest]) (*connect.Response[originv1.DiscardCopyResponse], error)
 }
 
@@ -146,7 +146,7 @@ type OriginServiceHandler interface {
 	GetCopy(context.Context, *connect.Request[originv1.GetCopyRequest]) (*connect.Response[originv1.GetCopyResponse], error)
 	GetManifest(context.Context, *connect.Request[originv1.GetManifestRequest]) (*connect.Response[originv1.GetManifestResponse], error)
 	ListCopies(context.Context, *connect.Request[originv1.ListCopiesRequest]) (*connect.Response[originv1.ListCopiesResponse], error)
-	// DiscardCopy deletes a version that is not registered.
+	// DiscardCopy deletes a version that is not registered. It needs the admin role.
 	DiscardCopy(context.Context, *connect.Request[originv1.DiscardCopyRequest]) (*connect.Response[originv1.DiscardCopyResponse], error)
 }
 
