@@ -247,14 +247,19 @@ func (u *upload) sendBlocks(ctx context.Context, missing *bitset.BitSet) error {
 			}
 			return err
 		case <-time.After(statePollInterval):
-			if missing, err := u.fetchState(ctx); err == nil {
+			timeLeft := u.request.StallTimeout - min(time.Since(*lastSend.Load()), time.Since(u.lastChange))
+			if timeLeft < 0 {
+				cancelStreams()
+				if err := <-result; err != nil {
+					return errStreamsStalled
+				}
+				return nil
+			}
+			pollContext, cancelPoll := context.WithTimeout(ctx, timeLeft)
+			if missing, err := u.fetchState(pollContext); err == nil {
 				latestMissing.Store(missing)
 			}
-			if min(time.Since(*lastSend.Load()), time.Since(u.lastChange)) > u.request.StallTimeout {
-				cancelStreams()
-				<-result
-				return errStreamsStalled
-			}
+			cancelPoll()
 		}
 	}
 }
