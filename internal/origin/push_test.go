@@ -183,16 +183,13 @@ func TestPushReplacesOriginThatFreezesDuringUpload(t *testing.T) {
 	runWithFleet(t, 3, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		request := newRequest(t, "v1", synthetic.Options{})
 		request.StallTimeout = 3 * time.Second
-		var once sync.Once
-		request.ReportProgress = func(progress push.Progress) {
-			if progress.Step == "origin1" && progress.WireBytes > 0 {
-				once.Do(func() { f.nodes.Network.Partition(nodetest.GetHost(f.origins[0].node)) })
-			}
-		}
+		var usesThirdOrigin atomic.Bool
+		request.ReportProgress = func(progress push.Progress) { usesThirdOrigin.CompareAndSwap(false, progress.Step == "origin3") }
 		f.nodes.Network.SetLink(nodetest.ClientSite, "east", memnet.Link{Latency: time.Millisecond, BytesPerSecond: modelSize})
+		time.AfterFunc(200*time.Millisecond, func() { f.nodes.Network.Partition(nodetest.GetHost(f.origins[0].node)) })
 		start := time.Now()
 		digest := f.publishVersion(t, request)
 		require.Less(t, time.Since(start), 2*request.StallTimeout)
-		require.True(t, f.origins[1].hasCopy(digest) && f.origins[2].hasCopy(digest))
+		require.True(t, usesThirdOrigin.Load() && f.origins[1].hasCopy(digest) && f.origins[2].hasCopy(digest))
 	})
 }

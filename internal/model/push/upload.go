@@ -81,7 +81,7 @@ func (u *upload) run(ctx context.Context) error {
 		switch {
 		case isComplete || isPermanent(err):
 			return removeErrorCode(err)
-		case time.Since(u.lastChange) > u.request.StallTimeout:
+		case time.Since(u.lastChange) >= u.request.StallTimeout:
 			return fmt.Errorf("no progress for %s: %w", u.request.StallTimeout, u.explainStall(err))
 		case err != nil:
 			u.hasBegun = false // The origin may have restarted with an empty disk.
@@ -248,7 +248,7 @@ func (u *upload) sendBlocks(ctx context.Context, missing *bitset.BitSet) error {
 			return err
 		case <-time.After(statePollInterval):
 			timeLeft := u.request.StallTimeout - min(time.Since(*lastSend.Load()), time.Since(u.lastChange))
-			if timeLeft < 0 {
+			if timeLeft <= 0 {
 				cancelStreams()
 				if err := <-result; err != nil {
 					return errStreamsStalled
