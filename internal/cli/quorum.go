@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
+	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/health/overview"
@@ -80,12 +81,27 @@ func newQuorumBackupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := renameio.WriteFile(arguments[0], backup, 0o600); err != nil {
+			if err := writeBackup(arguments[0], backup); err != nil {
 				return err
 			}
 			return printQuorumResult(command, source, fmt.Sprintf("Wrote the state of %s to %s.", source, arguments[0]))
 		}),
 	}
+}
+
+// writeBackup replaces an earlier backup at path only if the new one continues its history.
+func writeBackup(path string, backup []byte) error {
+	// A larger file is not a backup, and reading a pipe would block.
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() <= consensus.MaxSnapshotBytes {
+		existing, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if err := control.CheckBackupReplacement(existing, backup); err != nil {
+			return fmt.Errorf("%s is not replaced, because it %w: keep it for `gulmora quorum restore`, or move it away", path, err)
+		}
+	}
+	return renameio.WriteFile(path, backup, 0o600)
 }
 
 func newQuorumOverrideCommand() *cobra.Command {
@@ -130,7 +146,7 @@ func overrideQuorum(command *cobra.Command, client consensus.Client, backup []by
 	}
 	return printQuorumResult(command, leader, fmt.Sprintf(
 		"%s leads the recovered group. Leases resume at a new epoch after one lease TTL; see `gulmora status`.\n"+
-			"Run `gulmora node remove` for each control node that will not return.", leader))
+			"Run `gulmora node remove` for each control node that will not return; the recovery may wait for that.", leader))
 }
 
 func printQuorumResult(command *cobra.Command, node core.NodeName, text string) error {

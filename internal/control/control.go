@@ -90,6 +90,7 @@ func Run(ctx context.Context, host *node.Node, config Config, dependencies Depen
 		return err
 	}
 	server.group.OnOverride = server.coordinator.RecordOverrideRequest
+	server.group.CheckOverride, server.group.CheckBackup = server.checkOverride, server.checkBackup
 	server.registerHandlers()
 	server.registerMetrics()
 	host.SetReadiness(server.group.CheckReady)

@@ -28,7 +28,7 @@ func (s *server) Execute(ctx context.Context, call *connect.Request[controlv1.Ex
 	}
 	return leaderCall[controlv1.ExecuteResponse]{
 		handle: func(reply func(*controlv1.ExecuteResponse, error)) {
-			if err := s.coordinator.CheckOutage(request.GetCommand()); err != nil {
+			if err := cmp.Or(s.coordinator.CheckHistory(request.GetCommand()), s.coordinator.CheckOutage(request.GetCommand())); err != nil {
 				reply(nil, err)
 				return
 			}

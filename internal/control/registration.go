@@ -38,6 +38,11 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 				reply(nil, leader.NewRejectionError(signingError))
 				return
 			}
+			// A node must be able to register its address in any state, but a join token may be revoked.
+			if err := s.coordinator.CheckHistory(nil); err != nil && request.GetToken() != "" {
+				reply(nil, err)
+				return
+			}
 			caller := leader.Registrant{Incarnation: request.GetIncarnation(), HasOtherProcess: request.GetHasOtherProcess()}
 			s.coordinator.Register(newRegisterCommand(request), caller, func(entry *controlv1.Member, err error) {
 				response.Ephemeral = entry.GetEphemeral()

@@ -2,7 +2,6 @@ package control_test
 
 import (
 	"context"
-	"os"
 	"testing"
 	"time"
 
@@ -27,15 +26,8 @@ func (c *cluster) restoreWithLostRevocations(source core.NodeName) {
 	quorum := consensus.Client{Dialer: c.operator.Dialer(), Controls: c.controls}
 	backup, _, err := quorum.CreateBackup(c.t.Context())
 	require.NoError(c.t, err)
-	for _, member := range c.controls {
-		c.stops[member.Name]()
-		require.NoError(c.t, os.RemoveAll(c.nodes[member.Name].Config.DataDir))
-		c.reopenNode(member.Name)
-	}
+	c.restartControls(c.eraseDisk)
 	c.nodes[source].Revocations.Add(lostRevocations)
-	for _, member := range c.controls {
-		c.startControl(member.Name)
-	}
 	time.Sleep(5 * time.Second)
 	_, err = quorum.Override(c.t.Context(), backup)
 	require.NoError(c.t, err)

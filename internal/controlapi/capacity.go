@@ -35,6 +35,17 @@ func SumRegisteredSlots(registry *controlv1.Registry, site core.SiteName) int64 
 	return slotCount
 }
 
+// HasWorkerMajority reports whether workerCount is more than half of site's registered workers, or site has none.
+func HasWorkerMajority(registry *controlv1.Registry, site string, workerCount int) bool {
+	registeredCount := 0
+	for _, member := range registry.GetMembers() {
+		if member.GetSite() == site && member.GetRole() == string(core.RoleWorker) {
+			registeredCount++
+		}
+	}
+	return registeredCount == 0 || 2*workerCount > registeredCount
+}
+
 // FindWorkerVersion returns worker's state of the version with digest, or nil.
 func FindWorkerVersion(worker *controlv1.WorkerReport, digest []byte) *controlv1.WorkerVersion {
 	for _, version := range worker.GetVersions() {

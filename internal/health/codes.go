@@ -34,6 +34,7 @@ var (
 	healthUnknown       = Code{"health_unknown", warning, "Run the command again in a few seconds. If this persists, finish upgrading the fleet."}
 	controlNodeDown     = Code{"control_node_down", warning, "Start them or repair their network, and restart no other control node meanwhile."}
 	controlNotRedundant = Code{"control_not_redundant", warning, "Add control nodes in other sites with `gulmora node add`, until there are three or five."}
+	foreignRecord       = Code{"foreign_record", warning, "Stop each one, delete its epoch.json, and start it. The control group needs no override or restore."}
 	originDown          = Code{"origin_down", warning, "Start them or repair their network. Serving is not affected."}
 	routerDown          = Code{"router_down", warning, "Start them, or run `gulmora node remove`."}
 	routerDiskFailed    = Code{"router_disk_failed", warning, "They keep serving, but a restart would lose their latest epoch. Free space, or repair the disk."}
@@ -62,7 +63,7 @@ const latencyAdvice = "If this began with a rollout, run `gulmora rollout undo`.
 func ListFleetCodes() []Code {
 	return []Code{
 		recovering, controlStateLost, noVersion, siteLost, streamsStalled, errorRateHigh,
-		healthUnknown, controlNodeDown, controlNotRedundant, originDown, routerDown, routerDiskFailed, identityShared, workerDown, workerFailed, workerDiskFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
+		healthUnknown, controlNodeDown, controlNotRedundant, foreignRecord, originDown, routerDown, routerDiskFailed, identityShared, workerDown, workerFailed, workerDiskFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
 		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, swapMismatched, transferPacketLoss, leaseTTLLimited, usageRecordsLost,
 	}
 }

@@ -106,10 +106,23 @@ func (d *diagnosis) checkControlGroup() {
 	if recovery := d.status.GetRecovery(); recovery != "" {
 		d.addProblem(recovering, "No lease is granted until the recovery ends: %s", recovery)
 	}
-	d.addNodeProblem(controlStateLost, "The control group does not continue the history of these nodes, so they refuse it",
-		slices.Concat(d.listNodes(core.RoleRouter), d.listNodes(core.RoleWorker)).selectStates(stateNotReady))
+	d.checkHistory()
 	if limit := d.status.GetLeaseTtlWarning(); limit != "" {
 		d.addProblem(leaseTTLLimited, "%s", limit)
+	}
+}
+
+func (d *diagnosis) checkHistory() {
+	refusing := slices.Concat(d.listNodes(core.RoleRouter), d.listNodes(core.RoleWorker)).selectStates(stateNotReady)
+	switch state := d.status.GetHistoryState(); {
+	case state == controlv1.HistoryState_HISTORY_STATE_CONFIRMED || state == controlv1.HistoryState_HISTORY_STATE_UNCONFIRMED:
+		d.addNodeProblem(foreignRecord, "These nodes serve nothing, because their data directories were used in another fleet", refusing)
+	case state == controlv1.HistoryState_HISTORY_STATE_LOST && len(refusing) == 0:
+		d.addProblem(controlStateLost, "The control group does not continue the history of running nodes that it has not registered.")
+	case state == controlv1.HistoryState_HISTORY_STATE_NEEDS_OVERRIDE:
+		d.addNodeProblem(controlStateLost, "The control group's log is intact, so it needs an override and no restore. These nodes refuse it", refusing)
+	default:
+		d.addNodeProblem(controlStateLost, "The control group does not continue the history of these nodes, so they refuse it", refusing)
 	}
 }
 

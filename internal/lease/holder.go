@@ -43,11 +43,12 @@ type Holder struct {
 	// isRelinquished never becomes false again.
 	isRelinquished bool
 
-	sequence         uint64
-	pendingRequests  map[uint64]pendingRequest // By sequence.
-	interval         time.Duration
-	nextRenewal      clock.Deadline
-	reportedCapacity *controlv1.SiteCapacity
+	sequence            uint64
+	pendingRequests     map[uint64]pendingRequest // By sequence.
+	interval            time.Duration
+	nextRenewal         clock.Deadline
+	reportedCapacity    *controlv1.SiteCapacity
+	reportedWorkerCount int
 }
 
 // pendingRequest is a renewal that has no response yet.
@@ -100,12 +101,19 @@ func (h *Holder) RestartPause(now clock.Reading) { h.lease.pause.Start = now }
 // ExtendPause keeps requests queued for longer, because the router itself could not run for duration.
 func (h *Holder) ExtendPause(duration time.Duration) { h.lease.ExtendPause(duration) }
 
-// ObserveReport makes a renewal due if report could change the gate's decision.
+// ObserveReport makes a renewal due if report could change the gate's decision, or end the wait for the first lease.
 func (h *Holder) ObserveReport(report *controlv1.SiteReport) {
+	if !h.hasHeldLease && h.hasWorkerMajority(len(report.GetWorkers())) && !h.hasWorkerMajority(h.reportedWorkerCount) {
+		h.RequestRenewal()
+	}
 	capacity := controlapi.SumCapacity(h.desired, h.site, report.GetWorkers())
 	if !proto.Equal(capacity, h.reportedCapacity) && (h.permitsCommit(capacity) || h.permitsCommit(h.reportedCapacity)) {
 		h.RequestRenewal()
 	}
+}
+
+func (h *Holder) hasWorkerMajority(workerCount int) bool {
+	return controlapi.HasWorkerMajority(h.desired.GetRegistry(), string(h.site), workerCount)
 }
 
 // PermitsCommit reports whether the latest request lets a wave pass this site's gate.
@@ -152,7 +160,9 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 		h.lease.startPause(now)
 	}
 	request := &controlv1.RenewRequest{Renewal: renewal, Report: report, RegistryIndex: h.desired.GetRegistry().GetLogIndex(), StateIndex: h.desired.GetLogIndex(), Position: position}
+	request.NeedsFirstLease, h.reportedWorkerCount = !h.hasHeldLease, len(report.GetWorkers())
 	if h.isRecovering {
+		request.OpenRecoveryIndex = h.stateIndex
 		renewal.EpochRecord = controlapi.CopyEpochRecord(h.record)
 		renewal.EpochRecord.Registry, renewal.EpochRecord.Serving = nil, nil // They are too large for a renewal.
 		request.RecordedServing = h.record.GetServing()

@@ -42,6 +42,8 @@ type Leadership struct {
 	// of earlier terms. A deposed leader may not know yet, so only a committed
 	// entry proves leadership.
 	IsLeader bool `json:"is_leader"`
+	// Requester started the generation. It is zero in the first one.
+	Requester Requester `json:"-"`
 }
 
 // Log accepts proposals.
@@ -75,9 +77,11 @@ type Application interface {
 	EncodeRecoveryRecord() []byte
 	// MergeRecoveryRecord follows each RecordBinary. record is empty unless control is joining.
 	MergeRecoveryRecord(control core.NodeName, record []byte)
-	// HasLostHistory reports whether this member leads a log that lacks entries which
-	// other nodes have seen. It then accepts an override, although the group has a quorum.
-	HasLostHistory() bool
+	// AcceptsOverride reports whether this member leads a log that other nodes refuse,
+	// so that an override or a restore is needed although the group has a quorum.
+	AcceptsOverride(isRestore bool) bool
+	// IsRevoked reports whether the applied state has revoked requester. This member then joins no generation of requester.
+	IsRevoked(requester Requester) bool
 	// SetLeadership reports each change, before any entry of a later term applies.
 	SetLeadership(leadership Leadership)
 	// IsFailoverUrgent reports whether clients wait for the leader now. Followers

@@ -50,9 +50,13 @@ func (a *listApplication) RestoreSnapshot(snapshot Entry) error {
 func (a *listApplication) EncodeSnapshot() ([]byte, error)   { return json.Marshal(a) }
 func (a *listApplication) ListControlMembers() []core.Member { return a.Controls }
 func (a *listApplication) SetLeadership(Leadership)          {}
-func (a *listApplication) HasLostHistory() bool              { return false }
+func (a *listApplication) AcceptsOverride(bool) bool         { return false }
 func (a *listApplication) IsFailoverUrgent() bool            { return slices.Contains(a.Values, "urgent") }
 func (a *listApplication) Advance(Log)                       {}
+
+func (a *listApplication) IsRevoked(requester Requester) bool {
+	return slices.Contains(a.Values, "revoke "+string(requester.Name))
+}
 
 func (a *listApplication) RecordBinary(core.NodeName, core.Binary) {}
 

@@ -37,6 +37,12 @@ func ReadBackup(reader io.Reader) ([]byte, error) {
 	return data, err
 }
 
+// DecodeBackupState returns the application's snapshot in the content of a backup file.
+func DecodeBackupState(data []byte) ([]byte, error) {
+	backup, err := decodeBackup(data)
+	return backup.GetApplicationState(), err
+}
+
 func decodeBackup(data []byte) (*consensusv1.Backup, error) {
 	backup := &consensusv1.Backup{}
 	err := decodeRecord(data, backup)

@@ -117,7 +117,7 @@ func readState(bucket *bbolt.Bucket, state *DurableState) error {
 	if err := core.CheckFormatVersion(header.GetFormatVersion(), formatVersion); err != nil {
 		return err
 	}
-	state.Identity = Identity{Generation: header.GetGeneration(), RaftID: header.GetRaftId()}
+	state.Identity = Identity{Generation: header.GetGeneration(), Requester: decodeRequester(header.GetRequester()), RaftID: header.GetRaftId()}
 	state.WriteID = header.GetWriteId()
 	if state.Identity.RaftID == 0 && bucket.Get(snapshotKey) == nil {
 		return nil
@@ -185,6 +185,7 @@ func writeState(transaction *bbolt.Tx, update Update) error {
 	}
 	return putRecord(bucket, headerKey, &consensusv1.DatabaseHeader{
 		FormatVersion: formatVersion, Generation: update.Identity.Generation, RaftId: update.Identity.RaftID, WriteId: update.WriteID,
+		Requester: encodeRequester(update.Identity.Requester),
 	})
 }
 

@@ -12,12 +12,18 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 	"github.com/gulmora/gulmora/internal/gen/consensusv1/consensusv1connect"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
-const statusTimeout = 5 * time.Second
+const (
+	statusTimeout = 5 * time.Second
+	// backupLeaderTimeout covers a start-up poll, an election and the routers' first reports.
+	backupLeaderTimeout = 15 * time.Second
+	backupRetryInterval = 250 * time.Millisecond
+)
 
 // PhaseUnreachable is the phase that a Client reports for a node that did not answer.
 const PhaseUnreachable Phase = "unreachable"
@@ -32,6 +38,8 @@ type Client struct {
 type NodeStatus struct {
 	Node core.Member `json:"node"`
 	Status
+	// isDenied means that the node runs, and refuses the caller's certificate.
+	isDenied bool
 }
 
 // ListStatuses asks every control node for its status.
@@ -44,7 +52,7 @@ func (c Client) ListStatuses(ctx context.Context) []NodeStatus {
 		requests.Go(func() {
 			response, err := c.connectTo(control).GetMemberStatus(ctx, connect.NewRequest(&consensusv1.GetMemberStatusRequest{}))
 			if err != nil {
-				statuses[index] = NodeStatus{Node: control, Status: Status{Phase: PhaseUnreachable, Reason: err.Error()}}
+				statuses[index] = NodeStatus{Node: control, Status: Status{Phase: PhaseUnreachable, Reason: err.Error()}, isDenied: connect.CodeOf(err) == connect.CodePermissionDenied}
 				return
 			}
 			statuses[index] = NodeStatus{Node: control, Status: decodeStatus(response.Msg)}
@@ -54,18 +62,33 @@ func (c Client) ListStatuses(ctx context.Context) []NodeStatus {
 	return statuses
 }
 
-// CreateBackup returns a backup from the reachable node that has applied the most.
+// CreateBackup returns a backup from the reachable node that has applied the most. Only a leader can
+// tell whether the group has lost its history, so the call first waits for one if a majority is reachable.
 func (c Client) CreateBackup(ctx context.Context) (backup []byte, source core.NodeName, err error) {
-	reachable, err := c.listReachable(ctx)
-	if err != nil {
-		return nil, "", err
+	for start := time.Now(); ; {
+		reachable, err := c.listReachable(ctx)
+		if err != nil {
+			return nil, "", err
+		}
+		mayWait := time.Since(start) < backupLeaderTimeout
+		hasLeader := slices.ContainsFunc(reachable, func(status NodeStatus) bool { return status.Leader != "" })
+		if hasLeader {
+			reachable = slices.DeleteFunc(reachable, func(status NodeStatus) bool { return status.Leader == "" })
+		}
+		if hasLeader || !mayWait || 2*len(reachable) <= len(c.Controls) {
+			newest := slices.MaxFunc(reachable, func(a, b NodeStatus) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) }).Node
+			response, err := c.connectTo(newest).CreateBackup(ctx, connect.NewRequest(&consensusv1.CreateBackupRequest{}))
+			if err == nil {
+				return response.Msg.GetBackup(), newest.Name, nil
+			}
+			if !mayWait || connect.CodeOf(err) != connect.CodeUnavailable {
+				return nil, "", fmt.Errorf("back up %s: %w", newest.Name, err)
+			}
+		}
+		if err := backoff.Sleep(ctx, backupRetryInterval); err != nil {
+			return nil, "", err
+		}
 	}
-	newest := slices.MaxFunc(reachable, func(a, b NodeStatus) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) }).Node
-	response, err := c.connectTo(newest).CreateBackup(ctx, connect.NewRequest(&consensusv1.CreateBackupRequest{}))
-	if err != nil {
-		return nil, "", fmt.Errorf("back up %s: %w", newest.Name, err)
-	}
-	return response.Msg.GetBackup(), newest.Name, nil
 }
 
 // Override calls Replica.Override on the leader or else the reachable node with the newest log, and
@@ -79,13 +102,15 @@ func (c Client) Override(ctx context.Context, backup []byte) (leader core.NodeNa
 	if index := slices.IndexFunc(reachable, func(status NodeStatus) bool { return status.IsLeader }); index >= 0 {
 		newest = reachable[index].Node
 	}
+	request := &consensusv1.OverrideRequest{Backup: backup}
 	// The chosen node may be partitioned from a leader that the operator can reach.
 	for _, status := range reachable {
+		request.ReachableControls = append(request.ReachableControls, string(status.Node.Name))
 		if status.Leader != "" && status.Leader != newest.Name {
 			return "", fmt.Errorf("control node %s reports leader %s, so the quorum is not lost", status.Node.Name, status.Leader)
 		}
 	}
-	if _, err := c.connectTo(newest).Override(ctx, connect.NewRequest(&consensusv1.OverrideRequest{Backup: backup})); err != nil {
+	if _, err := c.connectTo(newest).Override(ctx, connect.NewRequest(request)); err != nil {
 		return "", fmt.Errorf("override on %s: %w", newest.Name, err)
 	}
 	return newest.Name, nil
@@ -95,6 +120,9 @@ func (c Client) listReachable(ctx context.Context) ([]NodeStatus, error) {
 	var reachable []NodeStatus
 	failures := []error{fmt.Errorf("none of %d control nodes answered", len(c.Controls))}
 	for _, status := range c.ListStatuses(ctx) {
+		if status.isDenied {
+			return nil, fmt.Errorf("control node %s: %s", status.Node.Name, status.Reason)
+		}
 		if status.Phase == PhaseUnreachable {
 			failures = append(failures, errors.New(status.Reason))
 		} else {

@@ -43,7 +43,7 @@ func (r *Replica) sendMessage(recipient core.NodeName, message Message) {
 		r.refreshControls()
 	}
 	if index, exists := searchControls(r.otherControls, recipient); exists {
-		message.From, message.Generation = r.options.Name, r.identity.Generation
+		message.From, message.Generation, message.Requester = r.options.Name, r.identity.Generation, r.identity.Requester
 		r.options.Send(r.otherControls[index], message)
 	}
 }

@@ -23,6 +23,10 @@ type Group struct {
 	// OnOverride, if set before Run, is called on its goroutine when this member accepts an
 	// override or a restore. Application.ApplyRecovery follows, unless the override is abandoned.
 	OnOverride func(operator core.NodeName, isRestore bool)
+	// CheckOverride and CheckBackup, if set before Run, can refuse an operator's call with a Connect error.
+	// They run on that call's goroutine. backup is the content of a backup file, or empty.
+	CheckOverride func(ctx context.Context, backup []byte) error
+	CheckBackup   func(ctx context.Context) error
 
 	config  Config
 	replica *Replica // Only Run's goroutine uses it.

@@ -20,6 +20,18 @@ const minGenerationGap = 1 << 20
 // later attempt can succeed.
 var ErrOverrideTooEarly = errors.New("an election may be in progress")
 
+// errControlSilent reports that an override would leave a running control node in the old generation.
+var errControlSilent = errors.New("repair the network between the control nodes, or stop that node")
+
+// OverrideRequest is the input of Replica.Override.
+type OverrideRequest struct {
+	Requester Requester
+	// Backup is the content of a backup file, or empty.
+	Backup []byte
+	// ReachableControls answer the operator, who therefore does not assert that they are stopped.
+	ReachableControls []core.NodeName
+}
+
 // pendingOverride is an override that waits for control nodes to leave the old generation.
 type pendingOverride struct {
 	// controls answered when the override was requested.
@@ -31,31 +43,36 @@ type pendingOverride struct {
 	deadline clock.Instant
 }
 
-// Override starts a new generation from backupData, or from this member's log
-// if backupData is empty. The caller asserts that the other control nodes which do not answer
+// Override starts a new generation from request.Backup, or from this member's log
+// if that is empty. The caller asserts that the other control nodes which do not answer
 // are not running a group of their own. A group that has a leader
-// refuses, unless this member is that leader and Application.HasLostHistory.
+// refuses, unless this member is that leader and Application.AcceptsOverride.
 //
 // This member first retires its Raft ID, and each answering control node does so on the
 // next poll. Only then does it become the sole voter, so that no grant of the
 // old generation commits after ApplyRecovery. The other control nodes join as learners.
 //
 // An error means that nothing changed, and the Replica remains usable.
-func (r *Replica) Override(backupData []byte) error {
+func (r *Replica) Override(request OverrideRequest) error {
 	r.discountStarvation()
 	override := &pendingOverride{controls: slices.Sorted(maps.Keys(r.reports)), deadline: r.readClock().Add(r.options.Config.getOverrideDelay())}
 	source := r.lastPosition
-	if len(backupData) > 0 {
-		backup, err := decodeBackup(backupData)
+	if len(request.Backup) > 0 {
+		backup, err := decodeBackup(request.Backup)
 		if err != nil {
 			return err
 		}
 		override.backup, source = backup, decodeLogPosition(backup.GetPosition())
 	}
 	// A leader has the newest log, whose length says nothing about a backup from a lost history.
-	if !r.isLeading() || !r.options.Application.HasLostHistory() {
+	if !r.isLeading() || !r.options.Application.AcceptsOverride(override.backup != nil) {
 		if err := cmp.Or(r.checkQuorumLost(), r.checkNewestSource(source, override.controls)); err != nil {
 			return err
+		}
+	}
+	for _, control := range request.ReachableControls {
+		if control != r.options.Name && r.reports[control] == nil {
+			return fmt.Errorf("control node %s answers the operator but not %s, so it would stay in the old generation: %w", control, r.options.Name, errControlSilent)
 		}
 	}
 	override.term = max(source.Term, r.computeFloor().term) + 1
@@ -64,7 +81,7 @@ func (r *Replica) Override(backupData []byte) error {
 	// a microsecond, so the wall clock bounds it.
 	wallMicroseconds := uint64(max(r.options.Clock.Now().Wall.UnixMicro(), 0))
 	generation := max(max(source.Index, r.identity.Generation)+minGenerationGap, wallMicroseconds)
-	if err := r.rejoin(generation, "the operator requested an override"); err != nil {
+	if err := r.joinGeneration(generation, request.Requester, "the operator requested an override"); err != nil {
 		return err
 	}
 	r.override = override
@@ -136,7 +153,7 @@ func (r *Replica) completeOverride() error {
 			self = node
 		}
 	}
-	identity := Identity{Generation: r.identity.Generation, RaftID: r.raftID}
+	identity := Identity{Generation: r.identity.Generation, Requester: r.identity.Requester, RaftID: r.raftID}
 	members := []*consensusv1.Member{buildMember(self, r.raftID, true)}
 	state, err := writeGeneration(r.options.Storage, identity, override.term, members, applicationState)
 	if err != nil {

@@ -36,6 +36,11 @@ func (r *Replica) isExpired(report *consensusv1.Report) bool {
 	return r.readClock().Sub(getPollTime(report)) > r.options.Config.getReportLifetime()
 }
 
+// isCurrentReport reports whether report answers a recent poll of this process.
+func (r *Replica) isCurrentReport(report *consensusv1.Report) bool {
+	return report.GetPoll().GetIncarnation() == r.incarnation && !r.isExpired(report)
+}
+
 func getPollTime(report *consensusv1.Report) clock.Instant {
 	return clock.Instant(report.GetPoll().GetSentAt())
 }
@@ -64,7 +69,7 @@ func (r *Replica) buildReport(poll *consensusv1.Poll) *consensusv1.Report {
 }
 
 func (r *Replica) recordReport(sender core.NodeName, report *consensusv1.Report) error {
-	if report.GetPoll().GetIncarnation() != r.incarnation || r.isExpired(report) {
+	if !r.isCurrentReport(report) {
 		return nil
 	}
 	if previous, exists := r.reports[sender]; exists && getPollTime(report) <= getPollTime(previous) {

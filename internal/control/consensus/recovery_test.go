@@ -28,7 +28,7 @@ func TestEmptyDisksNeverBootstrap(t *testing.T) {
 	cluster.startNodes("a", "b", "c")
 	cluster.runFor(30 * time.Second)
 	require.Nil(t, cluster.findLeader())
-	require.ErrorContains(t, cluster.replicas["a"].Override(nil), "quorum restore")
+	require.ErrorContains(t, cluster.replicas["a"].Override(OverrideRequest{}), "quorum restore")
 }
 
 func TestRestoredDiskRejoinsUnderNewRaftID(t *testing.T) {
@@ -124,7 +124,7 @@ func TestWholeClusterRestartWaitsForEveryControl(t *testing.T) {
 
 func TestOverrideKeepsNewestLog(t *testing.T) {
 	cluster := startFiveNodes(t)
-	require.ErrorContains(t, cluster.replicas["c"].Override(nil), "has leader a")
+	require.ErrorContains(t, cluster.replicas["c"].Override(OverrideRequest{}), "has leader a")
 	cluster.partition("d", "e")
 	cluster.commitValue("x")
 	// c holds x, but never learns that it is committed.
@@ -132,12 +132,12 @@ func TestOverrideKeepsNewestLog(t *testing.T) {
 	cluster.killNodes("a", "b", "e")
 	cluster.partition()
 	cluster.runFor(4 * time.Second)
-	require.ErrorIs(t, cluster.replicas["c"].Override(nil), ErrOverrideTooEarly)
+	require.ErrorIs(t, cluster.replicas["c"].Override(OverrideRequest{}), ErrOverrideTooEarly)
 	cluster.runFor(10 * time.Second)
 	require.Empty(t, getApplication(cluster.replicas["c"]).Values)
-	require.ErrorContains(t, cluster.replicas["d"].Override(nil), "c has a newer log")
+	require.ErrorContains(t, cluster.replicas["d"].Override(OverrideRequest{}), "c has a newer log")
 
-	require.NoError(t, cluster.replicas["c"].Override(nil))
+	require.NoError(t, cluster.replicas["c"].Override(OverrideRequest{}))
 	cluster.requireValues("x", recoveryValue)
 	cluster.startNodes("a", "b", "e")
 	cluster.requireValues("x", recoveryValue)
@@ -151,7 +151,7 @@ func TestReturningControlReportsItsLogBeforeLosingIt(t *testing.T) {
 	cluster.killNodes("a", "b", "c")
 	cluster.partition()
 	cluster.runFor(15 * time.Second)
-	require.NoError(t, cluster.replicas["d"].Override(nil))
+	require.NoError(t, cluster.replicas["d"].Override(OverrideRequest{}))
 	cluster.requireValues(recoveryValue)
 
 	cluster.startNodes("a")
@@ -165,10 +165,10 @@ func TestOverrideIsAbandonedWhenControlStops(t *testing.T) {
 	cluster := startFiveNodes(t)
 	cluster.killNodes("a", "b", "c")
 	cluster.runFor(10 * time.Second)
-	require.NoError(t, cluster.replicas["d"].Override(nil))
+	require.NoError(t, cluster.replicas["d"].Override(OverrideRequest{}))
 	cluster.killNodes("e")
 	cluster.waitUntil(func() bool { return cluster.getStatus("d").Phase == PhaseJoining })
-	require.NoError(t, cluster.replicas["d"].Override(nil))
+	require.NoError(t, cluster.replicas["d"].Override(OverrideRequest{}))
 	cluster.requireValues(recoveryValue)
 }
 
@@ -183,9 +183,45 @@ func TestRestoringOneBackupTwiceNeverRepeatsIndexes(t *testing.T) {
 		cluster.eraseDisks("a", "b", "c")
 		cluster.startNodes("a", "b", "c")
 		cluster.runFor(10 * time.Second)
-		require.ErrorIs(t, cluster.replicas["b"].Override(backup[1:]), ErrCorrupt)
-		require.NoError(t, cluster.replicas["b"].Override(backup))
+		require.ErrorIs(t, cluster.replicas["b"].Override(OverrideRequest{Backup: backup[1:]}), ErrCorrupt)
+		require.NoError(t, cluster.replicas["b"].Override(OverrideRequest{Backup: backup}))
 		cluster.requireValues("x", recoveryValue)
 		require.Greater(t, cluster.getStatus("a").Generation, lostIndex)
 	}
+}
+
+func TestOverrideIsRefusedWhileAReachableControlIsSilent(t *testing.T) {
+	cluster := startTestCluster(t, "a", "b", "c")
+	cluster.killNodes("c")
+	cluster.partition("a")
+	cluster.runFor(15 * time.Second)
+	require.ErrorIs(t, cluster.replicas["a"].Override(OverrideRequest{ReachableControls: []core.NodeName{"a", "b"}}), errControlSilent)
+	require.NoError(t, cluster.replicas["a"].Override(OverrideRequest{ReachableControls: []core.NodeName{"a"}}))
+}
+
+func TestMajorityRefusesTheGenerationOfAnAdminThatItRevoked(t *testing.T) {
+	cluster := startFiveNodes(t)
+	cluster.partition("d", "e")
+	cluster.commitValue("revoke bob")
+	cluster.runFor(10 * time.Second)
+	require.NoError(t, cluster.replicas["d"].Override(OverrideRequest{Requester: Requester{Name: "bob"}}))
+	cluster.runFor(10 * time.Second)
+	require.True(t, cluster.getStatus("d").IsLeader)
+	cluster.startProcesses("d", "e") // The requester must be on disk.
+	cluster.runFor(10 * time.Second)
+
+	cluster.partition()
+	cluster.runFor(10 * time.Second)
+	cluster.requireValues("revoke bob")
+}
+
+func TestRevocationAfterAnOverrideDoesNotUndoIt(t *testing.T) {
+	cluster := startTestCluster(t, "a", "b", "c")
+	cluster.killNodes("b", "c")
+	cluster.runFor(15 * time.Second)
+	require.NoError(t, cluster.replicas["a"].Override(OverrideRequest{Requester: Requester{Name: "bob"}}))
+	cluster.waitUntilReady()
+	cluster.commitValue("revoke bob")
+	cluster.startNodes("b", "c")
+	cluster.requireValues(recoveryValue, "revoke bob")
 }

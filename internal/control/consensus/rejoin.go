@@ -10,13 +10,17 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 )
 
-// rejoin durably retires this member's Raft ID and waits, under a new one, for
-// the leader of generation to add it as a learner.
-func (r *Replica) rejoin(generation uint64, cause string) error {
+// rejoin durably retires this member's Raft ID and waits, under a new one, for the leader to add it as a learner.
+func (r *Replica) rejoin(cause string) error {
+	return r.joinGeneration(r.identity.Generation, r.identity.Requester, cause)
+}
+
+// joinGeneration is rejoin for any generation.
+func (r *Replica) joinGeneration(generation uint64, requester Requester, cause string) error {
 	if generation != r.identity.Generation {
 		clear(r.reports)
 	}
-	if identity := (Identity{Generation: generation}); identity != r.identity {
+	if identity := (Identity{Generation: generation, Requester: requester}); identity != r.identity {
 		if err := r.saveUpdate(Update{Identity: identity}); err != nil {
 			return err
 		}
@@ -50,7 +54,7 @@ func (r *Replica) rejoinIfRemoved(membership *consensusv1.Membership) error {
 	if r.isJoining() || findMemberByID(membership, r.raftID) != nil {
 		return nil
 	}
-	return r.rejoin(r.identity.Generation, fmt.Sprintf("Raft ID %d is not in the membership at index %d", r.raftID, membership.GetIndex()))
+	return r.rejoin(fmt.Sprintf("Raft ID %d is not in the membership at index %d", r.raftID, membership.GetIndex()))
 }
 
 // stampHeartbeat sets a heartbeat's Index and LogTerm, which Raft leaves unused,

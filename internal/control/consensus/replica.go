@@ -89,6 +89,8 @@ type Replica struct {
 	election         electionTimer
 	override         *pendingOverride
 	slowSaves        slowSaves
+	// refusedGeneration is the latest one that this member has refused or left, because its requester was revoked.
+	refusedGeneration uint64
 }
 
 // NewReplica loads options.Storage into options.Application. The member starts
@@ -119,7 +121,7 @@ func NewReplica(options ReplicaOptions) (*Replica, error) {
 		}
 	}
 	if r.isJoining() {
-		return r, r.rejoin(r.identity.Generation, "the data directory holds no Raft ID")
+		return r, r.rejoin("the data directory holds no Raft ID")
 	}
 	return r, nil
 }
@@ -186,7 +188,11 @@ func (r *Replica) Tick() error {
 // Step processes a message from a control node.
 func (r *Replica) Step(message Message) error {
 	if message.Generation > r.identity.Generation {
-		if err := r.rejoin(message.Generation, fmt.Sprintf("%s is in a later generation", message.From)); err != nil {
+		if message.Generation == r.refusedGeneration || r.options.Application.IsRevoked(message.Requester) {
+			r.refuseGeneration(message)
+			return nil
+		}
+		if err := r.joinGeneration(message.Generation, message.Requester, fmt.Sprintf("%s is in a later generation", message.From)); err != nil {
 			return err
 		}
 	}
@@ -195,7 +201,7 @@ func (r *Replica) Step(message Message) error {
 		r.sendMessage(message.From, Message{Report: r.buildReport(message.Poll)})
 		return nil
 	case message.Generation < r.identity.Generation:
-		return nil
+		return r.leaveIfRefused(message)
 	case message.Report != nil:
 		return r.recordReport(message.From, message.Report)
 	default:
@@ -212,7 +218,7 @@ func (r *Replica) stepRaft(message *raftpb.Message) error {
 	}
 	if isFromLeader(message) && message.GetTerm() >= r.raft.BasicStatus().GetTerm() {
 		if r.hasLostEntries(message) {
-			return r.rejoin(r.identity.Generation, fmt.Sprintf("the disk lacks acknowledged entry %d", message.GetIndex()))
+			return r.rejoin(fmt.Sprintf("the disk lacks acknowledged entry %d", message.GetIndex()))
 		}
 		r.election.silentTickCount, r.election.lastLeaderID, r.election.deferredPreVote = 0, message.GetFrom(), nil
 	}
@@ -270,9 +276,10 @@ func (r *Replica) computeLeadership() Leadership {
 	}
 	status := r.raft.BasicStatus()
 	return Leadership{
-		Term:     status.GetTerm(),
-		Leader:   core.NodeName(findMemberByID(r.membership, status.Lead).GetName()),
-		IsLeader: status.RaftState == raft.StateLeader && r.applied.Term == status.GetTerm(),
+		Term:      status.GetTerm(),
+		Leader:    core.NodeName(findMemberByID(r.membership, status.Lead).GetName()),
+		IsLeader:  status.RaftState == raft.StateLeader && r.applied.Term == status.GetTerm(),
+		Requester: r.identity.Requester,
 	}
 }
 

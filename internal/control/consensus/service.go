@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -30,6 +31,11 @@ func (s quorumService) GetMemberStatus(context.Context, *connect.Request[consens
 }
 
 func (s quorumService) CreateBackup(ctx context.Context, _ *connect.Request[consensusv1.CreateBackupRequest]) (*connect.Response[consensusv1.CreateBackupResponse], error) {
+	if s.group.CheckBackup != nil {
+		if err := s.group.CheckBackup(ctx); err != nil {
+			return nil, err
+		}
+	}
 	response := &consensusv1.CreateBackupResponse{}
 	err := s.callReplica(ctx, func(replica *Replica) (err error) {
 		response.Backup, err = replica.EncodeBackup()
@@ -38,23 +44,20 @@ func (s quorumService) CreateBackup(ctx context.Context, _ *connect.Request[cons
 	return connect.NewResponse(response), err
 }
 
-func (s quorumService) Override(ctx context.Context, request *connect.Request[consensusv1.OverrideRequest]) (*connect.Response[consensusv1.OverrideResponse], error) {
-	var generation uint64
-	for {
-		err := s.callReplica(ctx, func(replica *Replica) error {
-			err := replica.Override(request.Msg.GetBackup())
-			if err == nil && s.group.OnOverride != nil {
-				s.group.OnOverride(transport.PeerFromContext(ctx).Name, len(request.Msg.GetBackup()) > 0)
-			}
-			generation = replica.GetStatus().Generation
-			return err
-		})
-		if err == nil {
-			break
-		}
-		if !errors.Is(err, ErrOverrideTooEarly) || backoff.Sleep(ctx, TickInterval) != nil {
+func (s quorumService) Override(ctx context.Context, call *connect.Request[consensusv1.OverrideRequest]) (*connect.Response[consensusv1.OverrideResponse], error) {
+	caller := transport.PeerFromContext(ctx)
+	request := OverrideRequest{Requester: Requester{Name: caller.Name, CredentialGeneration: caller.Generation}, Backup: call.Msg.GetBackup()}
+	for _, control := range call.Msg.GetReachableControls() {
+		request.ReachableControls = append(request.ReachableControls, core.NodeName(control))
+	}
+	if s.group.CheckOverride != nil {
+		if err := s.group.CheckOverride(ctx, request.Backup); err != nil {
 			return nil, err
 		}
+	}
+	generation, err := s.startOverride(ctx, request)
+	if err != nil {
+		return nil, err
 	}
 	for status := s.group.GetStatus(); status.Generation != generation || !status.IsLeader; status = s.group.GetStatus() {
 		if status.Generation >= generation && status.Phase == PhaseJoining {
@@ -65,6 +68,24 @@ func (s quorumService) Override(ctx context.Context, request *connect.Request[co
 		}
 	}
 	return connect.NewResponse(&consensusv1.OverrideResponse{Generation: generation}), nil
+}
+
+// startOverride repeats request while an election may be in progress, or a control node may have just started.
+func (s quorumService) startOverride(ctx context.Context, request OverrideRequest) (generation uint64, err error) {
+	for start := time.Now(); ; {
+		err = s.callReplica(ctx, func(replica *Replica) error {
+			err := replica.Override(request)
+			if err == nil && s.group.OnOverride != nil {
+				s.group.OnOverride(request.Requester.Name, len(request.Backup) > 0)
+			}
+			generation = replica.GetStatus().Generation
+			return err
+		})
+		isTemporary := errors.Is(err, ErrOverrideTooEarly) || errors.Is(err, errControlSilent) && time.Since(start) < s.group.config.getReportLifetime()
+		if !isTemporary || backoff.Sleep(ctx, TickInterval) != nil {
+			return generation, err
+		}
+	}
 }
 
 // callReplica runs call on the group's goroutine, and gives its error a Connect code.

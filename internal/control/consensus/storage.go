@@ -10,6 +10,7 @@ import (
 type Identity struct {
 	// Generation is the highest generation seen. It is 0 on an empty disk.
 	Generation uint64
+	Requester  Requester
 	// RaftID is 0 if the disk is empty or its Raft ID is retired. The log of a
 	// retired ID is kept, as a source for an override, until a snapshot replaces it.
 	RaftID uint64

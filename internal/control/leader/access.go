@@ -104,6 +104,23 @@ func (l *leader) listPendingSources() (names []string) {
 	return names
 }
 
+// IsRevoked implements consensus.Application.
+func (c *Coordinator) IsRevoked(requester consensus.Requester) bool {
+	return requester.CredentialGeneration < controlapi.FindCredential(c.state.GetAccess(), string(requester.Name)).GetGeneration()
+}
+
+// checkRecoveryRequester fails if the admin who started the current recovery had been revoked by then. Such a recovery never ends.
+func (c *Coordinator) checkRecoveryRequester() error {
+	requester := c.leadership.Requester
+	// A credential's generation is the log index of its revocation.
+	revocationIndex := controlapi.FindCredential(c.state.GetAccess(), string(requester.Name)).GetGeneration()
+	if c.IsRevoked(requester) && revocationIndex < c.state.GetRecoveryIndex() {
+		return fmt.Errorf("the revoked admin %s started this recovery: repair the network to the other control nodes, "+
+			"or run `gulmora quorum restore FILE` or `gulmora quorum override` with a valid credential", requester.Name)
+	}
+	return nil
+}
+
 type overrideRequest struct {
 	operator  core.NodeName
 	isRestore bool

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -9,75 +10,164 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-const divergenceRemedy = "follow the advice for control_state_lost in `gulmora status`"
+const divergenceRemedy = "follow the advice in `gulmora status` for control_state_lost or foreign_record"
+
+// The messages are predicates whose subject is a router.
+var (
+	errOpenRecovery       = errors.New("has seen an override or a restore that the control group does not have")
+	errLostHistory        = errors.New("has held no lease since it started, and the control group has lost the history of other nodes")
+	errHistoryUnconfirmed = errors.New("gets its first lease once its workers or the other routers have confirmed the control group's history")
+)
+
+// divergence is why a node refuses this log.
+type divergence struct {
+	cause error
+	// hasOtherGroup means that the node's record is not known to come from this control group.
+	hasOtherGroup bool
+	groupID       uint64
+	// isLogIntact means that a recovery causes the refusal, and not a lost entry.
+	isLogIntact bool
+}
+
+// historyCheck is the result of comparing one renewal with the log.
+type historyCheck struct {
+	// isDone is false until a renewal has committed outside a recovery.
+	isDone bool
+	// hasRecord is false for a router that has accepted no state.
+	hasRecord, needsFirstLease bool
+	// divergentNodes has the router and its workers, by name.
+	divergentNodes map[string]divergence
+	// refusal is why the router gets no lease, or nil.
+	refusal error
+}
 
 // checkRouterHistory returns why the sender of request must get no lease from this log, or nil.
 // The request must have committed: only then does this member's state contain all that the sender can have seen.
 func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
-	view, desired := l.routers[request.GetRenewal().GetRouter()], l.state.GetDesiredState()
-	if view == nil {
-		view = &routerView{}
+	router, now := request.GetRenewal().GetRouter(), l.readClock()
+	view := cmp.Or(l.routers[router], &routerView{})
+	view.history = historyCheck{
+		isDone: !l.state.IsRecovering(), hasRecord: request.GetPosition().GetLogIndex() > 0,
+		needsFirstLease: request.GetNeedsFirstLease(), divergentNodes: map[string]divergence{},
 	}
-	view.divergence, view.divergentWorkers = nil, nil
-	if l.state.IsRecovering() {
-		// A recovery follows every history, unless it is itself an older copy.
-		if request.GetPosition().GetLogIndex() > desired.GetLogIndex() {
-			view.divergence = controlapi.ErrOlderState
-		}
-		return view.divergence
-	}
-	for _, worker := range view.workers {
-		if err := controlapi.CheckContinuity(controlapi.GetPosition(worker.GetEpochRecord(), nil), desired); err != nil {
-			if view.divergentWorkers == nil {
-				view.divergentWorkers = map[string]error{}
+	if view.history.isDone {
+		for _, worker := range view.workers {
+			position := controlapi.GetPosition(worker.GetEpochRecord(), nil)
+			if err := controlapi.CheckContinuity(position, l.state.GetDesiredState()); err != nil {
+				view.history.divergentNodes[worker.GetName()] = l.newDivergence(position, err)
 			}
-			view.divergentWorkers[worker.GetName()] = err
 		}
 	}
-	view.divergence = l.checkPosition(request)
-	if view.divergence == nil && 2*len(view.divergentWorkers) > len(view.workers) {
-		// The router's own disk may be empty.
-		view.divergence = fmt.Errorf("reaches %d workers, of which %d have a history that the control group does not continue", len(view.workers), len(view.divergentWorkers))
+	if err := l.checkPosition(request); err != nil {
+		found := l.newDivergence(request.GetPosition(), err)
+		// Routers of cluster version 3 can be the only nodes that saw a lost entry.
+		found.hasOtherGroup = found.hasOtherGroup && found.groupID != 0 && !l.state.IsRecovering()
+		view.history.divergentNodes[router], view.history.refusal = found, err
+	} else if view.history.isDone {
+		view.history.refusal = l.checkOtherWitnesses(router, view, now)
 	}
-	return view.divergence
+	return view.history.refusal
+}
+
+func (l *leader) newDivergence(position *controlv1.HistoryPosition, cause error) divergence {
+	lineage := l.state.GetDesiredState().GetLineage()
+	return divergence{
+		cause: cause, groupID: position.GetGroupId(), hasOtherGroup: position.GetGroupId() != lineage.GetGroupId(),
+		isLogIntact: errors.Is(cause, errOpenRecovery) || position.GetLogIndex() < lineage.GetRecoveryIndex(),
+	}
 }
 
 func (l *leader) checkPosition(request *controlv1.RenewRequest) error {
+	desired := l.state.GetDesiredState()
+	if l.state.IsRecovering() {
+		// A recovery follows every history, unless it is itself an older copy.
+		if request.GetPosition().GetLogIndex() > desired.GetLogIndex() {
+			return controlapi.ErrOlderState
+		}
+		return nil
+	}
 	// A router of cluster version 3 sends no position.
 	position := cmp.Or(request.GetPosition(), &controlv1.HistoryPosition{LogIndex: request.GetStateIndex()})
-	return controlapi.CheckContinuity(position, l.state.GetDesiredState())
+	if err := controlapi.CheckContinuity(position, desired); err != nil || request.GetOpenRecoveryIndex() < desired.GetLogIndex() {
+		return err
+	}
+	return errOpenRecovery
+}
+
+// checkOtherWitnesses returns why a router that continues this log gets no lease, or nil. Its own disk may be empty or an older copy.
+func (l *leader) checkOtherWitnesses(router string, view *routerView, now clock.Instant) error {
+	if len(view.history.divergentNodes) == 0 && !view.history.needsFirstLease {
+		return nil
+	}
+	assessment, divergentCount := l.assessHistory(now), 0
+	for worker := range view.history.divergentNodes {
+		if !assessment.foreignNodes[worker] {
+			divergentCount++
+		}
+	}
+	switch {
+	case 2*divergentCount > len(view.workers):
+		return fmt.Errorf("reaches %d workers, of which %d have a history that the control group does not continue", len(view.workers), divergentCount)
+	case !view.history.needsFirstLease || l.state.GetDesiredState().GetEpoch() == 0:
+		return nil
+	case assessment.isLost:
+		return errLostHistory
+	case l.awaitsWitnesses(router, view, now):
+		return errHistoryUnconfirmed
+	default:
+		return nil
+	}
+}
+
+// awaitsWitnesses reports whether a running node that knows a later history may not have reported yet. Each wait ends after reportLifetime.
+func (l *leader) awaitsWitnesses(router string, view *routerView, now clock.Instant) bool {
+	holderCount, routerCount := l.countRouters(now, func(check historyCheck) bool { return !check.needsFirstLease && check.refusal == nil })
+	if 2*holderCount > routerCount-1 {
+		return false
+	}
+	site := controlapi.FindMember(l.getRegistry(), router).GetSite()
+	checkedCount, _ := l.countRouters(now, func(historyCheck) bool { return true })
+	return checkedCount < routerCount && l.awaitsFirstReports(now) ||
+		!controlapi.HasWorkerMajority(l.getRegistry(), site, len(view.workers)) && now.Sub(view.firstReceivedAt) < reportLifetime
+}
+
+// countRouters returns how many registered routers run and have a check that matches, and how many are registered.
+func (l *leader) countRouters(now clock.Instant, matches func(historyCheck) bool) (matchCount, routerCount int) {
+	for _, site := range l.state.ListSites() {
+		routerCount += len(site.Routers)
+		for _, router := range site.Routers {
+			if view := l.findRunningView(router, now); view != nil && view.history.isDone && matches(view.history) {
+				matchCount++
+			}
+		}
+	}
+	return matchCount, routerCount
 }
 
 // discardDivergentCapacity keeps the site of a router with another history below the
 // gate. A group that has lost entries therefore commits no wave of its own.
 func (l *leader) discardDivergentCapacity(request *controlv1.RenewRequest) {
-	if view := l.routers[request.GetRenewal().GetRouter()]; l.checkPosition(request) != nil || view != nil && view.divergence != nil {
+	if view := l.routers[request.GetRenewal().GetRouter()]; l.checkPosition(request) != nil || view != nil && view.getDivergence() != nil {
 		request.Renewal.Capacity = nil
 	}
+}
+
+func (v *routerView) getDivergence() error {
+	if errors.Is(v.history.refusal, errHistoryUnconfirmed) {
+		return nil
+	}
+	return v.history.refusal
 }
 
 // findDivergence returns why the running router or worker called node refuses this log, or nil.
 func (l *leader) findDivergence(node string, now clock.Instant) error {
 	if view := l.findRunningView(node, now); view != nil {
-		return view.divergence
+		return view.getDivergence()
 	}
 	for router, view := range l.routers {
-		if err := view.divergentWorkers[node]; err != nil && l.findRunningView(router, now) != nil {
-			return err
+		if found, exists := view.history.divergentNodes[node]; exists && l.findRunningView(router, now) != nil {
+			return found.cause
 		}
 	}
 	return nil
-}
-
-// HasLostHistory implements consensus.Application.
-func (c *Coordinator) HasLostHistory() bool {
-	if c.leader == nil {
-		return false
-	}
-	for router := range c.leader.routers {
-		if view := c.leader.findRunningView(router, c.readClock()); view != nil && (view.divergence != nil || len(view.divergentWorkers) > 0) {
-			return true
-		}
-	}
-	return false
 }

@@ -212,7 +212,7 @@ func TestRoutersRefuseAGroupThatLostTheirHistory(t *testing.T) {
 				require.Zero(t, f.getRemainingLease(index))
 			}
 			require.Contains(t, f.getStatus().GetRollout().GetReason(), "control_state_lost")
-			require.True(t, f.HasLostHistory())
+			require.True(t, f.AcceptsOverride(true))
 
 			f.restoreBackup(f.takeBackup())
 			for _, s := range f.sites {
@@ -224,7 +224,7 @@ func TestRoutersRefuseAGroupThatLostTheirHistory(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected.Digest, actual.Digest)
 			require.Greater(t, actual.Epoch, expected.Epoch)
-			require.False(t, f.HasLostHistory())
+			require.False(t, f.AcceptsOverride(true))
 		}
 	}
 }
@@ -263,7 +263,7 @@ func TestRestartedNodesDetectACopyThatLostOnlyARegistryChange(t *testing.T) {
 		f.replaceControlDisks(olderDisk, `drain_node {name: "s0-w0" drained: true}`)
 		f.runFor(2 * time.Second)
 		require.Zero(t, f.getRemainingLease(0), command)
-		require.True(t, f.HasLostHistory(), command)
+		require.True(t, f.AcceptsOverride(true), command)
 
 		// A worker writes its record only for a revocation.
 		err := controlapi.CheckContinuity(controlapi.GetPosition(workerRecord, nil), f.NewWatchResponse("s0", 0).GetDesiredState())

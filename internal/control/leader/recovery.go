@@ -31,20 +31,20 @@ type recordCollection struct {
 	// isComplete has the workers and control nodes that have reported, and the
 	// routers that have held a lease since they started.
 	isComplete map[string]bool
-	// hasEpoch has the nodes whose record was not empty.
-	hasEpoch map[string]bool
 	// servingEpoch is the highest epoch of any serving state.
 	servingEpoch uint64
 	// assignments is FinishRecovery.Assignments.
 	assignments map[string]string
 	// hasRevocations has the nodes whose revocations are all in the state. isUnreachable has those that a request for them did not reach.
 	hasRevocations, isUnreachable map[core.NodeName]bool
+	groups                        recordGroups
 }
 
 func newRecordCollection() recordCollection {
 	return recordCollection{
-		isComplete: map[string]bool{}, hasEpoch: map[string]bool{}, assignments: map[string]string{},
+		isComplete: map[string]bool{}, assignments: map[string]string{},
 		hasRevocations: map[core.NodeName]bool{}, isUnreachable: map[core.NodeName]bool{},
+		groups: recordGroups{ownNodes: map[string]bool{}, deferred: map[string]deferredRecord{}},
 	}
 }
 
@@ -52,35 +52,51 @@ func (c *recordCollection) addRecord(node string, record *controlv1.EpochRecord,
 	c.merged = state.MergeEpochRecords(c.merged, record)
 	c.servingEpoch = max(c.servingEpoch, record.GetServing().GetPosition().GetEpoch())
 	c.isComplete[node] = c.isComplete[node] || isComplete
-	c.hasEpoch[node] = c.hasEpoch[node] || record.GetHighestEpoch() > 0
 }
 
 // collectSiteRecords ignores a request whose sender has not seen the recovery, because it may be older than the loss.
-func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) {
+// It returns false if the router's record, and so its keys, may be those of another fleet.
+func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) (isFleetRecord bool) {
 	renewal := request.GetRenewal()
-	if !l.state.IsRecovering() || renewal.GetEpochRecord() == nil || renewal.GetSeenIndex() < l.state.GetRecoveryIndex() {
-		return
+	if !l.state.IsRecovering() {
+		return true
 	}
-	record := controlapi.CopyEpochRecord(renewal.GetEpochRecord())
-	record.Serving = request.GetRecordedServing()
-	l.records.addRecord(renewal.GetRouter(), record, request.GetHasHeldLease())
-	if registry := request.GetRecordedRegistry(); registry.GetLogIndex() > max(l.records.registryIndex, l.state.GetRecovery().GetRegistryIndex()) {
-		l.records.registry, l.records.registryIndex = registry, registry.GetLogIndex()
+	if renewal.GetEpochRecord() == nil || renewal.GetSeenIndex() < l.state.GetRecoveryIndex() {
+		return l.isFleetGroup(request.GetPosition().GetGroupId())
 	}
 	for _, worker := range request.GetReport().GetWorkers() {
 		// A worker of cluster version 2 reports only a number.
 		l.collectWorkerRecord(worker.GetName(), cmp.Or(worker.GetEpochRecord(), &controlv1.EpochRecord{HighestEpoch: worker.GetHighestEpoch()}))
 	}
+	record := controlapi.CopyEpochRecord(renewal.GetEpochRecord())
+	record.Serving = request.GetRecordedServing()
+	record, isFleetRecord = l.filterRecord(renewal.GetRouter(), core.RoleRouter, record)
+	l.records.addRecord(renewal.GetRouter(), record, request.GetHasHeldLease())
+	switch registry := request.GetRecordedRegistry(); {
+	case l.records.groups.isDeferred(renewal.GetRouter()):
+		renewal.EpochRecord = nil // The log must not count the router as reported.
+	case !isFleetRecord:
+		renewal.EpochRecord = record
+	case registry.GetLogIndex() > max(l.records.registryIndex, l.state.GetRecovery().GetRegistryIndex()):
+		l.records.registry, l.records.registryIndex = registry, registry.GetLogIndex()
+	}
+	return isFleetRecord
 }
 
 func (l *leader) collectWorkerRecord(worker string, record *controlv1.EpochRecord) {
 	if !l.state.IsRecovering() {
 		return
 	}
+	record, _ = l.filterRecord(worker, core.RoleWorker, record)
 	l.records.addRecord(worker, record, true)
 	if serving := record.GetServing(); serving != nil {
 		l.records.assignments[worker] = serving.GetAssignedVersion()
 	}
+}
+
+func (l *leader) collectControlRecord(control string, record *controlv1.EpochRecord) {
+	record, _ = l.filterRecord(control, core.RoleControl, record)
+	l.records.addRecord(control, record, true)
 }
 
 // EncodeRecoveryRecord implements consensus.Application.
@@ -99,10 +115,16 @@ func (c *Coordinator) MergeRecoveryRecord(control core.NodeName, encoded []byte)
 		c.options.Logger.Error("epoch record discarded", "control", control, "error", err)
 		return
 	}
-	c.leader.records.addRecord(string(control), &record, true)
+	c.leader.collectControlRecord(string(control), &record)
 }
 
 func (s step) advanceRecovery() {
+	if s.checkRecoveryRequester() != nil {
+		return
+	}
+	if len(s.records.groups.deferred) > 0 && s.getCollectionWait(s.now) <= 0 && s.describeUnreportedNodes() == "" {
+		s.resolveDeferredRecords()
+	}
 	s.proposeRecordedMembers()
 	isIdle := !isPending(s.leader, (*controlv1.Entry).GetCommand) && !isPending(s.leader, (*controlv1.Entry).GetFinishRecovery)
 	logged := s.state.GetRecovery().GetEpochRecord()
@@ -172,13 +194,12 @@ func (l *leader) listUnreportedWorkers() []string {
 	return l.listUnreportedMembers(core.RoleWorker)
 }
 
-// listUnreportedControls returns the control nodes that missed the override, if
-// every record of an epoch that some router served may be lost.
+// listUnreportedControls returns the control nodes that missed the override, if every record of an epoch
+// that some router served may be lost. A record on disk proves nothing, because it can be an older copy.
 func (l *leader) listUnreportedControls() []string {
-	hasEpoch := func(node string) bool { return l.records.hasEpoch[node] }
-	hasLostRecord := func(router string) bool { return !hasEpoch(router) && !l.records.isComplete[router] }
+	hasKeptRunning := func(router string) bool { return l.records.isComplete[router] }
 	if !l.state.GetRecovery().GetHasRemovedRouter() && !slices.ContainsFunc(l.state.ListSites(), func(site state.Site) bool {
-		return slices.ContainsFunc(site.Routers, hasLostRecord) && !slices.ContainsFunc(site.Workers, hasEpoch)
+		return len(site.Routers) > 0 && !slices.ContainsFunc(site.Routers, hasKeptRunning)
 	}) {
 		return nil
 	}
@@ -199,7 +220,7 @@ func (l *leader) listUnreportedMembers(role core.Role) (names []string) {
 // describeUnreportedNodes returns "" once recovery has every record that it needs.
 func (l *leader) describeUnreportedNodes() string {
 	const format = "waiting for the highest epoch and the revocations of %s %s: start them, or run `gulmora node %s NAME` or `gulmora site drain SITE` for those that are lost"
-	if routers := l.state.ListUnreportedRouters(); len(routers) > 0 {
+	if routers := slices.DeleteFunc(l.state.ListUnreportedRouters(), l.records.groups.isDeferred); len(routers) > 0 {
 		return fmt.Sprintf(format, "routers", joinFirst(routers, ", "), "drain")
 	}
 	if workers := l.listUnreportedWorkers(); len(workers) > 0 {
@@ -232,6 +253,9 @@ func (l *leader) getLeaseWait(now clock.Instant) time.Duration {
 func (l *leader) describeRecovery(now clock.Instant) string {
 	if !l.state.IsRecovering() {
 		return ""
+	}
+	if err := l.checkRecoveryRequester(); err != nil {
+		return err.Error()
 	}
 	if description := l.describeUnreportedNodes(); description != "" {
 		return description

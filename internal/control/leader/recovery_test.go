@@ -139,12 +139,27 @@ func TestOperatorEndsTheWaitForALostControlNode(t *testing.T) {
 	}
 }
 
-func TestRecoveryNeedsNoControlNodeIfEverySiteKeptARecord(t *testing.T) {
+func TestRecoveryWaitsForAControlNodeIfEveryRecordIsAnOlderCopy(t *testing.T) {
 	f := newFleet(t, true)
-	f.restoreWithErasedRouters()
+	olderRecord := f.sites[0].holder.GetEpochRecord()
+	record := f.restoreWithErasedRouters()
 	for _, s := range f.sites {
-		f.reportWorkerRecords(s, &controlv1.EpochRecord{HighestEpoch: 5})
+		s.restartRouter(olderRecord)
+		f.reportWorkerRecords(s, olderRecord)
 	}
+	f.runFor(30 * time.Second)
+	require.Contains(t, f.getStatus().GetRecovery(), "control nodes stopped:")
+
+	f.MergeRecoveryRecord("stopped", record)
+	requireAbout(t, 0, f.runUntilRecovered())
+	require.Greater(t, f.getStatus().GetEpoch(), uint64(4))
+	require.Equal(t, "v2", f.getStatus().GetVersion())
+}
+
+func TestRecoveryNeedsNoControlNodeIfEverySiteKeptARouterRunning(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(`add_nodes {members {name: "stopped" role: "control" site: "remote" address: "host:2"}}`)
+	f.restoreBackup(f.takeBackup())
 	requireAbout(t, 10*time.Second, f.runUntilRecovered())
 }
 

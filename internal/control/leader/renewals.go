@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -43,14 +44,19 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 		reply(nil, RejectionError{fmt.Errorf("router %s runs a binary below cluster version %d: upgrade it", renewal.GetRouter(), core.ClusterVersion3)})
 		return
 	}
+	if err := c.checkRecoveryRequester(); err != nil {
+		reply(nil, err) // The router then tries the other control nodes.
+		return
+	}
 	queued := queuedRenewal{request, c.options.Clock.Now(), reply}
 	c.leader.discountStarvation(queued.receivedAt.Boot)
 	c.leader.discardDivergentCapacity(request)
 	c.leader.queuedRenewals = append(c.leader.queuedRenewals, queued)
 	c.leader.updateRouterView(queued)
 	c.leader.recordPersistedLimits(request)
-	c.leader.collectSiteRecords(request)
-	c.restoreAccess(request)
+	if isFleetRecord := c.leader.collectSiteRecords(request); isFleetRecord && c.leader.checkPosition(request) == nil {
+		c.restoreAccess(request)
+	}
 }
 
 func (s step) proposeRenewals() {
@@ -110,7 +116,12 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.D
 	if view := l.routers[renewal.GetRouter()]; view != nil {
 		response.WorkersHash = view.workersHash
 	}
-	if err := l.checkRouterHistory(queued.request); err != nil {
+	if requester := l.leadership.Requester; l.state.IsRecovering() {
+		response.RecoveryRequester = &controlv1.Credential{Name: string(requester.Name), Generation: requester.CredentialGeneration}
+	}
+	if err := l.checkRouterHistory(queued.request); errors.Is(err, errHistoryUnconfirmed) {
+		response.Refusal = fmt.Sprintf("router %s %v", renewal.GetRouter(), err)
+	} else if err != nil {
 		response.Refusal = fmt.Sprintf("router %s %v: %s", renewal.GetRouter(), err, divergenceRemedy)
 	} else if err := l.state.CheckGrant(renewal); err != nil {
 		response.Refusal = err.Error()

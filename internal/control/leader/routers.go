@@ -18,9 +18,9 @@ type routerView struct {
 	report     *controlv1.SiteReport
 	diskError  string
 	roundTrip  time.Duration
-	// divergence is why the router's history forbids a lease. divergentWorkers has the same by worker name.
-	divergence       error
-	divergentWorkers map[string]error
+	history    historyCheck
+	// firstReceivedAt is when this incarnation began to renew without a gap.
+	firstReceivedAt clock.Instant
 	// workers can be from an earlier request than report.
 	workers           []*controlv1.WorkerReport
 	workersHash       uint64
@@ -51,7 +51,9 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 	}
 	if l.findRunningView(renewal.GetRouter(), queued.receivedAt.Boot) == nil {
 		l.plan = nil // It lacks this router's load.
-		view.divergence, view.divergentWorkers = nil, nil
+		view.history, view.firstReceivedAt = historyCheck{}, queued.receivedAt.Boot
+	} else if renewal.GetIncarnation() != view.renewal.GetIncarnation() {
+		view.firstReceivedAt = queued.receivedAt.Boot
 	}
 	view.renewal, view.receivedAt, view.report = renewal, queued.receivedAt.Boot, queued.request.GetReport()
 	view.roundTrip, view.diskError = queued.request.GetRoundTrip().AsDuration(), queued.request.GetDiskError()

@@ -46,6 +46,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		ClusterVersion:  c.state.GetClusterVersion(),
 		LeaseTtlWarning: l.describeTTLLimit(),
 		Recovery:        l.describeRecovery(now),
+		HistoryState:    l.getHistoryState(now),
 	}
 	var workers []siteWorker
 	var trafficReports []*controlv1.TrafficReport

@@ -207,11 +207,11 @@ func (c *controlNode) isOverriding() bool {
 }
 
 func (l *quorumLoss) overrideOn(control *controlNode) bool {
-	if err := control.replica.Override(l.operator.backup); err == nil {
+	if err := control.replica.Override(consensus.OverrideRequest{Backup: l.operator.backup}); err == nil {
 		l.recordEvent("restore from backup", "node", control.Name)
 		return true
 	}
-	if err := control.replica.Override(nil); err != nil {
+	if err := control.replica.Override(consensus.OverrideRequest{}); err != nil {
 		return false
 	}
 	l.recordEvent("override", "node", control.Name)

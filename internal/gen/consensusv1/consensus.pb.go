@@ -473,8 +473,10 @@ type Report struct {
 	ClusterVersion uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// What the application must not lose with this node's log. Present only while joining.
 	RecoveryRecord []byte `protobuf:"bytes,14,opt,name=recovery_record,json=recoveryRecord,proto3" json:"recovery_record,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The poll's generation, if this node does not join it because its own log has revoked the requester.
+	RefusedGeneration uint64 `protobuf:"varint,15,opt,name=refused_generation,json=refusedGeneration,proto3" json:"refused_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -605,6 +607,13 @@ func (x *Report) GetRecoveryRecord() []byte {
 	return nil
 }
 
+func (x *Report) GetRefusedGeneration() uint64 {
+	if x != nil {
+		return x.RefusedGeneration
+	}
+	return 0
+}
+
 // Envelope is one message between control nodes.
 type Envelope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -616,6 +625,7 @@ type Envelope struct {
 	//	*Envelope_Poll
 	//	*Envelope_Report
 	Payload       isEnvelope_Payload `protobuf_oneof:"payload"`
+	Requester     *Requester         `protobuf:"bytes,6,opt,name=requester,proto3" json:"requester,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +708,13 @@ func (x *Envelope) GetReport() *Report {
 	return nil
 }
 
+func (x *Envelope) GetRequester() *Requester {
+	if x != nil {
+		return x.Requester
+	}
+	return nil
+}
+
 type isEnvelope_Payload interface {
 	isEnvelope_Payload()
 }
@@ -721,6 +738,59 @@ func (*Envelope_Poll) isEnvelope_Payload() {}
 
 func (*Envelope_Report) isEnvelope_Payload() {}
 
+// Requester is the admin's certificate that started a generation. It is absent in the first generation.
+type Requester struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Name                 string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	CredentialGeneration uint64                 `protobuf:"varint,2,opt,name=credential_generation,json=credentialGeneration,proto3" json:"credential_generation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Requester) Reset() {
+	*x = Requester{}
+	mi := &file_gulmora_consensus_v1_consensus_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Requester) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Requester) ProtoMessage() {}
+
+func (x *Requester) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_consensus_v1_consensus_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Requester.ProtoReflect.Descriptor instead.
+func (*Requester) Descriptor() ([]byte, []int) {
+	return file_gulmora_consensus_v1_consensus_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Requester) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Requester) GetCredentialGeneration() uint64 {
+	if x != nil {
+		return x.CredentialGeneration
+	}
+	return 0
+}
+
 // DatabaseHeader identifies the Raft member that owns a database.
 type DatabaseHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -728,14 +798,15 @@ type DatabaseHeader struct {
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	RaftId        uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	// A random number that each write replaces, or 0.
-	WriteId       uint64 `protobuf:"fixed64,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	WriteId       uint64     `protobuf:"fixed64,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	Requester     *Requester `protobuf:"bytes,5,opt,name=requester,proto3" json:"requester,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DatabaseHeader) Reset() {
 	*x = DatabaseHeader{}
-	mi := &file_gulmora_consensus_v1_consensus_proto_msgTypes[9]
+	mi := &file_gulmora_consensus_v1_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +818,7 @@ func (x *DatabaseHeader) String() string {
 func (*DatabaseHeader) ProtoMessage() {}
 
 func (x *DatabaseHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_consensus_v1_consensus_proto_msgTypes[9]
+	mi := &file_gulmora_consensus_v1_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +831,7 @@ func (x *DatabaseHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatabaseHeader.ProtoReflect.Descriptor instead.
 func (*DatabaseHeader) Descriptor() ([]byte, []int) {
-	return file_gulmora_consensus_v1_consensus_proto_rawDescGZIP(), []int{9}
+	return file_gulmora_consensus_v1_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DatabaseHeader) GetFormatVersion() uint32 {
@@ -789,6 +860,13 @@ func (x *DatabaseHeader) GetWriteId() uint64 {
 		return x.WriteId
 	}
 	return 0
+}
+
+func (x *DatabaseHeader) GetRequester() *Requester {
+	if x != nil {
+		return x.Requester
+	}
+	return nil
 }
 
 var File_gulmora_consensus_v1_consensus_proto protoreflect.FileDescriptor
@@ -830,7 +908,7 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x11application_state\x18\x03 \x01(\fR\x10applicationState\"A\n" +
 	"\x04Poll\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
-	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xa6\x04\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xd5\x04\n" +
 	"\x06Report\x12.\n" +
 	"\x04poll\x18\x01 \x01(\v2\x1a.gulmora.consensus.v1.PollR\x04poll\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -850,7 +928,8 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\rhas_slow_disk\x18\v \x01(\bR\vhasSlowDisk\x12%\n" +
 	"\x0ebinary_version\x18\f \x01(\tR\rbinaryVersion\x12'\n" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12'\n" +
-	"\x0frecovery_record\x18\x0e \x01(\fR\x0erecoveryRecord\"\xdc\x01\n" +
+	"\x0frecovery_record\x18\x0e \x01(\fR\x0erecoveryRecord\x12-\n" +
+	"\x12refused_generation\x18\x0f \x01(\x04R\x11refusedGeneration\"\x9b\x02\n" +
 	"\bEnvelope\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
@@ -858,15 +937,20 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x04raft\x18\x03 \x01(\fH\x00R\x04raft\x120\n" +
 	"\x04poll\x18\x04 \x01(\v2\x1a.gulmora.consensus.v1.PollH\x00R\x04poll\x126\n" +
-	"\x06report\x18\x05 \x01(\v2\x1c.gulmora.consensus.v1.ReportH\x00R\x06reportB\t\n" +
-	"\apayload\"\x8b\x01\n" +
+	"\x06report\x18\x05 \x01(\v2\x1c.gulmora.consensus.v1.ReportH\x00R\x06report\x12=\n" +
+	"\trequester\x18\x06 \x01(\v2\x1f.gulmora.consensus.v1.RequesterR\trequesterB\t\n" +
+	"\apayload\"T\n" +
+	"\tRequester\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
+	"\x15credential_generation\x18\x02 \x01(\x04R\x14credentialGeneration\"\xca\x01\n" +
 	"\x0eDatabaseHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12\x19\n" +
-	"\bwrite_id\x18\x04 \x01(\x06R\awriteIdB5Z3github.com/gulmora/gulmora/internal/gen/consensusv1b\x06proto3"
+	"\bwrite_id\x18\x04 \x01(\x06R\awriteId\x12=\n" +
+	"\trequester\x18\x05 \x01(\v2\x1f.gulmora.consensus.v1.RequesterR\trequesterB5Z3github.com/gulmora/gulmora/internal/gen/consensusv1b\x06proto3"
 
 var (
 	file_gulmora_consensus_v1_consensus_proto_rawDescOnce sync.Once
@@ -880,7 +964,7 @@ func file_gulmora_consensus_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_gulmora_consensus_v1_consensus_proto_rawDescData
 }
 
-var file_gulmora_consensus_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_gulmora_consensus_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_gulmora_consensus_v1_consensus_proto_goTypes = []any{
 	(*Member)(nil),           // 0: gulmora.consensus.v1.Member
 	(*Membership)(nil),       // 1: gulmora.consensus.v1.Membership
@@ -891,23 +975,26 @@ var file_gulmora_consensus_v1_consensus_proto_goTypes = []any{
 	(*Poll)(nil),             // 6: gulmora.consensus.v1.Poll
 	(*Report)(nil),           // 7: gulmora.consensus.v1.Report
 	(*Envelope)(nil),         // 8: gulmora.consensus.v1.Envelope
-	(*DatabaseHeader)(nil),   // 9: gulmora.consensus.v1.DatabaseHeader
+	(*Requester)(nil),        // 9: gulmora.consensus.v1.Requester
+	(*DatabaseHeader)(nil),   // 10: gulmora.consensus.v1.DatabaseHeader
 }
 var file_gulmora_consensus_v1_consensus_proto_depIdxs = []int32{
-	0, // 0: gulmora.consensus.v1.Membership.members:type_name -> gulmora.consensus.v1.Member
-	0, // 1: gulmora.consensus.v1.MembershipChange.member:type_name -> gulmora.consensus.v1.Member
-	1, // 2: gulmora.consensus.v1.SnapshotData.membership:type_name -> gulmora.consensus.v1.Membership
-	4, // 3: gulmora.consensus.v1.Backup.position:type_name -> gulmora.consensus.v1.LogPosition
-	6, // 4: gulmora.consensus.v1.Report.poll:type_name -> gulmora.consensus.v1.Poll
-	4, // 5: gulmora.consensus.v1.Report.last_position:type_name -> gulmora.consensus.v1.LogPosition
-	1, // 6: gulmora.consensus.v1.Report.membership:type_name -> gulmora.consensus.v1.Membership
-	6, // 7: gulmora.consensus.v1.Envelope.poll:type_name -> gulmora.consensus.v1.Poll
-	7, // 8: gulmora.consensus.v1.Envelope.report:type_name -> gulmora.consensus.v1.Report
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: gulmora.consensus.v1.Membership.members:type_name -> gulmora.consensus.v1.Member
+	0,  // 1: gulmora.consensus.v1.MembershipChange.member:type_name -> gulmora.consensus.v1.Member
+	1,  // 2: gulmora.consensus.v1.SnapshotData.membership:type_name -> gulmora.consensus.v1.Membership
+	4,  // 3: gulmora.consensus.v1.Backup.position:type_name -> gulmora.consensus.v1.LogPosition
+	6,  // 4: gulmora.consensus.v1.Report.poll:type_name -> gulmora.consensus.v1.Poll
+	4,  // 5: gulmora.consensus.v1.Report.last_position:type_name -> gulmora.consensus.v1.LogPosition
+	1,  // 6: gulmora.consensus.v1.Report.membership:type_name -> gulmora.consensus.v1.Membership
+	6,  // 7: gulmora.consensus.v1.Envelope.poll:type_name -> gulmora.consensus.v1.Poll
+	7,  // 8: gulmora.consensus.v1.Envelope.report:type_name -> gulmora.consensus.v1.Report
+	9,  // 9: gulmora.consensus.v1.Envelope.requester:type_name -> gulmora.consensus.v1.Requester
+	9,  // 10: gulmora.consensus.v1.DatabaseHeader.requester:type_name -> gulmora.consensus.v1.Requester
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_consensus_v1_consensus_proto_init() }
@@ -926,7 +1013,7 @@ func file_gulmora_consensus_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_consensus_v1_consensus_proto_rawDesc), len(file_gulmora_consensus_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

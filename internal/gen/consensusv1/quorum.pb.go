@@ -257,9 +257,11 @@ func (x *CreateBackupResponse) GetBackup() []byte {
 type OverrideRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Content of a backup file. If empty, the node's own log is the source.
-	Backup        []byte `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backup []byte `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The control nodes that answer the operator. The override is refused unless each of them also answers this node.
+	ReachableControls []string `protobuf:"bytes,2,rep,name=reachable_controls,json=reachableControls,proto3" json:"reachable_controls,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OverrideRequest) Reset() {
@@ -295,6 +297,13 @@ func (*OverrideRequest) Descriptor() ([]byte, []int) {
 func (x *OverrideRequest) GetBackup() []byte {
 	if x != nil {
 		return x.Backup
+	}
+	return nil
+}
+
+func (x *OverrideRequest) GetReachableControls() []string {
+	if x != nil {
+		return x.ReachableControls
 	}
 	return nil
 }
@@ -365,9 +374,10 @@ const file_gulmora_consensus_v1_quorum_proto_rawDesc = "" +
 	" \x03(\v2\x1c.gulmora.consensus.v1.MemberR\amembers\"\x15\n" +
 	"\x13CreateBackupRequest\".\n" +
 	"\x14CreateBackupResponse\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\")\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\"X\n" +
 	"\x0fOverrideRequest\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\"2\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\x12-\n" +
+	"\x12reachable_controls\x18\x02 \x03(\tR\x11reachableControls\"2\n" +
 	"\x10OverrideResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

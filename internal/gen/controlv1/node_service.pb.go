@@ -180,9 +180,14 @@ type RenewRequest struct {
 	// Why the caller's disk lacks its latest epoch record, if a write has failed or is slow.
 	DiskError string `protobuf:"bytes,72,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// The router's stored copy. Set only if the control group may have lost part of it.
-	Access        *Access `protobuf:"bytes,40,opt,name=access,proto3" json:"access,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Access *Access `protobuf:"bytes,40,opt,name=access,proto3" json:"access,omitempty"`
+	// This incarnation has received no grant, so its disk may be empty or an older copy.
+	NeedsFirstLease bool `protobuf:"varint,120,opt,name=needs_first_lease,json=needsFirstLease,proto3" json:"needs_first_lease,omitempty"`
+	// The highest log index that the caller has seen of a recovery whose end it has not seen, or 0.
+	// It ignores every state up to that index.
+	OpenRecoveryIndex uint64 `protobuf:"varint,121,opt,name=open_recovery_index,json=openRecoveryIndex,proto3" json:"open_recovery_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
@@ -306,6 +311,20 @@ func (x *RenewRequest) GetAccess() *Access {
 	return nil
 }
 
+func (x *RenewRequest) GetNeedsFirstLease() bool {
+	if x != nil {
+		return x.NeedsFirstLease
+	}
+	return false
+}
+
+func (x *RenewRequest) GetOpenRecoveryIndex() uint64 {
+	if x != nil {
+		return x.OpenRecoveryIndex
+	}
+	return 0
+}
+
 type RenewResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -324,8 +343,10 @@ type RenewResponse struct {
 	ProcessingTime *durationpb.Duration `protobuf:"bytes,8,opt,name=processing_time,json=processingTime,proto3" json:"processing_time,omitempty"`
 	// The maximum of RenewRequest.round_trip over the running routers.
 	LongestRoundTrip *durationpb.Duration `protobuf:"bytes,9,opt,name=longest_round_trip,json=longestRoundTrip,proto3" json:"longest_round_trip,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set only while the control group is recovering: the name and the generation of the admin's certificate that started the recovery.
+	RecoveryRequester *Credential `protobuf:"bytes,120,opt,name=recovery_requester,json=recoveryRequester,proto3" json:"recovery_requester,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RenewResponse) Reset() {
@@ -417,6 +438,13 @@ func (x *RenewResponse) GetProcessingTime() *durationpb.Duration {
 func (x *RenewResponse) GetLongestRoundTrip() *durationpb.Duration {
 	if x != nil {
 		return x.LongestRoundTrip
+	}
+	return nil
+}
+
+func (x *RenewResponse) GetRecoveryRequester() *Credential {
+	if x != nil {
+		return x.RecoveryRequester
 	}
 	return nil
 }
@@ -889,7 +917,7 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x0frelease_attempt\x18\t \x01(\rR\x0ereleaseAttempt\x12\"\n" +
 	"\frelinquished\x18\a \x01(\bR\frelinquished\x12B\n" +
 	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\xaf\x05\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x8b\x06\n" +
 	"\fRenewRequest\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1e.gulmora.control.v1.SiteReportR\x06report\x12!\n" +
@@ -906,7 +934,9 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\bposition\x18G \x01(\v2#.gulmora.control.v1.HistoryPositionR\bposition\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18H \x01(\tR\tdiskError\x122\n" +
-	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\xac\x03\n" +
+	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\x12*\n" +
+	"\x11needs_first_lease\x18x \x01(\bR\x0fneedsFirstLease\x12.\n" +
+	"\x13open_recovery_index\x18y \x01(\x04R\x11openRecoveryIndex\"\xfb\x03\n" +
 	"\rRenewResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -916,7 +946,8 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12!\n" +
 	"\fworkers_hash\x18\a \x01(\x06R\vworkersHash\x12B\n" +
 	"\x0fprocessing_time\x18\b \x01(\v2\x19.google.protobuf.DurationR\x0eprocessingTime\x12G\n" +
-	"\x12longest_round_trip\x18\t \x01(\v2\x19.google.protobuf.DurationR\x10longestRoundTrip\"\xf8\x01\n" +
+	"\x12longest_round_trip\x18\t \x01(\v2\x19.google.protobuf.DurationR\x10longestRoundTrip\x12M\n" +
+	"\x12recovery_requester\x18x \x01(\v2\x1e.gulmora.control.v1.CredentialR\x11recoveryRequester\"\xf8\x01\n" +
 	"\x05Grant\x121\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06expiry\x12B\n" +
 	"\x0fprevious_expiry\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0epreviousExpiry\x128\n" +
@@ -987,8 +1018,9 @@ var file_gulmora_control_v1_node_service_proto_goTypes = []any{
 	(*HistoryPosition)(nil),           // 16: gulmora.control.v1.HistoryPosition
 	(*Access)(nil),                    // 17: gulmora.control.v1.Access
 	(*DesiredState)(nil),              // 18: gulmora.control.v1.DesiredState
-	(*Binary)(nil),                    // 19: gulmora.control.v1.Binary
-	(*Member)(nil),                    // 20: gulmora.control.v1.Member
+	(*Credential)(nil),                // 19: gulmora.control.v1.Credential
+	(*Binary)(nil),                    // 20: gulmora.control.v1.Binary
+	(*Member)(nil),                    // 21: gulmora.control.v1.Member
 }
 var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
 	10, // 0: gulmora.control.v1.Renewal.capacity:type_name -> gulmora.control.v1.SiteCapacity
@@ -1004,28 +1036,29 @@ var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
 	3,  // 10: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
 	13, // 11: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
 	13, // 12: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
-	13, // 13: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
-	13, // 14: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
-	13, // 15: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
-	13, // 16: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
-	19, // 17: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
-	11, // 18: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	18, // 19: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	20, // 20: gulmora.control.v1.RegisterRequest.member:type_name -> gulmora.control.v1.Member
-	17, // 21: gulmora.control.v1.ReportRevocationsRequest.revocations:type_name -> gulmora.control.v1.Access
-	1,  // 22: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
-	4,  // 23: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
-	6,  // 24: gulmora.control.v1.NodeService.Register:input_type -> gulmora.control.v1.RegisterRequest
-	8,  // 25: gulmora.control.v1.NodeService.ReportRevocations:input_type -> gulmora.control.v1.ReportRevocationsRequest
-	2,  // 26: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
-	5,  // 27: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
-	7,  // 28: gulmora.control.v1.NodeService.Register:output_type -> gulmora.control.v1.RegisterResponse
-	9,  // 29: gulmora.control.v1.NodeService.ReportRevocations:output_type -> gulmora.control.v1.ReportRevocationsResponse
-	26, // [26:30] is the sub-list for method output_type
-	22, // [22:26] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	19, // 13: gulmora.control.v1.RenewResponse.recovery_requester:type_name -> gulmora.control.v1.Credential
+	13, // 14: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
+	13, // 15: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
+	13, // 16: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
+	13, // 17: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
+	20, // 18: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
+	11, // 19: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	18, // 20: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	21, // 21: gulmora.control.v1.RegisterRequest.member:type_name -> gulmora.control.v1.Member
+	17, // 22: gulmora.control.v1.ReportRevocationsRequest.revocations:type_name -> gulmora.control.v1.Access
+	1,  // 23: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
+	4,  // 24: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
+	6,  // 25: gulmora.control.v1.NodeService.Register:input_type -> gulmora.control.v1.RegisterRequest
+	8,  // 26: gulmora.control.v1.NodeService.ReportRevocations:input_type -> gulmora.control.v1.ReportRevocationsRequest
+	2,  // 27: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
+	5,  // 28: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
+	7,  // 29: gulmora.control.v1.NodeService.Register:output_type -> gulmora.control.v1.RegisterResponse
+	9,  // 30: gulmora.control.v1.NodeService.ReportRevocations:output_type -> gulmora.control.v1.ReportRevocationsResponse
+	27, // [27:31] is the sub-list for method output_type
+	23, // [23:27] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_node_service_proto_init() }

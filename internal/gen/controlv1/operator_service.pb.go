@@ -22,6 +22,67 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// HistoryState compares the leader's log with the epoch records of the running routers and workers.
+type HistoryState int32
+
+const (
+	// The leader's binary does not report it.
+	HistoryState_HISTORY_STATE_UNSPECIFIED HistoryState = 0
+	// The leader is new, and too few routers have reported.
+	HistoryState_HISTORY_STATE_UNCONFIRMED HistoryState = 1
+	// Every node that refuses the log has the record of another fleet.
+	HistoryState_HISTORY_STATE_CONFIRMED HistoryState = 2
+	// The log is intact, but some nodes missed a recovery or saw one that did not end.
+	HistoryState_HISTORY_STATE_NEEDS_OVERRIDE HistoryState = 3
+	// The log lacks entries that were committed.
+	HistoryState_HISTORY_STATE_LOST HistoryState = 4
+)
+
+// Enum value maps for HistoryState.
+var (
+	HistoryState_name = map[int32]string{
+		0: "HISTORY_STATE_UNSPECIFIED",
+		1: "HISTORY_STATE_UNCONFIRMED",
+		2: "HISTORY_STATE_CONFIRMED",
+		3: "HISTORY_STATE_NEEDS_OVERRIDE",
+		4: "HISTORY_STATE_LOST",
+	}
+	HistoryState_value = map[string]int32{
+		"HISTORY_STATE_UNSPECIFIED":    0,
+		"HISTORY_STATE_UNCONFIRMED":    1,
+		"HISTORY_STATE_CONFIRMED":      2,
+		"HISTORY_STATE_NEEDS_OVERRIDE": 3,
+		"HISTORY_STATE_LOST":           4,
+	}
+)
+
+func (x HistoryState) Enum() *HistoryState {
+	p := new(HistoryState)
+	*p = x
+	return p
+}
+
+func (x HistoryState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HistoryState) Descriptor() protoreflect.EnumDescriptor {
+	return file_gulmora_control_v1_operator_service_proto_enumTypes[0].Descriptor()
+}
+
+func (HistoryState) Type() protoreflect.EnumType {
+	return &file_gulmora_control_v1_operator_service_proto_enumTypes[0]
+}
+
+func (x HistoryState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HistoryState.Descriptor instead.
+func (HistoryState) EnumDescriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{0}
+}
+
 type ExecuteRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Command *Command               `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
@@ -345,7 +406,8 @@ type Status struct {
 	// If `rollout` is a rollback: the rollout that it replaces, with the cause in its reason.
 	RolledBack *Rollout `protobuf:"bytes,51,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	// Absent if no worker has a forecast.
-	Swaps         *SwapStatus `protobuf:"bytes,110,opt,name=swaps,proto3" json:"swaps,omitempty"`
+	Swaps         *SwapStatus  `protobuf:"bytes,110,opt,name=swaps,proto3" json:"swaps,omitempty"`
+	HistoryState  HistoryState `protobuf:"varint,120,opt,name=history_state,json=historyState,proto3,enum=gulmora.control.v1.HistoryState" json:"history_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +566,13 @@ func (x *Status) GetSwaps() *SwapStatus {
 		return x.Swaps
 	}
 	return nil
+}
+
+func (x *Status) GetHistoryState() HistoryState {
+	if x != nil {
+		return x.HistoryState
+	}
+	return HistoryState_HISTORY_STATE_UNSPECIFIED
 }
 
 // VersionShare is the part of the clients that is admitted at one epoch. Shares are from 0 to 1.
@@ -1276,7 +1345,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xd1\x06\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\x98\a\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -1297,7 +1366,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x0eversion_shares\x182 \x03(\v2 .gulmora.control.v1.VersionShareR\rversionShares\x12<\n" +
 	"\vrolled_back\x183 \x01(\v2\x1b.gulmora.control.v1.RolloutR\n" +
 	"rolledBack\x124\n" +
-	"\x05swaps\x18n \x01(\v2\x1e.gulmora.control.v1.SwapStatusR\x05swaps\"\xd1\x01\n" +
+	"\x05swaps\x18n \x01(\v2\x1e.gulmora.control.v1.SwapStatusR\x05swaps\x12E\n" +
+	"\rhistory_state\x18x \x01(\x0e2 .gulmora.control.v1.HistoryStateR\fhistoryState\"\xd1\x01\n" +
 	"\fVersionShare\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -1395,7 +1465,13 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06access\x18\x01 \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\x13\n" +
 	"\x11GetChangesRequest\"J\n" +
 	"\x12GetChangesResponse\x124\n" +
-	"\achanges\x18\x01 \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges2\xd3\x03\n" +
+	"\achanges\x18\x01 \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges*\xa3\x01\n" +
+	"\fHistoryState\x12\x1d\n" +
+	"\x19HISTORY_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19HISTORY_STATE_UNCONFIRMED\x10\x01\x12\x1b\n" +
+	"\x17HISTORY_STATE_CONFIRMED\x10\x02\x12 \n" +
+	"\x1cHISTORY_STATE_NEEDS_OVERRIDE\x10\x03\x12\x16\n" +
+	"\x12HISTORY_STATE_LOST\x10\x042\xd3\x03\n" +
 	"\x0fOperatorService\x12R\n" +
 	"\aExecute\x12\".gulmora.control.v1.ExecuteRequest\x1a#.gulmora.control.v1.ExecuteResponse\x12X\n" +
 	"\tGetStatus\x12$.gulmora.control.v1.GetStatusRequest\x1a%.gulmora.control.v1.GetStatusResponse\x12[\n" +
@@ -1417,81 +1493,84 @@ func file_gulmora_control_v1_operator_service_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_operator_service_proto_rawDescData
 }
 
+var file_gulmora_control_v1_operator_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_gulmora_control_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
-	(*ExecuteRequest)(nil),      // 0: gulmora.control.v1.ExecuteRequest
-	(*ExecuteResponse)(nil),     // 1: gulmora.control.v1.ExecuteResponse
-	(*GetStatusRequest)(nil),    // 2: gulmora.control.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),   // 3: gulmora.control.v1.GetStatusResponse
-	(*GetHistoryRequest)(nil),   // 4: gulmora.control.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),  // 5: gulmora.control.v1.GetHistoryResponse
-	(*Status)(nil),              // 6: gulmora.control.v1.Status
-	(*VersionShare)(nil),        // 7: gulmora.control.v1.VersionShare
-	(*SiteStatus)(nil),          // 8: gulmora.control.v1.SiteStatus
-	(*VersionStatus)(nil),       // 9: gulmora.control.v1.VersionStatus
-	(*NodeStatus)(nil),          // 10: gulmora.control.v1.NodeStatus
-	(*GetAccessRequest)(nil),    // 11: gulmora.control.v1.GetAccessRequest
-	(*GetAccessResponse)(nil),   // 12: gulmora.control.v1.GetAccessResponse
-	(*GetChangesRequest)(nil),   // 13: gulmora.control.v1.GetChangesRequest
-	(*GetChangesResponse)(nil),  // 14: gulmora.control.v1.GetChangesResponse
-	nil,                         // 15: gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	nil,                         // 16: gulmora.control.v1.SiteStatus.TransferRatesEntry
-	(*Command)(nil),             // 17: gulmora.control.v1.Command
-	(*Rollout)(nil),             // 18: gulmora.control.v1.Rollout
-	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
-	(CutoverPhase)(0),           // 20: gulmora.control.v1.CutoverPhase
-	(*Traffic)(nil),             // 21: gulmora.control.v1.Traffic
-	(*Health)(nil),              // 22: gulmora.control.v1.Health
-	(*SwapStatus)(nil),          // 23: gulmora.control.v1.SwapStatus
-	(*WorkerVersion)(nil),       // 24: gulmora.control.v1.WorkerVersion
-	(*Binary)(nil),              // 25: gulmora.control.v1.Binary
-	(NodeState)(0),              // 26: gulmora.control.v1.NodeState
-	(*Process)(nil),             // 27: gulmora.control.v1.Process
-	(*LoadForecast)(nil),        // 28: gulmora.control.v1.LoadForecast
-	(*Access)(nil),              // 29: gulmora.control.v1.Access
-	(*Change)(nil),              // 30: gulmora.control.v1.Change
+	(HistoryState)(0),           // 0: gulmora.control.v1.HistoryState
+	(*ExecuteRequest)(nil),      // 1: gulmora.control.v1.ExecuteRequest
+	(*ExecuteResponse)(nil),     // 2: gulmora.control.v1.ExecuteResponse
+	(*GetStatusRequest)(nil),    // 3: gulmora.control.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),   // 4: gulmora.control.v1.GetStatusResponse
+	(*GetHistoryRequest)(nil),   // 5: gulmora.control.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),  // 6: gulmora.control.v1.GetHistoryResponse
+	(*Status)(nil),              // 7: gulmora.control.v1.Status
+	(*VersionShare)(nil),        // 8: gulmora.control.v1.VersionShare
+	(*SiteStatus)(nil),          // 9: gulmora.control.v1.SiteStatus
+	(*VersionStatus)(nil),       // 10: gulmora.control.v1.VersionStatus
+	(*NodeStatus)(nil),          // 11: gulmora.control.v1.NodeStatus
+	(*GetAccessRequest)(nil),    // 12: gulmora.control.v1.GetAccessRequest
+	(*GetAccessResponse)(nil),   // 13: gulmora.control.v1.GetAccessResponse
+	(*GetChangesRequest)(nil),   // 14: gulmora.control.v1.GetChangesRequest
+	(*GetChangesResponse)(nil),  // 15: gulmora.control.v1.GetChangesResponse
+	nil,                         // 16: gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	nil,                         // 17: gulmora.control.v1.SiteStatus.TransferRatesEntry
+	(*Command)(nil),             // 18: gulmora.control.v1.Command
+	(*Rollout)(nil),             // 19: gulmora.control.v1.Rollout
+	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
+	(CutoverPhase)(0),           // 21: gulmora.control.v1.CutoverPhase
+	(*Traffic)(nil),             // 22: gulmora.control.v1.Traffic
+	(*Health)(nil),              // 23: gulmora.control.v1.Health
+	(*SwapStatus)(nil),          // 24: gulmora.control.v1.SwapStatus
+	(*WorkerVersion)(nil),       // 25: gulmora.control.v1.WorkerVersion
+	(*Binary)(nil),              // 26: gulmora.control.v1.Binary
+	(NodeState)(0),              // 27: gulmora.control.v1.NodeState
+	(*Process)(nil),             // 28: gulmora.control.v1.Process
+	(*LoadForecast)(nil),        // 29: gulmora.control.v1.LoadForecast
+	(*Access)(nil),              // 30: gulmora.control.v1.Access
+	(*Change)(nil),              // 31: gulmora.control.v1.Change
 }
 var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
-	17, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
-	18, // 1: gulmora.control.v1.ExecuteResponse.rollout:type_name -> gulmora.control.v1.Rollout
-	19, // 2: gulmora.control.v1.GetStatusRequest.wait:type_name -> google.protobuf.Duration
-	6,  // 3: gulmora.control.v1.GetStatusResponse.status:type_name -> gulmora.control.v1.Status
-	18, // 4: gulmora.control.v1.GetHistoryResponse.rollouts:type_name -> gulmora.control.v1.Rollout
-	20, // 5: gulmora.control.v1.Status.phase:type_name -> gulmora.control.v1.CutoverPhase
-	18, // 6: gulmora.control.v1.Status.rollout:type_name -> gulmora.control.v1.Rollout
-	8,  // 7: gulmora.control.v1.Status.sites:type_name -> gulmora.control.v1.SiteStatus
-	9,  // 8: gulmora.control.v1.Status.versions:type_name -> gulmora.control.v1.VersionStatus
-	10, // 9: gulmora.control.v1.Status.nodes:type_name -> gulmora.control.v1.NodeStatus
-	21, // 10: gulmora.control.v1.Status.traffic:type_name -> gulmora.control.v1.Traffic
-	22, // 11: gulmora.control.v1.Status.health:type_name -> gulmora.control.v1.Health
-	7,  // 12: gulmora.control.v1.Status.version_shares:type_name -> gulmora.control.v1.VersionShare
-	18, // 13: gulmora.control.v1.Status.rolled_back:type_name -> gulmora.control.v1.Rollout
-	23, // 14: gulmora.control.v1.Status.swaps:type_name -> gulmora.control.v1.SwapStatus
-	15, // 15: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	21, // 16: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
-	16, // 17: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
-	24, // 18: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
-	25, // 19: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
-	26, // 20: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
-	27, // 21: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
-	28, // 22: gulmora.control.v1.NodeStatus.next_load:type_name -> gulmora.control.v1.LoadForecast
-	29, // 23: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
-	30, // 24: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
-	0,  // 25: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
-	2,  // 26: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
-	4,  // 27: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
-	11, // 28: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
-	13, // 29: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
-	1,  // 30: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	3,  // 31: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	5,  // 32: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	12, // 33: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
-	14, // 34: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
-	30, // [30:35] is the sub-list for method output_type
-	25, // [25:30] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
+	19, // 1: gulmora.control.v1.ExecuteResponse.rollout:type_name -> gulmora.control.v1.Rollout
+	20, // 2: gulmora.control.v1.GetStatusRequest.wait:type_name -> google.protobuf.Duration
+	7,  // 3: gulmora.control.v1.GetStatusResponse.status:type_name -> gulmora.control.v1.Status
+	19, // 4: gulmora.control.v1.GetHistoryResponse.rollouts:type_name -> gulmora.control.v1.Rollout
+	21, // 5: gulmora.control.v1.Status.phase:type_name -> gulmora.control.v1.CutoverPhase
+	19, // 6: gulmora.control.v1.Status.rollout:type_name -> gulmora.control.v1.Rollout
+	9,  // 7: gulmora.control.v1.Status.sites:type_name -> gulmora.control.v1.SiteStatus
+	10, // 8: gulmora.control.v1.Status.versions:type_name -> gulmora.control.v1.VersionStatus
+	11, // 9: gulmora.control.v1.Status.nodes:type_name -> gulmora.control.v1.NodeStatus
+	22, // 10: gulmora.control.v1.Status.traffic:type_name -> gulmora.control.v1.Traffic
+	23, // 11: gulmora.control.v1.Status.health:type_name -> gulmora.control.v1.Health
+	8,  // 12: gulmora.control.v1.Status.version_shares:type_name -> gulmora.control.v1.VersionShare
+	19, // 13: gulmora.control.v1.Status.rolled_back:type_name -> gulmora.control.v1.Rollout
+	24, // 14: gulmora.control.v1.Status.swaps:type_name -> gulmora.control.v1.SwapStatus
+	0,  // 15: gulmora.control.v1.Status.history_state:type_name -> gulmora.control.v1.HistoryState
+	16, // 16: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	22, // 17: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
+	17, // 18: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
+	25, // 19: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
+	26, // 20: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
+	27, // 21: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
+	28, // 22: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
+	29, // 23: gulmora.control.v1.NodeStatus.next_load:type_name -> gulmora.control.v1.LoadForecast
+	30, // 24: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
+	31, // 25: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
+	1,  // 26: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
+	3,  // 27: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
+	5,  // 28: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
+	12, // 29: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
+	14, // 30: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
+	2,  // 31: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	4,  // 32: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	6,  // 33: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	13, // 34: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
+	15, // 35: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
+	31, // [31:36] is the sub-list for method output_type
+	26, // [26:31] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_operator_service_proto_init() }
@@ -1514,13 +1593,14 @@ func file_gulmora_control_v1_operator_service_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_operator_service_proto_rawDesc), len(file_gulmora_control_v1_operator_service_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_gulmora_control_v1_operator_service_proto_goTypes,
 		DependencyIndexes: file_gulmora_control_v1_operator_service_proto_depIdxs,
+		EnumInfos:         file_gulmora_control_v1_operator_service_proto_enumTypes,
 		MessageInfos:      file_gulmora_control_v1_operator_service_proto_msgTypes,
 	}.Build()
 	File_gulmora_control_v1_operator_service_proto = out.File

@@ -19,6 +19,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/lease/epochfile"
+	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/node"
 )
 
@@ -161,6 +162,13 @@ func (k *Keeper) newRequest() *controlv1.RenewRequest {
 func (k *Keeper) sendRenewal(ctx context.Context, request *controlv1.RenewRequest) renewalResult {
 	start := time.Now()
 	response, err := k.client.Renew(ctx, request)
+	if requester := response.GetRecoveryRequester(); requester != nil {
+		admin := pki.Identity{Name: core.NodeName(requester.GetName()), Role: core.RoleOperator, Generation: requester.GetGeneration()}
+		if revocation := k.node.Credentials.CheckRevocation(admin); revocation != nil {
+			// The lease from the other control nodes stays valid. The sender learns of the revocation when it collects this node's.
+			response, err = nil, fmt.Errorf("recovery ignored: %w", revocation)
+		}
+	}
 	return renewalResult{response, err, time.Since(start)}
 }
 

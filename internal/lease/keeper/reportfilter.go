@@ -33,7 +33,7 @@ func (f *reportFilter) recordGate(permitsCommit bool) {
 func (f *reportFilter) omitKnownWorkers(request *controlv1.RenewRequest, now time.Time) {
 	hash := hashWorkers(request.GetReport().GetWorkers())
 	isRecovering := request.GetRenewal().GetEpochRecord() != nil
-	if !isRecovering && (hash == f.leaderHash || now.Sub(f.sentAt) < minWorkerReportInterval) {
+	if !isRecovering && (hash == f.leaderHash || !request.GetNeedsFirstLease() && now.Sub(f.sentAt) < minWorkerReportInterval) {
 		request.Report.Workers = nil
 		return
 	}

@@ -470,8 +470,8 @@
   faults: [crash loop, restored disk, forgotten acknowledgement, forgotten quorum membership, forgotten vote, forgotten term]
   edits:
     - file: control/consensus/poll.go
-      old: "report.GetPoll().GetIncarnation() != r.incarnation || r.isExpired(report)"
-      new: "false"
+      old: "report.GetPoll().GetIncarnation() == r.incarnation && !r.isExpired(report)"
+      new: "true"
     - file: control/consensus/poll.go
       old: "getPollTime(report) >= r.earliestPollTime"
       new: "report != nil"
@@ -566,7 +566,7 @@
       old: "return l.listUnreportedMembers(core.RoleWorker)"
       new: "return nil"
 - name: stopped-controls-not-awaited
-  rule: If a site has lost its epoch records, recovery waits for every control node.
+  rule: If no router of a site has kept running, recovery waits for every control node.
   unit_test: {package: control/leader, name: TestRecoveryFindsEpochThatOnlyAStoppedControlNodeKnows}
   edits:
     - file: control/leader/recovery.go

@@ -1,0 +1,172 @@
+package control_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/control"
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
+)
+
+func newRevocation(admin string) *controlv1.Command {
+	return &controlv1.Command{Operation: &controlv1.Command_RevokeCredential{RevokeCredential: &controlv1.RevokeCredential{Name: admin}}}
+}
+
+func (c *cluster) newQuorumClient(admin core.NodeName) consensus.Client {
+	return consensus.Client{Dialer: c.fleet.NewAdminDialer(admin), Controls: c.controls}
+}
+
+// restartControls stops every control node, calls editDisk with each data directory, and starts them again.
+func (c *cluster) restartControls(editDisk func(directory string)) {
+	for _, member := range c.controls {
+		c.stops[member.Name]()
+	}
+	for _, member := range c.controls {
+		editDisk(c.nodes[member.Name].Config.DataDir)
+		c.reopenNode(member.Name)
+		c.startControl(member.Name)
+	}
+}
+
+func (c *cluster) eraseDisk(directory string) { require.NoError(c.t, os.RemoveAll(directory)) }
+
+// copyControlDisks returns the function that restarts the control nodes with the copies.
+func (c *cluster) copyControlDisks() (revert func()) {
+	copies := map[string]string{}
+	c.restartControls(func(directory string) {
+		copies[directory] = c.t.TempDir()
+		require.NoError(c.t, os.CopyFS(copies[directory], os.DirFS(directory)))
+	})
+	return func() {
+		c.restartControls(func(directory string) {
+			c.eraseDisk(directory)
+			require.NoError(c.t, os.CopyFS(directory, os.DirFS(copies[directory])))
+		})
+	}
+}
+
+// revokeBob also gives the revocation to the router's node, as the router role does.
+func (c *cluster) revokeBob() {
+	_, err := c.operator.Execute(c.t.Context(), newRevocation("bob"))
+	require.NoError(c.t, err)
+	access, err := c.operator.GetAccess(c.t.Context())
+	require.NoError(c.t, err)
+	c.nodes["router"].Revocations.Add(access)
+	time.Sleep(time.Second)
+}
+
+func TestRevertedGroupRefusesCommandsAndBackups(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		router := c.startRouter()
+		nodetest.Start(t, c.nodes["router"].Serve)
+		c.rollOut("v1")
+		quorum, revert := c.newQuorumClient("operator"), c.copyControlDisks()
+		c.revokeBob()
+		revert()
+
+		// Both calls begin before the election.
+		backupErrors := make(chan error)
+		go func() {
+			_, _, err := quorum.CreateBackup(t.Context())
+			backupErrors <- err
+		}()
+		_, err := client.New(c.fleet.NewAdminDialer("bob"), c.controls).Execute(t.Context(), newRevocation("alice"))
+		require.ErrorContains(t, <-backupErrors, "control_state_lost")
+		require.ErrorContains(t, err, "control_state_lost")
+		_, err = c.newQuorumClient("bob").Override(t.Context(), nil)
+		require.ErrorContains(t, err, "revoked")
+
+		_, err = quorum.Override(t.Context(), nil)
+		require.NoError(t, err)
+		c.waitForAdmission(router, 3, "v1")
+		_, _, err = quorum.CreateBackup(t.Context())
+		require.NoError(t, err)
+	})
+}
+
+func TestBackupReplacesOnlyOneWhoseHistoryItContinues(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		createBackup := func() []byte {
+			backup, _, err := c.newQuorumClient("operator").CreateBackup(t.Context())
+			require.NoError(t, err)
+			return backup
+		}
+		first, revert := createBackup(), c.copyControlDisks()
+		c.revokeBob()
+		second := createBackup()
+		require.NoError(t, control.CheckBackupReplacement(first, second))
+		require.NoError(t, control.CheckBackupReplacement([]byte("not a backup"), second))
+
+		revert() // No router runs, so the group cannot detect the loss.
+		require.Error(t, control.CheckBackupReplacement(second, createBackup()))
+		for range 20 {
+			_, err := c.operator.Execute(t.Context(), newRevocation("alice"))
+			require.NoError(t, err)
+		}
+		require.ErrorContains(t, control.CheckBackupReplacement(second, createBackup()), "which the control group lost")
+	})
+}
+
+func TestEmptyControlNodesRefuseTheRestoreOfARevokedAdmin(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.startRouter()
+		nodetest.Start(t, c.nodes["router"].Serve)
+		backup, _, err := c.newQuorumClient("bob").CreateBackup(t.Context())
+		require.NoError(t, err)
+		c.revokeBob()
+		c.restartControls(c.eraseDisk)
+		_, err = c.newQuorumClient("bob").Override(t.Context(), backup)
+		require.ErrorContains(t, err, "node router reports that the certificate of")
+		_, err = c.newQuorumClient("operator").Override(t.Context(), backup)
+		require.NoError(t, err)
+	})
+}
+
+func TestOverrideOfARevokedAdminOnACutOffNodeChangesNothing(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		router := c.startRouter()
+		nodetest.Start(t, c.nodes["router"].Serve)
+		c.rollOut("v1")
+		cutOff := c.controls[2]
+		for name, other := range c.nodes {
+			if name != cutOff.Name {
+				c.fleet.Network.Block(nodetest.GetHost(other), nodetest.GetHost(c.nodes[cutOff.Name]))
+				c.fleet.Network.Block(nodetest.GetHost(c.nodes[cutOff.Name]), nodetest.GetHost(other))
+			}
+		}
+		c.revokeBob()
+		time.Sleep(10 * time.Second)
+		bob := c.newQuorumClient("bob")
+		_, _, err := bob.CreateBackup(t.Context())
+		require.ErrorContains(t, err, "revoked")
+		_, err = bob.Override(t.Context(), nil)
+		require.ErrorContains(t, err, "revoked")
+
+		// No node that this client asks can know of the revocation.
+		bob.Controls = []core.Member{cutOff}
+		_, err = bob.Override(t.Context(), nil)
+		require.NoError(t, err)
+		c.fleet.Network.Heal()
+		for range 300 {
+			time.Sleep(100 * time.Millisecond)
+			admission, err := router.Admit(core.DefaultCohort)
+			require.NoError(t, err)
+			require.EqualValues(t, 1, admission.Epoch)
+		}
+		for _, status := range c.newQuorumClient("operator").ListStatuses(t.Context()) {
+			require.EqualValues(t, 1, status.Generation, status.Node.Name)
+			require.Empty(t, status.Reason, status.Node.Name)
+		}
+		access, err := c.operator.GetAccess(t.Context())
+		require.NoError(t, err)
+		require.Positive(t, controlapi.FindCredential(access, "bob").GetGeneration())
+	})
+}
