@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -91,6 +92,9 @@ func newQuorumBackupCommand() *cobra.Command {
 
 // writeBackup replaces an earlier backup at path only if the new one continues its history.
 func writeBackup(path string, backup []byte) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target // A rename would replace the link, and leave the old backup in its target.
+	}
 	// A larger file is not a backup, and reading a pipe would block.
 	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() <= consensus.MaxSnapshotBytes {
 		existing, err := os.ReadFile(path)

@@ -170,3 +170,22 @@ func TestOverrideOfARevokedAdminOnACutOffNodeChangesNothing(t *testing.T) {
 		require.Positive(t, controlapi.FindCredential(access, "bob").GetGeneration())
 	})
 }
+
+func TestRestoreOfAnotherFleetsBackupIsRefused(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		serveAndBackUp := func(c *cluster) []byte {
+			c.startRouter()
+			c.rollOut("v1")
+			backup, _, err := c.newQuorumClient("operator").CreateBackup(t.Context())
+			require.NoError(t, err)
+			return backup
+		}
+		ownBackup, foreignBackup := serveAndBackUp(c), serveAndBackUp(startCluster(t, c.fleet, 1))
+		c.restartControls(c.eraseDisk)
+		time.Sleep(2 * time.Second)
+		_, err := c.newQuorumClient("operator").Override(t.Context(), foreignBackup)
+		require.ErrorContains(t, err, "with this fleet's backup")
+		_, err = c.newQuorumClient("operator").Override(t.Context(), ownBackup)
+		require.NoError(t, err)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,9 +25,11 @@ type server struct {
 	node  *node.Node
 	group *consensus.Group
 	// coordinator may be used only inside group.Do.
-	coordinator    *leader.Coordinator
-	changes        *notifier
-	prober         *prober
+	coordinator *leader.Coordinator
+	changes     *notifier
+	prober      *prober
+	// routerGroups maps a router's name to its latest routerGroup.
+	routerGroups   sync.Map
 	renewalSeconds prometheus.Histogram
 	renewalBytes   prometheus.Counter
 

@@ -155,6 +155,15 @@ func isVoter(membership *consensusv1.Membership, raftID uint64) bool {
 	return findMemberByID(membership, raftID).GetIsVoter()
 }
 
+func listVoters(membership *consensusv1.Membership) (voters []core.NodeName) {
+	for _, member := range membership.GetMembers() {
+		if member.GetIsVoter() {
+			voters = append(voters, core.NodeName(member.GetName()))
+		}
+	}
+	return voters
+}
+
 func hasMemberNamed(membership *consensusv1.Membership, name core.NodeName) bool {
 	return slices.ContainsFunc(membership.GetMembers(), func(member *consensusv1.Member) bool { return member.GetName() == string(name) })
 }

@@ -70,10 +70,8 @@ func (r *Replica) Override(request OverrideRequest) error {
 			return err
 		}
 	}
-	for _, control := range request.ReachableControls {
-		if control != r.options.Name && r.reports[control] == nil {
-			return fmt.Errorf("control node %s answers the operator but not %s, so it would stay in the old generation: %w", control, r.options.Name, errControlSilent)
-		}
+	if err := r.checkSilentControls(request.ReachableControls); err != nil {
+		return err
 	}
 	override.term = max(source.Term, r.computeFloor().term) + 1
 	// Routers and workers ignore messages with lower log indexes, and the lost log
@@ -111,6 +109,27 @@ func (r *Replica) checkQuorumLost() error {
 	}
 	if control := r.findControlWithLeader(); control != "" {
 		return fmt.Errorf("control node %s has a leader", control)
+	}
+	return nil
+}
+
+// checkSilentControls fails if one of reachable does not answer this member, and could elect
+// a leader of the old generation together with the nodes that are stopped now.
+func (r *Replica) checkSilentControls(reachable []core.NodeName) error {
+	isSilent := func(control core.NodeName) bool { return control != r.options.Name && r.reports[control] == nil }
+	index := slices.IndexFunc(reachable, isSilent)
+	if index < 0 {
+		return nil
+	}
+	// This member's membership can be old or empty, so every known control node may be a voter.
+	known, voters := []core.NodeName{r.options.Name}, listVoters(r.findNewestMembership())
+	for _, control := range r.otherControls {
+		known = append(known, control.Name)
+	}
+	for _, group := range [][]core.NodeName{known, voters} {
+		if answering := slices.DeleteFunc(slices.Clone(group), isSilent); 2*len(answering) < len(group) {
+			return fmt.Errorf("control node %s answers the operator but not %s, so it could keep the old generation running: %w", reachable[index], r.options.Name, errControlSilent)
+		}
 	}
 	return nil
 }

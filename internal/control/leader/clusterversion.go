@@ -59,7 +59,7 @@ func (s step) canRaiseTo(version uint32) bool {
 		return false
 	}
 	// The raise gives every member this leader's state, so that must continue what the routers have seen.
-	return s.state.IsRecovering() || !s.awaitsFirstReports(s.now) && !s.HasLostHistory()
+	return s.state.IsRecovering() || !s.awaitsFirstReports(s.now) && !s.assessHistory(s.now).isLost
 }
 
 // encodeStateAfterPending returns the state to which the next proposal applies, if it commits.

@@ -103,7 +103,8 @@ func (c *Coordinator) AcceptsOverride(isRestore bool) bool {
 	case controlv1.HistoryState_HISTORY_STATE_NEEDS_OVERRIDE:
 		return !isRestore
 	default:
-		return c.checkRecoveryRequester() != nil || c.leader.hasNoVersions() && len(c.leader.assessHistory(now).foreignNodes) > 0
+		return c.checkRecoveryRequester() != nil || isRestore && c.leader.checkRecoverySource() != nil ||
+			c.leader.hasNoVersions() && len(c.leader.assessHistory(now).foreignNodes) > 0
 	}
 }
 

@@ -190,3 +190,19 @@ func TestRecoveryOfARevokedAdminNeverEnds(t *testing.T) {
 	require.Contains(t, f.getStatus().GetRecovery(), "revoked admin bob")
 	require.True(t, f.AcceptsOverride(true))
 }
+
+func TestRestoreOfAnotherFleetsBackupNeverEnds(t *testing.T) {
+	f, other := newFleet(t, true), newFleet(t, true)
+	ownBackup := f.takeBackup()
+	f.restartControl(10*time.Second, other.takeBackup())
+	f.RecordOverrideRequest("operator", true)
+	f.position.Index += 1000
+	require.NoError(t, f.ApplyRecovery(consensus.Entry{Position: f.position, AppendedAt: f.now.Boot}))
+	f.runFor(30 * time.Second)
+	require.Contains(t, f.getStatus().GetRecovery(), "with this fleet's backup")
+	require.False(t, f.AcceptsOverride(false))
+	require.True(t, f.AcceptsOverride(true))
+
+	f.restoreBackup(ownBackup)
+	f.runUntilRecovered()
+}

@@ -1,6 +1,11 @@
 package leader
 
 import (
+	"fmt"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -52,14 +57,11 @@ func (l *leader) filterRecord(node string, role core.Role, record *controlv1.Epo
 
 // resolveDeferredRecords selects the fleet's group, and collects its records. Routers repeat theirs, with their keys.
 func (l *leader) resolveDeferredRecords() {
-	groups, otherCounts := &l.records.groups, map[uint64]int{}
-	deferredRecords, ownCount := groups.deferred, len(groups.ownNodes)
-	for _, deferred := range deferredRecords {
-		otherCounts[getRecordGroupID(deferred.record)]++
-	}
-	if groupID, isOther := l.selectFleetGroup(ownCount, otherCounts); isOther || l.hasNoVersions() {
+	groups := &l.records.groups
+	if groupID, isOther := l.selectRecordedGroup(); isOther || l.hasNoVersions() {
 		groups.adoptedID = groupID
 	}
+	deferredRecords := groups.deferred
 	groups.deferred, groups.isResolved = nil, true
 	for node, deferred := range deferredRecords {
 		switch {
@@ -71,4 +73,39 @@ func (l *leader) resolveDeferredRecords() {
 			l.collectControlRecord(node, deferred.record)
 		}
 	}
+}
+
+// selectRecordedGroup is selectFleetGroup for the records so far, of which at least one must be deferred.
+func (l *leader) selectRecordedGroup() (groupID uint64, isOther bool) {
+	otherCounts := map[uint64]int{}
+	for _, deferred := range l.records.groups.deferred {
+		otherCounts[getRecordGroupID(deferred.record)]++
+	}
+	return l.selectFleetGroup(len(l.records.groups.ownNodes), otherCounts)
+}
+
+// checkRecoverySource fails if the current recovery must not end, because its state would replace the fleet's keys and delete its versions.
+func (l *leader) checkRecoverySource() error {
+	if err := l.checkRecoveryRequester(); err != nil || !l.state.IsRecovering() || len(l.records.groups.deferred) == 0 {
+		return err
+	}
+	recoveryIndex, lineage := l.state.GetRecoveryIndex(), l.state.GetDesiredState().GetLineage()
+	// A backup below cluster version 4 has no group ID, and gets a new one during the recovery.
+	hadGroupID := lineage.GetRecoveryIndex() != 0 || controlapi.FindBranch(lineage, recoveryIndex) != nil
+	isRestore := slices.ContainsFunc(l.state.ListChanges(), func(change *controlv1.Change) bool {
+		return change.GetLogIndex() == recoveryIndex && change.GetOperation() == state.OperationRestore
+	})
+	if !hadGroupID || !isRestore {
+		return nil
+	}
+	if groupID, isOther := l.selectRecordedGroup(); isOther {
+		return NewForeignBackupError(lineage.GetGroupId(), groupID)
+	}
+	return nil
+}
+
+// NewForeignBackupError explains the refusal of a backup from backupGroupID, in a fleet whose records come from fleetGroupID.
+func NewForeignBackupError(backupGroupID, fleetGroupID uint64) error {
+	return fmt.Errorf("the backup comes from control group %016x, but the routers and workers have served group %016x: run `gulmora quorum restore FILE` "+
+		"with this fleet's backup, or stop those nodes and delete their epoch.json to discard their history", backupGroupID, fleetGroupID)
 }

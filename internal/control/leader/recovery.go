@@ -119,7 +119,7 @@ func (c *Coordinator) MergeRecoveryRecord(control core.NodeName, encoded []byte)
 }
 
 func (s step) advanceRecovery() {
-	if s.checkRecoveryRequester() != nil {
+	if s.checkRecoverySource() != nil {
 		return
 	}
 	if len(s.records.groups.deferred) > 0 && s.getCollectionWait(s.now) <= 0 && s.describeUnreportedNodes() == "" {
@@ -254,7 +254,7 @@ func (l *leader) describeRecovery(now clock.Instant) string {
 	if !l.state.IsRecovering() {
 		return ""
 	}
-	if err := l.checkRecoveryRequester(); err != nil {
+	if err := l.checkRecoverySource(); err != nil {
 		return err.Error()
 	}
 	if description := l.describeUnreportedNodes(); description != "" {

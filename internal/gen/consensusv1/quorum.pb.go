@@ -258,7 +258,7 @@ type OverrideRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Content of a backup file. If empty, the node's own log is the source.
 	Backup []byte `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
-	// The control nodes that answer the operator. The override is refused unless each of them also answers this node.
+	// The control nodes that answer the operator. Those that do not answer this node must be unable to form a majority with the stopped ones.
 	ReachableControls []string `protobuf:"bytes,2,rep,name=reachable_controls,json=reachableControls,proto3" json:"reachable_controls,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
