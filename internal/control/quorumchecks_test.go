@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
 
@@ -21,7 +22,7 @@ func newRevocation(admin string) *controlv1.Command {
 }
 
 func (c *cluster) newQuorumClient(admin core.NodeName) consensus.Client {
-	return consensus.Client{Dialer: c.fleet.NewAdminDialer(admin), Controls: c.controls}
+	return consensus.Client{Dialer: c.fleet.NewDialer(pki.Identity{Name: admin, Role: core.RoleOperator}), Controls: c.controls}
 }
 
 // restartControls stops every control node, calls editDisk with each data directory, and starts them again.
@@ -78,7 +79,7 @@ func TestRevertedGroupRefusesCommandsAndBackups(t *testing.T) {
 			_, _, err := quorum.CreateBackup(t.Context())
 			backupErrors <- err
 		}()
-		_, err := client.New(c.fleet.NewAdminDialer("bob"), c.controls).Execute(t.Context(), newRevocation("alice"))
+		_, err := client.New(c.newQuorumClient("bob").Dialer, c.controls).Execute(t.Context(), newRevocation("alice"))
 		require.ErrorContains(t, <-backupErrors, "control_state_lost")
 		require.ErrorContains(t, err, "control_state_lost")
 		_, err = c.newQuorumClient("bob").Override(t.Context(), nil)
