@@ -39,7 +39,9 @@ func Run(ctx context.Context, role core.Role, configPath string, dependencies De
 		return fmt.Errorf("%s: role is %q, but the command is `gulmora %s`", configPath, config.Role, role)
 	}
 	config.Node.Clock = dependencies.Clock
-	self, err := node.New(config.Node, role, os.Stderr)
+	logOutput := startLogQueue(os.Stderr, config.Node.Name)
+	defer logOutput.close()
+	self, err := node.New(config.Node, role, logOutput)
 	if err != nil {
 		return err
 	}
