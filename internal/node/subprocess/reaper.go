@@ -93,6 +93,9 @@ func startProgram() (programID int, err error) {
 	if err := program.Start(); err != nil {
 		return 0, err
 	}
+	if err := killGroupAtExit(program.Process.Pid); err != nil {
+		fmt.Fprintf(os.Stderr, "WARNING: the program's descendants may outlive a killed %s: %v\n", reaperName, err)
+	}
 	return program.Process.Pid, nil
 }
 

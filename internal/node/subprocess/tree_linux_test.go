@@ -2,9 +2,13 @@ package subprocess
 
 import (
 	"bufio"
+	"encoding/gob"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 	"time"
@@ -42,6 +46,28 @@ func TestNoDescendantOutlivesTheTree(t *testing.T) {
 			require.ErrorIs(t, daemon.Signal(syscall.Signal(0)), os.ErrProcessDone)
 		})
 	}
+}
+
+func TestProcessGroupEndsWhenTheCallerAndTheReaperAreKilled(t *testing.T) {
+	outputReader, outputWriter, err := os.Pipe()
+	require.NoError(t, err)
+	defer outputReader.Close()
+	// Unlike a Tree, the test does not react to the reaper's death.
+	reaper := &exec.Cmd{Path: "/proc/self/exe", Args: []string{reaperName}, Stderr: outputWriter}
+	input, inputError := reaper.StdinPipe()
+	reports, reportError := reaper.StdoutPipe()
+	require.NoError(t, errors.Join(inputError, reportError, reaper.Start(), outputWriter.Close()))
+	_, err = requestStart(input, gob.NewDecoder(reports), startRequest{Arguments: []string{"sh", "-c", "sleep 30 & echo started; wait"}})
+	require.NoError(t, err)
+	output := bufio.NewReader(outputReader)
+	_, err = output.ReadString('\n')
+	require.NoError(t, errors.Join(err, reaper.Process.Kill()))
+	require.Error(t, reaper.Wait())
+
+	// The output ends when its last writer has exited.
+	require.NoError(t, outputReader.SetReadDeadline(time.Now().Add(20*time.Second)))
+	_, err = output.ReadByte()
+	require.ErrorIs(t, err, io.EOF)
 }
 
 func TestActivityNamesAStoppedDescendant(t *testing.T) {

@@ -11,5 +11,7 @@ func adoptOrphans() error { return nil }
 
 func killDescendants() {}
 
+func killGroupAtExit(int) error { return nil }
+
 // SampleActivity returns the zero Activity, because only Linux is sampled.
 func (t *Tree) SampleActivity() Activity { return Activity{} }

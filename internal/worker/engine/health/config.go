@@ -12,7 +12,7 @@ type Config struct {
 	// HangTimeout is the time until the engine is restarted, if it uses no CPU.
 	HangTimeout time.Duration `yaml:"hang_timeout"`
 	// BusyTimeout is the time until it is restarted although it uses CPU. It does
-	// not apply while the only open responses are unstreamed.
+	// not run while unstreamed responses can explain the silence.
 	BusyTimeout time.Duration `yaml:"busy_timeout"`
 }
 

@@ -45,8 +45,10 @@ type Monitor struct {
 
 	// Each observation resets these.
 	hasOutput, hasError, hasDemand atomic.Bool
-	// These count the requests of clients.
-	openRequestCount, openStreamCount atomic.Int64
+	// These count the open requests of clients. A started stream has had a token.
+	openRequestCount, unstreamedCount, startedStreamCount atomic.Int64
+	// isUnresponsive means that the server's latest health check has failed.
+	isUnresponsive atomic.Bool
 	// probe is nil unless a probe is unanswered.
 	probe atomic.Pointer[probe]
 	// lastOutputAt is nil before the first observation with output.
@@ -59,6 +61,8 @@ type probe struct {
 	startedAt time.Time
 	end       chan *workerv1.End
 	cancel    context.CancelFunc
+	// laterUnstreamedCount counts the open unstreamed requests that are queued behind the probe.
+	laterUnstreamedCount atomic.Int64
 	// untilStall ends if the engine stalls while the probe is unanswered.
 	untilStall  context.Context
 	reportStall context.CancelFunc
@@ -86,13 +90,26 @@ func (m *Monitor) Close() {
 	m.server.Close()
 }
 
-// pollHealth finds the faults of an engine without traffic.
+// pollHealth finds the faults of an engine without traffic, and a server that hangs while it has requests.
 func (m *Monitor) pollHealth(ctx context.Context) {
 	for backoff.Sleep(ctx, m.options.getProbeInterval()) == nil {
-		if m.openRequestCount.Load() == 0 && m.server.CheckHealth(ctx) != nil {
+		isIdle := m.openRequestCount.Load() == 0
+		hasFailed := (isIdle || m.probe.Load() != nil) && m.server.CheckHealth(ctx) != nil
+		m.isUnresponsive.Store(hasFailed)
+		if isIdle && hasFailed {
 			m.hasDemand.Store(true)
 		}
 	}
+}
+
+// mayBeDecoding reports whether unstreamed responses can be what the probe waits for. A request behind the
+// probe cannot be. An engine that decodes would also advance a started stream, and answer its health check.
+func (m *Monitor) mayBeDecoding() bool {
+	earlierCount := m.unstreamedCount.Load()
+	if open := m.probe.Load(); open != nil {
+		earlierCount -= open.laterUnstreamedCount.Load()
+	}
+	return earlierCount > 0 && m.startedStreamCount.Load() == 0 && !m.isUnresponsive.Load()
 }
 
 func (m *Monitor) waitForFailure(ctx context.Context) error {
@@ -154,7 +171,7 @@ func (m *Monitor) takeProbeEnd() *workerv1.End {
 func (m *Monitor) takeObservation(probeEnd *workerv1.End) observation {
 	observed := observation{
 		time: m.clock.Now(), hasOutput: m.hasOutput.Swap(false), hasError: m.hasError.Swap(false),
-		hasOpenRequest: m.openRequestCount.Load() > 0, hasOpenStream: m.openStreamCount.Load() > 0,
+		hasOpenRequest: m.openRequestCount.Load() > 0, mayBeDecoding: m.mayBeDecoding(),
 	}
 	hadDemand := m.hasDemand.Swap(false)
 	observed.hasDemand = hadDemand || observed.hasOpenRequest

@@ -194,3 +194,38 @@ func TestFailedHealthCheckFindsAHangWithoutTraffic(t *testing.T) {
 		require.ErrorContains(t, <-startFixture(t, &stubServer{silence: forever, healthError: context.DeadlineExceeded}).Failed(), "hang_timeout")
 	})
 }
+
+func TestSpinningEngineWithOnlyUnstreamedRequestsIsRestarted(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := startFixture(t, &stubServer{silence: forever, usesCPU: true})
+		for startTime := time.Now(); len(f.Failed()) == 0; time.Sleep(10 * time.Second) {
+			require.Less(t, time.Since(startTime), 12*time.Minute)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			t.Cleanup(cancel)
+			f.sendRequest(ctx, &workerv1.Request{})
+		}
+		require.ErrorContains(t, <-f.Failed(), "busy_timeout")
+	})
+}
+
+func TestUnresponsiveServerIsRestartedWhileItsUnstreamedRequestIsOpen(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := startFixture(t, &stubServer{silence: forever, usesCPU: true, healthError: context.DeadlineExceeded})
+		f.sendRequest(t.Context(), &workerv1.Request{})
+		time.Sleep(11 * time.Minute)
+		require.Len(t, f.Failed(), 1)
+	})
+}
+
+func TestStreamBehindLongUnstreamedResponsesRestartsNoEngine(t *testing.T) {
+	for _, arrivalDelay := range []time.Duration{time.Millisecond, 15 * time.Minute} {
+		bubble.Run(t, func(t *testing.T) {
+			f := startFixture(t, &stubServer{silence: 40 * time.Minute, usesCPU: true})
+			long := f.sendRequest(t.Context(), &workerv1.Request{})
+			time.Sleep(arrivalDelay)
+			require.Zero(t, (<-f.sendRequest(t.Context(), &workerv1.Request{IsStreamed: true, MaxTokens: 1})).ErrorCode)
+			require.Zero(t, (<-long).ErrorCode)
+			require.Empty(t, f.Failed())
+		})
+	}
+}

@@ -18,9 +18,10 @@ type observation struct {
 	// hasError means that a request failed for a reason that the engine may have caused.
 	hasError bool
 	// hasDemand means that a request started or is open, or that the health check failed.
-	hasDemand bool
-	// These describe the open requests of clients.
-	hasOpenRequest, hasOpenStream bool
+	hasDemand      bool
+	hasOpenRequest bool
+	// mayBeDecoding means that the engine may be generating only responses that are silent until they end.
+	mayBeDecoding bool
 	// probeError is the result if hasProbeResult. A probe that is refused for overload has none.
 	hasProbeResult bool
 	probeError     error
@@ -47,9 +48,9 @@ type policy struct {
 	silence stopwatch
 	// failing runs from the first of consecutive failed probes.
 	failing stopwatch
-	// During silence, idle runs while the engine computes nothing, and
-	// stopped while one of its processes is stopped.
-	idle, stopped stopwatch
+	// During silence, idle runs while the engine computes nothing, stopped while
+	// one of its processes is stopped, and unexplained unless it may be decoding.
+	idle, stopped, unexplained stopwatch
 
 	// isSuspected lasts from a client's error until a probe succeeds.
 	isSuspected                        bool
@@ -96,7 +97,7 @@ func (p *policy) evaluateObservation(observed observation) verdict {
 		result.needsProbe, p.lastProbeTime = true, now
 	}
 	if silenceDuration < p.config.StallTimeout {
-		p.idle, p.stopped, p.lastActivityTime = p.silence, stopwatch{}, time.Time{}
+		p.idle, p.unexplained, p.stopped, p.lastActivityTime = p.silence, p.silence, stopwatch{}, time.Time{}
 		return result
 	}
 	result.isStalled = true
@@ -114,12 +115,13 @@ func (p *policy) diagnoseSilence(observed observation, silenceDuration time.Dura
 	p.lastActivity, p.lastActivityTime = activity, now
 	idleDuration := p.idle.measureCondition(now, !isBusy)
 	stoppedDuration := p.stopped.measureCondition(now, activity.StoppedProcessID != 0)
+	unexplainedDuration := p.unexplained.measureCondition(now, !observed.mayBeDecoding)
 	switch {
 	case stoppedDuration >= p.config.StallTimeout/2:
 		return fmt.Errorf("the engine has produced no output for %v, and its process %d is stopped", silenceDuration.Round(time.Second), activity.StoppedProcessID)
 	case idleDuration >= p.config.HangTimeout:
 		return fmt.Errorf("the engine has produced no output within hang_timeout %v", p.config.HangTimeout)
-	case (observed.hasOpenStream || !observed.hasOpenRequest) && silenceDuration >= p.config.BusyTimeout:
+	case unexplainedDuration >= p.config.BusyTimeout:
 		return fmt.Errorf("the engine uses CPU, but has produced no output within busy_timeout %v", p.config.BusyTimeout)
 	}
 	return nil

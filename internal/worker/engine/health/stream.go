@@ -17,10 +17,10 @@ import (
 // that blocks it. If the engine stalls before that request has output, it ends
 // as unavailable, so that its router tries another worker.
 func (m *Monitor) StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
-	observed := &observedSink{Sink: sink, monitor: m, clientCtx: ctx, isStreamed: request.GetIsStreamed()}
+	observed := &observedSink{Sink: sink, monitor: m, clientCtx: ctx, isStreamed: request.GetIsStreamed(), probeAhead: m.probe.Load()}
 	observed.addToOpenCounts(1)
 	m.hasDemand.Store(true)
-	if ahead := m.probe.Load(); ahead != nil && ahead.untilStall.Err() == nil {
+	if ahead := observed.probeAhead; ahead != nil && ahead.untilStall.Err() == nil {
 		ctx, observed.cancel = context.WithCancel(ctx)
 		observed.stopEviction = context.AfterFunc(ahead.untilStall, func() {
 			observed.isEvicted.Store(true)
@@ -36,6 +36,9 @@ type observedSink struct {
 	monitor    *Monitor
 	clientCtx  context.Context
 	isStreamed bool
+	// probeAhead was unanswered at the request's start, or is nil.
+	probeAhead *probe
+	hasToken   bool
 
 	// cancel and stopEviction are nil unless the request is queued behind a probe.
 	cancel       context.CancelFunc
@@ -45,8 +48,14 @@ type observedSink struct {
 
 func (s *observedSink) addToOpenCounts(delta int64) {
 	s.monitor.openRequestCount.Add(delta)
-	if s.isStreamed {
-		s.monitor.openStreamCount.Add(delta)
+	switch {
+	case s.hasToken:
+		s.monitor.startedStreamCount.Add(delta)
+	case !s.isStreamed:
+		s.monitor.unstreamedCount.Add(delta)
+		if s.probeAhead != nil {
+			s.probeAhead.laterUnstreamedCount.Add(delta)
+		}
 	}
 }
 
@@ -54,6 +63,10 @@ func (s *observedSink) WriteOutput(output openaiwire.Output) {
 	if s.stopEviction != nil {
 		s.stopEviction()
 		s.stopEviction = nil
+	}
+	if s.isStreamed && !s.hasToken && output.CountNewTokens() > 0 {
+		s.hasToken = true
+		s.monitor.startedStreamCount.Add(1)
 	}
 	// The load keeps the cache line shared between the streams' cores.
 	if output.CountNewTokens() > 0 && !s.monitor.hasOutput.Load() {
