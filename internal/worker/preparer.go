@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/units"
@@ -127,7 +128,36 @@ func (p *preparer) startJob(ctx context.Context, digest core.Digest, fitsInMemor
 			}
 		}
 	})
+	p.group.Go(func() {
+		for backoff.Sleep(ctx, preparationPollInterval) == nil {
+			_ = p.watchTarget(ctx, digest) // The store reports damage, and peers repair it.
+		}
+	})
 	return job
+}
+
+// watchTarget makes the store check the files of a rollout's target once one is deleted or modified. The store
+// would otherwise notice at a load or a scrub, and the commit gate would count the worker until then.
+func (p *preparer) watchTarget(ctx context.Context, digest core.Digest) error {
+	isTarget := func() bool {
+		order := p.stager.order.Load()
+		return order != nil && controlapi.GetDigest(order.desired.GetTarget()) == digest
+	}
+	weights, found := p.stager.versions.Lookup(digest)
+	if !found || !isTarget() || !weights.GetStatus().Complete {
+		return nil
+	}
+	snapshot, err := weights.PrepareLoad(ctx)
+	for err == nil && isTarget() {
+		if snapshot.CheckUnchanged() != nil {
+			if snapshot, err = weights.PrepareLoad(ctx); err == nil {
+				err = snapshot.Verify(ctx)
+			}
+		} else {
+			err = backoff.Sleep(ctx, preparationPollInterval)
+		}
+	}
+	return err
 }
 
 func (p *preparer) getResults() preparations {
@@ -191,7 +221,7 @@ func (p *preparer) holdFiles(ctx context.Context, weights *store.Version, job *p
 			result.locked, result.lockProblem = locked, ""
 		}
 	}
-	// Files that are not locked are hashed again during each swap.
+	// Files that are not locked are hashed again after each swap.
 	if result.locked != nil || !job.result.Load().isVerified {
 		if err := snapshot.Verify(ctx); err != nil {
 			return err
