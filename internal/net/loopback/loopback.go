@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	firstPort         = 10240
+	// firstPort is above the ports that workers give their engines.
+	firstPort         = 12032
 	portsPerBlock     = 256
 	portBlockCount    = (32768 - firstPort) / portsPerBlock
 	machinesPerSubnet = 250

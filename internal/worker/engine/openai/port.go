@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -14,9 +13,10 @@ import (
 )
 
 const (
-	// firstPort is above Linux's ephemeral range, so that no other socket takes the
-	// port while the server starts.
-	firstPort        = 61000
+	// The ports are below Linux's ephemeral range, so that no other socket takes one while the server
+	// starts. So are those 10,000 higher, which SGLang derives, and none is among Kubernetes' node ports.
+	firstPort        = 11000
+	lastPort         = 11999
 	portAttemptCount = 100
 )
 
@@ -36,7 +36,7 @@ type portEndpoint struct {
 // because the server could not bind a TCP port that the worker holds.
 func reservePort() (port int, reservation io.Closer, err error) {
 	for range portAttemptCount {
-		port = firstPort + rand.IntN(math.MaxUint16+1-firstPort)
+		port = firstPort + rand.IntN(lastPort+1-firstPort)
 		address := portEndpoint{port: port}.getHost()
 		if reservation, err = net.ListenPacket("udp", address); err != nil {
 			continue
@@ -48,7 +48,7 @@ func reservePort() (port int, reservation io.Closer, err error) {
 		}
 		_ = reservation.Close()
 	}
-	return 0, nil, fmt.Errorf("find a free port from %d: %w", firstPort, err)
+	return 0, nil, fmt.Errorf("find a free port from %d to %d: %w", firstPort, lastPort, err)
 }
 
 func (e portEndpoint) getHost() string { return fmt.Sprint("127.0.0.1:", e.port) }

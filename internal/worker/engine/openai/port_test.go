@@ -58,3 +58,13 @@ func TestServerThatBindsThePortFirstIsRejected(t *testing.T) {
 	server.model.Name = "mock"
 	require.NoError(t, server.waitUntilReady(t.Context()))
 }
+
+func TestPortAndSGLangsDerivedPortAreBelowTheEphemeralRange(t *testing.T) {
+	const derivedPortOffset, firstEphemeralPort = 10000, 32768
+	for range 100 {
+		port, reservation, err := reservePort()
+		require.NoError(t, err)
+		require.NoError(t, reservation.Close())
+		require.Less(t, port+derivedPortOffset, firstEphemeralPort)
+	}
+}

@@ -14,7 +14,6 @@ import (
 	"sync"
 
 	"github.com/gulmora/gulmora/internal/model/store"
-	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 )
 
 // server is one process tree, and the connections to it.
@@ -64,19 +63,6 @@ func (e *Engine) startServer(weights *store.Version, extraArguments ...string) (
 	}
 	s.process, err = startProcess(e.gate, append(expandTemplates(config.Command, replacer), extraArguments...), environment, s.logger.With("digest", digest))
 	return s, err
-}
-
-// createPrivateDirectory returns a directory of mode 0700 that has the vLLM plugin, or "" if none can be created.
-func (s *server) createPrivateDirectory() string {
-	directory, err := os.MkdirTemp("", "gulmora-engine-")
-	if err == nil {
-		s.cleanups = append(s.cleanups, func() { _ = os.RemoveAll(directory) }) // It holds a few kilobytes.
-		err = vllmplugin.Install(directory)
-	}
-	if err != nil {
-		s.logger.Warn("the engine starts without the vLLM plugin", "error", err)
-	}
-	return directory
 }
 
 // reserveEndpoint sets s.endpoint, and returns the command's placeholder for it with its value.
