@@ -16,7 +16,7 @@ import (
 
 const (
 	defaultCheckTimeout = 2 * time.Minute
-	// quotedLength is the number of a response's characters in an error.
+	// quotedLength is the number of a response's or a pattern's characters in an error.
 	quotedLength = 120
 )
 
@@ -68,15 +68,22 @@ func (c Check) GetTimeout() time.Duration { return cmp.Or(c.Timeout, defaultChec
 func (c Check) CheckResponse(text string, body []byte) error {
 	switch {
 	case c.Expect != nil && !c.Expect.MatchString(text):
-		return fmt.Errorf("expected `%s`, got %#.*q", c.Expect, quotedLength, text)
+		return fmt.Errorf("expected `%s`, got %#.*q", abbreviatePattern(c.Expect), quotedLength, text)
 	case c.Forbid != nil && c.Forbid.MatchString(text):
-		return fmt.Errorf("the forbidden `%s` matches %#.*q", c.Forbid, quotedLength, c.Forbid.FindString(text))
+		return fmt.Errorf("the forbidden `%s` matches %#.*q", abbreviatePattern(c.Forbid), quotedLength, c.Forbid.FindString(text))
 	case c.ExpectBody != nil && !c.ExpectBody.Match(body):
 		var response struct {
 			Choices json.RawMessage `json:"choices"`
 		}
 		_ = json.Unmarshal(body, &response)
-		return fmt.Errorf("expected `%s` in the body, got the choices %#.*q", c.ExpectBody, quotedLength, string(response.Choices))
+		return fmt.Errorf("expected `%s` in the body, got the choices %#.*q", abbreviatePattern(c.ExpectBody), quotedLength, string(response.Choices))
 	}
 	return nil
+}
+
+func abbreviatePattern(pattern *regexp.Regexp) string {
+	if start := fmt.Sprintf("%.*s", quotedLength, pattern); start != pattern.String() {
+		return start + "..."
+	}
+	return pattern.String()
 }

@@ -28,7 +28,7 @@ func RunChecks(ctx context.Context, instance Instance, checks []release.Check, c
 	for index, check := range checks {
 		group.Go(func() error {
 			if err := runCheck(ctx, instance, check); err != nil {
-				failures[index] = fmt.Errorf("check %#q: %w", check.Name, err)
+				failures[index] = fmt.Errorf("check %#.120q: %w", check.Name, err)
 			}
 			return nil
 		})
