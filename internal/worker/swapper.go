@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -47,24 +45,20 @@ func (l *loader) swapEngine(ctx context.Context, weights *store.Version, prepare
 	return loaded, nil
 }
 
-// swapVerifiedFiles hashes the files during the swap, unless they are locked and were hashed before.
+// swapVerifiedFiles hashes the files after the swap, unless they are locked and were hashed before.
 func (l *loader) swapVerifiedFiles(weights *store.Version, locked *lockedFiles, process engine.Process) (_ engine.Swappable, parameterDigest []byte, err error) {
 	ctx, cancel := context.WithTimeout(l.lifetime, l.config.Engine.SwapTimeout)
 	defer cancel()
 	var files *store.Snapshot
-	var verification errgroup.Group
 	wasLocked := locked.isIntact()
 	if wasLocked {
 		files = locked.snapshot
-	} else {
-		if files, err = weights.PrepareLoad(ctx); err != nil {
-			return nil, nil, err
-		}
-		verification.Go(func() error { return files.Verify(ctx) })
+	} else if files, err = weights.PrepareLoad(ctx); err != nil {
+		return nil, nil, err
 	}
 	swapped, parameterDigest, err := process.Swap(ctx, weights, files)
-	if wasLocked && !locked.isIntact() {
-		verification.Go(func() error { return files.Verify(ctx) })
+	if !wasLocked || !locked.isIntact() {
+		err = errors.Join(err, files.Verify(ctx))
 	}
-	return swapped, parameterDigest, errors.Join(err, verification.Wait(), files.CheckLoaded())
+	return swapped, parameterDigest, errors.Join(err, files.CheckLoaded())
 }

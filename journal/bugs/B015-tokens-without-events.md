@@ -25,8 +25,8 @@ and removes it from the client's events. The record has a `?` for each token tha
 cannot resume.
 
 On llama-server the next worker establishes the missing tokens. A greedy engine generates them again, and the result must match the reported IDs and
-the text. For a sampled stream, exactly one sequence of that many tokens must spell the event's text. If tokens remain unknown, a greedy engine
-repeats the text from there, and any other refuses. Text is no longer tokenized to guess its tokens.
+the text. For a sampled stream, exactly one sequence of that many tokens must spell the event's text. If tokens remain unknown, the engine must
+repeat the text from there, which a sampled one rarely does, or the stream is refused. Text is no longer tokenized to guess its tokens.
 
 vLLM without the plugin had the same gap behind a reasoning parser. It now refuses such a stream.
 
@@ -38,7 +38,7 @@ not continue such a checkpoint.
 Without the fix, all six cases of the first test returned another text or usage. `engines/llama_resumption_omits_consumed_tokens` passes, also with
 `--newline`, `--control-token` and `--migrate`, and so does its control.
 
-The first test interrupts a 12-token response on llama-server at every event. These interruptions are refused:
+The first test interrupts a 12-token response on llama-server at every event. With temperature 1 for its sampled streams, these are refused:
 
 | The response has | Chat, temperature 0 | Chat, sampled | Completion, temperature 0 | Completion, sampled |
 | --- | --- | --- | --- | --- |

@@ -6,20 +6,24 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 )
 
 // Snapshot is the metadata of a version's files and directories before another
 // process loads them. That process reads at unknown times, so a hash describes
-// what it read only if nothing changed since a snapshot that precedes both.
+// what it read only if nothing changed since a snapshot that precedes both. A disk's own
+// corruption changes no metadata, so the hash must also follow the process's last read.
 //
-// The caller starts the process right after PrepareLoad and runs Verify beside the
-// load. It calls CheckLoaded when both have ended, and CheckUnchanged periodically
-// while the process runs.
+// The caller starts the process right after PrepareLoad. It calls Verify and then CheckLoaded
+// when the load has ended, and CheckUnchanged periodically while the process runs.
 type Snapshot struct {
 	version     *Version
 	lossCount   int
 	files       map[string]fs.FileInfo
 	directories map[string]fs.FileInfo
+	// changeTimes has the files for which readChangeTime succeeded.
+	changeTimes map[string]unix.Timespec
 }
 
 // PrepareLoad waits until Directory has exactly the manifest's files, with no
@@ -43,7 +47,7 @@ func (v *Version) PrepareLoad(ctx context.Context) (*Snapshot, error) {
 func takeSnapshot(v *Version, lossCount int) (*Snapshot, error) {
 	// Verify must read the files of the snapshot, not ones that they replaced.
 	defer v.files.evictHandles()
-	s := &Snapshot{version: v, lossCount: lossCount, files: map[string]fs.FileInfo{}, directories: map[string]fs.FileInfo{}}
+	s := &Snapshot{version: v, lossCount: lossCount, files: map[string]fs.FileInfo{}, directories: map[string]fs.FileInfo{}, changeTimes: map[string]unix.Timespec{}}
 	for relativePath, entryType := range listExpectedEntries(v.manifest) {
 		path := filepath.Join(v.files.directory, relativePath)
 		info, err := v.files.fs.Stat(path)
@@ -54,9 +58,20 @@ func takeSnapshot(v *Version, lossCount int) (*Snapshot, error) {
 			s.directories[path] = info
 		default:
 			s.files[path] = info
+			if changeTime, isValid := readChangeTime(path); isValid {
+				s.changeTimes[path] = changeTime
+			}
 		}
 	}
 	return s, nil
+}
+
+// readChangeTime returns a time that, unlike the modification time, a writer cannot set back. It is
+// not valid for a file that versions share, because staging or deleting another version changes it.
+func readChangeTime(path string) (_ unix.Timespec, isValid bool) {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	return status.Ctim, err == nil && status.Nlink == 1
 }
 
 // Verify hashes every block. A corrupt one becomes missing, and the error then
@@ -84,6 +99,11 @@ func (s *Snapshot) CheckLoaded() error {
 	}
 	if err := s.compareMetadata(s.directories); err != nil {
 		return err
+	}
+	for path, expected := range s.changeTimes {
+		if actual, isValid := readChangeTime(path); isValid && actual != expected {
+			return fmt.Errorf("%s was modified after the engine started", path)
+		}
 	}
 	return s.CheckUnchanged()
 }

@@ -68,21 +68,21 @@ type requestBody struct {
 	StreamOptions struct {
 		IncludeUsage bool `json:"include_usage"`
 	} `json:"stream_options"`
-	MaxTokens           *integer   `json:"max_tokens"`
-	MaxCompletionTokens *integer   `json:"max_completion_tokens"`
-	MaxOutputTokens     *integer   `json:"max_output_tokens"`
-	ChoiceCount         *integer   `json:"n"`
-	Echo                isSet      `json:"echo"`
-	Messages            []message  `json:"messages"`
-	Prompt              prompt     `json:"prompt"`
-	Input               input      `json:"input"`
-	PreviousResponseID  isSet      `json:"previous_response_id"`
-	Conversation        isSet      `json:"conversation"`
-	Background          isSet      `json:"background"`
-	Store               isSet      `json:"store"`
-	SafetyIdentifier    identifier `json:"safety_identifier"`
-	PromptCacheKey      identifier `json:"prompt_cache_key"`
-	User                identifier `json:"user"`
+	MaxTokens           *integer     `json:"max_tokens"`
+	MaxCompletionTokens *integer     `json:"max_completion_tokens"`
+	MaxOutputTokens     *integer     `json:"max_output_tokens"`
+	ChoiceCount         *integer     `json:"n"`
+	Echo                isSet        `json:"echo"`
+	Messages            conversation `json:"messages"`
+	Prompt              prompt       `json:"prompt"`
+	Input               input        `json:"input"`
+	PreviousResponseID  isSet        `json:"previous_response_id"`
+	Conversation        isSet        `json:"conversation"`
+	Background          isSet        `json:"background"`
+	Store               isSet        `json:"store"`
+	SafetyIdentifier    identifier   `json:"safety_identifier"`
+	PromptCacheKey      identifier   `json:"prompt_cache_key"`
+	User                identifier   `json:"user"`
 }
 
 // integer accepts every JSON number with an integer value, such as 2.0 and 1e3, as engines do.
@@ -192,7 +192,7 @@ func ParseRequest(endpoint workerv1.Endpoint, encoded []byte, tokenLimit int) (R
 	}
 	switch endpoint {
 	case workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS:
-		request.openingHash, err = hashConversation(body.Messages)
+		request.openingHash, err = body.Messages.openingHash, body.Messages.getError()
 	case workerv1.Endpoint_ENDPOINT_COMPLETIONS:
 		request.openingHash = body.Prompt.hash
 		if !body.Prompt.isValid {
@@ -265,24 +265,51 @@ func (b *requestBody) checkStatelessInput() *RequestError {
 	return nil
 }
 
-// hashConversation checks messages, and hashes those up to the first of the user.
-func hashConversation(messages []message) (uint64, *RequestError) {
-	if len(messages) == 0 {
-		return 0, newParameterError("messages", "must have at least one message")
+// conversation is a summary of messages, whose number only the body's size limits.
+type conversation struct {
+	messageCount int
+	// openingHash covers the messages up to the first of the user.
+	openingHash    uint64
+	hasUserMessage bool
+	// firstError is that of an invalid message.
+	firstError *RequestError
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (c *conversation) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if decoder.PeekKind() != '[' {
+		return json.UnmarshalDecode(decoder, new([]message)) // It accepts null.
 	}
+	_, err := decoder.ReadToken()
+	var next message
+	for err == nil && decoder.PeekKind() != ']' {
+		next = message{}
+		err = json.UnmarshalDecode(decoder, &next)
+		c.addMessage(next)
+	}
+	if err == nil {
+		_, err = decoder.ReadToken()
+	}
+	return err
+}
+
+func (c *conversation) addMessage(next message) {
 	const hashMultiplier = 31
-	var key uint64
-	isInPrefix := true
-	for index, message := range messages {
-		switch {
-		case message.Role == "":
-			return 0, newParameterError(fmt.Sprintf("messages[%d].role", index), "is required")
-		case message.Content.isInvalid:
-			return 0, newParameterError(fmt.Sprintf("messages[%d].content", index), "must be a string or an array of parts")
-		case isInPrefix:
-			key = key*hashMultiplier + message.Content.hash
-			isInPrefix = message.Role != "user"
-		}
+	switch {
+	case c.firstError != nil:
+	case next.Role == "":
+		c.firstError = newParameterError(fmt.Sprintf("messages[%d].role", c.messageCount), "is required")
+	case next.Content.isInvalid:
+		c.firstError = newParameterError(fmt.Sprintf("messages[%d].content", c.messageCount), "must be a string or an array of parts")
+	case !c.hasUserMessage:
+		c.openingHash, c.hasUserMessage = c.openingHash*hashMultiplier+next.Content.hash, next.Role == "user"
 	}
-	return key, nil
+	c.messageCount++
+}
+
+func (c *conversation) getError() *RequestError {
+	if c.messageCount == 0 {
+		return newParameterError("messages", "must have at least one message")
+	}
+	return c.firstError
 }

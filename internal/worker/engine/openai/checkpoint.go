@@ -23,6 +23,9 @@ const (
 	// checksumMark and itemIDMark precede the parts of a replaySummary that the records' text does not have.
 	checksumMark = "#"
 	itemIDMark   = "@"
+	// promptMark precedes the checksum of the prompt. Workers that predate it take it for an
+	// invalid checksumMark, so a valid one must follow.
+	promptMark = checksumMark + "p"
 )
 
 // checkpoint is what the client has of a response.
@@ -35,6 +38,8 @@ type checkpoint struct {
 	tokenIDs []string
 	// boundaries are the ends of the records that have text, in order.
 	boundaries []boundary
+	// promptChecksum is empty unless a chat template has rendered the prompt.
+	promptChecksum string
 	// hasTruncation means that a continuation wrote some records. It releases text before a stop sequence earlier than vLLM does.
 	hasTruncation bool
 	// needsReplay means that a parser produced some records.
@@ -50,6 +55,14 @@ func decodeCheckpoint(records []byte) checkpoint {
 	for len(records) > 0 {
 		var text, tokenIDs []byte
 		text, tokenIDs, records = openaiwire.CutRecord(records)
+		data, isEvent := openaiwire.CutRecordedEvent(text)
+		previousSize := answer.Len()
+		if isEvent {
+			decoded.summary.addEvent(gjson.ParseBytes(data))
+		} else {
+			answer.WriteString(unescapeText(text))
+			decoded.summary.addText(answer.String()[previousSize:])
+		}
 		if len(tokenIDs) == 0 && len(text) > 0 {
 			tokenIDs = []byte(engine.UnknownTokenID)
 		}
@@ -58,11 +71,7 @@ func decodeCheckpoint(records []byte) checkpoint {
 				decoded.applyEntry(entry)
 			}
 		}
-		if data, isEvent := openaiwire.CutRecordedEvent(text); isEvent {
-			decoded.summary.addEvent(gjson.ParseBytes(data))
-		} else if unescaped := unescapeText(text); unescaped != "" {
-			decoded.summary.addText(unescaped)
-			answer.WriteString(unescaped)
+		if answer.Len() > previousSize {
 			decoded.boundaries = append(decoded.boundaries, boundary{len(decoded.tokenIDs), answer.Len()})
 		}
 	}
@@ -79,6 +88,8 @@ func (c *checkpoint) applyEntry(entry string) {
 		count, _ := strconv.ParseUint(argument, 10, 31)
 		c.tokenIDs, c.hasTruncation = c.tokenIDs[:min(int(count), len(c.tokenIDs))], true
 		c.boundaries = slices.DeleteFunc(c.boundaries, func(end boundary) bool { return end.tokenCount > len(c.tokenIDs) })
+	case strings.HasPrefix(entry, promptMark):
+		c.promptChecksum = entry[len(promptMark):]
 	case mark == checksumMark:
 		checksum, _ := strconv.ParseUint(argument, 10, 32)
 		c.summary.checksum = uint32(checksum)
@@ -102,7 +113,7 @@ type position struct {
 }
 
 // findPosition returns the end of the checkpoint's last text, if all tokens up to there are known and account for
-// the text. Otherwise only a greedy engine can continue: it repeats the text after the tokens that do.
+// the text. Otherwise the engine must repeat the text after the tokens that do, which only a greedy one is certain to.
 func (c *call) findPosition(ctx context.Context, body clientBody, engineDialect *dialect, saved checkpoint) (found position, failure *workerv1.End) {
 	if len(saved.boundaries) == 0 {
 		return position{}, nil
@@ -119,9 +130,6 @@ func (c *call) findPosition(ctx context.Context, body clientBody, engineDialect 
 		if excess, isPrefix := strings.CutPrefix(text, clientText); isPrefix && stops.isWithheldText(excess, clientText, saved.hasTruncation) {
 			return position{tokenIDs: tokenIDs, unsentText: excess}, nil
 		}
-	}
-	if !c.isGreedy(body) {
-		return position{}, newResumptionFailure("the engine did not report the tokens of the text that the client has, and would sample others")
 	}
 	found.repeatedText = saved.text
 	// The last count that the search accepts is its highest.
@@ -151,7 +159,7 @@ func (c *call) fetchText(ctx context.Context, engineDialect *dialect, tokenIDs [
 func trimLeadingSpace(text string) string { return strings.TrimLeftFunc(text, unicode.IsSpace) }
 
 func listTokenIDs(array gjson.Result) (tokenIDs []string) {
-	for _, tokenID := range array.Array() {
+	for _, tokenID := range array.ForEach {
 		tokenIDs = append(tokenIDs, tokenID.Raw)
 	}
 	return tokenIDs

@@ -24,6 +24,9 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 	if failure != nil || len(promptIDs) == 0 {
 		return convertPreparationFailure(failure)
 	}
+	if failure := saved.checkPrompt(computePromptChecksum(prompt)); failure != nil {
+		return failure
+	}
 	if failure := c.restoreTokens(ctx, body, promptIDs, &saved); failure != nil {
 		return convertPreparationFailure(failure)
 	}

@@ -31,6 +31,8 @@ type serverDefaults struct {
 	allowsContinuation bool
 	// forbidsChatContinuation means that one of those applies to chats alone.
 	forbidsChatContinuation bool
+	// hasTimeInTemplate means that llama-server's chat template may render the date or the time.
+	hasTimeInTemplate bool
 }
 
 // vllmLimitPattern matches vLLM's rejection of a min_tokens above the request's effective limit.
@@ -89,6 +91,16 @@ func (c *call) fetchLlamaDefaults(ctx context.Context) (serverDefaults, error) {
 		isGreedy:           sampling.Get("temperature").Num <= 0,
 		allowsContinuation: sampling.Get("grammar").Str == "" && sampling.Get("mirostat").Int() == 0 && sampling.Get("stop.#").Int() == 0,
 	}, nil
+}
+
+// templateTimePattern matches the names through which llama-server gives a template the time.
+var templateTimePattern = regexp.MustCompile(`strftime_now|date_string|datetime`)
+
+// fetchHasTimeInTemplate is also true if the server does not report its template.
+func (s *server) fetchHasTimeInTemplate(ctx context.Context) bool {
+	properties, _ := queryPath(ctx, s.endpoint, "/props") // A failure has no template.
+	template := gjson.GetBytes(properties, "chat_template").Str
+	return template == "" || templateTimePattern.MatchString(template)
 }
 
 // reasoningBudgetPattern matches llama-server's argument, and its variable, with a positive value.

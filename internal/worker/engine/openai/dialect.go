@@ -98,6 +98,9 @@ func (c *call) selectDialect(body clientBody) *dialect {
 	if c.defaults.forbidsChatContinuation && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS {
 		return nil
 	}
+	if stop := body.members["stop"]; stop.IsArray() && stop.Get("#").Int() > maxStopCount {
+		return nil
+	}
 	if selected.needsStopArray && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS && body.members["stop"].Type == gjson.String {
 		return nil
 	}
@@ -123,7 +126,7 @@ func isDefaultValue(name string, value gjson.Result) bool {
 	case "tool_choice":
 		return value.Str == "none" || value.Str == "auto"
 	case "tools", "functions", "bad_words":
-		return value.IsArray() && len(value.Array()) == 0
+		return value.IsArray() && !value.Get("0").Exists()
 	case "response_format":
 		return value.Get("type").Str == "text"
 	default:
@@ -137,12 +140,20 @@ func hasOneTextPrompt(body clientBody) bool {
 	if second := body.members["prompt"].Get("1"); body.members["prompt"].IsArray() && second.Exists() && second.Type != gjson.Number {
 		return false
 	}
-	isOtherPart := func(part gjson.Result) bool { return !strings.HasSuffix(part.Get("type").Str, "text") }
 	for _, name := range []string{"messages", "input"} {
 		for _, message := range body.members[name].ForEach {
-			if content := message.Get("content"); content.IsArray() && slices.ContainsFunc(content.Array(), isOtherPart) {
+			if content := message.Get("content"); content.IsArray() && !hasOnlyText(content) {
 				return false
 			}
+		}
+	}
+	return true
+}
+
+func hasOnlyText(parts gjson.Result) bool {
+	for _, part := range parts.ForEach {
+		if !strings.HasSuffix(part.Get("type").Str, "text") {
+			return false
 		}
 	}
 	return true

@@ -11,7 +11,8 @@ const pythonPathPrefix = "PYTHONPATH="
 // defaultEnvironment stops llama-server from mapping the model's file, where a
 // write to the disk would change the running model. The arguments for that differ
 // between its versions and an unknown one is fatal, whereas it ignores an unknown variable.
-var defaultEnvironment = []string{"LLAMA_ARG_NO_MMAP=1", "LLAMA_ARG_LOAD_MODE=none"}
+// TZ gives the chat templates of all sites one date.
+var defaultEnvironment = []string{"LLAMA_ARG_NO_MMAP=1", "LLAMA_ARG_LOAD_MODE=none", "TZ=UTC"}
 
 // buildEnvironment returns the entries that a server adds to the worker's own.
 // A later entry overrides an earlier one.

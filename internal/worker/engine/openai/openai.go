@@ -14,8 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
@@ -81,7 +79,7 @@ func (e *Engine) computeProfile(weights *store.Version) (Config, profile.Profile
 }
 
 // Load starts a server on the staged directory, and hashes the files again
-// while the server reads them.
+// once the server has read them.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
 	return e.loadInstance(ctx, weights)
 }
@@ -120,14 +118,13 @@ func (e *Engine) loadInstance(ctx context.Context, weights *store.Version, extra
 	}
 	// If a corrupt file crashes the server, Verify must still find the block, or
 	// it is never repaired.
-	var group errgroup.Group
-	group.Go(func() error { return server.waitUntilReady(ctx) })
-	err = errors.Join(files.Verify(ctx), group.Wait(), files.CheckLoaded())
-	if err != nil {
+	startError := server.waitUntilReady(ctx)
+	if err := errors.Join(files.Verify(ctx), startError, files.CheckLoaded()); err != nil {
 		server.Close()
 		return nil, err
 	}
 	server.inspectServer(ctx, server.config, e.logger.With("digest", weights.Manifest().Digest()))
+	server.defaults.hasTimeInTemplate = server.model.Owner == llamaOwner && server.fetchHasTimeInTemplate(ctx)
 	server.process.output.beginRedaction()
 	return newInstance(server, files), nil
 }

@@ -97,3 +97,33 @@ func TestLlamaServerNeverKeepsCorruptWeights(t *testing.T) {
 	enginetest.CorruptFile(t, path)
 	require.ErrorContains(t, <-server.Failed(), "was modified")
 }
+
+func TestBytesThatChangeDuringAStartAreNeverServed(t *testing.T) {
+	// Each script takes the version's file as $0, and the server's command after it.
+	const corrupt = `sleep 0.3; touch -r "$0" "$TIMES"; printf b 1<>"$0"; touch -r "$TIMES" "$0"; `
+	for expected, script := range map[string]string{
+		"does not match its digest": corrupt + `exec "$@"`,
+		// The file is right again before the server is ready.
+		"was modified": corrupt + `cat "$0"; printf a 1<>"$0"; touch -r "$TIMES" "$0"; exec "$@"`,
+	} {
+		adapter := newTestEngine(t, append([]string{"sh", "-c", script, "{directory}/" + mockserver.TokenFile}, mockserver.GetCommand()...)...)
+		adapter.config.Environment = []string{"TIMES=" + filepath.Join(t.TempDir(), "times")}
+		loaded, err := adapter.Load(t.Context(), stageMockModel(t, "a"))
+		if err == nil {
+			loaded.Close()
+		}
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestVLLMDoesNotStartWithoutATensor(t *testing.T) {
+	server := enginetest.GetVLLMServer(t)
+	adapter := newTestEngine(t, server.Command...)
+	adapter.config.Environment = server.Environment
+	files := enginetest.TransformersModel{Seed: 1, OmittedTensor: "model.layers.1.self_attn.k_proj"}.Generate()
+	loaded, err := adapter.Load(t.Context(), files.StageComplete(t, enginetest.OpenStore(t)))
+	if err == nil {
+		loaded.Close()
+	}
+	require.ErrorContains(t, err, "the checkpoint lacks a tensor of model.layers.1.self_attn.qkv_proj.weight")
+}

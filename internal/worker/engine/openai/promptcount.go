@@ -18,7 +18,7 @@ var _ engine.PromptCounter = (*instance)(nil)
 func (c *client) CountPromptTokens(ctx context.Context, request *workerv1.Request) uint32 {
 	counting, body := &call{client: c, request: request}, parseClientBody(request.Body)
 	switch {
-	case request.Endpoint == workerv1.Endpoint_ENDPOINT_EMBEDDINGS || !hasOneTextPrompt(body):
+	case request.Endpoint == workerv1.Endpoint_ENDPOINT_EMBEDDINGS || body.hasExcessMembers || !hasOneTextPrompt(body):
 		return 0
 	case c.plugin.reportsUsage:
 		return counting.fetchPluginCount(ctx, body)

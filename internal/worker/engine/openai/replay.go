@@ -43,6 +43,9 @@ func newReplayMember(tokenIDs []string) openaiwire.Member {
 func (c *call) replayResponse(ctx context.Context, body clientBody, saved checkpoint) *workerv1.End {
 	c.pluginMode = vllmplugin.ModeReplay
 	var added exchange
+	if len(c.request.Checkpoint) == 0 {
+		c.recordPrompt(&added, "")
+	}
 	if c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES {
 		recorder := &stepRecorder{Sink: c.sink, summary: saved.summary}
 		c.sink, added.wrappers = recorder, append(added.wrappers, recorder.wrapHandler)
@@ -50,19 +53,19 @@ func (c *call) replayResponse(ctx context.Context, body clientBody, saved checkp
 	if len(c.request.Checkpoint) == 0 {
 		return c.sendClientRequest(ctx, body, added)
 	}
-	expected := saved.summary
 	added.changes = []openaiwire.Member{newReplayMember(saved.tokenIDs)}
 	added.wrappers = append(added.wrappers, func(next eventHandler) eventHandler {
-		return (&replayFilter{expected: expected, next: next}).handleEvent
+		return (&replayFilter{saved: saved, next: next}).handleEvent
 	})
 	return c.convertRejection(ctx, c.sendClientRequest(ctx, body, added))
 }
 
 // replayFilter discards the events of the replayed tokens, once they have proved equal to the client's.
 type replayFilter struct {
-	expected, replayed replaySummary
-	next               eventHandler
-	isVerified         bool
+	saved      checkpoint
+	replayed   replaySummary
+	next       eventHandler
+	isVerified bool
 }
 
 func (f *replayFilter) handleEvent(name string, data []byte) *workerv1.End {
@@ -71,13 +74,16 @@ func (f *replayFilter) handleEvent(name string, data []byte) *workerv1.End {
 		// The engine draws a new ID for each replayed item, and may repeat it in later events.
 		for index, itemID := range f.replayed.itemIDs {
 			if bytes.Contains(data, []byte(itemID)) {
-				data = bytes.ReplaceAll(data, []byte(itemID), []byte(f.expected.itemIDs[index]))
+				data = bytes.ReplaceAll(data, []byte(itemID), []byte(f.saved.summary.itemIDs[index]))
 			}
 		}
 		return f.next(name, data)
 	case name == vllmplugin.StartEvent:
-		if f.replayed.checksum != f.expected.checksum || len(f.replayed.itemIDs) != len(f.expected.itemIDs) {
+		if f.replayed.checksum != f.saved.summary.checksum || len(f.replayed.itemIDs) != len(f.saved.summary.itemIDs) {
 			return newResumptionFailure("the replayed events differ from those that the client has")
+		}
+		if failure := f.saved.checkPrompt(vllmplugin.ParseStart(data).PromptChecksum); failure != nil {
+			return failure
 		}
 		f.isVerified = true
 		return f.next(name, data)

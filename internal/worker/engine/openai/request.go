@@ -16,18 +16,30 @@ const (
 	// assumedContextLength stands for that of an unknown engine, which may reject a
 	// max_tokens past its context, or lose its own default to it.
 	assumedContextLength = 1 << 17
+	// maxMemberCount bounds a body's top-level members, each of which takes about 100 bytes to index.
+	maxMemberCount = 1024
 )
 
-// clientBody is a request's JSON object, which a router has validated.
+// clientBody is a request's JSON object, which a router has validated. Its arrays can have
+// millions of elements, for each of which gjson.Result.Array would allocate 80 bytes.
 type clientBody struct {
 	encoded string
 	members map[string]gjson.Result
+	// hasExcessMembers means that members has only the first maxMemberCount.
+	hasExcessMembers bool
 }
 
 // parseClientBody does not copy encoded, which can be large and lives as long as the stream. It must not change.
 func parseClientBody(encoded []byte) clientBody {
 	object := gjson.Parse(unsafe.String(unsafe.SliceData(encoded), len(encoded)))
-	return clientBody{encoded: object.Raw, members: object.Map()}
+	body := clientBody{encoded: object.Raw, members: map[string]gjson.Result{}}
+	for name, value := range object.ForEach {
+		if body.hasExcessMembers = len(body.members) == maxMemberCount; body.hasExcessMembers {
+			break
+		}
+		body.members[name.Str] = value
+	}
+	return body
 }
 
 func newCountMember(name string, count uint32) openaiwire.Member {
@@ -62,7 +74,8 @@ func (c *call) listChanges(body clientBody) []openaiwire.Member {
 		changes = append(changes, newCountMember("n_predict", limit))
 	}
 	if c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES {
-		return append(changes, openaiwire.Member{Name: "store", Value: "false"})
+		// llama-server converts the body to a chat, whose limits would override max_output_tokens.
+		return append(changes, openaiwire.Member{Name: "store", Value: "false"}, openaiwire.Member{Name: "max_tokens"}, openaiwire.Member{Name: "max_completion_tokens"})
 	}
 	if c.request.MaxTokens > 0 {
 		changes = append(changes, newCountMember("max_tokens", c.request.MaxTokens), openaiwire.Member{Name: "max_completion_tokens"})

@@ -9,6 +9,9 @@ import (
 	"github.com/tidwall/gjson"
 )
 
+// maxStopCount bounds the sequences of a stream that a stopMatcher continues. It compares each with every byte.
+const maxStopCount = 1024
+
 // stopMatcher finds the first stop sequence in text that arrives in pieces.
 type stopMatcher struct {
 	sequences []string
@@ -63,10 +66,10 @@ func (m *stopMatcher) isWithheldText(excess, clientText string, isContinuation b
 	switch {
 	case m.dropsWithheldText || len(m.sequences) == 0:
 		return excess == ""
-	case clientText == "" || strings.HasSuffix(excess, "\uFFFD"): // Decoding has dropped spaces, or replaced bytes.
+	case strings.HasSuffix(excess, "\uFFFD"):
 		return false
-	case isContinuation:
-		return m.isSequencePrefix(excess) && !slices.Contains(m.sequences, excess)
+	case isContinuation: // Without clientText, excess lacks its leading space.
+		return clientText != "" && m.isSequencePrefix(excess) && !slices.Contains(m.sequences, excess)
 	}
 	longestSize := 0
 	for _, sequence := range m.sequences {

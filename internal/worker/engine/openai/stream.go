@@ -3,6 +3,8 @@ package openai
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"net/http"
 	"regexp"
 	"slices"
 	"time"
@@ -22,6 +24,10 @@ var streamPoller rawsocket.Poller
 // forwardRequest sends the client's request to the engine, and the engine's response to the sink.
 func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	body := parseClientBody(c.request.Body)
+	if body.hasExcessMembers {
+		message := fmt.Sprintf("the body has more than %d top-level members", maxMemberCount)
+		return engine.NewEngineError(http.StatusBadRequest, openaiwire.Error{Message: message, Type: "invalid_request_error", Code: "invalid_request"}.EncodeBody())
+	}
 	engineDialect, canReplay := c.selectDialect(body), c.canReplay(body)
 	saved := decodeCheckpoint(c.request.Checkpoint)
 	switch hasCheckpoint := len(c.request.Checkpoint) > 0; {
@@ -40,10 +46,24 @@ func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	case canReplay:
 		return c.replayResponse(ctx, body, saved)
 	case engineDialect != nil:
-		return c.sendClientRequest(ctx, body, exchange{changes: engineDialect.listMembers(), tokenIDField: engineDialect.tokenIDFields[c.request.Endpoint]})
+		return c.sendClientRequest(ctx, body, c.prepareContinuation(ctx, body, engineDialect))
 	default:
 		return c.sendClientRequest(ctx, body, exchange{})
 	}
+}
+
+// prepareContinuation returns what makes a new response one that another engine can continue.
+func (c *call) prepareContinuation(ctx context.Context, body clientBody, engineDialect *dialect) exchange {
+	added := exchange{changes: engineDialect.listMembers(), tokenIDField: engineDialect.tokenIDFields[c.request.Endpoint]}
+	switch {
+	case c.model.Owner == vllmOwner:
+		c.recordPrompt(&added, "")
+	case c.defaults.hasTimeInTemplate && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS:
+		// No event has the prompt. If the time changes before the engine renders it, every later checksum differs too.
+		prompt, _ := engineDialect.fetchPromptIDs(c, ctx, body) // After a failure, no prompt has the checksum.
+		c.recordPrompt(&added, computePromptChecksum(prompt))
+	}
+	return added
 }
 
 // exchange is what resumption adds to a request and its response.

@@ -255,10 +255,11 @@ func TestTokenLimitAppliesWhateverTheBodySays(t *testing.T) {
 		{textEndpoint, 4096, `{}`, `{}`},
 		{textEndpoint, 4096, `{"max_tokens":0,"echo":true}`, `{"max_tokens":0}`},
 		{workerv1.Endpoint_ENDPOINT_RESPONSES, 0, `{}`, `{"max_output_tokens":100}`},
+		{workerv1.Endpoint_ENDPOINT_RESPONSES, 0, `{"max_tokens":500,"max_completion_tokens":-1}`, `{"max_output_tokens":100}`},
 	} {
 		mock.model.ContextLength = test.contextLength
 		runStream(t, mock, &workerv1.Request{Endpoint: test.endpoint, Body: []byte(test.body), IsStreamed: true, TokenLimit: 100})
-		require.JSONEq(t, test.expected, gjson.Get((<-received).body, "{max_tokens,n_predict,max_output_tokens}").Raw, test.body)
+		require.JSONEq(t, test.expected, gjson.Get((<-received).body, "{max_tokens,n_predict,max_output_tokens,max_completion_tokens}").Raw, test.body)
 	}
 }
 

@@ -153,7 +153,7 @@ func TestContinuationWithoutThePluginShowsNoHiddenToken(t *testing.T) {
 	special, consumed := newPieceServer(t, "Hello", "<|marker|>", "<|marker|>", " a", " b"), newPieceServer(t, "<think>", "</think>", "Hello", " a")
 	greedy, sampled := newStreamedChat(`{`+chatPrompt+`,"temperature":0}`), newStreamedChat(`{`+chatPrompt+`}`)
 	require.Zero(t, countRefusedResumptions(t, special, greedy))
-	require.Positive(t, countRefusedResumptions(t, special, sampled))
+	require.Zero(t, countRefusedResumptions(t, special, sampled))
 	require.Equal(t, 2, countRefusedResumptions(t, consumed, greedy))
 	require.Equal(t, 2, countRefusedResumptions(t, consumed, sampled))
 }

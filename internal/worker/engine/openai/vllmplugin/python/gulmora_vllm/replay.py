@@ -6,7 +6,9 @@ as if they were generated, so its parsers reach the state that they had, and the
 import asyncio
 import copy
 import inspect
+import struct
 import types
+import zlib
 
 from vllm.outputs import CompletionOutput, RequestOutput
 from vllm.sampling_params import SamplingParams
@@ -54,6 +56,7 @@ class ReplayClient(UsageClient):
         # every step has one token, so that a replay repeats the same steps.
         self.has_parser = has_parser
         self.is_replayable = False
+        self.prompt_checksum = ""
         self.unreported_token_ids = []
 
     def generate(self, prompt, parameters, request_id, *arguments, **options):
@@ -68,6 +71,7 @@ class ReplayClient(UsageClient):
                 raise ValueError("the request has a prompt or a sampling parameter that a replay does not restore")
             return super().generate(prompt, parameters, request_id, *arguments, **options)
         self.prompt_token_counts = [len(prompt["prompt_token_ids"])]
+        self.prompt_checksum = str(zlib.crc32(struct.pack(f"<{self.prompt_token_counts[0]}I", *prompt["prompt_token_ids"])))
         engine_prompt = prompt | {"prompt_token_ids": prompt["prompt_token_ids"] + self.replayed_token_ids}
         engine_parameters = build_engine_parameters(parameters, len(self.replayed_token_ids))
         outputs = self.engine_client.generate(engine_prompt, engine_parameters, request_id, *arguments, **options)
@@ -123,7 +127,8 @@ class ReplayClient(UsageClient):
                              outputs=[step], finished=step.finish_reason is not None, num_cached_tokens=self.cached_token_count)
 
     def describe_stream(self):
-        return super().describe_stream() | {"is_replayable": self.is_replayable, "replays_grammars": bool(grammar.exact_parameters)}
+        return super().describe_stream() | {
+            "is_replayable": self.is_replayable, "replays_grammars": bool(grammar.exact_parameters), "prompt_checksum": self.prompt_checksum}
 
     def annotate_event(self, event):
         # A JSON string cannot contain this text, because its quotes would be escaped.
