@@ -22,6 +22,7 @@ const (
 	version1Commit = "764dad2"
 	version2Commit = "23dfd9f"
 	version3Commit = "d2754fa"
+	version4Commit = "141606f"
 )
 
 // buildRelease returns a checkout of commit, with its binary in bin/.
@@ -139,40 +140,49 @@ func (f *upgradedFleet) listWeightFiles(node string) string {
 
 func TestUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
-	release := buildRelease(t, version3Commit)
-	for _, residentVersionLimit := range []int{2, 1} {
-		t.Run(fmt.Sprint("resident_version_limit=", residentVersionLimit), func(t *testing.T) {
+	for _, commit := range []string{version3Commit, version4Commit} {
+		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
-			f := installRelease(t, release, residentVersionLimit)
-			balancer := startBalancer(f.workstation)
-			checkTraffic := f.startCheckedTraffic(balancer)
-			f.runScript("gulmora quorum backup before-upgrade.backup\ngulmora init fleet/provisioned.yaml --dir fleet")
-
-			f.upgradeControlNodes()
-			for _, role := range []core.Role{core.RoleOrigin, core.RoleWorker, core.RoleRouter} {
-				for index, node := range f.listNodes(role) {
-					t.Logf("upgrading %s", node)
-					files := f.listWeightFiles(node)
-					balancer.withdrawDuring(node, func() { f.runScript("deploy/update-node fleet " + node) })
-					if role == core.RoleOrigin {
-						require.NotEmpty(t, files)
-						require.Equal(t, files, f.listWeightFiles(node), "weight files of %s", node)
-					}
-					if index == 0 {
-						f.rollOutAndBack()
-					}
-				}
+			release := buildRelease(t, commit)
+			for _, residentVersionLimit := range []int{2, 1} {
+				t.Run(fmt.Sprint("resident_version_limit=", residentVersionLimit), func(t *testing.T) {
+					t.Parallel()
+					upgradeUnderLoad(t, release, residentVersionLimit)
+				})
 			}
-			f.requireUpgraded()
-			f.rollOutAndBack()
-			f.runScript("gulmora rollout undo --to v1\ngulmora key create new > new.secret")
-			for _, apiKey := range []string{readFile(t, f.getPath("new.secret")), readFile(t, f.getPath("web.secret")), f.loadCluster().APIKey} {
-				f.waitUntilServing("west-router-2", apiKey)
-			}
-			require.Contains(t, f.runWithRelease("gulmora status"), "Version:  v1")
-			checkTraffic()
 		})
 	}
+}
+
+func upgradeUnderLoad(t *testing.T, release string, residentVersionLimit int) {
+	f := installRelease(t, release, residentVersionLimit)
+	balancer := startBalancer(f.workstation)
+	checkTraffic := f.startCheckedTraffic(balancer)
+	f.runScript("gulmora quorum backup before-upgrade.backup\ngulmora init fleet/provisioned.yaml --dir fleet")
+
+	f.upgradeControlNodes()
+	for _, role := range []core.Role{core.RoleOrigin, core.RoleWorker, core.RoleRouter} {
+		for index, node := range f.listNodes(role) {
+			t.Logf("upgrading %s", node)
+			files := f.listWeightFiles(node)
+			balancer.withdrawDuring(node, func() { f.runScript("deploy/update-node fleet " + node) })
+			if role == core.RoleOrigin {
+				require.NotEmpty(t, files)
+				require.Equal(t, files, f.listWeightFiles(node), "weight files of %s", node)
+			}
+			if index == 0 {
+				f.rollOutAndBack()
+			}
+		}
+	}
+	f.requireUpgraded()
+	f.rollOutAndBack()
+	f.runScript("gulmora rollout undo --to v1\ngulmora key create new > new.secret")
+	for _, apiKey := range []string{readFile(t, f.getPath("new.secret")), readFile(t, f.getPath("web.secret")), f.loadCluster().APIKey} {
+		f.waitUntilServing("west-router-2", apiKey)
+	}
+	require.Contains(t, f.runWithRelease("gulmora status"), "Version:  v1")
+	checkTraffic()
 }
 
 // upgradeControlNodes lets the first upgraded node lead a majority that is not upgraded.
@@ -180,7 +190,8 @@ func (f *upgradedFleet) upgradeControlNodes() {
 	controls := f.listNodes(core.RoleControl)
 	slices.Sort(controls)
 	// The first voter in name order wins the election after a leader's failure.
-	leader := f.getStatus().Leader
+	before := f.getStatus()
+	leader := before.Leader
 	controls = append(slices.DeleteFunc(controls, func(name string) bool { return name == leader }), leader)
 	f.runScript("deploy/update-node fleet " + controls[0])
 	for attempt := 0; leader != controls[0]; attempt++ {
@@ -194,7 +205,7 @@ func (f *upgradedFleet) upgradeControlNodes() {
 		ssh %[2]s sudo systemctl enable --now gulmora@control
 		gulmora node wait %[2]s`, strings.Join(controls, " "), controls[1]))
 	f.rollOutAndBack()
-	require.Equal(f.t, core.ClusterVersion3, f.getStatus().ClusterVersion)
+	require.Equal(f.t, before.ClusterVersion, f.getStatus().ClusterVersion)
 	for _, node := range controls[1:] {
 		f.runScript(fmt.Sprintf("gulmora node wait %s\ndeploy/update-node fleet %s", strings.Join(controls, " "), node))
 	}

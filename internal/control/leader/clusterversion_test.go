@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -8,7 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -76,4 +79,52 @@ func TestRouterBelowTheOldestClusterVersionGetsNoLease(t *testing.T) {
 	f.runFor(time.Second)
 	require.ErrorContains(t, rejection, "upgrade it")
 	require.Len(t, f.GetState().ListHolders(), siteCount)
+}
+
+// newFleetAtVersion returns a fleet whose second control node keeps the cluster version from rising.
+func newFleetAtVersion(t *testing.T, version uint32) *fleet {
+	f := newFleet(t, true)
+	f.execute(`add_nodes {members {name: "second" role: "control" site: "s1" address: "host:2"}}`)
+	f.setClusterVersion(version)
+	return f
+}
+
+func TestRaiseGivesEveryMemberTheLeadersState(t *testing.T) {
+	f := newFleetAtVersion(t, core.ClusterVersion4)
+	diverged := f.getSnapshot()
+	diverged.DesiredState.Registry.Versions, diverged.Holders = nil, nil
+	encoded, err := proto.Marshal(diverged)
+	require.NoError(t, err)
+	follower := leader.New(leader.Options{Name: "second", Config: leader.DefaultConfig(), Clock: f, Logger: slog.New(slog.DiscardHandler), OnChange: func() {}})
+	require.NoError(t, follower.RestoreSnapshot(consensus.Entry{Data: encoded}))
+
+	// The leader proposes the raise before this command has applied.
+	f.hasQuorum = false
+	f.execute(`drain_node {name: "s0-w0" drained: true}`)
+	f.RecordBinary("second", core.GetBinary())
+	f.runFor(time.Second)
+	for _, entry := range f.uncommitted {
+		require.NoError(t, follower.Apply(entry))
+	}
+	f.hasQuorum = true
+	f.commitEntries()
+	require.Equal(t, core.LatestClusterVersion, f.GetState().GetClusterVersion())
+	require.True(t, controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "s0-w0").GetDrained())
+	encoded, err = follower.EncodeSnapshot()
+	require.NoError(t, err)
+	require.True(t, f.GetState().IsEqualTo(encoded))
+}
+
+func TestLeaderThatLacksAnEpochDoesNotRaiseTheClusterVersion(t *testing.T) {
+	f := newFleetAtVersion(t, core.ClusterVersion4)
+	withoutEpoch, err := f.EncodeSnapshot()
+	require.NoError(t, err)
+	f.execute(`start_rollout {version: "v2"}`)
+	f.runUntilState("active")
+	f.runFor(time.Second)
+	require.NoError(t, f.RestoreSnapshot(consensus.Entry{Position: f.position, Data: withoutEpoch, AppendedAt: f.now.Boot}))
+	f.electLeader()
+	f.beforeStep = func() { f.RecordBinary("second", core.GetBinary()) }
+	f.runFor(10 * time.Second)
+	require.Equal(t, core.ClusterVersion4, f.GetState().GetClusterVersion())
 }

@@ -58,6 +58,11 @@ func (m *machine) setClusterVersion(version uint32) {
 	require.NoError(m.t, err)
 }
 
+func (m *machine) beginRecovery() {
+	m.index += 1000
+	m.BeginRecovery(m.index, &controlv1.Action{Actor: "alice"})
+}
+
 func formatDigest(version string) string {
 	return fmt.Sprintf(`"%.16x"`, sha256.Sum256([]byte(version)))
 }

@@ -1,0 +1,233 @@
+package deployment_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/state/goldenlog"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/consensusv1"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
+	"github.com/gulmora/gulmora/internal/lab/labtest"
+	"github.com/gulmora/gulmora/internal/net/transport"
+)
+
+// controlGroup reaches each control node of a fleet directly.
+type controlGroup struct {
+	*upgradedFleet
+	dialer  *transport.Dialer
+	members []core.Member
+}
+
+func newControlGroup(f *upgradedFleet) *controlGroup {
+	cluster := f.loadCluster()
+	dialer, err := cluster.NewDialer()
+	require.NoError(f.t, err)
+	f.t.Cleanup(dialer.Close)
+	return &controlGroup{upgradedFleet: f, dialer: dialer, members: cluster.MembersWithRole(core.RoleControl)}
+}
+
+func (g *controlGroup) listFollowers() []core.Member {
+	leader := g.getStatus().Leader
+	return slices.DeleteFunc(slices.Clone(g.members), func(member core.Member) bool { return string(member.Name) == leader })
+}
+
+func (g *controlGroup) depose(node string) {
+	for g.getStatus().Leader == node {
+		g.pauseUntilDeposed(node)
+	}
+}
+
+// readState returns member's own state, without the leases, which change all the time.
+func (g *controlGroup) readState(t require.TestingT, member core.Member) *controlv1.Snapshot {
+	encoded, _, err := consensus.Client{Dialer: g.dialer, Controls: []core.Member{member}}.CreateBackup(g.t.Context())
+	require.NoError(t, err)
+	backup := &consensusv1.Backup{}
+	require.NoError(t, proto.Unmarshal(encoded[:len(encoded)-crc32.Size], backup))
+	snapshot, err := goldenlog.Release{ClusterVersion: core.ClusterVersion3}.Normalize(backup.GetApplicationState())
+	require.NoError(t, err)
+	snapshot.Holders = nil
+	return snapshot
+}
+
+// waitForEqualStates returns the state once all members have it.
+func (g *controlGroup) waitForEqualStates(description string) (common *controlv1.Snapshot) {
+	require.EventuallyWithT(g.t, func(collect *assert.CollectT) {
+		common = g.readState(collect, g.members[0])
+		for _, member := range g.members[1:] {
+			require.Equal(collect, prototext.Format(common), prototext.Format(g.readState(collect, member)), "%s after %s", member.Name, description)
+		}
+	}, labtest.Timeout, 20*time.Millisecond)
+	return common
+}
+
+// executeThrough sends a command to member alone, which forwards it.
+func (g *controlGroup) executeThrough(member core.Member, text string) error {
+	command := &controlv1.Command{}
+	require.NoError(g.t, prototext.Unmarshal(fmt.Appendf(nil, "idempotency_key: %q %s", rand.Text(), text), command))
+	_, err := controlv1connect.NewOperatorServiceClient(g.dialer.HTTPClient(member)).Execute(g.t.Context(), connect.NewRequest(&controlv1.ExecuteRequest{Command: command}))
+	return err
+}
+
+// updateNodes gives members the release in releaseDirectory, or the working tree if that is empty.
+func (g *controlGroup) updateNodes(releaseDirectory string, members ...core.Member) {
+	prefix := "deploy=deploy\n"
+	if releaseDirectory != "" {
+		prefix = fmt.Sprintf("deploy=%s/deploy PATH=%[1]s/bin:$PATH\n", releaseDirectory)
+	}
+	g.runScript(prefix + "gulmora init fleet/provisioned.yaml --dir fleet")
+	for _, member := range members {
+		g.runScript(fmt.Sprintf(`%s"$deploy/update-node" fleet %s`, prefix, member.Name))
+	}
+}
+
+func (g *controlGroup) waitForClusterVersion(version uint32) {
+	require.EventuallyWithT(g.t, func(collect *assert.CollectT) {
+		require.Equal(collect, version, g.readState(collect, g.members[0]).GetStateMachineVersion())
+	}, labtest.Timeout, 100*time.Millisecond)
+}
+
+// operatorCommand is a shell command, and the lowest cluster version at which it succeeds.
+type operatorCommand struct {
+	script         string
+	clusterVersion uint32
+}
+
+const neverSucceeds = 1000
+
+// listOperatorCommands uses names that end in suffix, and leaves the fleet as it found it.
+func listOperatorCommands(suffix string) (commands []operatorCommand) {
+	for _, command := range []operatorCommand{
+		{"model generate vN --size 1MB --seed 1N && gulmora model push vN --name vN", 3},
+		{"rollout start vN --canary 10% --bake 1h --stage-only", 4},
+		{"rollout start vN --canary 0 --bake 0 --stage-only --max-delay 1s --force", 3},
+		{"rollout pause", 4},
+		{"rollout resume", 4},
+		{"rollout promote", 3},
+		{"rollout abort", neverSucceeds},
+		{"rollout undo --reason errors", 3},
+		{"rollout start v1 --stage-only", 3},
+		{"rollout abort", 3},
+		{"model remove v2", neverSucceeds},
+		{"model generate unusedN --size 1MB --seed 2N && gulmora model push unusedN --name unusedN", 3},
+		{"model remove unusedN", 3},
+		{"key create lowN --priority low", 4},
+		{"key create limitedN --max-streams 5", 4},
+		{"key create plainN", 3},
+		{"key revoke plainN", 3},
+		{"key revoke absent", neverSucceeds},
+		{"certificate operator bobN bobN", 3},
+		{"certificate revoke bobN", 3},
+		{"node token --site east", 3},
+		{"node add south-workerN --role worker --site south --address south-workerN.example.com:7400 --slots 1", 3},
+		{"node add south-spareN --role worker --site south --address south-spareN.example.com:7400 --slots 1", 3},
+		{"node drain south-workerN south-spareN", 3},
+		{"node undrain south-workerN", 3},
+		{"node remove south-spareN", 3},
+		{"site remove south", neverSucceeds},
+		{"site drain south", 3},
+		{"site undrain south", 3},
+		{"site drain south", 3},
+		{"site remove south", 3},
+	} {
+		commands = append(commands, operatorCommand{"gulmora " + strings.ReplaceAll(command.script, "N", suffix), command.clusterVersion})
+	}
+	return commands
+}
+
+// runEveryCommand requires that each member's audit log grows exactly when a command succeeds.
+func (g *controlGroup) runEveryCommand(clusterVersion uint32, suffix string) {
+	before := g.waitForEqualStates("the update")
+	for _, command := range listOperatorCommands(suffix) {
+		output := g.runScript("if " + command.script + "; then echo SUCCEEDED; fi")
+		isConfirmed := strings.Contains(output, "SUCCEEDED")
+		require.Equal(g.t, command.clusterVersion <= clusterVersion, isConfirmed, "%s\n%s", command.script, output)
+		after := g.waitForEqualStates(command.script)
+		require.Equal(g.t, isConfirmed, len(after.GetChanges()) > len(before.GetChanges()), command.script)
+		before = after
+	}
+}
+
+func TestEveryCommandHasOneResultInAMixedGroup(t *testing.T) {
+	t.Parallel()
+	for commit, clusterVersion := range map[string]uint32{version3Commit: core.ClusterVersion3, version4Commit: core.ClusterVersion4} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			g := newControlGroup(installRelease(t, buildRelease(t, commit), 2))
+			earlierLeader, followers := g.getStatus().Leader, g.listFollowers()
+			g.updateNodes("", followers...)
+			for attempt, leader := 0, g.getStatus().Leader; leader != earlierLeader; attempt++ {
+				require.Less(t, attempt, 10, "elections that %s did not win", earlierLeader)
+				leader = g.pauseUntilDeposed(leader)
+			}
+			if clusterVersion < core.ClusterVersion4 {
+				require.ErrorContains(t, g.executeThrough(followers[0], `create_key {name: "low" sha256: "0123456789abcdef0123456789abcdef" priority: -1}`), "requires cluster version 4")
+			}
+			g.runEveryCommand(clusterVersion, "10")
+
+			g.depose(earlierLeader)
+			g.runEveryCommand(clusterVersion, "20")
+
+			before := g.waitForEqualStates("the commands")
+			g.updateNodes("", g.members...)
+			g.waitForClusterVersion(core.LatestClusterVersion)
+			after := g.waitForEqualStates("the replay")
+			require.Equal(t, prototext.Format(before.GetDesiredState().GetRegistry()), prototext.Format(after.GetDesiredState().GetRegistry()))
+			require.Equal(t, before.GetDesiredState().GetEpoch(), after.GetDesiredState().GetEpoch())
+			g.waitUntilServing("west-router-2", g.loadCluster().APIKey)
+		})
+	}
+}
+
+// The log has entries of 23dfd9f and d2754fa, and one member's snapshot has them as 141606f misapplies them.
+func TestRefusedCommandsStayRefusedThroughEveryRelease(t *testing.T) {
+	t.Parallel()
+	version3, version4 := buildRelease(t, version3Commit), buildRelease(t, version4Commit)
+	g := newControlGroup(installRelease(t, buildRelease(t, version2Commit), 2))
+	requireRefusal := func(member core.Member, command string) {
+		require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(g.executeThrough(member, command)), command)
+	}
+	earlierLeader, followers := g.getStatus().Leader, g.listFollowers()
+	g.updateNodes(version3, followers...)
+	requireRefusal(followers[0], `remove_nodes {names: "west-origin"}`)
+	g.depose(earlierLeader)
+	requireRefusal(followers[0], `revoke_credential {name: "alice"}`)
+	g.updateNodes(version3, g.members...)
+	g.waitForClusterVersion(core.ClusterVersion3)
+	g.updateNodes(version3, g.loadCluster().MembersWithRole(core.RoleRouter)...)
+
+	followers = g.listFollowers()
+	misapplying, upgraded := followers[0], followers[1]
+	g.updateNodes(version4, misapplying)
+	g.runScript(fmt.Sprintf(`sed -i -E 's/^( +)lease_ttl:.*/&\n\1raft: {snapshot_entry_count: 16}/' machines/%s/etc/gulmora/control/config.yaml
+		ssh %[1]s sudo systemctl restart gulmora@control
+		gulmora node wait %[1]s`, misapplying.Name))
+	g.updateNodes("", upgraded)
+	g.runScript("gulmora rollout start v1 --stage-only")
+	requireRefusal(misapplying, "pause_rollout {}")
+	g.runScript("gulmora rollout promote")
+	require.NotNil(t, g.readState(t, misapplying).GetDesiredState().GetRegistry().GetAccess(), "141606f has applied the refused commands")
+
+	// The raise follows the last update, so that member does not lead it.
+	g.updateNodes("", append(slices.DeleteFunc(slices.Clone(g.members), func(member core.Member) bool { return member == misapplying || member == upgraded }), misapplying)...)
+	g.waitForClusterVersion(core.LatestClusterVersion)
+	desired := g.waitForEqualStates("the raise").GetDesiredState()
+	require.EqualValues(t, 3, desired.GetEpoch())
+	require.Nil(t, desired.GetRegistry().GetAccess())
+	require.NotNil(t, controlapi.FindMember(desired.GetRegistry(), "west-origin"))
+	g.waitUntilServing("west-router-2", readFile(t, g.getPath("web.secret")))
+}
