@@ -151,7 +151,8 @@ func newCertificateRevokeCommand() *cobra.Command {
 			}
 			name := arguments[0]
 			isUnlisted := controlapi.FindCredential(access, name) == nil
-			if isUnlisted {
+			// The credential that `init` issues has no record, and a node may have its name.
+			if isUnlisted && name != string(core.RoleOperator) {
 				if err := checkNotNode(command.Context(), control, name); err != nil {
 					return err
 				}

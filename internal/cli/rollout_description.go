@@ -19,6 +19,8 @@ func describeRollout(rollout *controlv1.Rollout) string {
 		return description + fmt.Sprintf("was paused by %s. Run `gulmora rollout resume` to continue it.", rollout.Paused.Actor)
 	case rollout.Staged:
 		return description + "is staged. Run `gulmora rollout promote` to commit it."
+	case rollout.Reason == controlapi.ResumedReason:
+		description += fmt.Sprintf("was epoch %d", rollout.Epoch)
 	case isRolledBack(rollout):
 		description += fmt.Sprintf("(epoch %d) was rolled back", rollout.Epoch)
 	case rollout.Epoch > 0:
@@ -33,7 +35,7 @@ func describeRollout(rollout *controlv1.Rollout) string {
 }
 
 func isRolledBack(rollout *controlv1.Rollout) bool {
-	return rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_ABORTED && rollout.GetEpoch() != 0
+	return rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_ABORTED && rollout.GetEpoch() != 0 && rollout.GetReason() != controlapi.ResumedReason
 }
 
 func isPaused(rollout *controlv1.Rollout) bool {

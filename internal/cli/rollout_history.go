@@ -65,11 +65,26 @@ func printHistory(output io.Writer, rollouts []*controlv1.Rollout, shares []*con
 		if shareIndex >= 0 && !isCurrent {
 			fmt.Fprintf(output, "  %-10s %s\n", "serves", describeShare(shares[shareIndex]))
 		}
+		printRecoveredCohorts(output, rollout, shares)
 		if reason := rollout.GetOptions().GetReason(); reason != "" {
 			fmt.Fprintf(output, "  %-10s %q\n", "reason", reason)
 		}
 		printHistoryDetails(output, rollout)
 		printBakeEvidence(output, rollout.BakeEvidence)
+	}
+}
+
+// printRecoveredCohorts shows the epoch that a recovery gave the lagging cohorts, which has no rollout of its own.
+func printRecoveredCohorts(output io.Writer, rollout *controlv1.Rollout, shares []*controlv1.VersionShare) {
+	if !controlapi.IsRecovery(rollout) || len(rollout.Waves) == 0 {
+		return
+	}
+	for _, lagging := range rollout.Waves[0].Lagging {
+		description := fmt.Sprintf("the other clients kept %s, as epoch %d", lagging.Version, lagging.Epoch)
+		if index := slices.IndexFunc(shares, func(share *controlv1.VersionShare) bool { return share.Epoch == lagging.Epoch }); index >= 0 {
+			description += ", which serves " + describeShare(shares[index])
+		}
+		fmt.Fprintf(output, "  %-10s %s\n", "recovered", description)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -77,5 +78,17 @@ func TestStatusAndHistoryShowWhoStillHasARolledBackVersion(t *testing.T) {
   serves     34% of the traffic, 25% of the client IDs
 The rollback to v1 is committed as epoch 3.
   serves     66% of the traffic, 75% of the client IDs and all requests without one
+`, output.String())
+}
+
+func TestHistoryShowsBothEpochsOfARecoveryBetweenWaves(t *testing.T) {
+	var output strings.Builder
+	printHistory(&output, []*controlv1.Rollout{
+		parseRollout(t, `kind: ROLLOUT_KIND_ROLLOUT state: ROLLOUT_STATE_ABORTED version: "v2" epoch: 2 reason: "`+controlapi.ResumedReason+`"`),
+		parseRollout(t, `kind: ROLLOUT_KIND_ROLLOUT state: ROLLOUT_STATE_COMMITTED version: "v2" epoch: 5 recovered: true waves {lagging {epoch: 4 version: "v1"}}`),
+	}, []*controlv1.VersionShare{{Version: "v1", Epoch: 4, ClientIdShare: 0.75}})
+	require.Equal(t, `The rollout to v2 was epoch 2: it continues after an override or a restore
+The rollout to v2 is committed as epoch 5.
+  recovered  the other clients kept v1, as epoch 4, which serves 75% of the client IDs
 `, output.String())
 }

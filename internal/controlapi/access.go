@@ -36,9 +36,25 @@ func PutCredential(access *controlv1.Access, credential *controlv1.Credential) {
 	}
 }
 
-// MergeRevocations returns a copy of access in which every revocation of other applies too.
-// If access has no key set, the copy has that of other.
+// MergeRevocations returns a copy of access in which every revocation of other applies too. Either may be
+// the newer one. Above MaxKeyCount, it drops the oldest revoked keys. If access has no key set, the copy has that of other.
 func MergeRevocations(access, other *controlv1.Access) *controlv1.Access {
+	own, missing := access.GetApiKeys().GetRevokedSha256(), SubtractRevocations(other, access).GetApiKeys().GetRevokedSha256()
+	// Two full lists with no common digest have no known order, unless other revokes a key that access still has.
+	isValid := indexValidDigests(access)
+	if len(missing) >= MaxKeyCount && len(own) >= MaxKeyCount && !slices.ContainsFunc(missing, func(digest []byte) bool { return isValid[string(digest)] }) {
+		return MergeRevocationsAsOldest(access, other)
+	}
+	return mergeInOrder(access, other, slices.Concat(own, missing))
+}
+
+// MergeRevocationsAsOldest is MergeRevocations if the revoked keys of other are older than all those of access.
+func MergeRevocationsAsOldest(access, other *controlv1.Access) *controlv1.Access {
+	return mergeInOrder(access, other, slices.Concat(SubtractRevocations(other, access).GetApiKeys().GetRevokedSha256(), access.GetApiKeys().GetRevokedSha256()))
+}
+
+// mergeInOrder takes the revoked digests of both, oldest first.
+func mergeInOrder(access, other *controlv1.Access, revoked [][]byte) *controlv1.Access {
 	merged := &controlv1.Access{Credentials: slices.Clone(access.GetCredentials())}
 	for _, credential := range other.GetCredentials() {
 		if credential.GetGeneration() > FindCredential(merged, credential.GetName()).GetGeneration() {
@@ -49,7 +65,6 @@ func MergeRevocations(access, other *controlv1.Access) *controlv1.Access {
 	if keySet == nil {
 		return merged
 	}
-	revoked := slices.Concat(SubtractRevocations(other, access).GetApiKeys().GetRevokedSha256(), access.GetApiKeys().GetRevokedSha256())
 	merged.ApiKeys = &controlv1.ApiKeySet{RevokedSha256: revoked, RevokedNames: slices.Clone(access.GetApiKeys().GetRevokedNames())}
 	AddKeys(merged.ApiKeys, keySet.GetKeys())
 	merged.ApiKeys.RevokedSha256 = revoked[max(len(revoked)-MaxKeyCount, 0):]
@@ -61,7 +76,7 @@ func ExtractRevocations(access *controlv1.Access) *controlv1.Access {
 	return SubtractRevocations(access, nil)
 }
 
-// SubtractRevocations is ExtractRevocations for those that other lacks.
+// SubtractRevocations is ExtractRevocations for those that other lacks. It omits the keys that other has dropped as its oldest.
 func SubtractRevocations(access, other *controlv1.Access) *controlv1.Access {
 	missing := &controlv1.Access{}
 	for _, credential := range access.GetCredentials() {
@@ -70,7 +85,17 @@ func SubtractRevocations(access, other *controlv1.Access) *controlv1.Access {
 		}
 	}
 	isKnown := indexDigests(other.GetApiKeys().GetRevokedSha256())
-	digests := slices.DeleteFunc(slices.Clone(access.GetApiKeys().GetRevokedSha256()), func(digest []byte) bool { return isKnown[string(digest)] })
+	revoked, droppedCount := access.GetApiKeys().GetRevokedSha256(), 0
+	var isValid map[string]bool
+	if len(isKnown) >= MaxKeyCount {
+		droppedCount, isValid = slices.IndexFunc(revoked, func(digest []byte) bool { return isKnown[string(digest)] }), indexValidDigests(other)
+	}
+	var digests [][]byte
+	for index, digest := range revoked {
+		if !isKnown[string(digest)] && (index >= droppedCount || isValid[string(digest)]) {
+			digests = append(digests, digest)
+		}
+	}
 	if len(digests) > 0 {
 		missing.ApiKeys = &controlv1.ApiKeySet{RevokedSha256: digests}
 	}
@@ -97,6 +122,14 @@ func AddKeys(keySet *controlv1.ApiKeySet, keys []*controlv1.ApiKey) (conflicts [
 		}
 	}
 	return conflicts
+}
+
+func indexValidDigests(access *controlv1.Access) map[string]bool {
+	set := make(map[string]bool, len(access.GetApiKeys().GetKeys()))
+	for _, key := range access.GetApiKeys().GetKeys() {
+		set[string(key.GetSha256())] = true
+	}
+	return set
 }
 
 func indexDigests(digests [][]byte) map[string]bool {

@@ -59,6 +59,9 @@ func ListAdmissionPeriods(rollouts []*controlv1.Rollout, cohort core.Cohort) []A
 	return periods
 }
 
+// ResumedReason is the reason of a rollout that continues under another ID. The state machine stores it.
+const ResumedReason = "it continues after an override or a restore"
+
 // IsRecovery reports whether an override or a restore committed rollout.
 func IsRecovery(rollout *controlv1.Rollout) bool {
 	return rollout.GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY || rollout.GetRecovered()

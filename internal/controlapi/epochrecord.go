@@ -53,6 +53,7 @@ func newServingState(desired *controlv1.DesiredState, node core.NodeName) *contr
 		AssignedVersion:   FindAssignment(desired, node).GetName(),
 		RevocationsHash:   hashRevocations(desired.GetRegistry().GetAccess()),
 	}
+	serving.WithdrawnDigestPrefixes = desired.GetWithdrawnDigestPrefixes()
 	serving.IsPreviousRolledBack = slices.ContainsFunc(desired.GetRolledBackDigests(), func(digest []byte) bool {
 		return bytes.Equal(digest, desired.GetPrevious().GetDigest())
 	})
@@ -91,7 +92,8 @@ func AdvanceRecordedRegistry(record *controlv1.EpochRecord, desired *controlv1.D
 		}
 		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(ListRecordHolders(registry))}
 		for _, member := range record.Registry.Members {
-			member.KeySha256 = FindMember(registry, member.GetName()).GetKeySha256()
+			registered := FindMember(registry, member.GetName())
+			member.KeySha256, member.Ephemeral, member.MinSlots, member.Drained = registered.GetKeySha256(), registered.GetEphemeral(), registered.GetMinSlots(), registered.GetDrained()
 		}
 	}
 	return record

@@ -21,6 +21,8 @@ type Requirement struct {
 func GetRequirement(command *controlv1.Command) Requirement {
 	options, register := command.GetStartRollout().GetOptions(), command.GetRegisterNode()
 	switch {
+	case command.GetAddNodes().GetAreRecorded():
+		return Requirement{ClusterVersion: core.ClusterVersion5, Feature: "the restore of recorded workers"}
 	case command.GetPauseRollout() != nil || command.GetResumeRollout() != nil:
 		return Requirement{ClusterVersion: core.ClusterVersion4, Feature: "a pause"}
 	case register.GetLeave() || register.GetReplaced() != nil || register.GetMember().GetEphemeral():

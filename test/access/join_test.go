@@ -165,3 +165,12 @@ func TestJoinedWorkerRenewsItsCertificateUntilItIsRemoved(t *testing.T) {
 	_, err = worker.Register(t.Context(), member, nil)
 	require.ErrorContains(t, err, "belongs to another machine")
 }
+
+func TestWorkerNamedOperatorDoesNotBlockThatCredentialsRevocation(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	admin := f.issueCredential("alice", "admin")
+	f.run("join --no-start --token-file %s --name operator --address %s --dir %s", f.createToken("1h").path, nodetest.ReserveAddresses(t, 1)[0], t.TempDir())
+	f.run("certificate revoke operator --cluster %s", admin)
+	f.requireFailure("is revoked", "key create web")
+}

@@ -137,6 +137,9 @@ func (s step) advanceRecovery() {
 
 // newFinishRecovery omits the serving state if some record without one has a later epoch.
 func (l *leader) newFinishRecovery(record *controlv1.EpochRecord) *controlv1.FinishRecovery {
+	if l.state.IsOnDiscardedBranch(record.GetServing(), l.records.merged.GetServing()) {
+		record = l.records.merged // The override applied entries that never committed.
+	}
 	finish, serving := &controlv1.FinishRecovery{RecoveryIndex: l.state.GetRecoveryIndex()}, record.GetServing()
 	isComplete := serving != nil && max(l.records.servingEpoch, serving.GetPosition().GetEpoch()) >= record.GetEpoch()
 	if isComplete && l.state.GetClusterVersion() >= core.ClusterVersion4 {
@@ -159,17 +162,14 @@ func (s step) proposeRecord(record *controlv1.EpochRecord) {
 	}
 }
 
-// proposeRecordedMembers registers the routers and workers that only the lost log
-// had, so that recovery waits for them too. The idempotency key keeps a later
+// proposeRecordedMembers registers the routers and workers that only the lost log had
+// or had replaced, so that recovery waits for them too. The idempotency key keeps a later
 // leader from adding those that the operator has removed since.
 func (s step) proposeRecordedMembers() {
-	members := slices.DeleteFunc(slices.Clone(s.records.registry.GetMembers()), func(member *controlv1.Member) bool {
-		return controlapi.FindMember(s.getRegistry(), member.GetName()) != nil
-	})
-	if len(members) > 0 {
+	if restore := s.state.NewMemberRestore(s.records.registry); restore != nil {
 		command := &controlv1.Command{
 			IdempotencyKey: fmt.Sprintf("recovery-%d-registry-%d", s.state.GetRecoveryIndex(), s.records.registryIndex),
-			Operation:      &controlv1.Command_AddNodes{AddNodes: &controlv1.AddNodes{Members: members}},
+			Operation:      &controlv1.Command_AddNodes{AddNodes: restore},
 		}
 		if isAppended := s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_Command{Command: command}}}); !isAppended {
 			return

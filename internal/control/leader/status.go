@@ -28,6 +28,9 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		return nil, fmt.Errorf("rollout %d is newer than the history of %s", request.GetRolloutId(), c.options.Name)
 	}
 	rollout := c.state.FindRollout(cmp.Or(request.GetRolloutId(), cmp.Or(c.state.GetStagingRollout(), c.state.GetUnfinishedRollout(), c.state.GetLatestRollout()).GetId()))
+	if request.GetRolloutId() != 0 {
+		rollout = c.state.FindLatestResumption(request.GetRolloutId())
+	}
 	if rollout == nil && request.GetRolloutId() != 0 {
 		return nil, RejectionError{fmt.Errorf("rollout %d is not in the history", request.GetRolloutId())}
 	}

@@ -158,14 +158,31 @@ func (s *State) MergeReportedAccess(reported *controlv1.Access) *controlv1.Acces
 	if reported == nil || !acceptsKeys && !s.wasOverridden() || validateKeys(reported.GetApiKeys().GetKeys()) != nil {
 		return nil
 	}
-	merged := controlapi.MergeRevocations(s.GetAccess(), reported)
+	isVersion5, mergeRevocations := s.GetClusterVersion() >= core.ClusterVersion5, controlapi.MergeRevocationsAsOldest
+	if isVersion5 {
+		mergeRevocations = controlapi.MergeRevocations
+	}
+	merged := mergeRevocations(s.GetAccess(), reported)
 	if acceptsKeys {
 		controlapi.AddKeys(merged.GetApiKeys(), reported.GetApiKeys().GetKeys())
+	}
+	if acceptsKeys && isVersion5 {
+		addIssuedCredentials(merged, reported)
 	}
 	if proto.Equal(merged, cmp.Or(s.GetAccess(), &controlv1.Access{})) {
 		return nil
 	}
 	return merged
+}
+
+// addIssuedCredentials adds the certificates that were issued after the last revocation that access has for their name.
+func addIssuedCredentials(access, reported *controlv1.Access) {
+	for _, credential := range reported.GetCredentials() {
+		known := controlapi.FindCredential(access, credential.GetName())
+		if known.GetRole() == "" && credential.GetRole() != "" && known.GetGeneration() == credential.GetGeneration() {
+			controlapi.PutCredential(access, credential)
+		}
+	}
 }
 
 func (s *State) mayLackKeys(reported *controlv1.Access) bool {

@@ -135,3 +135,50 @@ func TestKeyWithAPriorityNeedsEveryRouterToSupportIt(t *testing.T) {
 	create.GetCommand().GetCreateKey().Priority = 2
 	require.ErrorContains(t, m.CheckCommand(create.GetCommand()), "expected low, normal or high")
 }
+
+func listDigests(first, count int) (digests [][]byte) {
+	for number := range count {
+		digests = append(digests, fmt.Appendf(nil, "%032d", first+number))
+	}
+	return digests
+}
+
+func TestRestoreOfAFullListKeepsTheNewestRevocations(t *testing.T) {
+	m := newMachine(t)
+	newAccess := func(first int) *controlv1.Access {
+		return &controlv1.Access{ApiKeys: &controlv1.ApiKeySet{RevokedSha256: listDigests(first, controlapi.MaxKeyCount)}}
+	}
+	restore := func(reported *controlv1.Access) error {
+		command := &controlv1.Command{IdempotencyKey: fmt.Sprint(m.index), Operation: &controlv1.Command_RestoreAccess{RestoreAccess: reported}}
+		return m.applyEntry(&controlv1.Entry{Operation: &controlv1.Entry_Command{Command: command}})
+	}
+	m.beginRecovery()
+	backup, stale, newest := newAccess(5), newAccess(0), newAccess(7)
+	require.NoError(t, restore(backup))
+	require.NoError(t, restore(controlapi.SubtractRevocations(newest, backup)))
+	require.Error(t, restore(stale))
+	require.Error(t, restore(controlapi.SubtractRevocations(stale, newest)))
+	expected := newest.GetApiKeys().GetRevokedSha256()
+	require.Equal(t, expected, m.GetAccess().GetApiKeys().GetRevokedSha256())
+
+	// Nodes merge each registry with their own list.
+	for _, older := range []*controlv1.Access{backup, stale} {
+		require.Equal(t, expected, controlapi.MergeRevocations(older, newest).GetApiKeys().GetRevokedSha256())
+		require.Equal(t, expected, controlapi.MergeRevocations(newest, older).GetApiKeys().GetRevokedSha256())
+	}
+	disjoint := newAccess(2 * controlapi.MaxKeyCount)
+	require.Equal(t, disjoint.GetApiKeys().GetRevokedSha256(), controlapi.MergeRevocations(disjoint, stale).GetApiKeys().GetRevokedSha256())
+	stale.ApiKeys.Keys = []*controlv1.ApiKey{{Name: "leaked", Sha256: disjoint.GetApiKeys().GetRevokedSha256()[0]}}
+	require.Equal(t, disjoint.GetApiKeys().GetRevokedSha256(), controlapi.MergeRevocations(stale, disjoint).GetApiKeys().GetRevokedSha256())
+}
+
+func TestRecoveryListsCredentialsThatWereIssuedAfterTheBackup(t *testing.T) {
+	m := newMachine(t)
+	m.beginRecovery()
+	require.NoError(t, m.execute(`restore_access {credentials {name: "bob" generation: 99} credentials {name: "dave" generation: 99}}`))
+	require.NoError(t, m.execute(`restore_access {credentials {name: "bob" role: "operator" generation: 99}
+		credentials {name: "carol" role: "viewer"} credentials {name: "dave" role: "operator" generation: 98}}`))
+	for name, expected := range map[string]string{"bob": "operator", "carol": "viewer", "dave": ""} {
+		require.Equal(t, expected, controlapi.FindCredential(m.GetAccess(), name).GetRole(), name)
+	}
+}

@@ -51,6 +51,9 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 	// Recovery can need these commands, to exclude routers that will not return and to restore revocations.
 	switch operation := command.GetOperation().(type) {
 	case *controlv1.Command_AddNodes:
+		if operation.AddNodes.GetAreRecorded() && t.GetClusterVersion() >= core.ClusterVersion5 {
+			return nil, t.restoreMembers(operation.AddNodes.GetMembers())
+		}
 		return nil, t.addNodes(operation.AddNodes.GetMembers())
 	case *controlv1.Command_RemoveNode:
 		return nil, t.removeNodes(operation.RemoveNode.GetName())

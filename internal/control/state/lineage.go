@@ -29,10 +29,15 @@ func (t transition) extendLineage() {
 	}
 }
 
-// restartLineage makes the state continue every history that precedes recoveryIndex.
-func (t transition) restartLineage(recoveryIndex uint64) {
-	if t.GetClusterVersion() >= core.ClusterVersion4 {
-		t.desired.Lineage = &controlv1.Lineage{GroupId: t.desired.GetLineage().GetGroupId(), RecoveryIndex: recoveryIndex}
-		t.stampDesiredState()
+// restartLineage makes the state continue every history that precedes the recovery. A group that was founded again takes back the fleet's ID.
+func (t transition) restartLineage(finish *controlv1.FinishRecovery) {
+	if t.GetClusterVersion() < core.ClusterVersion4 {
+		return
 	}
+	groupID := t.desired.GetLineage().GetGroupId()
+	if t.GetClusterVersion() >= core.ClusterVersion5 {
+		groupID = cmp.Or(finish.GetServing().GetPosition().GetGroupId(), groupID)
+	}
+	t.desired.Lineage = &controlv1.Lineage{GroupId: groupID, RecoveryIndex: finish.GetRecoveryIndex()}
+	t.stampDesiredState()
 }

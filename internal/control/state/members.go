@@ -132,14 +132,23 @@ func insertMember(registry *controlv1.Registry, message *controlv1.Member) error
 	return nil
 }
 
+// removeNodes also accepts the names of ephemeral workers that have left, and keeps them from returning.
 func (t transition) removeNodes(names ...string) error {
+	err := t.deleteMembers(names...)
+	if err == nil {
+		t.forgetDepartedWorkers(names...)
+	}
+	return err
+}
+
+func (t transition) deleteMembers(names ...string) error {
 	return t.editRegistry(func(registry *controlv1.Registry) error {
 		for _, name := range names {
-			index, found := controlapi.SearchMembers(registry, name)
-			if !found {
+			if index, found := controlapi.SearchMembers(registry, name); found {
+				registry.Members = slices.Delete(registry.Members, index, index+1)
+			} else if !slices.Contains(t.ListDepartedWorkers(), name) {
 				return newUnknownNodeError(name)
 			}
-			registry.Members = slices.Delete(registry.Members, index, index+1)
 		}
 		undrainEmptySites(registry)
 		return nil
@@ -188,11 +197,15 @@ func (t transition) removeSite(name string) error {
 	if !site.IsDrained {
 		return fmt.Errorf("%s is not drained: run `gulmora site drain %[1]s` first", name)
 	}
-	return t.editRegistry(func(registry *controlv1.Registry) error {
+	err = t.editRegistry(func(registry *controlv1.Registry) error {
 		registry.Members = slices.DeleteFunc(registry.Members, func(member *controlv1.Member) bool { return member.GetSite() == name })
 		undrainEmptySites(registry)
 		return nil
 	})
+	if err == nil {
+		t.forgetDepartedWorkers()
+	}
+	return err
 }
 
 // undrainEmptySites keeps a later site of the same name from starting drained.

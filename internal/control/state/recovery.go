@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -137,7 +136,7 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 		t.desired.ClientIdsOnAnyKey = !t.GetRecovery().GetHasOutdatedRouter()
 	}
 	t.snapshot.Recovery, t.snapshot.HighestEpoch = nil, record.GetHighestEpoch()
-	t.restartLineage(finish.GetRecoveryIndex())
+	t.restartLineage(finish)
 	if finish.GetServing() != nil {
 		return t.restoreServingState(finish)
 	}
@@ -163,8 +162,12 @@ func (t transition) restoreVersion(record *controlv1.EpochRecord, recoveryIndex 
 	interrupted := t.GetLatestRollout()
 	rollout := t.appendRollout(version.GetName())
 	rollout.Kind = controlv1.RolloutKind_ROLLOUT_KIND_RECOVERY
-	if unfinished := t.GetUnfinishedRollout(); t.awaitsVerdict(unfinished) {
+	unfinished := t.GetUnfinishedRollout()
+	if t.awaitsVerdict(unfinished) {
 		rollout.Options = &controlv1.RolloutOptions{Bake: unfinished.GetOptions().GetBake()}
+	}
+	if unfinished.GetVersion() == version.GetName() {
+		t.linkResumedRollout(rollout, unfinished, unfinished)
 	}
 	if controlapi.AreCohortsSplit(t.desired) {
 		t.resumeWaves(controlapi.GetLaggingCohorts(t.desired))
@@ -183,6 +186,5 @@ func (t transition) resumeRollback(interrupted *controlv1.Rollout, recoveryIndex
 	}
 	// This entry starts two rollouts, whose IDs must differ.
 	t.GetUnfinishedRollout().Id = recoveryIndex
-	_, err := t.stageVersion(interrupted.GetKind(), interrupted.GetVersion(), proto.CloneOf(interrupted.GetOptions()))
-	return err
+	return t.stageRollbackAgain(interrupted)
 }

@@ -33,6 +33,9 @@ func (s *State) CheckRegistration(register *controlv1.RegisterNode) (isCurrent b
 	case register.GetJoin():
 		// A join does not prove possession of the private key, so it changes no entry.
 		err = newConflictError(controlapi.DecodeMember(existing))
+	case member.GetSlots() < existing.GetMinSlots() && s.GetClusterVersion() >= core.ClusterVersion5:
+		err = fmt.Errorf("worker %s replaced one with %d slots, and has only %d: set slots to %[2]d or more, or run `gulmora node remove %[1]s` and join again",
+			member.GetName(), existing.GetMinSlots(), member.GetSlots())
 	}
 	if err == nil && member.GetEphemeral() {
 		err = s.RequireClusterVersion(core.ClusterVersion4, "an ephemeral worker")
@@ -49,7 +52,7 @@ func NewNameError(existing *controlv1.Member) error {
 func (s *State) checkNewMember(register *controlv1.RegisterNode) error {
 	member := register.GetMember()
 	switch {
-	case register.GetJoin() || s.hasDeparted(member):
+	case register.GetJoin() || s.mayReturn(member):
 		return s.checkAddressIsFree(member)
 	case slices.Contains(s.snapshot.GetRemovedNodes(), member.GetName()):
 		return fmt.Errorf("node %s was removed: it returns only through `gulmora node add` or a new join", member.GetName())
@@ -83,24 +86,19 @@ func (s *State) checkReplacement(register *controlv1.RegisterNode, existing *con
 	return cmp.Or(s.checkAddressIsFree(member), s.RequireClusterVersion(core.ClusterVersion4, "the replacement of a worker"))
 }
 
-func (s *State) hasDeparted(member *controlv1.Member) bool {
-	return slices.ContainsFunc(s.snapshot.GetDepartedKeys(), matchKey(member))
-}
-
-func matchKey(member *controlv1.Member) func([]byte) bool {
-	return func(key []byte) bool { return bytes.Equal(key, member.GetKeySha256()) }
-}
-
 func (t transition) registerNode(register *controlv1.RegisterNode) error {
 	if isCurrent, err := t.CheckRegistration(register); isCurrent || err != nil {
 		return err
 	}
 	member := register.GetMember()
 	if register.GetLeave() {
-		t.snapshot.DepartedKeys = appendBounded(t.snapshot.GetDepartedKeys(), member.GetKeySha256(), MaxMemberCount)
-		return t.removeNodes(member.GetName())
+		t.recordDeparture(controlapi.FindMember(t.desired.GetRegistry(), member.GetName()))
+		return t.deleteMembers(member.GetName())
 	}
 	member.Ephemeral = member.GetEphemeral() || t.hasDeparted(member) && !register.GetJoin()
+	if departed := t.findDepartedWorker(member); departed != nil {
+		member.Drained = departed.GetDrained()
+	}
 	err := t.editRegistry(func(registry *controlv1.Registry) error {
 		existing := controlapi.FindMember(registry, member.GetName())
 		if existing == nil {
@@ -110,12 +108,16 @@ func (t transition) registerNode(register *controlv1.RegisterNode) error {
 		if register.GetReplaced() != nil {
 			existing.KeySha256, existing.Ephemeral = member.GetKeySha256(), member.GetEphemeral()
 		}
+		// An ephemeral worker may take all of its slots away.
+		if register.GetReplaced() != nil && !existing.GetEphemeral() && t.GetClusterVersion() >= core.ClusterVersion5 {
+			existing.MinSlots = existing.GetSlots()
+		}
 		existing.Site, existing.Address, existing.Slots = member.GetSite(), member.GetAddress(), member.GetSlots()
 		undrainEmptySites(registry)
 		return nil
 	})
 	if err == nil {
-		t.snapshot.DepartedKeys = slices.DeleteFunc(t.snapshot.GetDepartedKeys(), matchKey(member))
+		t.clearDeparture(member)
 	}
 	return err
 }

@@ -79,3 +79,62 @@ func TestMachineChurnNeedsClusterVersion4(t *testing.T) {
 	require.ErrorContains(t, m.registerWorker("spot", fields+" ephemeral: true", "join: true"), "an ephemeral worker")
 	require.ErrorContains(t, m.registerWorker("a-worker", fields, fmt.Sprintf("join: true replaced {%s}", prototext.Format(m.findMember("a-worker")))), "the replacement of a worker")
 }
+
+const spotWorker = `site: "c" slots: 100 key_sha256: "spot"`
+
+func newMachineWithEphemeralWorker(t *testing.T) *machine {
+	m := newServingMachine(t)
+	require.NoError(t, m.registerWorker("spot", spotWorker+" ephemeral: true", "join: true"))
+	return m
+}
+
+func TestEphemeralWorkerKeepsItsDrainAcrossRestarts(t *testing.T) {
+	m := newMachineWithEphemeralWorker(t)
+	for _, isDrained := range []bool{true, true, false} {
+		require.NoError(t, m.execute(`drain_node {name: "spot" drained: %v}`, isDrained))
+		require.NoError(t, m.registerWorker("spot", spotWorker, "leave: true"))
+		require.NoError(t, m.registerWorker("spot", spotWorker, ""))
+		require.Equal(t, isDrained, m.findMember("spot").GetDrained())
+	}
+	require.NoError(t, m.execute(`drain_node {name: "spot" drained: true}`))
+	require.NoError(t, m.registerWorker("spot", spotWorker, "leave: true"))
+	require.NoError(t, m.registerWorker("spot", `site: "c" slots: 100 key_sha256: "other"`, "join: true"))
+	require.False(t, m.findMember("spot").GetDrained(), "another machine has taken the name")
+}
+
+func TestRemovalKeepsAStoppedEphemeralWorkerOut(t *testing.T) {
+	const addRouter = `add_nodes {members {name: "c3" role: "router" site: "c" address: "host:3"}}`
+	for _, commands := range [][]string{
+		{`remove_nodes {names: "spot"}`},
+		{`drain_site {name: "c" drained: true}`, `remove_site {name: "c"}`, addRouter},
+		{`remove_nodes {names: ["c1", "c2", "c-worker"]}`},
+	} {
+		m := newMachineWithEphemeralWorker(t)
+		require.NoError(t, m.registerWorker("spot", spotWorker, "leave: true"))
+		for _, command := range commands {
+			require.NoError(t, m.execute("%s", command))
+		}
+		require.ErrorContains(t, m.registerWorker("spot", spotWorker, ""), "was removed", commands)
+		require.NoError(t, m.registerWorker("spot", spotWorker, "join: true"))
+	}
+}
+
+func TestWorkerThatLeftAtClusterVersion4ReturnsOnlyToItsSite(t *testing.T) {
+	m := newMachineWithEphemeralWorker(t)
+	m.setClusterVersion(core.ClusterVersion4)
+	require.NoError(t, m.registerWorker("spot", spotWorker, "leave: true"))
+	m.raiseToLatestVersion()
+	_, err := m.CheckRegistration(m.parseEntry(`command {register_node {member {name: "spot" role: "worker" address: "new:1" ` + spotWorker + `}}}`).GetCommand().GetRegisterNode())
+	require.NoError(t, err)
+	require.NoError(t, m.execute(`remove_nodes {names: ["c1", "c2", "c-worker"]}`))
+	require.ErrorContains(t, m.registerWorker("spot", spotWorker, ""), "was removed")
+}
+
+func TestReplacementCannotLowerItsSlotsLater(t *testing.T) {
+	m := newServingMachine(t)
+	replace := fmt.Sprintf("join: true replaced {%s}", prototext.Format(m.findMember("a-worker")))
+	require.NoError(t, m.registerWorker("a-worker", `site: "a" slots: 200 key_sha256: "key"`, replace))
+	require.NoError(t, m.registerWorker("a-worker", `site: "a" slots: 100 key_sha256: "key"`, ""))
+	require.ErrorContains(t, m.registerWorker("a-worker", `site: "a" slots: 99 key_sha256: "key"`, ""), "set slots to 100 or more")
+	require.EqualValues(t, 100, m.ListSites()[0].RegisteredSlots)
+}

@@ -47,6 +47,9 @@ func (t transition) restoreServingState(finish *controlv1.FinishRecovery) error 
 		return err
 	}
 	assignments := maps.Clone(t.desired.GetAssignments())
+	t.abortUnservedRollouts(serving)
+	t.restoreWithdrawals(serving)
+	interrupted := t.GetUnfinishedRollout()
 	if serving.GetIsPreviousRolledBack() {
 		t.restoreLostRollback(serving, finish.GetRecoveryIndex())
 	}
@@ -57,6 +60,7 @@ func (t transition) restoreServingState(finish *controlv1.FinishRecovery) error 
 		proto.Merge(rollout, unfinished)
 		rollout.Id, rollout.State, rollout.Epoch = t.index, controlv1.RolloutState_ROLLOUT_STATE_STAGING, 0
 		rollout.Recovered = true
+		t.linkResumedRollout(rollout, unfinished, interrupted)
 	}
 	t.desired.PreviousEpoch, t.desired.Previous, t.desired.LaggingGroups = serving.GetPreviousEpoch(), serving.GetPrevious(), nil
 	if lagging := core.DecodeCohortSet(serving.GetLaggingCohorts()); !lagging.IsEmpty() {
@@ -68,7 +72,7 @@ func (t transition) restoreServingState(finish *controlv1.FinishRecovery) error 
 	if rollback := serving.GetStagingRollback(); rollback != nil {
 		// This entry starts two rollouts, whose IDs must differ.
 		rollout.Id = finish.GetRecoveryIndex()
-		if _, err := t.stageVersion(rollback.GetKind(), rollback.GetVersion(), proto.CloneOf(rollback.GetOptions())); err != nil {
+		if err := t.stageRollbackAgain(rollback); err != nil {
 			return err
 		}
 	}

@@ -122,6 +122,15 @@ func decodeVersioned(data []byte, message versionedMessage) error {
 // member does alike.
 func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout, error) {
 	t := transition{State: s, index: index, action: entry.GetAction(), leaderID: entry.GetLeaderId(), isVersion1: entry.GetStateMachineVersion() == 1}
+	before := t.getRolloutMarker()
+	rollout, rejection := t.applyOperation(entry)
+	if t.getRolloutMarker() != before {
+		t.recordWithdrawals()
+	}
+	return rollout, rejection
+}
+
+func (t transition) applyOperation(entry *controlv1.Entry) (*controlv1.Rollout, error) {
 	switch operation := entry.GetOperation().(type) {
 	case *controlv1.Entry_Command:
 		return t.executeOnce(operation.Command)
@@ -194,6 +203,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		SwapVerdicts:       s.desired.GetSwapVerdicts(),
 		RolledBackDigests:  s.listRolledBackDigests(),
 	}
+	desired.WithdrawnDigestPrefixes = s.desired.GetWithdrawnDigestPrefixes()
 	s.copyAssignments(desired, site)
 	s.copyOpenRollouts(desired)
 	if registry.GetLogIndex() != registryIndex {

@@ -18,7 +18,7 @@ func (s *State) checkNotRolledBack(name string) error {
 	}
 	withdrawn, rollback := s.findWithdrawal(name)
 	if rollback == nil {
-		return nil
+		return s.checkNotRecordedAsWithdrawn(name)
 	}
 	subject := "version " + name
 	if withdrawn.GetVersion() != name {

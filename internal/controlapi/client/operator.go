@@ -69,8 +69,8 @@ func callOperator[Request, Response any](
 	})
 }
 
-// WaitForRollout returns the rollout once it is active, aborted or staged. It
-// outlasts any outage of the control group. onProgress may be nil.
+// WaitForRollout returns the rollout once it is active, aborted or staged. It outlasts any outage
+// of the control group, and follows a rollout that a recovery resumes. onProgress may be nil.
 func (c *Client) WaitForRollout(ctx context.Context, rolloutID uint64, onProgress func(*controlv1.Status)) (*controlv1.Rollout, error) {
 	var changeIndex uint64
 	for {
@@ -84,7 +84,7 @@ func (c *Client) WaitForRollout(ctx context.Context, rolloutID uint64, onProgres
 		if onProgress != nil {
 			onProgress(status)
 		}
-		if rollout := status.GetRollout(); rollout.GetEnded() != nil || rollout.GetStaged() {
+		if rollout := status.GetRollout(); status.GetRecovery() == "" && (rollout.GetEnded() != nil || rollout.GetStaged()) {
 			return rollout, nil
 		}
 		changeIndex = status.GetChangeIndex()

@@ -832,8 +832,11 @@ func (x *AbortRollout) GetReason() string {
 
 // AddNodes registers nodes of any role, all or none. A site exists while it has a node.
 type AddNodes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// Set by the leader during recovery: the members are from a router's record of a newer registry,
+	// and replace the registered workers of their names. It is ignored below cluster version 5.
+	AreRecorded   bool `protobuf:"varint,100,opt,name=are_recorded,json=areRecorded,proto3" json:"are_recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +876,13 @@ func (x *AddNodes) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *AddNodes) GetAreRecorded() bool {
+	if x != nil {
+		return x.AreRecorded
+	}
+	return false
 }
 
 type RemoveNode struct {
@@ -1504,9 +1514,10 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\fAbortRollout\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"@\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"c\n" +
 	"\bAddNodes\x124\n" +
-	"\amembers\x18\x01 \x03(\v2\x1a.gulmora.control.v1.MemberR\amembers\" \n" +
+	"\amembers\x18\x01 \x03(\v2\x1a.gulmora.control.v1.MemberR\amembers\x12!\n" +
+	"\fare_recorded\x18d \x01(\bR\vareRecorded\" \n" +
 	"\n" +
 	"RemoveNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +

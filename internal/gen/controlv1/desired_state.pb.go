@@ -118,6 +118,9 @@ type DesiredState struct {
 	// The versions that the latest rollbacks replace or have replaced, unless they were committed again. It is
 	// derived from the history for each receiver, and not stored.
 	RolledBackDigests [][]byte `protobuf:"bytes,50,rep,name=rolled_back_digests,json=rolledBackDigests,proto3" json:"rolled_back_digests,omitempty"`
+	// The first 8 bytes of the digest of each of the latest versions that need RolloutOptions.force, oldest
+	// first. Unlike the rollout history, epoch records keep them. Empty below cluster version 5.
+	WithdrawnDigestPrefixes []uint64 `protobuf:"fixed64,100,rep,packed,name=withdrawn_digest_prefixes,json=withdrawnDigestPrefixes,proto3" json:"withdrawn_digest_prefixes,omitempty"`
 	// The latest attempt at early activation in the latest wave, counted from 0.
 	ReleaseAttempt uint32 `protobuf:"varint,11,opt,name=release_attempt,json=releaseAttempt,proto3" json:"release_attempt,omitempty"`
 	// Cap on wide-area bytes per second into each site, or 0 for none.
@@ -264,6 +267,13 @@ func (x *DesiredState) GetPreviousQueued() bool {
 func (x *DesiredState) GetRolledBackDigests() [][]byte {
 	if x != nil {
 		return x.RolledBackDigests
+	}
+	return nil
+}
+
+func (x *DesiredState) GetWithdrawnDigestPrefixes() []uint64 {
+	if x != nil {
+		return x.WithdrawnDigestPrefixes
 	}
 	return nil
 }
@@ -581,7 +591,9 @@ type Member struct {
 	// The digest of the public key of a worker that joined with a token, otherwise empty.
 	KeySha256 []byte `protobuf:"bytes,40,opt,name=key_sha256,json=keySha256,proto3" json:"key_sha256,omitempty"`
 	// The worker leaves the registry when it stops cleanly.
-	Ephemeral     bool `protobuf:"varint,90,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
+	Ephemeral bool `protobuf:"varint,90,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
+	// The slots of the dead worker that this one replaced, which it cannot lower. 0 below cluster version 5.
+	MinSlots      int64 `protobuf:"varint,100,opt,name=min_slots,json=minSlots,proto3" json:"min_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +689,13 @@ func (x *Member) GetEphemeral() bool {
 		return x.Ephemeral
 	}
 	return false
+}
+
+func (x *Member) GetMinSlots() int64 {
+	if x != nil {
+		return x.MinSlots
+	}
+	return 0
 }
 
 // RemovedVersion is the tombstone of a version. It keeps the name bound to the digest.
@@ -791,8 +810,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xd9\n" +
-	"\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x95\v\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -807,7 +825,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x0emoving_cohorts\x18\x0e \x01(\fR\rmovingCohorts\x12\x16\n" +
 	"\x06baking\x18\x11 \x01(\bR\x06baking\x12'\n" +
 	"\x0fprevious_queued\x18\x16 \x01(\bR\x0epreviousQueued\x12.\n" +
-	"\x13rolled_back_digests\x182 \x03(\fR\x11rolledBackDigests\x12'\n" +
+	"\x13rolled_back_digests\x182 \x03(\fR\x11rolledBackDigests\x12:\n" +
+	"\x19withdrawn_digest_prefixes\x18d \x03(\x06R\x17withdrawnDigestPrefixes\x12'\n" +
 	"\x0frelease_attempt\x18\v \x01(\rR\x0ereleaseAttempt\x120\n" +
 	"\x14site_bandwidth_limit\x18\b \x01(\x03R\x12siteBandwidthLimit\x12S\n" +
 	"\vassignments\x18\x10 \x03(\v21.gulmora.control.v1.DesiredState.AssignmentsEntryR\vassignments\x128\n" +
@@ -841,7 +860,7 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\rdrained_sites\x18\x03 \x03(\tR\fdrainedSites\x127\n" +
 	"\bversions\x18\x04 \x03(\v2\x1b.gulmora.control.v1.VersionR\bversions\x12M\n" +
 	"\x10removed_versions\x18\x05 \x03(\v2\".gulmora.control.v1.RemovedVersionR\x0fremovedVersions\x122\n" +
-	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\xe5\x01\n" +
+	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\x82\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -852,7 +871,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\ajoining\x18\f \x01(\bR\ajoining\x12\x1d\n" +
 	"\n" +
 	"key_sha256\x18( \x01(\fR\tkeySha256\x12\x1c\n" +
-	"\tephemeral\x18Z \x01(\bR\tephemeral\"d\n" +
+	"\tephemeral\x18Z \x01(\bR\tephemeral\x12\x1b\n" +
+	"\tmin_slots\x18d \x01(\x03R\bminSlots\"d\n" +
 	"\x0eRemovedVersion\x125\n" +
 	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"T\n" +

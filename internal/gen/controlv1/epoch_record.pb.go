@@ -132,8 +132,10 @@ type ServingState struct {
 	IsPreviousRolledBack bool `protobuf:"varint,10,opt,name=is_previous_rolled_back,json=isPreviousRolledBack,proto3" json:"is_previous_rolled_back,omitempty"`
 	// Changes with each revocation, so that `position` advances and a group that has lost one is refused.
 	RevocationsHash uint64 `protobuf:"fixed64,11,opt,name=revocations_hash,json=revocationsHash,proto3" json:"revocations_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in DesiredState.
+	WithdrawnDigestPrefixes []uint64 `protobuf:"fixed64,100,rep,packed,name=withdrawn_digest_prefixes,json=withdrawnDigestPrefixes,proto3" json:"withdrawn_digest_prefixes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ServingState) Reset() {
@@ -243,6 +245,13 @@ func (x *ServingState) GetRevocationsHash() uint64 {
 	return 0
 }
 
+func (x *ServingState) GetWithdrawnDigestPrefixes() []uint64 {
+	if x != nil {
+		return x.WithdrawnDigestPrefixes
+	}
+	return nil
+}
+
 var File_gulmora_control_v1_epoch_record_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_epoch_record_proto_rawDesc = "" +
@@ -254,7 +263,7 @@ const file_gulmora_control_v1_epoch_record_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x129\n" +
 	"\tttl_limit\x18\x04 \x01(\v2\x1c.gulmora.control.v1.TtlLimitR\bttlLimit\x128\n" +
 	"\bregistry\x18\x05 \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12:\n" +
-	"\aserving\x18\x06 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\"\xf6\x04\n" +
+	"\aserving\x18\x06 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\"\xb2\x05\n" +
 	"\fServingState\x12?\n" +
 	"\bposition\x18\x01 \x01(\v2#.gulmora.control.v1.HistoryPositionR\bposition\x125\n" +
 	"\acurrent\x18\x02 \x01(\v2\x1b.gulmora.control.v1.VersionR\acurrent\x12%\n" +
@@ -267,7 +276,8 @@ const file_gulmora_control_v1_epoch_record_proto_rawDesc = "" +
 	"\x10assigned_version\x18\t \x01(\tR\x0fassignedVersion\x125\n" +
 	"\x17is_previous_rolled_back\x18\n" +
 	" \x01(\bR\x14isPreviousRolledBack\x12)\n" +
-	"\x10revocations_hash\x18\v \x01(\x06R\x0frevocationsHashB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x10revocations_hash\x18\v \x01(\x06R\x0frevocationsHash\x12:\n" +
+	"\x19withdrawn_digest_prefixes\x18d \x03(\x06R\x17withdrawnDigestPrefixesB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_epoch_record_proto_rawDescOnce sync.Once

@@ -1132,8 +1132,10 @@ type Snapshot struct {
 	DepartedKeys [][]byte `protobuf:"bytes,90,rep,name=departed_keys,json=departedKeys,proto3" json:"departed_keys,omitempty"`
 	// The keys' priorities and stream limits date from cluster version 3, whose leaders did not check the routers.
 	HasUncheckedKeyLimits bool `protobuf:"varint,100,opt,name=has_unchecked_key_limits,json=hasUncheckedKeyLimits,proto3" json:"has_unchecked_key_limits,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The last entry of each worker of `departed_keys` that left at cluster version 5 or later. Oldest first.
+	DepartedWorkers []*Member `protobuf:"bytes,101,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1255,6 +1257,13 @@ func (x *Snapshot) GetHasUncheckedKeyLimits() bool {
 		return x.HasUncheckedKeyLimits
 	}
 	return false
+}
+
+func (x *Snapshot) GetDepartedWorkers() []*Member {
+	if x != nil {
+		return x.DepartedWorkers
+	}
+	return nil
 }
 
 // Holder is a router incarnation whose expiry is not logged yet.
@@ -1582,7 +1591,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
-	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xd4\x05\n" +
+	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\x9b\x06\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1597,7 +1606,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\rremoved_nodes\x18( \x03(\tR\fremovedNodes\x124\n" +
 	"\achanges\x18) \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges\x12#\n" +
 	"\rdeparted_keys\x18Z \x03(\fR\fdepartedKeys\x127\n" +
-	"\x18has_unchecked_key_limits\x18d \x01(\bR\x15hasUncheckedKeyLimits\"\xda\x01\n" +
+	"\x18has_unchecked_key_limits\x18d \x01(\bR\x15hasUncheckedKeyLimits\x12E\n" +
+	"\x10departed_workers\x18e \x03(\v2\x1a.gulmora.control.v1.MemberR\x0fdepartedWorkers\"\xda\x01\n" +
 	"\x06Holder\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1f\n" +
@@ -1663,7 +1673,8 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*DesiredState)(nil),          // 27: gulmora.control.v1.DesiredState
 	(*Rollout)(nil),               // 28: gulmora.control.v1.Rollout
 	(*Change)(nil),                // 29: gulmora.control.v1.Change
-	(*EpochRecord)(nil),           // 30: gulmora.control.v1.EpochRecord
+	(*Member)(nil),                // 30: gulmora.control.v1.Member
+	(*EpochRecord)(nil),           // 31: gulmora.control.v1.EpochRecord
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	20, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
@@ -1698,14 +1709,15 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	17, // 29: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
 	24, // 30: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
 	29, // 31: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
-	23, // 32: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	24, // 33: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	30, // 34: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 32: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
+	23, // 33: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	24, // 34: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	31, // 35: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }

@@ -184,7 +184,9 @@ type Rollout struct {
 	// The rest of the bake's time, while it has no verdict. It is not logged.
 	BakeTimeLeft *durationpb.Duration `protobuf:"bytes,53,opt,name=bake_time_left,json=bakeTimeLeft,proto3" json:"bake_time_left,omitempty"`
 	// An override or a restore recreated this rollout, under its own kind, from epoch records.
-	Recovered     bool `protobuf:"varint,54,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered bool `protobuf:"varint,54,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// If an override or a restore resumed this rollout: the ID that its command was given. 0 below cluster version 5.
+	OriginalId    uint64 `protobuf:"varint,100,opt,name=original_id,json=originalId,proto3" json:"original_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,13 @@ func (x *Rollout) GetRecovered() bool {
 		return x.Recovered
 	}
 	return false
+}
+
+func (x *Rollout) GetOriginalId() uint64 {
+	if x != nil {
+		return x.OriginalId
+	}
+	return 0
 }
 
 // Wave records which epoch each cohort got from one commit on. Times are the leader's wall clock.
@@ -921,7 +930,8 @@ var File_gulmora_control_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\xe9\t\n" +
+	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\x8a\n" +
+	"\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.gulmora.control.v1.RolloutKindR\x04kind\x126\n" +
@@ -953,7 +963,9 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\x06paused\x183 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06paused\x12.\n" +
 	"\x05waves\x184 \x03(\v2\x18.gulmora.control.v1.WaveR\x05waves\x12?\n" +
 	"\x0ebake_time_left\x185 \x01(\v2\x19.google.protobuf.DurationR\fbakeTimeLeft\x12\x1c\n" +
-	"\trecovered\x186 \x01(\bR\trecovered\"\xc2\x01\n" +
+	"\trecovered\x186 \x01(\bR\trecovered\x12\x1f\n" +
+	"\voriginal_id\x18d \x01(\x04R\n" +
+	"originalId\"\xc2\x01\n" +
 	"\x04Wave\x12=\n" +
 	"\fcommitted_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vcommittedAt\x12=\n" +
 	"\factivated_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vactivatedAt\x12<\n" +

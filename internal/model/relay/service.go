@@ -46,6 +46,7 @@ type DesiredState struct {
 // Its methods are safe for concurrent use.
 type Service struct {
 	config  Config
+	name    core.NodeName
 	site    core.SiteName
 	role    core.Role
 	store   *store.Store
@@ -63,6 +64,8 @@ type Service struct {
 	// decoderSlots has an element for each block that is being decoded.
 	decoderSlots chan struct{}
 	bases        atomic.Pointer[[]core.Digest]
+	// registeredNames is the set of nodes that may fetch. It is nil before the first desired state.
+	registeredNames atomic.Pointer[map[core.NodeName]bool]
 	// blocksBeingWritten is a set of storedBlock.
 	blocksBeingWritten sync.Map
 
@@ -88,6 +91,7 @@ func NewService(n *node.Node, versionStore *store.Store, config Config) *Service
 	s := &Service{
 		config:        config,
 		budget:        connectionBudget{config: config},
+		name:          self.Name,
 		site:          self.Site,
 		role:          self.Role,
 		store:         versionStore,
@@ -109,8 +113,17 @@ func NewService(n *node.Node, versionStore *store.Store, config Config) *Service
 }
 
 // SetDesiredState replaces the desired state. It does not block.
+// A node that is not among state.Members fetches nothing, and no member serves it.
 func (s *Service) SetDesiredState(state DesiredState) {
 	state.Members, state.Digests = slices.Clone(state.Members), slices.Clone(state.Digests)
+	isRegistered := make(map[core.NodeName]bool, len(state.Members))
+	for _, member := range state.Members {
+		isRegistered[member.Name] = true
+	}
+	s.registeredNames.Store(&isRegistered)
+	if !isRegistered[s.name] {
+		state.Members = []core.Member{{Name: s.name, Role: s.role, Site: s.site}}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nextState = &state

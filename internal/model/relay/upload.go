@@ -62,6 +62,9 @@ func (s *Service) receiveFromSubscriber(reader *messageReader, subscriber schedu
 	if err != nil {
 		return err
 	}
+	if names := s.registeredNames.Load(); names != nil && !(*names)[subscriber.Name] {
+		return fmt.Errorf("node %s is not registered", subscriber.Name)
+	}
 	if reject, isReject := message.(scheduler.Reject); isReject {
 		if isIntact := s.verifyRejectedBlock(reject); !isIntact {
 			return nil

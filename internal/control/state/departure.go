@@ -1,0 +1,63 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// ListDepartedWorkers returns the names of the ephemeral workers that have left and may return.
+func (s *State) ListDepartedWorkers() (names []string) {
+	for _, departed := range s.snapshot.GetDepartedWorkers() {
+		names = append(names, departed.GetName())
+	}
+	return names
+}
+
+func (s *State) hasDeparted(member *controlv1.Member) bool {
+	return slices.ContainsFunc(s.snapshot.GetDepartedKeys(), matchKey(member))
+}
+
+// findDepartedWorker returns nil also for a worker that left below cluster version 5.
+func (s *State) findDepartedWorker(member *controlv1.Member) *controlv1.Member {
+	return find(s.snapshot.GetDepartedWorkers(), func(departed *controlv1.Member) bool { return matchKey(member)(departed.GetKeySha256()) })
+}
+
+// mayReturn reports whether member has left as an ephemeral worker, and no operator has removed it or its site since.
+func (s *State) mayReturn(member *controlv1.Member) bool {
+	_, hasSite := searchSites(s.sites, member.GetSite())
+	return s.hasDeparted(member) && (hasSite || s.findDepartedWorker(member) != nil || s.GetClusterVersion() < core.ClusterVersion5)
+}
+
+func matchKey(member *controlv1.Member) func([]byte) bool {
+	return func(key []byte) bool { return bytes.Equal(key, member.GetKeySha256()) }
+}
+
+func (t transition) recordDeparture(member *controlv1.Member) {
+	t.snapshot.DepartedKeys = appendBounded(t.snapshot.GetDepartedKeys(), member.GetKeySha256(), MaxMemberCount)
+	if t.GetClusterVersion() >= core.ClusterVersion5 {
+		departed := &controlv1.Member{Name: member.GetName(), Site: member.GetSite(), KeySha256: member.GetKeySha256(), Drained: member.GetDrained()}
+		t.snapshot.DepartedWorkers = appendBounded(t.snapshot.GetDepartedWorkers(), departed, MaxMemberCount)
+	}
+}
+
+func (t transition) clearDeparture(member *controlv1.Member) {
+	t.snapshot.DepartedKeys = slices.DeleteFunc(t.snapshot.GetDepartedKeys(), matchKey(member))
+	t.snapshot.DepartedWorkers = slices.DeleteFunc(t.snapshot.GetDepartedWorkers(), func(departed *controlv1.Member) bool {
+		return matchKey(member)(departed.GetKeySha256())
+	})
+}
+
+// forgetDepartedWorkers follows an operator's removal. It covers the workers with removedNames, and those whose site has no node left.
+func (t transition) forgetDepartedWorkers(removedNames ...string) {
+	isForgotten := map[string]bool{}
+	t.snapshot.DepartedWorkers = slices.DeleteFunc(t.snapshot.GetDepartedWorkers(), func(departed *controlv1.Member) bool {
+		_, hasSite := searchSites(t.sites, departed.GetSite())
+		key := string(departed.GetKeySha256())
+		isForgotten[key] = !hasSite || slices.Contains(removedNames, departed.GetName())
+		return isForgotten[key]
+	})
+	t.snapshot.DepartedKeys = slices.DeleteFunc(t.snapshot.GetDepartedKeys(), func(key []byte) bool { return isForgotten[string(key)] })
+}

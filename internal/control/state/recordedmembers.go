@@ -1,0 +1,59 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// NewMemberRestore returns the command that takes what this state lacks from recorded, the registry
+// on a router's disk, or nil. recorded must be newer than the state that survived.
+func (s *State) NewMemberRestore(recorded *controlv1.Registry) *controlv1.AddNodes {
+	restore := &controlv1.AddNodes{AreRecorded: s.GetClusterVersion() >= core.ClusterVersion5}
+	for _, member := range recorded.GetMembers() {
+		existing := controlapi.FindMember(s.desired.GetRegistry(), member.GetName())
+		if existing == nil || restore.GetAreRecorded() && isSupersededBy(existing, member) {
+			restore.Members = append(restore.Members, member)
+		}
+	}
+	if len(restore.GetMembers()) == 0 {
+		return nil
+	}
+	return restore
+}
+
+// isSupersededBy reports whether another machine has taken the name of the worker existing. A worker that has
+// registered itself again also lacks its ephemeral flag. It corrects its address, site and slots by itself.
+func isSupersededBy(existing, recorded *controlv1.Member) bool {
+	return hasRole(existing, core.RoleWorker) && hasRole(recorded, core.RoleWorker) &&
+		(!bytes.Equal(existing.GetKeySha256(), recorded.GetKeySha256()) || recorded.GetEphemeral() && !existing.GetEphemeral() || recorded.GetMinSlots() > existing.GetMinSlots())
+}
+
+// restoreMembers applies a result of NewMemberRestore, which other entries may have preceded.
+func (t transition) restoreMembers(members []*controlv1.Member) error {
+	if !t.IsRecovering() {
+		return errors.New("recorded members are restored only during recovery")
+	}
+	return t.editRegistry(func(registry *controlv1.Registry) error {
+		for _, member := range members {
+			if err := ValidateMember(controlapi.DecodeMember(member)); err != nil {
+				return err
+			}
+			switch index, found := controlapi.SearchMembers(registry, member.GetName()); {
+			case !found:
+				if err := insertMember(registry, member); err != nil {
+					return err
+				}
+			case isSupersededBy(registry.GetMembers()[index], member):
+				// An operator may have drained the worker during this recovery.
+				member.Drained = member.GetDrained() || registry.GetMembers()[index].GetDrained()
+				registry.Members[index] = member
+			}
+		}
+		undrainEmptySites(registry)
+		return nil
+	})
+}
