@@ -1,7 +1,6 @@
 package integrity
 
 import (
-	"archive/zip"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -10,6 +9,7 @@ import (
 	"net/http"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/gulmora/gulmora/internal/model/manifest"
@@ -21,6 +21,7 @@ const (
 	minPointerSize = 110
 	prefixSize     = 512
 	maxConfigSize  = 1 << 20
+	readBufferSize = 64 << 10
 
 	weightsExtensions = `\.(?i:safetensors|gguf|bin|pth?|ckpt)`
 )
@@ -29,13 +30,16 @@ var (
 	pointerPattern    = regexp.MustCompile(`^\x{FEFF}?(version https://(git-lfs|hawser)\.github\.com/spec/|# xet version )`)
 	tensorFilePattern = regexp.MustCompile(`(?i)\.(safetensors|gguf)$`)
 	// torchFilePattern has only well-known names, because other formats use these extensions too.
-	torchFilePattern       = regexp.MustCompile(`(^|/)((diffusion_)?pytorch_model[^/]*\.bin|adapter_model\.bin|consolidated\.\d+\.pth)$`)
-	weightsFilePattern     = regexp.MustCompile(weightsExtensions + `$`)
-	partialDownloadPattern = regexp.MustCompile(weightsExtensions + `_?\.(aria2|crdownload|download|gstmp|incomplete|part|partial|tmp)(/|$)`)
+	torchFilePattern   = regexp.MustCompile(`(^|/)((diffusion_)?pytorch_model[^/]*\.bin|adapter_model\.bin|consolidated\.\d+\.pth)$`)
+	weightsFilePattern = regexp.MustCompile(weightsExtensions + `$`)
+	textFilePattern    = regexp.MustCompile(`(?i)\.(json|jinja|txt)$`)
+	// partialDownloadPattern allows a hash in the name, as rclone and the AWS CLI add one.
+	partialDownloadPattern = regexp.MustCompile(weightsExtensions +
+		`((_|\.[[:xdigit:]]{6,})?\.(aria2|crdownload|download|gstmp|incomplete|part|partial|tmp)(/|$)|\.[[:xdigit:]]{8}$)`)
 )
 
-// checkFile returns the names of the file's tensors, or nil if it is not a tensor file.
-func checkFile(file manifest.File, reader io.ReaderAt) (tensorNames []string, err error) {
+// checkFile returns the file's tensors, or nil if it is not a tensor file. Those of a PyTorch file have only names, and may be incomplete.
+func checkFile(file manifest.File, reader io.ReaderAt) (tensors []tensor.Tensor, err error) {
 	isNamedTensorFile := tensorFilePattern.MatchString(file.Path) || torchFilePattern.MatchString(file.Path)
 	isWeightsFile := weightsFilePattern.MatchString(file.Path)
 	switch {
@@ -46,6 +50,8 @@ func checkFile(file manifest.File, reader io.ReaderAt) (tensorNames []string, er
 	case path.Base(file.Path) == "generation_config.json" && file.Size <= maxConfigSize && isTruncatedJSON(io.NewSectionReader(reader, 0, file.Size)):
 		// vLLM ignores a malformed one, and then lacks its stop tokens and sampling defaults.
 		return nil, fmt.Errorf("it is truncated to %d bytes", file.Size)
+	case textFilePattern.MatchString(file.Path) && file.Size >= tensor.SignatureSize && isZeroFilled(io.NewSectionReader(reader, file.Size-tensor.SignatureSize, tensor.SignatureSize)):
+		return nil, errors.New("it ends with zeros instead of text, as an unfinished download does")
 	case file.Size < tensor.SignatureSize, file.Size < minPointerSize && !isWeightsFile:
 		return nil, nil
 	}
@@ -57,18 +63,42 @@ func checkFile(file manifest.File, reader io.ReaderAt) (tensorNames []string, er
 	case pointerPattern.Match(prefix):
 		return nil, errors.New("it is a Git LFS pointer, not the content: run `git lfs pull`")
 	case tensor.HasSignature(prefix) && isWeightsFile:
-		return tensor.CheckFile(reader, file.Size)
+		return checkTensorFile(reader, file.Size)
 	case isNamedTensorFile && strings.HasPrefix(http.DetectContentType(prefix), "text/"):
 		return nil, fmt.Errorf("it has text instead of tensors: %.40q", prefix)
 	case isNamedTensorFile && bytes.HasPrefix(prefix, make([]byte, tensor.SignatureSize)):
 		return nil, errors.New("it starts with zeros instead of a header, as an unfinished download does")
 	case isWeightsFile && bytes.HasPrefix(prefix, []byte("PK\x03\x04")):
-		// torch.save writes a ZIP archive, whose directory is at its end.
-		if _, err := zip.NewReader(reader, file.Size); err != nil {
-			return nil, fmt.Errorf("it is a truncated PyTorch archive: %w", err)
-		}
+		return checkTorchArchive(reader, file.Size)
+	case isWeightsFile && bytes.HasPrefix(prefix, []byte(legacyTorchSignature)):
+		return checkLegacyTorchFile(reader, file.Size)
 	}
 	return nil, nil
+}
+
+// checkTensorFile reads the data up to its first byte that is not zero.
+func checkTensorFile(reader io.ReaderAt, size int64) ([]tensor.Tensor, error) {
+	tensors, err := tensor.CheckFile(reader, size)
+	if err != nil {
+		return nil, err
+	}
+	// A bias may be zero, but not every matrix of a file.
+	hasMatrix := slices.ContainsFunc(tensors, func(t tensor.Tensor) bool { return len(t.Shape) > 1 && t.Length > 0 })
+	if hasMatrix && isZeroFilled(io.NewSectionReader(reader, tensors[0].Offset, size-tensors[0].Offset)) {
+		return nil, errors.New("it has only zeros after its header, as an unfinished download does")
+	}
+	return append([]tensor.Tensor{}, tensors...), nil
+}
+
+// isZeroFilled is false after a read error, which the hashing then reports.
+func isZeroFilled(reader io.Reader) bool {
+	buffer := make([]byte, readBufferSize)
+	for {
+		length, err := reader.Read(buffer)
+		if isZero := bytes.Count(buffer[:length], []byte{0}) == length; !isZero || err != nil {
+			return isZero && errors.Is(err, io.EOF)
+		}
+	}
 }
 
 // isTruncatedJSON is false for any other syntax error, because Python also accepts values such as Infinity.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/tensor"
 )
 
 type modelFiles map[string]string
@@ -40,6 +41,20 @@ func newArchive(t *testing.T) string {
 	require.NoError(t, err)
 	require.NoError(t, writer.Close())
 	return content.String()
+}
+
+// readTorchFile returns the state of three Linear layers, two with a shared weight, as torch.save 2.8 wrote it.
+func readTorchFile(t *testing.T, format string) string {
+	content, err := os.ReadFile("testdata/" + format + ".bin")
+	require.NoError(t, err)
+	return string(content)
+}
+
+// newMatrixFile returns a safetensors file whose only tensor has value in each byte.
+func newMatrixFile(t *testing.T, value byte) string {
+	header, err := tensor.EncodeSafetensorsHeader([]tensor.Tensor{{Name: "lm_head.weight", Type: tensor.BF16, Shape: []int64{300, 200}, Length: 120_000}})
+	require.NoError(t, err)
+	return string(header) + strings.Repeat(string(value), 120_000)
 }
 
 const twoShardIndex = `{"metadata": {}, "weight_map": {"norm": "a.safetensors", "half": "b.safetensors"}}`
@@ -78,6 +93,41 @@ func TestIncompleteModelsAreRefused(t *testing.T) {
 	}
 }
 
+func TestDamagedFilesAreRefused(t *testing.T) {
+	matrix, legacy := newMatrixFile(t, 1), readTorchFile(t, "legacy")
+	for expected, files := range map[string]modelFiles{
+		"only zeros after its header":                      {"model.safetensors": newMatrixFile(t, 0)},
+		"shape [300 100] has 120000 bytes":                 {"model.safetensors": strings.Replace(matrix, "[300,200]", "[300,100]", 1)},
+		`"generation_config.json": it ends with zeros`:     {"generation_config.json": strings.Repeat("\x00", 200)},
+		`"chat_template.jinja": it ends with zeros`:        {"chat_template.jinja": "{{ messages" + strings.Repeat("\x00", 200)},
+		`"model.safetensors.1f2e3d4c.partial": it belongs`: {"model.safetensors.1f2e3d4c.partial": matrix},
+		`"model.safetensors.1F2e3d4C": it belongs`:         {"model.safetensors.1F2e3d4C": matrix},
+	} {
+		t.Run(expected, func(t *testing.T) { require.ErrorContains(t, checkFiles(t, files), expected) })
+	}
+	for length := 15; length < len(legacy); length++ {
+		_, err := checkFile(manifest.File{Path: "pytorch_model.bin", Size: int64(length)}, strings.NewReader(legacy[:length]))
+		require.ErrorContains(t, err, "truncated PyTorch file", "%d of %d bytes", length, len(legacy))
+	}
+}
+
+func TestTensorInTwoLoadedFilesIsRefused(t *testing.T) {
+	first, second := newMatrixFile(t, 1), newMatrixFile(t, 2)
+	for name, files := range map[string]modelFiles{
+		"leftover":     {"model.safetensors": first, "checkpoint-100.safetensors": second},
+		"steps":        {"step-100.safetensors": first, "step-200.safetensors": second},
+		"variant":      {"model.safetensors": first, "model.fp16.safetensors": strings.Replace(first, `"BF16"`, `"F16" `, 1)},
+		"subdirectory": {"a/config.json": "{}", "a/model.safetensors": first, "a/old.safetensors": second},
+		"PyTorch":      {"pytorch_model.bin": readTorchFile(t, "archive"), "pytorch_model_old.bin": readTorchFile(t, "legacy")},
+		"indexed": {
+			"model.safetensors.index.json": `{"weight_map": {"lm_head.weight": "b.safetensors", "norm": "c.safetensors", "half": "a.safetensors"}}`,
+			"a.safetensors":                first, "b.safetensors": second, "c.safetensors": readReference(t, "safetensors"),
+		},
+	} {
+		t.Run(name, func(t *testing.T) { require.ErrorContains(t, checkFiles(t, files), "both have tensor") })
+	}
+}
+
 func TestEveryTruncationIsRefused(t *testing.T) {
 	for _, extension := range []string{"safetensors", "gguf"} {
 		content := readReference(t, extension)
@@ -93,15 +143,25 @@ func TestCompleteAndOpaqueModelsPass(t *testing.T) {
 	random := make([]byte, 4096)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
 	for name, files := range map[string]modelFiles{
-		"opaque":             {"weights.bin": string(random), "encrypted.safetensors": string(random), "notes.txt": "text", "empty": ""},
-		"indexed":            {"model.safetensors.index.json": twoShardIndex, "a.safetensors": safetensors, "b.safetensors": safetensors},
-		"unused index":       {"pytorch_model.bin.index.json": `{"weight_map": {"norm": "a.bin"}}`, "model.safetensors": safetensors},
-		"split GGUF":         {"m-00001-of-00002.gguf": gguf, "m-00002-of-00002.gguf": gguf},
-		"numbered from zero": {"m-0-of-2.safetensors": safetensors, "m-1-of-2.safetensors": safetensors, "m-2-of-2.safetensors": safetensors},
-		"similar names":      {"README.pt": "texto", "site.pth": "/usr/lib", "empty.bin": "", "notes.tmp": "text", "data.json": "{"},
-		"configuration":      {"generation_config.json": "{}\r\n", "a/generation_config.json": `{"max_time": Infinity}`, "b/generation_config.json": string(random)},
-		"legacy PyTorch":     {"pytorch_model.bin": "\x80\x02\x8a\x0al\xfc\x9cF\xf9 j\xa8P\x19.\x80\x02M\xe9\x03."},
-		"PyTorch":            {"pytorch_model.bin": newArchive(t)},
+		"opaque":              {"weights.bin": string(random), "encrypted.safetensors": string(random), "notes.txt": "text", "empty": ""},
+		"indexed":             {"model.safetensors.index.json": twoShardIndex, "a.safetensors": safetensors, "b.safetensors": safetensors},
+		"unused index":        {"pytorch_model.bin.index.json": `{"weight_map": {"norm": "a.bin"}}`, "model.safetensors": safetensors},
+		"split GGUF":          {"m-00001-of-00002.gguf": gguf, "m-00002-of-00002.gguf": gguf},
+		"numbered from zero":  {"m-0-of-2.safetensors": safetensors, "m-1-of-2.safetensors": safetensors, "m-2-of-2.safetensors": safetensors},
+		"similar names":       {"README.pt": "texto", "site.pth": "/usr/lib", "empty.bin": "", "notes.tmp": "text", "data.json": "{"},
+		"configuration":       {"generation_config.json": "{}\r\n", "a/generation_config.json": `{"max_time": Infinity}`, "b/generation_config.json": string(random)},
+		"legacy PyTorch":      {"pytorch_model.bin": readTorchFile(t, "legacy")},
+		"trainer's state":     {"pytorch_model.bin": readTorchFile(t, "archive"), "optimizer.pt": readTorchFile(t, "archive"), "optimizer.bin": readTorchFile(t, "archive")},
+		"unloaded format":     {"model.safetensors": safetensors, "a.bin": readTorchFile(t, "archive"), "b.bin": readTorchFile(t, "archive")},
+		"equal duplicate":     {"a.safetensors": newMatrixFile(t, 1), "b.safetensors": newMatrixFile(t, 1)},
+		"unindexed duplicate": {"model.safetensors.index.json": `{"weight_map": {"lm_head.weight": "a.safetensors"}}`, "a.safetensors": newMatrixFile(t, 1), "b.safetensors": newMatrixFile(t, 2)},
+		"other directory":     {"model.safetensors": newMatrixFile(t, 1), "original/model.safetensors": newMatrixFile(t, 2)},
+		"ranks":               {"model-rank-0-part-0.safetensors": newMatrixFile(t, 1), "model-rank-1-part-0.safetensors": newMatrixFile(t, 2)},
+		"other names of ranks": {
+			"rank0.safetensors": newMatrixFile(t, 1), "rank1.safetensors": newMatrixFile(t, 2), "model0-mp2.safetensors": newMatrixFile(t, 3),
+			"model1-mp2.safetensors": newMatrixFile(t, 4), "consolidated.00.safetensors": newMatrixFile(t, 5), "consolidated.01.safetensors": newMatrixFile(t, 6),
+		},
+		"PyTorch": {"pytorch_model.bin": newArchive(t)},
 	} {
 		require.NoError(t, checkFiles(t, files), name)
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/tensor"
 )
 
 const maxIndexSize = 256 << 20
@@ -25,17 +26,17 @@ var (
 
 // shardChecker compares the files of a model with those that its indexes and its shards' names imply.
 type shardChecker struct {
-	// tensorNames has every file by path. An opaque file has nil.
-	tensorNames map[string][]string
+	// tensors has the result of checkFile for every file, by path.
+	tensors map[string][]tensor.Tensor
 	// isIndexed has the shards that an index names.
 	isIndexed map[string]bool
 }
 
 // findMissingShards takes the result of checkFile for each file of model.
-func findMissingShards(model manifest.ModelReader, tensorNames [][]string) (problems []error) {
-	c := shardChecker{tensorNames: map[string][]string{}, isIndexed: map[string]bool{}}
+func findMissingShards(model manifest.ModelReader, tensors [][]tensor.Tensor) (problems []error) {
+	c := shardChecker{tensors: map[string][]tensor.Tensor{}, isIndexed: map[string]bool{}}
 	for index, file := range model.Files() {
-		c.tensorNames[file.Path] = tensorNames[index]
+		c.tensors[file.Path] = tensors[index]
 	}
 	for index, file := range model.Files() {
 		if !indexPattern.MatchString(file.Path) {
@@ -76,13 +77,13 @@ func (c shardChecker) checkIndex(indexPath string, weightMap map[string]string) 
 	isStored, hasOpaqueShard := map[string]bool{}, false
 	for _, shard := range shards {
 		shardPath := path.Join(path.Dir(indexPath), shard)
-		names, exists := c.tensorNames[shardPath]
+		tensors, exists := c.tensors[shardPath]
 		if !exists {
 			missing = append(missing, shardPath)
 		}
-		c.isIndexed[shardPath], hasOpaqueShard = true, hasOpaqueShard || names == nil
-		for _, name := range names {
-			isStored[name] = true
+		c.isIndexed[shardPath], hasOpaqueShard = true, hasOpaqueShard || tensors == nil || len(tensors) > 0 && tensors[0].Type == ""
+		for _, t := range tensors {
+			isStored[t.Name] = true
 		}
 	}
 	switch {
@@ -108,7 +109,7 @@ func (c shardChecker) isSuperseded(indexPath string) bool {
 	if strings.Contains(path.Base(indexPath), ".safetensors.") {
 		return false
 	}
-	for filePath := range c.tensorNames {
+	for filePath := range c.tensors {
 		if path.Dir(filePath) == path.Dir(indexPath) && path.Ext(filePath) == ".safetensors" {
 			return true
 		}
@@ -142,8 +143,8 @@ func (c shardChecker) checkNumberedShards(files []manifest.File) (problems []err
 
 // hasShard accepts a number with or without leading zeros.
 func (c shardChecker) hasShard(stem string, number, digitCount int, suffix string) bool {
-	_, hasPadded := c.tensorNames[formatShardPath(stem, number, digitCount, suffix)]
-	_, hasUnpadded := c.tensorNames[formatShardPath(stem, number, 1, suffix)]
+	_, hasPadded := c.tensors[formatShardPath(stem, number, digitCount, suffix)]
+	_, hasUnpadded := c.tensors[formatShardPath(stem, number, 1, suffix)]
 	return hasPadded || hasUnpadded
 }
 

@@ -73,11 +73,23 @@ func inferLengths(tensors []Tensor, fileSize, alignment int64) error {
 	}
 	last := tensors[len(tensors)-1]
 	for _, t := range tensors {
-		if t.Type == last.Type && slices.Equal(t.Shape, last.Shape) && t.Length >= last.Length+alignment {
-			return fmt.Errorf("the last tensor %q has %d bytes, but %q of the same type and shape has %d", last.Name, last.Length, t.Name, t.Length)
+		// Rows of one type and length have one size. Up to alignment-1 bytes of an inferred length are padding.
+		rowLength, rowCount := getRows(t)
+		lastRowLength, lastRowCount := getRows(last)
+		if t.Type == last.Type && rowLength == lastRowLength && min(rowCount, lastRowCount) > 0 && (t.Length-alignment+rowCount)/rowCount > last.Length/lastRowCount {
+			return fmt.Errorf("the last tensor %q has %d bytes in %d rows, but %q of the same type and row length has %d in %d",
+				last.Name, last.Length, lastRowCount, t.Name, t.Length, rowCount)
 		}
 	}
 	return nil
+}
+
+func getRows(t Tensor) (rowLength, rowCount int64) {
+	rowLength, rowCount = 1, 1
+	for _, dimension := range t.Shape {
+		rowLength, rowCount = dimension, rowCount*rowLength
+	}
+	return rowLength, rowCount
 }
 
 // readAlignment consumes the metadata, and returns the alignment of the tensor data.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/big"
 	"slices"
 )
 
@@ -53,20 +54,33 @@ func HasSignature(prefix []byte) bool {
 		prefix[safetensorsPrefixSize] == '{' && binary.LittleEndian.Uint64(prefix) <= math.MaxUint32)
 }
 
-// CheckFile returns the names of all tensors of a file, or an error if its size contradicts its header.
-func CheckFile(file io.ReaderAt, size int64) (names []string, err error) {
+// CheckFile returns all tensors of a file, empty ones included, or an error if its header contradicts itself or the size.
+func CheckFile(file io.ReaderAt, size int64) ([]Tensor, error) {
 	h, err := readHeader(file, size)
-	if err != nil {
-		return nil, err
+	if err != nil || h.allowsPadding {
+		return h.tensors, err
 	}
-	names, end := []string{}, h.dataOffset
+	end := h.dataOffset
 	for _, t := range h.tensors {
-		names, end = append(names, t.Name), max(end, t.End())
+		if !t.hasLengthOfShape() {
+			return nil, fmt.Errorf("%w: tensor %q of type %s and shape %v has %d bytes", ErrFormat, t.Name, t.Type, t.Shape, t.Length)
+		}
+		end = max(end, t.End())
 	}
-	if !h.allowsPadding && end != size {
+	if end != size {
 		return nil, fmt.Errorf("%w: its header describes %d bytes, but it has %d", ErrFormat, end, size)
 	}
-	return names, nil
+	return h.tensors, nil
+}
+
+// hasLengthOfShape checks a tensor of a safetensors file. It is true for an unknown type.
+func (t Tensor) hasLengthOfShape() bool {
+	elementSize, isKnown := safetensorsElementSizes[t.Type]
+	expected := big.NewInt(elementSize)
+	for _, dimension := range t.Shape {
+		expected.Mul(expected, big.NewInt(dimension))
+	}
+	return !isKnown || expected.Cmp(big.NewInt(t.Length)) == 0
 }
 
 // header is the start of a tensor file.

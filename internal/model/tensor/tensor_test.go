@@ -133,3 +133,15 @@ func TestGGUFTensorOfUnknownTypeEndsAtTheNext(t *testing.T) {
 		require.ErrorIs(t, err, ErrFormat, "truncated to %d bytes", length)
 	}
 }
+
+func TestTruncatedGGUFTensorOfUnknownTypeIsComparedByRows(t *testing.T) {
+	const unknownType = uint32(200)
+	content := newGGUF(uint64(2), uint64(0),
+		uint64(1), byte('a'), uint32(2), uint64(256), uint64(64), unknownType, uint64(0),
+		uint64(1), byte('b'), uint32(2), uint64(256), uint64(100), unknownType, uint64(64*50))
+	content = append(content, make([]byte, 128+164*50-len(content))...)
+	_, err := parseContent(content)
+	require.NoError(t, err)
+	_, err = parseContent(content[:len(content)-1])
+	require.ErrorContains(t, err, `the last tensor "b" has 4999 bytes in 100 rows`)
+}

@@ -12,6 +12,11 @@ const (
 	F8E5M2 Type = "F8_E5M2"
 )
 
+var safetensorsElementSizes = map[Type]int64{
+	"BOOL": 1, "U8": 1, "I8": 1, F8E4M3: 1, F8E5M2: 1, "F8_E8M0": 1, "U16": 2, "I16": 2, F16: 2, BF16: 2,
+	"U32": 4, "I32": 4, F32: 4, "U64": 8, "I64": 8, "F64": 8,
+}
+
 // typeInfo says that a type stores elementCount elements in each groupSize bytes.
 type typeInfo struct {
 	name         Type

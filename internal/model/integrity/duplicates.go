@@ -1,0 +1,117 @@
+package integrity
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/tensor"
+)
+
+// vLLM loads the shards that this index names. Without it, it loads every file of the first of loadedExtensions that a directory has.
+const loadedIndexName = "model.safetensors.index.json"
+
+var (
+	loadedExtensions = []string{".safetensors", ".bin", ".pt"}
+	// unloadedFilePattern matches a trainer's state, and the files of single ranks, which repeat the tensors' names.
+	unloadedFilePattern = regexp.MustCompile(`(?i)(training_args|optimizer|scheduler|scaler)\.(bin|pt)$|(^|[^a-z])(rank|[tmpe]p)[-_.]?\d|^consolidated\.\d`)
+)
+
+// storedTensor is a tensor in one file of a model.
+type storedTensor struct {
+	tensor.Tensor
+	fileIndex int
+}
+
+// findDuplicateTensors reports each directory in which an engine would load two values of one tensor. It keeps
+// the later one, and the order of a directory differs between machines. tensors has the result of checkFile for each file.
+func findDuplicateTensors(model manifest.ModelReader, tensors [][]tensor.Tensor) (problems []error) {
+	directories := map[string]map[string]int{}
+	for index, file := range model.Files() {
+		directory := path.Dir(file.Path)
+		if directories[directory] == nil {
+			directories[directory] = map[string]int{}
+		}
+		directories[directory][path.Base(file.Path)] = index
+	}
+	for _, directory := range slices.Sorted(maps.Keys(directories)) {
+		if _, hasConfig := directories[directory]["config.json"]; !hasConfig && directory != "." {
+			continue
+		}
+		fileIndexes, err := listLoadedFiles(model, directories[directory])
+		if err == nil {
+			err = checkDuplicates(model, fileIndexes, tensors)
+		}
+		if err != nil {
+			problems = append(problems, err)
+		}
+	}
+	return problems
+}
+
+// listLoadedFiles takes the indexes of one directory's files by name, and returns those that an engine loads together.
+func listLoadedFiles(model manifest.ModelReader, directory map[string]int) (fileIndexes []int, err error) {
+	names := slices.Sorted(maps.Keys(directory))
+	if index, hasIndex := directory[loadedIndexName]; hasIndex {
+		weightMap, err := readWeightMap(model, index)
+		if err != nil {
+			return nil, err
+		}
+		shards := slices.Compact(slices.Sorted(maps.Values(weightMap)))
+		names = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(shards, name) })
+	}
+	for _, extension := range loadedExtensions {
+		hasExtension := false
+		for _, name := range names {
+			hasExtension = hasExtension || path.Ext(name) == extension
+			if path.Ext(name) == extension && !unloadedFilePattern.MatchString(name) {
+				fileIndexes = append(fileIndexes, directory[name])
+			}
+		}
+		if hasExtension {
+			break
+		}
+	}
+	return fileIndexes, nil
+}
+
+func checkDuplicates(model manifest.ModelReader, fileIndexes []int, tensors [][]tensor.Tensor) error {
+	seen := map[string]storedTensor{}
+	for _, fileIndex := range fileIndexes {
+		for _, t := range tensors[fileIndex] {
+			current := storedTensor{Tensor: t, fileIndex: fileIndex}
+			earlier, isRepeated := seen[t.Name]
+			if seen[t.Name] = current; !isRepeated || earlier.fileIndex == fileIndex {
+				continue
+			}
+			if isEqual, err := areTensorsEqual(model, earlier, current); err != nil {
+				return err
+			} else if !isEqual {
+				return fmt.Errorf("%q and %q both have tensor %q, and workers could load different values: delete the leftover file, or the tensor from one of them",
+					model.Files()[earlier.fileIndex].Path, model.Files()[fileIndex].Path, t.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// areTensorsEqual is false for tensors of which only the names are known.
+func areTensorsEqual(model manifest.ModelReader, first, second storedTensor) (bool, error) {
+	if first.Type == "" || first.Type != second.Type || !slices.Equal(first.Shape, second.Shape) {
+		return false, nil
+	}
+	var digests [2]string
+	for index, t := range []storedTensor{first, second} {
+		hash := sha256.New()
+		if _, err := io.Copy(hash, io.NewSectionReader(manifest.FileReader{Model: model, FileIndex: t.fileIndex}, t.Offset, t.Length)); err != nil {
+			return false, err
+		}
+		digests[index] = string(hash.Sum(nil))
+	}
+	return digests[0] == digests[1], nil
+}
