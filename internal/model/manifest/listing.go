@@ -36,6 +36,15 @@ func (l *Listing) AddFile(path string, revision Revision) error {
 	return nil
 }
 
+// RemoveEmptyParents removes each empty file that has the name of a directory in path.
+func (l *Listing) RemoveEmptyParents(path string) {
+	for index, character := range path {
+		if revision, found := l.revisions[path[:index]]; character == '/' && found && revision.Size == 0 {
+			delete(l.revisions, path[:index])
+		}
+	}
+}
+
 // IsExcludedPath reports whether a version leaves out the relative path.
 func IsExcludedPath(path string) bool { return findExcludedPrefix(path) != "" }
 

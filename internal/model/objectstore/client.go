@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/logging"
 	"gopkg.in/ini.v1"
 )
@@ -19,6 +23,9 @@ import (
 const (
 	defaultRegion           = "us-east-1"
 	addressingStyleVariable = "AWS_S3_ADDRESSING_STYLE"
+	// These outlast about 30 s of throttling. AWS_MAX_ATTEMPTS replaces the count.
+	maxRequestAttempts = 12
+	maxRequestBackoff  = 3 * time.Second
 )
 
 // bucketClient is an S3 client for one bucket.
@@ -45,6 +52,10 @@ func newBucketClient(ctx context.Context, bucket string, options ...func(*config
 	}
 	client.Client = s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.UsePathStyle = style == "path" || style == "auto" && o.BaseEndpoint != nil
+		o.Retryer = retry.NewStandard(func(retries *retry.StandardOptions) {
+			// The default quota of retries is shared by all reads, so a throttled push would exhaust it.
+			retries.MaxAttempts, retries.MaxBackoff, retries.RateLimiter = maxRequestAttempts, maxRequestBackoff, ratelimit.None
+		})
 	})
 	return client, nil
 }
@@ -81,19 +92,39 @@ func readProfileAddressingStyle() string {
 // findFirstKey returns the first key that starts with prefix, or "". If the store
 // says that the bucket is in another region, the client switches to that region.
 func (c *bucketClient) findFirstKey(ctx context.Context, prefix string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	input := &s3.ListObjectsV2Input{Bucket: &c.bucket, Prefix: &prefix, MaxKeys: aws.Int32(1)}
-	page, err := c.ListObjectsV2(ctx, input)
+	input := s3.ListObjectsV2Input{Bucket: &c.bucket, Prefix: &prefix, MaxKeys: aws.Int32(1)}
+	var firstKey string
+	visit := func(objects []types.Object) (isDone bool, err error) {
+		firstKey = aws.ToString(objects[0].Key)
+		return true, nil
+	}
+	err := c.visitPages(ctx, input, visit)
 	if failure, hasResponse := errors.AsType[*awshttp.ResponseError](err); hasResponse && failure.Response.Header.Get("X-Amz-Bucket-Region") != "" {
 		c.Client = s3.New(c.Options(), func(o *s3.Options) { o.Region = failure.Response.Header.Get("X-Amz-Bucket-Region") })
-		page, err = c.ListObjectsV2(ctx, input)
+		err = c.visitPages(ctx, input, visit)
 	}
-	switch {
-	case err != nil && c.credentialErr != nil:
+	if err != nil && c.credentialErr != nil {
 		return "", fmt.Errorf("%w; the request was unsigned, because no AWS credentials were found: %w", err, c.credentialErr)
-	case err != nil || len(page.Contents) == 0:
-		return "", err
 	}
-	return aws.ToString(page.Contents[0].Key), nil
+	return firstKey, err
+}
+
+// visitPages calls visit for each page of a listing that is not empty. An empty page need not be the last.
+func (c *bucketClient) visitPages(ctx context.Context, input s3.ListObjectsV2Input, visit func([]types.Object) (isDone bool, err error)) error {
+	for {
+		pageContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		page, err := c.ListObjectsV2(pageContext, &input)
+		cancel()
+		isDone := false
+		if err == nil && len(page.Contents) > 0 {
+			isDone, err = visit(page.Contents)
+		}
+		if err != nil || isDone || !aws.ToBool(page.IsTruncated) {
+			return err
+		}
+		if token := aws.ToString(page.NextContinuationToken); token == "" || token == aws.ToString(input.ContinuationToken) {
+			return errors.New("the store truncated the listing, and sent no new continuation token")
+		}
+		input.ContinuationToken = page.NextContinuationToken
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
@@ -71,29 +72,17 @@ func resolveLocation(ctx context.Context, location string, options []func(*confi
 func (b bucketPrefix) String() string { return Scheme + b.client.bucket + "/" + b.prefix + b.onlyName }
 
 func (b bucketPrefix) ListFiles(listing *manifest.Listing) error {
-	input := &s3.ListObjectsV2Input{Bucket: &b.client.bucket, Prefix: aws.String(b.prefix + b.onlyName)}
+	input := s3.ListObjectsV2Input{Bucket: &b.client.bucket, Prefix: aws.String(b.prefix + b.onlyName)}
 	if b.onlyName != "" {
 		input.MaxKeys = aws.Int32(1)
 	}
-	for {
-		ctx, cancel := context.WithTimeout(b.ctx, requestTimeout)
-		page, err := b.client.ListObjectsV2(ctx, input)
-		cancel()
-		if err == nil {
-			err = b.addPage(listing, page)
-		}
-		if err != nil || b.onlyName != "" || !aws.ToBool(page.IsTruncated) {
-			return err
-		}
-		if token := aws.ToString(page.NextContinuationToken); token == "" || token == aws.ToString(input.ContinuationToken) {
-			return errors.New("the store truncated the listing, and sent no new continuation token")
-		}
-		input.ContinuationToken = page.NextContinuationToken
-	}
+	return b.client.visitPages(b.ctx, input, func(objects []types.Object) (isDone bool, err error) {
+		return b.onlyName != "", b.addPage(listing, objects)
+	})
 }
 
-func (b bucketPrefix) addPage(listing *manifest.Listing, page *s3.ListObjectsV2Output) error {
-	for _, object := range page.Contents {
+func (b bucketPrefix) addPage(listing *manifest.Listing, objects []types.Object) error {
+	for _, object := range objects {
 		key := aws.ToString(object.Key)
 		name, hasPrefix := strings.CutPrefix(key, b.prefix)
 		isDirectoryMarker := strings.HasSuffix(key, "/")
@@ -105,6 +94,8 @@ func (b bucketPrefix) addPage(listing *manifest.Listing, page *s3.ListObjectsV2O
 		case object.Size == nil:
 			return fmt.Errorf("the store listed %q without a size", key)
 		}
+		// Some tools mark a directory with an empty object of its name, which sorts before its content.
+		listing.RemoveEmptyParents(name)
 		if err := listing.AddFile(name, manifest.Revision{Size: *object.Size, Tag: aws.ToString(object.ETag)}); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -233,4 +234,48 @@ func TestClientFollowsTheBucketsRegion(t *testing.T) {
 		store.listObject(w, r)
 	}
 	require.Contains(t, store.getLastRequest(t).Header.Get("Authorization"), "eu-west-1")
+}
+
+func TestEmptyFirstPageIsNotTheEndOfAListing(t *testing.T) {
+	store := startMockStore(t, 10)
+	store.serveList = func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("continuation-token") {
+			store.listObject(w, r)
+			return
+		}
+		fmt.Fprint(w, "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken></ListBucketResult>")
+	}
+	for _, location := range []string{"v1", objectKey} {
+		source, err := store.scanLocation(t, "s3://models/"+location)
+		require.NoError(t, err)
+		require.Equal(t, []manifest.File{{Path: "tokenizer.json", Size: 10}}, source.Files())
+	}
+}
+
+func TestEmptyObjectWithTheNameOfADirectoryIsAMarker(t *testing.T) {
+	store := startMockStore(t, 10)
+	store.serveList = func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, "<ListBucketResult>")
+		for _, key := range []string{"tokenizer", "tokenizer.model"} {
+			fmt.Fprintf(w, "<Contents><Key>v1/%s</Key><Size>0</Size></Contents>", key)
+		}
+		fmt.Fprint(w, "<Contents><Key>v1/tokenizer/vocab.json</Key><Size>10</Size></Contents></ListBucketResult>")
+	}
+	source, err := store.scanLocation(t, "s3://models/v1")
+	require.NoError(t, err)
+	require.Equal(t, []manifest.File{{Path: "tokenizer.model"}, {Path: "tokenizer/vocab.json", Size: 10}}, source.Files())
+}
+
+func TestThrottledReadIsRetried(t *testing.T) {
+	store := startMockStore(t, 10)
+	var attemptCount atomic.Int32
+	store.serveObject = func(w http.ResponseWriter, r *http.Request) {
+		if attemptCount.Add(1) > 3 {
+			store.serveRange(w, r)
+			return
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(w, "<Error><Code>SlowDown</Code></Error>")
+	}
+	store.getLastRequest(t)
 }
