@@ -150,6 +150,12 @@ func (t *blockTable) getLossCount() int {
 	return t.lossCount
 }
 
+func (t *blockTable) getSuspectBlocks() *bitset.BitSet {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.suspect.Clone()
+}
+
 func (t *blockTable) isLayoutSuspect() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

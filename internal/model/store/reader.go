@@ -1,10 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"github.com/gulmora/gulmora/internal/file/disk"
@@ -47,11 +48,16 @@ func (r *blockReader) ReadBlockAt(index, offset int, buffer []byte) error {
 	if !r.table.HasExtent(extent) {
 		return describeBlockError(r.manifest, index, ErrMissing)
 	}
-	err := r.files.readExtent(extent, buffer)
-	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
-		return r.faults.recordCorruption(index, fmt.Errorf("%w: %w", ErrCorrupt, err))
+	return r.classifyReadError(index, r.files.readExtent(extent, buffer))
+}
+
+// classifyReadError makes a block missing if it cannot be read, unless the process merely lacks a resource.
+func (r *blockReader) classifyReadError(index int, err error) error {
+	isTransient := func(target error) bool { return errors.Is(err, target) }
+	if err == nil || slices.ContainsFunc([]error{ErrClosed, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, isTransient) {
+		return err
 	}
-	return err
+	return r.faults.recordCorruption(index, fmt.Errorf("%w: %w", ErrCorrupt, err))
 }
 
 // VerifyBlock rehashes a verified block. If it is corrupt, it becomes missing
@@ -75,17 +81,19 @@ func (r *blockReader) readVerifiedBlock(index int, buffer []byte) error {
 }
 
 // ReadFile returns the verified content of a file of the manifest. The caller
-// checks the file's size first.
+// checks the file's size first. It finds all corrupt blocks, so that they are fetched together.
 func (r *blockReader) ReadFile(filePath string) ([]byte, error) {
 	fileIndex, found := r.manifest.FindFile(filePath)
 	if !found {
 		return nil, &fs.PathError{Op: "read", Path: filePath, Err: fs.ErrNotExist}
 	}
 	content, blocks := make([]byte, r.manifest.Files()[fileIndex].Size), r.manifest.BlocksOfFile(fileIndex)
+	var err error
 	for index := blocks.Start; index < blocks.End; index++ {
-		if err := r.readVerifiedBlock(index, content[(index-blocks.Start)*r.manifest.BlockSize():]); err != nil {
-			return nil, err
-		}
+		err = cmp.Or(err, r.readVerifiedBlock(index, content[(index-blocks.Start)*r.manifest.BlockSize():]))
+	}
+	if err != nil {
+		return nil, err
 	}
 	return content, nil
 }
@@ -94,12 +102,21 @@ func (r *blockReader) ReadFile(filePath string) ([]byte, error) {
 func (r *blockReader) Files() []manifest.File { return r.manifest.Files() }
 
 // ReadExtent implements manifest.ModelReader. It does not hash the data. The
-// error matches ErrMissing if the extent has a block that is not stored.
+// error matches ErrMissing if the extent has a block that is not stored. A block that the disk has lost becomes missing.
 func (r *blockReader) ReadExtent(extent manifest.Extent, buffer []byte) ([]byte, error) {
 	if !r.table.HasExtent(extent) {
 		return nil, fmt.Errorf("version %s, extent %+v: %w", r.manifest.Digest().Short(), extent, ErrMissing)
 	}
-	return buffer[:extent.Length], r.files.readExtent(extent, buffer)
+	err := r.files.readExtent(extent, buffer)
+	if err != nil {
+		blocks, _ := r.manifest.FindBlocks(extent)
+		for index := blocks.Start; index < blocks.End; index++ {
+			if blockErr := r.VerifyBlock(index); blockErr != nil {
+				err = blockErr
+			}
+		}
+	}
+	return buffer[:extent.Length], err
 }
 
 // NewBaseReader returns the reader for decoding blocks against the version, on a machine with

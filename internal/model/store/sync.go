@@ -10,15 +10,12 @@ import (
 const syncRetryDelay = time.Second
 
 // syncLoop performs the fsyncs that a version's durability requests.
-type syncLoop struct {
-	files  *fileSet
-	table  *blockTable
-	faults *faultRecorder
-	layout *fileLayout
-}
+type syncLoop struct{ *blockWriter }
 
 func (l syncLoop) run(ctx context.Context) {
 	var retry <-chan time.Time
+	// lost has the blocks that failed fsyncs have made missing since the last retry.
+	var lost bitset.BitSet
 	for {
 		select {
 		case <-ctx.Done():
@@ -26,10 +23,11 @@ func (l syncLoop) run(ctx context.Context) {
 		case <-l.table.durability.syncRequests:
 		case <-retry:
 			_ = l.layout.repair(ctx) // A failure is in Status.Err, and fails the fsync too.
+			l.rewriteIntactBlocks(ctx, &lost)
+			retry, lost = nil, bitset.BitSet{}
 		}
-		retry = nil
-		if err := l.syncDirtyFiles(); err != nil {
-			l.faults.logger.Error("fsync failed, and its blocks will be fetched again", "error", err)
+		if err := l.syncDirtyFiles(&lost); err != nil {
+			l.faults.logger.Error("fsync failed, and its blocks will be written again", "error", err)
 			retry = time.After(syncRetryDelay)
 		}
 	}
@@ -37,8 +35,8 @@ func (l syncLoop) run(ctx context.Context) {
 
 // syncDirtyFiles makes the dirty blocks durable. After a failed fsync the kernel
 // may drop the pages and report success the next time, so those blocks become
-// missing and must be written again.
-func (l syncLoop) syncDirtyFiles() error {
+// missing and must be written again. It adds them to lost.
+func (l syncLoop) syncDirtyFiles(lost *bitset.BitSet) error {
 	var blocks *bitset.BitSet
 	var includesLayout bool
 	l.table.updateState(func() { blocks, includesLayout = l.table.durability.beginSync() })
@@ -48,6 +46,7 @@ func (l syncLoop) syncDirtyFiles() error {
 	}
 	if err := l.files.syncPaths(paths); err != nil {
 		err = l.faults.recordWriteError(err)
+		lost.InPlaceUnion(blocks)
 		l.table.updateState(func() {
 			for index := range blocks.EachSet() {
 				l.table.markMissingLocked(int(index))

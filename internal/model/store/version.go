@@ -49,7 +49,7 @@ func (v *Version) start(hasFiles bool, plan reusePlan) {
 	v.setPending(func(index int) bool { return hasFiles || plan.hasSource(index) })
 	ctx, cancel := context.WithCancel(context.Background())
 	v.cancel = cancel
-	syncs := syncLoop{files: v.files, table: v.blockTable, faults: v.faults, layout: v.layout}
+	syncs := syncLoop{v.blockWriter}
 	resolver := pendingResolver{blockWriter: v.blockWriter, scanner: v.scanner, reservation: v.reservation, plan: plan}
 	v.background.Go(func() { syncs.run(ctx) })
 	if hasFiles {
@@ -78,9 +78,11 @@ func (v *Version) Directory() string { return filepath.Join(v.files.directory, f
 
 // Reverify rehashes every verified block, and recreates deleted files. Corrupt
 // blocks become missing, which is not an error: call WaitComplete afterward.
-// Correct blocks stay readable throughout.
+// Correct blocks stay readable throughout, and those that a passing read error made missing return.
 func (v *Version) Reverify(ctx context.Context) error {
-	return cmp.Or(v.layout.repair(ctx), v.scanner.verifyAllBlocks(ctx, v.scanner.budget.backgroundBytes, v.blockReader))
+	layoutErr := v.layout.repair(ctx)
+	v.rewriteIntactBlocks(ctx, v.getSuspectBlocks())
+	return cmp.Or(layoutErr, v.scanner.verifyAllBlocks(ctx, v.scanner.budget.backgroundBytes, v.blockReader))
 }
 
 // RequestScrub makes RunScrubLoop call Reverify soon.

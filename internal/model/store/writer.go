@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
@@ -42,4 +44,18 @@ func (w *blockWriter) WriteHashedBlock(index int, block manifest.HashedBlock) er
 	}
 	w.table.markVerified(index, false)
 	return nil
+}
+
+// rewriteIntactBlocks stores again each missing one of blocks whose bytes are still readable and correct.
+// The write matters: after a failed fsync, the kernel may hold a page as clean that never reached the disk.
+func (w *blockWriter) rewriteIntactBlocks(ctx context.Context, blocks *bitset.BitSet) {
+	var buffer []byte
+	for index, found := blocks.NextSet(0); found && ctx.Err() == nil; index, found = blocks.NextSet(index + 1) {
+		if buffer == nil {
+			buffer = make([]byte, w.manifest.BlockSize())
+		}
+		if block := int(index); !w.table.HasBlock(block) && w.files.hasCorrectBlock(block, buffer) {
+			_ = w.WriteBlock(block, buffer[:w.manifest.BlockLength(block)]) // A failure is in Status.Err.
+		}
+	}
 }
