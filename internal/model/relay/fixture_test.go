@@ -58,14 +58,15 @@ type testFleet struct {
 }
 
 type testNode struct {
-	t       *testing.T
-	member  core.Member
-	node    *node.Node
-	disk    *faultdisk.Disk
-	store   *store.Store
-	service *relay.Service
-	coding  relay.CodingScope
-	stop    func()
+	t          *testing.T
+	member     core.Member
+	node       *node.Node
+	disk       *faultdisk.Disk
+	store      *store.Store
+	service    *relay.Service
+	coding     relay.CodingScope
+	stop       func()
+	quotaBytes int64
 }
 
 // runWithFleet runs test with a fleet whose only node is an origin in the site "a" that holds the model.
@@ -130,7 +131,7 @@ func (f *testFleet) requireModel(nodes ...*testNode) {
 
 func (n *testNode) startService() {
 	var err error
-	n.store, err = store.Open(n.node.Config.DataDir, store.Options{FS: n.disk})
+	n.store, err = store.Open(n.node.Config.DataDir, store.Options{FS: n.disk, QuotaBytes: n.quotaBytes})
 	require.NoError(n.t, err)
 	config := relay.DefaultConfig()
 	config.Coding = cmp.Or(n.coding, config.Coding)

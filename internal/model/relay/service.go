@@ -167,7 +167,7 @@ func (s *Service) tick(now time.Duration) time.Duration {
 		s.nextState, s.digests = nil, state.Digests
 		s.scheduler.SetDesiredState(now, scheduler.DesiredState{
 			Members:            state.Members,
-			Versions:           s.replaceVersions(state.Digests),
+			Versions:           s.replaceVersions(now, state.Digests),
 			ExpectedBytes:      state.ExpectedBytes,
 			SiteBytesPerSecond: float64(state.SiteBandwidthLimit),
 		})
@@ -175,6 +175,7 @@ func (s *Service) tick(now time.Duration) time.Duration {
 	for _, v := range s.versions {
 		s.pollStore(now, v)
 	}
+	s.stageInOrder(now)
 	s.refreshBases()
 	s.scheduler.Tick(now)
 	for _, src := range s.sources {

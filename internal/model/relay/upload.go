@@ -67,6 +67,7 @@ func (s *Service) receiveFromSubscriber(reader *messageReader, subscriber schedu
 	}
 	if reject, isReject := message.(scheduler.Reject); isReject {
 		if isIntact := s.verifyRejectedBlock(reject); !isIntact {
+			s.update(func(time.Duration) { s.scheduler.HandleFailedUpload(reject.Version, reject.Block) })
 			return nil
 		}
 	}
@@ -111,7 +112,7 @@ func (s *Service) writeManifest(writer countingStream, message scheduler.Manifes
 func (s *Service) writeBlock(writer countingStream, message scheduler.BlockData, coding *codingSession) error {
 	stored, index := s.getVersion(message.Version).stored, int(message.Block)
 	if stored == nil {
-		return writeUnavailable(writer, message)
+		return s.writeUnavailable(writer, message)
 	}
 	if receiver, acceptsCoding := coding.getReceiver(); acceptsCoding {
 		err := s.coder.SendBlock(stored, index, receiver, func(base core.Digest, coded *io.SectionReader) error {
@@ -128,7 +129,7 @@ func (s *Service) writeBlock(writer countingStream, message scheduler.BlockData,
 	err := streamPayload(writer, message, stored.Manifest().BlockLength(index),
 		func(offset int, segment []byte) error { return stored.ReadBlockAt(index, offset, segment) })
 	if errors.Is(err, errUnreadable) {
-		return writeUnavailable(writer, message)
+		return s.writeUnavailable(writer, message)
 	}
 	return err
 }
@@ -158,6 +159,7 @@ func streamPayload(writer countingStream, message scheduler.Message, length int,
 	return nil
 }
 
-func writeUnavailable(writer countingStream, message scheduler.BlockData) error {
+func (s *Service) writeUnavailable(writer countingStream, message scheduler.BlockData) error {
+	s.update(func(time.Duration) { s.scheduler.HandleFailedUpload(message.Version, message.Block) })
 	return writer.writeFrames(appendMessage(nil, scheduler.Unavailable{Version: message.Version, ID: message.ID}, 0), nil)
 }

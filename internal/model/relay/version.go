@@ -16,6 +16,8 @@ import (
 const (
 	// stageRetryDelay is the time between attempts to stage a version on a full or failing disk.
 	stageRetryDelay = time.Second
+	// stagingOrderTimeout is the time without progress after which more urgent versions no longer defer a version's staging.
+	stagingOrderTimeout = 10 * time.Second
 	// reportedChunkLimit is the length limit of Progress.UnavailableChunks.
 	reportedChunkLimit = 8
 )
@@ -45,6 +47,12 @@ type version struct {
 	stored *store.Version
 	// generation is that of stored when the scheduler last got its inventory.
 	generation uint64
+	// status is that of stored at generation.
+	status store.Status
+	// progressAt is when the version became desired, or last gained its manifest or a block.
+	progressAt time.Duration
+	// isStagingDeferred is true from the arrival of the manifest until stageInOrder starts the staging.
+	isStagingDeferred bool
 	// cancelStaging is nil if this service never had to stage the version.
 	cancelStaging context.CancelFunc
 	stageErr      error
@@ -90,7 +98,7 @@ func (s *Service) getVersion(key scheduler.VersionKey) version {
 }
 
 // replaceVersions makes digests the desired versions, and returns their keys.
-func (s *Service) replaceVersions(digests []core.Digest) []scheduler.VersionKey {
+func (s *Service) replaceVersions(now time.Duration, digests []core.Digest) []scheduler.VersionKey {
 	var keys []scheduler.VersionKey
 	for _, digest := range digests {
 		key := scheduler.NewVersionKey(digest)
@@ -99,7 +107,7 @@ func (s *Service) replaceVersions(digests []core.Digest) []scheduler.VersionKey 
 		}
 		keys = append(keys, key)
 		if s.versions[key] == nil {
-			s.versions[key] = &version{digest: digest}
+			s.versions[key] = &version{digest: digest, progressAt: now}
 		}
 	}
 	for key, v := range s.versions {
@@ -125,8 +133,13 @@ func (s *Service) pollStore(now time.Duration, v *version) {
 	case isStored && (stored != v.stored || stored.GetGeneration() != v.generation):
 		v.stored, v.manifest, v.generation = stored, stored.Manifest(), stored.GetGeneration()
 		state = stored.GetBlockState()
+		status := stored.GetStatus()
+		if status.VerifiedBytes > v.status.VerifiedBytes && status.Err == nil {
+			v.progressAt = now
+		}
+		v.status, v.isStagingDeferred = status, false
 	case !isStored && v.stored != nil:
-		v.stored = nil
+		v.stored, v.status = nil, store.Status{}
 		// The owner of the store removes a version just before it ceases to desire it.
 		s.startStaging(v, stageRetryDelay)
 	default:
@@ -144,7 +157,7 @@ func (s *Service) pollStore(now time.Duration, v *version) {
 	}
 }
 
-// acceptManifest verifies the manifest that a peer sent, and stages its version.
+// acceptManifest verifies the manifest that a peer sent. The next tick may stage its version.
 func (s *Service) acceptManifest(digest core.Digest, encoded []byte) error {
 	decoded, err := manifest.Decode(encoded, digest)
 	if err != nil {
@@ -153,12 +166,29 @@ func (s *Service) acceptManifest(digest core.Digest, encoded []byte) error {
 	s.update(func(now time.Duration) {
 		key := scheduler.NewVersionKey(digest)
 		if v := s.versions[key]; v != nil && v.manifest == nil {
-			v.manifest = decoded
+			v.manifest, v.progressAt, v.isStagingDeferred = decoded, now, true
 			s.scheduler.SetManifestAvailable(now, key)
-			s.startStaging(v, 0)
+			s.tickRequested.Notify()
 		}
 	})
 	return nil
+}
+
+// stageInOrder stages a version once the more urgent ones are complete or stalled. They
+// then have their disk space, and it can share their files.
+func (s *Service) stageInOrder(now time.Duration) {
+	var hasIncomplete, hasProgress bool
+	for _, digest := range s.digests {
+		v := s.versions[scheduler.NewVersionKey(digest)]
+		if v == nil {
+			continue
+		}
+		if v.isStagingDeferred && (!hasIncomplete || !hasProgress) {
+			v.isStagingDeferred, v.progressAt = false, now
+			s.startStaging(v, 0)
+		}
+		hasIncomplete, hasProgress = hasIncomplete || !v.status.Complete, hasProgress || v.stageErr == nil && now-v.progressAt < stagingOrderTimeout
+	}
 }
 
 // startStaging creates the files of v after delay, and retries until it succeeds.

@@ -135,6 +135,15 @@ func (a *announcer) announceAgain(subscriber Subscriber, message Reject) {
 	}
 }
 
+// repeatAnnouncement is announceAgain for every subscriber.
+func (a *announcer) repeatAnnouncement(v *version, block BlockIndex) {
+	for _, f := range a.feeds {
+		if f.coversBlock(v, block) {
+			f.unannounced = append(f.unannounced, block)
+		}
+	}
+}
+
 // announceBlock queues the announcements of a new block.
 func (a *announcer) announceBlock(v *version, block BlockIndex) {
 	for _, f := range a.feeds {

@@ -53,7 +53,7 @@
 // A worker that is slow, or was restarted, frozen, disconnected or busy with a more urgent
 // version, is not healthy until it is within 3 s of its neighbors. Blocks that it is copying
 // from another version count as held. In a site of eight or more workers, the backup then
-// keeps the role for that version.
+// keeps the role for that version. An owner that is stalled and reaches no site with an origin yields too.
 //
 // # Parts
 //
@@ -75,4 +75,6 @@
 //     message to HandleSourceMessage or HandleSubscriberMessage.
 //  7. Call SetInventory once a version is staged, and whenever its blocks change
 //     by a path other than HandleBlock.
+//  8. Call HandleFailedUpload after answering a BlockData effect with Unavailable, and
+//     in place of HandleSubscriberMessage for a Reject of a block that is corrupt on disk.
 package scheduler

@@ -124,6 +124,14 @@ func (s *Scheduler) HandleSubscriberMessage(now time.Duration, subscriber Subscr
 	return nil
 }
 
+// HandleFailedUpload reports that a subscriber was refused a held block, or got a corrupt one, and so has forgotten its
+// announcement. The block is announced again, because the store may restore it before any SetInventory shows the loss.
+func (s *Scheduler) HandleFailedUpload(key VersionKey, block BlockIndex) {
+	if v := s.findVersion(key); v != nil && v.held.contains(block) {
+		s.announcer.repeatAnnouncement(v, block)
+	}
+}
+
 // HandleSubscriberDisconnected reports that an accepted connection has ended.
 func (s *Scheduler) HandleSubscriberDisconnected(id SubscriberID) {
 	s.announcer.removeSubscriber(id)

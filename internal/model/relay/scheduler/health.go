@@ -1,6 +1,9 @@
 package scheduler
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// storeRetryDelay is the pause of a download after a failed write.
@@ -23,6 +26,9 @@ type healthMonitor struct {
 	// hasYielded is true once a Tick has found the health below HealthGood.
 	hasYielded                       bool
 	slowUploadUntil, unreliableUntil time.Duration
+	// originReachedAt is the last Tick at which this node reached an origin's site, or did not need to.
+	originReachedAt time.Duration
+	isolatedUntil   time.Duration
 
 	// lastReceivedAt is the time of the last message from any local worker, as of the last Tick.
 	lastReceivedAt time.Duration
@@ -35,7 +41,7 @@ type healthMonitor struct {
 // getHealth takes the version's download, which is nil if the version is complete.
 func (m *healthMonitor) getHealth(now time.Duration, d *download) Health {
 	switch {
-	case now < m.unreliableUntil, d != nil && m.isStoreFailed:
+	case now < m.unreliableUntil, d != nil && (m.isStoreFailed || now < m.isolatedUntil):
 		return HealthFailed
 	case now < m.slowUploadUntil, m.isRecovering:
 		return HealthLagging
@@ -76,10 +82,27 @@ func (m *healthMonitor) observeDownload(d *download) {
 	case (d.replica.isStaged() || d.replica.isStalled(d.now)) && d.progress.isFarBehind(m.neighbors.count-m.neighbors.countWithin(rateTimeConstant)):
 		m.isRecovering = true
 	}
+	m.observeReachability(d)
 	for stripe := range StripeCount {
 		m.observeUpload(d, stripe)
 	}
 	m.hasYielded = m.hasYielded || m.getHealth(d.now, d) != HealthGood
+}
+
+// observeReachability penalizes an owner that is stalled and reaches neither a local origin nor a site
+// with one. Only another worker's attempt shows whether the fault is this machine's or the site's.
+func (m *healthMonitor) observeReachability(d *download) {
+	switch {
+	case d.plan.ownedStripes == 0 || d.topology.rank < 0 || len(d.topology.origins) == 0 || d.isPaused:
+		m.originReachedAt = d.now
+	case slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool {
+		source := sub.peer
+		return source.isConnected && !source.isSuspected && source.distance != distanceLocalWorker && d.topology.hasOrigin(source.member.Site)
+	}):
+		m.originReachedAt, m.isolatedUntil = d.now, 0
+	case d.now-m.originReachedAt > stallTimeout && d.replica.isStalled(d.now):
+		m.isolatedUntil = d.now + yieldPeriod
+	}
 }
 
 // observeUpload penalizes an owner that fetches stripe much faster than it forwards
