@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/router/routertest"
 )
@@ -48,6 +49,31 @@ func TestClientIDSelectsTheCohortOnAnyKey(t *testing.T) {
 		fleet.updateControl(func(state routertest.ControlState) { state.Desired.ClientIdsOnAnyKey = false }, east)
 		requireHash(0, startChat(plainSecret, "", "alice"))
 		requireHash(alice, startChat(strictSecret, "", "alice"))
+	})
+}
+
+func TestClientIDKeepsItsCohortBetweenKeysDuringAnUpgrade(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 4)
+		plainSecret, plainKey := apikey.Generate("plain")
+		strictSecret, strictKey := apikey.Generate("strict")
+		strictKey.ClientIDs = true
+		fleet.control.UpdateRegistry(func(registry *controlv1.Registry) {
+			registry.Access = &controlv1.Access{ApiKeys: &controlv1.ApiKeySet{Keys: apikey.EncodeKeys(plainKey, strictKey)}}
+		})
+		east := fleet.addRouter("east")
+		// The cohorts were split at cluster version 3, so the rule has not changed yet.
+		fleet.updateControl(func(state routertest.ControlState) { state.Desired.ClientIdsOnAnyKey = false }, east)
+		getCohort := func(secret string) core.Cohort {
+			response := east.startChat(streamedChat, "Authorization", "Bearer "+secret, "Gulmora-Client-Id", "alice")
+			stream := fleet.receiveStream()
+			sendGreeting(stream)
+			receiveValue(t, response).requireGreeting()
+			return core.SelectCohort(stream.Request.GetClientHash())
+		}
+		first, second := getCohort(strictSecret), getCohort(plainSecret)
+		require.NotEqual(t, core.DefaultCohort, first)
+		expectedfailure.Run(t, "B30", func(t require.TestingT) { require.Equal(t, first, second) })
 	})
 }
 

@@ -2,6 +2,7 @@ package leader_test
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -127,4 +128,52 @@ func TestLeaderThatLacksAnEpochDoesNotRaiseTheClusterVersion(t *testing.T) {
 	f.beforeStep = func() { f.RecordBinary("second", core.GetBinary()) }
 	f.runFor(10 * time.Second)
 	require.Equal(t, core.ClusterVersion4, f.GetState().GetClusterVersion())
+}
+
+// renewAsVersion3 replaces every router's renewals with those of cluster version 3.
+func (f *fleet) renewAsVersion3(newSamples func() []*controlv1.EpochSamples) {
+	snapshot := f.getSnapshot()
+	snapshot.DesiredState.ClientIdsOnAnyKey = false
+	encoded, err := proto.Marshal(snapshot)
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.RestoreSnapshot(consensus.Entry{Position: f.position, Data: encoded, AppendedAt: f.now.Boot}))
+	for _, s := range f.sites {
+		s.isPartitioned = true
+	}
+	f.beforeStep = func() {
+		for _, s := range f.sites {
+			if s.holder.IsRenewalDue(f.now) {
+				request := s.holder.NewRequest(f.now, s.sampleReport())
+				request.Renewal.ClusterVersion, request.WorkersHash, request.Report.EpochSamples = core.ClusterVersion3, 1, newSamples()
+				f.Renew(request, func(response *controlv1.RenewResponse, _ error) { s.holder.HandleResponse(f.now, response) })
+			}
+		}
+	}
+}
+
+func TestOpenBakeIsJudgedByTheSamplesOfVersion3Routers(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstTokenMilliseconds, intervalMilliseconds uint32
+		expectedState                                string
+	}{
+		"streams":              {150, 20, "active"},
+		"unstreamed responses": {90, 0, "active"},
+		"canceled requests":    {150, 0, "stalled"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startBakingFleet(t, `canary_share: 0.01 bake {seconds: 20}`, new([]controlv1.AttemptOutcome))
+			newTable := func(firstToken, interval uint32) *controlv1.SampleTable {
+				return &controlv1.SampleTable{
+					Outcomes:               slices.Repeat(servedOutcome, 20),
+					FirstTokenMilliseconds: slices.Repeat([]uint32{firstToken}, 20), TokenIntervalMilliseconds: slices.Repeat([]uint32{interval}, 20),
+				}
+			}
+			f.renewAsVersion3(func() []*controlv1.EpochSamples {
+				return []*controlv1.EpochSamples{{Epoch: 1, Identified: newTable(100, 20)}, {Epoch: 2, Identified: newTable(test.firstTokenMilliseconds, test.intervalMilliseconds)}}
+			})
+			f.runFor(30 * time.Second)
+			require.Equal(t, test.expectedState, f.getRolloutState(), f.getStatus().GetRollout().GetReason())
+			require.Equal(t, "v2", f.getStatus().GetVersion())
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gulmora/gulmora/internal/bake"
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -47,6 +48,9 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 	if err := c.checkRecoveryRequester(); err != nil {
 		reply(nil, err) // The router then tries the other control nodes.
 		return
+	}
+	if request.GetRenewal().GetClusterVersion() < core.ClusterVersion4 {
+		bake.InferAnswers(request.GetReport().GetEpochSamples())
 	}
 	queued := queuedRenewal{request, c.options.Clock.Now(), reply}
 	c.leader.discountStarvation(queued.receivedAt.Boot)
