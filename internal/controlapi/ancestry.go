@@ -1,8 +1,6 @@
 package controlapi
 
 import (
-	"slices"
-
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -21,7 +19,15 @@ func IsAncestor(position *controlv1.HistoryPosition, desired *controlv1.DesiredS
 // The order of a tombstone and a position that both precede a recovery is unknown, because they may be from different logs.
 func IsRemovedAfter(desired *controlv1.DesiredState, digest core.Digest, position *controlv1.HistoryPosition) bool {
 	earliestIndex := max(position.GetLogIndex()+1, desired.GetLineage().GetRecoveryIndex())
-	return IsAncestor(position, desired) && slices.ContainsFunc(desired.GetRegistry().GetRemovedVersions(), func(removed *controlv1.RemovedVersion) bool {
-		return removed.GetLogIndex() >= earliestIndex && GetDigest(removed.GetVersion()) == digest
-	})
+	return IsAncestor(position, desired) && FindRemovalIndex(desired.GetRegistry(), digest) >= earliestIndex
+}
+
+// FindRemovalIndex returns the log index of the digest's latest tombstone, or 0.
+func FindRemovalIndex(registry *controlv1.Registry, digest core.Digest) (logIndex uint64) {
+	for _, removed := range registry.GetRemovedVersions() {
+		if GetDigest(removed.GetVersion()) == digest {
+			logIndex = max(logIndex, removed.GetLogIndex())
+		}
+	}
+	return logIndex
 }

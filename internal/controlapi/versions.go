@@ -40,3 +40,13 @@ func IsVersionRemoved(registry *controlv1.Registry, digest core.Digest) bool {
 	return !slices.ContainsFunc(registry.GetVersions(), hasDigest) &&
 		slices.ContainsFunc(registry.GetRemovedVersions(), func(removed *controlv1.RemovedVersion) bool { return hasDigest(removed.GetVersion()) })
 }
+
+// CheckUnregistered returns an error if a registered version has the digest.
+func CheckUnregistered(registry *controlv1.Registry, digest core.Digest) error {
+	for _, version := range registry.GetVersions() {
+		if GetDigest(version) == digest {
+			return fmt.Errorf("digest %s is registered as %q: remove it by name", digest.Short(), version.GetName())
+		}
+	}
+	return nil
+}

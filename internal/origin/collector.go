@@ -14,7 +14,6 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/store"
 )
 
@@ -88,7 +87,7 @@ func (c *collector) discardCopy(digest core.Digest) (existed bool, err error) {
 	if c.pushes.isAheadOf(digest, state) {
 		return false, connect.NewError(connect.CodeUnavailable, fmt.Errorf("this origin's registry is older than the last push of version %s", digest.Short()))
 	}
-	if err := push.CheckUnregistered(state.GetRegistry(), digest); err != nil {
+	if err := controlapi.CheckUnregistered(state.GetRegistry(), digest); err != nil {
 		return false, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	_, existed = c.store.Lookup(digest)
@@ -119,9 +118,10 @@ func (c *collector) collectGarbage(now time.Time) error {
 			err = errors.Join(err, c.store.Remove(digest))
 		}
 	}
-	c.pushes.dropEntries(func(digest core.Digest) bool {
-		// A later state may have registered the version.
-		return err == nil && c.state.Load() == state && !registered[digest] && !slices.Contains(digests, digest)
+	c.pushes.dropEntries(func(digest core.Digest, position pushPosition) bool {
+		// A later state may have registered the version, and an orphan may not be staged yet.
+		mayBeOrphan := position.LogIndex < state.GetLineage().GetRecoveryIndex()
+		return err == nil && c.state.Load() == state && !mayBeOrphan && !registered[digest] && !slices.Contains(digests, digest)
 	})
 	return errors.Join(err, c.pushes.flush())
 }

@@ -15,10 +15,11 @@ import (
 // maxExchangedPushCount is the number of unregistered versions that origins exchange.
 const maxExchangedPushCount = 16
 
-// desiredVersions gives the relay the registered versions, and those that are being pushed.
+// desiredVersions gives the relay the registered versions, those that are being pushed, and the orphans.
 type desiredVersions struct {
-	relay *relay.Service
-	store *store.Store
+	relay   *relay.Service
+	store   *store.Store
+	orphans orphanSet
 
 	mutex sync.Mutex
 	// state is nil until a control node has sent one.
@@ -41,6 +42,24 @@ func (d *desiredVersions) addPush(digest core.Digest) {
 		d.pushed = append([]core.Digest{digest}, d.pushed[:min(len(d.pushed), maxExchangedPushCount-1)]...)
 		d.directRelayLocked()
 	}
+}
+
+func (d *desiredVersions) setOrphans(recoveryIndex uint64, digests []core.Digest) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous, _ := d.orphans.listDigests(d.state)
+	d.orphans.replaceDigests(recoveryIndex, digests)
+	if current, _ := d.orphans.listDigests(d.state); !slices.Equal(current, previous) {
+		d.directRelayLocked()
+	}
+}
+
+// dropDiscardedCopy must follow the deletion of a copy at an operator's request.
+func (d *desiredVersions) dropDiscardedCopy(digest core.Digest) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.orphans.markDiscarded(digest)
+	d.directRelayLocked()
 }
 
 // dropRemovedPushes must follow each removal, or the relay fetches the version again.
@@ -67,9 +86,10 @@ func (d *desiredVersions) directRelayLocked() {
 	for _, version := range controlapi.ListVersionsByUrgency(d.state) {
 		digests = append(digests, controlapi.GetDigest(version))
 	}
+	orphans, _ := d.orphans.listDigests(d.state)
 	d.relay.SetDesiredState(relay.DesiredState{
 		Members:            controlapi.ListMembers(d.state.GetRegistry()),
-		Digests:            digests,
+		Digests:            append(digests, orphans...),
 		SiteBandwidthLimit: units.Bandwidth(d.state.GetSiteBandwidthLimit()),
 	})
 }

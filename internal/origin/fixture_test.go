@@ -42,9 +42,10 @@ type fakeControl struct {
 	controlv1connect.UnimplementedNodeServiceHandler
 	beforeRegistration, afterRegistration func()
 
-	mutex    sync.Mutex
-	registry *controlv1.Registry
-	lineage  *controlv1.Lineage
+	mutex            sync.Mutex
+	registry         *controlv1.Registry
+	lineage          *controlv1.Lineage
+	recordedRemovals []core.Digest
 }
 
 func (c *fakeControl) updateRegistry(change func(*controlv1.Registry)) {
@@ -57,7 +58,7 @@ func (c *fakeControl) updateRegistry(change func(*controlv1.Registry)) {
 func (c *fakeControl) getState() *controlv1.DesiredState {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &controlv1.DesiredState{LogIndex: c.registry.LogIndex, Registry: proto.CloneOf(c.registry), Lineage: c.lineage}
+	return &controlv1.DesiredState{LogIndex: c.registry.LogIndex, Registry: proto.CloneOf(c.registry), Lineage: c.lineage, ClusterVersion: core.ClusterVersion5}
 }
 
 func (c *fakeControl) GetDesiredState(context.Context) (*controlv1.DesiredState, error) {
@@ -66,6 +67,11 @@ func (c *fakeControl) GetDesiredState(context.Context) (*controlv1.DesiredState,
 
 func (c *fakeControl) GetLatestDesiredState(context.Context) (*controlv1.DesiredState, error) {
 	return c.getState(), nil
+}
+
+func (c *fakeControl) RecordRemoval(_ context.Context, digest core.Digest) error {
+	c.recordedRemovals = append(c.recordedRemovals, digest)
+	return nil
 }
 
 // replaceState gives the group another history.

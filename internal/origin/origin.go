@@ -65,6 +65,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	group.Go(func() error { return n.NewControlClient().WatchDesiredState(ctx, o.applyDesiredState) })
 	group.Go(func() error { return versions.RunScrubLoop(ctx, config.ScrubInterval) })
 	group.Go(func() error { return o.runCollectionLoop(ctx) })
+	group.Go(func() error { return o.runOrphanLoop(ctx) })
 	return group.Wait()
 }
 
@@ -84,13 +85,13 @@ func (o *origin) applyDesiredState(state *controlv1.DesiredState) {
 	o.desired.setState(state)
 }
 
-// checkReadiness fails until the origin has every registered version, so that a
+// checkReadiness fails until the origin has every registered version and every orphan, so that a
 // rolling replacement of origins never removes the last complete copy.
 func (o *origin) checkReadiness() error {
 	if o.getRegistry() == nil {
 		return errNoRegistry
 	}
-	return errors.Join(o.listIncompleteVersions()...)
+	return errors.Join(append(o.listIncompleteVersions(), o.checkOrphans())...)
 }
 
 func (o *origin) listIncompleteVersions() (problems []error) {

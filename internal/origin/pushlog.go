@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
 	"sync"
 
@@ -47,6 +48,12 @@ type pushLog struct {
 	isDirty   bool
 }
 
+// HasData reports whether an origin has stored versions in dataDirectory.
+func HasData(dataDirectory string) bool {
+	_, err := os.Stat(filepath.Join(dataDirectory, pushLogFileName))
+	return err == nil
+}
+
 // loadPushLog returns an empty log if the file is absent or corrupt.
 func loadPushLog(dataDirectory string, logger *slog.Logger) (*pushLog, error) {
 	l := &pushLog{path: filepath.Join(dataDirectory, pushLogFileName), positions: map[core.Digest]pushPosition{}}
@@ -85,16 +92,20 @@ func (l *pushLog) isRemoved(digest core.Digest, state *controlv1.DesiredState) b
 
 // isAheadOf reports whether the version was pushed at a position that state has not reached.
 func (l *pushLog) isAheadOf(digest core.Digest, state *controlv1.DesiredState) bool {
+	return getPushPosition(state).precedes(l.getPosition(digest))
+}
+
+func (l *pushLog) getPosition(digest core.Digest) pushPosition {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return getPushPosition(state).precedes(l.positions[digest])
+	return l.positions[digest]
 }
 
 // dropEntries forgets the versions that match.
-func (l *pushLog) dropEntries(matches func(core.Digest) bool) {
+func (l *pushLog) dropEntries(matches func(core.Digest, pushPosition) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	maps.DeleteFunc(l.positions, func(digest core.Digest, _ pushPosition) bool { return matches(digest) })
+	maps.DeleteFunc(l.positions, matches)
 }
 
 // flush makes the recorded positions durable. Calls must not be concurrent.

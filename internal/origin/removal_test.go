@@ -220,3 +220,30 @@ func TestScrubsDoNotPostponeExpiryOfInterruptedPush(t *testing.T) {
 		}
 	})
 }
+
+func TestOriginsReplicateVersionThatARecoveryUnregistered(t *testing.T) {
+	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		backup := f.control.getState().GetRegistry()
+		digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
+		backup.LogIndex = 1001
+		f.control.replaceState(backup, &controlv1.Lineage{RecoveryIndex: 1000})
+		for _, origin := range f.origins {
+			origin.stop()
+			require.NoError(t, os.RemoveAll(origin.node.Config.DataDir))
+			origin.restart(t)
+			time.Sleep(time.Millisecond)
+			origin.waitForReadiness(t, "<nil>")
+			require.True(t, origin.hasCopy(digest))
+		}
+
+		require.NoError(t, f.client.DiscardCopies(t.Context(), digest))
+		require.Equal(t, []core.Digest{digest}, f.control.recordedRemovals)
+		time.Sleep(10 * time.Second)
+		reports, err := f.client.ListCopies(t.Context())
+		require.NoError(t, err)
+		for index, origin := range f.origins {
+			require.Empty(t, reports[index].Copies)
+			require.NoError(t, origin.node.CheckReadiness())
+		}
+	})
+}

@@ -23,7 +23,7 @@ func (o *origin) registerHandlers() {
 	releasers := core.ListReleaserRoles()
 	path, handler := originv1connect.NewOriginServiceHandler(o, connect.WithReadMaxBytes(maxRequestSize))
 	o.node.Server.HandleHTTP(path, releasers, handler)
-	o.node.Server.HandleHTTP(originv1connect.OriginServiceListCopiesProcedure, core.ListViewerRoles(), handler)
+	o.node.Server.HandleHTTP(originv1connect.OriginServiceListCopiesProcedure, core.ListViewerRoles(core.RoleOrigin), handler)
 	o.node.Server.HandleHTTP(originv1connect.OriginServiceDiscardCopyProcedure, []core.Role{core.RoleOperator}, handler)
 	o.node.Server.HandleProtocol(push.Protocol, releasers, func(_ context.Context, connection *transport.Conn) {
 		if err := push.ServeStream(connection, o.writeBlock); err != nil {
@@ -125,7 +125,12 @@ func (o *origin) ListCopies(context.Context, *connect.Request[originv1.ListCopie
 	}
 	response := &originv1.ListCopiesResponse{}
 	for digest := range digests {
-		response.Copies = append(response.Copies, o.describeCopy(digest))
+		stored := o.describeCopy(digest)
+		if stored.GetComplete() || stored.GetPendingBlockCount() > 0 {
+			position := o.collector.pushes.getPosition(digest)
+			stored.PushGroupId, stored.PushLogIndex = position.GroupID, position.LogIndex
+		}
+		response.Copies = append(response.Copies, stored)
 	}
 	return connect.NewResponse(response), nil
 }
@@ -136,11 +141,11 @@ func (o *origin) DiscardCopy(ctx context.Context, request *connect.Request[origi
 	if err != nil {
 		return nil, err
 	}
-	defer o.desired.dropRemovedPushes()
 	existed, err := o.collector.discardCopy(digest)
 	if err != nil {
 		return nil, err
 	}
+	o.desired.dropDiscardedCopy(digest)
 	o.node.Logger.Info("copy discarded", "digest", digest, "operator", transport.PeerFromContext(ctx).Name)
 	return connect.NewResponse(&originv1.DiscardCopyResponse{Existed: existed}), nil
 }

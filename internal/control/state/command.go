@@ -89,6 +89,9 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 	case *controlv1.Command_RegisterVersion:
 		return nil, t.registerVersion(operation.RegisterVersion.GetVersion())
 	case *controlv1.Command_RemoveVersion:
+		if digest := operation.RemoveVersion.GetDigest(); digest != nil && t.GetClusterVersion() >= core.ClusterVersion5 {
+			return nil, t.checkUnregistered(digest)
+		}
 		return nil, t.removeVersion(operation.RemoveVersion.GetName())
 	case *controlv1.Command_StartRollout:
 		return t.startRollout(operation.StartRollout)

@@ -69,6 +69,11 @@ func (t transition) removeVersion(name string) error {
 	})
 }
 
+func (s *State) checkUnregistered(rawDigest []byte) error {
+	digest, err := core.DigestFromBytes(rawDigest)
+	return cmp.Or(err, controlapi.CheckUnregistered(s.desired.GetRegistry(), digest))
+}
+
 func (s *State) getVersion(name string) (*controlv1.Version, error) {
 	version := findVersion(s.desired.GetRegistry(), name)
 	if version == nil {

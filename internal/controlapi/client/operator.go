@@ -136,6 +136,12 @@ func (c *Client) RemoveVersion(ctx context.Context, name core.VersionName) error
 	return c.changeRegistry(ctx, &controlv1.Command{Operation: &controlv1.Command_RemoveVersion{RemoveVersion: remove}})
 }
 
+// RecordRemoval enters the deletion of an unregistered version in the audit log. It fails if the digest is registered.
+func (c *Client) RecordRemoval(ctx context.Context, digest core.Digest) error {
+	remove := &controlv1.RemoveVersion{Digest: digest[:]}
+	return c.changeRegistry(ctx, &controlv1.Command{Operation: &controlv1.Command_RemoveVersion{RemoveVersion: remove}})
+}
+
 // AddNodes registers all of members or none.
 func (c *Client) AddNodes(ctx context.Context, members []core.Member) error {
 	add := &controlv1.AddNodes{Members: controlapi.EncodeMembers(members)}

@@ -490,8 +490,11 @@ func (x *RegisterVersion) GetVersion() *Version {
 
 // RemoveVersion unregisters a version other than the current, previous or target one.
 type RemoveVersion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Replaces `name` from cluster version 5. The command then only checks that no version has this
+	// digest, and enters the audit log. Its sender asks the origins to delete their copies.
+	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +534,13 @@ func (x *RemoveVersion) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveVersion) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 // StartRollout stages a version. If the version is already staging, it replaces
@@ -1495,9 +1505,10 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\raccept_outage\x181 \x01(\bR\facceptOutageB\v\n" +
 	"\toperation\"H\n" +
 	"\x0fRegisterVersion\x125\n" +
-	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\"#\n" +
+	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\";\n" +
 	"\rRemoveVersion\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"f\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"f\n" +
 	"\fStartRollout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12<\n" +
 	"\aoptions\x18\x02 \x01(\v2\".gulmora.control.v1.RolloutOptionsR\aoptions\"e\n" +

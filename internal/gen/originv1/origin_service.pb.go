@@ -35,8 +35,12 @@ type Copy struct {
 	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	// The first few missing chunks that no reachable node has.
 	UnavailableChunks []int64 `protobuf:"varint,7,rep,packed,name=unavailable_chunks,json=unavailableChunks,proto3" json:"unavailable_chunks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Where the origin last saw the version pushed or registered. Only ListCopies sets
+	// them, and only for a copy that is complete or being rehashed.
+	PushGroupId   uint64 `protobuf:"fixed64,8,opt,name=push_group_id,json=pushGroupId,proto3" json:"push_group_id,omitempty"`
+	PushLogIndex  uint64 `protobuf:"varint,9,opt,name=push_log_index,json=pushLogIndex,proto3" json:"push_log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Copy) Reset() {
@@ -116,6 +120,20 @@ func (x *Copy) GetUnavailableChunks() []int64 {
 		return x.UnavailableChunks
 	}
 	return nil
+}
+
+func (x *Copy) GetPushGroupId() uint64 {
+	if x != nil {
+		return x.PushGroupId
+	}
+	return 0
+}
+
+func (x *Copy) GetPushLogIndex() uint64 {
+	if x != nil {
+		return x.PushLogIndex
+	}
+	return 0
 }
 
 type BeginPushRequest struct {
@@ -609,7 +627,7 @@ var File_gulmora_origin_v1_origin_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_origin_v1_origin_service_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/origin/v1/origin_service.proto\x12\x11gulmora.origin.v1\"\xf7\x01\n" +
+	"&gulmora/origin/v1/origin_service.proto\x12\x11gulmora.origin.v1\"\xc1\x02\n" +
 	"\x04Copy\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x03R\n" +
@@ -618,7 +636,9 @@ const file_gulmora_origin_v1_origin_service_proto_rawDesc = "" +
 	"\x13pending_block_count\x18\x04 \x01(\x03R\x11pendingBlockCount\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12-\n" +
-	"\x12unavailable_chunks\x18\a \x03(\x03R\x11unavailableChunks\"\xbc\x01\n" +
+	"\x12unavailable_chunks\x18\a \x03(\x03R\x11unavailableChunks\x12\"\n" +
+	"\rpush_group_id\x18\b \x01(\x06R\vpushGroupId\x12$\n" +
+	"\x0epush_log_index\x18\t \x01(\x04R\fpushLogIndex\"\xbc\x01\n" +
 	"\x10BeginPushRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x1b\n" +

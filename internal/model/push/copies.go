@@ -54,7 +54,16 @@ func newOriginClient(dialer *transport.Dialer, origin core.Member) originv1conne
 
 // ListCopies asks every origin which versions it stores.
 func (c Client) ListCopies(ctx context.Context) ([]OriginReport, error) {
-	return c.callOrigins(ctx, listTimeout, func(ctx context.Context, client originv1connect.OriginServiceClient) ([]*originv1.Copy, error) {
+	state, err := c.Control.GetDesiredState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return ListOriginCopies(ctx, c.Dialer, state.GetRegistry()), nil
+}
+
+// ListOriginCopies asks every origin of registry which versions it stores.
+func ListOriginCopies(ctx context.Context, dialer *transport.Dialer, registry *controlv1.Registry) []OriginReport {
+	return callOrigins(ctx, dialer, registry, listTimeout, func(ctx context.Context, client originv1connect.OriginServiceClient) ([]*originv1.Copy, error) {
 		response, err := client.ListCopies(ctx, connect.NewRequest(&originv1.ListCopiesRequest{}))
 		if err != nil {
 			return nil, err
@@ -66,11 +75,17 @@ func (c Client) ListCopies(ctx context.Context) ([]OriginReport, error) {
 // DiscardCopies deletes an unregistered version from every origin.
 func (c Client) DiscardCopies(ctx context.Context, digest core.Digest) error {
 	state, err := c.Control.GetLatestDesiredState(ctx)
-	if err := cmp.Or(err, CheckUnregistered(state.GetRegistry(), digest)); err != nil {
+	if err := cmp.Or(err, controlapi.CheckUnregistered(state.GetRegistry(), digest)); err != nil {
 		return err
 	}
+	// An earlier cluster version has no command for the audit log.
+	if state.GetClusterVersion() >= core.ClusterVersion5 {
+		if err := c.Control.RecordRemoval(ctx, digest); err != nil {
+			return err
+		}
+	}
 	var existed atomic.Bool
-	reports, err := c.callOrigins(ctx, discardTimeout, func(ctx context.Context, client originv1connect.OriginServiceClient) ([]*originv1.Copy, error) {
+	reports := callOrigins(ctx, c.Dialer, state.GetRegistry(), discardTimeout, func(ctx context.Context, client originv1connect.OriginServiceClient) ([]*originv1.Copy, error) {
 		response, err := client.DiscardCopy(ctx, connect.NewRequest(&originv1.DiscardCopyRequest{Digest: digest[:]}))
 		if err == nil && response.Msg.GetExisted() {
 			existed.Store(true)
@@ -86,32 +101,18 @@ func (c Client) DiscardCopies(ctx context.Context, digest core.Digest) error {
 	return err
 }
 
-// CheckUnregistered returns an error if a registered version has the digest.
-func CheckUnregistered(registry *controlv1.Registry, digest core.Digest) error {
-	for _, version := range registry.GetVersions() {
-		if controlapi.GetDigest(version) == digest {
-			return fmt.Errorf("digest %s is registered as %q: remove it by name", digest.Short(), version.GetName())
-		}
-	}
-	return nil
-}
-
 // callOrigins runs call concurrently for every registered origin.
-func (c Client) callOrigins(ctx context.Context, timeout time.Duration,
+func callOrigins(ctx context.Context, dialer *transport.Dialer, registry *controlv1.Registry, timeout time.Duration,
 	call func(context.Context, originv1connect.OriginServiceClient) ([]*originv1.Copy, error),
-) ([]OriginReport, error) {
-	state, err := c.Control.GetDesiredState(ctx)
-	if err != nil {
-		return nil, err
-	}
+) []OriginReport {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	origins := controlapi.ListMembers(state.GetRegistry(), core.RoleOrigin)
+	origins := controlapi.ListMembers(registry, core.RoleOrigin)
 	reports := make([]OriginReport, len(origins))
 	var calls sync.WaitGroup
 	for i, origin := range origins {
 		calls.Go(func() {
-			copies, err := call(ctx, newOriginClient(c.Dialer, origin))
+			copies, err := call(ctx, newOriginClient(dialer, origin))
 			if err != nil {
 				err = fmt.Errorf("origin %s: %w", origin.Name, removeErrorCode(err))
 			}
@@ -119,5 +120,5 @@ func (c Client) callOrigins(ctx context.Context, timeout time.Duration,
 		})
 	}
 	calls.Wait()
-	return reports, nil
+	return reports
 }

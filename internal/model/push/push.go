@@ -81,6 +81,7 @@ type Control interface {
 	GetDesiredState(ctx context.Context) (*controlv1.DesiredState, error)
 	GetLatestDesiredState(ctx context.Context) (*controlv1.DesiredState, error)
 	RegisterVersion(ctx context.Context, name core.VersionName, digest core.Digest, sizeBytes int64) error
+	RecordRemoval(ctx context.Context, digest core.Digest) error
 }
 
 // Publish pushes a directory to the fleet of controls, and returns its manifest.

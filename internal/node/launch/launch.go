@@ -38,6 +38,11 @@ func Run(ctx context.Context, role core.Role, configPath string, dependencies De
 	if config.Role != role {
 		return fmt.Errorf("%s: role is %q, but the command is `gulmora %s`", configPath, config.Role, role)
 	}
+	lock, err := lockDataDirectory(ctx, config.Node.DataDir, role)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	config.Node.Clock = dependencies.Clock
 	logOutput := startLogQueue(os.Stderr, config.Node.Name)
 	defer logOutput.close()
