@@ -51,7 +51,8 @@ func saveTestCertificate(t *testing.T, path string) *http.Client {
 	return server.Client()
 }
 
-func startBalancedFleet(t *testing.T, workerSettings string) balancedFleet {
+// startBalancedFleet applies extraReplacements, which are pairs of an old and a new text, to the configuration.
+func startBalancedFleet(t *testing.T, workerSettings string, extraReplacements ...string) balancedFleet {
 	t.Parallel()
 	executable, err := exec.LookPath("haproxy")
 	if err != nil {
@@ -75,7 +76,7 @@ func startBalancedFleet(t *testing.T, workerSettings string) balancedFleet {
 	}
 	example, err := os.ReadFile("../../deploy/haproxy.cfg")
 	require.NoError(t, err)
-	config := strings.NewReplacer(replacements...).Replace(string(example))
+	config := strings.NewReplacer(slices.Concat(replacements, extraReplacements)...).Replace(string(example))
 	require.NotContains(t, config, ".example.com:", "every server must be one of the lab's")
 	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
 	child, err := process.Start(process.Command{Executable: executable, Arguments: []string{"-db", "-f", configPath}, LogPath: filepath.Join(directory, "log")})
@@ -154,8 +155,8 @@ func TestNoRequestFailsThroughMaintenanceBehindHAProxy(t *testing.T) {
 }
 
 func TestClientThatStopsReadingDelaysNoOtherBehindHAProxy(t *testing.T) {
-	fleet := startBalancedFleet(t, "{engine: {fake: {token_interval: 1ms}}}")
 	// A small HTTP/2 window stops the response long before the kernel's buffers would.
+	fleet := startBalancedFleet(t, "{engine: {fake: {token_interval: 1ms}}}", " alpn http/1.1\n", " alpn h2,http/1.1\n")
 	stalling := fleet.client.Transport.(*http.Transport).Clone()
 	stalling.ForceAttemptHTTP2, stalling.HTTP2 = true, &http.HTTP2Config{MaxReceiveBufferPerStream: 1024}
 	stalling.TLSClientConfig.NextProtos = []string{"h2"}
@@ -173,4 +174,18 @@ func TestClientThatStopsReadingDelaysNoOtherBehindHAProxy(t *testing.T) {
 		clients.Go(func() { assert.Equal(t, "served by site1", describeOutcome(response)) })
 	}
 	clients.Wait()
+}
+
+func TestRouterCrashIsAnErrorForAClientThatPrefersHTTP2BehindHAProxy(t *testing.T) {
+	fleet := startBalancedFleet(t, "{}")
+	transport := fleet.client.Transport.(*http.Transport).Clone()
+	transport.ForceAttemptHTTP2, transport.TLSClientConfig.NextProtos = true, []string{"h2", "http/1.1"}
+	defer transport.CloseIdleConnections()
+	response, err := fleet.openStream(&http.Client{Transport: transport, Timeout: time.Minute}, 100_000, "")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	_, err = fleet.InjectFault(fault.Spec{Kind: fault.Crash}, fleet.File.NodesWithRole(core.RoleRouter)[:2])
+	require.NoError(t, err)
+	_, err = io.Copy(io.Discard, response.Body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
