@@ -615,8 +615,10 @@ type End struct {
 	IsCrashAmbiguous bool `protobuf:"varint,11,opt,name=is_crash_ambiguous,json=isCrashAmbiguous,proto3" json:"is_crash_ambiguous,omitempty"`
 	// With suspected_crash_id: the age of the attempt when the engine failed.
 	CrashAgeMilliseconds uint32 `protobuf:"varint,12,opt,name=crash_age_milliseconds,json=crashAgeMilliseconds,proto3" json:"crash_age_milliseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Between routers only: an attempt has failed, and the sender had no worker for the retry that the request is due.
+	NeedsRetry    bool `protobuf:"varint,13,opt,name=needs_retry,json=needsRetry,proto3" json:"needs_retry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *End) Reset() {
@@ -731,6 +733,13 @@ func (x *End) GetCrashAgeMilliseconds() uint32 {
 		return x.CrashAgeMilliseconds
 	}
 	return 0
+}
+
+func (x *End) GetNeedsRetry() bool {
+	if x != nil {
+		return x.NeedsRetry
+	}
+	return false
 }
 
 // SuspectUpdates tells routers about requests that may crash engines. Workers
@@ -945,7 +954,7 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
-	"\x06worker\x18\x05 \x01(\tR\x06worker\"\xfd\x03\n" +
+	"\x06worker\x18\x05 \x01(\tR\x06worker\"\x9e\x04\n" +
 	"\x03End\x12#\n" +
 	"\rfinish_reason\x18\x01 \x01(\tR\ffinishReason\x12,\n" +
 	"\x12prompt_token_count\x18\x02 \x01(\rR\x10promptTokenCount\x12,\n" +
@@ -961,7 +970,9 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x12suspected_crash_id\x18\n" +
 	" \x01(\x06R\x10suspectedCrashId\x12,\n" +
 	"\x12is_crash_ambiguous\x18\v \x01(\bR\x10isCrashAmbiguous\x124\n" +
-	"\x16crash_age_milliseconds\x18\f \x01(\rR\x14crashAgeMilliseconds\"L\n" +
+	"\x16crash_age_milliseconds\x18\f \x01(\rR\x14crashAgeMilliseconds\x12\x1f\n" +
+	"\vneeds_retry\x18\r \x01(\bR\n" +
+	"needsRetry\"L\n" +
 	"\x0eSuspectUpdates\x12:\n" +
 	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\x91\x04\n" +
 	"\rSuspectUpdate\x129\n" +

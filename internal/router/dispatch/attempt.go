@@ -18,8 +18,6 @@ type attempt struct {
 	onlyIfResumable bool
 	// isTransfer means that the request may wait in the peer's queue.
 	isTransfer bool
-	// hadBacklog means that the worker had another prefill of this router.
-	hadBacklog bool
 	// prefillByteCount is the attempt's part of upstream.prefillByteCount, until its first token.
 	prefillByteCount int32
 }
@@ -27,9 +25,18 @@ type attempt struct {
 // release frees the slot of an attempt that has ended.
 func (a *attempt) release() {
 	a.sample.End(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED)
-	a.upstream.prefillByteCount.Add(-int64(a.prefillByteCount))
+	a.releasePrefill()
 	a.upstream.removeStream(a.id)
 	*a = attempt{}
+}
+
+// releasePrefill removes the attempt from its worker's backlog, if it is part of it.
+func (a *attempt) releasePrefill() {
+	if a.prefillByteCount > 0 {
+		a.upstream.prefillByteCount.Add(-int64(a.prefillByteCount))
+		a.upstream.prefillCount.Add(-1)
+		a.prefillByteCount = 0
+	}
 }
 
 // cancel ends the attempt, if there is one.

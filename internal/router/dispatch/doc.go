@@ -29,7 +29,7 @@
 //
 // A worker's load is its streams from all routers. A router counts its own, and every
 // frame from the worker carries the total. A worker's backlog is the estimated prefill
-// time of this router's streams on it that have no token yet.
+// time of this router's streams on it that have no token yet, as far as the site's prompts were seen to delay each other.
 //
 // Package balance maps a conversation to a worker by rendezvous hashing, so routers agree
 // without an index. That worker serves unless it is full, its utilization exceeds both 25%
@@ -71,11 +71,12 @@
 // count toward neither Config.QueueLimit nor the delay at which new requests are refused.
 // Slots go to resumptions, then retries, then new requests, each by priority and then
 // oldest first. Low priority follows all of those, and migrations yield to queued requests.
+// A body that an upstream has no memory for waits in a queue of its API key, which delays no other request.
 // A request is admitted under the lease again when it leaves the queue. A worker's refusal that
 // takes over unresponsiveTimeout counts as a failed attempt, so the request may then wait for Config.ResumeTimeout.
 //
 // During a rollout, a request also waits while every worker exceeds balance.MaxStartBacklog,
-// so that it can take a worker that finishes loading later, or one of another site. Peers then
+// for up to half of its timeout, so that it can take a worker that finishes loading later, or one of another site. Peers then
 // report their longest wait. A request that has waited 0.5 s and a round trip longer than
 // that joins the peer's queue, in order of arrival, for up to spill.TransferTimeout.
 //

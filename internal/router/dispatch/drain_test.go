@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router/pacing"
+	"github.com/gulmora/gulmora/internal/router/prefill"
 )
 
 func (f *fixture) assignDrains() {
@@ -51,7 +52,7 @@ func TestUnexpectedlySlowTargetCausesNoGapAndTheStreamStillMoves(t *testing.T) {
 		client := f.startPrompt("", 20*testPromptSize, 1000)
 		time.Sleep(3 * time.Second)
 		for range 10_000 {
-			f.prefill.RecordFirstToken(time.Now(), testPromptSize, 0, false)
+			f.prefill.RecordFirstToken(time.Now(), prefill.Sample{ByteCount: testPromptSize, Latency: 0})
 		}
 		target := f.addEngine(1, digest1)
 		source.drainVersion()

@@ -32,7 +32,9 @@ const (
 type testEngine struct {
 	testWorker
 	hasPrefixCache bool
-	prefillSlot    chan struct{}
+	// firstTokenDelay follows the prefill, and delays no other prompt.
+	firstTokenDelay time.Duration
+	prefillSlot     chan struct{}
 
 	// mutex also serializes the calls of receiver.
 	mutex        sync.Mutex
@@ -66,6 +68,7 @@ func (e *testEngine) runAttempt(started *testAttempt) {
 		return
 	}
 	e.prefillPrompt(started)
+	time.Sleep(e.firstTokenDelay)
 	if !request.IsResumption {
 		e.deliver(func() { started.sendOutput(openaiwire.OutputPrelude, nil) })
 	}

@@ -12,7 +12,7 @@ func evictIfStuck(stream *Stream, drainAge time.Duration, isRolledBack bool) {
 	idleDuration := stream.getIdleDuration()
 	// A request in a long prefill would repeat that prefill in order to migrate, so a restart costs nothing more.
 	awaitsFirstToken := stream.state == stateStarting && stream.request.GetIsStreamed()
-	isHung := (isRolledBack || awaitsFirstToken) && idleDuration > traffic.StallThreshold
+	isHung := awaitsFirstToken && idleDuration > traffic.StallThreshold || isRolledBack && stream.isOverdue(true)
 	if isHung || min(idleDuration, drainAge) > stream.services.config.TokenTimeout {
 		evict(stream)
 	}

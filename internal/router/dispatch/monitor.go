@@ -52,6 +52,8 @@ func (m *monitor) run(ctx context.Context) {
 			now := time.Now()
 			m.ejectSlowWorkers(now)
 			m.recorder.Sweep()
+			m.firstTokens.forgetOldWaits(now)
+			m.responses.forgetOldWaits(now)
 			m.sweepStreams(now)
 		}
 	}
@@ -119,7 +121,7 @@ func (m *monitor) checkTimeouts(stream *Stream, desired *controlv1.DesiredState,
 		stream.abandonAttempt(retryPeerBacklog)
 	case stream.state == stateStreaming && client.phase == phaseResumable && idleDuration > m.config.TokenTimeout:
 		stream.abandonAttempt(retryTokenTimeout)
-	case idleDuration > traffic.StallThreshold && m.awaitsRolledBackVersion(stream, desired):
+	case idleDuration > traffic.StallThreshold && m.isHungOnReplacedVersion(stream, desired):
 		stream.abandonAttempt(retryRolledBack)
 	case client.isPinned() && min(idleDuration, now.Sub(client.lastKeepAliveAt)) > keepAliveInterval:
 		client.lastKeepAliveAt = now
@@ -134,11 +136,11 @@ func (m *monitor) shouldLeavePeer(delayed attempt, attemptAge time.Duration, now
 		attemptAge > answerTimeout && !m.scheduler.hasPeerAnswered(delayed.upstream, now.Add(-answerTimeout))
 }
 
-// awaitsRolledBackVersion reports whether a rolled-back version has not answered stream, whose cohort has
-// left that version. A release that hangs would block the client, and its worker's reload,
+// isHungOnReplacedVersion reports whether the first output of stream is overdue, and its cohort has
+// left its version. A release that hangs would block the client, and its worker's reload,
 // until the engine's idle_timeout.
-func (m *monitor) awaitsRolledBackVersion(stream *Stream, desired *controlv1.DesiredState) bool {
-	if stream.state != stateStarting || stream.response.phase != phaseEmpty || stream.attempt.upstream.isPeer() || !isRolledBack(desired, stream.getDigest()) {
+func (m *monitor) isHungOnReplacedVersion(stream *Stream, desired *controlv1.DesiredState) bool {
+	if stream.state != stateStarting || stream.response.phase != phaseEmpty || stream.attempt.upstream.isPeer() || !stream.isOverdue(isRolledBack(desired, stream.getDigest())) {
 		return false
 	}
 	admission, err := m.lease.Admit(stream.getCohort())

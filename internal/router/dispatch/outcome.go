@@ -42,10 +42,14 @@ func (s *Stream) handleEnd(end *workerv1.End) {
 	case workerv1.ErrorCode_ERROR_CODE_PREEMPTED:
 		s.handlePreemption(source)
 	case workerv1.ErrorCode_ERROR_CODE_NO_MEMORY:
-		s.services.scheduler.recordMemoryRefusal(source, len(s.request.GetBody()))
+		s.services.scheduler.recordMemoryRefusal(source, s.request.GetKeyHash(), len(s.request.GetBody()))
 		s.handleRefusal(source)
 	default:
-		s.handleRefusal(source)
+		if end.GetNeedsRetry() {
+			s.retryAfterFailure(source, retryConnectionLost, true)
+		} else {
+			s.handleRefusal(source)
+		}
 	}
 }
 
@@ -75,11 +79,11 @@ func (s *Stream) failAfterAnnouncement(failure *Failure) {
 // handleEngineError asks one more engine. If that fails too, the request is the cause.
 func (s *Stream) handleEngineError(source *upstream, end *workerv1.End) {
 	hasResponse := end.GetStatus() != 0
-	// A peer has asked a second engine itself.
-	isFinal := s.retry.engineError != nil || hasResponse && (source.isPeer() || s.response.phase == phaseUnresumable)
+	hasPeerRetried := source.isPeer() && !end.GetNeedsRetry()
+	isFinal := s.retry.engineError != nil || hasResponse && (hasPeerRetried || s.response.phase == phaseUnresumable)
 	switch {
 	case !isFinal:
-		s.retry.engineError = end
+		s.retry.engineError = &engineError{end: end, label: s.response.label, needsHold: s.needsHold}
 		s.retryAfterFailure(source, retryEngineFailed, true)
 	case hasResponse:
 		s.forwardEnd(end)

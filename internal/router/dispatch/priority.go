@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,8 +17,10 @@ const (
 	headroomDivisor = 20
 	// maxLowPriorityBacklog is the prefill backlog above which a worker is not idle, whatever its free slots.
 	maxLowPriorityBacklog = 50 * time.Millisecond
-	// memoryRetryInterval is how long an upstream that lacked the memory for a body gets none as large.
+	// memoryRetryInterval is how long an upstream that lacked the memory for a body gets none as large of the same key.
 	memoryRetryInterval = 500 * time.Millisecond
+	// A body below minLimitedByteCount costs little to send again.
+	minLimitedByteCount = int(units.MiB)
 )
 
 // slotView is how a request counts a worker's slots.
@@ -89,21 +92,29 @@ func isLowPriority(request *workerv1.Request) bool {
 	return core.Priority(request.GetPriority()) == core.PriorityLow
 }
 
-// memoryLimit is an upstream's latest refusal of a body. scheduler.mutex guards it.
+// memoryLimits has an upstream's latest refusal of a body for each key hash. scheduler.mutex guards it.
+type memoryLimits map[uint64]memoryLimit
+
 type memoryLimit struct {
 	byteCount int
 	expiresAt time.Time
 }
 
-func (l memoryLimit) excludesRequest(request *slotRequest) bool {
-	return request.byteCount >= l.byteCount && request.now.Before(l.expiresAt)
+func (l memoryLimits) excludesRequest(request *slotRequest) bool {
+	if request.byteCount < minLimitedByteCount {
+		return false
+	}
+	limit := l[request.keyHash]
+	return request.byteCount >= limit.byteCount && request.now.Before(limit.expiresAt)
 }
 
 // recordMemoryRefusal keeps queued requests from sending large bodies again at each poll.
-func (s *scheduler) recordMemoryRefusal(source *upstream, byteCount int) {
+func (s *scheduler) recordMemoryRefusal(source *upstream, keyHash uint64, byteCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	source.memoryLimit = memoryLimit{byteCount: max(byteCount, int(units.MiB)), expiresAt: time.Now().Add(memoryRetryInterval)}
+	now := time.Now()
+	maps.DeleteFunc(source.memoryLimits, func(_ uint64, limit memoryLimit) bool { return now.After(limit.expiresAt) })
+	source.memoryLimits[keyHash] = memoryLimit{byteCount: byteCount, expiresAt: now.Add(memoryRetryInterval)}
 }
 
 // handlePreemption applies the loss of a low-priority stream's slot on source. A request without

@@ -141,9 +141,10 @@ func (r *receiver) deliverOutput(event *outputEvent) (needsFlush bool) {
 	switch elapsed := r.receivedAt.Sub(stream.lastProgressAt); {
 	case tokenCount == 0:
 	case stream.state == stateStarting:
-		if !stream.attempt.hadBacklog && !stream.request.GetIsResumption() {
+		if stream.backlog.PromptCount == 0 && !stream.request.GetIsResumption() {
 			r.observations.Record(balance.FirstToken, elapsed)
 		}
+		r.services.firstTokens.recordWait(elapsed)
 		stream.endPrefill(&stream.attempt, r.receivedAt)
 		stream.firstTokenAt, stream.firstTokenCount = r.receivedAt, max(stream.response.tokenCount, uint32(tokenCount))
 		stream.state, stream.retry, stream.lastProgressAt = stateStreaming, retryState{}, r.receivedAt
@@ -181,12 +182,17 @@ func (r *receiver) HandleEnd(streamID streamlink.StreamID, end *workerv1.End) {
 	})
 }
 
-// observeUnstreamedResponse records the mean token interval of a response that is
+// observeUnstreamedResponse records the duration of a response, and its mean token interval if it is
 // long enough for its prefill to matter little.
 func (r *receiver) observeUnstreamedResponse(stream *Stream, end *workerv1.End) {
 	const minTokenCount = 16
-	if tokenCount := int(end.GetCompletionTokenCount()); !stream.request.GetIsStreamed() && stream.state == stateStarting && tokenCount >= minTokenCount {
-		r.observations.RecordTokenIntervals(time.Since(stream.lastProgressAt), tokenCount)
+	if stream.request.GetIsStreamed() || stream.state != stateStarting || end.GetErrorCode() != workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		return
+	}
+	duration := time.Since(stream.lastProgressAt)
+	r.services.responses.recordWait(duration)
+	if tokenCount := int(end.GetCompletionTokenCount()); tokenCount >= minTokenCount {
+		r.observations.RecordTokenIntervals(duration, tokenCount)
 		r.upstream.addObservations(&r.observations)
 	}
 }

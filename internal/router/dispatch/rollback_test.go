@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -80,4 +81,58 @@ func TestRollbackToAnOlderVersionRestartsUnansweredRequests(t *testing.T) {
 		f.receiveAttempt(sweepInterval).finish()
 		client.requireReceived("epoch4 ok")
 	})
+}
+
+func (f *fixture) startUnstreamed(maxTokens uint32) (*testClient, *testAttempt) {
+	f.requestCount++
+	client := &testClient{fixture: f}
+	client.stream = f.Start(&workerv1.Request{Body: fmt.Append(nil, f.requestCount), MaxTokens: maxTokens}, client)
+	return client, f.receiveAttempt(0)
+}
+
+func TestRollbackRestartsAnUnstreamedRequestOnlyOnceItIsOverdue(t *testing.T) {
+	for _, test := range []struct {
+		earlierDuration, expectedTimeout time.Duration
+		maxTokens                        uint32
+	}{{25 * time.Second, 50 * time.Second, 0}, {time.Second, 5 * time.Second, 0}, {0, 40 * time.Second, 400}, {0, time.Minute, 100_000}} {
+		for _, isDraining := range []bool{false, true} {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				source := f.addWorker(1, digest1)
+				f.addWorker(1, digest2)
+				_, earlier := f.startUnstreamed(0)
+				f.advanceTime(test.earlierDuration)
+				earlier.finish()
+				f.startUnstreamed(test.maxTokens)
+				f.commitEpoch(2, digest2, digest1, digest1)
+				f.activateEpoch(2, digest2)
+				if isDraining {
+					source.drainVersion()
+				}
+				f.requireNoAttempt(test.expectedTimeout)
+				require.Equal(t, digest2[:], f.receiveAttempt(sweepInterval).request.Digest)
+			})
+		}
+	}
+}
+
+func TestRolloutRestartsARequestThatIsFarSlowerThanOthers(t *testing.T) {
+	for latency, expectedTimeout := range map[time.Duration]time.Duration{time.Second: minForwardTimeout, 20 * time.Second: 40 * time.Second} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.addWorker(1, digest1)
+			f.addWorker(1, digest2)
+			for range minForwardAnswerCount {
+				f.startRequest(&workerv1.Request{})
+				earlier := f.receiveAttempt(0)
+				f.advanceTime(latency)
+				earlier.sendTokens("a")
+				earlier.finish()
+			}
+			f.startRequest(&workerv1.Request{Body: []byte("a")})
+			f.receiveAttempt(0)
+			f.commitEpoch(2, digest2, digest1)
+			f.activateEpoch(2, digest2)
+			f.requireNoAttempt(expectedTimeout)
+			require.Equal(t, digest2[:], f.receiveAttempt(sweepInterval).request.Digest)
+		})
+	}
 }

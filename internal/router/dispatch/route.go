@@ -34,8 +34,16 @@ type retryState struct {
 	// isPeerMigration and ingressWait are the is_migration and queued_milliseconds of a peer's request.
 	isPeerMigration bool
 	ingressWait     time.Duration
-	// engineError is the End of an attempt that a running engine failed, or nil.
-	engineError *workerv1.End
+	// engineError is nil unless a running engine has failed an attempt.
+	engineError *engineError
+}
+
+// engineError is a response that the client gets if no other engine can be asked.
+type engineError struct {
+	end *workerv1.End
+	// label and needsHold are those of its attempt. A later admission may have replaced the stream's.
+	label     Label
+	needsHold bool
 }
 
 // route starts an attempt, queues the stream, or fails it.
@@ -55,13 +63,12 @@ func (s *Stream) route() {
 		return
 	}
 	key := s.getSlotQueue()
-	s.startAttempt(key, now)
+	key = s.startAttempt(key, now)
 	switch {
 	case s.state == stateStarting:
 		return
-	case s.retry.engineError.GetStatus() != 0:
-		s.services.scheduler.dequeue(&s.queueEntry)
-		s.forwardEnd(s.retry.engineError)
+	case s.retry.engineError != nil && s.retry.engineError.end.GetStatus() != 0:
+		s.forwardEngineError(s.retry.engineError)
 	case s.isFromPeer && s.retry.ingressWait == 0:
 		// The ingress router has other sites to try, and its own queue.
 		s.fail(failureNoCapacity)
@@ -69,6 +76,12 @@ func (s *Stream) route() {
 		s.waitInQueue(key, now)
 	}
 	s.retry.excluded = nil
+}
+
+func (s *Stream) forwardEngineError(earlier *engineError) {
+	s.services.scheduler.dequeue(&s.queueEntry)
+	s.response.label, s.needsHold, earlier.end.NeedsRetry = earlier.label, earlier.needsHold, s.isFromPeer
+	s.forwardEnd(earlier.end)
 }
 
 func (s *Stream) getSlotTimeout(now time.Time) time.Duration {
@@ -198,22 +211,27 @@ func (s *Stream) waitInQueue(key waitqueue.Key, now time.Time) {
 func (s *Stream) failWithoutSlot() { s.fail(s.getSlotFailure()) }
 
 // startAttempt leaves stateRouting if an upstream has a free slot, and no stream in the queue for key is older.
-func (s *Stream) startAttempt(key waitqueue.Key, now time.Time) {
+// Otherwise it returns what the stream must wait for.
+func (s *Stream) startAttempt(key waitqueue.Key, now time.Time) (awaited waitqueue.Key) {
 	for {
-		assigned := s.services.scheduler.assignSlot(s.newSlotRequest(now), &s.queueEntry, s.getQueuePosition(key))
+		request := s.newSlotRequest(now)
+		assigned := s.services.scheduler.assignSlot(request, &s.queueEntry, s.getQueuePosition(key))
 		if assigned.upstream == nil {
-			return
+			if request.lacksMemory {
+				key.Reason, key.KeyHash = waitqueue.Memory, request.keyHash
+			}
+			return key
 		}
 		tried := assigned.upstream
 		err := s.sendRequest(&assigned, nil, false)
 		if err == nil {
-			s.state, s.attempt, s.lastProgressAt = stateStarting, assigned, time.Now()
+			s.state, s.attempt, s.backlog, s.lastProgressAt = stateStarting, assigned, request.backlog, time.Now()
 			s.loadEntry.SetVersion(s.getDigest())
 			if !s.response.isPinned() {
 				s.response.label.Worker = tried.member.Name
 			}
 			s.attempt.startSample(s.services.recorder, s.response.label, s.request)
-			return
+			return key
 		}
 		s.retry.excluded = append(s.retry.excluded, tried)
 	}
@@ -224,7 +242,7 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 		stream: s, now: now, digest: s.getDigest(), affinityKey: s.request.GetAffinityKey(), byteCount: len(s.request.GetBody()),
 		needsIsolation: s.request.GetNeedsIsolation(), mayUsePeer: !s.isFromPeer, isRetry: s.retry.budget.HasFailed(),
 		hasFailedAtPeer: s.retry.hasFailedAtPeer, avoidsDraining: s.retry.avoidsDraining, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
-		arbitrationDelay: s.getArbitrationDelay(now), peerRefusedAt: s.retry.peerRefusedAt,
+		keyHash: s.request.GetKeyHash(), arbitrationDelay: s.getArbitrationDelay(now), peerRefusedAt: s.retry.peerRefusedAt,
 	}
 	switch {
 	case isLowPriority(s.request):

@@ -159,6 +159,8 @@ func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position
 	if request.waitsForPrefill && s.workers.isPeerRetryDelayed(request) {
 		request.mayUsePeer = false
 	}
+	// No request may time out beside a free slot because of an estimate.
+	request.waitsForPrefill = request.waitsForPrefill && request.now.Sub(position.StartedAt) < s.queue.GetTimeout(request.now)/2
 	chosen := s.choosePreferredLocked(request)
 	if chosen.upstream == nil && !chosen.isBusy {
 		chosen = s.workers.chooseLastResort(request)
@@ -203,14 +205,16 @@ func (s *scheduler) reserveSlotLocked(request *slotRequest, chosen placement) at
 	if target == nil {
 		return attempt{}
 	}
+	previousAt := target.assignedAt
 	s.lastStreamID, target.assignedAt = s.lastStreamID+1, request.now
 	target.addStream(s.lastStreamID, request.stream)
 	if request.needsIsolation {
 		target.nextIsolationAt = request.now.Add(isolationRetryInterval)
 	}
 	reserved := attempt{id: s.lastStreamID, upstream: target, onlyIfResumable: chosen.onlyIfResumable, isTransfer: chosen.isTransfer}
-	if !target.isPeer() {
-		reserved.prefillByteCount, reserved.hadBacklog = int32(request.prefillByteCount), target.prefillByteCount.Load() > 0
+	if !target.isPeer() && request.prefillByteCount > 0 {
+		reserved.prefillByteCount = int32(request.prefillByteCount)
+		request.backlog = prefill.Backlog{PromptCount: int(target.prefillCount.Add(1) - 1), NewestAge: request.now.Sub(previousAt)}
 		target.prefillByteCount.Add(int64(request.prefillByteCount))
 	}
 	return reserved

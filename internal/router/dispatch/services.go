@@ -44,6 +44,8 @@ type services struct {
 	isSaturated func() bool
 	// publishSuspect is scheduler.sendSuspectUpdate. One value saves each request an allocation.
 	publishSuspect suspect.Publisher
+	// firstTokens has the waits of streams, and responses those of unstreamed requests.
+	firstTokens, responses answerHistory
 	// streams has each Stream from its start until it is done.
 	streams    lockedSet[*Stream]
 	isStopping atomic.Bool

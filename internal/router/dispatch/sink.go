@@ -60,6 +60,8 @@ type Result struct {
 	// the client alone, and must not be logged.
 	End   *workerv1.End
 	Usage Usage
+	// hasFailedAttempt means that an attempt has failed since the last token.
+	hasFailedAttempt bool
 	// QueueDuration is the request's total time in this router's wait queue.
 	QueueDuration time.Duration
 	// Uncounted is zero unless the request was canceled on a worker of this site, and Usage has no prompt.

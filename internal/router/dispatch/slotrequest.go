@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/router/prefill"
 	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
@@ -16,6 +17,7 @@ type slotRequest struct {
 	purpose     spill.Purpose
 	digest      core.Digest
 	affinityKey uint64
+	keyHash     uint64
 	// prefillByteCount is 0 unless a first token will show the end of the prefill.
 	prefillByteCount int
 	byteCount        int
@@ -39,6 +41,10 @@ type slotRequest struct {
 	// waitsForPrefill means that the request queues at the router, not behind an engine's backlog.
 	// It can then take a worker that is yet to finish loading, or one of another site.
 	waitsForPrefill bool
+	// lacksMemory is a result: an upstream was left out because it has no memory for this key's body.
+	lacksMemory bool
+	// backlog is a result: what precedes the prompt on the chosen worker.
+	backlog prefill.Backlog
 }
 
 func (r *slotRequest) setMigration(mayUsePeer bool, excluded []*upstream, maxBacklog time.Duration) {
@@ -63,5 +69,7 @@ func (r *slotRequest) acceptsUpstream(candidate *upstream) bool {
 	isExcluded := slices.ContainsFunc(r.excluded, func(tried *upstream) bool {
 		return tried == candidate || candidate.isPeer() && tried.member.Site == candidate.member.Site
 	})
-	return !isExcluded && !candidate.memoryLimit.excludesRequest(r) && (!r.needsIsolation || !r.now.Before(candidate.nextIsolationAt))
+	lacksMemory := candidate.memoryLimits.excludesRequest(r)
+	r.lacksMemory = r.lacksMemory || lacksMemory
+	return !isExcluded && !lacksMemory && (!r.needsIsolation || !r.now.Before(candidate.nextIsolationAt))
 }

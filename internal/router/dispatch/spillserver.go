@@ -198,6 +198,7 @@ func (s *spillSink) End(result Result) {
 	end := result.End
 	if end == nil {
 		end = encodeFailure(result.Failure)
+		end.NeedsRetry = result.hasFailedAttempt
 	}
 	s.session.mutex.Lock()
 	defer s.session.mutex.Unlock()

@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/loadmeter"
+	"github.com/gulmora/gulmora/internal/router/prefill"
 	"github.com/gulmora/gulmora/internal/router/suspect"
 )
 
@@ -58,7 +59,9 @@ type Stream struct {
 	// The response had firstTokenCount tokens at firstTokenAt, which is zero before an attempt's first token.
 	firstTokenCount uint32
 	firstTokenAt    time.Time
-	retry           retryState
+	// backlog is that of the attempt's worker at its start.
+	backlog prefill.Backlog
+	retry   retryState
 	// trial is the zero value if isFromPeer.
 	trial suspect.Trial
 	// A change of queueEntry also needs scheduler.mutex.
@@ -184,7 +187,7 @@ func (s *Stream) finish(result Result) {
 	s.attempt.cancel()
 	s.trial.End(s.getProgress(time.Now()))
 	s.services.scheduler.dequeue(&s.queueEntry)
-	result.QueueDuration = s.queueEntry.GetWaitDuration()
+	result.QueueDuration, result.hasFailedAttempt = s.queueEntry.GetWaitDuration(), s.retry.budget.HasFailed()
 	s.recordDecoding(result.Usage)
 	s.response.end(result)
 	s.loadEntry.Close()

@@ -29,13 +29,14 @@ func (s *Stream) endPrefill(started *attempt, now time.Time) {
 	if byteCount == 0 {
 		return
 	}
-	started.prefillByteCount = 0
-	started.upstream.prefillByteCount.Add(-int64(byteCount))
+	started.releasePrefill()
 	if s.request.GetIsResumption() {
 		promptTokenCount := cmp.Or(int(s.response.promptTokenCount), len(s.request.GetBody())/prefill.BytesPerToken)
 		s.services.metrics.repeatedPrefillTokens.Add(float64(promptTokenCount + int(s.request.GetResumeTokenCount())))
 	} else if !isLowPriority(s.request) {
-		s.services.prefill.RecordFirstToken(now, byteCount, now.Sub(s.lastProgressAt), started.hadBacklog || s.services.isSaturated())
+		s.services.prefill.RecordFirstToken(now, prefill.Sample{
+			ByteCount: byteCount, Latency: now.Sub(s.lastProgressAt), Backlog: s.backlog, IsRouterSaturated: s.services.isSaturated(),
+		})
 	}
 }
 

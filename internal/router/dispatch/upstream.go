@@ -47,15 +47,17 @@ type upstream struct {
 	streamCount atomic.Int64
 	// prefillByteCount is the prompts of the streamed attempts on a worker that have no token yet.
 	prefillByteCount atomic.Int64
+	// prefillCount is the number of those attempts.
+	prefillCount atomic.Int64
 
-	// scheduler.mutex guards spillLink, assignedAt, nextIsolationAt and memoryLimit.
+	// scheduler.mutex guards spillLink, assignedAt, nextIsolationAt and memoryLimits.
 	// spillLink is nil for a worker.
 	spillLink *spill.Link[*upstream]
 	// assignedAt is the time of the latest attempt.
 	assignedAt time.Time
 	// nextIsolationAt is the earliest time for the next request that needs isolation.
 	nextIsolationAt time.Time
-	memoryLimit     memoryLimit
+	memoryLimits    memoryLimits
 
 	mutex        sync.Mutex
 	streams      map[streamlink.StreamID]*Stream
@@ -63,7 +65,7 @@ type upstream struct {
 }
 
 func newUpstream(member core.Member, client link, silenceMargin time.Duration) *upstream {
-	return &upstream{member: member, client: client, silenceTimeout: unresponsiveTimeout + silenceMargin, streams: map[streamlink.StreamID]*Stream{}}
+	return &upstream{member: member, client: client, silenceTimeout: unresponsiveTimeout + silenceMargin, streams: map[streamlink.StreamID]*Stream{}, memoryLimits: memoryLimits{}}
 }
 
 func (u *upstream) isPeer() bool { return u.member.Role == core.RoleRouter }

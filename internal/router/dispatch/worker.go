@@ -100,14 +100,14 @@ func (w *worker) getLoad() int { return int(w.streamCount.Load() + w.foreignLoad
 func (w *worker) getSlotCount() int { return w.status.slotCount }
 
 func (w *worker) getBacklog(estimate prefill.Estimate) time.Duration {
-	return estimate.GetDuration(int(w.prefillByteCount.Load()))
+	return estimate.GetDelay(int(w.prefillByteCount.Load()))
 }
 
 // countPrefillRoom returns the mean prompts that the worker can start before its backlog exceeds maxBacklog.
 func (w *worker) countPrefillRoom(maxBacklog time.Duration, estimate prefill.Estimate, now time.Time) int {
 	switch room := maxBacklog - w.getBacklog(estimate); {
 	case room >= 0:
-		return 1 + int(room/max(estimate.MeanDuration, time.Microsecond))
+		return 1 + int(room/max(estimate.MeanDelay, time.Microsecond))
 	case now.Sub(w.assignedAt) > maxPrefillPause:
 		return 1
 	default:

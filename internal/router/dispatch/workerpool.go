@@ -129,7 +129,9 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 		return placement{}
 	}
 	chosen := p.candidates[choice.Index]
-	if request.waitsForPrefill && !choice.HasAffinity && chosen.countPrefillRoom(balance.MaxStartBacklog, estimate, request.now) == 0 {
+	// Only a prompt that starts behind another shows how much they delay each other.
+	isMeasurement := !estimate.HasMeasuredDelay && chosen.prefillCount.Load() <= 1
+	if request.waitsForPrefill && !choice.HasAffinity && !isMeasurement && chosen.countPrefillRoom(balance.MaxStartBacklog, estimate, request.now) == 0 {
 		return placement{isBusy: true}
 	}
 	if choice.HasAffinity {

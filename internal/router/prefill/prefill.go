@@ -19,6 +19,10 @@ const (
 	minCachedShare = 0.02
 	// maxCachedShare bounds the extrapolation from cached prompts to uncached ones.
 	maxCachedShare = 0.95
+	// Backlogs of together minMeasuredPromptCount prompts show how much prompts delay each other.
+	minMeasuredPromptCount = 8
+	// delayFactor makes up for other routers' prompts, which lengthen the latency without a backlog too.
+	delayFactor = 3
 )
 
 // Estimate is a snapshot of a Meter. The zero value says that prefill is free.
@@ -27,17 +31,26 @@ type Estimate struct {
 	TokenInterval time.Duration
 	// MeanDuration is that of a mean prompt without a cache.
 	MeanDuration time.Duration
+	// MeanDelay is the part of MeanDuration for which that prompt delays others. An engine may prefill several at once.
+	MeanDelay time.Duration
+	// Until HasMeasuredDelay is set, MeanDelay equals MeanDuration.
+	HasMeasuredDelay bool
 	// CachedShare is the part of the prompts' tokens that the engines find in their prefix caches.
-	CachedShare    float64
-	secondsPerByte float64
+	CachedShare                float64
+	secondsPerByte, delayShare float64
 }
 
 // HasPrefixCache reports whether an engine is likely to keep a prompt that it has read.
 func (e Estimate) HasPrefixCache() bool { return e.CachedShare >= minCachedShare }
 
-// GetDuration returns the time for which byteCount uncached bytes of prompts occupy an engine.
+// GetDuration returns the time in which an engine prefills byteCount uncached bytes of prompts.
 func (e Estimate) GetDuration(byteCount int) time.Duration {
 	return time.Duration(e.secondsPerByte * float64(byteCount) * float64(time.Second))
+}
+
+// GetDelay returns the part of GetDuration for which those prompts delay others.
+func (e Estimate) GetDelay(byteCount int) time.Duration {
+	return time.Duration(float64(e.GetDuration(byteCount)) * e.delayShare)
 }
 
 // ratio is the quotient of two sums in which older samples count less.
@@ -59,25 +72,59 @@ type Meter struct {
 	mutex sync.Mutex
 	// latency and promptSize have the same samples.
 	latency, promptSize, tokenInterval, cachedShare ratio
+	// delayShare has the samples that started behind other prompts.
+	delayShare ratio
 	// waitSeconds is the sum of the times in prefill or in its queue, decayed until waitUpdatedAt.
 	waitSeconds   float64
 	waitUpdatedAt time.Time
 	startedAt     time.Time
 }
 
-// RecordFirstToken adds a new stream of byteCount bytes. wasDelayed means that it waited
-// behind another prompt of this router or for the router's processors, so that latency overstates its own cost.
-func (m *Meter) RecordFirstToken(now time.Time, byteCount int, latency time.Duration, wasDelayed bool) {
+// Backlog is this router's prompts without a first token that an engine has when another starts.
+type Backlog struct {
+	PromptCount int
+	NewestAge   time.Duration
+}
+
+// Sample is the first token of a new stream.
+type Sample struct {
+	ByteCount int
+	Latency   time.Duration
+	Backlog   Backlog
+	// IsRouterSaturated means that Latency includes a wait for the router's processors.
+	IsRouterSaturated bool
+}
+
+// RecordFirstToken adds sample.
+func (m *Meter) RecordFirstToken(now time.Time, sample Sample) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.startedAt.IsZero() {
 		m.startedAt = now
 	}
-	m.waitSeconds, m.waitUpdatedAt = m.getWaitSecondsLocked(now)+max(latency.Seconds()-m.tokenInterval.getValue(), 0), now
-	if !wasDelayed {
-		m.latency.addSample(latency.Seconds(), 1)
-		m.promptSize.addSample(float64(byteCount), 1)
+	m.waitSeconds, m.waitUpdatedAt = m.getWaitSecondsLocked(now)+max(sample.Latency.Seconds()-m.tokenInterval.getValue(), 0), now
+	switch {
+	case sample.IsRouterSaturated:
+	case sample.Backlog.PromptCount == 0:
+		m.latency.addSample(sample.Latency.Seconds(), 1)
+		m.promptSize.addSample(float64(sample.ByteCount), 1)
+	default:
+		m.recordDelayLocked(sample)
 	}
+}
+
+// recordDelayLocked compares the delay of sample with the least that it would have on an engine that prefills one prompt at a time.
+func (m *Meter) recordDelayLocked(sample Sample) {
+	promptSeconds := m.getPromptSecondsLocked()
+	serialSeconds := max(promptSeconds-sample.Backlog.NewestAge.Seconds(), float64(sample.Backlog.PromptCount-1)*promptSeconds-m.tokenInterval.getValue())
+	if serialSeconds > 0 {
+		m.delayShare.addSample(sample.Latency.Seconds()-m.latency.getValue(), serialSeconds)
+	}
+}
+
+// getPromptSecondsLocked returns the prefill time of a mean prompt, with the cache that it had.
+func (m *Meter) getPromptSecondsLocked() float64 {
+	return max(m.latency.getValue()-m.tokenInterval.getValue(), 0)
 }
 
 // RecordDecoding adds intervalCount intervals between tokens, which took duration together.
@@ -99,12 +146,20 @@ func (m *Meter) GetEstimate() Estimate {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	cachedShare := m.cachedShare.getValue()
-	meanSeconds := max(m.latency.getValue()-m.tokenInterval.getValue(), 0) / (1 - min(cachedShare, maxCachedShare))
+	promptSeconds := m.getPromptSecondsLocked()
+	meanSeconds := promptSeconds / (1 - min(cachedShare, maxCachedShare))
+	delayShare, hasMeasuredDelay := 1.0, m.delayShare.denominator > minMeasuredPromptCount*promptSeconds
+	if hasMeasuredDelay {
+		delayShare = min(max(delayFactor*m.delayShare.getValue(), 0), 1)
+	}
 	return Estimate{
-		TokenInterval:  time.Duration(m.tokenInterval.getValue() * float64(time.Second)),
-		MeanDuration:   time.Duration(meanSeconds * float64(time.Second)),
-		CachedShare:    cachedShare,
-		secondsPerByte: meanSeconds / max(m.promptSize.getValue(), 1),
+		TokenInterval:    time.Duration(m.tokenInterval.getValue() * float64(time.Second)),
+		MeanDuration:     time.Duration(meanSeconds * float64(time.Second)),
+		MeanDelay:        time.Duration(delayShare * meanSeconds * float64(time.Second)),
+		HasMeasuredDelay: hasMeasuredDelay,
+		CachedShare:      cachedShare,
+		delayShare:       delayShare,
+		secondsPerByte:   meanSeconds / max(m.promptSize.getValue(), 1),
 	}
 }
 

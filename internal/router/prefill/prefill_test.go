@@ -18,7 +18,7 @@ func recordTraffic(meter *Meter, duration time.Duration, cachedShare float64) ti
 		meter.RecordDecoding(10, 10*tokenInterval)
 		meter.RecordUsage(uint32(byteCount), uint32(cachedShare*float64(byteCount)))
 		latency := tokenInterval + time.Duration(float64(byteCount)*(1-cachedShare))*100*time.Microsecond
-		meter.RecordFirstToken(startTime.Add(time.Duration(index)*100*time.Millisecond), byteCount, latency, false)
+		meter.RecordFirstToken(startTime.Add(time.Duration(index)*100*time.Millisecond), Sample{ByteCount: byteCount, Latency: latency})
 	}
 	return startTime.Add(duration)
 }
@@ -27,7 +27,7 @@ func TestEstimateIsForAnUncachedPrompt(t *testing.T) {
 	for _, cachedShare := range []float64{0, 0.5, 0.9} {
 		var meter Meter
 		now := recordTraffic(&meter, time.Minute, cachedShare)
-		meter.RecordFirstToken(now, 1000, time.Hour, true)
+		meter.RecordFirstToken(now, Sample{ByteCount: 1000, Latency: time.Hour, Backlog: Backlog{PromptCount: 1}})
 		estimate := meter.GetEstimate()
 		require.InEpsilon(t, 10*time.Second, estimate.GetDuration(100_000), 0.02)
 		require.InEpsilon(t, 200*time.Millisecond, estimate.MeanDuration, 0.02)
@@ -43,5 +43,18 @@ func TestMeanBacklogFollowsLittlesLawFromTheStart(t *testing.T) {
 		now := recordTraffic(&meter, duration, 0)
 		require.InEpsilon(t, 10*0.2, meter.GetMeanBacklog(now), 0.02)
 		require.Less(t, meter.GetMeanBacklog(now.Add(2*time.Minute)), 0.01)
+	}
+}
+
+func TestPromptsDelayOthersOnlyAsFarAsTheyWereSeenTo(t *testing.T) {
+	for measuredDelay, expected := range map[time.Duration]time.Duration{0: 0, 10 * time.Millisecond: 30 * time.Millisecond, 100 * time.Millisecond: 200 * time.Millisecond} {
+		var meter Meter
+		now := recordTraffic(&meter, time.Minute, 0)
+		require.Equal(t, meter.GetEstimate().MeanDuration, meter.GetEstimate().MeanDelay)
+		for range minMeasuredPromptCount {
+			meter.RecordFirstToken(now, Sample{ByteCount: 2000, Latency: tokenInterval + 200*time.Millisecond + measuredDelay*15/4, Backlog: Backlog{PromptCount: 5}})
+		}
+		require.InDelta(t, expected, meter.GetEstimate().MeanDelay, float64(2*time.Millisecond))
+		require.InDelta(t, expected, meter.GetEstimate().GetDelay(2000), float64(2*time.Millisecond))
 	}
 }

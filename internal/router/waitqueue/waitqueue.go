@@ -26,6 +26,8 @@ const (
 	Trial
 	// Capacity is a slot for a new request.
 	Capacity
+	// Memory is an upstream's memory for the bodies of one API key. No other request waits behind it.
+	Memory
 	// Cutover is the end of a pause in admission.
 	Cutover
 	// FirstEpoch is the fleet's first commit.
@@ -52,6 +54,8 @@ type Key struct {
 	Digest  core.Digest
 	Cohort  core.Cohort
 	Suspect suspect.Fingerprint
+	// KeyHash is set with Digest for Memory.
+	KeyHash uint64
 }
 
 // Position says where and until when a request waits.
