@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/gulmora/gulmora/internal/core/largecopy"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
 
@@ -24,7 +25,7 @@ type Member struct {
 // AppendEditedObject appends object, a valid JSON object, with members set or
 // removed. Other members keep their order and their exact bytes.
 func AppendEditedObject(buffer []byte, object string, members ...Member) []byte {
-	buffer = append(slices.Grow(buffer, len(object)+32*len(members)), '{')
+	buffer = append(largecopy.Grow(buffer, len(object)+32*len(members)), '{')
 	start := len(buffer)
 	appendMember := func(name, value string) {
 		if value == "" {
@@ -33,7 +34,7 @@ func AppendEditedObject(buffer []byte, object string, members ...Member) []byte 
 		if len(buffer) > start {
 			buffer = append(buffer, ',')
 		}
-		buffer = append(append(append(append(buffer, '"'), name...), `":`...), value...)
+		buffer = largecopy.Append(append(append(append(buffer, '"'), name...), `":`...), value)
 	}
 	isApplied := make([]bool, len(members))
 	for name, value := range gjson.Parse(object).ForEach {

@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core/largecopy"
 	"github.com/gulmora/gulmora/internal/core/starvation"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -261,7 +262,7 @@ func (l *link) readFrames(handleEvent func(event) error, handleBatchEnd func()) 
 		if err != nil {
 			return fmt.Errorf("read frame: %w", err)
 		}
-		payload := slices.Grow(retained[:0], payloadSize)[:payloadSize]
+		payload := largecopy.Grow(retained[:0], payloadSize)[:payloadSize]
 		if cap(payload) <= retainedBufferLimit {
 			retained = payload
 		}

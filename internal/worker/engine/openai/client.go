@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/largecopy"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
@@ -173,7 +174,7 @@ func (c *call) fetchBody(ctx context.Context, path string, body []byte) (string,
 	if response.StatusCode != http.StatusOK {
 		return "", readEngineError(response)
 	}
-	content, err := io.ReadAll(io.LimitReader(response.Body, bodySizeLimit+1))
+	content, err := largecopy.ReadString(io.LimitReader(response.Body, bodySizeLimit+1))
 	if err != nil {
 		return "", newIOFailure(path, err)
 	}
@@ -181,7 +182,7 @@ func (c *call) fetchBody(ctx context.Context, path string, body []byte) (string,
 		message := fmt.Sprintf("the response exceeds the limit of %d bytes: stream it, or split the request", bodySizeLimit)
 		return "", engine.NewEngineError(http.StatusBadRequest, openaiwire.Error{Message: message, Type: "invalid_request_error", Code: "response_too_large"}.EncodeBody())
 	}
-	return string(content), nil
+	return content, nil
 }
 
 // newIOFailure omits any quoted part of err, in which net/http repeats malformed bytes of the response.
