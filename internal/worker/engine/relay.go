@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"cmp"
 	"net/http"
 	"strings"
 
@@ -43,7 +42,10 @@ type Relay struct {
 	// tail is the events from a finish_reason onward. They go with the End, so that
 	// a client never gets the finish_reason of a response that then fails.
 	tail []string
-	end  *workerv1.End
+	// choiceUsages has the latest usage of each choice index, and usageOnlySum those of all chunks without a choice.
+	choiceUsages            map[int64]usageCounts
+	choiceSum, usageOnlySum usageCounts
+	end                     *workerv1.End
 }
 
 // NewRelay returns the Relay for the response to request. If tokenIDField is nil,
@@ -130,6 +132,7 @@ type objectSummary struct {
 // readObject copies object's usage and finish_reason to r.end. failure is nil
 // unless object reports an error.
 func (r *Relay) readObject(object gjson.Result) (summary objectSummary, failure *workerv1.End) {
+	var usage gjson.Result
 	for name, value := range object.ForEach {
 		switch {
 		case name.Str == "error" && value.Type != gjson.Null, name.Str == "object" && value.Str == "error":
@@ -137,9 +140,11 @@ func (r *Relay) readObject(object gjson.Result) (summary objectSummary, failure 
 		case name.Str == "choices":
 			summary.choices = value.Array()
 		case name.Str == "usage" && value.IsObject():
-			summary.hasUsage = true
-			r.readUsage(value)
+			summary.hasUsage, usage = true, value
 		}
+	}
+	if summary.hasUsage {
+		r.addUsage(usage, summary.choices)
 	}
 	for _, choice := range summary.choices {
 		switch reason := choice.Get("finish_reason").Str; reason {
@@ -151,15 +156,6 @@ func (r *Relay) readObject(object gjson.Result) (summary objectSummary, failure 
 		}
 	}
 	return summary, nil
-}
-
-func (r *Relay) readUsage(usage gjson.Result) {
-	getCount := func(completionPath, responsePath string) uint32 {
-		return uint32(cmp.Or(usage.Get(completionPath).Uint(), usage.Get(responsePath).Uint()))
-	}
-	r.end.PromptTokenCount = getCount("prompt_tokens", "input_tokens")
-	r.end.CachedTokenCount = cmp.Or(getCount("prompt_tokens_details.cached_tokens", "input_tokens_details.cached_tokens"), r.end.CachedTokenCount)
-	r.end.CompletionTokenCount = getCount("completion_tokens", "output_tokens")
 }
 
 func (r *Relay) writeChunk(name string, chunk gjson.Result) *workerv1.End {
@@ -315,7 +311,7 @@ func (r *Relay) writeResponseEvent(name string, event gjson.Result) *workerv1.En
 	case failure != nil:
 		return failure
 	case eventType == "response.completed" || eventType == "response.incomplete":
-		r.readUsage(event.Get("response.usage"))
+		r.setUsage(parseUsage(event.Get("response.usage")))
 		r.end.Body = r.labels.AppendEvent(nil, name, event.Raw)
 		return r.end
 	case strings.HasSuffix(eventType, ".delta"):

@@ -1,0 +1,49 @@
+package engine
+
+import (
+	"cmp"
+
+	"github.com/tidwall/gjson"
+)
+
+// usageCounts is the tokens of an engine's usage object.
+type usageCounts struct{ prompt, cached, completion uint32 }
+
+func parseUsage(usage gjson.Result) usageCounts {
+	getCount := func(completionPath, responsePath string) uint32 {
+		return uint32(cmp.Or(usage.Get(completionPath).Uint(), usage.Get(responsePath).Uint()))
+	}
+	return usageCounts{
+		prompt:     getCount("prompt_tokens", "input_tokens"),
+		cached:     getCount("prompt_tokens_details.cached_tokens", "input_tokens_details.cached_tokens"),
+		completion: getCount("completion_tokens", "output_tokens"),
+	}
+}
+
+// replaceTerm changes one term of the sum u.
+func (u *usageCounts) replaceTerm(removed, added usageCounts) {
+	u.prompt += added.prompt - removed.prompt
+	u.cached += added.cached - removed.cached
+	u.completion += added.completion - removed.completion
+}
+
+// addUsage applies the usage of an object with choices. llama-server reports each choice by itself, in its last chunk or in a chunk
+// without choices. vLLM and SGLang end with one chunk without choices that has the total, and can report running counts before it.
+func (r *Relay) addUsage(usage gjson.Result, choices []gjson.Result) {
+	counts := parseUsage(usage)
+	if len(choices) == 0 {
+		r.usageOnlySum.replaceTerm(usageCounts{}, counts)
+	} else {
+		if r.choiceUsages == nil {
+			r.choiceUsages = map[int64]usageCounts{}
+		}
+		index := choices[0].Get("index").Int()
+		r.choiceSum.replaceTerm(r.choiceUsages[index], counts)
+		r.choiceUsages[index] = counts
+	}
+	r.setUsage(cmp.Or(r.usageOnlySum, r.choiceSum))
+}
+
+func (r *Relay) setUsage(counts usageCounts) {
+	r.end.PromptTokenCount, r.end.CachedTokenCount, r.end.CompletionTokenCount = counts.prompt, cmp.Or(counts.cached, r.end.CachedTokenCount), counts.completion
+}
