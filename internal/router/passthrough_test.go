@@ -158,8 +158,9 @@ func TestRequestThatCrashesEnginesCostsTheFleetTwo(t *testing.T) {
 			quarantinedCount++
 			for _, index := range indexes {
 				routers[index].sendChat(body).requireRefusal(http.StatusBadRequest, "request_quarantined")
+				// The refusal follows the announcement, so a retry at any router is refused.
 				for _, receiver := range routers {
-					receiver.waitForMetric("quarantined_requests", quarantinedCount)
+					require.Equal(t, quarantinedCount, receiver.readMetric("quarantined_requests"))
 				}
 				routers[index].sendChat(unstreamedChat).requireGreeting()
 			}

@@ -31,6 +31,8 @@ type router struct {
 	workerRegistry        *controlv1.Registry
 	isDrained, isStopping atomic.Bool
 	hasClientIDsOnAnyKey  atomic.Bool
+	// hasBeenReady means that checkReadiness has passed once.
+	hasBeenReady atomic.Bool
 }
 
 // Run serves clients until ctx ends. It then fails /readyz, refuses new requests after
@@ -75,6 +77,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	drainContext, cancel := context.WithTimeout(serveContext, config.ShutdownTimeout)
 	defer cancel()
 	role.dispatcher.Drain(drainContext)
+	role.api.WaitForDeliveries(drainContext)
 	stopServing()
 	return group.Wait()
 }
@@ -112,7 +115,7 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 	role.dispatcher = dispatch.New(self, config.Routing, role.keeper, options.RequestMemory, func() bool { return role.api.IsSaturated() })
 	quarantineService{role.dispatcher.GetSuspects(), self.Logger}.registerHandlers(self.Server)
 	options.Dispatcher, options.IsWithdrawn = role.dispatcher, role.isWithdrawn
-	options.HasClientIDsOnAnyKey, options.HasHeldLease = role.hasClientIDsOnAnyKey.Load, role.keeper.HasHeldLease
+	options.HasClientIDsOnAnyKey, options.HasLease = role.hasClientIDsOnAnyKey.Load, role.hasLease
 	role.api, err = clientapi.NewServer(options)
 	return role, err
 }

@@ -49,7 +49,15 @@ func (b *Budget) NewReservation(keyHash uint64, priority core.Priority) Reservat
 
 // TryResize changes the reservation to size, unless that exceeds the key's share. A
 // reduction always succeeds, and so does the only reservation of a budget, up to its limit.
-func (r *Reservation) TryResize(size units.Bytes) bool {
+func (r *Reservation) TryResize(size units.Bytes) bool { return r.resize(size, false) }
+
+// Resize changes the reservation to size, even beyond the limit. It is for memory that is already in use.
+func (r *Reservation) Resize(size units.Bytes) { r.resize(size, true) }
+
+// GetSize returns the reserved bytes.
+func (r *Reservation) GetSize() units.Bytes { return r.size }
+
+func (r *Reservation) resize(size units.Bytes, isForced bool) bool {
 	b, increase := r.budget, size-r.size
 	if b == nil || increase == 0 {
 		return true
@@ -58,7 +66,7 @@ func (r *Reservation) TryResize(size units.Bytes) bool {
 	defer b.mutex.Unlock()
 	keySize, freeSize := b.keySizes[r.keyHash]+increase, b.limit-b.usedSize-increase
 	isAlone := b.usedSize == r.size && freeSize >= 0
-	if increase > 0 && !isAlone && keySize > computeShare(freeSize, size, r.priority) {
+	if increase > 0 && !isForced && !isAlone && keySize > computeShare(freeSize, size, r.priority) {
 		return false
 	}
 	b.usedSize, b.keySizes[r.keyHash], r.size = b.usedSize+increase, keySize, size

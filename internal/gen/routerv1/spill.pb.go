@@ -73,8 +73,11 @@ type Capacity struct {
 	// Streams of this link whose worker drains, and for which the site has no other
 	// slot. The receiver should migrate them. Only in an answer to a Probe.
 	EvictedStreamIds []uint64 `protobuf:"varint,5,rep,packed,name=evicted_stream_ids,json=evictedStreamIds,proto3" json:"evicted_stream_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The versions that the site lacks, and that a third site offers it. A router
+	// that reaches no site with such a version may send its requests with may_relay.
+	RelayedDigests [][]byte `protobuf:"bytes,6,rep,name=relayed_digests,json=relayedDigests,proto3" json:"relayed_digests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Capacity) Reset() {
@@ -138,6 +141,13 @@ func (x *Capacity) GetClusterVersion() uint32 {
 func (x *Capacity) GetEvictedStreamIds() []uint64 {
 	if x != nil {
 		return x.EvictedStreamIds
+	}
+	return nil
+}
+
+func (x *Capacity) GetRelayedDigests() [][]byte {
+	if x != nil {
+		return x.RelayedDigests
 	}
 	return nil
 }
@@ -284,13 +294,14 @@ var File_gulmora_router_v1_spill_proto protoreflect.FileDescriptor
 const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\n" +
 	"\x1dgulmora/router/v1/spill.proto\x12\x11gulmora.router.v1\"\r\n" +
-	"\x05ProbeJ\x04\b\x01\x10\x02\"\x99\x02\n" +
+	"\x05ProbeJ\x04\b\x01\x10\x02\"\xc2\x02\n" +
 	"\bCapacity\x12#\n" +
 	"\ranswers_probe\x18\x01 \x01(\bR\fanswersProbe\x12>\n" +
 	"\bversions\x18\x02 \x03(\v2\".gulmora.router.v1.VersionCapacityR\bversions\x12Q\n" +
 	"\x12resumable_versions\x18\x03 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11resumableVersions\x12'\n" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12,\n" +
-	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\"\xc9\x01\n" +
+	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\x12'\n" +
+	"\x0frelayed_digests\x18\x06 \x03(\fR\x0erelayedDigests\"\xc9\x01\n" +
 	"\x0fVersionCapacity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vspare_slots\x18\x02 \x01(\x03R\n" +

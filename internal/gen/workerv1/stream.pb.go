@@ -283,8 +283,10 @@ type Request struct {
 	// Between routers only: the time that the request has waited at the sender. Above 0,
 	// it may wait briefly in the receiver's queue, ahead of the requests that have waited less.
 	QueuedMilliseconds uint32 `protobuf:"varint,61,opt,name=queued_milliseconds,json=queuedMilliseconds,proto3" json:"queued_milliseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Between routers only: the receiver may pass the request on to a third site.
+	MayRelay      bool `protobuf:"varint,62,opt,name=may_relay,json=mayRelay,proto3" json:"may_relay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -511,6 +513,13 @@ func (x *Request) GetQueuedMilliseconds() uint32 {
 		return x.QueuedMilliseconds
 	}
 	return 0
+}
+
+func (x *Request) GetMayRelay() bool {
+	if x != nil {
+		return x.MayRelay
+	}
+	return false
 }
 
 // Accept labels a spilled stream before its first token. Workers do not send it.
@@ -906,7 +915,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xe5\a\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\x82\b\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -948,7 +957,8 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\bpriority\x18Z \x01(\x11R\bpriority\x12\x19\n" +
 	"\bkey_hash\x18[ \x01(\x06R\akeyHash\x12*\n" +
 	"\x11only_if_resumable\x18< \x01(\bR\x0fonlyIfResumable\x12/\n" +
-	"\x13queued_milliseconds\x18= \x01(\rR\x12queuedMillisecondsJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
+	"\x13queued_milliseconds\x18= \x01(\rR\x12queuedMilliseconds\x12\x1b\n" +
+	"\tmay_relay\x18> \x01(\bR\bmayRelayJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +

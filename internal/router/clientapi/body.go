@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -58,7 +59,12 @@ func (r bodyReader) receiveBody(request *http.Request) ([]byte, *apiError) {
 		sizeLimit = declared
 	}
 	body, err := r.readAll(request.Body, initialBodyCapacity, sizeLimit, requestOverhead)
-	return body, r.convertError(err)
+	refusal := r.convertError(err)
+	if refusal != nil {
+		_, isNetworkError := errors.AsType[*net.OpError](err)
+		refusal.isCanceled = refusal.status == http.StatusBadRequest && (isNetworkError || errors.Is(err, io.ErrUnexpectedEOF) || request.Context().Err() != nil)
+	}
+	return body, refusal
 }
 
 // decompressBody does not block. It reserves the size in the gzip trailer first, so that a refusal wastes no work.

@@ -42,7 +42,9 @@ type call struct {
 	bodySize        uint32
 	receivedAt      time.Time
 	// firstTokenAt is zero until output is streamed.
-	firstTokenAt  time.Time
+	firstTokenAt time.Time
+	// endedAt is zero unless the dispatcher has ended the request.
+	endedAt       time.Time
 	label         dispatch.Label
 	usage         dispatch.Usage
 	uncounted     usage.UncountedPrompt
@@ -105,12 +107,15 @@ func (c *call) describeUsage(failure *apiError) usage.Request {
 		ID: c.requestID, KeyName: c.key.Name, Priority: c.key.Priority, Client: c.clientPseudonym, Epoch: c.label.Epoch, Version: c.label.Version, Site: c.label.Site, Worker: c.label.Worker,
 		Code: usage.CodeSuccess, QueueDuration: c.queueDuration, BodySize: c.bodySize, Uncounted: c.uncounted,
 		PromptTokenCount: c.usage.PromptTokenCount, CachedTokenCount: c.usage.CachedTokenCount, OutputTokenCount: c.usage.OutputTokenCount,
-		ReceivedAt: c.receivedAt, FirstTokenAt: c.firstTokenAt, EndedAt: time.Now(),
+		ReceivedAt: c.receivedAt, FirstTokenAt: c.firstTokenAt, EndedAt: c.endedAt,
+	}
+	if c.endedAt.IsZero() {
+		request.EndedAt = time.Now()
 	}
 	switch {
 	case failure == nil:
-	case failure.Code == string(dispatch.CodeCanceled):
-		request.Code = failure.Code
+	case failure.isCanceled || failure.Code == string(dispatch.CodeCanceled):
+		request.Code = string(dispatch.CodeCanceled)
 	case c.key.Priority == core.PriorityLow && failure.isForLimit():
 		request.Code, request.Outcome = failure.Code, traffic.OutcomeShed
 	case failure.status < http.StatusInternalServerError:

@@ -30,6 +30,8 @@ type apiError struct {
 	retryDelay time.Duration
 	// engineBody, if set, replaces Error in the response. It can quote the prompt.
 	engineBody []byte
+	// isCanceled means that the client ended its upload early, which is no fault of the request.
+	isCanceled bool
 }
 
 func newAPIError(status int, code, format string, arguments ...any) *apiError {

@@ -30,7 +30,7 @@ func TestAddressGetsCreditsForItsConnectionsInEachOverload(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		gate := admission.NewGate(func() time.Duration { return 0 })
 		go func() { _ = gate.Run(t.Context()) }()
-		sockets, err := newSocketSet(DefaultLimits())
+		sockets, err := newSocketSet(DefaultLimits(), nil)
 		require.NoError(t, err)
 		clients := establishedClients{gate: gate, sockets: sockets}
 		known, unknown := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
@@ -62,7 +62,7 @@ func TestAddressGetsCreditsForItsConnectionsInEachOverload(t *testing.T) {
 func TestHandshakeThatWaitsBeforeAnOverloadIsMeasuredGetsACredit(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		gate := admission.NewGate(func() time.Duration { return 0 })
-		sockets, err := newSocketSet(DefaultLimits())
+		sockets, err := newSocketSet(DefaultLimits(), nil)
 		require.NoError(t, err)
 		clients, known := establishedClients{gate: gate, sockets: sockets}, netip.MustParseAddr("192.0.2.1")
 		sockets.addSocket(nil, known)

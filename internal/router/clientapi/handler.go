@@ -24,7 +24,9 @@ func (s *Server) newHandler() http.Handler {
 	mux.Handle("/v1/models", s.wrapEndpoint(http.MethodGet, s.handleModels))
 	mux.Handle("/v1/models/{model...}", s.wrapEndpoint(http.MethodGet, s.handleModels))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		s.refuseCall(writer, newCall(request), newAPIError(http.StatusNotFound, "unknown_url", "no endpoint has the path %.128q", request.URL.Path))
+		call := newCall(request)
+		call.key, _ = s.authenticateClient(request)
+		s.refuseCall(writer, call, newAPIError(http.StatusNotFound, "unknown_url", "no endpoint has the path %.128q", request.URL.Path))
 	})
 	return mux
 }
@@ -42,8 +44,8 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 			refusal = newAPIError(http.StatusServiceUnavailable, codeTooManyConnections, "the router has more than its limit of %d client connections", s.sockets.limit)
 		case keysErr != nil:
 			refusal = newAPIError(http.StatusServiceUnavailable, string(dispatch.CodeNoLease), "%v", keysErr)
-		case !isAuthenticated && !s.options.HasHeldLease():
-			refusal = newAPIError(http.StatusServiceUnavailable, string(dispatch.CodeNoLease), "the router has held no lease yet, so its API keys may be incomplete")
+		case !isAuthenticated && !s.options.HasLease():
+			refusal = newAPIError(http.StatusServiceUnavailable, string(dispatch.CodeNoLease), "the router holds no lease, so its API keys may be incomplete")
 		case !isAuthenticated:
 			refusal = newAPIError(http.StatusUnauthorized, "invalid_api_key", "the Authorization header must be \"Bearer \" and a valid API key")
 		case request.Method != method && (request.Method != http.MethodHead || method != http.MethodGet):

@@ -18,6 +18,8 @@ type keyLimits struct {
 	limiters map[string]*rate.Limiter
 	// streamCounts has only keys with a limit, and no zero value.
 	streamCounts map[string]int
+	// deliveries has no empty set.
+	deliveries map[string]map[*response]struct{}
 }
 
 // openStream counts one request of key until closeStream, or returns the refusal.
@@ -27,7 +29,7 @@ func (l *keyLimits) openStream(key apikey.Key) *apiError {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if key.MaxStreamCount > 0 && l.streamCounts[key.Name] >= key.MaxStreamCount {
+	if key.MaxStreamCount > 0 && l.streamCounts[key.Name]+l.countUnreadLocked(key) >= key.MaxStreamCount {
 		return newAPIError(http.StatusTooManyRequests, codeTooManyStreams, "the API key is limited to %d open requests at each router", key.MaxStreamCount)
 	}
 	refusal := l.takeTokenLocked(key)
@@ -48,6 +50,42 @@ func (l *keyLimits) closeStream(key apikey.Key) {
 	if l.streamCounts[key.Name] == 0 {
 		delete(l.streamCounts, key.Name)
 	}
+}
+
+func (l *keyLimits) addDelivery(added *response) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	name := added.call.key.Name
+	if l.deliveries[name] == nil {
+		l.deliveries[name] = map[*response]struct{}{}
+	}
+	l.deliveries[name][added] = struct{}{}
+}
+
+func (l *keyLimits) removeDelivery(removed *response) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	name := removed.call.key.Name
+	delete(l.deliveries[name], removed)
+	if len(l.deliveries[name]) == 0 {
+		delete(l.deliveries, name)
+	}
+}
+
+func (l *keyLimits) hasDelivery(key apikey.Key) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.deliveries[key.Name]) > 0
+}
+
+// countUnreadLocked omits a delivery that is in its last write, whose client may have read it already.
+func (l *keyLimits) countUnreadLocked(key apikey.Key) (responseCount int) {
+	for delivery := range l.deliveries[key.Name] {
+		if delivery.getBacklogSize() > maxUnsentSize {
+			responseCount++
+		}
+	}
+	return responseCount
 }
 
 func (l *keyLimits) takeTokenLocked(key apikey.Key) *apiError {

@@ -6,10 +6,18 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/memorybudget"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/bufferpool"
 	"github.com/gulmora/gulmora/internal/router/dispatch"
+)
+
+const (
+	// No client can read a write of largeWriteSize at once, so it does not count against Limits.BacklogSize.
+	largeWriteSize = 64 << 10
+	// maxExemptSize allows for the events of /v1/responses that each repeat a request, at the largest size of an event.
+	maxExemptSize = 64 << 20
 )
 
 // responseWriter sends an HTTP response. No method blocks.
@@ -34,7 +42,9 @@ type response struct {
 	hasSentHeader bool
 	// unsampledSize is the bytes written since window's last sample.
 	unsampledSize int
-	server        *Server
+	// exemptSize is the bytes of large writes since the backlog was last within its limit. They are part of memory.
+	exemptSize int
+	server     *Server
 
 	isStreamed bool
 	window     windowMonitor
@@ -81,8 +91,7 @@ func (r *response) getUnsent() *bufferpool.Buffer {
 	return r.unsent
 }
 
-func (r *response) writeUnsent(isEnd bool) {
-	r.writer.WriteBody(r.unsent.Data, isEnd)
+func (r *response) releaseUnsent() {
 	r.unsent.Release()
 	r.unsent = nil
 }
@@ -111,19 +120,35 @@ func (r *response) isBacklogFull() bool {
 // pause of the router does not count against the client.
 func (r *response) Flush() bool {
 	if r.isBacklogFull() {
-		return false
+		if r.writer.GetBacklogSize()-r.exemptSize > int(r.server.options.Limits.BacklogSize) {
+			return false
+		}
+	} else if r.exemptSize > 0 {
+		r.resizeExemption(0)
 	}
 	// Outputs can expand to nothing, and some proxies close a connection that has empty HTTP/2 frames.
 	if r.unsent == nil || len(r.unsent.Data) == 0 {
 		return true
+	}
+	if size := len(r.unsent.Data); size >= largeWriteSize && r.exemptSize < maxExemptSize {
+		r.resizeExemption(r.exemptSize + size)
 	}
 	isReading := true
 	r.unsampledSize += len(r.unsent.Data)
 	if r.unsampledSize >= windowSampleSize {
 		isReading = r.sampleWindow()
 	}
-	r.writeUnsent(false)
+	r.writer.WriteBody(r.unsent.Data, false)
+	r.releaseUnsent()
 	return isReading
+}
+
+// resizeExemption does nothing if the key has no memory for size.
+func (r *response) resizeExemption(size int) {
+	isReserved := r.memory.TryResize(r.memory.GetSize() + units.Bytes(size-r.exemptSize))
+	if isReserved {
+		r.exemptSize = size
+	}
 }
 
 // sampleWindow may append a probe to r.unsent. HTTP/2 has flow control of its own.
@@ -147,34 +172,39 @@ func (r *response) End(result dispatch.Result) {
 	var failure *apiError
 	if result.Failure != nil {
 		failure = convertFailure(result)
-		if result.Failure.Code == dispatch.CodeCanceled && r.call.source.hasTimedOut.Load() {
-			failure = newAPIError(http.StatusBadRequest, string(dispatch.CodeClientTooSlow), "the client read nothing for %v", r.server.options.Limits.WriteTimeout)
+		if result.Failure.Code == dispatch.CodeCanceled && r.hasTimedOut() {
+			failure = r.newWriteTimeoutError()
 		}
 		if r.isStreamed && !r.hasSentHeader && result.Failure.Code == dispatch.CodeCanceled {
 			// Otherwise the clients' timeouts would remove the slowest requests from the latency.
 			r.server.options.Usage.RecordFirstToken(r.call.label.Version, r.call.receivedAt, time.Now())
 		}
 	}
-	r.releaseLimits()
-	r.call.usage, r.call.uncounted, r.call.queueDuration = result.Usage, result.Uncounted, result.QueueDuration
-	r.server.recordOutcome(r.call, failure)
+	r.call.usage, r.call.uncounted, r.call.queueDuration, r.call.endedAt = result.Usage, result.Uncounted, result.QueueDuration, time.Now()
+	if failure == nil && !r.isStreamed {
+		if isReserved := r.reserveBody(len(result.End.GetBody())); !isReserved {
+			failure = newAPIError(http.StatusServiceUnavailable, codeOverloaded, "%v", errMemoryLimit)
+		}
+	}
 	switch {
 	case failure == nil && r.isStreamed:
 		r.AppendOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral, Data: result.End.GetBody()}, false)
-		r.writeUnsent(true)
+		r.endResponse(r.unsent.Data, nil)
+		r.releaseUnsent()
 	case failure == nil:
 		header := r.newHeader()
 		setJSONHeaders(header, result.End.GetBody())
 		r.writer.WriteHeader(http.StatusOK, header)
-		r.writer.WriteBody(result.End.GetBody(), true)
+		r.endResponse(result.End.GetBody(), nil)
 	case r.hasSentHeader:
 		unsent := r.getUnsent()
 		unsent.Data = r.expander.AppendErrorEvent(unsent.Data, r.endpoint, failure.encodeBody())
-		r.writeUnsent(true)
+		r.endResponse(unsent.Data, failure)
+		r.releaseUnsent()
 	default:
 		header := r.newHeader()
 		body := failure.encodeResponse(header)
 		r.writer.WriteHeader(failure.status, header)
-		r.writer.WriteBody(body, true)
+		r.endResponse(body, failure)
 	}
 }

@@ -54,8 +54,8 @@ type Options struct {
 	Dispatcher *dispatch.Dispatcher
 	// IsWithdrawn reports whether clients should move to another router.
 	IsWithdrawn func() bool
-	// HasHeldLease reports whether a control group has confirmed that the router's keys come from its fleet's history.
-	HasHeldLease func() bool
+	// HasLease reports whether a control group has recently confirmed that the router has its fleet's keys.
+	HasLease func() bool
 	// HasClientIDsOnAnyKey returns DesiredState.client_ids_on_any_key.
 	HasClientIDsOnAnyKey func() bool
 	// Admin serves /healthz and /readyz.
@@ -85,11 +85,14 @@ type Server struct {
 	http1Server          *http1server.Server
 	http2Server          *http2server.Server
 	http2ConnectionCount atomic.Int64
+	deliveryCount        atomic.Int64
+	// isClosing means that Serve is closing the remaining connections.
+	isClosing atomic.Bool
 }
 
 // NewServer returns a Server, and registers its metrics.
 func NewServer(options Options) (*Server, error) {
-	sockets, err := newSocketSet(options.Limits)
+	sockets, err := newSocketSet(options.Limits, options.Dispatcher.GetClock())
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +106,7 @@ func NewServer(options Options) (*Server, error) {
 		warningLimiter:     rate.NewLimiter(warningsPerSecond, warningsPerSecond),
 		model:              openaiwire.EncodeModel(options.ModelName, time.Now()),
 		parser:             newRequestParser(options.Limits.MaxTokens),
-		keyLimits:          keyLimits{limiters: map[string]*rate.Limiter{}, streamCounts: map[string]int{}},
+		keyLimits:          keyLimits{limiters: map[string]*rate.Limiter{}, streamCounts: map[string]int{}, deliveries: map[string]map[*response]struct{}{}},
 		sockets:            sockets,
 		established:        establishedClients{gate: gate, sockets: sockets},
 	}
@@ -123,7 +126,7 @@ func (s *Server) IsOverloaded() bool { return s.gate.IsOverloaded() }
 func (s *Server) IsSaturated() bool { return s.gate.GetDelay() > 0 || s.gate.IsOverloaded() }
 
 // Serve accepts connections until ctx ends, then closes listener and every
-// connection. The caller drains the dispatcher before it ends ctx.
+// connection. The caller drains the dispatcher, and calls WaitForDeliveries, before it ends ctx.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	handler := s.newHandler()
 	s.http1Server, s.http2Server = s.newHTTP1Server(ctx, handler), s.newHTTP2Server(handler)
@@ -136,7 +139,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	for (s.http1Server.CountRequests() > 0 || s.http2ConnectionCount.Load() > 0 || s.sockets.hasBacklog()) && closeContext.Err() == nil {
 		_ = backoff.Sleep(closeContext, closePollInterval)
 	}
+	s.isClosing.Store(true)
 	s.sockets.closeAll()
+	// The deliveries that this has cut must be recorded before the usage log closes.
+	recordContext, cancelRecording := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	defer cancelRecording()
+	s.WaitForDeliveries(recordContext)
 }
 
 func (s *Server) newHTTP1Server(ctx context.Context, handler http.Handler) *http1server.Server {
@@ -163,6 +171,7 @@ func (s *Server) newHTTP2Server(handler http.Handler) *http2server.Server {
 		ReadTimeout:    s.options.Limits.ReadTimeout,
 		WriteTimeout:   s.options.Limits.WriteTimeout,
 		IdleTimeout:    s.options.Limits.IdleTimeout,
+		Clock:          s.sockets.clock,
 		Logger:         s.options.Logger,
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/core/largecopy"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/net/rawsocket"
 	"github.com/gulmora/gulmora/internal/router/admission"
@@ -24,7 +25,7 @@ type socket struct {
 	// tlsConn is the TLS layer above the socket, or nil.
 	tlsConn  *tls.Conn
 	isClosed atomic.Bool
-	// backlogSize is len(backlog) plus the bytes that sendBacklog is writing.
+	// backlogSize is len(backlog) plus the bytes that sendBacklog has yet to write.
 	// sendBacklog runs exactly while it is positive.
 	backlogSize atomic.Int64
 	// mutex guards backlog. It and the fields around it are those that each write
@@ -39,6 +40,13 @@ type socket struct {
 
 	// hasTimedOut means that the socket closed because the client did not read.
 	hasTimedOut atomic.Bool
+	// hasWriteFailed means that part of a backlog was lost.
+	hasWriteFailed atomic.Bool
+
+	// deadlineMutex guards the read deadline, which was readTimeout after deadlineSetAt. That is zero without one.
+	deadlineMutex sync.Mutex
+	deadlineSetAt time.Time
+	readTimeout   time.Duration
 
 	// address is the client's.
 	address    netip.Addr
@@ -81,9 +89,33 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		s.unyieldedSize = 0
 		s.yield()
 	}
-	byteCount, err := s.Conn.Read(buffer[:min(len(buffer), yieldSize)])
+	buffer = buffer[:min(len(buffer), yieldSize)]
+	byteCount, err := s.Conn.Read(buffer)
+	for byteCount == 0 && errors.Is(err, os.ErrDeadlineExceeded) && s.extendReadDeadline() {
+		byteCount, err = s.Conn.Read(buffer)
+	}
 	s.unyieldedSize, s.bodySize = s.unyieldedSize+byteCount, s.bodySize+units.Bytes(byteCount)
 	return byteCount, err
+}
+
+// SetReadDeadline implements net.Conn. The time for which the router does not run postpones deadline.
+func (s *socket) SetReadDeadline(deadline time.Time) error {
+	s.deadlineMutex.Lock()
+	defer s.deadlineMutex.Unlock()
+	s.deadlineSetAt = time.Time{}
+	if !deadline.IsZero() {
+		s.deadlineSetAt = time.Now()
+		s.readTimeout = deadline.Sub(s.deadlineSetAt)
+	}
+	return s.Conn.SetReadDeadline(deadline)
+}
+
+// extendReadDeadline reports whether any of the timeout is left.
+func (s *socket) extendReadDeadline() bool {
+	s.deadlineMutex.Lock()
+	defer s.deadlineMutex.Unlock()
+	remaining := s.readTimeout - s.set.clock.Since(s.deadlineSetAt)
+	return !s.deadlineSetAt.IsZero() && remaining > 0 && s.Conn.SetReadDeadline(time.Now().Add(remaining)) == nil
 }
 
 // yield takes no turn within maxDiscardedSize of a body, which would wait in the queue twice.
@@ -107,8 +139,8 @@ func (s *socket) Write(data []byte) (int, error) {
 		writtenCount, _ = s.TryWrite(data) // sendBacklog retries, and gets any lasting error.
 	}
 	if unsent := data[writtenCount:]; len(unsent) > 0 {
-		s.backlog = append(s.backlog, unsent...)
 		s.backlogSize.Add(int64(len(unsent)))
+		s.backlog = largecopy.Append(s.backlog, unsent)
 		if !isSenderRunning {
 			s.backlogSent = make(chan struct{})
 			go s.sendBacklog()
@@ -125,25 +157,38 @@ func (s *socket) sendBacklog() {
 		data := s.backlog
 		s.backlog = nil
 		s.mutex.Unlock()
-		if err := s.writeWithTimeout(data); err != nil {
-			s.hasTimedOut.CompareAndSwap(false, errors.Is(err, os.ErrDeadlineExceeded))
-			_ = s.Close()
+		unsentSize := len(data)
+		// Each piece has its own timeout, so that a slow client still gets a large response.
+		for piece := range slices.Chunk(data, maxUnsentSize) {
+			if err := s.writeWithTimeout(piece); err != nil {
+				s.hasWriteFailed.Store(true)
+				s.hasTimedOut.CompareAndSwap(false, errors.Is(err, os.ErrDeadlineExceeded))
+				_ = s.Close()
+				break
+			}
+			if len(piece) < unsentSize { // Only the holder of mutex may empty the backlog.
+				unsentSize -= len(piece)
+				s.backlogSize.Add(-int64(len(piece)))
+			}
 		}
+		_ = s.SetWriteDeadline(time.Time{})
 		s.mutex.Lock()
-		s.backlogSize.Add(-int64(len(data)))
+		s.backlogSize.Add(-int64(unsentSize))
 	}
 }
 
-// writeWithTimeout restarts the timeout for each piece, so that a slow client still gets a large response.
+// writeWithTimeout does not count the time for which the router does not run.
 func (s *socket) writeWithTimeout(data []byte) error {
-	defer func() { _ = s.SetWriteDeadline(time.Time{}) }()
-	for piece := range slices.Chunk(data, maxUnsentSize) {
-		_ = s.SetWriteDeadline(time.Now().Add(s.set.writeTimeout))
-		if _, err := s.Conn.Write(piece); err != nil {
+	for startedAt, remaining := time.Now(), s.set.writeTimeout; ; {
+		_ = s.SetWriteDeadline(time.Now().Add(remaining))
+		writtenCount, err := s.Conn.Write(data)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		if data, remaining = data[writtenCount:], s.set.writeTimeout-s.set.clock.Since(startedAt); remaining <= 0 {
 			return err
 		}
 	}
-	return nil
 }
 
 // WaitForBacklog returns once the current backlog is sent or has failed.

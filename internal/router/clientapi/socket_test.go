@@ -5,12 +5,14 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/core/starvation"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/router/admission"
 )
@@ -38,4 +40,26 @@ func TestOnlyBodiesAboveTheDiscardedSizeAreReadInTurns(t *testing.T) {
 		}
 		require.Positive(t, measureRead(2*maxDiscardedSize))
 	})
+}
+
+func TestPauseOfTheRouterDoesNotCountAgainstASocketsTimeouts(t *testing.T) {
+	const timeout = 10 * time.Second
+	for name, transfer := range map[string]func(*socket) error{
+		"read": func(source *socket) error {
+			_ = source.SetReadDeadline(time.Now().Add(timeout))
+			_, err := source.Read(make([]byte, 1))
+			return err
+		},
+		"write": func(source *socket) error { return source.writeWithTimeout([]byte("a")) },
+	} {
+		bubble.Run(t, func(t *testing.T) {
+			_, routerEnd := net.Pipe()
+			clock, startedAt := &starvation.Clock{}, time.Now()
+			source := (&socketSet{sockets: map[*socket]struct{}{}, writeTimeout: timeout, clock: clock}).addSocket(routerEnd, netip.Addr{})
+			clock.Tick(time.Second)
+			time.AfterFunc(13*time.Second, func() { clock.Tick(time.Hour) })
+			require.ErrorIs(t, transfer(source), os.ErrDeadlineExceeded, name)
+			require.InDelta(t, timeout+12*time.Second, time.Since(startedAt), float64(100*time.Millisecond), name)
+		})
+	}
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/core/starvation"
 )
 
 const (
@@ -25,13 +27,15 @@ const (
 type socketSet struct {
 	limit        int
 	writeTimeout time.Duration
+	// clock measures the timeouts of sockets, so that a pause of the router does not count against a client.
+	clock *starvation.Clock
 
 	mutex   sync.Mutex
 	sockets map[*socket]struct{}
 }
 
-func newSocketSet(limits Limits) (*socketSet, error) {
-	set := &socketSet{limit: limits.ConnectionCount, writeTimeout: limits.WriteTimeout, sockets: map[*socket]struct{}{}}
+func newSocketSet(limits Limits, clock *starvation.Clock) (*socketSet, error) {
+	set := &socketSet{limit: limits.ConnectionCount, writeTimeout: limits.WriteTimeout, clock: clock, sockets: map[*socket]struct{}{}}
 	if set.limit == 0 {
 		var files syscall.Rlimit
 		if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {

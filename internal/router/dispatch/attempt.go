@@ -18,6 +18,8 @@ type attempt struct {
 	onlyIfResumable bool
 	// isTransfer means that the request may wait in the peer's queue.
 	isTransfer bool
+	// isRelayed means that the peer may pass the request on to a third site.
+	isRelayed bool
 	// prefillByteCount is the attempt's part of upstream.prefillByteCount, until its first token.
 	prefillByteCount int32
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/memorybudget"
+	"github.com/gulmora/gulmora/internal/core/starvation"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -97,6 +98,9 @@ func (d *Dispatcher) Start(request *workerv1.Request, sink Sink) *Stream {
 // GetSuspects returns the router's record of the requests that may harm engines.
 func (d *Dispatcher) GetSuspects() *suspect.Table { return d.suspects }
 
+// GetClock returns a clock that stops while the router does not run. It needs Run.
+func (d *Dispatcher) GetClock() *starvation.Clock { return &d.clock }
+
 // SampleReport returns the workers' part of the site's report.
 func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
 	now := time.Now()
@@ -140,5 +144,5 @@ func (d *Dispatcher) Drain(ctx context.Context) {
 	for _, stream := range d.streams.listElements() {
 		stream.abort(failureShuttingDown)
 	}
-	d.spillServer.waitForDelivery()
+	d.spillServer.waitForDelivery(ctx)
 }

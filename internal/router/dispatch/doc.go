@@ -55,6 +55,8 @@
 // a round trip old, so the choice is random, weighted by spare slots over the square of the
 // round trip. The serving router admits the request, and holds its first token until the fence.
 //
+// A router that reaches no site with a version sends its requests to a peer that does, which relays them.
+//
 // The path to a peer has one link, and another for each 32 KiB of prompts in a round
 // trip, up to 32. A lost packet then delays few streams, and spill reaches the path's rate
 // without BBR. A saturated path keeps one link for each 8 KiB that it delivers in a round trip.

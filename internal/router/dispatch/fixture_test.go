@@ -224,13 +224,14 @@ type testClient struct {
 	expander         openaiwire.Expander
 	unsent, received []byte
 	usage            Usage
+	keepAliveCount   int
 	// These describe the flushes that had output.
 	firstTokenAt, lastTokenAt time.Time
 	longestGap                time.Duration
 }
 
 func (c *testClient) Begin(label Label) { c.unsent = fmt.Appendf(c.unsent, "epoch%d ", label.Epoch) }
-func (c *testClient) AppendKeepAlive()  {}
+func (c *testClient) AppendKeepAlive()  { c.keepAliveCount++ }
 func (c *testClient) Prefetch()         {}
 
 func (c *testClient) AppendOutput(output openaiwire.Output, mayMerge bool) {

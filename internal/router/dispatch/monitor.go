@@ -109,6 +109,7 @@ func isStalled(stream *Stream) bool {
 
 func (m *monitor) checkTimeouts(stream *Stream, desired *controlv1.DesiredState, now time.Time) {
 	idleDuration, client := stream.getIdleDuration(), &stream.response
+	client.observeOutput(now)
 	isDelayed := idleDuration > backlogTimeout && stream.isInTransit()
 	switch {
 	case now.Sub(stream.startedAt) > m.config.StreamTimeout:
@@ -123,8 +124,8 @@ func (m *monitor) checkTimeouts(stream *Stream, desired *controlv1.DesiredState,
 		stream.abandonAttempt(retryTokenTimeout)
 	case idleDuration > traffic.StallThreshold && m.isHungOnReplacedVersion(stream, desired):
 		stream.abandonAttempt(retryRolledBack)
-	case client.isPinned() && min(idleDuration, now.Sub(client.lastKeepAliveAt)) > keepAliveInterval:
-		client.lastKeepAliveAt = now
+	case client.isPinned() && now.Sub(client.lastOutputAt) > keepAliveInterval-sweepInterval:
+		client.lastOutputAt = now
 		client.sink.AppendKeepAlive()
 		stream.flush(false)
 	}

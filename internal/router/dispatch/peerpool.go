@@ -82,6 +82,28 @@ func (p *peerPool) choosePeer(request *slotRequest) *upstream {
 	return p.useLink(p.candidates[index], request)
 }
 
+// canRelay reports whether any peer reaches a site with digest.
+func (p *peerPool) canRelay(digest core.Digest, now time.Time) bool {
+	return slices.ContainsFunc(p.members, func(listed *peer) bool { return listed.path.CanRelay(now, digest) })
+}
+
+// chooseRelay returns a link to the nearest peer that can pass request on to a third site, or nil.
+func (p *peerPool) chooseRelay(request *slotRequest) *upstream {
+	var chosen *spill.Link[*upstream]
+	for _, listed := range p.members {
+		if !listed.path.CanRelay(request.now, request.digest) {
+			continue
+		}
+		if eligible := listed.chooseLink(request); eligible != nil && (chosen == nil || eligible.GetRoundTrip() < chosen.GetRoundTrip()) {
+			chosen = eligible
+		}
+	}
+	if chosen == nil {
+		return nil
+	}
+	return p.useLink(chosen, request)
+}
+
 // chooseShorterQueue returns a link to the full peer whose requests wait least, if that is well below waitDuration, or nil.
 func (p *peerPool) chooseShorterQueue(request *slotRequest, waitDuration time.Duration) *upstream {
 	if !request.mayUsePeer || request.purpose != spill.PurposeStart || request.maxRoundTrip < 2*spill.TransferTimeout {

@@ -44,7 +44,9 @@ type response struct {
 	// hold is not nil exactly in phaseHeld.
 	hold             *hold
 	promptTokenCount uint32
-	lastKeepAliveAt  time.Time
+	// lastOutputAt is the latest keep-alive, or the sweep that first saw observedTokenCount.
+	observedTokenCount uint32
+	lastOutputAt       time.Time
 }
 
 // hold keeps a response's events until clients may see its epoch.
@@ -68,6 +70,13 @@ func (p *pendingText) hasCapacityFor(output openaiwire.Output) bool {
 
 // isPinned reports whether the client has seen the label.
 func (r *response) isPinned() bool { return r.phase >= phaseResumable }
+
+// observeOutput is called at each sweep, which saves each token a write.
+func (r *response) observeOutput(now time.Time) {
+	if r.tokenCount != r.observedTokenCount || !r.isPinned() || r.lastOutputAt.IsZero() {
+		r.observedTokenCount, r.lastOutputAt = r.tokenCount, now
+	}
+}
 
 // sendLabel leaves phaseEmpty.
 func (r *response) sendLabel() {

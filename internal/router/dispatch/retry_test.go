@@ -65,3 +65,40 @@ func TestBodyThatWaitsForMemoryDelaysNoOtherRequest(t *testing.T) {
 		require.EqualValues(t, 1, f.receiveAttempt(memoryRetryInterval).request.KeyHash)
 	})
 }
+
+func TestResumptionDoesNotPostponeTheKeepAlive(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range 3 {
+			f.addWorker(1, digest1)
+		}
+		client, current := f.openStream()
+		for expectedCount := range 2 {
+			current.worker.disconnect()
+			current = f.receiveAttempt(0)
+			f.advanceTime(keepAliveInterval * 2 / 3)
+			client.stream.mutex.Lock()
+			keepAliveCount := client.keepAliveCount
+			client.stream.mutex.Unlock()
+			require.Equal(t, expectedCount, keepAliveCount)
+		}
+	})
+}
+
+func TestRequestReachesItsVersionThroughAThirdSite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		relay, serving := newFixture(t, "north"), newFixture(t, "west")
+		f.addWorker(8, digest2)
+		relay.addWorker(8, digest2)
+		serving.addWorker(8, digest1)
+		serving.admissions.Store(core.DefaultCohort, lease.Admission{Epoch: 3, Digest: digest1})
+		relay.connectUpstream(core.RoleRouter, serving)
+		f.connectUpstream(core.RoleRouter, relay)
+		client := f.startRequest(&workerv1.Request{})
+		relayed := serving.receiveAttempt(time.Second)
+		require.False(t, relayed.request.MayRelay)
+		relayed.sendTokens("a")
+		relayed.finish()
+		f.advanceTime(time.Second)
+		client.requireReceived("epoch3 a ok")
+	})
+}

@@ -240,7 +240,7 @@ func (s *Stream) startAttempt(key waitqueue.Key, now time.Time) (awaited waitque
 func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 	request := &slotRequest{
 		stream: s, now: now, digest: s.getDigest(), affinityKey: s.request.GetAffinityKey(), byteCount: len(s.request.GetBody()),
-		needsIsolation: s.request.GetNeedsIsolation(), mayUsePeer: !s.isFromPeer, isRetry: s.retry.budget.HasFailed(),
+		needsIsolation: s.request.GetNeedsIsolation(), mayUsePeer: !s.isFromPeer || s.mayRelay, mayUseRelay: !s.isFromPeer, isRetry: s.retry.budget.HasFailed(),
 		hasFailedAtPeer: s.retry.hasFailedAtPeer, avoidsDraining: s.retry.avoidsDraining, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
 		keyHash: s.request.GetKeyHash(), arbitrationDelay: s.getArbitrationDelay(now), peerRefusedAt: s.retry.peerRefusedAt,
 	}
@@ -282,7 +282,7 @@ func (s *Stream) sendRequest(assigned *attempt, reserve []openaiwire.Output, isM
 			request.ResumeTokenCount, request.Checkpoint = request.ResumeTokenCount+uint32(output.TokenCount), append(request.Checkpoint, output.Data...)
 		}
 	}
-	request.IsMigration, request.OnlyIfResumable, request.QueuedMilliseconds = isMigration, assigned.onlyIfResumable, 0
+	request.IsMigration, request.OnlyIfResumable, request.MayRelay, request.QueuedMilliseconds = isMigration, assigned.onlyIfResumable, assigned.isRelayed, 0
 	if isMigration {
 		request.NeedsIsolation, request.CrashCount = false, 0
 	}

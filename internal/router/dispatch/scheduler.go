@@ -144,7 +144,7 @@ func (s *scheduler) applyPeerCapacity(sender *upstream, capacity *routerv1.Capac
 	sender.spillLink.RecordCapacity(time.Now(), capacity)
 }
 
-// assignSlot prefers a healthy worker, then a peer, then any worker that can serve request, and then the queue of a peer.
+// assignSlot prefers a healthy worker, then a peer, then any worker that can serve request, and then the queue of a peer or a relay.
 // It returns the zero attempt if there is none, or if a queued stream precedes position. Otherwise it dequeues entry.
 func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position waitqueue.Position) attempt {
 	if request.isMigration {
@@ -167,6 +167,10 @@ func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position
 	}
 	if chosen.upstream == nil && entry.IsQueued() {
 		chosen = placement{upstream: s.peers.chooseShorterQueue(request, request.now.Sub(position.StartedAt)), isTransfer: true}
+	}
+	mayUseRelay := request.mayUseRelay && request.now.Sub(request.peerRefusedAt) >= peerRetryDelay
+	if chosen.upstream == nil && mayUseRelay && !s.hasUpstreamLocked(request.digest, request.now) {
+		chosen = placement{upstream: s.peers.chooseRelay(request), isRelayed: true}
 	}
 	if chosen.upstream != nil {
 		s.queue.Remove(entry, request.now)
@@ -211,7 +215,7 @@ func (s *scheduler) reserveSlotLocked(request *slotRequest, chosen placement) at
 	if request.needsIsolation {
 		target.nextIsolationAt = request.now.Add(isolationRetryInterval)
 	}
-	reserved := attempt{id: s.lastStreamID, upstream: target, onlyIfResumable: chosen.onlyIfResumable, isTransfer: chosen.isTransfer}
+	reserved := attempt{id: s.lastStreamID, upstream: target, onlyIfResumable: chosen.onlyIfResumable, isTransfer: chosen.isTransfer, isRelayed: chosen.isRelayed}
 	if !target.isPeer() && request.prefillByteCount > 0 {
 		reserved.prefillByteCount = int32(request.prefillByteCount)
 		request.backlog = prefill.Backlog{PromptCount: int(target.prefillCount.Add(1) - 1), NewestAge: request.now.Sub(previousAt)}
@@ -266,7 +270,7 @@ func (s *scheduler) canServe(digest core.Digest) bool {
 		version := controlapi.FindWorkerVersion(listed.status.GetReport(), digest[:])
 		return listed.isAccepting() && controlapi.HasCompleteCopy(version) && version.GetError() == ""
 	}
-	return s.hasUpstreamLocked(digest, now) || s.queue.IsShortagePlanned(digest, now) && slices.ContainsFunc(s.workers.members, isLoading)
+	return s.hasUpstreamLocked(digest, now) || s.peers.canRelay(digest, now) || s.queue.IsShortagePlanned(digest, now) && slices.ContainsFunc(s.workers.members, isLoading)
 }
 
 // sampleOffer withholds the slots that this router's queue needs.
@@ -280,6 +284,14 @@ func (s *scheduler) sampleOffer() spill.Offer {
 		if s.queue.IsShortagePlanned(digest, now) {
 			offer.Start[digest] = min(offer.Start[digest], int64(s.workers.countPrefillRoom(digest, balance.MaxStartBacklog, now)))
 			offer.Queues[digest] = spill.QueueState{SlotCount: s.workers.countReadySlots(digest, now), WaitDuration: s.queue.GetLongestWait(digest, now)}
+		}
+	}
+	offer.Relayed = map[core.Digest]bool{}
+	for _, listed := range s.peers.members {
+		for _, digest := range listed.path.ListVersions(now) {
+			if _, isLocal := offer.Start[digest]; !isLocal {
+				offer.Relayed[digest] = true
+			}
 		}
 	}
 	for _, spare := range []spill.SpareSlots{offer.Start, offer.Resumption, offer.Migration, offer.Idle} {

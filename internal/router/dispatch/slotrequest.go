@@ -31,7 +31,7 @@ type slotRequest struct {
 	// arbitrationDelay is the least time since a worker was full.
 	arbitrationDelay time.Duration
 
-	needsIsolation, mayUsePeer, isRetry, hasFailedAtPeer, avoidsDraining bool
+	needsIsolation, mayUsePeer, mayUseRelay, isRetry, hasFailedAtPeer, avoidsDraining bool
 	// isMigration is also set with spill.PurposeLowPriority. isPeerMigration means that another site has sent it.
 	isMigration, isPeerMigration bool
 	// precedesQueue means that a migration may take a slot for which new requests wait.
@@ -60,7 +60,7 @@ type placement struct {
 	// isBusy means that a healthy worker has a slot, but too long a backlog.
 	isBusy bool
 	// These become the fields of the attempt.
-	onlyIfResumable, isTransfer bool
+	onlyIfResumable, isTransfer, isRelayed bool
 }
 
 // acceptsUpstream requires scheduler.mutex. It excludes a peer's whole site, whose

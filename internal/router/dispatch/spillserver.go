@@ -69,7 +69,7 @@ func sampleOffer(router *services) spill.Offer {
 	}
 	offer := router.scheduler.sampleOffer()
 	if _, err := router.lease.ListAdmissions(); err != nil {
-		offer.Start, offer.Idle, offer.Queues = nil, nil, nil
+		offer.Start, offer.Idle, offer.Queues, offer.Relayed = nil, nil, nil, nil
 	}
 	return offer
 }
@@ -87,10 +87,16 @@ func (s *spillServer) announceOffer() {
 	}
 }
 
-func (s *spillServer) waitForDelivery() {
+// waitForDelivery waits for large responses until ctx ends, and for spillLinger in any case.
+func (s *spillServer) waitForDelivery(ctx context.Context) {
+	startedAt := time.Now()
+	for _, session := range s.sessions.listElements() {
+		session.link.WaitUntilWritten(ctx)
+	}
+	linger := spillLinger + time.Since(startedAt)
 	for _, session := range s.sessions.listElements() {
 		session.mutex.Lock()
-		deliveredAt := session.lastEndAt.Add(spillLinger)
+		deliveredAt := session.lastEndAt.Add(linger)
 		session.mutex.Unlock()
 		time.Sleep(time.Until(deliveredAt))
 	}
@@ -116,7 +122,7 @@ func (s *spillSession) HandleStart(streamID streamlink.StreamID, request *worker
 		sink.End(Result{End: streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_MEMORY, "the body exceeds its key's share of request_memory")})
 		return
 	}
-	stream := &Stream{services: s.services, request: request, isFromPeer: true, response: response{sink: sink}}
+	stream := &Stream{services: s.services, request: request, isFromPeer: true, mayRelay: request.GetMayRelay(), response: response{sink: sink}}
 	stream.retry.isPeerMigration, stream.retry.ingressWait = request.GetIsMigration(), time.Duration(request.GetQueuedMilliseconds())*time.Millisecond
 	if request.GetEpoch() != 0 {
 		stream.response.restoreCheckpoint(request)

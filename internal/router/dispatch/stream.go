@@ -38,7 +38,7 @@ type Stream struct {
 	// attempt is the zero value in stateRouting and stateDone.
 	attempt attempt
 	state   streamState
-	// isFromPeer forbids a second hop.
+	// isFromPeer forbids a second hop, unless mayRelay is set.
 	isFromPeer bool
 	// isFlushPending is true while a flush list holds the stream.
 	isFlushPending bool
@@ -54,6 +54,8 @@ type Stream struct {
 	loadEntry loadmeter.Entry
 	// needsHold means that this router admitted the stream before clients could see its epoch.
 	needsHold bool
+	// mayRelay means that the stream's ingress router reaches no site with its version.
+	mayRelay bool
 	// isNeverResumable means that a worker has refused the stream because of onlyIfResumable.
 	isNeverResumable bool
 	// The response had firstTokenCount tokens at firstTokenAt, which is zero before an attempt's first token.

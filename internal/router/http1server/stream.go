@@ -10,7 +10,11 @@ import (
 	"github.com/gulmora/gulmora/internal/router/bufferpool"
 )
 
-const lastChunk = "0\r\n\r\n"
+const (
+	lastChunk = "0\r\n\r\n"
+	// A whole body of minUncopiedSize bytes follows its head in a write of its own.
+	minUncopiedSize = 1 << 20
+)
 
 // Stream is one response. Its methods never block on the client. Only
 // GetBacklogSize may be called concurrently with the others, or after the end.
@@ -85,8 +89,13 @@ func (s *Stream) sendBody(body []byte, isEnd bool) {
 	if s.isChunked && len(body) > 0 {
 		output = append(strconv.AppendInt(output, int64(len(body)), 16), lineEnd...)
 		output = append(append(output, body...), lineEnd...)
-	} else {
+	} else if len(body) < minUncopiedSize {
 		output = append(output, body...)
+	} else {
+		_, _ = s.conn.Write(output)
+		_, _ = s.conn.Write(body)
+		buffer.Release()
+		return
 	}
 	if s.isChunked && isEnd {
 		output = append(output, lastChunk...)

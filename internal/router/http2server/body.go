@@ -27,7 +27,7 @@ type requestBody struct {
 	needsContinue bool
 	// isWindowExtended means that extendWindow has sent its WINDOW_UPDATE.
 	isWindowExtended bool
-	deadline         time.Time
+	startedAt        time.Time
 	err              error
 	changed          sync.Cond
 }
@@ -71,7 +71,15 @@ func (b *requestBody) Close() error {
 func (b *requestBody) handleReadTimeout() {
 	b.stream.connection.mutex.Lock()
 	defer b.stream.connection.mutex.Unlock()
-	b.setError(os.ErrDeadlineExceeded)
+	if b.getRemainingTime() <= 0 {
+		b.setError(os.ErrDeadlineExceeded)
+	}
+	b.changed.Broadcast()
+}
+
+func (b *requestBody) getRemainingTime() time.Duration {
+	server := b.stream.connection.server
+	return server.ReadTimeout - server.Clock.Since(b.startedAt)
 }
 
 // The remaining methods require the connection's mutex.
@@ -83,9 +91,10 @@ func (b *requestBody) waitForData() {
 		b.stream.sendHeader(http.StatusContinue, nil)
 	}
 	b.stream.connection.flushOutput()
-	defer time.AfterFunc(time.Until(b.deadline), b.handleReadTimeout).Stop()
 	for !b.isReadable() {
+		timer := time.AfterFunc(b.getRemainingTime(), b.handleReadTimeout)
 		b.changed.Wait()
+		timer.Stop()
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/core/starvation"
 )
 
 const (
@@ -32,6 +33,7 @@ const (
 
 func newTestServer(handler http.Handler) *Server {
 	return &Server{
+		Clock:          &starvation.Clock{},
 		Handler:        handler,
 		MaxStreamCount: testStreamLimit,
 		MaxHeaderSize:  32 << 10,

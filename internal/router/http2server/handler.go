@@ -2,7 +2,6 @@ package http2server
 
 import (
 	"cmp"
-	"context"
 	"net"
 	"net/http"
 	"runtime/debug"
@@ -51,11 +50,10 @@ func (w *ResponseWriter) Detach() *Stream {
 
 // startHandler requires c.mutex.
 func (c *connection) startHandler(frame *http2.MetaHeadersFrame, request *http.Request) {
-	ctx, cancel := context.WithCancel(context.Background())
-	stream := c.openStream(frame, request, cancel)
+	stream := c.openStream(frame, request)
 	request.Body = &stream.body
 	c.handlerCount++
-	go c.runHandler(&ResponseWriter{stream: stream, header: http.Header{}}, request.WithContext(ctx))
+	go c.runHandler(&ResponseWriter{stream: stream, header: http.Header{}}, request.WithContext(stream.requestContext))
 }
 
 func (c *connection) runHandler(writer *ResponseWriter, request *http.Request) {

@@ -24,7 +24,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	case c.isDraining || len(c.streams) >= c.server.MaxStreamCount || c.handlerCount >= 2*c.server.MaxStreamCount:
 		return newStreamError(frame.StreamID, http2.ErrCodeRefusedStream)
 	case frame.Truncated || sumFieldSizes(frame) > c.server.MaxHeaderSize:
-		stream := c.openStream(frame, &http.Request{}, func() {})
+		stream := c.openStream(frame, &http.Request{})
 		stream.sendHeader(http.StatusRequestHeaderFieldsTooLarge, nil)
 		stream.sendBody(nil, true)
 		return nil

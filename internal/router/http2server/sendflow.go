@@ -2,8 +2,11 @@ package http2server
 
 import (
 	"math"
+	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/gulmora/gulmora/internal/core/largecopy"
 )
 
 // This file is the flow control of responses. Every method requires the connection's mutex.
@@ -34,7 +37,7 @@ func (s *Stream) sendBody(body []byte, isEnd bool) {
 		return
 	}
 	wasBlocked := len(s.unsent) > 0
-	s.setUnsent(append(s.unsent, body...))
+	s.setUnsent(largecopy.Append(s.unsent, body))
 	s.isResponseComplete = isEnd
 	if isEnd || !wasBlocked {
 		s.scheduleReset(s.connection.server.WriteTimeout, http2.ErrCodeCancel)
@@ -48,18 +51,20 @@ func (s *Stream) sendDataFrame(data []byte, isEnd bool) {
 	s.connection.sendWindow -= len(data)
 	_ = s.connection.framer.WriteData(s.id, isEnd, data)
 	if isEnd {
+		s.hasSentEnd = true
 		s.finishResponse()
 	}
 }
 
-// recordProgress restarts the timeout of an incomplete response that the client has blocked.
-func (s *Stream) recordProgress() {
+// recordProgress restarts the timeout of a response that the client has blocked. A complete
+// one has no other limit, so its client must read a full frame in that time.
+func (s *Stream) recordProgress(size int) {
+	s.progressSize += size
 	switch {
-	case s.isResponseComplete:
 	case s.unsent == nil:
 		s.stopResetTimer()
-	default:
-		s.resetTimer.Reset(s.connection.server.WriteTimeout)
+	case !s.isResponseComplete || s.progressSize >= maxFrameSize:
+		s.progressSize, s.resetScheduledAt = 0, time.Now()
 	}
 }
 
@@ -85,7 +90,7 @@ func (c *connection) sendQueuedData() {
 		if len(stream.unsent) == 0 {
 			stream.setUnsent(nil)
 		}
-		stream.recordProgress()
+		stream.recordProgress(len(data))
 		stream.sendDataFrame(data, stream.isResponseComplete && stream.unsent == nil)
 		stream.updateSendQueue()
 	}

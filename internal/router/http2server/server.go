@@ -17,6 +17,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/core/starvation"
 )
 
 // Conn is a connection whose Write never blocks: what the kernel does not accept
@@ -41,11 +43,13 @@ type Server struct {
 	HeaderTimeout time.Duration
 	// ReadTimeout bounds the time from a request's headers to the end of its body.
 	ReadTimeout time.Duration
-	// WriteTimeout bounds the time for which flow control may block a response: without progress, or after its end.
+	// WriteTimeout bounds the time for which flow control may block a response without progress.
 	WriteTimeout time.Duration
 	// IdleTimeout bounds the time for which a connection may have no stream.
 	IdleTimeout time.Duration
-	Logger      *slog.Logger
+	// Clock measures ReadTimeout and WriteTimeout.
+	Clock  *starvation.Clock
+	Logger *slog.Logger
 }
 
 // ServeConn serves conn from its client preface, and closes it. When ctx ends it

@@ -38,6 +38,13 @@ type Stream struct {
 	queueElement *list.Element
 	// resetTimer runs while unsent is not empty, and from the last WriteBody until the stream closes.
 	resetTimer *time.Timer
+	// resetScheduledAt is the start of resetTimer's delay, and progressSize the bytes sent since.
+	resetScheduledAt time.Time
+	progressSize     int
+	// These are final once requestContext has ended.
+	hasSentEnd     bool
+	hasTimedOut    atomic.Bool
+	requestContext context.Context
 
 	body requestBody
 }
@@ -72,16 +79,26 @@ func (s *Stream) AnnounceShutdown() {
 // socket. The caller must end the response when they pass its limit.
 func (s *Stream) GetBacklogSize() int { return int(s.unsentSize.Load()) }
 
+// WaitUntilClosed reports whether the whole response was sent.
+func (s *Stream) WaitUntilClosed() (isSent bool) {
+	<-s.requestContext.Done()
+	return s.hasSentEnd
+}
+
+// HasTimedOut reports whether the stream was reset because the client blocked its response for Server.WriteTimeout.
+func (s *Stream) HasTimedOut() bool { return s.hasTimedOut.Load() }
+
 // The remaining methods require the connection's mutex.
 
-func (c *connection) openStream(frame *http2.MetaHeadersFrame, request *http.Request, cancelRequest context.CancelFunc) *Stream {
-	stream := &Stream{connection: c, id: frame.StreamID, cancelRequest: cancelRequest}
+func (c *connection) openStream(frame *http2.MetaHeadersFrame, request *http.Request) *Stream {
+	stream := &Stream{connection: c, id: frame.StreamID}
+	stream.requestContext, stream.cancelRequest = context.WithCancel(context.Background())
 	stream.body = requestBody{
 		stream:        stream,
 		contentLength: request.ContentLength,
 		isComplete:    frame.StreamEnded(),
 		needsContinue: strings.EqualFold(request.Header.Get("Expect"), "100-continue"),
-		deadline:      time.Now().Add(c.server.ReadTimeout),
+		startedAt:     time.Now(),
 	}
 	stream.body.changed.L = &c.mutex
 	c.streams[stream.id], c.lastAcceptedID = stream, stream.id
@@ -136,22 +153,32 @@ func (s *Stream) finishResponse() {
 	s.isResponseSent = true
 	s.body.discardData()
 	s.body.extendWindow() // Some clients read no response until they have sent the whole body.
-	s.scheduleReset(max(time.Until(s.body.deadline), lingerTimeout), http2.ErrCodeNo)
+	s.scheduleReset(max(s.body.getRemainingTime(), lingerTimeout), http2.ErrCodeNo)
 }
 
 // scheduleReset replaces any earlier schedule.
 func (s *Stream) scheduleReset(delay time.Duration, code http2.ErrCode) {
 	s.stopResetTimer()
-	s.resetTimer = time.AfterFunc(delay, func() {
+	var timer *time.Timer
+	timer = time.AfterFunc(delay, func() {
 		s.connection.mutex.Lock()
 		defer s.connection.flushAndUnlock()
-		s.reset(code)
+		switch remaining := delay - s.connection.server.Clock.Since(s.resetScheduledAt); {
+		case s.resetTimer != timer:
+		case remaining > 0:
+			timer.Reset(remaining)
+		default:
+			s.hasTimedOut.Store(!s.hasSentEnd)
+			s.reset(code)
+		}
 	})
+	s.resetTimer, s.resetScheduledAt, s.progressSize = timer, time.Now(), 0
 }
 
 func (s *Stream) stopResetTimer() {
 	if s.resetTimer != nil {
 		s.resetTimer.Stop()
+		s.resetTimer = nil
 	}
 }
 

@@ -31,6 +31,8 @@ type Offer struct {
 	Start, Resumption, Migration, Idle SpareSlots
 	// Queues is empty unless requests may transfer.
 	Queues map[core.Digest]QueueState
+	// Relayed is the versions that only other sites can serve.
+	Relayed map[core.Digest]bool
 }
 
 // EncodeCapacity returns the message that carries the offer.
@@ -44,12 +46,16 @@ func (o Offer) EncodeCapacity() *routerv1.Capacity {
 	for digest, slotCount := range o.Resumption {
 		capacity.ResumableVersions = append(capacity.ResumableVersions, &routerv1.VersionCapacity{Digest: digest[:], SpareSlots: slotCount, MigrationSlots: o.Migration[digest]})
 	}
+	for digest := range o.Relayed {
+		capacity.RelayedDigests = append(capacity.RelayedDigests, digest[:])
+	}
 	return capacity
 }
 
 // IsSimilar reports whether both offers have the same versions, with counts within a factor of 2.
 func (o Offer) IsSimilar(other Offer) bool {
-	return o.Start.isSimilar(other.Start) && o.Resumption.isSimilar(other.Resumption) && o.Migration.isSimilar(other.Migration) && o.Idle.isSimilar(other.Idle)
+	return o.Start.isSimilar(other.Start) && o.Resumption.isSimilar(other.Resumption) && o.Migration.isSimilar(other.Migration) && o.Idle.isSimilar(other.Idle) &&
+		maps.Equal(o.Relayed, other.Relayed)
 }
 
 func (s SpareSlots) isSimilar(other SpareSlots) bool {

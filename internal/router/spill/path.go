@@ -143,3 +143,22 @@ func (p *Path[C]) GetSpareSlots(now time.Time, digest core.Digest, purpose Purpo
 	}
 	return int(offeredCount) - max(p.countStreams()-p.reportedStreamCount, 0), true
 }
+
+// ListVersions returns the versions for which the router takes new requests.
+func (p *Path[C]) ListVersions(now time.Time) (digests []core.Digest) {
+	if p.IsDrained || p.isSilent(now) {
+		return nil
+	}
+	for _, version := range p.capacity.GetVersions() {
+		if digest, err := core.DigestFromBytes(version.GetDigest()); err == nil {
+			digests = append(digests, digest)
+		}
+	}
+	return digests
+}
+
+// CanRelay reports whether the router can pass requests for digest on to a third site.
+func (p *Path[C]) CanRelay(now time.Time, digest core.Digest) bool {
+	isListed := slices.ContainsFunc(p.capacity.GetRelayedDigests(), func(listed []byte) bool { return slices.Equal(listed, digest[:]) })
+	return isListed && !p.IsDrained && !p.isSilent(now)
+}
