@@ -13,7 +13,7 @@ import (
 
 // hasSlotLocked reports whether a slot is free, or held by a stream that request may preempt.
 func (t *streamTable) hasSlotLocked(request *workerv1.Request) bool {
-	return len(t.open) < t.slotCount || core.Priority(request.Priority) > core.PriorityLow && t.preemptible.Len() > 0
+	return t.countOccupiedLocked() < t.slotCount || core.Priority(request.Priority) > core.PriorityLow && t.preemptible.Len() > 0
 }
 
 // addPreemptibleLocked makes a new stream the next to be preempted, because it has the least work to lose.
@@ -34,7 +34,7 @@ func (t *streamTable) reserveLocked(request *workerv1.Request) (memorybudget.Res
 	if !isReserved {
 		return memory, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_MEMORY, fmt.Sprintf("a body of %v exceeds its key's share of request_memory", size))
 	}
-	if len(t.open) >= t.slotCount {
+	if t.countOccupiedLocked() >= t.slotCount {
 		preempted := t.preemptible.Back().Value.(*stream)
 		t.releaseLocked(preempted, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_PREEMPTED, "a request of higher priority needs the slot"))
 		preempted.Flush()

@@ -48,6 +48,8 @@ type streamTable struct {
 	instances map[core.Digest]*loadedInstance
 	// Each open stream occupies one slot, and leaves only by releaseLocked.
 	open map[streamKey]*stream
+	// heldCount counts the streams that are no longer open, and that still occupy a slot of their engine.
+	heldCount int
 	// preemptible has the open streams of low priority. The last is preempted first.
 	preemptible  list.List
 	shuttingDown bool
@@ -136,7 +138,7 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 	t.open[key] = started
 	instance.streamCount++
 	t.publishLoadLocked()
-	instance.StartStream(ctx, request, started)
+	instance.StartStream(engine.WithSlotHolder(ctx, started.holdSlot), request, started)
 }
 
 // selectInstanceLocked returns the instance for request, or the refusal.
@@ -190,6 +192,9 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 	}
 	released.instance.recordRequestEnd(released.candidate, end == nil)
 	delete(t.open, released.streamKey)
+	if released.isHeld {
+		t.heldCount++
+	}
 	released.memory.Release()
 	if released.preemptibleElement != nil {
 		t.preemptible.Remove(released.preemptibleElement)
@@ -214,9 +219,11 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 }
 
 func (t *streamTable) publishLoadLocked() {
-	t.publishLoad(len(t.open), t.preemptible.Len())
+	t.publishLoad(t.countOccupiedLocked(), t.preemptible.Len())
 	t.metrics.openStreams.Set(float64(len(t.open)))
 }
+
+func (t *streamTable) countOccupiedLocked() int { return len(t.open) + t.heldCount }
 
 func (t *streamTable) countOpen() int {
 	t.mutex.Lock()
@@ -256,9 +263,24 @@ type stream struct {
 	cancel     context.CancelFunc
 	isStreamed bool
 	bodySize   int
-	// table.mutex guards memory and preemptibleElement, which is nil unless the stream has low priority.
+	// table.mutex guards isHeld, memory and preemptibleElement, which is nil unless the stream has low priority.
+	isHeld             bool
 	memory             memorybudget.Reservation
 	preemptibleElement *list.Element
+}
+
+// holdSlot is that of engine.WithSlotHolder.
+func (s *stream) holdSlot() (release func()) {
+	setHeld := func(isHeld bool, delta int) {
+		s.table.mutex.Lock()
+		defer s.table.mutex.Unlock()
+		if s.isHeld = isHeld; s.table.open[s.streamKey] != s {
+			s.table.heldCount += delta
+			s.table.publishLoadLocked()
+		}
+	}
+	setHeld(true, 1)
+	return func() { setHeld(false, -1) }
 }
 
 func (s *stream) WriteOutput(output openaiwire.Output) {

@@ -124,7 +124,11 @@ func (c *call) mayBeLimitRejection(end *workerv1.End) bool {
 }
 
 func (c *call) relayBody(ctx context.Context, path string, body []byte, relay *engine.Relay) *workerv1.End {
-	response, failure := c.fetchBody(ctx, path, body)
+	fetchBody := c.fetchBody
+	if c.model.Owner == llamaOwner {
+		fetchBody = c.fetchLlamaBody
+	}
+	response, failure := fetchBody(ctx, path, body)
 	if failure != nil {
 		return failure
 	}

@@ -1,0 +1,39 @@
+package worker
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+)
+
+// uncancelableInstance generates for 10 s after each request's start.
+type uncancelableInstance struct{ silentInstance }
+
+func (uncancelableInstance) StartStream(ctx context.Context, _ *workerv1.Request, _ engine.Sink) {
+	go func() { time.AfterFunc(10*time.Second, engine.HoldSlot(ctx)) }()
+}
+
+func TestCanceledRequestOccupiesItsSlotUntilTheEngineIsDone(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		digest := core.Digest{1}
+		streams, router := connectStreamTable(t, digest, uncancelableInstance{})
+		streams.slotCount = 1
+		sendRequest := func() *testStream {
+			defer time.Sleep(time.Second)
+			return router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:]})
+		}
+		router.client.Cancel(sendRequest().streamID)
+		refused := sendRequest()
+		require.True(t, refused.hasEnded())
+		require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, refused.getErrorCode())
+		time.Sleep(10 * time.Second)
+		require.False(t, sendRequest().hasEnded())
+	})
+}
