@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -22,14 +23,15 @@ const maxCheckConcurrency = 8
 
 // loader turns a staged version into an instance that may serve.
 type loader struct {
-	config  Config
-	engine  engine.Engine
-	stager  *stager
-	desired *desiredState
-	history *loadHistory
-	metrics *metrics
-	logger  *slog.Logger
-	changed wakeup.Signal
+	config       Config
+	engine       engine.Engine
+	stager       *stager
+	desired      *desiredState
+	history      *loadHistory
+	failedChecks *failedChecks
+	metrics      *metrics
+	logger       *slog.Logger
+	changed      wakeup.Signal
 	// lifetime ends when the worker stops.
 	lifetime context.Context
 }
@@ -69,7 +71,12 @@ func (l *loader) startEngine(ctx context.Context, weights *store.Version) (*load
 	duration := getDuration()
 	l.recordStart(duration)
 	l.logger.Info("engine started", "digest", digest, "seconds", duration.Seconds())
-	l.describeStart(ctx, started, digest[:])
+	if err := l.describeStart(ctx, started, digest[:]); err != nil && l.probeInstance(ctx, started, false) != nil && ctx.Err() == nil {
+		l.logger.Error("the engine has failed during a call for swaps, so it restarts without them", "digest", digest)
+		l.history.updateRecord(started.inspection, func(record *engineRecord) { record.crashReason = encodeError(err) })
+		instance.Close()
+		return l.startEngine(ctx, weights)
+	}
 	return started, nil
 }
 
@@ -90,20 +97,32 @@ func startLoadTimer(ctx context.Context, weights *store.Version) (getDuration fu
 	return func() time.Duration { return max(time.Since(<-startTime), time.Millisecond) }
 }
 
-// validateInstance runs the probes and the release's checks. Checks gate only a
-// rollout, so that one that fails by chance never takes a serving version away.
+// validateInstance runs the probes, and the release's checks if needsChecks.
 func (l *loader) validateInstance(ctx context.Context, instance *loadedEngine, weights *store.Version) error {
 	settings, err := engine.ReadRelease(weights)
 	if err != nil {
 		return err
 	}
-	isCandidate := l.desired.isCandidate(weights.Manifest().Digest())
+	digest := weights.Manifest().Digest()
+	needsChecks := l.needsChecks(digest)
 	// A base model may have been committed before release files existed.
-	needsChatProbe := !settings.IsBaseModel && (isCandidate || settings.HasFile())
-	if err := l.probeInstance(ctx, instance, needsChatProbe); err != nil || !isCandidate {
+	needsChatProbe := !settings.IsBaseModel && (needsChecks || settings.HasFile())
+	if err := l.probeInstance(ctx, instance, needsChatProbe); err != nil || !needsChecks {
 		return err
 	}
-	return engine.RunChecks(ctx, instance, settings.Checks, min(l.config.SlotCount, maxCheckConcurrency))
+	err = engine.RunChecks(ctx, instance, settings.Checks, min(l.config.SlotCount, maxCheckConcurrency))
+	if _, isWrongAnswer := errors.AsType[engine.WrongAnswerError](err); isWrongAnswer || err == nil {
+		if err := l.failedChecks.setFailed(digest, isWrongAnswer); err != nil {
+			l.logger.Warn("cannot store the result of the checks", "digest", digest, "error", err)
+		}
+	}
+	return err
+}
+
+// needsChecks is true only for a rollout, and after a wrong answer, so that a check that
+// fails by chance never takes a serving version away.
+func (l *loader) needsChecks(digest core.Digest) bool {
+	return l.desired.isCandidate(digest) || l.failedChecks.hasFailed(digest)
 }
 
 // probeInstance needs neither text nor a chat after a swap, which keeps the tokenizer and the template.

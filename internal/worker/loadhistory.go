@@ -29,6 +29,8 @@ type engineRecord struct {
 	platform string
 	// noSwapReason is what only a running engine could tell.
 	noSwapReason string
+	// crashReason is the error of a call for swaps that has broken an engine, or "". No engine gets such a call again.
+	crashReason  string
 	swapDuration time.Duration
 }
 
@@ -57,7 +59,8 @@ func (h *loadHistory) recordStart(duration time.Duration) {
 
 // getNoSwapReason returns why no verdict lets an engine of inspection swap, or "".
 func (h *loadHistory) getNoSwapReason(inspection engine.Inspection) string {
-	return cmp.Or(inspection.NoSwapReason, h.getRecord(inspection).noSwapReason)
+	record := h.getRecord(inspection)
+	return cmp.Or(inspection.NoSwapReason, record.crashReason, record.noSwapReason)
 }
 
 func (h *loadHistory) getScope(inspection engine.Inspection) *controlv1.SwapScope {

@@ -210,11 +210,11 @@ func (r *residentRunner) superviseInstance(version *resident, instance engine.In
 	}})
 }
 
-// waitBeforeRetry does not let a rollout's target retry a wrong answer, which
+// waitBeforeRetry does not let a version that needs its checks retry a wrong answer, which
 // would reload it without end, and would let it pass by chance.
 func (r *residentRunner) waitBeforeRetry(ctx context.Context, digest core.Digest, failure error, retry *backoff.Backoff) error {
 	_, isWrongAnswer := errors.AsType[engine.WrongAnswerError](failure)
-	for isWrongAnswer && r.loader.desired.isCandidate(digest) {
+	for isWrongAnswer && r.loader.needsChecks(digest) {
 		if err := backoff.Sleep(ctx, loadRetryMinDelay); err != nil {
 			return err
 		}

@@ -107,9 +107,10 @@ func (l *loader) auditSwap(ctx context.Context, loaded *loadedEngine, check *con
 }
 
 // describeStart records what a freshly started engine can tell about swaps, and its fingerprint if a check may need it.
-func (l *loader) describeStart(ctx context.Context, started *loadedEngine, digest []byte) {
-	if started.inspection.NoSwapReason != "" {
-		return
+// After an error the engine may have crashed.
+func (l *loader) describeStart(ctx context.Context, started *loadedEngine, digest []byte) error {
+	if started.inspection.NoSwapReason != "" || l.history.getRecord(started.inspection).crashReason != "" {
+		return nil
 	}
 	err := l.recordPlatform(ctx, started)
 	if err == nil && (l.history.getSample() != nil || controlapi.NeedsSwapCheck(l.history.findVerdict(l.desired.getLatest(), started.inspection), digest)) {
@@ -118,6 +119,7 @@ func (l *loader) describeStart(ctx context.Context, started *loadedEngine, diges
 	if err != nil && ctx.Err() == nil {
 		l.logger.Warn("the engine cannot swap", "error", err)
 	}
+	return err
 }
 
 func (l *loader) recordPlatform(ctx context.Context, started *loadedEngine) error {

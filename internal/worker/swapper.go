@@ -32,7 +32,7 @@ func (l *loader) swapEngine(ctx context.Context, weights *store.Version, prepare
 	}}
 	if err := l.validateInstance(ctx, loaded, weights); err != nil {
 		// A release that fails its own checks casts no doubt on the engine, which can swap back.
-		if _, isWrongAnswer := errors.AsType[engine.WrongAnswerError](err); ctx.Err() != nil || isWrongAnswer && l.desired.isCandidate(digest) {
+		if _, isWrongAnswer := errors.AsType[engine.WrongAnswerError](err); ctx.Err() != nil || isWrongAnswer && l.needsChecks(digest) {
 			return loaded, err
 		}
 		loaded.Close()

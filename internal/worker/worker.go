@@ -9,6 +9,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -113,7 +114,8 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		runner: &residentRunner{
 			loader: &loader{
 				config: config, engine: adapter, stager: c.stager, desired: c.desired, history: history,
-				metrics: counters, logger: self.Logger, changed: changed,
+				failedChecks: &failedChecks{directory: filepath.Join(self.Config.DataDir, failedChecksDirectoryName)},
+				metrics:      counters, logger: self.Logger, changed: changed,
 			},
 			previews: newPreviewServer(self.Server, c.desired, config.SlotCount),
 			counters: newPromptCounters(self.Server),

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -52,6 +53,10 @@ func (s *server) bindEndpoint(ctx context.Context, candidate endpoint) error {
 		return fmt.Errorf("/v1/models lists %q, expected %q", names, s.model.Name)
 	}
 	s.model = models[max(slices.Index(names, s.model.Name), 0)]
+	// A LoRA adapter's entry has no context length. It has that of the model that it adapts.
+	for _, model := range models {
+		s.model.ContextLength = cmp.Or(s.model.ContextLength, model.ContextLength)
+	}
 	s.endpoint, s.dial, s.transport = candidate, candidate.dial, newTransport(candidate)
 	return nil
 }

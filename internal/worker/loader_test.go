@@ -1,0 +1,90 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/model/release"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+	"github.com/gulmora/gulmora/internal/worker/engine/fake"
+)
+
+func TestWorkerThatFailedACheckDoesNotServeTheCommittedVersion(t *testing.T) {
+	runWithFixture(t, func(*Config) {}, func(t *testing.T, f *fixture) {
+		v1 := f.activateVersion(f.pushVersion("v1"))
+		wrong := f.pushFiles("wrong", enginetest.Files{release.FileName: []byte("checks: [{name: sum, request: {prompt: Hi}, expect: xyz}]")})
+		f.setTarget(wrong)
+		f.waitForState(wrong, stateFailed)
+		requireFailedAfterCommit := func() {
+			f.desired.Previous, f.desired.Current, f.desired.Epoch = v1, wrong, 2
+			f.setTarget(nil)
+			time.Sleep(time.Minute)
+			require.False(t, controlapi.IsReady(f.getVersionReport(wrong)))
+			require.Contains(t, f.getVersionReport(wrong).GetError(), "check `sum`")
+		}
+		requireFailedAfterCommit()
+		f.stopWorker()
+		f.startWorker()
+		requireFailedAfterCommit()
+	})
+}
+
+func TestPassedChecksAreNotNeededAfterARestart(t *testing.T) {
+	directory, digest := t.TempDir(), core.Digest{1}
+	for _, hasFailed := range []bool{false, true, false} {
+		require.NoError(t, (&failedChecks{directory: directory}).setFailed(digest, hasFailed))
+		require.Equal(t, hasFailed, (&failedChecks{directory: directory}).hasFailed(digest))
+	}
+}
+
+// fragileEngine starts instances that a fingerprint crashes.
+type fragileEngine struct{ engine.Engine }
+
+func (e fragileEngine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
+	loaded, err := e.Engine.Load(ctx, weights)
+	return &fragileInstance{Swappable: loaded.(engine.Swappable)}, err
+}
+
+type fragileInstance struct {
+	engine.Swappable
+	hasCrashed bool
+}
+
+func (i *fragileInstance) TakeFingerprint(context.Context) (*controlv1.Fingerprint, error) {
+	i.hasCrashed = true
+	return nil, errors.New("EngineDeadError")
+}
+
+func (i *fragileInstance) StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
+	if i.hasCrashed {
+		sink.End(engine.NewFailure("the engine is dead"))
+		return
+	}
+	i.Swappable.StartStream(ctx, request, sink)
+}
+
+func TestEngineThatItsFingerprintCrashesRestartsWithoutSwaps(t *testing.T) {
+	config := newFakeEngineConfig()
+	config.Engine.Fake.SwapDelay = new(swapDelay)
+	starter := &loader{
+		config: config, engine: fragileEngine{fake.New(config.Engine.Fake, nil)}, desired: &desiredState{}, history: &loadHistory{},
+		failedChecks: &failedChecks{directory: t.TempDir()}, metrics: newMetrics(prometheus.NewRegistry(), 1), logger: slog.New(slog.DiscardHandler),
+	}
+	started, err := starter.startEngine(t.Context(), enginetest.Files{"weights": {1}}.StageComplete(t, enginetest.OpenStore(t)))
+	require.NoError(t, err)
+	defer started.Close()
+	require.NoError(t, engine.Probe(t.Context(), started, "Hi"))
+	require.Contains(t, starter.history.getNoSwapReason(started.inspection), "EngineDeadError")
+}
