@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,8 +24,11 @@ import (
 
 const pieceByteCount = 1 << 20
 
+// excludedPattern matches the names that, by docs/models.md, a push leaves out.
+var excludedPattern = regexp.MustCompile(`(?i)^(__pycache__|\.(git|git-credentials|hg|svn|bzr|jj|sl|dvc|cache|huggingface|locks|no_exist|_____temp|mdl|msc|mv))$`)
+
 // ComputeWeightsDigest returns the fake engine's weights_digest for the original
-// files of a version. It follows symbolic links, as a push does.
+// files of a version. It follows symbolic links and leaves out version-control and download-cache data, as a push does.
 func ComputeWeightsDigest(directory string) (core.Digest, error) {
 	files := os.DirFS(directory)
 	names, err := listFiles(files, ".")
@@ -55,6 +59,9 @@ func listFiles(files fs.FS, name string) ([]string, error) {
 	}
 	var names []string
 	for _, entry := range entries {
+		if excludedPattern.MatchString(entry.Name()) {
+			continue
+		}
 		nested, err := listFiles(files, path.Join(name, entry.Name()))
 		if err != nil {
 			return nil, err

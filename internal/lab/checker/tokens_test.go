@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"testing/fstest"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
@@ -34,6 +35,17 @@ func TestFormulaMatchesReferenceValues(t *testing.T) {
 	require.Equal(t, xxhash.Sum64String("f41313 bea740 79351d "), computeTextHash(digest, prompt, 21))
 	prompt.IsCompletion = true
 	require.Equal(t, xxhash.Sum64String("39cf50 a22214 0aa65b "), computeTextHash(digest, prompt, 21))
+}
+
+func TestWeightsDigestLeavesOutWhatAPushDoes(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, fstest.MapFS{"a/weights": {Data: []byte("x")}}))
+	expected, err := ComputeWeightsDigest(directory)
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(directory, fstest.MapFS{".git/HEAD": {Data: []byte("y")}, "a/.Cache/lock": {Data: []byte("z")}}))
+	actual, err := ComputeWeightsDigest(directory)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 func TestMissingWeightsAreAnError(t *testing.T) {

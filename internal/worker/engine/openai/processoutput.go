@@ -29,7 +29,7 @@ var (
 
 // outputRecorder finds the cause of a failure in a server's output. The cause is
 // the first error, not the last: vLLM's API server ends with "See root cause above".
-// It logs the output only at debug level, because servers may print prompts.
+// It logs the output at debug level until the first request, and then only the types of exceptions, because servers may print prompts.
 type outputRecorder struct {
 	logger *slog.Logger
 
@@ -42,9 +42,11 @@ type outputRecorder struct {
 }
 
 func (o *outputRecorder) Write(data []byte) (int, error) {
-	o.logger.Debug("engine output", "text", string(data))
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if !o.isRedacting {
+		o.logger.Debug("engine output", "text", string(data))
+	}
 	// A progress bar ends each of its states with a carriage return.
 	for part := range bytes.Lines(bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))) {
 		o.partialLine = append(o.partialLine, part[:min(len(part), maxOutputLineSize-len(o.partialLine))]...)
@@ -61,6 +63,7 @@ func (o *outputRecorder) endLineLocked() {
 	o.partialLine = o.partialLine[:0]
 	if o.isRedacting {
 		if match := exceptionPattern.FindStringSubmatch(line); match != nil {
+			o.logger.Debug("engine exception", "type", match[2])
 			o.lastLines = appendRecent(o.lastLines, match[2])
 		}
 		return

@@ -41,3 +41,13 @@ func TestErrorQuotesTheFirstCause(t *testing.T) {
 func TestErrorOfAServingEngineQuotesNoPrompt(t *testing.T) {
 	require.Equal(t, "exit: ValueError | OutOfMemoryError", describeOutput(t, "ValueError: secret\ntorch.OutOfMemoryError: secret\nprompt=secret", true))
 }
+
+func TestDebugLogOfAServingEngineHasNoPrompt(t *testing.T) {
+	var log strings.Builder
+	recorder := &outputRecorder{logger: slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))}
+	_, _ = io.WriteString(recorder, "Loading shards\n")
+	recorder.beginRedaction()
+	_, _ = io.WriteString(recorder, "prompt=secret\nValueError: secret\n")
+	require.Regexp(t, "(?s)Loading shards.*ValueError", log.String())
+	require.NotContains(t, log.String(), "secret")
+}
