@@ -113,7 +113,8 @@ func newRegisterCommand(request *controlv1.RegisterRequest) *controlv1.ExecuteRe
 		member.KeySha256 = new(sha256.Sum256(request.GetPublicKey()))[:]
 	}
 	register := &controlv1.RegisterNode{Member: member, Join: request.GetToken() != "", Leave: request.GetLeave()}
-	member.Ephemeral = register.GetJoin() && request.GetMember().GetEphemeral()
+	// Outside a join, the flag applies only to a worker that the registry lacks.
+	member.Ephemeral = len(member.GetKeySha256()) > 0 && request.GetMember().GetEphemeral()
 	return &controlv1.ExecuteRequest{
 		Actor:   cmp.Or(request.GetToken(), member.GetName()),
 		Command: &controlv1.Command{IdempotencyKey: rand.Text(), Operation: &controlv1.Command_RegisterNode{RegisterNode: register}},

@@ -174,3 +174,27 @@ func TestWorkerNamedOperatorDoesNotBlockThatCredentialsRevocation(t *testing.T) 
 	f.run("certificate revoke operator --cluster %s", admin)
 	f.requireFailure("is revoked", "key create web")
 }
+
+func TestWorkerThatIsStoppedDuringARestoreReturnsAsEphemeral(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	backup, directory := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	f.run("quorum backup %s", backup)
+	stop := f.start("join --ephemeral --token-file %s --name spot --address %s --dir %s", f.createToken("1h").path, nodetest.ReserveAddresses(t, 1)[0], directory)
+	f.waitForNode(`spot .*ephemeral.* ready`)
+	stop()
+
+	control := f.File.NodesWithRole(core.RoleControl)[0]
+	f.killAndErase(control)
+	f.run("lab fault start %s", control.Name)
+	f.waitUntil(func(collect *assert.CollectT) { assert.Contains(collect, f.run("quorum status"), "joining") })
+	f.run("quorum restore %s", backup)
+	f.waitUntil(func(collect *assert.CollectT) {
+		status, err := f.Operator.GetStatus(t.Context(), &controlv1.GetStatusRequest{})
+		assert.NoError(collect, err)
+		assert.Empty(collect, status.GetRecovery())
+	})
+	f.start("worker --config %s", filepath.Join(directory, provision.ConfigFile))
+	f.waitForNode(`spot .* ready`)
+	require.Regexp(t, `spot .*ephemeral`, f.run("node list"))
+}

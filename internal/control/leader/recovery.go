@@ -25,9 +25,11 @@ type recordCollection struct {
 	merged *controlv1.EpochRecord
 	// proposed is the last record that this leader appended to the log.
 	proposed *controlv1.EpochRecord
-	// registry is the newest one on any router's disk, and nil once its members are proposed.
-	registry      *controlv1.Registry
-	registryIndex uint64
+	// registry is the newest one on any router's disk. proposedRegistryIndex is that of the last whose members are proposed.
+	registry              *controlv1.Registry
+	proposedRegistryIndex uint64
+	// hasRegistered has the nodes that have called Register.
+	hasRegistered map[string]bool
 	// isComplete has the workers and control nodes that have reported, and the
 	// routers that have held a lease since they started.
 	isComplete map[string]bool
@@ -42,7 +44,7 @@ type recordCollection struct {
 
 func newRecordCollection() recordCollection {
 	return recordCollection{
-		isComplete: map[string]bool{}, assignments: map[string]string{},
+		isComplete: map[string]bool{}, hasRegistered: map[string]bool{}, assignments: map[string]string{},
 		hasRevocations: map[core.NodeName]bool{}, isUnreachable: map[core.NodeName]bool{},
 		groups: recordGroups{ownNodes: map[string]bool{}, deferred: map[string]deferredRecord{}},
 	}
@@ -77,8 +79,8 @@ func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) (isFleetRec
 		renewal.EpochRecord = nil // The log must not count the router as reported.
 	case !isFleetRecord:
 		renewal.EpochRecord = record
-	case registry.GetLogIndex() > max(l.records.registryIndex, l.state.GetRecovery().GetRegistryIndex()):
-		l.records.registry, l.records.registryIndex = registry, registry.GetLogIndex()
+	case registry.GetLogIndex() > max(l.records.registry.GetLogIndex(), l.state.GetRecovery().GetRegistryIndex()):
+		l.records.registry = registry
 	}
 	return isFleetRecord
 }
@@ -145,6 +147,9 @@ func (l *leader) newFinishRecovery(record *controlv1.EpochRecord) *controlv1.Fin
 	if isComplete && l.state.GetClusterVersion() >= core.ClusterVersion4 {
 		finish.Serving, finish.Assignments = serving, l.records.assignments
 	}
+	finish.DepartedWorkers = slices.DeleteFunc(l.state.ListLostDepartures(l.records.registry), func(worker string) bool {
+		return l.records.isComplete[worker] || l.records.hasRegistered[worker]
+	})
 	return finish
 }
 
@@ -166,16 +171,19 @@ func (s step) proposeRecord(record *controlv1.EpochRecord) {
 // or had replaced, so that recovery waits for them too. The idempotency key keeps a later
 // leader from adding those that the operator has removed since.
 func (s step) proposeRecordedMembers() {
+	if s.records.registry.GetLogIndex() == s.records.proposedRegistryIndex {
+		return
+	}
 	if restore := s.state.NewMemberRestore(s.records.registry); restore != nil {
 		command := &controlv1.Command{
-			IdempotencyKey: fmt.Sprintf("recovery-%d-registry-%d", s.state.GetRecoveryIndex(), s.records.registryIndex),
+			IdempotencyKey: fmt.Sprintf("recovery-%d-registry-%d", s.state.GetRecoveryIndex(), s.records.registry.GetLogIndex()),
 			Operation:      &controlv1.Command_AddNodes{AddNodes: restore},
 		}
 		if isAppended := s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_Command{Command: command}}}); !isAppended {
 			return
 		}
 	}
-	s.records.registry = nil
+	s.records.proposedRegistryIndex = s.records.registry.GetLogIndex()
 }
 
 // needsWorkerRecords reports whether some router may have served an epoch that it

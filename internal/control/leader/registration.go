@@ -52,6 +52,9 @@ func (c *Coordinator) Register(request *controlv1.ExecuteRequest, caller Registr
 		return
 	}
 	register := request.GetCommand().GetRegisterNode()
+	if c.state.IsRecovering() {
+		c.leader.records.hasRegistered[register.GetMember().GetName()] = true
+	}
 	findEntry := func() *controlv1.Member {
 		return controlapi.FindMember(c.state.GetDesiredState().GetRegistry(), register.GetMember().GetName())
 	}

@@ -157,3 +157,28 @@ func TestStatusOfARolloutFollowsItThroughRecoveries(t *testing.T) {
 	f.runUntilState("active")
 	require.Equal(t, controlv1.RolloutState_ROLLOUT_STATE_ACTIVE, f.getStatusOfRollout(rolloutID).GetState())
 }
+
+func TestRestoreKeepsTheDepartureOfAnEphemeralWorker(t *testing.T) {
+	f := newFleet(t, true)
+	formatMember := func(name string) string {
+		return fmt.Sprintf(`name: %q role: "worker" site: "s0" address: "%[1]s:1" slots: 1 key_sha256: %[1]q`, name)
+	}
+	isRegistered := func(name string) bool {
+		return controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), name).GetEphemeral()
+	}
+	for _, name := range []string{"stopped", "restarted"} {
+		f.execute(`register_node {join: true member {ephemeral: true ` + formatMember(name) + `}}`)
+	}
+	backup := f.takeBackup()
+	for _, name := range []string{"stopped", "restarted"} {
+		f.execute(`register_node {leave: true member {` + formatMember(name) + `}}`)
+	}
+	f.runFor(2 * time.Second)
+	f.restoreBackup(backup)
+	f.RecordWatch("restarted", &controlv1.WatchRequest{EpochRecord: &controlv1.EpochRecord{}})
+	f.runUntilRecovered()
+	require.False(t, isRegistered("stopped"))
+	require.True(t, isRegistered("restarted"))
+	f.execute(`register_node {member {` + formatMember("stopped") + `}}`)
+	require.True(t, isRegistered("stopped"))
+}

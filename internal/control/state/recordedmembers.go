@@ -57,3 +57,28 @@ func (t transition) restoreMembers(members []*controlv1.Member) error {
 		return nil
 	})
 }
+
+// ListLostDepartures returns the ephemeral workers that recorded, which NewMemberRestore describes, no longer has.
+func (s *State) ListLostDepartures(recorded *controlv1.Registry) (names []string) {
+	for _, member := range s.desired.GetRegistry().GetMembers() {
+		if recorded != nil && member.GetEphemeral() && controlapi.FindMember(recorded, member.GetName()) == nil {
+			names = append(names, member.GetName())
+		}
+	}
+	return names
+}
+
+// restoreDepartures skips any of names that is no longer an ephemeral worker.
+func (t transition) restoreDepartures(names []string) error {
+	var departed []string
+	for _, name := range names {
+		if member := controlapi.FindMember(t.desired.GetRegistry(), name); member.GetEphemeral() && t.GetClusterVersion() >= core.ClusterVersion5 {
+			t.recordDeparture(member)
+			departed = append(departed, name)
+		}
+	}
+	if len(departed) == 0 {
+		return nil
+	}
+	return t.deleteMembers(departed...)
+}

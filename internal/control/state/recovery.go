@@ -137,6 +137,9 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 	}
 	t.snapshot.Recovery, t.snapshot.HighestEpoch = nil, record.GetHighestEpoch()
 	t.restartLineage(finish)
+	if err := t.restoreDepartures(finish.GetDepartedWorkers()); err != nil {
+		return err
+	}
 	if finish.GetServing() != nil {
 		return t.restoreServingState(finish)
 	}

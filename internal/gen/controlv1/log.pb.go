@@ -993,9 +993,11 @@ type FinishRecovery struct {
 	// The newest reported state. Absent below cluster version 4, or if only an older binary knows the last epoch.
 	Serving *ServingState `protobuf:"bytes,2,opt,name=serving,proto3" json:"serving,omitempty"`
 	// ServingState.assigned_version of each worker that has reported one. An empty name removes an assignment.
-	Assignments   map[string]string `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Assignments map[string]string `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The ephemeral workers that left in the lost log. It is ignored below cluster version 5.
+	DepartedWorkers []string `protobuf:"bytes,100,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FinishRecovery) Reset() {
@@ -1045,6 +1047,13 @@ func (x *FinishRecovery) GetServing() *ServingState {
 func (x *FinishRecovery) GetAssignments() map[string]string {
 	if x != nil {
 		return x.Assignments
+	}
+	return nil
+}
+
+func (x *FinishRecovery) GetDepartedWorkers() []string {
+	if x != nil {
+		return x.DepartedWorkers
 	}
 	return nil
 }
@@ -1581,11 +1590,12 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\aworkers\x18\x01 \x03(\tR\aworkers\".\n" +
 	"\aPreload\x12\x1d\n" +
 	"\n" +
-	"rollout_id\x18\x01 \x01(\x04R\trolloutIdJ\x04\b\x02\x10\x03\"\x8a\x02\n" +
+	"rollout_id\x18\x01 \x01(\x04R\trolloutIdJ\x04\b\x02\x10\x03\"\xb5\x02\n" +
 	"\x0eFinishRecovery\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12:\n" +
 	"\aserving\x18\x02 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\x12U\n" +
-	"\vassignments\x18\x03 \x03(\v23.gulmora.control.v1.FinishRecovery.AssignmentsEntryR\vassignments\x1a>\n" +
+	"\vassignments\x18\x03 \x03(\v23.gulmora.control.v1.FinishRecovery.AssignmentsEntryR\vassignments\x12)\n" +
+	"\x10departed_workers\x18d \x03(\tR\x0fdepartedWorkers\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +

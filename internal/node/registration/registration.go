@@ -6,12 +6,15 @@ package registration
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/node"
 )
@@ -22,6 +25,9 @@ const (
 	renewalInterval = 4 * time.Minute
 	// leaveTimeout covers an election.
 	leaveTimeout = 10 * time.Second
+	// ephemeralMarkerFile exists in the data directory of an ephemeral worker. A control group that
+	// was restored while the worker was stopped learns the flag only from the worker.
+	ephemeralMarkerFile = "ephemeral"
 )
 
 // registrar calls the control group for one node.
@@ -76,6 +82,8 @@ func (r *registrar) renewPeriodically(ctx context.Context) {
 
 func (r *registrar) sendRequest(ctx context.Context, isLeaving bool) (response *controlv1.RegisterResponse, err error) {
 	request := &controlv1.RegisterRequest{Member: controlapi.EncodeMembers([]core.Member{r.member})[0], Incarnation: uint64(r.self.Incarnation), Leave: isLeaving}
+	_, markerErr := os.Stat(r.getMarkerPath())
+	request.Member.Ephemeral = markerErr == nil
 	err = r.self.CallControl(func(control *client.Client) error {
 		response, err = control.SendRegistration(ctx, request)
 		return err
@@ -89,7 +97,18 @@ func (r *registrar) register(ctx context.Context) error {
 		return err
 	}
 	r.mayBeEphemeral = response.GetEphemeral()
-	return r.self.Config.TLS.SaveCertificate(response.GetCertificate(), response.GetAuthorities())
+	return errors.Join(r.self.Config.TLS.SaveCertificate(response.GetCertificate(), response.GetAuthorities()), r.updateMarker())
+}
+
+func (r *registrar) getMarkerPath() string {
+	return filepath.Join(r.self.Config.DataDir, ephemeralMarkerFile)
+}
+
+func (r *registrar) updateMarker() error {
+	if r.mayBeEphemeral {
+		return disk.UpdateFile(r.getMarkerPath(), []byte(r.member.Name+"\n"), 0o644)
+	}
+	return os.RemoveAll(r.getMarkerPath())
 }
 
 func (r *registrar) leave(ctx context.Context) {
