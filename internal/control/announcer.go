@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -17,14 +18,14 @@ const announcementInterval = 10 * time.Second
 func (s *server) announceLeadership(ctx context.Context) {
 	for backoff.Sleep(ctx, announcementInterval) == nil {
 		registry := s.prober.registry.Load()
-		self := controlapi.FindMember(registry, s.node.Config.Name)
-		if self == nil || s.group.GetStatus().Leader != s.node.Config.Name {
+		address := cmp.Or(s.node.Config.Address, controlapi.FindMember(registry, s.node.Config.Name).GetAddress())
+		if address == "" || s.group.GetStatus().Leader != s.node.Config.Name {
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		var calls sync.WaitGroup
 		for _, member := range controlapi.ListMembers(registry, core.RoleRouter, core.RoleOrigin) {
-			calls.Go(func() { _ = s.node.AnnounceLeader(callContext, member, self.GetAddress()) }) // Health problems report unreachable nodes.
+			calls.Go(func() { _ = s.node.AnnounceLeader(callContext, member, address) }) // Health problems report unreachable nodes.
 		}
 		calls.Wait()
 		cancel()

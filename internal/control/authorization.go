@@ -23,7 +23,8 @@ func (s *server) registerHandlers() {
 		s.node.Server.HandleHTTP(pattern, roles, s.checkForwardedCaller(handler))
 	}
 	_, nodeHandler := controlv1connect.NewNodeServiceHandler(s, controlapi.WithHandlerLimits())
-	handle(controlv1connect.NodeServiceRenewProcedure, nodeHandler, core.RoleRouter, core.RoleControl)
+	_, renewalHandler := controlv1connect.NewNodeServiceHandler(s, controlapi.WithHandlerLimits(), connect.WithReadMaxBytes(controlapi.MaxRenewalRequestBytes))
+	handle(controlv1connect.NodeServiceRenewProcedure, renewalHandler, core.RoleRouter, core.RoleControl)
 	handle(controlv1connect.NodeServiceWatchProcedure, nodeHandler, core.ListViewerRoles(core.RoleRouter, core.RoleWorker, core.RoleOrigin)...)
 	handle(controlv1connect.NodeServiceRegisterProcedure, nodeHandler, core.RoleControl, core.RoleRouter, core.RoleWorker, core.RoleOrigin, core.RoleJoiner)
 	handle(controlv1connect.NodeServiceReportRevocationsProcedure, nodeHandler, core.RoleControl, core.RoleRouter, core.RoleWorker, core.RoleOrigin)

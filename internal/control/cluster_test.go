@@ -86,7 +86,9 @@ func (c *cluster) reopenNode(name core.NodeName) {
 
 func (c *cluster) startControl(name core.NodeName) {
 	host := c.nodes[name]
-	host.Config.Controls = c.controls
+	if host.Config.Controls == nil {
+		host.Config.Controls = c.controls
+	}
 	c.stops[name] = nodetest.Start(c.t, func(ctx context.Context) error {
 		return control.Run(ctx, host, control.DefaultConfig(), control.Dependencies{
 			WrapStorage: func(storage consensus.Storage) consensus.Storage { return delayedStorage{storage, &c.writeDelay} },

@@ -100,7 +100,7 @@ func Run(ctx context.Context, host *node.Node, config Config, dependencies Depen
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return host.Serve(serveContext) })
 	tasks.Go(func() error {
-		server.prober.run(ctx)
+		server.prober.run(ctx, server.group)
 		return nil
 	})
 	tasks.Go(func() error {

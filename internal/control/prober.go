@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
@@ -37,10 +38,13 @@ type probeResult struct {
 	reason string
 }
 
-func (p *prober) run(ctx context.Context) {
+func (p *prober) run(ctx context.Context, group *consensus.Group) {
 	for backoff.Sleep(ctx, probeInterval) == nil {
 		var probes sync.WaitGroup
 		for _, member := range controlapi.ListMembers(p.registry.Load(), core.RoleControl, core.RoleOrigin) {
+			if connected, exists := group.FindControl(member.Name); exists && member.Role == core.RoleControl {
+				member = connected
+			}
 			if member.Name != p.node.Config.Name {
 				probes.Go(func() { p.updateResult(ctx, member) })
 			}

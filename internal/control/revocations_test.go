@@ -2,13 +2,18 @@ package control_test
 
 import (
 	"context"
+	"crypto/sha256"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/memnet"
@@ -100,5 +105,23 @@ func TestRecoveryWaitsAcrossALeaderChangeForTheRevocationsOfASlowWorker(t *testi
 
 		nodetest.Start(t, c.nodes["worker"].Serve)
 		c.requireRevocationsInFirstState()
+	})
+}
+
+func TestLeaderAcceptsARenewalWithTheLargestRegistryAndKeySet(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.getStatus()
+		name, digest := strings.Repeat("x", 63), make([]byte, sha256.Size)
+		member := &controlv1.Member{Name: name, Role: "worker", Site: name, Address: strings.Repeat("x", 259), Slots: 256, KeySha256: digest}
+		keySet := &controlv1.ApiKeySet{
+			Keys:          slices.Repeat([]*controlv1.ApiKey{{Name: name, Sha256: digest}}, controlapi.MaxKeyCount),
+			RevokedSha256: slices.Repeat([][]byte{digest}, controlapi.MaxKeyCount),
+		}
+		_, err := client.New(c.nodes["router"].Dialer, c.controls).Renew(t.Context(), &controlv1.RenewRequest{
+			Renewal:          &controlv1.Renewal{Incarnation: 1, ClusterVersion: core.LatestClusterVersion},
+			RecordedRegistry: &controlv1.Registry{Members: slices.Repeat([]*controlv1.Member{member}, state.MaxMemberCount)},
+			Access:           &controlv1.Access{ApiKeys: keySet},
+		})
+		require.NoError(t, err)
 	})
 }

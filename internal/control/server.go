@@ -14,7 +14,6 @@ import (
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/health"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
@@ -87,17 +86,11 @@ func (call leaderCall[Response]) handleLocally(ctx context.Context, s *server) (
 }
 
 func (call leaderCall[Response]) forwardTo(ctx context.Context, s *server, leader core.NodeName) (*Response, error) {
-	var member *controlv1.Member
-	err := s.group.Do(ctx, func() {
-		member = controlapi.FindMember(s.coordinator.GetState().GetDesiredState().GetRegistry(), leader)
-	})
-	if err != nil {
-		return nil, err
-	}
-	if member == nil || leader == s.node.Config.Name {
+	member, exists := s.group.FindControl(leader)
+	if !exists {
 		return nil, cmp.Or(s.group.CheckReady(), consensus.ErrNotLeader)
 	}
-	httpClient, baseURL := s.node.Dialer.HTTPClient(controlapi.DecodeMember(member))
+	httpClient, baseURL := s.node.Dialer.HTTPClient(member)
 	response, err := call.forward(forwardingClient{httpClient, transport.PeerFromContext(ctx)}, baseURL)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package control_test
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/health/overview"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
 
@@ -38,5 +40,26 @@ func TestWatchersLearnOfEverySlowWriteWhileTheStateChanges(t *testing.T) {
 		})
 		c.writeDelay.Store(0)
 		require.Less(t, max(longestGap, time.Since(noticedAt)), time.Second)
+	})
+}
+
+func TestControlNodeWithAHungDiskIsNotReadyAndKnowsNoLeader(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		router := c.startRouter()
+		c.rollOut("v1")
+		c.writeDelay.Store(int64(time.Minute))
+		time.Sleep(10 * time.Second)
+		c.writeDelay.Store(0)
+		require.ErrorContains(t, c.nodes["control-0"].CheckReadiness(), "raft.db")
+		require.Zero(t, readMetric(t, c.nodes["control-0"], "gulmora_control_raft_has_leader"))
+		start := time.Now()
+		_, err := overview.NewReader(c.operator.Dialer(), c.controls).GetOverview(t.Context())
+		diagnosis, _ := errors.AsType[overview.NoLeaderError](err)
+		require.Contains(t, diagnosis.Problem.GetMessage(), "raft.db")
+		require.Less(t, time.Since(start), 5*time.Second)
+
+		time.Sleep(time.Minute)
+		require.NoError(t, c.nodes["control-0"].CheckReadiness())
+		c.waitForAdmission(router, 1, "v1")
 	})
 }

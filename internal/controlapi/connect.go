@@ -10,6 +10,8 @@ import (
 const (
 	// MaxMessageBytes is the size limit of a request to a control node.
 	MaxMessageBytes = 4 << 20
+	// MaxRenewalRequestBytes replaces it for a router's renewal. In a recovery, that has every member, key and worker's record.
+	MaxRenewalRequestBytes = 64 << 20
 	// LeaderHeader is the response header in which a control node names the leader.
 	LeaderHeader = "Gulmora-Leader"
 	// minCompressedBytes exempts ordinary renewals from compression. Registries

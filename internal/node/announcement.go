@@ -30,7 +30,7 @@ func (n *Node) serveAnnouncement(_ http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// AnnounceLeader tells recipient that this control node leads, and is registered at address.
+// AnnounceLeader tells recipient that this control node leads, and listens at address.
 func (n *Node) AnnounceLeader(ctx context.Context, recipient core.Member, address string) error {
 	httpClient, baseURL := n.Dialer.HTTPClient(recipient)
 	_, err := transport.FetchBody(ctx, httpClient, baseURL+announcementPath+"?"+url.Values{addressParameter: {address}}.Encode())

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
@@ -15,12 +17,15 @@ func (n *Node) ApplyRegistry(registry *controlv1.Registry) {
 	}
 }
 
-// ListControls returns the registered control nodes, or the configured ones until a registry arrives.
+// ListControls returns the registered control nodes, and then the configured ones that differ. Either address can be out of date.
 func (n *Node) ListControls() []core.Member {
-	if controls := controlapi.ListMembers(n.registry.Load(), core.RoleControl); len(controls) > 0 {
-		return controls
+	controls := controlapi.ListMembers(n.registry.Load(), core.RoleControl)
+	for _, configured := range n.Config.Controls {
+		if !slices.Contains(controls, configured) {
+			controls = append(controls, configured)
+		}
 	}
-	return n.Config.Controls
+	return controls
 }
 
 // CallControl runs call with a client that has its own dialer, so that no idle connection to the control nodes remains.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
@@ -46,6 +47,16 @@ type Leadership struct {
 	Requester Requester `json:"-"`
 }
 
+// HistorySummary describes the applied state, for the comparison with other members' logs.
+type HistorySummary struct {
+	// GroupID is random for each fleet, or 0.
+	GroupID uint64
+	// IsRecovering is true from ApplyRecovery until the application serves again.
+	IsRecovering bool
+	// ChangedAt is the leader's time at the latest confirmed command.
+	ChangedAt time.Time
+}
+
 // Log accepts proposals.
 type Log interface {
 	// Propose appends non-empty data to the leader's log and never forwards it.
@@ -82,6 +93,10 @@ type Application interface {
 	AcceptsOverride(isRestore bool) bool
 	// IsRevoked reports whether the applied state has revoked requester. This member then joins no generation of requester.
 	IsRevoked(requester Requester) bool
+	// SummarizeHistory runs for each message.
+	SummarizeHistory() HistorySummary
+	// SetVoters reports the Raft membership, which follows the registered control nodes with a delay.
+	SetVoters(voters []core.NodeName)
 	// SetLeadership reports each change, before any entry of a later term applies.
 	SetLeadership(leadership Leadership)
 	// IsFailoverUrgent reports whether clients wait for the leader now. Followers

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
@@ -17,10 +18,11 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 const recoveryValue = "recovery"
 
 // listApplication replicates a list of values. The values "add NAME" and "remove
-// NAME" also edit the registry.
+// NAME" also edit the registry, and "found LETTER", "command" and "serve" the history.
 type listApplication struct {
 	Values    []string
 	Controls  []core.Member
+	History   HistorySummary
 	lastEntry Entry
 	// recoveryRecords are those that other members have reported.
 	recoveryRecords []string
@@ -31,6 +33,12 @@ func (a *listApplication) Apply(entry Entry) error {
 	switch verb, name, _ := strings.Cut(string(entry.Data), " "); verb {
 	case "add":
 		a.Controls = append(a.Controls, core.Member{Name: core.NodeName(name)})
+	case "found":
+		a.History.GroupID = uint64(name[0])
+	case "command":
+		a.History.ChangedAt = time.Unix(1_900_000_000, 0) // This follows every override.
+	case "serve":
+		a.History.IsRecovering = false
 	case "remove":
 		a.Controls = slices.DeleteFunc(a.Controls, func(member core.Member) bool { return string(member.Name) == name })
 	}
@@ -38,7 +46,7 @@ func (a *listApplication) Apply(entry Entry) error {
 }
 
 func (a *listApplication) ApplyRecovery(Entry) error {
-	a.Values = append(a.Values, recoveryValue)
+	a.Values, a.History.IsRecovering = append(a.Values, recoveryValue), true
 	return nil
 }
 
@@ -53,6 +61,9 @@ func (a *listApplication) SetLeadership(Leadership)          {}
 func (a *listApplication) AcceptsOverride(bool) bool         { return false }
 func (a *listApplication) IsFailoverUrgent() bool            { return slices.Contains(a.Values, "urgent") }
 func (a *listApplication) Advance(Log)                       {}
+
+func (a *listApplication) SummarizeHistory() HistorySummary { return a.History }
+func (a *listApplication) SetVoters([]core.NodeName)        {}
 
 func (a *listApplication) IsRevoked(requester Requester) bool {
 	return slices.Contains(a.Values, "revoke "+string(requester.Name))

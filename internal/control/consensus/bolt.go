@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,6 +39,8 @@ var (
 // so each value carries a checksum of its own.
 type boltStorage struct {
 	database *bbolt.DB
+	// hasCorruptMeta is the result of checkPages until the next write, which replaces that page.
+	hasCorruptMeta bool
 }
 
 func openBoltStorage(dataDirectory string) (*boltStorage, error) {
@@ -45,10 +49,13 @@ func openBoltStorage(dataDirectory string) (*boltStorage, error) {
 	}
 	path := filepath.Join(dataDirectory, databaseFileName)
 	var database *bbolt.DB
-	err := detectCorruption(func() (err error) {
-		database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: databaseLockTimeout})
-		return err
-	})
+	hasCorruptMeta, err := checkLockedPages(path)
+	if err == nil {
+		err = detectCorruption(func() (err error) {
+			database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: databaseLockTimeout})
+			return err
+		})
+	}
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return nil, fmt.Errorf("another process has locked %s: %w", path, err)
 	}
@@ -58,19 +65,35 @@ func openBoltStorage(dataDirectory string) (*boltStorage, error) {
 	if err := disk.SyncPath(disk.System{}, dataDirectory); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	return &boltStorage{database: database}, nil
+	return &boltStorage{database: database, hasCorruptMeta: hasCorruptMeta}, nil
 }
 
-// detectCorruption calls read, and returns ErrCorrupt for each way in which bbolt
+// checkLockedPages is checkPages while no other process writes. A read-only database loads no free list.
+func checkLockedPages(path string) (hasCorruptMeta bool, err error) {
+	if info, err := os.Stat(path); err != nil || info.Size() == 0 {
+		return false, nil // bbolt creates the database, or reports the error.
+	}
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: databaseLockTimeout, ReadOnly: true})
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return false, err
+	}
+	if err == nil {
+		defer database.Close()
+	}
+	hasCorruptMeta, checkErr := checkPages(path)
+	return hasCorruptMeta, cmp.Or(checkErr, err)
+}
+
+// detectCorruption calls access, and returns ErrCorrupt for each way in which bbolt
 // reports a damaged file: an error, a panic, or a fault in its memory mapping.
-func detectCorruption(read func() error) (err error) {
+func detectCorruption(access func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
 		}
 	}()
-	if err = read(); errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) {
+	if err = access(); errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
@@ -79,19 +102,23 @@ func detectCorruption(read func() error) (err error) {
 func (s *boltStorage) Close() error { return s.database.Close() }
 
 func (s *boltStorage) Load() (DurableState, error) {
-	var state DurableState
+	state := DurableState{MayLackLastWrite: s.hasCorruptMeta}
 	err := s.database.View(func(transaction *bbolt.Tx) error {
 		if err := checkFileSize(transaction); err != nil {
 			return err
 		}
 		return detectCorruption(func() error {
-			if transaction.Bucket(stateBucket) == nil {
+			if name, _ := transaction.Cursor().First(); name == nil {
 				return nil
 			}
-			if err := readState(transaction.Bucket(stateBucket), &state); err != nil {
+			if transaction.Bucket(stateBucket) == nil || transaction.Bucket(entriesBucket) == nil {
+				return fmt.Errorf("%w: bucket %q or %q is missing", ErrCorrupt, stateBucket, entriesBucket)
+			}
+			var header consensusv1.DatabaseHeader
+			if err := readState(transaction.Bucket(stateBucket), &header, &state); err != nil {
 				return err
 			}
-			return readEntries(transaction.Bucket(entriesBucket), &state)
+			return readEntries(transaction.Bucket(entriesBucket), header.GetLastEntryIndex(), &state)
 		})
 	})
 	if err != nil {
@@ -109,9 +136,8 @@ func checkFileSize(transaction *bbolt.Tx) error {
 	return err
 }
 
-func readState(bucket *bbolt.Bucket, state *DurableState) error {
-	var header consensusv1.DatabaseHeader
-	if err := decodeRecord(bucket.Get(headerKey), &header); err != nil {
+func readState(bucket *bbolt.Bucket, header *consensusv1.DatabaseHeader, state *DurableState) error {
+	if err := decodeRecord(bucket.Get(headerKey), header); err != nil {
 		return fmt.Errorf("header: %w", err)
 	}
 	if err := core.CheckFormatVersion(header.GetFormatVersion(), formatVersion); err != nil {
@@ -132,42 +158,43 @@ func readState(bucket *bbolt.Bucket, state *DurableState) error {
 	return nil
 }
 
-func readEntries(bucket *bbolt.Bucket, state *DurableState) error {
-	if bucket == nil {
-		return fmt.Errorf("%w: bucket %q is missing", ErrCorrupt, entriesBucket)
-	}
+func readEntries(bucket *bbolt.Bucket, lastEntryIndex uint64, state *DurableState) error {
 	lastIndex := state.Snapshot.GetMetadata().GetIndex()
-	err := bucket.ForEach(func(_, record []byte) error {
+	err := bucket.ForEach(func(key, record []byte) error {
 		lastIndex++
 		entry := &raftpb.Entry{}
 		if err := decodeRecord(record, entry); err != nil {
 			return fmt.Errorf("entry %d: %w", lastIndex, err)
 		}
-		if entry.GetIndex() != lastIndex {
-			return fmt.Errorf("%w: expected entry %d, found %d", ErrCorrupt, lastIndex, entry.GetIndex())
+		if entry.GetIndex() != lastIndex || !bytes.Equal(key, encodeIndex(lastIndex)) {
+			return fmt.Errorf("%w: expected entry %d, found %d under the key %x", ErrCorrupt, lastIndex, entry.GetIndex(), key)
 		}
 		state.Entries = append(state.Entries, entry)
 		return nil
 	})
-	if err == nil && state.HardState.GetCommit() > lastIndex {
-		return fmt.Errorf("%w: commit index %d exceeds last index %d", ErrCorrupt, state.HardState.GetCommit(), lastIndex)
+	if expected := max(state.HardState.GetCommit(), lastEntryIndex); err == nil && expected > lastIndex {
+		return fmt.Errorf("%w: the last entry is %d, expected at least %d", ErrCorrupt, lastIndex, expected)
 	}
 	return err
 }
 
 func (s *boltStorage) Save(update Update) error {
-	err := s.database.Update(func(transaction *bbolt.Tx) error {
-		if err := writeState(transaction, update); err != nil {
-			return err
-		}
-		return writeEntries(transaction, update)
+	err := detectCorruption(func() error {
+		return s.database.Update(func(transaction *bbolt.Tx) error {
+			if err := writeEntries(transaction, update); err != nil {
+				return err
+			}
+			return writeState(transaction, update)
+		})
 	})
+	s.hasCorruptMeta = s.hasCorruptMeta && err != nil
 	if err != nil {
 		return fmt.Errorf("write %s: %w", s.database.Path(), err)
 	}
 	return nil
 }
 
+// writeState must follow writeEntries.
 func writeState(transaction *bbolt.Tx, update Update) error {
 	bucket, err := transaction.CreateBucketIfNotExists(stateBucket)
 	if err != nil {
@@ -183,9 +210,13 @@ func writeState(transaction *bbolt.Tx, update Update) error {
 			return err
 		}
 	}
+	var lastEntryIndex uint64
+	if key, _ := transaction.Bucket(entriesBucket).Cursor().Last(); key != nil {
+		lastEntryIndex = binary.BigEndian.Uint64(key)
+	}
 	return putRecord(bucket, headerKey, &consensusv1.DatabaseHeader{
 		FormatVersion: formatVersion, Generation: update.Identity.Generation, RaftId: update.Identity.RaftID, WriteId: update.WriteID,
-		Requester: encodeRequester(update.Identity.Requester),
+		Requester: encodeRequester(update.Identity.Requester), LastEntryIndex: lastEntryIndex,
 	})
 }
 

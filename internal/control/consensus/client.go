@@ -25,7 +25,7 @@ const (
 	backupRetryInterval = 250 * time.Millisecond
 )
 
-// PhaseUnreachable is the phase that a Client reports for a node that did not answer.
+// PhaseUnreachable is the phase that a Client reports for a node that did not answer, and that a blocked node reports.
 const PhaseUnreachable Phase = "unreachable"
 
 // Client is the operator's side of the quorum service.

@@ -79,6 +79,10 @@ func (c Config) getSlowSaveDuration() time.Duration {
 	return urgentHeartbeatCount * c.HeartbeatInterval
 }
 
+// getBlockedDuration returns the duration without a tick from which a member reports itself as unreachable.
+// The other members have replaced such a leader by then.
+func (c Config) getBlockedDuration() time.Duration { return 4 * c.ElectionTimeout }
+
 // getLinkTimeout bounds a handshake, and the silence of a connection.
 func (c Config) getLinkTimeout() time.Duration { return c.ElectionTimeout * 3 / 2 }
 

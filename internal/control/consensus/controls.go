@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 )
 
 // mergeControls returns the other control nodes, sorted by name. The first source
@@ -37,6 +38,12 @@ func searchControls(controls []core.Member, name core.NodeName) (index int, exis
 
 func (r *Replica) refreshControls() { r.otherControls = r.mergeControls(r.options.Seeds) }
 
+func (r *Replica) setMembership(membership *consensusv1.Membership) {
+	r.membership = membership
+	r.options.Application.SetVoters(listVoters(membership))
+	r.refreshControls()
+}
+
 // sendMessage sends message to recipient, unless its address is unknown.
 func (r *Replica) sendMessage(recipient core.NodeName, message Message) {
 	if _, exists := searchControls(r.otherControls, recipient); !exists {
@@ -44,6 +51,7 @@ func (r *Replica) sendMessage(recipient core.NodeName, message Message) {
 	}
 	if index, exists := searchControls(r.otherControls, recipient); exists {
 		message.From, message.Generation, message.Requester = r.options.Name, r.identity.Generation, r.identity.Requester
+		message.GroupID, message.IsRecovering = r.getGroupID(), r.isRecovering()
 		r.options.Send(r.otherControls[index], message)
 	}
 }

@@ -28,17 +28,20 @@ type Group struct {
 	CheckOverride func(ctx context.Context, backup []byte) error
 	CheckBackup   func(ctx context.Context) error
 
-	config  Config
-	replica *Replica // Only Run's goroutine uses it.
-	storage *boltStorage
-	markers markerFile // Has no file if the machine has no tmpfs.
-	network *network
+	config      Config
+	replica     *Replica // Only Run's goroutine uses it.
+	storage     *boltStorage
+	storagePath string
+	markers     markerFile // Has no file if the machine has no tmpfs.
+	network     *network
 	// closeLinks ends the network's outgoing connections.
 	closeLinks    context.CancelFunc
 	calls         chan func()
 	stopped       chan struct{}
 	status        atomic.Pointer[Status]
 	saveStartedAt atomic.Pointer[time.Time]
+	// activeAt is the end of the latest batch or write.
+	activeAt atomic.Pointer[time.Time]
 }
 
 // Open loads the node's data directory into application, and registers the Raft
@@ -51,20 +54,22 @@ func Open(host *node.Node, config Config, application Application, wrapStorage f
 	}
 	linkContext, closeLinks := context.WithCancel(context.Background())
 	group := &Group{
-		config:     config,
-		storage:    storage,
-		closeLinks: closeLinks,
-		calls:      make(chan func()),
-		stopped:    make(chan struct{}),
+		config:      config,
+		storage:     storage,
+		storagePath: storage.database.Path(),
+		closeLinks:  closeLinks,
+		calls:       make(chan func()),
+		stopped:     make(chan struct{}),
 		network: &network{
 			config:   config,
+			address:  host.Config.Address,
 			dialer:   host.Dialer,
 			logger:   host.Logger,
 			received: make(chan Message, messageQueueLength),
 			queues:   map[core.Member]chan Message{},
 		},
 	}
-	timed := timedStorage{Storage: storage, saveStartedAt: &group.saveStartedAt, saveSeconds: newSaveHistogram()}
+	timed := timedStorage{Storage: storage, saveStartedAt: &group.saveStartedAt, activeAt: &group.activeAt, saveSeconds: newSaveHistogram()}
 	if wrapStorage != nil {
 		timed.Storage = wrapStorage(storage)
 	}
@@ -109,7 +114,7 @@ func addCorruptionAdvice(err error) error {
 func (g *Group) Run(ctx context.Context) error {
 	err := g.runUntil(func() bool { return ctx.Err() != nil })
 	if err != nil {
-		return errors.Join(err, g.close())
+		return errors.Join(addCorruptionAdvice(err), g.close())
 	}
 	if isTransferring := g.replica.TransferLeadership(); isTransferring {
 		term, deadline := g.GetStatus().Term, time.Now().Add(g.config.ElectionTimeout)
@@ -168,7 +173,10 @@ func (g *Group) processBatch(ticks <-chan time.Time) error {
 	return err
 }
 
-func (g *Group) publishStatus() { g.status.Store(new(g.replica.GetStatus())) }
+func (g *Group) publishStatus() {
+	g.status.Store(new(g.replica.GetStatus()))
+	g.activeAt.Store(new(time.Now()))
+}
 
 // Do runs call on the goroutine that calls the Application; Advance follows. It
 // returns nil after call has returned, and an error only if call never runs.
@@ -185,13 +193,29 @@ func (g *Group) Do(ctx context.Context, call func()) error {
 	}
 }
 
-// GetStatus returns the status after the latest batch. Any goroutine may call it.
-func (g *Group) GetStatus() Status { return *g.status.Load() }
+// GetStatus returns the status after the latest batch. While Run's goroutine is blocked, normally
+// by a hung disk, the member neither votes nor knows a leader. Any goroutine may call it.
+func (g *Group) GetStatus() Status {
+	status := *g.status.Load()
+	if blocked := time.Since(*g.activeAt.Load()); blocked >= g.config.getBlockedDuration() {
+		status.Leadership, status.Phase = Leadership{Term: status.Term}, PhaseUnreachable
+		status.Reason = fmt.Sprintf("the node has been blocked for %v: check the disk of %s", blocked.Round(time.Second), g.storagePath)
+	}
+	return status
+}
 
 // IsInSlowWrite reports whether a write to disk has blocked this member for two heartbeat intervals. Any goroutine may call it.
 func (g *Group) IsInSlowWrite() bool {
 	startedAt := g.saveStartedAt.Load()
 	return startedAt != nil && time.Since(*startedAt) >= g.config.getSlowSaveDuration()
+}
+
+// FindControl returns the control node called name with the address at which this member last connected to it. The registry
+// can have an old address, or lack a node that still leads. Any goroutine may call it.
+func (g *Group) FindControl(name core.NodeName) (control core.Member, exists bool) {
+	value, _ := g.network.connectedControls.Load(name)
+	control, exists = value.(core.Member)
+	return control, exists
 }
 
 // CheckReady fails until this member votes, has caught up and knows a leader.

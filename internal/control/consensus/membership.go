@@ -110,8 +110,7 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) error {
 		changed.IsVoter = confChange.GetType() == raftpb.ConfChangeAddNode
 		members = append(members, changed)
 	}
-	r.membership = buildMembership(entry.GetIndex(), members)
-	r.refreshControls()
+	r.setMembership(buildMembership(entry.GetIndex(), members))
 	if r.raft != nil {
 		r.raft.ApplyConfChange(&confChange)
 	}

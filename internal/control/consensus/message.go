@@ -17,13 +17,19 @@ type Message struct {
 	From       core.NodeName
 	Generation uint64
 	Requester  Requester
-	Raft       *raftpb.Message
-	Poll       *consensusv1.Poll
-	Report     *consensusv1.Report
+	// GroupID and IsRecovering describe the sender's log.
+	GroupID      uint64
+	IsRecovering bool
+	Raft         *raftpb.Message
+	Poll         *consensusv1.Poll
+	Report       *consensusv1.Report
 }
 
 func encodeMessage(message Message) ([]byte, error) {
-	envelope := &consensusv1.Envelope{FormatVersion: formatVersion, Generation: message.Generation, Requester: encodeRequester(message.Requester)}
+	envelope := &consensusv1.Envelope{
+		FormatVersion: formatVersion, Generation: message.Generation, Requester: encodeRequester(message.Requester),
+		GroupId: message.GroupID, IsRecovering: message.IsRecovering,
+	}
 	switch {
 	case message.Poll != nil:
 		envelope.Payload = &consensusv1.Envelope_Poll{Poll: message.Poll}
@@ -48,7 +54,10 @@ func decodeMessage(sender core.NodeName, data []byte) (Message, error) {
 	if envelope.GetPayload() == nil {
 		return Message{}, errors.New("envelope has no payload")
 	}
-	message := Message{From: sender, Generation: envelope.GetGeneration(), Requester: decodeRequester(envelope.GetRequester()), Poll: envelope.GetPoll(), Report: envelope.GetReport()}
+	message := Message{
+		From: sender, Generation: envelope.GetGeneration(), Requester: decodeRequester(envelope.GetRequester()),
+		GroupID: envelope.GetGroupId(), IsRecovering: envelope.GetIsRecovering(), Poll: envelope.GetPoll(), Report: envelope.GetReport(),
+	}
 	if message.Poll != nil || message.Report != nil {
 		return message, nil
 	}

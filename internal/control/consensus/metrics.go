@@ -14,12 +14,15 @@ type timedStorage struct {
 	Storage
 	// saveStartedAt is nil between writes.
 	saveStartedAt *atomic.Pointer[time.Time]
-	saveSeconds   prometheus.Histogram
+	// activeAt receives the end of each write.
+	activeAt    *atomic.Pointer[time.Time]
+	saveSeconds prometheus.Histogram
 }
 
 func (s timedStorage) Save(update Update) error {
 	s.saveStartedAt.Store(new(time.Now()))
 	defer s.saveStartedAt.Store(nil)
+	defer func() { s.activeAt.Store(new(time.Now())) }()
 	defer prometheus.NewTimer(s.saveSeconds).ObserveDuration()
 	return s.Storage.Save(update)
 }

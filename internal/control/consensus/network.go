@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ const (
 )
 
 const (
+	// The payload of frameKeepalive is the sender's configured address, which may be empty.
 	frameKeepalive frame.Type = iota + 1
 	frameEnvelope
 )
@@ -39,6 +41,11 @@ type network struct {
 	dialer   *transport.Dialer
 	logger   *slog.Logger
 	received chan Message
+	// address is this node's own, or empty.
+	address string
+	// advertisedAddresses maps a control node's name to the address in its latest keepalive, and
+	// connectedControls to the core.Member of the latest dial that succeeded.
+	advertisedAddresses, connectedControls sync.Map
 
 	mutex  sync.Mutex
 	queues map[core.Member]chan Message
@@ -65,9 +72,7 @@ func (n *network) send(ctx context.Context, recipient core.Member, message Messa
 // that an election between followers does not wait for handshakes.
 func (n *network) maintainLink(ctx context.Context, control core.Member, queue chan Message) {
 	for usedAt := time.Now(); time.Since(usedAt) < idleLinkTimeout; {
-		dialContext, cancel := context.WithTimeout(ctx, n.config.getLinkTimeout())
-		connection, err := n.dialer.Dial(dialContext, control, protocolName)
-		cancel()
+		connection, err := n.dialControl(ctx, control)
 		if err == nil {
 			err = n.exchangeFrames(ctx, connection, queue)
 			usedAt = time.Now()
@@ -84,6 +89,30 @@ func (n *network) maintainLink(ctx context.Context, control core.Member, queue c
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	delete(n.queues, control)
+}
+
+// dialControl also tries the address that control advertises. A node that has moved cannot
+// change this node's configuration, and cannot register its address while the quorum needs it.
+func (n *network) dialControl(ctx context.Context, control core.Member) (connection *transport.Conn, err error) {
+	candidates := []core.Member{control}
+	if address, exists := n.advertisedAddresses.Load(control.Name); exists && address != control.Address {
+		moved := control
+		moved.Address = address.(string)
+		candidates = append(candidates, moved)
+		if connected, _ := n.connectedControls.Load(control.Name); connected == moved {
+			slices.Reverse(candidates)
+		}
+	}
+	for _, candidate := range candidates {
+		dialContext, cancel := context.WithTimeout(ctx, n.config.getLinkTimeout())
+		connection, err = n.dialer.Dial(dialContext, candidate, protocolName)
+		cancel()
+		if err == nil {
+			n.connectedControls.Store(control.Name, candidate)
+			break
+		}
+	}
+	return connection, err
 }
 
 func (n *network) handleConnection(ctx context.Context, connection *transport.Conn) {
@@ -116,7 +145,7 @@ func (n *network) writeFrames(ctx context.Context, connection net.Conn, queue <-
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-keepalive.C:
-			encoded = frame.Append(nil, frameKeepalive, nil)
+			encoded = frame.Append(nil, frameKeepalive, []byte(n.address))
 		case message := <-queue:
 			payload, err := encodeMessage(message)
 			if err != nil {
@@ -138,6 +167,9 @@ func (n *network) readFrames(ctx context.Context, connection *transport.Conn) er
 		case err != nil:
 			return err
 		case frameType == frameKeepalive:
+			if len(payload) > 0 {
+				n.advertisedAddresses.Store(connection.Peer.Name, string(payload))
+			}
 			continue
 		case frameType != frameEnvelope:
 			return fmt.Errorf("unknown frame type %d", frameType)

@@ -73,6 +73,7 @@ func (r *Replica) Override(request OverrideRequest) error {
 	if err := r.checkSilentControls(request.ReachableControls); err != nil {
 		return err
 	}
+	request.Requester.Control, request.Requester.ReplacedGroupID = r.options.Name, r.options.Application.SummarizeHistory().GroupID
 	override.term = max(source.Term, r.computeFloor().term) + 1
 	// Routers and workers ignore messages with lower log indexes, and the lost log
 	// may have been longer than any that survives. It grew by less than one entry

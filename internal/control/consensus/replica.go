@@ -89,8 +89,13 @@ type Replica struct {
 	election         electionTimer
 	override         *pendingOverride
 	slowSaves        slowSaves
-	// refusedGeneration is the latest one that this member has refused or left, because its requester was revoked.
-	refusedGeneration uint64
+	// refusedGeneration is the latest one that this member has logged a refusal of, and abandonedGeneration the latest that it has left.
+	refusedGeneration, abandonedGeneration uint64
+	// isLogAbandoned is true from abandonLog until a snapshot replaces the log.
+	isLogAbandoned bool
+	// isLastWriteLost is DurableState.MayLackLastWrite, if that made this process retire its Raft ID.
+	isLastWriteLost bool
+	foreignPolls    map[core.NodeName]foreignPoll
 }
 
 // NewReplica loads options.Storage into options.Application. The member starts
@@ -106,6 +111,7 @@ func NewReplica(options ReplicaOptions) (*Replica, error) {
 		incarnation:         options.GenerateRandom(),
 		earliestPollTime:    now.Add(options.Config.getPollDelay()),
 		controlIncarnations: map[core.NodeName]uint64{},
+		foreignPolls:        map[core.NodeName]foreignPoll{},
 		leaderSeenAt:        now,
 		tickedAt:            now,
 		startedAt:           now,
@@ -122,6 +128,13 @@ func NewReplica(options ReplicaOptions) (*Replica, error) {
 	}
 	if r.isJoining() {
 		return r, r.rejoin("the data directory holds no Raft ID")
+	}
+	if owner := findMemberByID(r.membership, r.raftID); owner != nil && owner.GetName() != string(options.Name) {
+		return r, r.rejoin(fmt.Sprintf("%s is a copy of that of %s", databaseFileName, owner.GetName()))
+	}
+	if state.MayLackLastWrite && !r.isDiskVerified {
+		r.isLastWriteLost = true
+		return r, r.rejoin(lostWriteCause)
 	}
 	return r, nil
 }
@@ -187,9 +200,12 @@ func (r *Replica) Tick() error {
 
 // Step processes a message from a control node.
 func (r *Replica) Step(message Message) error {
+	if r.isForeign(message) {
+		return r.handleForeignMessage(message)
+	}
 	if message.Generation > r.identity.Generation {
-		if message.Generation == r.refusedGeneration || r.options.Application.IsRevoked(message.Requester) {
-			r.refuseGeneration(message)
+		if err := r.checkLaterGeneration(message); err != nil {
+			r.refuseGeneration(message, err)
 			return nil
 		}
 		if err := r.joinGeneration(message.Generation, message.Requester, fmt.Sprintf("%s is in a later generation", message.From)); err != nil {

@@ -40,8 +40,8 @@ func (r *Replica) installSnapshot(snapshot *raftpb.Snapshot) error {
 	}
 	r.applied, r.snapshotIndex, r.appendTimes = position, position.Index, nil
 	r.lastPosition = LogPosition{Generation: data.GetGeneration(), Position: position}
-	r.membership = data.GetMembership()
-	r.refreshControls()
+	r.isLogAbandoned = false
+	r.setMembership(data.GetMembership())
 	return r.log.ApplySnapshot(snapshot)
 }
 

@@ -24,6 +24,8 @@ const (
 // diagnosisAdvice is all that one member can advise: it cannot tell a lost node from one that only it does not reach.
 const diagnosisAdvice = "`gulmora quorum status` has the next step"
 
+const lostWriteCause = "a meta page of " + databaseFileName + " is corrupt, so its last write may be lost"
+
 // LogPosition identifies a log entry across generations.
 type LogPosition struct {
 	Generation uint64 `json:"generation"`
@@ -106,6 +108,11 @@ func (r *Replica) explainPhase(phase Phase) string {
 	switch {
 	case phase == PhaseOverriding:
 		return fmt.Sprintf("the override waits for %v to leave the previous generation", r.override.controls)
+	case r.leadership.Leader == "" && len(r.listForeignControls()) > 0:
+		return fmt.Sprintf("this node and %v have the logs of different fleets: stop the nodes whose data directories were used in another fleet, and move their %s away",
+			r.listForeignControls(), databaseFileName)
+	case phase == PhaseJoining && r.isLastWriteLost && len(r.mergeControls(nil)) == 0:
+		return lostWriteCause + ": run `gulmora quorum override`, which recovers keys, revocations and epochs from the other nodes"
 	case r.leadership.Leader == "" && r.readClock().Sub(r.leaderSeenAt) < r.options.Config.getOverrideDelay():
 		return fmt.Sprintf("%s, and waiting for a leader", phase)
 	case phase == PhasePolling:

@@ -19,6 +19,8 @@ type Identity struct {
 // DurableState is everything that a member keeps on disk.
 type DurableState struct {
 	Identity Identity
+	// MayLackLastWrite means that damage may have undone an Update that was durable.
+	MayLackLastWrite bool
 	// WriteID is that of the latest Update.
 	WriteID   uint64
 	HardState *raftpb.HardState

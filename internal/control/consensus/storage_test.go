@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/bbolt"
@@ -41,6 +42,9 @@ func TestBoltStorageMatchesMemoryStorage(t *testing.T) {
 		}
 		require.NoError(t, bolt.Save(update))
 		require.NoError(t, memory.Save(update))
+		hasCorruptMeta, err := checkPages(bolt.database.Path())
+		require.NoError(t, err)
+		require.False(t, hasCorruptMeta)
 		actual, err := bolt.Load()
 		require.NoError(t, err)
 		require.Equal(t, fmt.Sprint(memory.state), fmt.Sprint(actual))
@@ -95,4 +99,64 @@ func TestFileWithoutItsFreePagesIsCorrupt(t *testing.T) {
 	require.NoError(t, os.Truncate(storage.database.Path(), 1<<19))
 	_, err = storage.Load()
 	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+// createUsedDatabase returns the content of a database that has branch, overflow and free pages.
+func createUsedDatabase(t *testing.T) []byte {
+	storage := openTestStorage(t, t.TempDir())
+	storage.database.NoSync = true
+	for index := range uint64(12) {
+		update := Update{Identity: Identity{Generation: 1, RaftID: 1}, WriteID: index, HardState: &raftpb.HardState{}}
+		if index == 0 {
+			update.Snapshot = &raftpb.Snapshot{Data: make([]byte, 6000)}
+		} else {
+			update.Entries = []*raftpb.Entry{{Index: &index, Data: make([]byte, 900)}}
+		}
+		require.NoError(t, storage.Save(update))
+	}
+	content, err := os.ReadFile(storage.database.Path())
+	require.NoError(t, err)
+	meta, _ := findNewestMeta(content)
+	return content[:meta.pageCount*meta.pageBytes]
+}
+
+func TestNoCorruptPageHeaderCausesAPanicOrASilentLoss(t *testing.T) {
+	const checkedBytesPerPage = 72
+	content, directory := createUsedDatabase(t), t.TempDir()
+	for pageOffset := 0; pageOffset < len(content); pageOffset += os.Getpagesize() {
+		for offset := pageOffset; offset < pageOffset+checkedBytesPerPage; offset++ {
+			corrupt := bytes.Clone(content)
+			corrupt[offset] ^= 1
+			require.NoError(t, os.WriteFile(filepath.Join(directory, databaseFileName), corrupt, 0o600))
+			storage, err := openBoltStorage(directory)
+			if err != nil {
+				require.ErrorIs(t, err, ErrCorrupt, "offset %d", offset)
+				require.ErrorContains(t, err, databaseFileName)
+				continue
+			}
+			storage.database.NoSync = true
+			if state, err := storage.Load(); err != nil {
+				require.ErrorIs(t, err, ErrCorrupt, "offset %d", offset)
+			} else if !state.MayLackLastWrite {
+				require.Equal(t, 11, len(state.Entries), "offset %d", offset)
+				require.NoError(t, storage.Save(Update{Snapshot: &raftpb.Snapshot{Data: make([]byte, 9000)}, DiscardsLog: true}), "offset %d", offset)
+			}
+			require.NoError(t, storage.Close())
+		}
+	}
+}
+
+func TestSingleNodeThatMayHaveLostItsLastWriteWaitsForAnOverride(t *testing.T) {
+	cluster := startTestCluster(t, "a")
+	cluster.commitValue("x")
+	cluster.disks["a"].state.MayLackLastWrite = true
+	cluster.startProcesses("a") // The marker shows that the last write is present.
+	cluster.requireValues("x")
+
+	cluster.startNodes("a")
+	cluster.runFor(15 * time.Second)
+	require.Nil(t, cluster.findLeader())
+	require.Contains(t, cluster.getStatus("a").Reason, "quorum override")
+	require.NoError(t, cluster.replicas["a"].Override(OverrideRequest{}))
+	cluster.requireValues("x", recoveryValue)
 }

@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/control/state"
@@ -28,9 +30,13 @@ func (s step) proposeClusterVersion() {
 	if version == s.state.GetClusterVersion() || isPending(s.leader, (*controlv1.Entry).GetRaiseClusterVersion) {
 		return
 	}
+	controls := slices.Clone(s.voters) // A removed node votes until the others have a majority without it.
 	for _, member := range s.ListControlMembers() {
-		report := s.binaries[member.Name]
-		isUnreachable := member.Name != s.options.Name && s.now.Sub(report.receivedAt) > reportLifetime
+		controls = append(controls, member.Name)
+	}
+	for _, control := range controls {
+		report := s.binaries[control]
+		isUnreachable := control != s.options.Name && s.now.Sub(report.receivedAt) > reportLifetime
 		switch {
 		case !isUnreachable:
 			version = min(version, report.ClusterVersion)

@@ -43,8 +43,10 @@ type Coordinator struct {
 	config     Config
 	state      *state.State
 	leadership consensus.Leadership
+	voters     []core.NodeName
 	// leader is nil unless leadership.IsLeader.
-	leader *leader
+	leader        *leader
+	interruptions releaseInterruptions
 	// override is the latest one that this member accepted.
 	override overrideRequest
 	// binaries has the latest report of each node that has contacted this member.
@@ -199,6 +201,18 @@ func (c *Coordinator) ListControlMembers() []core.Member {
 	return controlapi.ListMembers(c.getRegistry(), core.RoleControl)
 }
 
+// SummarizeHistory implements consensus.Application.
+func (c *Coordinator) SummarizeHistory() consensus.HistorySummary {
+	summary := consensus.HistorySummary{GroupID: c.state.GetDesiredState().GetLineage().GetGroupId(), IsRecovering: c.state.IsRecovering()}
+	if changes := c.state.ListChanges(); len(changes) > 0 {
+		summary.ChangedAt = changes[len(changes)-1].GetAction().GetTime().AsTime()
+	}
+	return summary
+}
+
+// SetVoters implements consensus.Application.
+func (c *Coordinator) SetVoters(voters []core.NodeName) { c.voters = voters }
+
 // SetLeadership implements consensus.Application. Everything that a leader
 // holds outside the log, the fence included, ends with its term.
 func (c *Coordinator) SetLeadership(leadership consensus.Leadership) {
@@ -209,6 +223,7 @@ func (c *Coordinator) SetLeadership(leadership consensus.Leadership) {
 	if c.leader == nil && leadership.IsLeader {
 		c.leader = newLeader(c)
 	}
+	c.recordLeadership(leadership)
 	c.leadership = leadership
 	c.options.OnChange()
 }

@@ -1,6 +1,10 @@
 package leader
 
 import (
+	"time"
+
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -21,4 +25,34 @@ func (c *Coordinator) newCancellation() *controlv1.Entry {
 		Action:    c.newAction(string(c.options.Name)),
 		Operation: &controlv1.Entry_CancelEarlyActivation{CancelEarlyActivation: &controlv1.CancelEarlyActivation{Epoch: c.state.GetDesiredState().GetEpoch()}},
 	}
+}
+
+// interruptionPeriod is how long two leader changes during early activations prevent the next.
+const interruptionPeriod = time.Minute
+
+// releaseInterruptions detects leaders that are deposed because they are slow. An urgent failover
+// replaces a leader after two missed heartbeats, so on busy cores each attempt can cause an election.
+type releaseInterruptions struct {
+	// term is the latest that had a leader.
+	term uint64
+	// latestExpiry and suspensionEnd are interruptionPeriod after the latest interruption, and after the latest that followed another.
+	latestExpiry, suspensionEnd clock.Instant
+}
+
+// recordLeadership runs on every member, because any may be the next leader.
+func (c *Coordinator) recordLeadership(leadership consensus.Leadership) {
+	interruptions := &c.interruptions
+	if leadership.Leader == "" || leadership.Term == interruptions.term {
+		return
+	}
+	interruptions.term = leadership.Term
+	if !c.IsFailoverUrgent() {
+		return
+	}
+	now := c.readClock()
+	if now < interruptions.latestExpiry {
+		interruptions.suspensionEnd = now.Add(interruptionPeriod)
+		c.options.Logger.Warn("early release suspended: it was interrupted by two elections", "seconds", interruptionPeriod.Seconds())
+	}
+	interruptions.latestExpiry = now.Add(interruptionPeriod)
 }

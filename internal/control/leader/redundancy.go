@@ -11,18 +11,20 @@ import (
 // checkControlRedundancy refuses command if it removes a running control node that the group needs
 // to tolerate a failure. The removals in unapplied count as done.
 func (l *leader) checkControlRedundancy(command *controlv1.Command, unapplied []*controlv1.Command) error {
-	before := omitRemovedMembers(l.ListControlMembers(), unapplied...)
+	registered := omitRemovedMembers(l.ListControlMembers(), unapplied...)
+	// A registered node that has not joined yet adds nothing to a majority.
+	before := slices.DeleteFunc(slices.Clone(registered), func(control core.Member) bool { return !slices.Contains(l.voters, control.Name) })
 	after := omitRemovedMembers(before, command)
 	switch {
-	case len(after) == len(before) || len(after) == 0: // The state machine refuses to remove the last one.
+	case len(after) == len(before) || len(omitRemovedMembers(registered, command)) == 0: // The state machine refuses to remove the last one.
 		return nil
 	case l.awaitsFirstReports(l.readClock()) && l.countRunningControls(before) < len(before):
 		return errReportsPending
 	case l.countToleratedFailures(after) >= min(l.countToleratedFailures(before), 1):
 		return nil
 	default:
-		return RejectionError{fmt.Errorf("the control group would keep %d running of %d registered nodes, and tolerate no failure: "+
-			"first add a control node with `gulmora node add`, or repeat the command with --accept-outage to confirm", l.countRunningControls(after), len(after))}
+		return RejectionError{fmt.Errorf("the control group would keep %d running of %d voting nodes, and tolerate no failure: "+
+			"first add a control node with `gulmora node add` and start it, or repeat the command with --accept-outage to confirm", l.countRunningControls(after), len(after))}
 	}
 }
 

@@ -29,7 +29,10 @@ func TestRemovalThatLeavesNoRedundancyNeedsConfirmation(t *testing.T) {
 		{4, 4, `remove_site {name: "s2"}`, false},
 	} {
 		f := newFleet(t, true)
+		voters := []core.NodeName{"control"}
 		for index := 1; index < test.controlCount; index++ {
+			voters = append(voters, core.NodeName(fmt.Sprint("control", index)))
+			f.SetVoters(voters)
 			f.execute(fmt.Sprintf(`add_nodes {members {name: "control%d" role: "control" site: "s%[1]d" address: "host:2"}}`, index))
 			if index < test.runningCount {
 				f.RecordBinary(core.NodeName(fmt.Sprint("control", index)), core.GetBinary())
@@ -42,5 +45,22 @@ func TestRemovalThatLeavesNoRedundancyNeedsConfirmation(t *testing.T) {
 		} else {
 			require.NoError(t, err, "%+v", test)
 		}
+	}
+}
+
+func TestUnstartedControlNodeDoesNotPermitARemoval(t *testing.T) {
+	for _, voters := range [][]core.NodeName{{"control"}, {"control", "control1", "control2"}} {
+		f := newFleet(t, true)
+		f.SetVoters(voters)
+		f.execute(`add_nodes {members {name: "unstarted" role: "control" site: "s3" address: "host:2"}}`)
+		for _, name := range voters[1:] {
+			f.execute(fmt.Sprintf(`add_nodes {members {name: %q role: "control" site: "s1" address: "host:2"}}`, name))
+			f.RecordBinary(name, core.GetBinary())
+		}
+		newRemoval := func(name string) *controlv1.Command {
+			return &controlv1.Command{Operation: &controlv1.Command_RemoveNode{RemoveNode: &controlv1.RemoveNode{Name: name}}}
+		}
+		require.ErrorContains(t, f.CheckOutage(newRemoval("control")), "tolerate no failure")
+		require.NoError(t, f.CheckOutage(newRemoval("unstarted")))
 	}
 }

@@ -45,6 +45,7 @@ type Client struct {
 
 	dialer       *transport.Dialer
 	controlAdded wakeup.Signal
+	configured   []core.Member
 
 	mutex       sync.Mutex
 	controls    []core.Member
@@ -58,15 +59,24 @@ type Client struct {
 // New returns a Client that contacts controls. WatchDesiredState and
 // GetDesiredState replace them with the registered control nodes.
 func New(dialer *transport.Dialer, controls []core.Member) *Client {
-	return &Client{dialer: dialer, controlAdded: wakeup.NewSignal(), controls: controls}
+	return &Client{dialer: dialer, controlAdded: wakeup.NewSignal(), configured: controls, controls: controls}
 }
 
 // Dialer returns the client's dialer, for calls to other nodes with the same credential.
 func (c *Client) Dialer() *transport.Dialer { return c.dialer }
 
-func (c *Client) setControls(controls []core.Member) {
+// setControls makes registered the control nodes to contact. It keeps their configured addresses, which are
+// the right ones after a move or a restore, and every address of leader, which can lead after its removal.
+func (c *Client) setControls(registered []core.Member, leader core.NodeName) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	controls := slices.Clone(registered)
+	for _, known := range slices.Concat(c.configured, c.controls) {
+		isRegistered := slices.ContainsFunc(registered, func(control core.Member) bool { return control.Name == known.Name })
+		if (known.Name == leader || isRegistered && slices.Contains(c.configured, known)) && !slices.Contains(controls, known) {
+			controls = append(controls, known)
+		}
+	}
 	c.controls = controls
 }
 
@@ -137,9 +147,10 @@ func callHedged[Response any](ctx context.Context, client *Client, serverWait, t
 	}
 	controls, preferred := client.listControls()
 	results := make(chan result, len(controls))
-	for _, control := range controls {
+	preferredIndex := slices.IndexFunc(controls, func(control core.Member) bool { return control.Name == preferred })
+	for index, control := range controls {
 		go func() {
-			if preferred != "" && control.Name != preferred {
+			if preferred != "" && index != preferredIndex {
 				<-hedge.Done()
 			}
 			outcome := result{control: control.Name, err: ctx.Err()}

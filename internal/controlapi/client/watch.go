@@ -97,7 +97,7 @@ func (c *Client) WatchControls(ctx context.Context, onUpdate func(*controlv1.Wat
 		case update := <-updates:
 			if desired := update.GetDesiredState(); replacesState(desired, latest) {
 				if registry := desired.GetRegistry(); registry.GetLogIndex() != latest.GetRegistry().GetLogIndex() {
-					c.setControls(controlapi.ListMembers(registry, core.RoleControl))
+					c.setControls(controlapi.ListMembers(registry, core.RoleControl), core.NodeName(update.GetLeader()))
 				}
 				latest = desired
 			}

@@ -473,7 +473,7 @@ type Report struct {
 	ClusterVersion uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// What the application must not lose with this node's log. Present only while joining.
 	RecoveryRecord []byte `protobuf:"bytes,14,opt,name=recovery_record,json=recoveryRecord,proto3" json:"recovery_record,omitempty"`
-	// The poll's generation, if this node does not join it because its own log has revoked the requester.
+	// The poll's generation, if this node does not join it.
 	RefusedGeneration uint64 `protobuf:"varint,15,opt,name=refused_generation,json=refusedGeneration,proto3" json:"refused_generation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -624,8 +624,12 @@ type Envelope struct {
 	//	*Envelope_Raft
 	//	*Envelope_Poll
 	//	*Envelope_Report
-	Payload       isEnvelope_Payload `protobuf_oneof:"payload"`
-	Requester     *Requester         `protobuf:"bytes,6,opt,name=requester,proto3" json:"requester,omitempty"`
+	Payload   isEnvelope_Payload `protobuf_oneof:"payload"`
+	Requester *Requester         `protobuf:"bytes,6,opt,name=requester,proto3" json:"requester,omitempty"`
+	// The ID of the control group that wrote the sender's log, or 0 if that is unknown.
+	GroupId uint64 `protobuf:"fixed64,7,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The sender has not seen the end of its generation's recovery.
+	IsRecovering  bool `protobuf:"varint,8,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +719,20 @@ func (x *Envelope) GetRequester() *Requester {
 	return nil
 }
 
+func (x *Envelope) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *Envelope) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
+	}
+	return false
+}
+
 type isEnvelope_Payload interface {
 	isEnvelope_Payload()
 }
@@ -738,13 +756,16 @@ func (*Envelope_Poll) isEnvelope_Payload() {}
 
 func (*Envelope_Report) isEnvelope_Payload() {}
 
-// Requester is the admin's certificate that started a generation. It is absent in the first generation.
+// Requester describes the override that started a generation: first the admin's certificate. It is absent in the first generation.
 type Requester struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Name                 string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	CredentialGeneration uint64                 `protobuf:"varint,2,opt,name=credential_generation,json=credentialGeneration,proto3" json:"credential_generation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The control node that accepted the override, and the group ID of its log before then.
+	Control         string `protobuf:"bytes,3,opt,name=control,proto3" json:"control,omitempty"`
+	ReplacedGroupId uint64 `protobuf:"fixed64,4,opt,name=replaced_group_id,json=replacedGroupId,proto3" json:"replaced_group_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Requester) Reset() {
@@ -791,6 +812,20 @@ func (x *Requester) GetCredentialGeneration() uint64 {
 	return 0
 }
 
+func (x *Requester) GetControl() string {
+	if x != nil {
+		return x.Control
+	}
+	return ""
+}
+
+func (x *Requester) GetReplacedGroupId() uint64 {
+	if x != nil {
+		return x.ReplacedGroupId
+	}
+	return 0
+}
+
 // DatabaseHeader identifies the Raft member that owns a database.
 type DatabaseHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -798,10 +833,12 @@ type DatabaseHeader struct {
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	RaftId        uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	// A random number that each write replaces, or 0.
-	WriteId       uint64     `protobuf:"fixed64,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	Requester     *Requester `protobuf:"bytes,5,opt,name=requester,proto3" json:"requester,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteId   uint64     `protobuf:"fixed64,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	Requester *Requester `protobuf:"bytes,5,opt,name=requester,proto3" json:"requester,omitempty"`
+	// The index of the last stored entry, or 0 if there is none or the binary did not record it.
+	LastEntryIndex uint64 `protobuf:"varint,6,opt,name=last_entry_index,json=lastEntryIndex,proto3" json:"last_entry_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DatabaseHeader) Reset() {
@@ -869,6 +906,13 @@ func (x *DatabaseHeader) GetRequester() *Requester {
 	return nil
 }
 
+func (x *DatabaseHeader) GetLastEntryIndex() uint64 {
+	if x != nil {
+		return x.LastEntryIndex
+	}
+	return 0
+}
+
 var File_gulmora_consensus_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
@@ -929,7 +973,7 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x0ebinary_version\x18\f \x01(\tR\rbinaryVersion\x12'\n" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0frecovery_record\x18\x0e \x01(\fR\x0erecoveryRecord\x12-\n" +
-	"\x12refused_generation\x18\x0f \x01(\x04R\x11refusedGeneration\"\x9b\x02\n" +
+	"\x12refused_generation\x18\x0f \x01(\x04R\x11refusedGeneration\"\xdb\x02\n" +
 	"\bEnvelope\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
@@ -938,11 +982,15 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x04raft\x18\x03 \x01(\fH\x00R\x04raft\x120\n" +
 	"\x04poll\x18\x04 \x01(\v2\x1a.gulmora.consensus.v1.PollH\x00R\x04poll\x126\n" +
 	"\x06report\x18\x05 \x01(\v2\x1c.gulmora.consensus.v1.ReportH\x00R\x06report\x12=\n" +
-	"\trequester\x18\x06 \x01(\v2\x1f.gulmora.consensus.v1.RequesterR\trequesterB\t\n" +
-	"\apayload\"T\n" +
+	"\trequester\x18\x06 \x01(\v2\x1f.gulmora.consensus.v1.RequesterR\trequester\x12\x19\n" +
+	"\bgroup_id\x18\a \x01(\x06R\agroupId\x12#\n" +
+	"\ris_recovering\x18\b \x01(\bR\fisRecoveringB\t\n" +
+	"\apayload\"\x9a\x01\n" +
 	"\tRequester\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
-	"\x15credential_generation\x18\x02 \x01(\x04R\x14credentialGeneration\"\xca\x01\n" +
+	"\x15credential_generation\x18\x02 \x01(\x04R\x14credentialGeneration\x12\x18\n" +
+	"\acontrol\x18\x03 \x01(\tR\acontrol\x12*\n" +
+	"\x11replaced_group_id\x18\x04 \x01(\x06R\x0freplacedGroupId\"\xf4\x01\n" +
 	"\x0eDatabaseHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
@@ -950,7 +998,8 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"generation\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12\x19\n" +
 	"\bwrite_id\x18\x04 \x01(\x06R\awriteId\x12=\n" +
-	"\trequester\x18\x05 \x01(\v2\x1f.gulmora.consensus.v1.RequesterR\trequesterB5Z3github.com/gulmora/gulmora/internal/gen/consensusv1b\x06proto3"
+	"\trequester\x18\x05 \x01(\v2\x1f.gulmora.consensus.v1.RequesterR\trequester\x12(\n" +
+	"\x10last_entry_index\x18\x06 \x01(\x04R\x0elastEntryIndexB5Z3github.com/gulmora/gulmora/internal/gen/consensusv1b\x06proto3"
 
 var (
 	file_gulmora_consensus_v1_consensus_proto_rawDescOnce sync.Once

@@ -3,6 +3,7 @@ package keeper
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -201,7 +202,8 @@ func (k *Keeper) handleResult(result renewalResult) {
 	if err := k.holder.GetDivergence(); err != nil && renewalError == "" {
 		renewalError = fmt.Sprintf("router %s %v", k.node.Identity.Name, err)
 	}
-	if renewalError != "" && (k.renewalError == "" || result.err == nil && renewalError != k.renewalError) {
+	// The errors of an unavailable group differ each time, and are logged once.
+	if renewalError != "" && (k.renewalError == "" || !errors.Is(result.err, client.ErrUnavailable) && renewalError != k.renewalError) {
 		k.node.Logger.Warn("lease renewal failed", "error", renewalError)
 	}
 	k.renewalError = renewalError

@@ -1,0 +1,105 @@
+package control_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease/keeper"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
+	"github.com/gulmora/gulmora/internal/node/registration"
+)
+
+// moveControl starts a stopped control node with its disk on a new machine. Only its own configuration has the new address.
+func (c *cluster) moveControl(index int) {
+	name := c.controls[index].Name
+	stopped := c.nodes[name]
+	stopped.Close()
+	c.controls = slices.Clone(c.controls)
+	c.controls[index] = c.newNode(name, core.RoleControl)
+	c.nodes[name].Config.DataDir, c.nodes[name].Config.Address = stopped.Config.DataDir, c.controls[index].Address
+	c.startControl(name)
+}
+
+func (c *cluster) findLeaderIndex() int {
+	leader := core.NodeName(c.getStatus().GetLeader())
+	return slices.IndexFunc(c.controls, func(control core.Member) bool { return control.Name == leader })
+}
+
+func requireLeaseFor(t *testing.T, router *keeper.Keeper, duration time.Duration) {
+	t.Helper()
+	for range duration / time.Second {
+		time.Sleep(time.Second)
+		_, err := router.Admit(core.DefaultCohort)
+		require.NoError(t, err)
+	}
+}
+
+func TestMovedControlNodeVotesAndLeadsBeforeItIsRegistered(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		router := c.startRouter()
+		c.rollOut("v1")
+		leaderIndex := c.findLeaderIndex()
+		movedIndex, staleControls := (leaderIndex+1)%3, c.controls
+		c.stops[c.controls[movedIndex].Name]()
+		c.moveControl(movedIndex)
+		moved := c.nodes[c.controls[movedIndex].Name]
+		c.waitUntil("the moved node votes", func() bool { return moved.CheckReadiness() == nil })
+
+		// The third node misses entries, so only the moved one can succeed the leader.
+		third := nodetest.GetHost(c.nodes[c.controls[(leaderIndex+2)%3].Name])
+		c.fleet.Network.Partition(third)
+		time.Sleep(5 * time.Second)
+		c.stops[c.controls[leaderIndex].Name]()
+		c.fleet.Network.Heal()
+		time.Sleep(15 * time.Second)
+		require.Equal(t, movedIndex, c.findLeaderIndex())
+		c.waitForAdmission(router, 1, "v1")
+		requireLeaseFor(t, router, 30*time.Second)
+		_, err := client.New(c.operator.Dialer(), staleControls).GetStatus(t.Context(), &controlv1.GetStatusRequest{})
+		require.NoError(t, err)
+	})
+}
+
+func TestFleetUsesTheConfiguredAddressOfASoleMovedControlNode(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.startRouter()
+		c.rollOut("v1")
+		c.stops["router"]()
+		c.stops["control-0"]()
+		c.moveControl(0)
+		c.reopenNode("router")
+		c.operator = client.New(c.operator.Dialer(), c.controls)
+		router := c.startRouter()
+		c.waitForAdmission(router, 1, "v1")
+		requireLeaseFor(t, router, 30*time.Second)
+
+		nodetest.Start(t, func(ctx context.Context) error {
+			return registration.Maintain(ctx, c.nodes["control-0"], c.controls[0], func() error { <-ctx.Done(); return nil })
+		})
+		c.waitUntil("the node has registered its address", func() bool { return c.nodes["control-0"].IsRegisteredAs(c.controls[0]) })
+	})
+}
+
+func TestRemovedLeaderGrantsLeasesWhileTheGroupNeedsIt(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		router := c.startRouter()
+		c.rollOut("v1")
+		leaderIndex := c.findLeaderIndex()
+		c.stops[c.controls[(leaderIndex+1)%3].Name]()
+		time.Sleep(5 * time.Second)
+		removal := &controlv1.RemoveNode{Name: string(c.controls[leaderIndex].Name)}
+		_, err := c.operator.Execute(t.Context(), &controlv1.Command{AcceptOutage: true, Operation: &controlv1.Command_RemoveNode{RemoveNode: removal}})
+		require.NoError(t, err)
+		requireLeaseFor(t, router, 30*time.Second)
+
+		c.operator = client.New(c.operator.Dialer(), slices.Delete(slices.Clone(c.controls), leaderIndex, leaderIndex+1))
+		require.Equal(t, removal.GetName(), c.getStatus().GetLeader())
+	})
+}

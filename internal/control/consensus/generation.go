@@ -1,0 +1,147 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/consensusv1"
+)
+
+// Requester is the admin's certificate that requested an override. Every message of the generation
+// carries it, because the node that accepted the override may have been cut off from its revocation.
+type Requester struct {
+	Name                 core.NodeName
+	CredentialGeneration uint64
+	// Control accepted the override, and then had a log of ReplacedGroupID. Replica.Override sets both.
+	Control         core.NodeName
+	ReplacedGroupID uint64
+}
+
+func encodeRequester(requester Requester) *consensusv1.Requester {
+	if requester == (Requester{}) {
+		return nil
+	}
+	return &consensusv1.Requester{
+		Name: string(requester.Name), CredentialGeneration: requester.CredentialGeneration,
+		Control: string(requester.Control), ReplacedGroupId: requester.ReplacedGroupID,
+	}
+}
+
+func decodeRequester(requester *consensusv1.Requester) Requester {
+	return Requester{
+		Name: core.NodeName(requester.GetName()), CredentialGeneration: requester.GetCredentialGeneration(),
+		Control: core.NodeName(requester.GetControl()), ReplacedGroupID: requester.GetReplacedGroupId(),
+	}
+}
+
+// checkLaterGeneration returns why this member does not join the later generation of message, or nil.
+func (r *Replica) checkLaterGeneration(message Message) error {
+	// A generation's number is the time of its override.
+	hasLaterChange := r.options.Application.SummarizeHistory().ChangedAt.After(time.UnixMicro(int64(message.Generation)))
+	switch leader := r.leadership.Leader; {
+	case message.Generation == r.abandonedGeneration:
+		return errors.New("another control node has refused it")
+	case r.options.Application.IsRevoked(message.Requester):
+		return fmt.Errorf("the revoked admin %s requested it", message.Requester.Name)
+	case message.IsRecovering && hasLaterChange && leader != "" && leader != message.Requester.Control:
+		return errors.New("it has granted no lease, and the running group has confirmed changes since its override")
+	default:
+		return nil
+	}
+}
+
+// refuseGeneration handles a message for which checkLaterGeneration returned cause.
+func (r *Replica) refuseGeneration(message Message, cause error) {
+	if r.refusedGeneration != message.Generation {
+		r.refusedGeneration = message.Generation
+		r.options.Logger.Error("later generation refused", "control", message.From, "generation", message.Generation, "cause", cause)
+	}
+	if message.Poll != nil {
+		report := r.buildReport(message.Poll)
+		report.RefusedGeneration = message.Generation
+		r.sendMessage(message.From, Message{Report: report})
+	}
+}
+
+// leaveIfRefused returns to the earlier generation of message, if that has a leader and refuses this one.
+// Without a leader there, this member may hold the only usable log, and waits for a valid override.
+func (r *Replica) leaveIfRefused(message Message) error {
+	report := message.Report
+	if report.GetRefusedGeneration() != r.identity.Generation || !report.GetHasLeader() || !r.isCurrentReport(report) {
+		return nil
+	}
+	return r.abandonLog(message, fmt.Sprintf("%s has a leader, and refuses generation %d: its log has the cause", message.From, r.identity.Generation))
+}
+
+// abandonLog joins the generation of message, which may be earlier than this member's.
+func (r *Replica) abandonLog(message Message, cause string) error {
+	r.abandonedGeneration, r.isLogAbandoned = r.identity.Generation, true
+	clear(r.foreignPolls)
+	return r.joinGeneration(message.Generation, message.Requester, cause)
+}
+
+// getGroupID returns the ID of the group that wrote this member's log. It is 0 if the log
+// awaits its replacement, and during a recovery, whose end can change the ID.
+func (r *Replica) getGroupID() uint64 {
+	if r.isLogAbandoned || r.isRecovering() {
+		return 0
+	}
+	return r.options.Application.SummarizeHistory().GroupID
+}
+
+func (r *Replica) isRecovering() bool {
+	return r.lastPosition.Generation != r.identity.Generation || r.options.Application.SummarizeHistory().IsRecovering
+}
+
+// isForeign reports whether the sender's log and this member's come from different fleets. Their
+// terms, indexes and generations then say nothing about each other. A restore can replace a group with another.
+func (r *Replica) isForeign(message Message) bool {
+	groupID := r.getGroupID()
+	switch {
+	case groupID == 0 || message.GroupID == 0 || groupID == message.GroupID:
+		return false
+	case message.Generation > r.identity.Generation:
+		return message.Requester.ReplacedGroupID != groupID
+	default:
+		return message.Generation == r.identity.Generation || r.identity.Requester.ReplacedGroupID != message.GroupID
+	}
+}
+
+// foreignPoll is the latest answer of a control node whose log is from another fleet.
+type foreignPoll struct {
+	groupID uint64
+	report  *consensusv1.Report
+}
+
+// handleForeignMessage gives up this member's log once most configured control nodes have one other group's log.
+func (r *Replica) handleForeignMessage(message Message) error {
+	if message.Poll != nil {
+		r.sendMessage(message.From, Message{Report: r.buildReport(message.Poll)})
+	}
+	if message.Report == nil || !r.isCurrentReport(message.Report) {
+		return nil
+	}
+	r.foreignPolls[message.From] = foreignPoll{message.GroupID, message.Report}
+	controlCount, agreeingCount := 1, 0
+	for _, seed := range r.options.Seeds {
+		if seed.Name != r.options.Name {
+			controlCount++
+		}
+		if poll := r.foreignPolls[seed.Name]; poll.groupID == message.GroupID && !r.isExpired(poll.report) {
+			agreeingCount++
+		}
+	}
+	if 2*agreeingCount <= controlCount {
+		return nil
+	}
+	return r.abandonLog(message, fmt.Sprintf("%s comes from control group %016x, and most control nodes are in group %016x", databaseFileName, r.getGroupID(), message.GroupID))
+}
+
+// listForeignControls returns the control nodes that have recently answered with the log of another fleet.
+func (r *Replica) listForeignControls() []core.NodeName {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.foreignPolls)), func(control core.NodeName) bool { return r.isExpired(r.foreignPolls[control].report) })
+}

@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+)
+
+// overrideAlone overrides on name, after the other nodes have stopped.
+func (c *testCluster) overrideAlone(name core.NodeName) {
+	c.runFor(15 * time.Second)
+	require.NoError(c.t, c.replicas[name].Override(OverrideRequest{}))
+	c.waitUntilReady()
+}
+
+func TestNodeWithTheDiskOfAnotherFleetRejoinsTheMajority(t *testing.T) {
+	for _, foreignNames := range [][]core.NodeName{{"a"}, {"a", "b", "c"}} {
+		for _, wasOverridden := range []bool{false, true} {
+			for _, restartsMajority := range []bool{false, true} {
+				foreign := startTestCluster(t, foreignNames...)
+				foreign.commitValue("found f")
+				for range 3 { // Its log has the higher term.
+					foreign.startNodes(foreignNames...)
+					foreign.waitUntilReady()
+				}
+				if wasOverridden {
+					foreign.killNodes(foreignNames...)
+					foreign.disks["a"].state.Identity.RaftID = 0
+					foreign.startNodes("a")
+					foreign.overrideAlone("a")
+					foreign.commitValue("serve")
+				}
+				foreign.commitValue("foreign")
+
+				cluster := startTestCluster(t, "a", "b", "c")
+				cluster.commitValue("found p")
+				cluster.commitValue("own")
+				cluster.killNodes("a")
+				cluster.runFor(5 * time.Second)
+				cluster.disks["a"] = foreign.disks["a"]
+				cluster.startNodes("a")
+				if restartsMajority {
+					cluster.startNodes("b", "c")
+				}
+				cluster.runFor(15 * time.Second)
+				cluster.requireValues("found p", "own")
+			}
+		}
+	}
+}
+
+func TestNodeThatMissedTheRestoreOfAnotherGroupJoinsIt(t *testing.T) {
+	original := startTestCluster(t, "a", "b", "c")
+	for _, value := range []string{"found o", "x", "y"} {
+		original.commitValue(value)
+	}
+	backup, err := original.replicas["a"].EncodeBackup()
+	require.NoError(t, err)
+
+	cluster := startTestCluster(t, "a", "b", "c")
+	cluster.commitValue("found n")
+	cluster.commitValue("x")
+	cluster.killNodes("b", "c")
+	cluster.runFor(15 * time.Second)
+	require.NoError(t, cluster.replicas["a"].Override(OverrideRequest{Backup: backup}))
+	cluster.waitUntilReady()
+	cluster.commitValue("serve")
+	cluster.startNodes("a", "b", "c")
+	cluster.requireValues("found o", "x", "y", recoveryValue, "serve")
+}
+
+func TestUnfinishedRecoveryYieldsOnlyToLaterCommands(t *testing.T) {
+	for _, hasLaterCommand := range []bool{true, false} {
+		cluster := startTestCluster(t, "a", "b", "c")
+		cluster.commitValue("x")
+		cluster.killNodes("a", "b")
+		cluster.overrideAlone("c")
+		cluster.killNodes("c")
+		cluster.startProcesses("a", "b")
+		cluster.waitUntilReady()
+		expected := []string{"x", recoveryValue}
+		if hasLaterCommand {
+			cluster.commitValue("command")
+			expected[1] = "command"
+		}
+		cluster.startProcesses("c")
+		cluster.runFor(10 * time.Second)
+		cluster.requireValues(expected...)
+	}
+}
+
+func TestNodeWithACopyOfAnotherNodesDiskRejoins(t *testing.T) {
+	cluster := startTestCluster(t, "a", "b", "c")
+	cluster.commitValue("x")
+	*cluster.disks["c"] = *cluster.disks["b"]
+	cluster.startNodes("c")
+	cluster.requireValues("x")
+	require.NotEqual(t, cluster.getStatus("b").RaftID, cluster.getStatus("c").RaftID)
+}
