@@ -20,7 +20,7 @@ A node checked only its own revocations, the command counted a refusal as no ans
 - The command stops at the first node that refuses its certificate. That alone leaves the RPC open to a cluster file with one node.
 - The node asks every node that it knows for revocations first. A node that is cut off learns nothing from that.
 - Each generation therefore names its requester, on disk and in every message. A member whose own log has revoked the requester does not join, and routers that know of the revocation ignore the recovery.
-  The generation's nodes return to the old one when a member with a leader refuses them.
+  The generation's nodes return to the old one when its leader refuses them.
 - A recovery stops when it learns that its requester had been revoked before it began.
 
 Erasing the generation on any node's report was rejected: one worker could then destroy the only log. Two nodes that left a refused generation at first pulled each other back into it, so each remembers it.

@@ -181,10 +181,10 @@ func readEntries(bucket *bbolt.Bucket, lastEntryIndex uint64, state *DurableStat
 func (s *boltStorage) Save(update Update) error {
 	err := detectCorruption(func() error {
 		return s.database.Update(func(transaction *bbolt.Tx) error {
-			if err := writeEntries(transaction, update); err != nil {
+			if err := writeState(transaction, update); err != nil {
 				return err
 			}
-			return writeState(transaction, update)
+			return writeEntries(transaction, update)
 		})
 	})
 	s.hasCorruptMeta = s.hasCorruptMeta && err != nil
@@ -194,7 +194,6 @@ func (s *boltStorage) Save(update Update) error {
 	return nil
 }
 
-// writeState must follow writeEntries.
 func writeState(transaction *bbolt.Tx, update Update) error {
 	bucket, err := transaction.CreateBucketIfNotExists(stateBucket)
 	if err != nil {
@@ -210,9 +209,16 @@ func writeState(transaction *bbolt.Tx, update Update) error {
 			return err
 		}
 	}
-	var lastEntryIndex uint64
-	if key, _ := transaction.Bucket(entriesBucket).Cursor().Last(); key != nil {
-		lastEntryIndex = binary.BigEndian.Uint64(key)
+	// Cursor.Last cannot supply the index: it never returns if the transaction has emptied every page.
+	var previous consensusv1.DatabaseHeader
+	if record := bucket.Get(headerKey); record != nil && !update.DiscardsLog {
+		if err := decodeRecord(record, &previous); err != nil {
+			return fmt.Errorf("header: %w", err)
+		}
+	}
+	lastEntryIndex := previous.GetLastEntryIndex()
+	if len(update.Entries) > 0 {
+		lastEntryIndex = update.Entries[len(update.Entries)-1].GetIndex()
 	}
 	return putRecord(bucket, headerKey, &consensusv1.DatabaseHeader{
 		FormatVersion: formatVersion, Generation: update.Identity.Generation, RaftId: update.Identity.RaftID, WriteId: update.WriteID,

@@ -47,7 +47,9 @@ func (r *Replica) checkLaterGeneration(message Message) error {
 		return errors.New("another control node has refused it")
 	case r.options.Application.IsRevoked(message.Requester):
 		return fmt.Errorf("the revoked admin %s requested it", message.Requester.Name)
-	case message.IsRecovering && hasLaterChange && leader != "" && leader != message.Requester.Control:
+	case leader == "" || leader == message.From || leader == message.Requester.Control:
+		return nil
+	case message.IsRecovering && hasLaterChange && !r.options.Application.AcceptsOverride(true):
 		return errors.New("it has granted no lease, and the running group has confirmed changes since its override")
 	default:
 		return nil
@@ -67,14 +69,14 @@ func (r *Replica) refuseGeneration(message Message, cause error) {
 	}
 }
 
-// leaveIfRefused returns to the earlier generation of message, if that has a leader and refuses this one.
+// leaveIfRefused returns to the earlier generation of message, if its leader refuses this one: only a leader knows whether its group has lost its history.
 // Without a leader there, this member may hold the only usable log, and waits for a valid override.
 func (r *Replica) leaveIfRefused(message Message) error {
 	report := message.Report
-	if report.GetRefusedGeneration() != r.identity.Generation || !report.GetHasLeader() || !r.isCurrentReport(report) {
+	if report.GetRefusedGeneration() != r.identity.Generation || !report.GetIsLeader() || !r.isCurrentReport(report) {
 		return nil
 	}
-	return r.abandonLog(message, fmt.Sprintf("%s has a leader, and refuses generation %d: its log has the cause", message.From, r.identity.Generation))
+	return r.abandonLog(message, fmt.Sprintf("%s leads an earlier generation, and refuses generation %d: its log has the cause", message.From, r.identity.Generation))
 }
 
 // abandonLog joins the generation of message, which may be earlier than this member's.

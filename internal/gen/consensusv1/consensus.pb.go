@@ -835,7 +835,7 @@ type DatabaseHeader struct {
 	// A random number that each write replaces, or 0.
 	WriteId   uint64     `protobuf:"fixed64,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	Requester *Requester `protobuf:"bytes,5,opt,name=requester,proto3" json:"requester,omitempty"`
-	// The index of the last stored entry, or 0 if there is none or the binary did not record it.
+	// The index of the last entry that was written and not discarded, or 0 if the binary did not record it.
 	LastEntryIndex uint64 `protobuf:"varint,6,opt,name=last_entry_index,json=lastEntryIndex,proto3" json:"last_entry_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
