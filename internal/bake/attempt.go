@@ -22,6 +22,8 @@ type Attempt struct {
 	acceptedRate *rateMeter
 	startedAt    clock.Instant
 	isStreamed   bool
+	// priorLatency is the bucket's output latency at the start.
+	priorLatency time.Duration
 	// firstBatchSize is the number of tokens that arrived at firstTokenAt, or 0.
 	firstBatchSize  int64
 	firstTokenAt    clock.Instant
@@ -116,6 +118,9 @@ func (a *Attempt) endLocked(outcome controlv1.AttemptOutcome) {
 		*a.getOutputLatency() = now.Sub(a.startedAt)
 	case outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED || outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNANSWERED:
 		a.recordWait(now)
+	default:
+		// A failure has no output, so a sweep's lower bound on that output's latency is void.
+		*a.getOutputLatency() = a.priorLatency
 	}
 	a.bucket.isAnswered = a.bucket.isAnswered || outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED
 	a.releaseBucket(cmp.Or(outcome, controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED))
@@ -164,5 +169,6 @@ func (a *Attempt) checkProgress(now clock.Instant) {
 
 func (a *Attempt) releaseBucket(outcome controlv1.AttemptOutcome) {
 	a.bucket.outcome, a.bucket.attempt = outcome, nil
+	a.bucket.history.addOutcome(outcome)
 	a.bucket = nil
 }

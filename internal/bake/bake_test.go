@@ -92,6 +92,40 @@ func TestAGoodVersionPassesDespiteOneClientsInvalidRequests(t *testing.T) {
 	}
 }
 
+func TestAFixPassesAlthoughItsPredecessorFailedQuickly(t *testing.T) {
+	for _, outcome := range []controlv1.AttemptOutcome{rejected, failed, crashed} {
+		for _, failedShare := range []float64{0.9, 1} {
+			for _, isUnstreamed := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%v/share=%v/unstreamed=%v", outcome, failedShare, isUnstreamed), func(t *testing.T) {
+					t.Parallel()
+					fleet := modelFleet{canaryPercent: 10, modify: func(r *modelRequest, random *rand.Rand) {
+						// The predecessor answers only the shortest requests.
+						switch r.isUnstreamed = isUnstreamed; {
+						case random.Float64() >= failedShare:
+						case r.isCandidate:
+							r.firstTokenTicks = 2 * ticksPerSecond
+						default:
+							r.tokenCount, r.outcome = 0, outcome
+						}
+					}}
+					assert.Equal(t, Verdict{MayPass: true}, fleet.runBake(0))
+				})
+			}
+		}
+	}
+}
+
+func TestAFailedAttemptLeavesNoLatency(t *testing.T) {
+	var now clock.Instant
+	recorder := NewRecorder(func() clock.Instant { return now })
+	attempt := recorder.StartAttempt(1, core.Digest{1}, 1, false)
+	now = now.Add(time.Second)
+	recorder.Sweep()
+	require.EqualValues(t, 1000, recorder.ListSamples()[0].GetIdentified().GetResponseMilliseconds()[1])
+	attempt.End(failed)
+	require.Zero(t, recorder.ListSamples()[0].GetIdentified().GetResponseMilliseconds()[1])
+}
+
 // slowDownShare makes share of the responses take 8 to 16 s until their first output.
 func slowDownShare(r *modelRequest, random *rand.Rand, share float64, isUnstreamed bool) {
 	if random.Float64() < share {
@@ -256,6 +290,51 @@ func TestARetiredEpochKeepsItsShareOfQuickErrors(t *testing.T) {
 	rejections := Compare([]RouterSamples{{Epochs: recorder.ListSamples()}}, 2, 1).GetComparisons()[0]
 	require.InDeltaSlice(t, []float64{0.2, 0.2}, []float64{rejections.GetBaselineShare(), rejections.GetShare()}, 0.05)
 	require.False(t, rejections.GetRegression())
+}
+
+func TestVerdictDoesNotDependOnTheOrderOfAClientsRequests(t *testing.T) {
+	const clientCount, sessionLength = 100, 4
+	for rejectedIndex := range sessionLength {
+		for _, isBad := range []bool{false, true} {
+			recorder := NewRecorder(func() clock.Instant { return 0 })
+			for _, epoch := range []core.Epoch{1, 2} {
+				for clientHash := uint64(1); clientHash <= clientCount; clientHash++ {
+					for index := range sessionLength {
+						outcome := served
+						if index == rejectedIndex || isBad && epoch == 2 && clientHash%10 < 7 {
+							outcome = rejected
+						}
+						recorder.StartAttempt(epoch, core.Digest{byte(epoch)}, clientHash, true).End(outcome)
+					}
+				}
+			}
+			rejections := Compare([]RouterSamples{{Epochs: recorder.ListSamples()}}, 2, 1).GetComparisons()[0]
+			assert.InDelta(t, 1.0/sessionLength, rejections.GetBaselineShare(), 0.01, "index %d", rejectedIndex)
+			assert.Equal(t, isBad, rejections.GetRegression(), "index %d", rejectedIndex)
+		}
+	}
+}
+
+func TestFailingClientsOfThreeSitesFailABake(t *testing.T) {
+	for _, testCase := range []struct {
+		failingCounts []int
+		isRegression  bool
+	}{{[]int{1, 1, 1}, true}, {[]int{200, 1, 1}, true}, {[]int{200, 0, 0}, false}, {[]int{200, 1, 0}, false}} {
+		var routers []RouterSamples
+		clientHash := uint64(0)
+		for index, failingCount := range testCase.failingCounts {
+			recorder, outcome := NewRecorder(func() clock.Instant { return 0 }), failed
+			if failingCount == 0 {
+				outcome = served
+			}
+			for range max(failingCount, 1) {
+				clientHash++
+				recorder.StartAttempt(2, core.Digest{2}, clientHash, true).End(outcome)
+			}
+			routers = append(routers, RouterSamples{core.SiteName(fmt.Sprint("site", index)), recorder.ListSamples()})
+		}
+		assert.Equal(t, testCase.isRegression, Compare(routers, 2, 1).GetComparisons()[1].GetRegression(), testCase.failingCounts)
+	}
 }
 
 func TestBaselineSurvivesANewEpochOfTheBakingVersion(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 const (
 	// significanceLevel is low because the leader repeats each test throughout a bake.
 	significanceLevel = 1e-5
+	// partialSignificanceLevel applies without any one site. Two clients that always fail reach it.
+	partialSignificanceLevel = 1e-3
 	// A result between inconclusiveLevel and significanceLevel neither fails nor passes a bake.
 	inconclusiveLevel = 1e-2
 	// The null hypothesis allows a signal toleratedOddsRatio times the baseline's
@@ -63,7 +65,7 @@ func Compare(routers []RouterSamples, epoch, previousEpoch core.Epoch) *controlv
 			}
 		}
 		for _, unit := range candidate.listTallies(observeAnswers) {
-			if unit.positiveCount > 0 {
+			if unit.sum > 0 {
 				evidence.AnsweredCount++
 			} else {
 				evidence.PendingCount++
@@ -94,7 +96,7 @@ func (s signal) compareGroups(candidate, baseline group) *controlv1.SignalCompar
 	}
 	observeSlowed := observe
 	if s.getLatencies != nil {
-		baselineLatencies := baseline.listLatencies(s.getLatencies)
+		baselineLatencies := baseline.listBaselineLatencies(s.getLatencies)
 		if len(baselineLatencies) == 0 {
 			return nil
 		}
@@ -111,10 +113,11 @@ func (s signal) compareGroups(candidate, baseline group) *controlv1.SignalCompar
 	result.PValue = boundTailProbability(result.SampleCount, result.Share, result.ToleratedShare)
 
 	// Clients of one faulty machine or site fail together, so their samples are not independent.
+	var partialPValue float64
 	if sites := candidate.listSites(); result.PValue < inconclusiveLevel && len(sites) >= minSiteCountToOmit {
 		for _, site := range sites {
 			sampleCount, share := candidate.omitSite(site).measureShare(observe)
-			result.PValue = max(result.PValue, boundTailProbability(sampleCount, share, result.ToleratedShare))
+			partialPValue = max(partialPValue, boundTailProbability(sampleCount, share, result.ToleratedShare))
 		}
 	}
 	isAttributable := true
@@ -126,7 +129,10 @@ func (s signal) compareGroups(candidate, baseline group) *controlv1.SignalCompar
 		// The slow samples of a warm-up remain in idle buckets, so a slow minority proves nothing.
 		isAttributable = result.Share > 0.5
 	}
-	result.Regression = isAttributable && result.PValue < significanceLevel
+	result.Regression = isAttributable && result.PValue < significanceLevel && partialPValue < partialSignificanceLevel
+	if !result.Regression {
+		result.PValue = max(result.PValue, partialPValue)
+	}
 	result.Suspected = isAttributable && result.PValue < inconclusiveLevel && !result.Regression
 	return result
 }

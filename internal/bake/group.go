@@ -50,11 +50,14 @@ func (g group) omitSite(site core.SiteName) group {
 	return g
 }
 
-// observer yields the index of each bucket that has an observation, and whether that is positive.
-type observer func(*controlv1.SampleTable) iter.Seq2[int, bool]
+// observer yields the index of each bucket that has an observation, and that observation, from 0 for negative to 1 for positive.
+type observer func(*controlv1.SampleTable) iter.Seq2[int, float64]
 
-// tally counts one unit's observations, and the positive ones among them.
-type tally struct{ totalCount, positiveCount int }
+// tally has the number and the sum of one unit's observations.
+type tally struct {
+	totalCount int
+	sum        float64
+}
 
 // listTallies returns the independent units that have an observation. A bucket of client IDs is one unit on all routers together.
 func (g group) listTallies(observe observer) []tally {
@@ -64,14 +67,12 @@ func (g group) listTallies(observe observer) []tally {
 		if g.isAnonymous {
 			firstIndex = len(tallies)
 		}
-		for bucketIndex, isPositive := range observe(table.SampleTable) {
+		for bucketIndex, observation := range observe(table.SampleTable) {
 			for len(tallies) <= firstIndex+bucketIndex {
 				tallies = append(tallies, tally{})
 			}
 			tallies[firstIndex+bucketIndex].totalCount++
-			if isPositive {
-				tallies[firstIndex+bucketIndex].positiveCount++
-			}
+			tallies[firstIndex+bucketIndex].sum += observation
 		}
 	}
 	return slices.DeleteFunc(tallies, func(unit tally) bool { return unit.totalCount == 0 })
@@ -81,7 +82,7 @@ func (g group) listTallies(observe observer) []tally {
 func (g group) measureShare(observe observer) (unitCount int64, share float64) {
 	tallies := g.listTallies(observe)
 	for _, unit := range tallies {
-		share += float64(unit.positiveCount) / float64(unit.totalCount)
+		share += unit.sum / float64(unit.totalCount)
 	}
 	return int64(len(tallies)), share / float64(max(len(tallies), 1))
 }
@@ -100,6 +101,23 @@ func (g group) listLatencies(getColumn latencyColumn) latencies {
 	sorted = slices.DeleteFunc(sorted, func(latency uint32) bool { return latency == 0 })
 	slices.Sort(sorted)
 	return sorted
+}
+
+// listBaselineLatencies returns the latencies of the buckets that have had a complete answer. It is empty
+// if most units fail, because the requests that such a version answers are not typical of the others.
+func (g group) listBaselineLatencies(getColumn latencyColumn) latencies {
+	if _, failedShare := g.measureShare(observeFailures); failedShare > 0.5 {
+		return nil
+	}
+	return g.listLatencies(func(table *controlv1.SampleTable) []uint32 {
+		column := slices.Clone(getColumn(table))
+		for index := range column {
+			if !getCell(table.GetAnswered(), index) {
+				column[index] = 0
+			}
+		}
+		return column
+	})
 }
 
 // getPercentile returns 0 if there is no observation.

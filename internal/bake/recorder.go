@@ -54,10 +54,13 @@ type bucket struct {
 	// attempt is the open attempt that the bucket follows, or nil.
 	attempt *Attempt
 	outcome controlv1.AttemptOutcome
-	// priorOutcome is outcome when the latest attempt started. A superseded epoch
-	// reports it, because the attempt that is open when traffic stops is more likely
-	// a long answer than a quick error.
-	priorOutcome                        controlv1.AttemptOutcome
+	history outcomeHistory
+	// These are outcome and history when the latest attempt started. A superseded epoch reports them if hasSkipped, because
+	// the attempt that a busy bucket follows when traffic stops is more likely a long answer than a quick error.
+	priorOutcome controlv1.AttemptOutcome
+	priorHistory outcomeHistory
+	// hasSkipped means that a request has arrived while the bucket followed its latest attempt.
+	hasSkipped                          bool
 	firstToken, response, tokenInterval time.Duration
 	// isAnswered is set by any completed answer. outcome is SERVED before the first one.
 	isAnswered bool
@@ -78,14 +81,16 @@ func (r *Recorder) StartAttempt(epoch core.Epoch, digest core.Digest, clientHash
 		record.anonymousCount++
 		selected, acceptedRate = &record.anonymous[record.anonymousCount%anonymousBucketCount], &record.acceptedRate
 		acceptedRate.addEvents(now, 1)
-	} else if selected.attempt != nil {
+	}
+	if selected.hasSkipped = selected.attempt != nil; selected.hasSkipped && clientHash != 0 {
 		return nil
 	}
 	attempt := &Attempt{recorder: r, acceptedRate: acceptedRate, startedAt: now, isStreamed: isStreamed}
 	if selected.attempt == nil {
 		selected.attempt, attempt.bucket = attempt, selected
+		attempt.priorLatency = *attempt.getOutputLatency()
 		attempt.isTiming.Store(true)
-		selected.priorOutcome = selected.outcome
+		selected.priorOutcome, selected.priorHistory = selected.outcome, selected.history
 		// Errors return sooner than answers. Without this they would dominate a new epoch's first samples.
 		selected.outcome = cmp.Or(selected.outcome, controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED)
 	}
@@ -153,10 +158,12 @@ func encodeTable(buckets []bucket, isSuperseded bool, now clock.Instant) *contro
 		return nil
 	}
 	table := &controlv1.SampleTable{}
-	for _, sampled := range buckets {
-		if isSuperseded {
-			sampled.outcome = cmp.Or(sampled.priorOutcome, sampled.outcome)
+	histories := make([]outcomeHistory, len(buckets))
+	for index, sampled := range buckets {
+		if isSuperseded && sampled.hasSkipped && sampled.priorOutcome != 0 {
+			sampled.outcome, sampled.history = sampled.priorOutcome, sampled.priorHistory
 		}
+		histories[index] = sampled.history
 		table.Outcomes = append(table.Outcomes, sampled.outcome)
 		table.FirstTokenMilliseconds = append(table.FirstTokenMilliseconds, roundUpToMilliseconds(sampled.firstToken))
 		table.TokenIntervalMilliseconds = append(table.TokenIntervalMilliseconds, roundUpToMilliseconds(sampled.tokenInterval))
@@ -166,6 +173,7 @@ func encodeTable(buckets []bucket, isSuperseded bool, now clock.Instant) *contro
 		table.ResponseWaitMilliseconds = append(table.ResponseWaitMilliseconds, roundUpToMilliseconds(responseWait))
 		table.Answered = append(table.Answered, sampled.isAnswered)
 	}
+	table.OutcomeShares = encodeShares(histories)
 	return table
 }
 

@@ -241,7 +241,10 @@ type SampleTable struct {
 	StreamWaitMilliseconds   []uint32 `protobuf:"varint,5,rep,packed,name=stream_wait_milliseconds,json=streamWaitMilliseconds,proto3" json:"stream_wait_milliseconds,omitempty"`
 	ResponseWaitMilliseconds []uint32 `protobuf:"varint,6,rep,packed,name=response_wait_milliseconds,json=responseWaitMilliseconds,proto3" json:"response_wait_milliseconds,omitempty"`
 	// An engine has completed an answer for the bucket.
-	Answered      []bool `protobuf:"varint,7,rep,packed,name=answered,proto3" json:"answered,omitempty"`
+	Answered []bool `protobuf:"varint,7,rep,packed,name=answered,proto3" json:"answered,omitempty"`
+	// The outcomes of each bucket's recent requests. It has one element for SERVED, and one for each other outcome
+	// that has occurred. A router of cluster version 4 omits it, so that only `outcomes` is known.
+	OutcomeShares []*OutcomeShares `protobuf:"bytes,8,rep,name=outcome_shares,json=outcomeShares,proto3" json:"outcome_shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +328,67 @@ func (x *SampleTable) GetAnswered() []bool {
 	return nil
 }
 
+func (x *SampleTable) GetOutcomeShares() []*OutcomeShares {
+	if x != nil {
+		return x.OutcomeShares
+	}
+	return nil
+}
+
+// OutcomeShares has each bucket's share of the requests with one outcome.
+type OutcomeShares struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outcome AttemptOutcome         `protobuf:"varint,1,opt,name=outcome,proto3,enum=gulmora.control.v1.AttemptOutcome" json:"outcome,omitempty"`
+	// One byte for each bucket, in which 255 means all requests. It is empty for SERVED.
+	Shares        []byte `protobuf:"bytes,2,opt,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomeShares) Reset() {
+	*x = OutcomeShares{}
+	mi := &file_gulmora_control_v1_bake_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeShares) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeShares) ProtoMessage() {}
+
+func (x *OutcomeShares) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_bake_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeShares.ProtoReflect.Descriptor instead.
+func (*OutcomeShares) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_bake_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OutcomeShares) GetOutcome() AttemptOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED
+}
+
+func (x *OutcomeShares) GetShares() []byte {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
 // BakeEvidence compares a rollout's version with the one that it replaces.
 type BakeEvidence struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -340,7 +404,7 @@ type BakeEvidence struct {
 
 func (x *BakeEvidence) Reset() {
 	*x = BakeEvidence{}
-	mi := &file_gulmora_control_v1_bake_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_bake_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +416,7 @@ func (x *BakeEvidence) String() string {
 func (*BakeEvidence) ProtoMessage() {}
 
 func (x *BakeEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_bake_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_bake_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +429,7 @@ func (x *BakeEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BakeEvidence.ProtoReflect.Descriptor instead.
 func (*BakeEvidence) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_bake_proto_rawDescGZIP(), []int{2}
+	return file_gulmora_control_v1_bake_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BakeEvidence) GetComparisons() []*SignalComparison {
@@ -424,7 +488,7 @@ type SignalComparison struct {
 
 func (x *SignalComparison) Reset() {
 	*x = SignalComparison{}
-	mi := &file_gulmora_control_v1_bake_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_bake_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +500,7 @@ func (x *SignalComparison) String() string {
 func (*SignalComparison) ProtoMessage() {}
 
 func (x *SignalComparison) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_bake_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_bake_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +513,7 @@ func (x *SignalComparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalComparison.ProtoReflect.Descriptor instead.
 func (*SignalComparison) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_bake_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_bake_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SignalComparison) GetSignal() BakeSignal {
@@ -554,7 +618,7 @@ const file_gulmora_control_v1_bake_proto_rawDesc = "" +
 	"identified\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SampleTableR\n" +
 	"identified\x12=\n" +
 	"\tanonymous\x18\x03 \x01(\v2\x1f.gulmora.control.v1.SampleTableR\tanonymous\x126\n" +
-	"\x17anonymous_accepted_rate\x18\x04 \x01(\x01R\x15anonymousAcceptedRate\"\x90\x03\n" +
+	"\x17anonymous_accepted_rate\x18\x04 \x01(\x01R\x15anonymousAcceptedRate\"\xda\x03\n" +
 	"\vSampleTable\x12>\n" +
 	"\boutcomes\x18\x01 \x03(\x0e2\".gulmora.control.v1.AttemptOutcomeR\boutcomes\x128\n" +
 	"\x18first_token_milliseconds\x18\x02 \x03(\rR\x16firstTokenMilliseconds\x12>\n" +
@@ -562,7 +626,11 @@ const file_gulmora_control_v1_bake_proto_rawDesc = "" +
 	"\x15response_milliseconds\x18\x04 \x03(\rR\x14responseMilliseconds\x128\n" +
 	"\x18stream_wait_milliseconds\x18\x05 \x03(\rR\x16streamWaitMilliseconds\x12<\n" +
 	"\x1aresponse_wait_milliseconds\x18\x06 \x03(\rR\x18responseWaitMilliseconds\x12\x1a\n" +
-	"\banswered\x18\a \x03(\bR\banswered\"\xc2\x01\n" +
+	"\banswered\x18\a \x03(\bR\banswered\x12H\n" +
+	"\x0eoutcome_shares\x18\b \x03(\v2!.gulmora.control.v1.OutcomeSharesR\routcomeShares\"e\n" +
+	"\rOutcomeShares\x12<\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\".gulmora.control.v1.AttemptOutcomeR\aoutcome\x12\x16\n" +
+	"\x06shares\x18\x02 \x01(\fR\x06shares\"\xc2\x01\n" +
 	"\fBakeEvidence\x12F\n" +
 	"\vcomparisons\x18\x01 \x03(\v2$.gulmora.control.v1.SignalComparisonR\vcomparisons\x12%\n" +
 	"\x0eanswered_count\x18\x02 \x01(\x03R\ransweredCount\x12#\n" +
@@ -620,26 +688,29 @@ func file_gulmora_control_v1_bake_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_bake_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gulmora_control_v1_bake_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_gulmora_control_v1_bake_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_gulmora_control_v1_bake_proto_goTypes = []any{
 	(AttemptOutcome)(0),      // 0: gulmora.control.v1.AttemptOutcome
 	(BakeSignal)(0),          // 1: gulmora.control.v1.BakeSignal
 	(*EpochSamples)(nil),     // 2: gulmora.control.v1.EpochSamples
 	(*SampleTable)(nil),      // 3: gulmora.control.v1.SampleTable
-	(*BakeEvidence)(nil),     // 4: gulmora.control.v1.BakeEvidence
-	(*SignalComparison)(nil), // 5: gulmora.control.v1.SignalComparison
+	(*OutcomeShares)(nil),    // 4: gulmora.control.v1.OutcomeShares
+	(*BakeEvidence)(nil),     // 5: gulmora.control.v1.BakeEvidence
+	(*SignalComparison)(nil), // 6: gulmora.control.v1.SignalComparison
 }
 var file_gulmora_control_v1_bake_proto_depIdxs = []int32{
 	3, // 0: gulmora.control.v1.EpochSamples.identified:type_name -> gulmora.control.v1.SampleTable
 	3, // 1: gulmora.control.v1.EpochSamples.anonymous:type_name -> gulmora.control.v1.SampleTable
 	0, // 2: gulmora.control.v1.SampleTable.outcomes:type_name -> gulmora.control.v1.AttemptOutcome
-	5, // 3: gulmora.control.v1.BakeEvidence.comparisons:type_name -> gulmora.control.v1.SignalComparison
-	1, // 4: gulmora.control.v1.SignalComparison.signal:type_name -> gulmora.control.v1.BakeSignal
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 3: gulmora.control.v1.SampleTable.outcome_shares:type_name -> gulmora.control.v1.OutcomeShares
+	0, // 4: gulmora.control.v1.OutcomeShares.outcome:type_name -> gulmora.control.v1.AttemptOutcome
+	6, // 5: gulmora.control.v1.BakeEvidence.comparisons:type_name -> gulmora.control.v1.SignalComparison
+	1, // 6: gulmora.control.v1.SignalComparison.signal:type_name -> gulmora.control.v1.BakeSignal
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_bake_proto_init() }
@@ -653,7 +724,7 @@ func file_gulmora_control_v1_bake_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_bake_proto_rawDesc), len(file_gulmora_control_v1_bake_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
