@@ -33,6 +33,20 @@ func (s *State) GetStagingRollout() *controlv1.Rollout {
 	return nil
 }
 
+// GetQueuedRollout returns the staging rollout if it waits for the unfinished one, and otherwise nil.
+func (s *State) GetQueuedRollout() *controlv1.Rollout {
+	if staging := s.GetStagingRollout(); staging != s.GetIncomingRollout() {
+		return staging
+	}
+	return nil
+}
+
+// isRolloutQueued reports whether commands must choose between a queued rollout and the one that it waits for.
+func (s *State) isRolloutQueued() bool {
+	queued := s.GetQueuedRollout()
+	return queued != nil && !IsRollback(queued) && s.GetUnfinishedRollout() != nil && s.GetClusterVersion() >= core.ClusterVersion5
+}
+
 // FindRollout returns the rollout that has id, or nil.
 func (s *State) FindRollout(id uint64) *controlv1.Rollout {
 	return find(s.ListRollouts(), func(rollout *controlv1.Rollout) bool { return rollout.GetId() == id })
@@ -60,6 +74,11 @@ func (t transition) startRollout(start *controlv1.StartRollout) (*controlv1.Roll
 
 func (t transition) undoRollout(undo *controlv1.UndoRollout) (*controlv1.Rollout, error) {
 	name := undo.GetVersion()
+	if unfinished := t.GetUnfinishedRollout(); name == "" && t.isRolloutQueued() && IsRollback(unfinished) {
+		t.raiseUrgency(unfinished, undo.GetOptions().GetUrgent(), undo.GetOptions().GetAcceptShedding())
+		t.clearPause(unfinished)
+		return unfinished, nil
+	}
 	if name == "" {
 		var err error
 		if name, err = t.getDefaultRollbackVersion(); err != nil {
@@ -79,6 +98,8 @@ func (t transition) getDefaultRollbackVersion() (string, error) {
 	switch latest := cmp.Or(t.GetStagingRollout(), t.findCommittedRollout()); {
 	case IsRollback(latest):
 		return latest.GetVersion(), nil
+	case t.isRolloutQueued() && t.GetUnfinishedRollout().GetKind() == controlv1.RolloutKind_ROLLOUT_KIND_ROLLOUT:
+		return t.desired.GetPrevious().GetName(), nil
 	case t.GetStagingRollout() != nil:
 		return "", fmt.Errorf("the rollout of %s is not committed: `gulmora rollout abort` ends it, "+
 			"and `gulmora rollout undo --to VERSION` also replaces the current version", latest.GetVersion())
@@ -136,7 +157,12 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 		return nil, fmt.Errorf("%s and %s both admit requests, and a third version cannot: run `gulmora rollout undo --to %[1]s`, and then repeat this command", previous, current)
 	}
 	if staging := t.GetStagingRollout(); staging != nil && staging.GetVersion() != name {
-		t.abortStaging(describeSupersession(name))
+		reason := describeSupersession(name)
+		if t.isRolloutQueued() && name != current {
+			// The rollback is not directed at the queued version, so this reason must not mark it as withdrawn.
+			reason = fmt.Sprintf("it waited for %s, which is rolled back to %s: `gulmora rollout start %s` starts it again", current, name, staging.GetVersion())
+		}
+		t.abortStaging(reason)
 	}
 	if committed := t.findCommittedRollout(); committed != nil && name == current {
 		if t.hasWorkLeft() {
@@ -211,6 +237,8 @@ func (t transition) appendRollout(version string) *controlv1.Rollout {
 func (t transition) promoteRollout(promote *controlv1.PromoteRollout) (*controlv1.Rollout, error) {
 	rollout := t.GetStagingRollout()
 	switch latest := t.GetLatestRollout(); {
+	case t.isRolloutQueued() && (promote.GetUrgent() || promote.GetAcceptShedding() || promote.GetOverdueBakeRolloutId() != 0 || !rollout.GetOptions().GetStageOnly()):
+		rollout = t.GetUnfinishedRollout()
 	case rollout != nil:
 	case t.hasWorkLeft():
 		rollout = t.GetUnfinishedRollout()
@@ -250,6 +278,10 @@ func (t transition) raiseUrgency(rollout *controlv1.Rollout, isUrgent, acceptsSh
 
 func (t transition) abortRollout(abort *controlv1.AbortRollout) (*controlv1.Rollout, error) {
 	rollout := t.FindRollout(cmp.Or(abort.GetRolloutId(), t.GetLatestRollout().GetId()))
+	hasVersion5 := t.GetClusterVersion() >= core.ClusterVersion5
+	if hasVersion5 && abort.GetRolloutId() == 0 {
+		rollout = cmp.Or(t.GetStagingRollout(), t.GetUnfinishedRollout(), rollout)
+	}
 	switch {
 	case rollout == nil:
 		return nil, errors.New("there is no rollout to abort")
@@ -257,6 +289,10 @@ func (t transition) abortRollout(abort *controlv1.AbortRollout) (*controlv1.Roll
 		return nil, fmt.Errorf("the rollout of %s is already committed as epoch %d: `gulmora rollout undo` rolls it back", rollout.GetVersion(), rollout.GetEpoch())
 	case rollout == t.GetStagingRollout():
 		t.abortStaging(cmp.Or(truncateText(abort.GetReason()), "aborted by "+t.action.GetActor()))
+		if interrupted := t.GetUnfinishedRollout(); hasVersion5 && IsRollback(rollout) && interrupted != nil && !IsRollback(interrupted) {
+			// The version was undone, so no further client may get it without a command. The error means that all have it.
+			_, _ = t.pauseRollout()
+		}
 	}
 	return rollout, nil
 }

@@ -87,6 +87,8 @@ func TestBakeHoldsTheSecondWave(t *testing.T) {
 	require.ErrorContains(t, m.commitWave(), "has not passed its bake")
 	require.Equal(t, "v1", controlapi.AdvanceEpochRecord(nil, m.GetDesiredState(), "").GetVersion().GetName())
 
+	require.ErrorContains(t, m.apply("end_bake {rollout_id: %d passed: true}", rolloutID), "is paused")
+	require.NoError(t, m.execute("resume_rollout {}"))
 	require.NoError(t, m.apply("end_bake {rollout_id: %d passed: true}", rolloutID))
 	m.runWave()
 	require.Equal(t, controlv1.RolloutState_ROLLOUT_STATE_ACTIVE, m.FindRollout(rolloutID).GetState())
