@@ -48,13 +48,16 @@ func (f *rolloutFlags) bind(command *cobra.Command, submit func(context.Context,
 		if err != nil {
 			return err
 		}
+		if rollout.GetStaged() && !f.stageOnly {
+			return failWithRollout(command, rollout, "another command has added --stage-only, so no client has moved. "+describeRollout(rollout))
+		}
 		return printRolloutOutcome(command, rollout)
 	})
 }
 
 func (f *rolloutFlags) bindStagingLimits(command *cobra.Command) {
 	command.Flags().Var(&f.bandwidthLimit, "bandwidth-limit", "cap on the transfer into each site, such as 5Gbit")
-	command.Flags().DurationVar(&f.deadline, "deadline", 0, "abort unless committed within this time, and roll back a bake that still lacks evidence (default the control nodes' rollout_deadline)")
+	command.Flags().DurationVar(&f.deadline, "deadline", 0, "abort unless committed within this time, and roll back a bake that still lacks evidence (default the control nodes' rollout_deadline, or none for a rollback)")
 }
 
 func (f *rolloutFlags) buildOptions() *controlv1.RolloutOptions {
@@ -81,7 +84,8 @@ it back if it is worse. A bake that lacks evidence holds until it has some, or u
 promote or the deadline.
 
 The exit status is 0 once the epoch is active for every client and the bake has
-passed, and 1 if the rollout aborts or rolls back.
+passed, and 1 if the rollout aborts or rolls back, or another command makes it
+--stage-only.
 Interrupting the command leaves the rollout running. Running it again follows
 the same rollout. Before the first wave, that also replaces its options, except
 --urgent and --accept-shedding.`,
@@ -191,6 +195,11 @@ func newRolloutStatusCommand() *cobra.Command {
 			rollout, err := followRollout(command, client, status.Rollout)
 			if err != nil {
 				return err
+			}
+			// The rollback of a failed bake is the outcome of the rollout that the caller has started.
+			if controlapi.HasFailedBake(status.GetRolledBack()) {
+				status.Rollout = rollout
+				return failWithRollout(command, rollout, describeRolledBack(status)+"\n"+describeRollout(rollout))
 			}
 			return printRolloutOutcome(command, rollout)
 		}),

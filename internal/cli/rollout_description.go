@@ -110,6 +110,15 @@ func describeRolledBack(status *controlv1.Status) string {
 	return fmt.Sprintf("%s %s rolled back: %s.", status.RolledBack.Version, tense, status.RolledBack.Reason)
 }
 
+// describeQueued returns one line on the rollout that waits for status's rollout, or "".
+func describeQueued(status *controlv1.Status) string {
+	queued := status.GetQueuedRollout()
+	if queued == nil {
+		return ""
+	}
+	return fmt.Sprintf("The %s to %s is queued. `gulmora rollout abort` ends it.", controlapi.FormatEnum(queued.Kind), queued.Version)
+}
+
 // describeEvidence returns one line on a bake that has no verdict, or "".
 func describeEvidence(rollout *controlv1.Rollout) string {
 	evidence := rollout.GetBakeEvidence()

@@ -17,11 +17,22 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 )
 
-const periodTimeLayout = "2006-01-02 15:04:05.000 MST"
+const (
+	periodTimeLayout = "2006-01-02 15:04:05.000 MST"
+	// maxResponseWait is the default first_token_timeout. Until its response begins, a request can be admitted again at a later epoch.
+	maxResponseWait = 10 * time.Minute
+)
+
+// lookupPeriod is a period that may apply to a request.
+type lookupPeriod struct {
+	controlapi.AdmissionPeriod
+	// OnlyIfWaiting means that the period began after the request, which then applies only if its response had not begun.
+	OnlyIfWaiting bool `json:"only_if_waiting"`
+}
 
 // lookupResult is the output of `rollout lookup`.
 type lookupResult struct {
-	Periods []controlapi.AdmissionPeriod `json:"periods"`
+	Periods []lookupPeriod `json:"periods"`
 	// Pseudonyms has the client's name in the usage records, by API key.
 	Pseudonyms map[string]string `json:"pseudonyms"`
 }
@@ -35,6 +46,8 @@ func newRolloutLookupCommand() *cobra.Command {
 
 The answer applies to requests that started then, and comes from the times of
 the waves. Within a wave, which lasts at most lease_ttl, it names both versions.
+It also lists the periods of the next 10 minutes, because a request that still
+waits for its response when its client moves can get the new version.
 The command also prints the client's pseudonym in the routers' usage records.`,
 		Example: "  gulmora rollout lookup --client-id alice --at 14:02\n  gulmora rollout lookup --client-id alice --at 2027-01-08T14:02:30Z",
 		Args:    cobra.NoArgs,
@@ -55,14 +68,13 @@ The command also prints the client's pseudonym in the routers' usage records.`,
 					result.Pseudonyms[key.Name] = key.ComputePseudonym(clientHash).String()
 				}
 			}
-			result.Periods = controlapi.ListAdmissionPeriods(rollouts, core.SelectCohort(clientHash))
+			var first, last time.Time
 			if timeText != "" {
-				first, last, err := parseLookupTime(timeText, time.Now())
-				if err != nil {
+				if first, last, err = parseLookupTime(timeText, time.Now()); err != nil {
 					return err
 				}
-				result.Periods = controlapi.SelectPeriods(result.Periods, first, last)
 			}
+			result.Periods = selectLookupPeriods(controlapi.ListAdmissionPeriods(rollouts, core.SelectCohort(clientHash)), first, last)
 			if len(result.Periods) == 0 {
 				return fmt.Errorf("the rollout history has no epoch for %s", cmp.Or(timeText, "any time"))
 			}
@@ -72,6 +84,20 @@ The command also prints the client's pseudonym in the routers' usage records.`,
 	command.Flags().StringVar(&clientID, "client-id", "", "the end user's `ID` (default requests without one)")
 	command.Flags().StringVar(&timeText, "at", "", "a local `time` such as 14:02 or \"2027-01-08 14:02:30\", or one in RFC 3339 (default the whole history)")
 	return command
+}
+
+// selectLookupPeriods returns the periods of the requests that started from first to last, or all periods if last is zero.
+func selectLookupPeriods(periods []controlapi.AdmissionPeriod, first, last time.Time) (selected []lookupPeriod) {
+	if !last.IsZero() {
+		if len(controlapi.SelectPeriods(periods, first, last)) == 0 {
+			return nil
+		}
+		periods = controlapi.SelectPeriods(periods, first, last.Add(maxResponseWait))
+	}
+	for _, period := range periods {
+		selected = append(selected, lookupPeriod{period, !last.IsZero() && period.From.After(last)})
+	}
+	return selected
 }
 
 // parseLookupTime returns the minute or second that text names. A time without a date is the latest such time up to now.
@@ -119,6 +145,9 @@ func (r lookupResult) printText(output io.Writer) error {
 		row := []string{period.From.Local().Format(periodTimeLayout), "now", strings.Join(versions, " or ")}
 		if !period.Until.IsZero() {
 			row[1] = period.Until.Local().Format(periodTimeLayout)
+		}
+		if period.OnlyIfWaiting {
+			row[2] += ", only if the response had not begun by then"
 		}
 		if period.EndsInRecovery {
 			row[2] += ", unless the recovery that ends this period lost a rollout"

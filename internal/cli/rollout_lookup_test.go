@@ -32,11 +32,26 @@ func TestLookupTimeIsTheNamedMinuteOrSecond(t *testing.T) {
 
 func TestLookupStatesWhatTheHistoryCannotTell(t *testing.T) {
 	var output strings.Builder
-	require.NoError(t, lookupResult{Periods: controlapi.ListAdmissionPeriods([]*controlv1.Rollout{
+	require.NoError(t, lookupResult{Periods: selectLookupPeriods(controlapi.ListAdmissionPeriods([]*controlv1.Rollout{
 		parseRollout(t, `version: "v1" epoch: 1 state: ROLLOUT_STATE_ACTIVE committed {time {seconds: 10}} ended {time {seconds: 11}}`),
 		parseRollout(t, `version: "v2" epoch: 2 state: ROLLOUT_STATE_ACTIVE wave_count: 3 committed {time {seconds: 20}} ended {time {seconds: 30}}`),
 		parseRollout(t, `version: "v3" state: ROLLOUT_STATE_ABORTED`),
 		parseRollout(t, `version: "v4" epoch: 6 kind: ROLLOUT_KIND_RECOVERY waves {committed_at {seconds: 40} activated_at {seconds: 40}}`),
-	}, 7)}.printText(&output))
+	}, 7), time.Time{}, time.Time{})}.printText(&output))
 	require.Regexp(t, `:10\.000.*:20\.000.* v1 \(epoch 1\)\n.*:30\.000.* v1 \(epoch 1\) or v2 \(epoch 2\)\n.* v2 \(epoch 2\), unless the recovery.*\n.*:40\.000.* now +v4 \(epoch 6\)\n$`, output.String())
+}
+
+func TestLookupIncludesTheVersionOfARequestThatWaitedAcrossAWave(t *testing.T) {
+	waveTime := time.Date(2027, 1, 8, 15, 0, 0, 0, time.UTC)
+	periods := []controlapi.AdmissionPeriod{
+		{From: waveTime.Add(-time.Hour), Until: waveTime, Candidates: []controlapi.EpochVersion{{Epoch: 1, Version: "v1"}}},
+		{From: waveTime, Candidates: []controlapi.EpochVersion{{Epoch: 2, Version: "v2"}}},
+	}
+	for wait, expected := range map[time.Duration][]lookupPeriod{
+		8 * time.Second:  {{periods[0], false}, {periods[1], true}},
+		30 * time.Minute: {{periods[0], false}},
+		-time.Second:     {{periods[1], false}},
+	} {
+		require.Equal(t, expected, selectLookupPeriods(periods, waveTime.Add(-wait), waveTime.Add(-wait)), wait)
+	}
 }

@@ -108,9 +108,13 @@ func printRolloutOutcome(command *cobra.Command, rollout *controlv1.Rollout) err
 	if rollout.State != controlv1.RolloutState_ROLLOUT_STATE_ABORTED {
 		return printRollout(command, rollout)
 	}
-	aborted := errors.New(describeRollout(rollout))
+	return failWithRollout(command, rollout, describeRollout(rollout))
+}
+
+// failWithRollout returns message as an error. With --json, it also prints rollout.
+func failWithRollout(command *cobra.Command, rollout *controlv1.Rollout, message string) error {
 	if cliutil.IsJSON(command) {
-		return errors.Join(aborted, printRollout(command, rollout))
+		return errors.Join(errors.New(message), printRollout(command, rollout))
 	}
-	return aborted
+	return errors.New(message)
 }

@@ -1,6 +1,7 @@
 package preview
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ func NewPool(ctx context.Context, control *client.Client, scope string) (*Pool, 
 
 // getStagedVersion returns the version of a rollout that has neither committed nor ended, or "".
 func getStagedVersion(status *controlv1.Status) string {
-	if rollout := status.GetRollout(); rollout.GetEpoch() == 0 && rollout.GetEnded() == nil {
+	if rollout := cmp.Or(status.GetQueuedRollout(), status.GetRollout()); rollout.GetEpoch() == 0 && rollout.GetEnded() == nil {
 		return rollout.GetVersion()
 	}
 	return ""

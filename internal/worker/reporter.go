@@ -15,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/node"
+	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
 var (
@@ -79,6 +80,8 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 			state, isResident := residents[digest]
 			version.State, problem = describeLoad(state, isResident, slices.Contains(current.resident, digest), prepared[digest])
 			version.Draining = state.loaded && !controlapi.IsReady(version)
+			_, isWrongAnswer := errors.AsType[engine.WrongAnswerError](state.failure)
+			version.AwaitsRetry = state.released && state.failure != nil && !isWrongAnswer
 		}
 		if problem != nil {
 			version.Error = encodeError(problem)

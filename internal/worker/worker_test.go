@@ -181,6 +181,7 @@ func TestFailedPreloadStopsCountingTowardTheGate(t *testing.T) {
 	f.waitForState(v1, stateReady)
 	require.Contains(t, f.getVersionReport(invalid).Error, "engine process ended")
 	require.False(t, controlapi.CountsTowardGate(f.status.Load().Report, invalid.Digest))
+	require.True(t, f.getVersionReport(invalid).GetAwaitsRetry())
 	require.Zero(t, f.runRequest(v1, 1).getErrorCode())
 }
 

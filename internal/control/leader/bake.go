@@ -42,7 +42,7 @@ func (s step) advanceBake() {
 		return
 	}
 	previousEpoch := core.Epoch(s.state.GetDesiredState().GetPreviousEpoch())
-	review.reviewedAt, review.evidence = s.now, bake.Compare(s.listRouterSamples(), core.Epoch(rollout.GetEpoch()), previousEpoch)
+	review.reviewedAt, review.evidence = s.now, bake.Compare(s.listRouterSamples(s.now), core.Epoch(rollout.GetEpoch()), previousEpoch)
 	ending := &controlv1.EndBake{RolloutId: rollout.GetId(), Evidence: review.evidence}
 	review.verdict = review.judge.ReviewEvidence(review.evidence, s.now)
 	isVerdictDue := s.isBakeOverdue(s.now) && rollout.GetPaused() == nil
@@ -74,6 +74,9 @@ func (a assessment) explainHold(rollout *controlv1.Rollout) {
 	switch review := a.bakeReview; {
 	case rollout.GetPaused() != nil:
 		rollout.Reason = fmt.Sprintf("paused by %s: `gulmora rollout resume` continues it", rollout.GetPaused().GetActor())
+		if failure, hasFailed := a.findFailureBlocker(); hasFailed {
+			rollout.Reason, rollout.BlockingSites = rollout.GetReason()+"; "+failure.reason, failure.sites
+		}
 	case a.isBakeOverdue(a.now) && review != nil && review.verdict.LacksEvidence:
 		rollout.State = controlv1.RolloutState_ROLLOUT_STATE_STALLED
 		rollout.Reason = fmt.Sprintf("the bake lacks evidence: %s. It continues until it has some, and rolls back at the deadline of %v. "+
@@ -83,11 +86,11 @@ func (a assessment) explainHold(rollout *controlv1.Rollout) {
 	}
 }
 
-func (s step) listRouterSamples() []bake.RouterSamples {
+func (l *leader) listRouterSamples(now clock.Instant) []bake.RouterSamples {
 	var samples []bake.RouterSamples
-	for _, site := range s.state.ListSites() {
+	for _, site := range l.state.ListSites() {
 		for _, router := range site.Routers {
-			if view := s.findRunningView(router, s.now); view != nil {
+			if view := l.findRunningView(router, now); view != nil {
 				samples = append(samples, bake.RouterSamples{Site: core.SiteName(site.Name), Epochs: view.report.GetEpochSamples()})
 			}
 		}
@@ -101,7 +104,7 @@ func (l *leader) getBakeTimeLeft(rollout *controlv1.Rollout, now clock.Instant) 
 	if rollout.GetBakeStarted() == nil {
 		return bakeTime
 	}
-	return max(bakeTime-now.Sub(l.activationAppendedAt), 0)
+	return max(bakeTime-max(now.Sub(l.activationAppendedAt), l.loggedBakeTime.elapsed), 0)
 }
 
 // estimateBakeTime returns the part of the rollout's remaining time that bakes take.

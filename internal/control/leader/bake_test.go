@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -55,6 +56,40 @@ func TestABakeKeepsItsTimeAcrossALeaderChangeAndAClockStep(t *testing.T) {
 	f.electLeader()
 	require.InDelta(t, 12.5, f.runUntilState("active").Seconds(), 1)
 	require.EqualValues(t, 20, f.getStatus().GetRollout().GetBakeEvidence().GetComparisons()[0].GetSampleCount())
+}
+
+func TestABakeKeepsItsTimeAcrossARestart(t *testing.T) {
+	for _, hasSnapshot := range []bool{false, true} {
+		f := startBakingFleet(t, `canary_share: 0.01 bake {seconds: 60}`, new(slices.Repeat(servedOutcome, 20)))
+		f.runFor(20 * time.Second)
+		snapshot := consensus.Entry{Position: consensus.Position{Index: 1}, Data: f.foundingSnapshot}
+		if hasSnapshot {
+			data, err := f.EncodeSnapshot()
+			require.NoError(t, err)
+			snapshot, f.appliedEntries = consensus.Entry{Position: f.position, Data: data}, nil
+		}
+		f.runFor(20 * time.Second)
+		f.SetLeadership(consensus.Leadership{Term: f.position.Term})
+		f.now.Wall, snapshot.AppendedAt = f.now.Wall.Add(time.Hour), f.now.Boot
+		require.NoError(t, f.RestoreSnapshot(snapshot))
+		for _, entry := range f.appliedEntries {
+			entry.AppendedAt = f.now.Boot
+			require.NoError(t, f.Apply(entry))
+		}
+		f.electLeader()
+		require.InDelta(t, 20, f.getStatus().GetRollout().GetBakeTimeLeft().AsDuration().Seconds(), 2)
+	}
+}
+
+func TestAQueuedRolloutNeitherHidesTheBakeNorSpendsItsDeadline(t *testing.T) {
+	f := startBakingFleet(t, `canary_share: 0.01 bake {seconds: 40}`, new(slices.Repeat(servedOutcome, 20)))
+	f.sites[1].getTargetState = func(int) controlv1.VersionState { return fetching }
+	f.execute(`start_rollout {version: "v3" options {deadline {seconds: 20}}}`)
+	status := f.getStatus()
+	require.Equal(t, []string{"v2", "v3"}, []string{status.GetRollout().GetVersion(), status.GetQueuedRollout().GetVersion()})
+	require.NotNil(t, status.GetRollout().GetBakeTimeLeft())
+	f.runUntil(func(rollout *controlv1.Rollout) bool { return rollout.GetVersion() == "v3" })
+	requireAbout(t, 20*time.Second, f.runUntilState("aborted"))
 }
 
 func TestANewLeaderRollsBackARegression(t *testing.T) {

@@ -40,16 +40,20 @@ func (a assessment) describeRollout() *controlv1.Rollout {
 	case a.state.IsRolloutHeld():
 		a.explainHold(rollout)
 		return rollout
+	case a.progress.retries.probeWorker != "":
+		blockers = []blocker{a.newRetryBlocker()}
 	case !a.gate.Passes():
 		blockers = a.listGateBlockers()
 	case rollout.GetOptions().GetStageOnly():
-		rollout.Staged, rollout.Reason = true, "staged: `gulmora rollout promote` commits it"
-		return rollout
+		if blockers = a.listPreviewBlockers(); len(blockers) == 0 {
+			rollout.Staged, rollout.Reason = true, "staged: `gulmora rollout promote` commits it"
+			return rollout
+		}
 	case controlapi.IsWavePending(desired):
 		rollout.Reason = fmt.Sprintf("waiting for epoch %d to become active", desired.GetEpoch())
 		return rollout
 	default:
-		blockers = []blocker{a.newCapacityBlocker()}
+		blockers = a.listCapacityBlockers()
 	}
 	isRecent := func(blocker blocker) bool { return a.now.Sub(blocker.since) < a.config.StallTimeout }
 	if stalled := slices.DeleteFunc(slices.Clone(blockers), isRecent); len(stalled) > 0 {
@@ -63,7 +67,8 @@ func (a assessment) describeRollout() *controlv1.Rollout {
 			reasons[index] += ": " + blocker.remedy
 		}
 	}
-	rollout.Reason = joinFirst(reasons, "; ")
+	slices.Sort(rollout.BlockingSites)
+	rollout.Reason, rollout.BlockingSites = joinFirst(reasons, "; "), slices.Compact(rollout.BlockingSites)
 	return rollout
 }
 

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -17,31 +18,94 @@ import (
 // reloadStallTimeout is added to Config.StallTimeout while workers drain or load, which shows no progress until it ends.
 const reloadStallTimeout = 15 * time.Minute
 
-// newCapacityBlocker returns why the next wave has not committed. It requires that a commit is permitted.
-func (a assessment) newCapacityBlocker() blocker {
-	plan, version := a.getPlan(), a.rollout.GetVersion()
+const urgentRemedy = "`gulmora rollout promote --urgent` moves all clients now, and refuses those that do not fit"
+
+// listCapacityBlockers returns why the next wave has not committed. It requires that a commit is permitted.
+func (a assessment) listCapacityBlockers() (blockers []blocker) {
+	plan := a.getPlan()
 	if plan.fleet.lacksReport {
-		return blocker{since: a.now, reason: "waiting for the workers' reports"}
+		return []blocker{{since: a.now, reason: "waiting for the workers' reports"}}
 	}
-	hasState := func(state planner.VersionState) func(*planner.Worker) bool {
-		return func(worker *planner.Worker) bool { return worker.States[planner.Incoming] == state }
+	// A plan that fits only for moments does not end a stall.
+	stallReason := cmp.Or(plan.StallReason, a.progress.stallReason)
+	isRetryUnassigned := slices.ContainsFunc(plan.Workers, func(worker planner.Worker) bool { return worker.IsRetry }) &&
+		!slices.ContainsFunc(plan.Workers, func(worker planner.Worker) bool { return worker.IsLoading() })
+	if failure, hasFailed := a.findFailureBlocker(); hasFailed && (stallReason != planner.StallNone || isRetryUnassigned) {
+		if stallReason == planner.StallNone {
+			failure.since = a.progress.capacityAdvancedAt
+		}
+		blockers = append(blockers, failure)
 	}
-	ready := a.selectWorkers(hasState(planner.StateReady))
-	failed := a.selectWorkers(hasState(planner.StateFailed))
-	incomplete := a.selectWorkers(hasState(planner.StateIncomplete))
+	switch {
+	case stallReason == planner.StallLoad:
+		return append(blockers, a.newLoadBlocker())
+	case stallReason == planner.StallCanary:
+		return append(blockers, a.newCanaryBlocker())
+	case len(blockers) > 0:
+		return blockers
+	default:
+		return []blocker{a.newWaitBlocker()}
+	}
+}
+
+// listPreviewBlockers returns why a stage-only rollout that passes the gate has no worker that has passed its checks.
+// It is empty if the load leaves no worker for them.
+func (a assessment) listPreviewBlockers() []blocker {
+	if len(a.selectWorkers(matchIncomingState(planner.StateReady)).names) > 0 {
+		return nil
+	}
+	if len(a.selectWorkers((*planner.Worker).IsLoading).names) > 0 {
+		return []blocker{a.newWaitBlocker()}
+	}
+	if failure, hasFailed := a.findFailureBlocker(); hasFailed && len(a.selectWorkers((*planner.Worker).HasFailedToLoad).names) > 0 {
+		return []blocker{failure}
+	}
+	return nil
+}
+
+func matchIncomingState(state planner.VersionState) func(*planner.Worker) bool {
+	return func(worker *planner.Worker) bool { return worker.States[planner.Incoming] == state }
+}
+
+// findFailureBlocker names the workers on which the incoming version has failed. It prefers those that have tried to load it.
+func (a assessment) findFailureBlocker() (_ blocker, hasFailed bool) {
+	failed := a.selectWorkers((*planner.Worker).HasFailedToLoad)
+	if len(failed.names) == 0 {
+		failed = a.selectWorkers(matchIncomingState(planner.StateFailed))
+	}
+	if len(failed.names) == 0 {
+		return blocker{}, false
+	}
+	return blocker{
+		sites: failed.sites, since: a.progress.feasibleAt,
+		reason: fmt.Sprintf("%s has failed on %s, and %s reports %.300q", a.rollout.GetVersion(), joinFirst(failed.names, ", "), failed.names[0], a.getWorkerError(failed.names[0])),
+		remedy: a.describeFailureRemedy() + "; `gulmora site drain SITE` lets the other sites commit",
+	}, true
+}
+
+// newRetryBlocker continues the stall that has led to the retry. It requires retryTracker.probeWorker.
+func (a assessment) newRetryBlocker() blocker {
+	name := a.progress.retries.probeWorker
+	return blocker{
+		sites: []string{controlapi.FindMember(a.getRegistry(), name).GetSite()}, since: a.now.Add(-a.config.StallTimeout),
+		reason: fmt.Sprintf("%s is loading %s again after it reported %.300q", name, a.rollout.GetVersion(), a.progress.retries.workers[name].errorText),
+		remedy: a.describeFailureRemedy(),
+	}
+}
+
+func (a assessment) describeFailureRemedy() string {
+	return "fix the reported errors, or run `gulmora rollout " + a.getCancelCommand() + "` if the version is at fault"
+}
+
+// newWaitBlocker explains a plan that fits, and waits for workers or streams.
+func (a assessment) newWaitBlocker() blocker {
+	version := a.rollout.GetVersion()
+	ready := a.selectWorkers(matchIncomingState(planner.StateReady))
+	incomplete := a.selectWorkers(matchIncomingState(planner.StateIncomplete))
 	loading := a.selectWorkers(func(worker *planner.Worker) bool {
 		return worker.IsLoading() && worker.States[planner.Incoming] != planner.StateIncomplete
 	})
-	const urgentRemedy = "`gulmora rollout promote --urgent` moves all clients now, and refuses those that do not fit"
 	switch {
-	case plan.StallReason != planner.StallNone && len(failed.names) > 0:
-		return blocker{
-			sites: failed.sites, since: a.progress.feasibleAt,
-			reason: fmt.Sprintf("%s has failed on %s, and %s reports %.300q", version, joinFirst(failed.names, ", "), failed.names[0], a.getWorkerError(failed.names[0])),
-			remedy: "fix the reported errors, or run `gulmora rollout " + a.getCancelCommand() + "` if the version is at fault",
-		}
-	case plan.StallReason != planner.StallNone:
-		return a.newLoadBlocker()
 	case len(loading.names) > 0:
 		return blocker{
 			sites: loading.sites, since: a.progress.capacityAdvancedAt.Add(reloadStallTimeout),
@@ -56,6 +120,18 @@ func (a assessment) newCapacityBlocker() blocker {
 		}
 	default:
 		return blocker{since: a.progress.capacityAdvancedAt.Add(reloadStallTimeout), reason: "waiting for earlier streams to end", remedy: urgentRemedy}
+	}
+}
+
+// newCanaryBlocker explains planner.StallCanary.
+func (a assessment) newCanaryBlocker() blocker {
+	all := a.selectWorkers(func(*planner.Worker) bool { return true })
+	streamCount := a.getPlan().fleet.SumDemand(core.GetAllCohorts()).GetStreamCount()
+	return blocker{
+		sites: all.sites, since: a.progress.feasibleAt,
+		reason: fmt.Sprintf("%.0f open streams use %.0f%% of %.0f slots on %s, so the other clients cannot spare a worker for as long as the canary of %s bakes",
+			streamCount, 100*streamCount/max(all.slots, 1), all.slots, english.Plural(len(all.names), "worker", ""), a.rollout.GetVersion()),
+		remedy: fmt.Sprintf("add workers, wait for lower load, or run `gulmora rollout start %s` with a larger `--canary` or with `--canary 0`", a.rollout.GetVersion()),
 	}
 }
 

@@ -60,10 +60,11 @@ type Coordinator struct {
 	longGrantExpiry clock.Instant
 	// fenceAppendedAt is for the latest commit or the start of recovery.
 	fenceAppendedAt clock.Instant
-	// rolloutAppendedAt is for the latest command that started or promoted the staging rollout.
+	// rolloutAppendedAt is for the entry that made a rollout the incoming one, or for the latest command that changed it.
 	rolloutAppendedAt clock.Instant
 	// activationAppendedAt is for the latest end of a wave or of a recovery, from which a bake counts.
 	activationAppendedAt clock.Instant
+	loggedBakeTime       loggedBakeTime
 }
 
 type holderKey struct {
@@ -120,12 +121,14 @@ func (c *Coordinator) Apply(committed consensus.Entry) error {
 			return err
 		}
 	}
+	incomingID := c.state.GetIncomingRollout().GetId()
 	rollout, rejection := c.state.Apply(committed.Index, entry)
 	isChanged := c.state.GetDesiredState().GetLogIndex() == committed.Index
 	if rejection == nil {
 		c.recordAppendTime(committed, entry)
 	}
-	if isChanged && rollout != nil {
+	c.loggedBakeTime.addEntry(c.state, entry.GetAction(), c.options.Clock.Now().Wall)
+	if incoming := c.state.GetIncomingRollout(); incoming.GetId() != incomingID || isChanged && rollout != nil && rollout.GetId() == incoming.GetId() {
 		c.rolloutAppendedAt = committed.AppendedAt
 	}
 	if c.leader != nil {
@@ -185,7 +188,7 @@ func (c *Coordinator) RestoreSnapshot(snapshot consensus.Entry) error {
 	if err != nil {
 		return err
 	}
-	c.state = restored
+	c.state, c.loggedBakeTime = restored, loggedBakeTime{}
 	clear(c.grantAppendedAt)
 	for _, holder := range restored.ListHolders() {
 		c.grantAppendedAt[getHolderKey(holder)] = snapshot.AppendedAt

@@ -3,6 +3,7 @@ package leader
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/planner"
@@ -17,6 +18,8 @@ const (
 	dividedPrefillTimeConstant = 5 * time.Minute
 	// prefillRecoveryTime is how long the routers' means still include that period.
 	prefillRecoveryTime = 30 * time.Second
+	// noCapacityCode is the API's error code for a request that got no slot.
+	noCapacityCode = "no_capacity"
 )
 
 // fleetDemand is the load of all running routers.
@@ -28,6 +31,18 @@ type fleetDemand struct {
 	prefillSampledAt               clock.Instant
 	// prefillRecoversAt is when the reports are valid again.
 	prefillRecoversAt clock.Instant
+	// lastRequestAt is 0 until this leader learns of a request.
+	lastRequestAt clock.Instant
+	// refusedShare is the share of the requests in the routers' traffic reports that got no slot.
+	refusedShare float64
+}
+
+// getIdleDuration returns the time since the last request.
+func (d *fleetDemand) getIdleDuration(now clock.Instant) time.Duration {
+	if d.lastRequestAt == 0 {
+		return math.MaxInt64
+	}
+	return now.Sub(d.lastRequestAt)
 }
 
 // limitPrefill lowers fleet's measured prefill to the estimate. Routers measure the time to a first token, which includes
@@ -60,12 +75,19 @@ func (l *leader) listRouterReports(site state.Site, now clock.Instant) []*contro
 
 func (l *leader) sampleDemand(now clock.Instant) {
 	var sample planner.LoadSample
+	var endedCount, refusedCount uint64
 	for _, site := range l.state.ListSites() {
 		for _, report := range l.listRouterReports(site, now) {
 			addCounts(sample.CohortCounts[:], report.GetLoad().GetCohortStreamCounts())
 			addCounts(sample.YoungerCounts[:], report.GetLoad().GetYoungerStreamCounts())
 			sample.QueuedCount += float64(report.GetLoad().GetQueuedCount())
+			endedCount += report.GetTraffic().GetRequestCount()
+			refusedCount += report.GetTraffic().GetErrorCounts()[noCapacityCode]
 		}
+	}
+	l.demand.refusedShare = float64(refusedCount) / float64(max(endedCount, 1))
+	if endedCount > 0 || slices.Max(sample.CohortCounts[:]) > 0 {
+		l.demand.lastRequestAt = now
 	}
 	elapsed := now.Sub(l.demand.sampledAt)
 	if l.awaitsFirstReports(now) {

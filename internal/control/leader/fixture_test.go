@@ -52,6 +52,7 @@ type fleet struct {
 	omitsWorkerReports bool
 	sites              []*site
 	foundingSnapshot   []byte
+	appliedEntries     []consensus.Entry
 }
 
 type site struct {
@@ -129,6 +130,7 @@ func (f *fleet) electLeader() {
 func (f *fleet) commitEntries() {
 	for ; f.hasQuorum && len(f.uncommitted) > 0; f.uncommitted = f.uncommitted[1:] {
 		require.NoError(f.t, f.Apply(f.uncommitted[0]))
+		f.appliedEntries = append(f.appliedEntries, f.uncommitted[0])
 	}
 }
 

@@ -24,6 +24,8 @@ type measuredFleet struct {
 	versions      [planner.RoleCount]*controlv1.Version
 	workerNames   []string
 	loadForecasts []loadForecast
+	// incomingReports has each worker's state of the incoming version, which may be nil.
+	incomingReports []*controlv1.WorkerVersion
 	// lacksReport means that the workers of a live site are unknown.
 	lacksReport bool
 }
@@ -32,6 +34,7 @@ func (a assessment) measureFleet() *measuredFleet {
 	desired := a.state.GetDesiredState()
 	a.sampleDemand(a.now)
 	fleet := &measuredFleet{Fleet: planner.Fleet{Load: a.demand.Load, QueueTimeout: math.MaxInt64}}
+	fleet.IdleDuration, fleet.HasClientIDs = a.demand.getIdleDuration(a.now), a.reviewOutgoing().hasClientIDs
 	fleet.assignRoles(desired)
 	for _, site := range a.gate.Sites {
 		workers := a.listSiteWorkers(site.Site, a.now)
@@ -48,9 +51,11 @@ func (a assessment) measureFleet() *measuredFleet {
 		fleet.applyNewerCapacity(site)
 		measured := fleet.applyRouterReports(firstIndex, a.listRouterReports(site.Site, a.now))
 		measured.OccupiedSlots = float64(a.getSiteView(site.Site, a.now).report.GetActiveStreams())
+		measured.HasLoadedIncoming = a.getSiteProgress(site.Name).readySlots > 0
 		fleet.Sites = append(fleet.Sites, measured)
 	}
 	a.demand.limitPrefill(&fleet.Fleet, len(desired.GetAssignments()) > 0 && !a.awaitsFirstReports(a.now), a.now)
+	a.progress.retries.markRetries(fleet, a.progress.isStalled, a.now)
 	setLoadDurations(fleet.Workers, fleet.loadForecasts)
 	a.progress.reloads.updateWorkers(fleet, a.now)
 	return fleet
@@ -151,6 +156,9 @@ func (f *measuredFleet) addWorker(reported siteWorker, desired *controlv1.Desire
 			worker.HasStaleReport = true
 		}
 	}
+	incoming := versions[planner.Incoming]
+	worker.LacksFiles = worker.States[planner.Incoming] == planner.StateFailed && incoming.GetStagedBytes() < f.versions[planner.Incoming].GetSizeBytes()
+	f.incomingReports = append(f.incomingReports, incoming)
 	f.loadForecasts = append(f.loadForecasts, newLoadForecast(reported.report, versions))
 	f.Workers, f.workerNames = append(f.Workers, worker), append(f.workerNames, name)
 }

@@ -10,11 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gulmora/gulmora/internal/bake"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/router/loadmeter"
+	"github.com/gulmora/gulmora/internal/traffic"
 )
 
 const (
@@ -52,7 +54,17 @@ type loadOptions struct {
 	delayLimit time.Duration
 	// slowVersion's streams take 5 times as long.
 	slowVersion string
-	seed        uint64
+	// hungVersion answers no request.
+	hungVersion string
+	// firstTokenDelay precedes each first token, and occupies only the stream's slot.
+	firstTokenDelay time.Duration
+	// isUnstreamed requests cannot migrate, and have no output before their end.
+	isUnstreamed bool
+	// clientTimeout, unless it is 0, ends a request that has had no output.
+	clientTimeout time.Duration
+	// samplesAttempts makes the routers report the samples of a bake, which slows the model.
+	samplesAttempts bool
+	seed            uint64
 }
 
 // loadedFleet adds a queueing model to a fleet: Poisson arrivals from Zipf-distributed
@@ -65,6 +77,10 @@ type loadedFleet struct {
 	workers []*modelWorker
 	meters  []loadmeter.Meter
 	reports []*controlv1.SiteReport
+	// These are indexed by site too.
+	recorders     []*bake.Recorder
+	trafficMeters []*traffic.Meter
+
 	streams []*modelStream
 	// leadingDrains is the result of listLeadingDrains at the start of the step.
 	leadingDrains []*modelInstance
@@ -98,8 +114,13 @@ type modelWorker struct {
 	pinnedCount             int
 	// failingVersion never loads.
 	failingVersion string
-	instances      []*modelInstance
-	streamCount    int
+	// failedTarget is the target whose last load failed, until the next one starts. loadCount counts all loads.
+	failedTarget string
+	loadCount    int
+	// hasFullDisk fails the transfer of every version but v1.
+	hasFullDisk bool
+	instances   []*modelInstance
+	streamCount int
 }
 
 type modelInstance struct {
@@ -126,6 +147,8 @@ func newLoadedFleet(t testing.TB, options loadOptions) *loadedFleet {
 	f.meters, f.reports = make([]loadmeter.Meter, len(f.sites)), make([]*controlv1.SiteReport, len(f.sites))
 	for siteIndex, s := range f.sites {
 		s.sampleReport = func() *controlv1.SiteReport { return f.reports[siteIndex] }
+		f.recorders = append(f.recorders, bake.NewRecorder(func() clock.Instant { return f.now.Boot }))
+		f.trafficMeters = append(f.trafficMeters, traffic.NewMeter(f.now.Wall))
 		for index := range options.workerCounts[siteIndex] {
 			worker := &modelWorker{name: s.getWorkerName(index), siteIndex: siteIndex, holdsTwoVersions: index < options.dualResidentCount}
 			worker.instances = []*modelInstance{{worker: worker, version: "v1", isLoaded: true}}
@@ -156,6 +179,9 @@ func (f *loadedFleet) advanceModel() {
 	f.advanceStreams()
 	f.startMigrations()
 	for siteIndex, s := range f.sites {
+		if f.samplesAttempts {
+			f.recorders[siteIndex].Sweep()
+		}
 		if s.holder.IsRenewalDue(f.now) {
 			f.sampleSite(siteIndex)
 		}
@@ -173,6 +199,9 @@ func (w *modelWorker) findInstance(version string) *modelInstance {
 
 func (f *loadedFleet) listPlannedVersions(worker *modelWorker) []string {
 	desired := f.sites[worker.siteIndex].holder.GetDesiredState()
+	if worker.hasFullDisk {
+		return []string{"v1"}
+	}
 	if !worker.holdsTwoVersions {
 		return []string{controlapi.GetResidentVersion(desired, worker.name).GetName()}
 	}
@@ -198,7 +227,15 @@ func (f *loadedFleet) reconcileWorker(worker *modelWorker) {
 		case instance == nil:
 			if len(worker.instances) < len(planned) {
 				instance = &modelInstance{worker: worker, version: version, readyAt: now.Add(worker.loadTime + worker.extraLoadTime), fails: version == worker.failingVersion}
-				worker.instances = append(worker.instances, instance)
+				worker.instances, worker.loadCount = append(worker.instances, instance), worker.loadCount+1
+				if version == worker.failedTarget {
+					worker.failedTarget = ""
+				}
+			}
+		case !instance.isLoaded && instance.fails && now >= instance.readyAt:
+			worker.failedTarget = version
+			if version != worker.failingVersion { // The worker's own retry succeeds.
+				instance.fails, instance.readyAt, worker.failedTarget = false, now.Add(worker.loadTime), ""
 			}
 		case !instance.isLoaded && !instance.fails && now >= instance.readyAt:
 			instance.isLoaded = true
@@ -219,6 +256,7 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 	report := &controlv1.SiteReport{
 		Load: f.meters[siteIndex].SampleReport(f.now.Wall), PrefillBacklog: f.prefillBacklogs[siteIndex], UnmovableStreamCounts: map[string]uint32{},
 	}
+	report.Traffic, report.EpochSamples = f.trafficMeters[siteIndex].SampleReport(f.now.Wall, nil), f.recorders[siteIndex].ListSamples()
 	report.Load.QueuedCount, report.Load.QueueTimeout = f.countQueuedStreams(siteIndex), durationpb.New(modelQueueTimeout)
 	for _, worker := range f.workers {
 		if worker.siteIndex != siteIndex || f.now.Boot < worker.restartsAt {
@@ -240,8 +278,12 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 }
 
 func (f *loadedFleet) describeVersion(worker *modelWorker, version *controlv1.Version) *controlv1.WorkerVersion {
-	described := &controlv1.WorkerVersion{Digest: version.GetDigest(), State: verified, LoadForecast: &controlv1.LoadForecast{Duration: durationpb.New(worker.loadTime)}}
+	described := &controlv1.WorkerVersion{Digest: version.GetDigest(), State: verified, StagedBytes: version.GetSizeBytes(), LoadForecast: &controlv1.LoadForecast{Duration: durationpb.New(worker.loadTime)}}
 	switch instance := worker.findInstance(version.GetName()); {
+	case worker.hasFullDisk && version.GetName() != "v1":
+		described.State, described.StagedBytes, described.Error = failed, 0, "the disk is full"
+	case instance == nil && version.GetName() == worker.failedTarget && version == f.sites[worker.siteIndex].holder.GetDesiredState().GetTarget():
+		described.State, described.Error, described.AwaitsRetry = failed, "the probe failed", true
 	case instance == nil:
 		if version.GetName() != "v1" && f.now.Boot < f.stagedAt[worker.siteIndex] {
 			described.State, described.StagedBytes = fetching, int64(f.now.Boot)

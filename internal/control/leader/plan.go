@@ -59,7 +59,7 @@ func (a assessment) newPolicy() planner.Policy {
 		SlackShare:        a.config.CapacitySlack,
 		MaxDelay:          a.config.MaxDelay,
 		IsBlocked:         !a.isGateExpected() || options.GetStageOnly(),
-		ShouldWithdraw:    a.progress.isStalled || options.GetStageOnly(),
+		ShouldWithdraw:    a.shouldWithdraw() || options.GetStageOnly(),
 		IsHeld:            a.state.IsRolloutHeld(),
 		IsRollback:        state.IsRollback(a.rollout),
 		AcceptsShedding:   options.GetAcceptShedding() || options.GetUrgent(),
@@ -68,16 +68,17 @@ func (a assessment) newPolicy() planner.Policy {
 	if maxDelay := options.GetMaxDelay(); maxDelay != nil {
 		policy.MaxDelay = maxDelay.AsDuration()
 	}
-	if !policy.IsRollback {
+	if !policy.IsRollback && !options.GetUrgent() {
 		policy.CanaryShare = options.GetCanaryShare()
 	}
+	a.reviewOutgoing().applyToPolicy(&policy)
 	return policy
 }
 
 // isGateExpected reports whether the gate passes, or lacks only new reports because workers keep the files of the previous version.
 func (a assessment) isGateExpected() bool {
 	isReturn := state.IsRollback(a.rollout) && a.rollout.GetEpoch() == 0 && a.rollout.GetVersion() == a.state.GetDesiredState().GetPrevious().GetName()
-	return a.gate.Passes() || isReturn && !a.progress.isStalled
+	return a.gate.Passes() || isReturn && !a.progress.isStalled && !a.progress.hasFailure
 }
 
 // selectWave returns the cohorts that the next wave leaves behind. It requires that a commit is permitted.
@@ -106,11 +107,17 @@ func lacksLoadedSlots(site state.SiteGate) bool {
 	return !controlapi.MeetsGate(site.Capacity.GetReadySlots(), site.RegisteredSlots)
 }
 
-// hasPassedChecks reports whether the rollout's version has served before, or is ready on
-// a worker. The gate does not imply it, because single-resident workers count once they have its files.
+// hasPassedChecks reports whether the rollout's version is ready on a worker, or has served before and has not
+// failed to load since. The gate does not imply it, because single-resident workers count once they have its files.
 func (a assessment) hasPassedChecks() bool {
-	hasServed := a.rollout.GetEpoch() != 0 || state.IsRollback(a.rollout) || a.rollout.GetVersion() == a.state.GetDesiredState().GetPrevious().GetName()
-	return hasServed || slices.ContainsFunc(a.gate.Sites, func(site state.SiteGate) bool { return site.Capacity.GetReadySlots() > 0 })
+	if slices.ContainsFunc(a.gate.Sites, func(site state.SiteGate) bool { return site.Capacity.GetReadySlots() > 0 }) {
+		return true
+	}
+	hasServed := a.rollout.GetVersion() == a.state.GetDesiredState().GetPrevious().GetName() ||
+		slices.ContainsFunc(a.state.ListRollouts(), func(rollout *controlv1.Rollout) bool {
+			return rollout.GetVersion() == a.rollout.GetVersion() && rollout.GetEpoch() != 0
+		})
+	return hasServed && !slices.ContainsFunc(a.getPlan().Workers, func(worker planner.Worker) bool { return worker.HasFailedToLoad() || worker.IsRetry })
 }
 
 // proposeAssignments logs the plan's changes. It also lists every single-resident
@@ -151,13 +158,16 @@ func (s step) proposeJoins() {
 	if s.now.Sub(s.lastJoinAt) < minJoinInterval {
 		return
 	}
+	// If no other worker is left, a rollout is the only way for workers that cannot load the current version to load any.
+	isFleetEmpty := !slices.ContainsFunc(s.state.ListSites(), func(site state.Site) bool { return site.UndrainedSlots > 0 })
+	isNeeded := isFleetEmpty && s.state.GetIncomingRollout() != nil
 	join := &controlv1.CompleteJoin{}
 	for _, site := range s.state.ListSites() {
 		if !site.HasJoiningWorker {
 			continue
 		}
 		for _, worker := range s.listSiteWorkers(site, s.now) {
-			if worker.member.GetJoining() && slices.ContainsFunc(worker.report.GetVersions(), controlapi.IsReady) {
+			if worker.member.GetJoining() && (isNeeded || slices.ContainsFunc(worker.report.GetVersions(), controlapi.IsReady)) {
 				join.Workers = append(join.Workers, worker.member.GetName())
 			}
 		}

@@ -56,7 +56,7 @@ func (l *leader) describeRolledBack(rollback *controlv1.Rollout) *controlv1.Roll
 			continue
 		}
 		replaced := proto.CloneOf(earlier)
-		if hasFailedBake := earlier.GetBakeEvidence() != nil && earlier.GetBakePassed() == nil; !hasFailedBake {
+		if !controlapi.HasFailedBake(earlier) {
 			replaced.Reason = "requested by " + rollback.GetStarted().GetActor()
 			if reason := rollback.GetOptions().GetReason(); reason != "" {
 				replaced.Reason += fmt.Sprintf(": %q", reason)

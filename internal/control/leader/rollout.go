@@ -70,7 +70,12 @@ func (l *leader) getDeadline(rollout *controlv1.Rollout) time.Duration {
 	return cmp.Or(rollout.GetOptions().GetDeadline().AsDuration(), l.config.RolloutDeadline)
 }
 
+// hasDeadlinePassed is false for a rollback, whose abort would keep the undone version in service. Only its own
+// deadline ends one, and only if that lets no interrupted rollout continue.
 func (a assessment) hasDeadlinePassed() bool {
+	if state.IsRollback(a.rollout) && (a.rollout.GetOptions().GetDeadline().AsDuration() == 0 || a.state.GetUnfinishedRollout() != nil) {
+		return false
+	}
 	return a.rollout.GetEpoch() == 0 && a.rollout.GetPaused() == nil && a.now.Sub(a.rolloutAppendedAt) >= a.getDeadline(a.rollout)
 }
 

@@ -3,6 +3,7 @@ package leader_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,6 +47,27 @@ func TestRestartingWorkerDoesNotHideStall(t *testing.T) {
 	require.Equal(t, "stalled", f.getRolloutState())
 	requireAbout(t, 10*time.Second, f.runUntilState("aborted"))
 	require.Contains(t, f.getStatus().GetRollout().GetReason(), "the deadline of 30s passed: s1")
+}
+
+func TestRollbackOutlastsTheDeadline(t *testing.T) {
+	for _, command := range []string{undo, `undo_rollout {options {deadline {seconds: 30}}}`} {
+		f := startBakingFleet(t, `canary_share: 0.01 bake {seconds: 20}`, new(slices.Repeat(servedOutcome, 20)))
+		f.sites[1].setReadyWorkerCount(2)
+		f.execute(command)
+		f.stepInterval = 500 * time.Millisecond
+		f.runFor(leader.DefaultConfig().RolloutDeadline + time.Minute)
+		require.Equal(t, "stalled", f.getRolloutState())
+		f.sites[1].setReadyWorkerCount(workersPerSite)
+		f.runUntilState("active")
+		require.Equal(t, "v1", f.getStatus().GetVersion())
+	}
+}
+
+func TestRollbackOfAFinishedRolloutEndsAtItsOwnDeadline(t *testing.T) {
+	f := newFleet(t, true)
+	f.sites[1].setReadyWorkerCount(2)
+	f.execute(`undo_rollout {version: "v2" options {deadline {seconds: 30}}}`)
+	requireAbout(t, 30*time.Second, f.runUntilState("aborted"))
 }
 
 func TestAbortAtShortDeadlineNamesWorkers(t *testing.T) {

@@ -27,7 +27,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 	if request.GetRolloutId() > c.state.GetLatestRollout().GetId() {
 		return nil, fmt.Errorf("rollout %d is newer than the history of %s", request.GetRolloutId(), c.options.Name)
 	}
-	rollout := c.state.FindRollout(cmp.Or(request.GetRolloutId(), cmp.Or(c.state.GetStagingRollout(), c.state.GetUnfinishedRollout(), c.state.GetLatestRollout()).GetId()))
+	rollout := c.state.FindRollout(cmp.Or(request.GetRolloutId(), cmp.Or(c.state.GetIncomingRollout(), c.state.GetLatestRollout()).GetId()))
 	if request.GetRolloutId() != 0 {
 		rollout = c.state.FindLatestResumption(request.GetRolloutId())
 	}
@@ -50,6 +50,9 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		LeaseTtlWarning: l.describeTTLLimit(),
 		Recovery:        l.describeRecovery(now),
 		HistoryState:    l.getHistoryState(now),
+	}
+	if queued := c.state.GetQueuedRollout(); queued != rollout {
+		status.QueuedRollout = l.copyRollout(queued, now)
 	}
 	var workers []siteWorker
 	var trafficReports []*controlv1.TrafficReport
@@ -105,7 +108,7 @@ func (l *leader) copyRollout(rollout *controlv1.Rollout, now clock.Instant) *con
 		copied.Reason = fmt.Sprintf("waiting for the rollout of %s to end", l.state.GetDesiredState().GetCurrent().GetName())
 		if earlier := l.copyRollout(l.state.GetIncomingRollout(), now); earlier.GetState() == controlv1.RolloutState_ROLLOUT_STATE_STALLED {
 			copied.State, copied.BlockingSites = earlier.GetState(), earlier.GetBlockingSites()
-			copied.Reason += "; commands apply to it after `gulmora rollout abort`: " + earlier.GetReason()
+			copied.Reason += ", which is stalled: " + earlier.GetReason()
 		}
 	}
 	return copied

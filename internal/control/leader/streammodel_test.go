@@ -8,10 +8,14 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/bake"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
+	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/loadmeter"
+	"github.com/gulmora/gulmora/internal/traffic"
 )
 
 const (
@@ -30,32 +34,39 @@ const (
 type modelStream struct {
 	siteIndex int
 	cohort    core.Cohort
-	entry     loadmeter.Entry
-	isPinned  bool
-	arrivedAt clock.Instant
+	// clientHash is 0 without a client ID.
+	clientHash uint64
+	// attempt is nil unless the stream is sampled.
+	attempt  *bake.Attempt
+	entry    loadmeter.Entry
+	isPinned bool
+	// queuedAt is the arrival, or the latest restart.
+	arrivedAt, queuedAt clock.Instant
 	// duration is the time from the first token to the last.
 	duration, prefillTime time.Duration
 	// instance is nil until the admission, and target unless the stream is migrating.
-	instance, target   *modelInstance
-	switchesAt, endsAt clock.Instant
+	instance, target        *modelInstance
+	switchesAt, endsAt      clock.Instant
+	admittedAt, nextTokenAt clock.Instant
 }
 
 func (f *loadedFleet) addArrival() {
 	meanInterval := float64(f.meanDuration) / (f.utilization * float64(f.totalSlotCount))
 	f.nextArrival = f.nextArrival.Add(time.Duration(min(f.random.ExpFloat64()*meanInterval, float64(time.Hour))))
-	stream := &modelStream{siteIndex: f.workers[f.random.IntN(len(f.workers))].siteIndex, arrivedAt: f.now.Boot}
+	stream := &modelStream{siteIndex: f.workers[f.random.IntN(len(f.workers))].siteIndex, arrivedAt: f.now.Boot, queuedAt: f.now.Boot}
 	for f.sites[stream.siteIndex].isPartitioned {
 		stream.siteIndex = f.random.IntN(len(f.sites))
 	}
 	if draw := f.random.Float64(); draw >= f.anonymousShare+f.busyClientShare {
-		stream.cohort = core.SelectCohort(core.HashClientID(strconv.FormatUint(f.clients.Uint64(), 10)))
+		stream.clientHash = core.HashClientID(strconv.FormatUint(f.clients.Uint64(), 10))
+		stream.cohort = core.SelectCohort(stream.clientHash)
 	} else if draw >= f.anonymousShare {
-		stream.cohort = 1
+		stream.clientHash, stream.cohort = 1, 1
 	}
 	stream.entry = f.meters[stream.siteIndex].OpenStream(stream.cohort, f.now.Wall)
 	ratio := math.Exp(f.durationSigma*f.random.NormFloat64() - f.durationSigma*f.durationSigma/2)
 	stream.duration = time.Duration(float64(f.meanDuration) * min(ratio, maxDurationRatio))
-	stream.isPinned = f.random.Float64() < f.pinnedShare
+	stream.isPinned = f.random.Float64() < f.pinnedShare || f.isUnstreamed
 	if f.prefillShare > 0 {
 		stream.prefillTime = time.Duration(f.random.ExpFloat64() * f.prefillShare * float64(len(f.workers)) * meanInterval)
 	}
@@ -73,6 +84,7 @@ func (f *loadedFleet) advanceStreams() {
 		isOpen := f.advanceStream(stream, fullVersions)
 		if !isOpen {
 			stream.entry.Close()
+			f.countEnd(stream)
 			stream.instance.addStream(stream, -1)
 			stream.target.addStream(stream, -1)
 		}
@@ -86,11 +98,49 @@ func (f *loadedFleet) advanceStream(stream *modelStream, fullVersions map[string
 		return false
 	case stream.instance == nil:
 		return f.admitStream(stream, fullVersions)
+	case stream.instance.version == f.hungVersion:
+		return f.advanceHungStream(stream)
 	case stream.target != nil && stream.switchesAt <= f.now.Boot:
 		stream.instance.addStream(stream, -1)
 		stream.instance, stream.target = stream.target, nil
 	}
+	if stream.attempt != nil && !f.isUnstreamed && f.now.Boot >= stream.nextTokenAt {
+		stream.attempt.ObserveTokens(1)
+		stream.nextTokenAt = f.now.Boot.Add(f.getSlowdown(stream.instance.version) * modelInterval)
+	}
 	return stream.endsAt > f.now.Boot
+}
+
+func (f *loadedFleet) getSlowdown(version string) time.Duration {
+	if version == f.slowVersion {
+		return 5
+	}
+	return 1
+}
+
+// advanceHungStream restarts a request whose worker drains, or whose cohort has left the version.
+func (f *loadedFleet) advanceHungStream(stream *modelStream) (isOpen bool) {
+	if f.clientTimeout > 0 && f.now.Boot.Sub(stream.arrivedAt) > f.clientTimeout {
+		stream.attempt.Cancel()
+		return false
+	}
+	admission, err := f.sites[stream.siteIndex].holder.GetLease().Admit(f.now, stream.cohort)
+	if hasLeft := err == nil && string(admission.Version) != f.hungVersion; (hasLeft || stream.instance.drainStart != 0) && f.now.Boot.Sub(stream.admittedAt) > traffic.StallThreshold {
+		stream.attempt.End(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED)
+		stream.instance.addStream(stream, -1)
+		stream.entry.SetVersion(core.Digest{})
+		stream.instance, stream.queuedAt = nil, f.now.Boot
+	}
+	return true
+}
+
+func (f *loadedFleet) countEnd(stream *modelStream) {
+	if stream.instance == nil {
+		f.trafficMeters[stream.siteIndex].CountRequest(traffic.OutcomeFailed, string(dispatch.CodeNoCapacity))
+		return
+	}
+	stream.attempt.End(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED)
+	f.trafficMeters[stream.siteIndex].CountRequest(traffic.OutcomeServed, "")
 }
 
 func (f *loadedFleet) admitStream(stream *modelStream, fullVersions map[string]bool) (isOpen bool) {
@@ -104,7 +154,7 @@ func (f *loadedFleet) admitStream(stream *modelStream, fullVersions map[string]b
 	}
 	if stream.instance == nil {
 		fullVersions[version] = true
-		isOpen = f.now.Boot.Sub(stream.arrivedAt) < modelQueueTimeout
+		isOpen = f.now.Boot.Sub(stream.queuedAt) < modelQueueTimeout
 		if !isOpen {
 			f.refusalCount++
 		}
@@ -116,13 +166,14 @@ func (f *loadedFleet) admitStream(stream *modelStream, fullVersions map[string]b
 	f.cohortEpochs[stream.cohort] = admission.Epoch
 	stream.entry.SetVersion(admission.Digest)
 	stream.instance.addStream(stream, 1)
-	if version == f.slowVersion {
-		stream.duration *= 5
+	if f.samplesAttempts {
+		stream.attempt = f.recorders[stream.instance.worker.siteIndex].StartAttempt(admission.Epoch, admission.Digest, stream.clientHash, !f.isUnstreamed)
 	}
 	worker := stream.instance.worker
 	firstTokenAt := worker.addPrefill(f.now.Boot, stream.prefillTime)
 	f.prefillBacklogs[worker.siteIndex] += float64(firstTokenAt.Sub(f.now.Boot)) / float64(backlogTimeConstant)
-	stream.endsAt, f.longestDelay = firstTokenAt.Add(stream.duration), max(f.longestDelay, firstTokenAt.Sub(stream.arrivedAt))
+	stream.admittedAt, stream.nextTokenAt = f.now.Boot, firstTokenAt.Add(f.firstTokenDelay)
+	stream.endsAt, f.longestDelay = stream.nextTokenAt.Add(f.getSlowdown(version)*stream.duration), max(f.longestDelay, firstTokenAt.Sub(stream.queuedAt))
 	return true
 }
 
@@ -131,7 +182,7 @@ func (f *loadedFleet) startMigrations() {
 	var leaving []*modelStream
 	for _, stream := range f.streams {
 		source := stream.instance
-		if source == nil || stream.target != nil || stream.isPinned {
+		if source == nil || stream.target != nil || stream.isPinned || source.version == f.hungVersion {
 			continue
 		}
 		if source.drainStart != 0 && f.now.Boot.Sub(source.drainStart) >= migrationDelay || f.sites[source.worker.siteIndex].isPartitioned {

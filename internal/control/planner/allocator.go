@@ -36,21 +36,25 @@ func (a allocator) packRetiredVersion() {
 }
 
 // growIncoming reassigns the workers that Outgoing does not need, until Incoming has slotLimit.
-func (a allocator) growIncoming(slotLimit float64, isShedding bool) {
+func (a allocator) growIncoming(slotLimit float64) {
+	a.takeWorkers(slotLimit, a.getKeptSlots(), func(worker *Worker) bool { return matchVerified(worker) || a.Cohorts[Outgoing].IsEmpty() })
+}
+
+// getKeptSlots returns the slots that Outgoing cannot give up.
+func (a allocator) getKeptSlots() float64 {
 	neededSlots := a.getNeededSlots(Outgoing)
 	if !a.Cohorts[Outgoing].IsEmpty() {
 		// Workers that hold both versions have one set of slots.
 		sharedSlots := a.sumSlots(func(worker *Worker) bool { return worker.isReady(Incoming) && worker.isReady(Outgoing) })
 		neededSlots += getSharedNeed(a.getNeededSlots(Incoming), a.sumSlots(matchReady(Incoming)), sharedSlots) + a.sumAwaitedSlots()
 	}
-	if isShedding {
-		neededSlots = 0
-	}
-	isEligible := func(worker *Worker) bool {
-		return worker.States[Incoming] >= StateVerified || a.Cohorts[Outgoing].IsEmpty()
-	}
+	return neededSlots
+}
+
+// takeWorkers reassigns eligible workers until Incoming has slotLimit, or Outgoing only keptSlots.
+func (a allocator) takeWorkers(slotLimit, keptSlots float64, isEligible func(*Worker) bool) {
 	plannedSlots := a.sumSlots(matchPlanned(Incoming))
-	for worker := range a.newPool(Outgoing, neededSlots, isEligible).releaseWorkers {
+	for worker := range a.newPool(Outgoing, keptSlots, isEligible).releaseWorkers {
 		if plannedSlots >= slotLimit {
 			return
 		}
@@ -75,9 +79,12 @@ func (a allocator) sumAwaitedSlots() (slots float64) {
 }
 
 // releaseEarly gives Incoming getEarlyReleaseSlots, although Outgoing needs them.
-func (a allocator) releaseEarly() {
+func (a allocator) releaseEarly(isEligible func(*Worker) bool) {
+	if a.sumSlots(matchReturningAfterFailure) > 0 {
+		return
+	}
 	slots := a.getEarlyReleaseSlots()
-	for worker := range a.newPool(Outgoing, 1, func(worker *Worker) bool { return worker.States[Incoming] >= StateVerified }).releaseWorkers {
+	for worker := range a.newPool(Outgoing, 1, isEligible).releaseWorkers {
 		a.assignIncoming(worker)
 		slots -= worker.Slots
 		if slots <= 0 {
@@ -86,8 +93,12 @@ func (a allocator) releaseEarly() {
 	}
 }
 
-// revokeDrains is restoreOutgoing for the workers that have not unloaded Outgoing. It leaves an early release alone.
+// revokeDrains is restoreOutgoing for the workers that have not unloaded Outgoing. It leaves an early release alone,
+// and the drains of a forced step, which are what makes the next forecast fit.
 func (a allocator) revokeDrains() {
+	if a.mayForceStep() && !a.IsBlocked {
+		return
+	}
 	if a.sumSlots((*Worker).IsLoading) >= a.getEarlyReleaseSlots()+a.getLargestWorkerSlots(matchAll) {
 		a.restoreOutgoing(func(worker *Worker) bool { return worker.IsSingleResident && worker.States[Outgoing] == StateDraining })
 	}
@@ -100,13 +111,14 @@ func getSharedNeed(neededSlots, readySlots, sharedSlots float64) float64 {
 
 // assignPreviewWorker keeps Incoming on one worker, which measures the load time and serves previews.
 func (a allocator) assignPreviewWorker() {
-	assignedCount := len(a.listWorkers(func(worker *Worker) bool { return worker.Assignment == Incoming }))
-	if assignedCount == 0 {
-		a.growIncoming(math.SmallestNonzeroFloat64, false)
+	if len(a.listWorkers(matchAssignedIncoming)) == 0 {
+		a.growIncoming(math.SmallestNonzeroFloat64)
 	}
-	if !a.ShouldWithdraw {
-		return
-	}
+}
+
+// withdrawPreload returns all of Incoming's workers but one to Outgoing.
+func (a allocator) withdrawPreload() {
+	assignedCount := len(a.listWorkers(matchAssignedIncoming))
 	for worker := range a.newPool(Incoming, a.getNeededSlots(Incoming), matchSingleResident).releaseWorkers {
 		assignedCount--
 		if assignedCount < 1 {
@@ -134,6 +146,10 @@ func (a allocator) restoreOutgoing(isEligible func(*Worker) bool) {
 }
 
 func matchSingleResident(worker *Worker) bool { return worker.IsSingleResident }
+
+func matchAssignedIncoming(worker *Worker) bool { return worker.Assignment == Incoming }
+
+func matchVerified(worker *Worker) bool { return worker.States[Incoming] >= StateVerified }
 
 func (a allocator) assignIncoming(worker *Worker) {
 	worker.Assignment, worker.PhaseDuration = Incoming, 0

@@ -80,24 +80,37 @@ func (p *planner) selectSmallestWave(candidates core.CohortSet) core.CohortSet {
 	return wave
 }
 
-// selectCanary prefers cohorts of average demand, so that the canary has about
-// CanaryShare of both the clients and the traffic. It is empty if no request has a client ID.
-func (p *planner) selectCanary(streamLimit float64) core.CohortSet {
-	var canary, anonymous core.CohortSet
-	anonymous.Add(core.DefaultCohort)
-	clientStreams := p.SumDemand(p.remaining.Subtract(anonymous)).GetStreamCount()
-	if p.CanaryShare == 0 || !p.isFirstWave() || clientStreams < minWaveShare*p.totalStreams {
-		return canary
+// needsCanary reports whether the next wave must be a canary. That is impossible only if all requests lack a client ID.
+func (p *planner) needsCanary() bool {
+	if p.CanaryShare == 0 || !p.isFirstWave() {
+		return false
 	}
+	return p.HasClientIDs || p.getClientStreamCount() >= minDemand || p.Demands[core.DefaultCohort].GetStreamCount() == 0
+}
+
+// getClientStreamCount returns the demand of the requests that have a client ID.
+func (p *planner) getClientStreamCount() float64 {
+	var anonymous core.CohortSet
+	anonymous.Add(core.DefaultCohort)
+	return p.SumDemand(core.GetAllCohorts().Subtract(anonymous)).GetStreamCount()
+}
+
+// selectCanary prefers cohorts of average demand, so that the canary has about
+// CanaryShare of both the clients and the traffic. It is empty if no cohort fits within streamLimit.
+func (p *planner) selectCanary(streamLimit float64) core.CohortSet {
+	clientStreams := p.getClientStreamCount()
 	getDistanceFromMean := func(cohort core.Cohort) float64 {
 		return math.Round(math.Abs(math.Log2(p.Demands[cohort].GetStreamCount() * core.ClientCohortCount / clientStreams)))
 	}
-	candidates := slices.DeleteFunc(slices.Concat(p.order.small, p.order.large), anonymous.Contains)
+	candidates := slices.DeleteFunc(slices.Concat(p.order.small, p.order.large), func(cohort core.Cohort) bool {
+		return cohort == core.DefaultCohort || p.Demands[cohort].GetStreamCount() > streamLimit
+	})
 	slices.SortStableFunc(candidates, func(first, second core.Cohort) int {
 		return cmp.Compare(getDistanceFromMean(first), getDistanceFromMean(second))
 	})
+	var canary core.CohortSet
 	var demand Demand
-	for _, cohort := range candidates[:max(int(p.CanaryShare*core.ClientCohortCount), 1)] {
+	for _, cohort := range candidates[:min(max(int(p.CanaryShare*core.ClientCohortCount), 1), len(candidates))] {
 		sum := demand.add(p.Demands[cohort])
 		if sum.GetStreamCount() <= streamLimit && (canary.IsEmpty() || sum.GetStreamCount() <= maxCanaryExcess*p.CanaryShare*clientStreams) {
 			demand = sum

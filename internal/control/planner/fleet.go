@@ -48,6 +48,10 @@ type Fleet struct {
 	PrefillSlots, ColdPrefillSlots float64
 	// QueueTimeout is how long every router lets a request wait for a slot.
 	QueueTimeout time.Duration
+	// IdleDuration is the time since the last request.
+	IdleDuration time.Duration
+	// HasClientIDs means that a request to Outgoing has had a client ID. Load can miss short requests.
+	HasClientIDs bool
 }
 
 // Site is one live site.
@@ -56,6 +60,8 @@ type Site struct {
 	OccupiedSlots float64
 	// StreamCounts has the open streams of the site's clients.
 	StreamCounts [RoleCount]float64
+	// HasLoadedIncoming means that one of its workers has been ready for Incoming during this rollout.
+	HasLoadedIncoming bool
 }
 
 // Worker is one machine's capacity.
@@ -71,6 +77,10 @@ type Worker struct {
 	// HasStaleReport means that States predates the assignment. The worker keeps that assignment,
 	// because after a change back, the report would show a version that may have been unloaded.
 	HasStaleReport bool
+	// LacksFiles means that Incoming has failed in its transfer, which says nothing about the version.
+	LacksFiles bool
+	// IsRetry means that the worker should show whether a failure of Incoming persists: its own, for which States has Incoming as verified, or one in its site.
+	IsRetry bool
 	// UnmovableStreamCount is the number of its streams that cannot migrate.
 	UnmovableStreamCount float64
 	// LoadDuration is the expected time from the end of a drain until the worker is ready for Incoming.
@@ -95,6 +105,9 @@ func (w *Worker) isPlanned(role Role) bool {
 // IsLoading reports whether the worker is expected to become ready for Incoming.
 func (w *Worker) IsLoading() bool { return w.isPlanned(Incoming) && !w.isReady(Incoming) }
 
+// HasFailedToLoad reports whether Incoming has failed although the worker has its files.
+func (w *Worker) HasFailedToLoad() bool { return w.States[Incoming] == StateFailed && !w.LacksFiles }
+
 // IsDraining reports whether the worker must unload another version before it loads Incoming.
 func (w *Worker) IsDraining() bool {
 	return w.IsSingleResident && w.IsLoading() && max(w.States[Outgoing], w.States[Retired]) >= StateDraining
@@ -105,9 +118,9 @@ func (w *Worker) isArriving() bool {
 	return w.IsLoading() && (!w.IsDraining() || w.PhaseDuration <= overdueDrainTime)
 }
 
-// estimateLoadTimeLeft returns seconds. A worker that is late is expected to be as late again.
+// estimateLoadTimeLeft returns seconds, above 0. A worker that is late is expected to be as late again.
 func (w *Worker) estimateLoadTimeLeft() float64 {
-	return (w.LoadDuration - w.PhaseDuration).Abs().Seconds()
+	return max((w.LoadDuration - w.PhaseDuration).Abs(), time.Millisecond).Seconds()
 }
 
 func (f *Fleet) sumSlots(matches func(*Worker) bool) float64 {

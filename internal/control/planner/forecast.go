@@ -35,6 +35,8 @@ type forecast struct {
 	needsEarlyRelease bool
 	// firstDemandLimit is the demand that Incoming can carry after the first round.
 	firstDemandLimit float64
+	// lacksCanaryWorker means that delay is infinite because of the canary.
+	lacksCanaryWorker bool
 }
 
 // getQueueLimit returns the longest delay that a plan may add.
@@ -67,10 +69,13 @@ func (p *planner) getDelayLimit(remainingDemand float64) float64 {
 // forecastWaves moves as many cohorts in each round as Incoming admits without a delay. Where none can move so, it takes a queuedStep.
 func (p *planner) forecastWaves(margin margin, mayReleaseEarly bool) forecast {
 	state, result := p.forecastFirstReloads(margin, mayReleaseEarly)
-	if state.readySlots == 0 && !p.IsRollback {
-		return forecast{delay: math.Inf(1)} // No worker would have passed the version's checks.
-	}
 	result.firstDemandLimit = margin.getStreamLimit(state.readySlots)
+	if p.needsCanary() && !p.canHoldCanary(state, result.firstDemandLimit) {
+		return forecast{delay: math.Inf(1), lacksCanaryWorker: true}
+	}
+	if state.readySlots == 0 {
+		return forecast{delay: math.Inf(1)} // No worker would have shown that the version loads.
+	}
 	wasSettled, isReloading := false, result.seconds > 0
 	for remaining := p.remaining; result.roundCount < maxRoundCount && result.seconds < maxRoundCount*p.reloadTime; {
 		delayLimit := p.getDelayLimit(p.SumDemand(remaining).GetStreamCount())
@@ -103,13 +108,29 @@ func (p *planner) forecastWaves(margin margin, mayReleaseEarly bool) forecast {
 	return forecast{delay: math.Inf(1)}
 }
 
+// canHoldCanary reports whether both versions carry their cohorts after the canary's wave. No worker
+// returns to Outgoing during the bake, so the queue cannot cover a shortage.
+func (p *planner) canHoldCanary(state projection, demandLimit float64) bool {
+	canary := p.selectCanary(demandLimit)
+	outgoingSlots, outgoingDemand := state.outgoingSlots+state.sharedSlots, p.SumDemand(p.remaining.Subtract(canary)).GetStreamCount()
+	return state.readySlots > 0 && !canary.IsEmpty() && (outgoingSlots >= outgoingDemand*(1+minSlackShare) || outgoingSlots == p.sumSlots(matchAll))
+}
+
 // forecastFirstReloads returns the projection after the current reloads. A fleet that has no spare worker releases its first one early.
+// A rollback does not wait for a worker that takes much longer than the others, and may use the whole queue for that release.
 func (p *planner) forecastFirstReloads(margin margin, mayReleaseEarly bool) (projection, forecast) {
 	state := p.newProjection(margin, true).advanceWithoutWave(0)
 	seconds := state.getLastArrival(state.migrationsEndAt + slowReloadRatio*p.reloadTime)
 	state = state.advanceWithoutWave(seconds)
-	if mayReleaseEarly && seconds == 0 && p.sumSlots(matchPlanned(Incoming)) == 0 {
-		if released, reloadSeconds, delay := state.releaseEarly(); delay <= p.getQueueLimit().Seconds()/2 {
+	isAwaited := func(worker *Worker) bool {
+		return worker.isPlanned(Incoming) && (!p.IsRollback || worker.isReady(Incoming) || worker.LoadDuration.Seconds() <= slowReloadRatio*p.reloadTime)
+	}
+	delayLimit := p.getQueueLimit().Seconds()
+	if !p.IsRollback {
+		delayLimit /= 2
+	}
+	if mayReleaseEarly && seconds == 0 && p.sumSlots(isAwaited) == 0 {
+		if released, reloadSeconds, delay := state.releaseEarly(); delay <= delayLimit {
 			return released, forecast{seconds: reloadSeconds, delay: delay, needsEarlyRelease: true}
 		}
 	}

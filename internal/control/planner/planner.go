@@ -35,6 +35,10 @@ type Policy struct {
 	IsHeld          bool
 	IsRollback      bool
 	AcceptsShedding bool
+	// MustShed means that Outgoing fails its clients, so that a plan that protects its requests would only prolong their failure.
+	MustShed bool
+	// Slowdown is how many times longer a stream lasts on Outgoing than on Incoming, or 0 if that is not known.
+	Slowdown float64
 	// IsCapacityGrowing means that a worker has recently become ready for Incoming.
 	IsCapacityGrowing bool
 }
@@ -47,8 +51,10 @@ const (
 	StallNone StallReason = iota
 	// StallLoad means that every plan would delay requests for longer than routers queue them.
 	StallLoad
-	// StallFailure means that Incoming has failed on every worker that tried to load it.
+	// StallFailure means that Incoming has failed on every worker that tried to load it, in the fleet or in one site, and no further one will try.
 	StallFailure
+	// StallCanary means that Outgoing cannot spare a worker for as long as a canary bakes.
+	StallCanary
 )
 
 // Plan is the next step of a cutover.
@@ -87,8 +93,8 @@ type planner struct {
 func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	p := newPlanner(fleet, policy)
 	forecast, stallReason := p.chooseMargin()
-	isShedding := stallReason == StallLoad && (p.AcceptsShedding || p.totalStreams < 1)
-	if isShedding {
+	forced, isForced := p.chooseForcedStep(forecast, stallReason)
+	if isForced {
 		forecast.roundCount, forecast.seconds, stallReason = 1, p.reloadTime, StallNone
 	}
 	allocator := allocator{p}
@@ -98,35 +104,52 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 		Workers: p.Workers, StallReason: stallReason,
 		RoundCount: forecast.roundCount, TimeLeft: toDuration(forecast.seconds), Delay: toDuration(forecast.delay),
 	}
+	if stallReason != StallFailure {
+		p.markSiteTrials()
+	}
+	allocator.assignRetries(forecast.needsEarlyRelease || isForced)
 	switch {
+	case !p.remaining.IsEmpty() && p.sumSlots(matchRetry) > 0 && (p.sumSlots(matchReady(Incoming)) == 0 || len(p.listUnprovenSites()) > 0):
+		// No other worker reloads, and no wave commits, before a retry has succeeded.
+		if stallReason != StallNone {
+			allocator.restoreOutgoing(matchSingleResident)
+		}
+	case p.IsHeld && stallReason == StallFailure && p.isFirstWave():
+		allocator.withdrawPreload()
+		allocator.restoreOutgoing(matchSingleResident)
 	case p.IsHeld:
-		allocator.growIncoming(p.getHoldSlotLimit(), false)
+		allocator.growIncoming(p.getHoldSlotLimit())
 		allocator.restoreOutgoing(matchSingleResident)
 	case p.remaining.IsEmpty():
-		allocator.growIncoming(math.Inf(1), false)
+		allocator.growIncoming(math.Inf(1))
 		allocator.keepReserve(Outgoing)
 	case p.IsBlocked || stallReason != StallNone:
+		shouldWithdraw := p.ShouldWithdraw && p.sumSlots(matchRetry) == 0
 		if !p.isFirstWave() {
 			p.margin = p.newMinimalMargin(routineDelay)
-			allocator.growIncoming(p.getNeededSlots(Incoming), false)
+			allocator.growIncoming(p.getNeededSlots(Incoming))
 			plan.Wave = p.selectPartialWave(0)
-		} else if p.ShouldWithdraw || !p.IsBlocked {
+		} else if shouldWithdraw || !p.IsBlocked {
 			allocator.assignPreviewWorker()
+			if shouldWithdraw {
+				allocator.withdrawPreload()
+			}
 		}
-		if stallReason == StallNone && !p.ShouldWithdraw {
+		if stallReason == StallNone && !shouldWithdraw {
 			// A lost site blocks the gate until its leases expire. A wave then relieves Outgoing sooner than a second reload would.
 			allocator.revokeDrains()
+			allocator.restoreOutgoing(matchFailedLoad)
 		} else {
 			allocator.restoreOutgoing(matchSingleResident)
 		}
-	case isShedding:
-		allocator.growIncoming(p.sumSlots(matchAll)/2, true)
-		plan.Wave = p.selectSheddingWave()
+	case isForced:
+		allocator.takeForcedSlots(forced)
+		plan.Wave = p.selectForcedWave(forced)
 	default:
-		allocator.growIncoming(p.getPreloadSlotLimit(), false)
+		allocator.growIncoming(p.getPreloadSlotLimit())
 		allocator.revokeDrains()
 		if forecast.needsEarlyRelease && p.isQueueShort() {
-			allocator.releaseEarly()
+			allocator.releaseEarly(matchVerified)
 		}
 		plan.Wave = p.selectWave(forecast)
 	}
@@ -177,8 +200,7 @@ func (p *planner) chooseMargin() (forecast, StallReason) {
 	if p.remaining.IsEmpty() {
 		return forecast{}, StallNone
 	}
-	hasFailed := func(worker *Worker) bool { return worker.States[Incoming] == StateFailed }
-	if p.sumSlots(hasFailed) > 0 && p.sumSlots(matchPlanned(Incoming)) == 0 {
+	if p.isFailureGeneral() {
 		return forecast{}, StallFailure
 	}
 	if preferred := p.forecastWaves(p.margin, false); preferred.delay <= p.getDelayLimit(p.totalStreams) {
@@ -186,7 +208,10 @@ func (p *planner) chooseMargin() (forecast, StallReason) {
 	}
 	fallbackMargin := p.newFallbackMargin()
 	result := p.forecastWaves(fallbackMargin, true)
-	if math.IsInf(result.delay, 1) {
+	switch {
+	case result.lacksCanaryWorker:
+		return forecast{}, StallCanary
+	case math.IsInf(result.delay, 1):
 		return forecast{}, StallLoad
 	}
 	p.margin = fallbackMargin
@@ -212,9 +237,10 @@ func (p *planner) getEqualShareSlots() float64 {
 }
 
 // getHoldSlotLimit leaves Outgoing enough for all cohorts, and at least an equal share, unless Incoming needs those slots itself.
+// The workers on which Incoming has failed are part of its share.
 func (p *planner) getHoldSlotLimit() float64 {
 	spareSlots := p.sumSlots(matchAll) - p.margin.getSlots(p.totalStreams) - p.getLargestWorkerSlots(matchAll)
-	return max(p.getNeededSlots(Incoming), min(spareSlots, p.getEqualShareSlots()))
+	return max(p.getNeededSlots(Incoming), min(spareSlots, p.getEqualShareSlots())-p.sumSlots(matchFailedLoad))
 }
 
 // getNeededSlots returns the ready slots that the version of role must keep.

@@ -20,18 +20,15 @@ const (
 
 // selectWave returns the cohorts that should move now. It requires a forecast that fits the queue.
 func (p *planner) selectWave(forecast forecast) core.CohortSet {
-	isLoadingQuickly := func(worker *Worker) bool {
-		return worker.IsLoading() && worker.estimateLoadTimeLeft() <= slowReloadRatio*p.reloadTime
-	}
-	// A new version may fail to load. An earlier one's requests would only wait for its first worker, unless the others can overtake it.
-	if p.sumSlots(matchReady(Incoming)) == 0 && (!p.IsRollback || p.sumSlots(isLoadingQuickly) > 0) {
+	// Even a version that has served may no longer load.
+	if p.sumSlots(matchReady(Incoming)) == 0 {
 		return core.CohortSet{}
 	}
 	state := p.newProjection(p.margin, false).advanceWithoutWave(activationDelay)
 	var wave core.CohortSet
-	switch canary := p.selectCanary(forecast.firstDemandLimit); {
-	case !canary.IsEmpty():
-		if p.isWaveDue(state, canary, negligibleDelay) {
+	switch {
+	case p.needsCanary():
+		if canary := p.selectCanary(forecast.firstDemandLimit); p.isWaveDue(state, canary, negligibleDelay) {
 			wave = canary
 		}
 	case p.isLastWaveDue(state, forecast):
@@ -126,12 +123,4 @@ func (p *planner) hasAvoidableSpill(wave core.CohortSet) bool {
 		}
 	}
 	return false
-}
-
-func (p *planner) selectSheddingWave() core.CohortSet {
-	readySlots, plannedSlots := p.sumSlots(matchReady(Incoming)), p.sumSlots(matchPlanned(Incoming))
-	if readySlots > 0 && (readySlots == plannedSlots || !p.IsCapacityGrowing && 2*readySlots >= plannedSlots) {
-		return p.remaining
-	}
-	return core.CohortSet{}
 }

@@ -130,13 +130,15 @@ func TestRollbackWaitsForItsSwapsAlthoughSomeWorkersAreReady(t *testing.T) {
 }
 
 func TestRollbackDoesNotWaitForAWorkerThatRestarts(t *testing.T) {
-	getWaveShare := func(loadDuration time.Duration) float64 {
+	for loadDuration, workerCount := range map[time.Duration]int{swapTime: 1, restartTime: 2} {
 		f := newTestFleet(2, 2, 16, swapTime).withLoad(0.55).withIncoming(1, statesLoading, 0)
 		f.IsRollback, f.Workers[0].LoadDuration = true, loadDuration
-		return f.getWaveShare()
+		require.Zero(t, f.getWaveShare())
+		require.Len(t, f.listAssigned(), workerCount)
+		if loadDuration == restartTime {
+			require.InDelta(t, 1, f.withIncoming(1, statesReady, 0).getWaveShare(), 0)
+		}
 	}
-	require.Zero(t, getWaveShare(swapTime))
-	require.InDelta(t, 1, getWaveShare(restartTime), 0)
 }
 
 func TestBakeOnAnIdleFleetLeavesHalfOfTheWorkers(t *testing.T) {

@@ -60,7 +60,8 @@ export function renderRelease(status) {
   renderShares(status);
   const createRollbackNotice = () => [createElement("b", {}, `${rolledBack.version} ${rollout.ended ? "was" : "is being"} rolled back`), `: ${rolledBack.reason}.`];
   updateContent("rolled-back", ...(rolledBack ? createRollbackNotice() : []));
-  updateFigures("rollout", rollout ? { [`Latest ${rollout.kind}`]: `to ${rollout.version}`, State: describeState(rollout, rollout.state === "active"), ...describeProgress(rollout) } : {});
+  const queued = status.queued_rollout ? { Queued: status.queued_rollout.version } : {};
+  updateFigures("rollout", rollout ? { [`Latest ${rollout.kind}`]: `to ${rollout.version}`, State: describeState(rollout, rollout.state === "active"), ...describeProgress(rollout), ...queued } : {});
   updateContent("rollout-reason", rollout ? rollout.reason : "No rollout has started.");
   updateContent("swaps", ...(status.swaps ? [status.swaps.description] : []));
 }

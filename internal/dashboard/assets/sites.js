@@ -49,7 +49,8 @@ function describeVerified(site, gatePercent) {
 
 export function renderSites({ status, gate_percent: gatePercent }) {
   const { rollout } = status;
-  const version = status.versions.find(({ name }) => name === (rollout && !rollout.ended ? rollout.version : status.version));
+  const newest = status.queued_rollout ?? rollout;
+  const version = status.versions.find(({ name }) => name === (newest && !newest.ended ? newest.version : status.version));
   const nodesBySite = Map.groupBy(status.nodes, (node) => node.site);
   let labels = [];
   const bodies = status.sites.map((site) => {

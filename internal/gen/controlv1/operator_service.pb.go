@@ -405,6 +405,8 @@ type Status struct {
 	VersionShares []*VersionShare `protobuf:"bytes,50,rep,name=version_shares,json=versionShares,proto3" json:"version_shares,omitempty"`
 	// If `rollout` is a rollback: the rollout that it replaces, with the cause in its reason.
 	RolledBack *Rollout `protobuf:"bytes,51,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	// The rollout that waits for the running one to end, unless that is `rollout` itself.
+	QueuedRollout *Rollout `protobuf:"bytes,140,opt,name=queued_rollout,json=queuedRollout,proto3" json:"queued_rollout,omitempty"`
 	// Absent if no worker has a forecast.
 	Swaps         *SwapStatus  `protobuf:"bytes,110,opt,name=swaps,proto3" json:"swaps,omitempty"`
 	HistoryState  HistoryState `protobuf:"varint,120,opt,name=history_state,json=historyState,proto3,enum=gulmora.control.v1.HistoryState" json:"history_state,omitempty"`
@@ -557,6 +559,13 @@ func (x *Status) GetVersionShares() []*VersionShare {
 func (x *Status) GetRolledBack() *Rollout {
 	if x != nil {
 		return x.RolledBack
+	}
+	return nil
+}
+
+func (x *Status) GetQueuedRollout() *Rollout {
+	if x != nil {
+		return x.QueuedRollout
 	}
 	return nil
 }
@@ -1345,7 +1354,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\x98\a\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xdd\a\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -1365,7 +1374,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06health\x18\r \x01(\v2\x1a.gulmora.control.v1.HealthR\x06health\x12G\n" +
 	"\x0eversion_shares\x182 \x03(\v2 .gulmora.control.v1.VersionShareR\rversionShares\x12<\n" +
 	"\vrolled_back\x183 \x01(\v2\x1b.gulmora.control.v1.RolloutR\n" +
-	"rolledBack\x124\n" +
+	"rolledBack\x12C\n" +
+	"\x0equeued_rollout\x18\x8c\x01 \x01(\v2\x1b.gulmora.control.v1.RolloutR\rqueuedRollout\x124\n" +
 	"\x05swaps\x18n \x01(\v2\x1e.gulmora.control.v1.SwapStatusR\x05swaps\x12E\n" +
 	"\rhistory_state\x18x \x01(\x0e2 .gulmora.control.v1.HistoryStateR\fhistoryState\"\xd1\x01\n" +
 	"\fVersionShare\x12\x18\n" +
@@ -1544,33 +1554,34 @@ var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	23, // 11: gulmora.control.v1.Status.health:type_name -> gulmora.control.v1.Health
 	8,  // 12: gulmora.control.v1.Status.version_shares:type_name -> gulmora.control.v1.VersionShare
 	19, // 13: gulmora.control.v1.Status.rolled_back:type_name -> gulmora.control.v1.Rollout
-	24, // 14: gulmora.control.v1.Status.swaps:type_name -> gulmora.control.v1.SwapStatus
-	0,  // 15: gulmora.control.v1.Status.history_state:type_name -> gulmora.control.v1.HistoryState
-	16, // 16: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	22, // 17: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
-	17, // 18: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
-	25, // 19: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
-	26, // 20: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
-	27, // 21: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
-	28, // 22: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
-	29, // 23: gulmora.control.v1.NodeStatus.next_load:type_name -> gulmora.control.v1.LoadForecast
-	30, // 24: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
-	31, // 25: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
-	1,  // 26: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
-	3,  // 27: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
-	5,  // 28: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
-	12, // 29: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
-	14, // 30: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
-	2,  // 31: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	4,  // 32: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	6,  // 33: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	13, // 34: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
-	15, // 35: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
-	31, // [31:36] is the sub-list for method output_type
-	26, // [26:31] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 14: gulmora.control.v1.Status.queued_rollout:type_name -> gulmora.control.v1.Rollout
+	24, // 15: gulmora.control.v1.Status.swaps:type_name -> gulmora.control.v1.SwapStatus
+	0,  // 16: gulmora.control.v1.Status.history_state:type_name -> gulmora.control.v1.HistoryState
+	16, // 17: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	22, // 18: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
+	17, // 19: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
+	25, // 20: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
+	26, // 21: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
+	27, // 22: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
+	28, // 23: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
+	29, // 24: gulmora.control.v1.NodeStatus.next_load:type_name -> gulmora.control.v1.LoadForecast
+	30, // 25: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
+	31, // 26: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
+	1,  // 27: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
+	3,  // 28: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
+	5,  // 29: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
+	12, // 30: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
+	14, // 31: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
+	2,  // 32: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	4,  // 33: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	6,  // 34: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	13, // 35: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
+	15, // 36: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
+	32, // [32:37] is the sub-list for method output_type
+	27, // [27:32] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_operator_service_proto_init() }

@@ -245,8 +245,11 @@ type WorkerVersion struct {
 	// The version is loaded, and is unloaded once its streams have ended.
 	Draining bool `protobuf:"varint,13,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Present while the version is verified and not READY.
-	LoadForecast  *LoadForecast `protobuf:"bytes,110,opt,name=load_forecast,json=loadForecast,proto3" json:"load_forecast,omitempty"`
-	Engine        *EngineReport `protobuf:"bytes,111,opt,name=engine,proto3" json:"engine,omitempty"`
+	LoadForecast *LoadForecast `protobuf:"bytes,110,opt,name=load_forecast,json=loadForecast,proto3" json:"load_forecast,omitempty"`
+	Engine       *EngineReport `protobuf:"bytes,111,opt,name=engine,proto3" json:"engine,omitempty"`
+	// The version is FAILED because of an earlier load, and the worker loads it again only if it is assigned again.
+	// It is false after a wrong answer to a check, which must not get another chance.
+	AwaitsRetry   bool `protobuf:"varint,140,opt,name=awaits_retry,json=awaitsRetry,proto3" json:"awaits_retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +359,13 @@ func (x *WorkerVersion) GetEngine() *EngineReport {
 		return x.Engine
 	}
 	return nil
+}
+
+func (x *WorkerVersion) GetAwaitsRetry() bool {
+	if x != nil {
+		return x.AwaitsRetry
+	}
+	return false
 }
 
 // SiteReport is one router's view of its site.
@@ -870,7 +880,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\tnext_load\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\bnextLoad\x12?\n" +
 	"\vswap_sample\x18o \x01(\v2\x1e.gulmora.control.v1.SwapSampleR\n" +
 	"swapSample\x12%\n" +
-	"\x0estored_digests\x18\r \x03(\fR\rstoredDigests\"\xf7\x03\n" +
+	"\x0estored_digests\x18\r \x03(\fR\rstoredDigests\"\x9b\x04\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -883,7 +893,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
 	"\bdraining\x18\r \x01(\bR\bdraining\x12E\n" +
 	"\rload_forecast\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\floadForecast\x128\n" +
-	"\x06engine\x18o \x01(\v2 .gulmora.control.v1.EngineReportR\x06engine\"\xf0\b\n" +
+	"\x06engine\x18o \x01(\v2 .gulmora.control.v1.EngineReportR\x06engine\x12\"\n" +
+	"\fawaits_retry\x18\x8c\x01 \x01(\bR\vawaitsRetry\"\xf0\b\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +

@@ -155,7 +155,7 @@
   edits:
     - file: control/state/gate.go
       old: "siteGate.Capacity = capacity"
-      new: "siteGate.Capacity = &controlv1.SiteCapacity{VerifiedSlots: capacity.GetVerifiedSlots() + siteGate.Capacity.GetVerifiedSlots()}"
+      new: "siteGate.Capacity = &controlv1.SiteCapacity{ReadySlots: capacity.GetReadySlots(), VerifiedSlots: capacity.GetVerifiedSlots() + siteGate.Capacity.GetVerifiedSlots()}"
 - name: vacuous-gate
   rule: Live sites must hold half of the undrained slots.
   edits:
@@ -409,15 +409,15 @@
   rule: A version keeps the workers that its cohorts need.
   edits:
     - file: control/planner/allocator.go
-      old: "if isShedding {"
-      new: "if true {"
+      old: "a.takeWorkers(slotLimit, a.getKeptSlots(), "
+      new: "a.takeWorkers(slotLimit, 0, "
 - name: overloaded-version-takes-all-workers
   rule: A version keeps its share of the workers when the other one is overloaded.
   faults: [worker loss, site outage]
   edits:
     - file: control/planner/allocator.go
-      old: "if isShedding {"
-      new: "if isShedding || a.sumSlots(matchReady(Incoming)) < a.SumDemand(a.Cohorts[Incoming]).GetStreamCount() {"
+      old: "\treturn neededSlots\n"
+      new: "\tif a.sumSlots(matchReady(Incoming)) < a.SumDemand(a.Cohorts[Incoming]).GetStreamCount() { return 0 }; return neededSlots\n"
 - name: command-clears-assignments
   rule: No command changes the assignments.
   edits:

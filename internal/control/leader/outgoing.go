@@ -1,0 +1,61 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/bake"
+	"github.com/gulmora/gulmora/internal/control/planner"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// overloadRefusalShare is the share of refused requests from which a rollback no longer stalls in order to avoid refusals.
+const overloadRefusalShare = 0.1
+
+// outgoingReview is how the version that the incoming rollout replaces treats its clients. The requests
+// of a version that hangs or is slow stay open, and would otherwise count as load that it must keep its workers for.
+type outgoingReview struct {
+	bake.Condition
+	reviewedAt clock.Instant
+	// refusedShare is the share of the recent requests that got no slot.
+	refusedShare float64
+	hasClientIDs bool
+}
+
+// reviewOutgoing returns a review that is at most bakeReviewInterval old.
+func (a assessment) reviewOutgoing() outgoingReview {
+	review := &a.progress.outgoing
+	if a.rollout == nil || review.reviewedAt != 0 && a.now.Sub(review.reviewedAt) < bakeReviewInterval {
+		return *review
+	}
+	desired, samples := a.state.GetDesiredState(), a.listRouterSamples(a.now)
+	outgoingEpoch, otherEpoch := desired.GetEpoch(), desired.GetPreviousEpoch()
+	if a.rollout.GetEpoch() != 0 {
+		outgoingEpoch, otherEpoch = otherEpoch, outgoingEpoch
+	}
+	*review = outgoingReview{
+		Condition:  bake.AssessCondition(bake.Compare(samples, core.Epoch(outgoingEpoch), core.Epoch(otherEpoch))),
+		reviewedAt: a.now, refusedShare: a.demand.refusedShare,
+		hasClientIDs: slices.ContainsFunc(samples, func(router bake.RouterSamples) bool {
+			return slices.ContainsFunc(router.Epochs, func(sampled *controlv1.EpochSamples) bool {
+				return sampled.GetEpoch() == outgoingEpoch && sampled.GetIdentified() != nil
+			})
+		}),
+	}
+	if a.rollout.GetEpoch() != 0 && !state.IsRollback(a.rollout) {
+		review.Slowdown = 0 // The old version is not at fault for a faster successor.
+	}
+	return *review
+}
+
+// applyToPolicy lets a plan refuse requests only if they already fail.
+func (r outgoingReview) applyToPolicy(policy *planner.Policy) {
+	isOverloaded := r.refusedShare >= overloadRefusalShare
+	policy.MustShed = r.refusedShare > 0 && (r.IsHung || r.Slowdown > 0) || isOverloaded && r.LacksAnswers
+	policy.AcceptsShedding = policy.AcceptsShedding || r.IsHung || isOverloaded && policy.IsRollback
+	if policy.IsRollback {
+		policy.Slowdown = r.Slowdown
+	}
+}
