@@ -8,11 +8,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/memnet"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/routertest"
 )
@@ -136,6 +138,10 @@ func TestRequestThatCrashesEnginesCostsTheFleetTwo(t *testing.T) {
 			fleet.addWorker(site, 4)
 		}
 		northWorker := fleet.addWorker("north", 4)
+		// An update takes longer to another site than a refusal to its client.
+		for _, sites := range [][2]core.SiteName{{"east", "west"}, {"east", "north"}, {"west", "north"}} {
+			fleet.nodes.Network.SetLink(sites[0], sites[1], memnet.Link{Latency: 120 * time.Millisecond})
+		}
 		routers := []*testRouter{fleet.addRouter("east"), fleet.addRouter("east"), fleet.addRouter("west"), fleet.addRouter("north")}
 		// A link carries no updates before its first report, which only a peer with a worker makes visible.
 		for index, peerCount := range []int{2, 2, 3, 3} {

@@ -160,7 +160,11 @@ func (t *streamTable) listCandidatesLocked(instance *loadedInstance) (candidates
 func (t *streamTable) attributeCrashLocked(crashed *stream, end *workerv1.End) (delay time.Duration) {
 	state, candidate := &crashed.instance.crashState, crashed.candidate
 	if len(state.stallSuspects) == 0 && time.Since(state.crashedAt) > crashPeriod {
-		state.selectSuspects(t.listCandidatesLocked(crashed.instance), time.Now())
+		failedAt := time.Now()
+		if state.reviewTimer != nil { // The engine hung while its slots explained the stall.
+			failedAt = state.monitor.GetSilence().LastOutputAt
+		}
+		state.selectSuspects(t.listCandidatesLocked(crashed.instance), failedAt)
 	}
 	if !candidate.isSuspected {
 		return 0

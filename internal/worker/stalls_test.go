@@ -119,3 +119,19 @@ func TestStallOfFullEngineHasNoSuspectUntilASlotIsFreeAndIsAHangOnceNoRequestExp
 		require.Empty(t, takeKinds(time.Minute))
 	})
 }
+
+func TestHangOfAFullEngineIsDatedByItsLastOutput(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		digest := core.Digest{1}
+		streams, router := connectStreamTable(t, digest, hungInstance{createdAt: time.Now()})
+		streams.slotCount = 1
+		hung := router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:]})
+		time.Sleep(5 * time.Second)
+		require.Empty(t, streams.attributeStall(digest, true).GetUpdates())
+		time.Sleep(time.Minute)
+		streams.abortInstance(digest)
+		time.Sleep(time.Second)
+		require.NotZero(t, hung.end.Load().GetSuspectedCrashId())
+		require.Zero(t, hung.end.Load().GetCrashAgeMilliseconds())
+	})
+}

@@ -5,7 +5,7 @@
 - **Tests:** `TestCrashHasOneCauseOnlyIfNoOtherBodyIsAsLikely`, `TestIsolationLastsBeyondTheAgeOfTheEarlierCrash`, `TestStoppingWorkerSuspectsNoRequest` and `TestStallOfFullEngineHasNoSuspectUntilASlotIsFreeAndIsAHangOnceNoRequestExplainsIt` in `internal/worker`; `TestStallsHoldCopiesAndQuarantineOnlyAsHangsUntilAnEngineRecovers`, `TestStallsOfLostWorkersExpire` and `TestAmbiguousCrashesQuarantineNothingAndTheCauseClearsTheOtherSuspects` in `internal/router/suspect`; `TestSuspectOfAmbiguousCrashesIsServedAndStopsWaitingForIsolation` in `internal/router/dispatch`
 - **Changelog:** Load, a worker's loss or shutdown, and another request's crash no longer get a harmless body 400 `request_quarantined`.
 - **Upgrade step:** none
-- **Cost:** by design: after a crash, a request without tokens that was under 10 s old can wait up to 20 s for isolation, and is retried 100-300 ms later. A body that crashes engines late or at varying times can cost a busy fleet three or four engines, where it cost two and had harmless bodies quarantined. A body that hangs engines still costs two, but is refused at least 20 s later, and its copies wait meanwhile. The stream protocol has new optional fields and one new kind of update; older nodes keep their own rules until they are upgraded.
+- **Cost:** by design: after a crash, a request without tokens that was under 10 s old can wait up to 20 s for isolation, and is retried 100-300 ms later. A body that crashes engines late or at varying times can cost a busy fleet three or four engines, where it cost two and had harmless bodies quarantined. A body that hangs engines still costs two, but is refused at least 20 s later, and its copies wait meanwhile. The stream protocol has new optional fields and one new kind of update; until a worker of 141606f is upgraded, its stalls count for only 10 s, and until a router is, it keeps its own rules.
 
 ## Symptom
 Bodies got 400 `request_quarantined` for up to 24 h although they harmed no engine: identical unstreamed requests that filled two engines, a long
@@ -27,6 +27,8 @@ Choosing the cause by the closest age alone was rejected, because a body that cr
 A harmless suspect whose isolated retry meets a second, unrelated death of an engine still cannot be told from a harmful one.
 
 ## Verification
+`TestRequestThatCrashesEnginesCostsTheFleetTwo` again requires that every router has the quarantine when the client gets its refusal, over links of 120 ms. Its
+counterpart on real processes still waits for that, because a busy host can delay the update.
 The tests use the new fields, so they do not compile without the fix; the replaced `TestStallsQuarantineOnlyUntilAnEngineRecovers` asserted the old behaviour.
 These scripts and their controls exit 0: `api/long_answers_quarantine_their_body`, `engines/healthy_unstreamed_request_is_quarantined`,
 `requests/load_alone_quarantines_identical_requests`, `engines/worker_loss_quarantines_long_prefill`, `requests/worker_shutdown_quarantines_harmless_requests`,

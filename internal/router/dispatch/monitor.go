@@ -104,7 +104,7 @@ func (m *monitor) sweepStreams(now time.Time) {
 // isStalled is false for an attempt at a peer, which counts it itself.
 func isStalled(stream *Stream) bool {
 	source := stream.attempt.upstream
-	return source != nil && stream.getIdleDuration() > traffic.StallThreshold && stream.request.GetIsStreamed() && !source.isPeer()
+	return source != nil && stream.getIdleDuration() > traffic.StallThreshold && !source.isPeer() && (stream.request.GetIsStreamed() || stream.isOverdue(false))
 }
 
 func (m *monitor) checkTimeouts(stream *Stream, desired *controlv1.DesiredState, now time.Time) {

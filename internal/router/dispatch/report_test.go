@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +21,24 @@ func TestReportCountsStreamsThatWaitForAToken(t *testing.T) {
 		require.EqualValues(t, 2, f.SampleReport().GetStalledStreamCount())
 		streaming.sendTokens("b")
 		f.advanceTime(sweepInterval)
+		require.EqualValues(t, 1, f.SampleReport().GetStalledStreamCount())
+	})
+}
+
+func TestReportCountsUnstreamedRequestsThatAreOverdue(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const duration = 20 * time.Second
+		f.addWorker(1, digest1)
+		for range minForwardAnswerCount {
+			_, healthy := f.startUnstreamed(0)
+			f.advanceTime(duration)
+			require.Zero(t, f.SampleReport().GetStalledStreamCount())
+			healthy.finish()
+		}
+		f.startUnstreamed(0)
+		f.advanceTime(overdueFactor * duration)
+		require.Zero(t, f.SampleReport().GetStalledStreamCount())
+		f.advanceTime(2 * sweepInterval)
 		require.EqualValues(t, 1, f.SampleReport().GetStalledStreamCount())
 	})
 }
