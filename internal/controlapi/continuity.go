@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -62,6 +63,9 @@ func CheckContinuity(position *controlv1.HistoryPosition, desired *controlv1.Des
 	awaitsFirstEpoch := desired.GetEpoch() == 0 && lineage.GetRecoveryIndex() != 0
 	switch branch := FindBranch(lineage, position.GetLogIndex()); {
 	case position.GetLogIndex() < lineage.GetRecoveryIndex():
+		if err := CheckRecoveredGroup(position, lineage, desired.GetClusterVersion()); err != nil {
+			return err
+		}
 		if lowest := getLowestAdmittedEpoch(desired); lowest <= epoch && !awaitsFirstEpoch {
 			return fmt.Errorf("has stored epoch %d, but the control group recovered without its record and serves epoch %d", epoch, lowest)
 		}
@@ -77,6 +81,15 @@ func CheckContinuity(position *controlv1.HistoryPosition, desired *controlv1.Des
 		return fmt.Errorf("has stored another version than %s for epoch %d", desired.GetCurrent().GetName(), epoch)
 	}
 	return nil
+}
+
+// CheckRecoveredGroup is the part of CheckContinuity that needs the cluster version, which only a state for a node has.
+// From version 5 a recovery keeps the ID of the group that the fleet served, so one with another ID is another fleet's.
+func CheckRecoveredGroup(position *controlv1.HistoryPosition, lineage *controlv1.Lineage, clusterVersion uint32) error {
+	if clusterVersion < core.ClusterVersion5 || position.GetEpoch() == 0 || !areDifferentIDs(position.GetGroupId(), lineage.GetGroupId()) {
+		return nil
+	}
+	return fmt.Errorf("has stored epoch %d of control group %016x, but the running group is %016x", position.GetEpoch(), position.GetGroupId(), lineage.GetGroupId())
 }
 
 // areDifferentIDs treats 0 as unknown.

@@ -18,7 +18,7 @@ Any one node that refused the log counted as proof of a loss, and a recovery mer
 ## Fix
 
 A record of another group is either foreign, or the fleet's own from before the group was founded again. The leader tells them apart by counting the routers and workers of each group.
-A recovery defers such records until every node has reported, and then takes those of the largest group. Of the others it takes only the highest epoch and the TTL, so that those nodes can join.
+A recovery defers such records until every node has reported, and then takes those of the largest group. Of the others it takes only the highest epoch and the TTL.
 The same mistake let a foreign router supply its API keys and its list of members, and let a restore replace an intact log when a site had missed a recovery. That case now accepts only an override.
 
 A fleet that was cloned from a backup has the same group ID, and records of cluster version 3 have none. A recovery cannot tell either from the fleet's own.

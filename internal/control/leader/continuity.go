@@ -53,7 +53,7 @@ func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 	if view.history.isDone {
 		for _, worker := range view.workers {
 			position := controlapi.GetPosition(worker.GetEpochRecord(), nil)
-			if err := controlapi.CheckContinuity(position, l.state.GetDesiredState()); err != nil {
+			if err := l.checkContinuity(position); err != nil {
 				view.history.divergentNodes[worker.GetName()] = l.newDivergence(position, err)
 			}
 		}
@@ -67,6 +67,12 @@ func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 		view.history.refusal = l.checkOtherWitnesses(router, view, now)
 	}
 	return view.history.refusal
+}
+
+// checkContinuity has the result that the node at position gets for the current state.
+func (l *leader) checkContinuity(position *controlv1.HistoryPosition) error {
+	desired := l.state.GetDesiredState()
+	return cmp.Or(controlapi.CheckContinuity(position, desired), controlapi.CheckRecoveredGroup(position, desired.GetLineage(), l.state.GetClusterVersion()))
 }
 
 func (l *leader) newDivergence(position *controlv1.HistoryPosition, cause error) divergence {
@@ -88,7 +94,7 @@ func (l *leader) checkPosition(request *controlv1.RenewRequest) error {
 	}
 	// A router of cluster version 3 sends no position.
 	position := cmp.Or(request.GetPosition(), &controlv1.HistoryPosition{LogIndex: request.GetStateIndex()})
-	if err := controlapi.CheckContinuity(position, desired); err != nil || request.GetOpenRecoveryIndex() < desired.GetLogIndex() {
+	if err := l.checkContinuity(position); err != nil || request.GetOpenRecoveryIndex() < desired.GetLogIndex() {
 		return err
 	}
 	return errOpenRecovery

@@ -76,7 +76,8 @@ func TestRecordsOfAnotherFleetNeitherStopTheGroupNorEnterARecovery(t *testing.T)
 			require.Equal(t, "v1", f.getStatus().GetVersion())
 			require.Len(t, f.getStatus().GetVersions(), 3)
 			require.Nil(t, controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "foreign-router"))
-			require.Positive(t, f.getRemainingLease(0))
+			require.Positive(t, f.getRemainingLease(1))
+			require.Contains(t, f.listProblemCodes(), "foreign_record")
 		})
 	}
 }
@@ -205,4 +206,14 @@ func TestRestoreOfAnotherFleetsBackupNeverEnds(t *testing.T) {
 
 	f.restoreBackup(ownBackup)
 	f.runUntilRecovered()
+}
+
+func TestRouterRefusesAnotherFleetThatHasRecoveredToAHigherEpoch(t *testing.T) {
+	f, other := newFleet(t, true), newFleet(t, true)
+	other.restoreBackup(other.takeBackup())
+	other.runUntilRecovered()
+	holder := f.sites[0].holder
+	holder.HandleDesiredState(other.NewWatchResponse("s0", 0).GetDesiredState())
+	require.ErrorContains(t, holder.GetDivergence(), "of control group")
+	require.EqualValues(t, 1, holder.GetDesiredState().GetEpoch())
 }

@@ -39,7 +39,7 @@ func (l *leader) isFleetGroup(groupID uint64) bool {
 }
 
 // filterRecord returns the part of node's record that the recovery may use now. Of another group, that is
-// only the limits on epochs and TTLs: they cannot change what clients get, and the node accepts only a higher epoch.
+// only the limits on epochs and TTLs: they cannot change what clients get.
 func (l *leader) filterRecord(node string, role core.Role, record *controlv1.EpochRecord) (usable *controlv1.EpochRecord, isFleetRecord bool) {
 	groups, groupID := &l.records.groups, getRecordGroupID(record)
 	if l.isFleetGroup(groupID) {
