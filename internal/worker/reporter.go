@@ -18,6 +18,9 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
+// maxErrorSize bounds each error of a report, in bytes. The reports of a whole site share one lease renewal.
+const maxErrorSize = 2048
+
 var (
 	errShuttingDown  = errors.New("the worker is shutting down")
 	errAwaitingDrain = errors.New("waiting for the streams of another loaded version to end")
@@ -172,5 +175,11 @@ func checkReadiness(status *workerv1.Status, desired *controlv1.DesiredState) er
 	return nil
 }
 
-// encodeError returns err's message as valid UTF-8, without which a report cannot be marshaled.
-func encodeError(err error) string { return strings.ToValidUTF8(err.Error(), "\uFFFD") }
+// encodeError returns the start of err's message as valid UTF-8, without which a report cannot be marshaled.
+func encodeError(err error) string {
+	message := strings.ToValidUTF8(err.Error(), "\uFFFD")
+	if len(message) > maxErrorSize {
+		return strings.ToValidUTF8(message[:maxErrorSize], "") + "..."
+	}
+	return message
+}

@@ -21,8 +21,9 @@ The next worker renders the prompt again, and nothing compared it with the first
 The first record of a chat has the CRC-32 of the prompt's token IDs, and a continuation or a replay refuses another. vLLM reports the prompt in its
 events. For llama-server the worker renders it first, if the template names the time.
 
-Earlier workers read the new mark as an invalid checksum of the events, which the valid one after it replaces, so they still continue such streams,
+Workers of 141606f read the new mark as an invalid checksum of the events, which the valid one after it replaces, so they still continue such streams,
 unchecked.
+Those of d2754fa refuse them, so during that upgrade a marked chat cannot move from an upgraded worker to one of them.
 
 ## Verification
 
