@@ -49,6 +49,9 @@ Run the three steps in order. After each one, copy the new files to every node.`
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: withFleetDirectory(func(command *cobra.Command, directory string, arguments []string) error {
 			step := pki.RotationStep(arguments[0])
+			if err := provision.CheckRotationStep(directory, step); err != nil {
+				return err
+			}
 			if step != pki.RotationPrepare {
 				err := withControlClient(func(command *cobra.Command, control *client.Client, _ []string) error {
 					return waitForJoinedWorkers(command, control, directory, step)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -9,6 +11,8 @@ import (
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/provision"
 )
@@ -17,14 +21,24 @@ const shortHashLength = 6
 
 func newNodeRenderConfigCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:     "render-config",
-		Short:   "Read a joined worker's configuration file, and print it with the fleet directory's settings",
-		Example: "  ssh eu-west-worker-7 sudo cat /etc/gulmora/worker/config.yaml | gulmora node render-config",
-		Args:    cobra.NoArgs,
-		RunE: withFleetDirectory(func(command *cobra.Command, directory string, _ []string) error {
+		Use:   "render-config [WORKER]",
+		Short: "Read a joined worker's configuration file, and print it with the fleet directory's settings",
+		Long: `Read a joined worker's configuration file, and print it with the fleet directory's settings.
+
+With WORKER, it fails if the file is another worker's, or if WORKER is registered as a provisioned worker.`,
+		Example: "  ssh eu-west-worker-7 sudo cat /etc/gulmora/worker/config.yaml | gulmora node render-config eu-west-worker-7",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: withFleetDirectory(func(command *cobra.Command, directory string, names []string) error {
 			content, err := io.ReadAll(command.InOrStdin())
+			var name core.NodeName
 			if err == nil {
-				content, err = provision.RenderJoinedConfig(directory, content)
+				content, name, err = provision.RenderJoinedConfig(directory, content)
+			}
+			if err == nil && len(names) > 0 {
+				if string(name) != names[0] {
+					return fmt.Errorf("the configuration is that of worker %s, expected %s", name, names[0])
+				}
+				err = withControlClient(checkNotProvisioned)(command, names)
 			}
 			if err == nil {
 				_, err = command.OutOrStdout().Write(content)
@@ -32,6 +46,18 @@ func newNodeRenderConfigCommand() *cobra.Command {
 			return err
 		}),
 	}
+}
+
+// checkNotProvisioned finds a machine whose key `node remove` and `node add` have superseded. Without
+// a control group it passes, because the machine then only keeps the key that it has.
+func checkNotProvisioned(command *cobra.Command, control *client.Client, names []string) error {
+	ctx, cancel := context.WithTimeout(command.Context(), optionalControlTimeout)
+	defer cancel()
+	desired, _ := control.GetLatestDesiredState(ctx)
+	if member := controlapi.FindMember(desired.GetRegistry(), names[0]); member != nil && len(member.GetKeySha256()) == 0 {
+		return fmt.Errorf("%s is registered as a provisioned %s, but the machine has joined with a token: stop its worker, and delete /etc/gulmora/worker there", names[0], member.GetRole())
+	}
+	return nil
 }
 
 // hasOtherSettings is false for a worker that the fleet directory does not describe.

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -28,16 +29,81 @@ func (h certificateHolder) hasCertificate() bool {
 	return err == nil && existing.Identity() == h.identity
 }
 
+// checkCertificate returns an error if ensureCertificate would have to replace a file of the operator's own.
+func (h certificateHolder) checkCertificate(authority *pki.Authority) error {
+	files := pki.FilesIn(h.directory)
+	err := authority.CheckReplaceable(files)
+	if err == nil {
+		if err := files.CheckKeyMatches(); err != nil {
+			return fmt.Errorf("%w; add that key's certificate, or replace both with `gulmora certificate renew`", err)
+		}
+		return nil
+	}
+	if identity, _ := pki.ReadIdentity(files); identity == h.identity {
+		return nil
+	}
+	return fmt.Errorf("%s needs a certificate with CN=%s, OU=%s and L=%s: %w", h.identity, h.identity.Name, h.identity.Role, h.identity.Site, err)
+}
+
+// ensureCertificate keeps a valid certificate, and any from an external authority.
+func (h certificateHolder) ensureCertificate(authority *pki.Authority) error {
+	if h.hasCertificate() {
+		return authority.UpdateTrust(pki.FilesIn(h.directory), h.identity.Role)
+	}
+	if _, err := authority.Issue(h.directory, h.identity); !errors.Is(err, pki.ErrExternalFiles) {
+		return err
+	}
+	return h.checkCertificate(authority)
+}
+
+func getOperatorHolder(directory string) certificateHolder {
+	operator := certificateHolder{defaultOperator, filepath.Join(directory, operatorDirectory)}
+	if identity, err := pki.ReadIdentity(pki.FilesIn(operator.directory)); err == nil {
+		operator.identity = identity
+	}
+	return operator
+}
+
+func (d Description) listHolders(directory string) []certificateHolder {
+	holders := []certificateHolder{getOperatorHolder(directory)}
+	for _, member := range d.listMembers() {
+		holders = append(holders, getNodeHolder(directory, member))
+	}
+	return holders
+}
+
+// loadTrustedAuthority fails if no control node would accept what the authority signs.
+func loadTrustedAuthority(directory string) (*pki.Authority, error) {
+	description, err := LoadDescription(directory)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := loadAuthority(directory)
+	if err != nil {
+		return nil, err
+	}
+	var files pki.Files
+	for _, control := range description.listControls() {
+		if files = pki.FilesIn(getNodeHolder(directory, control).directory); !authority.IsDistrustedBy(files) {
+			return authority, nil
+		}
+	}
+	return nil, fmt.Errorf("%s trusts only an external authority, so the fleet would refuse a credential or token from the fleet directory's", files.CA)
+}
+
 func loadAuthority(directory string) (*pki.Authority, error) {
 	return pki.LoadAuthority(filepath.Join(directory, authorityDirectory))
 }
 
 // RenewCertificates issues a new key and certificate for the operator and for every node.
 func RenewCertificates(directory string) error {
-	return WithLock(directory, func() error { return renewCertificates(directory) })
+	return WithLock(directory, func() error {
+		return renewCertificates(directory, func() (*pki.Authority, error) { return loadAuthority(directory) })
+	})
 }
 
-func renewCertificates(directory string) error {
+// renewCertificates calls getSigner and writes files only if every certificate may be replaced.
+func renewCertificates(directory string, getSigner func() (*pki.Authority, error)) error {
 	description, err := LoadDescription(directory)
 	if err != nil {
 		return err
@@ -46,13 +112,14 @@ func renewCertificates(directory string) error {
 	if err != nil {
 		return err
 	}
-	operator := certificateHolder{defaultOperator, filepath.Join(directory, operatorDirectory)}
-	if identity, err := pki.ReadIdentity(pki.FilesIn(operator.directory)); err == nil {
-		operator.identity = identity
+	holders := description.listHolders(directory)
+	for _, holder := range holders {
+		if err := authority.CheckReplaceable(pki.FilesIn(holder.directory)); err != nil {
+			return err
+		}
 	}
-	holders := []certificateHolder{operator}
-	for _, member := range description.listMembers() {
-		holders = append(holders, getNodeHolder(directory, member))
+	if authority, err = getSigner(); err != nil {
+		return err
 	}
 	for _, holder := range holders {
 		if _, err := authority.Issue(holder.directory, holder.identity); err != nil {
@@ -62,14 +129,34 @@ func renewCertificates(directory string) error {
 	return nil
 }
 
-// RotateAuthority applies one step of replacing the certificate authority, then
+// CheckRotationStep returns an error if RotateAuthority would refuse step as out of order.
+func CheckRotationStep(directory string, step pki.RotationStep) error {
+	_, err := pki.CheckRotationStep(filepath.Join(directory, authorityDirectory), step)
+	return err
+}
+
+// RotateAuthority applies one step of replacing the certificate authority, and
 // renews the certificates. Every node needs the new files before the next step.
 func RotateAuthority(directory string, step pki.RotationStep) error {
+	authorityPath := filepath.Join(directory, authorityDirectory)
 	return WithLock(directory, func() error {
-		if err := pki.RotateAuthority(filepath.Join(directory, authorityDirectory), step); err != nil {
-			return fmt.Errorf("rotate the certificate authority: %w", err)
+		if err := CheckRotationStep(directory, step); err != nil {
+			return err
 		}
-		return renewCertificates(directory)
+		err := renewCertificates(directory, func() (*pki.Authority, error) {
+			if step == pki.RotationFinish {
+				return pki.PreviewRotation(authorityPath, step)
+			}
+			if err := pki.RotateAuthority(authorityPath, step); err != nil {
+				return nil, fmt.Errorf("rotate the certificate authority: %w", err)
+			}
+			return loadAuthority(directory)
+		})
+		if err != nil || step != pki.RotationFinish {
+			return err
+		}
+		// The rotation ends last, so that an interrupted RotationFinish can be repeated.
+		return pki.RotateAuthority(authorityPath, step)
 	})
 }
 
@@ -98,7 +185,7 @@ func IssueOperator(fleet *clusterfile.File, identity pki.Identity, outputDirecto
 		return fmt.Errorf("%s belongs to a fleet directory: choose another directory for the credential", clusterPath)
 	}
 	return WithLock(fleet.FleetDirectory, func() error {
-		authority, err := loadAuthority(fleet.FleetDirectory)
+		authority, err := loadTrustedAuthority(fleet.FleetDirectory)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core"
@@ -85,6 +86,27 @@ func (d Description) Validate() error {
 	return nil
 }
 
+// checkDataDirectories refuses two nodes with one host in their addresses and one data_dir.
+// A relative data_dir starts at the node's own directory.
+func (d Description) checkDataDirectories() error {
+	owners := map[[2]string]core.NodeName{}
+	for _, entry := range d.Nodes {
+		directory := filepath.Clean(cmp.Or(entry.DataDir, d.getDefaultDataDir(entry.Name)))
+		host, _, _ := net.SplitHostPort(entry.Address)
+		if isLoopbackHost(host) {
+			host = "localhost"
+		}
+		location := [2]string{strings.ToLower(host), directory}
+		if owner, isTaken := owners[location]; isTaken && filepath.IsAbs(directory) {
+			return fmt.Errorf("nodes %s and %s both have data_dir %s on host %s: give each its own", owner, entry.Name, directory, host)
+		}
+		owners[location] = entry.Name
+	}
+	return nil
+}
+
+func isLoopbackHost(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
 func (d Description) listMembers() []core.Member {
 	members := make([]core.Member, len(d.Nodes))
 	for index, entry := range d.Nodes {
@@ -150,7 +172,7 @@ func (d Description) getDefaultDataDir(name core.NodeName) string {
 
 func deriveListenAddress(address string) string {
 	host, port, _ := net.SplitHostPort(address)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if isLoopbackHost(host) {
 		return address
 	}
 	return ":" + port

@@ -3,6 +3,7 @@
 //
 //	cluster.json          how commands reach the fleet
 //	provisioned.yaml      the Description from which the rest was written
+//	.founding             only until the first Provision is complete
 //	api-keys.yaml         only until they are imported: digests of the clients' API keys
 //	authority/            the certificate authority
 //	operator/             the operator credential
@@ -20,6 +21,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // ConfigFile is the name of the configuration file in a node's directory.
@@ -27,7 +29,7 @@ const ConfigFile = "config.yaml"
 
 const (
 	descriptionFile    = "provisioned.yaml"
-	authorityDirectory = "authority"
+	authorityDirectory = clusterfile.AuthorityDirectory
 	operatorDirectory  = "operator"
 	tlsDirectory       = "tls"
 	lockFile           = ".lock"

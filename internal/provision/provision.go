@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -55,22 +54,29 @@ func Provision(directory string, description Description) (cluster *clusterfile.
 
 // writeFleet requires the lock, and a valid description.
 func writeFleet(directory string, description Description) (*clusterfile.File, error) {
-	err := yamlfile.Load(filepath.Join(directory, descriptionFile), &replacedDescription{})
-	isNewFleet := errors.Is(err, fs.ErrNotExist)
-	var keys []apikey.Key
+	isNewFleet, err := beginFounding(directory)
+	if err != nil {
+		return nil, err
+	}
+	openAuthority := pki.LoadAuthority
 	if isNewFleet {
-		keys, err = createCredentials(directory, description)
+		openAuthority = pki.CreateAuthority
 	}
+	authority, err := openAuthority(filepath.Join(directory, authorityDirectory))
 	if err != nil {
 		return nil, err
 	}
-	authority, err := loadAuthority(directory)
-	if err != nil {
-		return nil, err
+	for _, holder := range description.listHolders(directory) {
+		if err := holder.checkCertificate(authority); err != nil {
+			return nil, err
+		}
 	}
-
-	operator := pki.FilesIn(filepath.Join(directory, operatorDirectory))
-	if err := authority.UpdateTrust(operator, core.RoleOperator); err != nil {
+	operator := getOperatorHolder(directory)
+	var keys []apikey.Key
+	if err = operator.ensureCertificate(authority); err == nil && isNewFleet {
+		keys, err = createInitialAPIKeys(directory, description)
+	}
+	if err != nil {
 		return nil, err
 	}
 	controls := description.listControls()
@@ -100,7 +106,7 @@ func writeFleet(directory string, description Description) (*clusterfile.File, e
 	if err := yamlfile.Save(filepath.Join(directory, descriptionFile), description); err != nil {
 		return nil, err
 	}
-	if err := copyKeyFileToRouters(directory, description); err != nil {
+	if err := errors.Join(finishFounding(directory), copyKeyFileToRouters(directory, description)); err != nil {
 		return nil, err
 	}
 	secret, err := defaultKey.readSecret(directory)
@@ -109,31 +115,13 @@ func writeFleet(directory string, description Description) (*clusterfile.File, e
 		APIKey:         secret,
 		ClientIDAPIKey: clientIDSecret,
 		FleetDirectory: directory,
-		Operator:       operator,
+		Operator:       pki.FilesIn(operator.directory),
 		Nodes:          nodes,
 	}, errors.Join(err, clientIDErr)
 }
 
-func createCredentials(directory string, description Description) ([]apikey.Key, error) {
-	authority, err := pki.CreateAuthority(filepath.Join(directory, authorityDirectory))
-	if err != nil {
-		return nil, err
-	}
-	if _, err := authority.Issue(filepath.Join(directory, operatorDirectory), defaultOperator); err != nil {
-		return nil, err
-	}
-	return createInitialAPIKeys(directory, description)
-}
-
 func writeNodeFiles(directory string, member core.Member, configContent []byte, authority *pki.Authority) error {
-	holder := getNodeHolder(directory, member)
-	var err error
-	if holder.hasCertificate() {
-		err = authority.UpdateTrust(pki.FilesIn(holder.directory), member.Role)
-	} else {
-		_, err = authority.Issue(holder.directory, holder.identity)
-	}
-	if err != nil {
+	if err := getNodeHolder(directory, member).ensureCertificate(authority); err != nil {
 		return err
 	}
 	return disk.UpdateFile(GetConfigPath(directory, member.Name), configContent, 0o644)

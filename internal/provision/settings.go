@@ -62,11 +62,11 @@ func (e ExpectedWorkers) FindWorker(registered core.Member, isJoined bool) (expe
 }
 
 // RenderJoinedConfig returns a joined worker's configuration file with the directory's
-// settings and control nodes. It keeps the keys that describe the machine.
-func RenderJoinedConfig(directory string, configContent []byte) ([]byte, error) {
+// settings and control nodes, and the worker's name. It keeps the keys that describe the machine.
+func RenderJoinedConfig(directory string, configContent []byte) ([]byte, core.NodeName, error) {
 	description, err := LoadDescription(directory)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	// The worker section may have keys that this binary no longer accepts.
 	var old struct {
@@ -75,16 +75,16 @@ func RenderJoinedConfig(directory string, configContent []byte) ([]byte, error) 
 		Worker map[string]any `yaml:"worker"`
 	}
 	if err := yamlfile.Decode(configContent, &old); err != nil {
-		return nil, fmt.Errorf("the worker's configuration: %w", err)
+		return nil, "", fmt.Errorf("the worker's configuration: %w", err)
 	}
 	slotCount, hasSlots := old.Worker["slots"].(int)
 	if old.Role != core.RoleWorker || !hasSlots {
-		return nil, fmt.Errorf("the configuration has role %q and worker.slots %v, expected a file that `gulmora join` wrote", old.Role, old.Worker["slots"])
+		return nil, "", fmt.Errorf("the configuration has role %q and worker.slots %v, expected a file that `gulmora join` wrote", old.Role, old.Worker["slots"])
 	}
 	machine := old.Common
 	content, _, err := description.renderConfig(Node{
 		Member: core.Member{Name: machine.Name, Role: old.Role, Site: machine.Site, Address: machine.Address, SlotCount: slotCount},
 		Listen: machine.Listen, AdminListen: machine.AdminListen, DataDir: machine.DataDir, Network: machine.Network,
 	}, description.listControls())
-	return content, err
+	return content, machine.Name, err
 }

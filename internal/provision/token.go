@@ -45,7 +45,7 @@ func CreateToken(directory string, identity pki.Identity, lifetime time.Duration
 		for _, control := range controls {
 			token.Fleet.Nodes = append(token.Fleet.Nodes, Node{Member: control.Member})
 		}
-		authority, err := loadAuthority(directory)
+		authority, err := loadTrustedAuthority(directory)
 		if err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ import (
 // Initialize writes the fleet directory and its cluster file for the description at descriptionPath.
 func Initialize(directory, descriptionPath string) (description Description, err error) {
 	if _, err := os.Stat(directory); err != nil {
-		if err := yamlfile.Load(descriptionPath, &Description{}); err != nil {
+		if _, err := loadEditedDescription(descriptionPath); err != nil {
 			return description, err
 		}
 		if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -26,7 +26,7 @@ func Initialize(directory, descriptionPath string) (description Description, err
 	}
 	// The file is read under the lock, because it can be the directory's own provisioned.yaml.
 	err = WithLock(directory, func() error {
-		if err := yamlfile.Load(descriptionPath, &description); err != nil {
+		if description, err = loadEditedDescription(descriptionPath); err != nil {
 			return err
 		}
 		clusterPath := filepath.Join(directory, clusterfile.Name)
@@ -40,6 +40,16 @@ func Initialize(directory, descriptionPath string) (description Description, err
 	return description, err
 }
 
+func loadEditedDescription(path string) (description Description, err error) {
+	if err := yamlfile.Load(path, &description); err != nil {
+		return description, err
+	}
+	if err := description.checkDataDirectories(); err != nil {
+		return description, fmt.Errorf("%s: %w", path, err)
+	}
+	return description, nil
+}
+
 // UpdateNodes applies update to the directory's list of nodes, and rewrites the cluster file at clusterPath.
 func UpdateNodes(directory, clusterPath string, update func([]Node) []Node) error {
 	return WithLock(directory, func() error {
@@ -47,8 +57,14 @@ func UpdateNodes(directory, clusterPath string, update func([]Node) []Node) erro
 		if err != nil {
 			return err
 		}
+		// A stored description can have a shared data_dir, which must not block the removal of a node.
+		hadSharedDirectory := description.checkDataDirectories() != nil
+		nodeCount := len(description.Nodes)
 		description.Nodes = update(description.Nodes)
-		if err := description.Validate(); err != nil {
+		if err = description.Validate(); err == nil && (!hadSharedDirectory || len(description.Nodes) > nodeCount) {
+			err = description.checkDataDirectories()
+		}
+		if err != nil {
 			return err
 		}
 		return applyDescription(directory, clusterPath, description)
@@ -84,7 +100,7 @@ func applyDescription(directory, clusterPath string, description Description) er
 		return err
 	}
 	if previous, err := clusterfile.Load(clusterPath); err == nil {
-		cluster.LabSocket = previous.LabSocket
+		cluster.LabSocket, cluster.APIKey = previous.LabSocket, cmp.Or(cluster.APIKey, previous.APIKey)
 		// Outside a lab, the operator adds this key to the cluster file.
 		cluster.ClientIDAPIKey = cmp.Or(cluster.ClientIDAPIKey, previous.ClientIDAPIKey)
 	}
@@ -106,7 +122,7 @@ func moveNodeDirectories(directory string, members map[core.NodeName]core.Member
 	}
 	for _, identity := range listProvisionedNodes(removed) {
 		if identity == pki.IdentityOf(members[identity.Name]) {
-			if err := restoreNodeDirectory(filepath.Join(removed, string(identity.Name)), GetNodeDirectory(directory, identity.Name)); err != nil {
+			if err := restoreNodeDirectory(directory, identity.Name); err != nil {
 				return err
 			}
 		}
@@ -114,14 +130,26 @@ func moveNodeDirectories(directory string, members map[core.NodeName]core.Member
 	return nil
 }
 
-// restoreNodeDirectory discards the certificate, because the authority may have been replaced since.
-func restoreNodeDirectory(source, target string) error {
-	if err := os.Rename(source, target); errors.Is(err, fs.ErrExist) {
+// restoreNodeDirectory discards a certificate of the fleet's authority, which may have been replaced since.
+func restoreNodeDirectory(directory string, name core.NodeName) error {
+	authority, err := loadAuthority(directory)
+	if err != nil {
+		return err
+	}
+	target := GetNodeDirectory(directory, name)
+	if err := os.Rename(filepath.Join(directory, removedDirectory, string(name)), target); errors.Is(err, fs.ErrExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return os.RemoveAll(filepath.Join(target, tlsDirectory))
+	files := pki.FilesIn(filepath.Join(target, tlsDirectory))
+	if isReplaceable := authority.CheckReplaceable(files) == nil; !isReplaceable {
+		return nil
+	}
+	if err := os.RemoveAll(files.Key); err != nil {
+		return err
+	}
+	return os.RemoveAll(files.Certificate)
 }
 
 // listProvisionedNodes ignores the entries of parent that have no certificate with their own name.

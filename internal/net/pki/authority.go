@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -28,6 +29,9 @@ const (
 	// serverName is the DNS name of every node certificate. Dialers compare the
 	// peer's Identity, so a certificate does not depend on an address.
 	serverName = "node.gulmora.internal"
+
+	// authorityNamePrefix starts the common name of every authority and worker issuer that this package creates.
+	authorityNamePrefix = "gulmora fleet authority "
 
 	currentAuthorityFile  = "current.pem"
 	nextAuthorityFile     = "next.pem"
@@ -59,7 +63,7 @@ func createAuthorityFile(path string) error {
 	if err != nil {
 		return err
 	}
-	template := newAuthorityTemplate(pkix.Name{CommonName: "gulmora fleet authority " + rand.Text()[:8]})
+	template := newAuthorityTemplate(pkix.Name{CommonName: authorityNamePrefix + rand.Text()[:8]})
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return err
@@ -111,17 +115,18 @@ func loadAuthorityFiles(directory string, names ...string) (*Authority, error) {
 func (a *Authority) GetBundle() []byte { return a.bundle }
 
 // Issue writes a new key and certificate for identity to FilesIn(directory), with the trusted authorities.
+// It changes nothing if CheckReplaceable fails.
 func (a *Authority) Issue(directory string, identity Identity) (Files, error) {
+	files := FilesIn(directory)
 	issued, err := a.Generate(identity, CertificateLifetime)
-	if err != nil {
+	if err := cmp.Or(err, a.CheckReplaceable(files)); err != nil {
 		return Files{}, err
 	}
-	files := FilesIn(directory)
-	return files, errors.Join(
-		writeSecret(files.Key, []byte(issued.Key)),
-		disk.UpdateFile(files.Certificate, []byte(issued.Certificate), 0o644),
-		a.saveTrust(files, identity.Role),
-	)
+	// The certificate is first, because CheckReplaceable takes a key without one for the operator's own.
+	if err := cmp.Or(os.MkdirAll(directory, 0o700), disk.UpdateFile(files.Certificate, []byte(issued.Certificate), 0o644)); err != nil {
+		return Files{}, err
+	}
+	return files, errors.Join(writeSecret(files.Key, []byte(issued.Key)), a.saveTrust(files, identity.Role))
 }
 
 // UpdateTrust adds what is missing to the files of an existing certificate. It changes
@@ -133,7 +138,7 @@ func (a *Authority) UpdateTrust(files Files, role core.Role) error {
 	} else if err != nil {
 		return err
 	}
-	for block, rest := pem.Decode(trusted); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(removeByteOrderMarks(trusted)); block != nil; block, rest = pem.Decode(rest) {
 		if !bytes.Contains(a.bundle, encodeCertificate(block.Bytes)) {
 			return nil
 		}
@@ -143,7 +148,7 @@ func (a *Authority) UpdateTrust(files Files, role core.Role) error {
 
 // saveTrust writes the trusted authorities and, for a control node, the worker issuer.
 func (a *Authority) saveTrust(files Files, role core.Role) error {
-	if err := disk.UpdateFile(files.CA, a.bundle, 0o644); err != nil || role != core.RoleControl {
+	if err := disk.UpdateFile(files.CA, a.buildTrust(files), 0o644); err != nil || role != core.RoleControl {
 		return err
 	}
 	certificate, key, err := deriveWorkerIssuer(a.signer)

@@ -84,15 +84,19 @@ func Parse(content PEM) (*Credentials, error) {
 
 func (c *Credentials) parseMaterial(contents [][]byte) (material, error) {
 	authorities := x509.NewCertPool()
-	hasCertificate := authorities.AppendCertsFromPEM(contents[0])
+	hasCertificate := authorities.AppendCertsFromPEM(removeByteOrderMarks(contents[0]))
 	if !hasCertificate {
 		return material{}, errors.New("the CA file has no PEM certificate")
 	}
-	keyPair, err := tls.X509KeyPair(contents[1], contents[2])
+	keyPair, err := ParseKeyPair(contents[1], contents[2])
 	if err != nil {
 		return material{}, err
 	}
-	if _, err := keyPair.Leaf.Verify(x509.VerifyOptions{Roots: authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+	options := x509.VerifyOptions{Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	for _, intermediate := range keyPair.Certificate[1:] {
+		options.Intermediates.AppendCertsFromPEM(encodeCertificate(intermediate))
+	}
+	if _, err := keyPair.Leaf.Verify(options); err != nil {
 		return material{}, err
 	}
 	identity, err := ParseIdentity(keyPair.Leaf)

@@ -3,7 +3,6 @@
 package pki
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
@@ -52,13 +51,13 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	return identity, identity.validate()
 }
 
-// ReadIdentity returns the Identity in files, even if the certificate has expired.
+// ReadIdentity returns the Identity in files, even if the certificate has expired or its key is missing.
 func ReadIdentity(files Files) (Identity, error) {
-	keyPair, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	chain, err := readCertificates(files.Certificate)
 	if err != nil {
 		return Identity{}, err
 	}
-	return ParseIdentity(keyPair.Leaf)
+	return ParseIdentity(chain[0])
 }
 
 // String returns the role and the name.

@@ -20,8 +20,23 @@ const (
 	RotationFinish RotationStep = "finish"
 )
 
-// RotateAuthority applies step to the authority in directory. Repeating a step
-// changes nothing, and a step out of order is an error.
+// CheckRotationStep returns an error if step is out of order. RotationPrepare and RotationSwitch may be repeated.
+// RotationFinish may not, because its success must mean that an authority has been replaced.
+func CheckRotationStep(directory string, step RotationStep) (isRepeated bool, err error) {
+	var lastStep RotationStep
+	expectedStep := RotationPrepare
+	if fileExists(filepath.Join(directory, nextAuthorityFile)) {
+		lastStep, expectedStep = RotationPrepare, RotationSwitch
+	} else if fileExists(filepath.Join(directory, previousAuthorityFile)) {
+		lastStep, expectedStep = RotationSwitch, RotationFinish
+	}
+	if step != lastStep && step != expectedStep {
+		return false, fmt.Errorf("the next step is %q, not %q", expectedStep, step)
+	}
+	return step == lastStep, nil
+}
+
+// RotateAuthority applies step to the authority in directory, if CheckRotationStep permits it. A repetition changes nothing.
 func RotateAuthority(directory string, step RotationStep) error {
 	current := filepath.Join(directory, currentAuthorityFile)
 	next := filepath.Join(directory, nextAuthorityFile)
@@ -30,17 +45,9 @@ func RotateAuthority(directory string, step RotationStep) error {
 	if err != nil {
 		return err
 	}
-	lastStep, expectedStep := RotationFinish, RotationPrepare
-	if fileExists(next) {
-		lastStep, expectedStep = RotationPrepare, RotationSwitch
-	} else if fileExists(previous) {
-		lastStep, expectedStep = RotationSwitch, RotationFinish
-	}
-	switch {
-	case step == lastStep:
-		return nil
-	case step != expectedStep:
-		return fmt.Errorf("the next step is %q, not %q", expectedStep, step)
+	switch isRepeated, err := CheckRotationStep(directory, step); {
+	case isRepeated || err != nil:
+		return err
 	case step == RotationPrepare:
 		return createAuthorityFile(next)
 	case step == RotationSwitch:

@@ -21,6 +21,8 @@ const (
 	FormatVersion = 1
 	// Name is the file's name in a fleet or lab directory.
 	Name = "cluster.json"
+	// AuthorityDirectory is the subdirectory that only a fleet directory has.
+	AuthorityDirectory = "authority"
 )
 
 // File is the content of cluster.json. Relative paths start at the file's directory.
@@ -62,6 +64,15 @@ func Load(path string) (*File, error) {
 	if err := core.CheckFormatVersion(file.FormatVersion, FormatVersion); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	// Cluster version 4 stored absolute paths after some commands. In a copy of the fleet directory, they name the original.
+	if _, err := os.Stat(filepath.Join(filepath.Dir(path), AuthorityDirectory)); err == nil && filepath.IsAbs(file.FleetDirectory) {
+		original := file.FleetDirectory
+		for _, storedPath := range file.getPaths() {
+			if relativePath, err := filepath.Rel(original, *storedPath); err == nil && filepath.IsLocal(relativePath) {
+				*storedPath = relativePath
+			}
+		}
+	}
 	return &file, core.ResolvePaths(path, file.getPaths()...)
 }
 
@@ -72,9 +83,19 @@ func (f *File) getPaths() []*string { return append(f.Operator.GetPaths(), &f.Fl
 func (f *File) Save(path string) error {
 	stored := *f
 	stored.FormatVersion = FormatVersion
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
 	for _, storedPath := range stored.getPaths() {
-		if relativePath, err := filepath.Rel(filepath.Dir(path), *storedPath); err == nil && *storedPath != "" {
-			*storedPath = relativePath
+		if *storedPath == "" {
+			continue
+		}
+		if *storedPath, err = filepath.Abs(*storedPath); err == nil {
+			*storedPath, err = filepath.Rel(directory, *storedPath)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	content, err := json.MarshalIndent(stored, "", "  ")

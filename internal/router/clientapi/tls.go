@@ -4,13 +4,14 @@ import (
 	"crypto/tls"
 
 	"github.com/gulmora/gulmora/internal/file/reload"
+	"github.com/gulmora/gulmora/internal/net/pki"
 )
 
 // LoadTLSConfig returns the value for Options.TLS. New connections use changed
 // files without a restart.
 func LoadTLSConfig(certificatePath, keyPath string) (*tls.Config, error) {
 	certificate, err := reload.Open(func(contents [][]byte) (*tls.Certificate, error) {
-		pair, err := tls.X509KeyPair(contents[0], contents[1])
+		pair, err := pki.ParseKeyPair(contents[0], contents[1])
 		return &pair, err
 	}, certificatePath, keyPath)
 	if err != nil {

@@ -1,0 +1,73 @@
+package deployment_test
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// faultySSH runs $SSH_FAULT in place of a call that contains $SSH_PATTERN.
+const faultySSH = `#!/usr/bin/env bash
+PATH=${PATH#*:}
+if [[ $* == *$SSH_PATTERN* ]]; then eval "$SSH_FAULT"; exit 255; fi
+exec ssh "$@"
+`
+
+// newStagingWorkstation has a fleet directory with the nodes control and worker, and runs no node.
+func newStagingWorkstation(t *testing.T, dataRoot string) *workstation {
+	w := newWorkstation(t)
+	w.environment = append(w.environment, "GULMORA_SETTINGS_ONLY=true")
+	require.NoError(t, os.Mkdir(w.getPath("faulty"), 0o700))
+	require.NoError(t, os.WriteFile(w.getPath("faulty/ssh"), []byte(faultySSH), 0o700))
+	w.writeFile("fleet.yaml", []byte(w.localize(`
+data_root: `+strconv.Quote(w.getPath(dataRoot))+`
+worker: {engine: {type: fake}}
+nodes:
+  - {name: control, role: control, site: east, address: "control:7400"}
+  - {name: worker, role: worker, site: east, address: "worker:7400", slots: 1}
+`)))
+	w.runScript("gulmora init fleet.yaml --dir fleet")
+	return w
+}
+
+func TestStageNodeNeverReplacesTheKeyOfAJoinedWorker(t *testing.T) {
+	w := newStagingWorkstation(t, "data")
+	w.runScript(`mkdir -p machines/worker/etc/gulmora
+		cp -r fleet/nodes/worker machines/worker/etc/gulmora
+		echo worker > machines/worker/etc/gulmora/worker/joined
+		PATH=$PWD/faulty:$PATH SSH_PATTERN=/joined SSH_FAULT=true deploy/stage-node fleet worker && exit 1
+		GULMORA_JOINED=false deploy/stage-node fleet worker && exit 1
+		test ! -e machines/worker/etc/gulmora/worker.staged`)
+	require.Contains(t, w.runScript(`echo former > machines/worker/etc/gulmora/worker/joined
+		! deploy/stage-node fleet worker`), "has the key of the joined worker former")
+	require.Contains(t, w.runScript(`rm machines/worker/etc/gulmora/worker/joined
+		! deploy/stage-node fleet misspelled worker`), "is that of worker worker, expected misspelled")
+}
+
+func TestStageNodeInstallsOnlyACompleteFoundingState(t *testing.T) {
+	w := newStagingWorkstation(t, "data")
+	require.Contains(t, w.runScript(`cp -r fleet copy
+		touch fleet/.founding
+		deploy/stage-node fleet control && exit 1
+		rm fleet/.founding
+		PATH=$PWD/faulty:$PATH SSH_PATTERN='tar -x*/data/control' SSH_FAULT='head -c 10240 | ssh "$@"' deploy/stage-node fleet control && exit 1
+		deploy/stage-node fleet control
+		cmp data/control/raft.db copy/nodes/control/data/raft.db
+		test ! -e fleet/nodes/control/data
+
+		echo log > data/control/raft.db
+		deploy/stage-node copy control
+		test "$(cat data/control/raft.db)" = log
+		test -s copy/removed/control.*/data/raft.db`), "keeps its own")
+}
+
+func TestStageNodeReadsAFoldedOrQuotedDataDirectory(t *testing.T) {
+	for _, dataRoot := range []string{strings.Repeat("long name ", 20) + "end", "it's: #1 " + strings.Repeat("données  à ", 12) + "end"} {
+		w := newStagingWorkstation(t, dataRoot)
+		w.runScript("deploy/stage-node fleet control")
+		require.FileExists(t, w.getPath(dataRoot+"/control/raft.db"))
+	}
+}
