@@ -131,7 +131,11 @@ func renewCertificates(directory string, getSigner func() (*pki.Authority, error
 
 // CheckRotationStep returns an error if RotateAuthority would refuse step as out of order.
 func CheckRotationStep(directory string, step pki.RotationStep) error {
-	_, err := pki.CheckRotationStep(filepath.Join(directory, authorityDirectory), step)
+	isRepeated, err := pki.CheckRotationStep(filepath.Join(directory, authorityDirectory), step)
+	// The success of RotationFinish must mean that an authority has been replaced.
+	if isRepeated && step == pki.RotationFinish {
+		return fmt.Errorf("no rotation is in progress: the next step is %q", pki.RotationPrepare)
+	}
 	return err
 }
 

@@ -20,11 +20,9 @@ const (
 	RotationFinish RotationStep = "finish"
 )
 
-// CheckRotationStep returns an error if step is out of order. RotationPrepare and RotationSwitch may be repeated.
-// RotationFinish may not, because its success must mean that an authority has been replaced.
+// CheckRotationStep returns an error if step is out of order. Without a rotation, RotationFinish counts as repeated.
 func CheckRotationStep(directory string, step RotationStep) (isRepeated bool, err error) {
-	var lastStep RotationStep
-	expectedStep := RotationPrepare
+	lastStep, expectedStep := RotationFinish, RotationPrepare
 	if fileExists(filepath.Join(directory, nextAuthorityFile)) {
 		lastStep, expectedStep = RotationPrepare, RotationSwitch
 	} else if fileExists(filepath.Join(directory, previousAuthorityFile)) {
