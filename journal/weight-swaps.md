@@ -22,8 +22,9 @@ The cost of a new profile is that one worker becomes ready later: 4.3 s after it
 the check fails, that worker starts twice. A stale copy in one of two layers moved the logprobs by 0.27 on average, against a
 tolerance of 0.01. The tolerances are guesses for GPUs. On the CPU the difference under load was at most 5.5e-6.
 
-The audit of each later release remains, for behaviour that depends on the values. It comes after clients have had
-answers, so it bounds a fault and does not prevent it. With an audit in progress, a rollback of 12 fake workers with 4 s swaps took 4.7 s.
+Each later release needs its own comparison, for behaviour that depends on the values. At first that was an audit, which comes after clients have had
+answers, so it bounds a fault and does not prevent it. It now remains only behind `engine.serve_unconfirmed_swaps`, and by default a confirmation
+comes first ([B26](bugs/B026-unconfirmed-swaps.md)). With an audit in progress, a rollback of 12 fake workers with 4 s swaps took 4.7 s.
 
 ## The outage of a swap
 

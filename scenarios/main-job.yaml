@@ -1,7 +1,8 @@
 # The main job under production conditions, on 12 sites of 5 workers: one resident version at 65%
 # utilization, engines that start in 180 s and swap in 4 s, prefill that keeps an engine 30% busy, no
 # client IDs, heavy BF16 fine-tunes, and origins in two sites. Bytes and bandwidth are scaled down
-# together, so that the raw transfer time is 112 s, as for 140 GB at 10 Gbit/s. It takes about 20 minutes.
+# together, so that the raw transfer time is 112 s, as for 140 GB at 10 Gbit/s. It takes about 35 minutes.
+# The deadlines of new releases leave out the engine start that confirms each, so only `serve_unconfirmed_swaps` meets them.
 format_version: 1
 topology:
   site_count: 12
@@ -66,4 +67,4 @@ windows:
   - {name: healthy, from: first.start, to: faulty.start, max_failed: 0}
   - {name: faulty, from: faulty.start, to: faulty.end + 20s, max_unserved_fraction: 0.001}
   - {name: isolated-site, from: isolation.start + 11s, to: isolation.end - 1s, sites: [site8], max_served: 0}
-timeout: 30m
+timeout: 50m

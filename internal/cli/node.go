@@ -162,6 +162,9 @@ func describeNextLoad(forecast *controlv1.LoadForecast) string {
 	if forecast.Duration != nil {
 		description += " in " + health.FormatSeconds(forecast.Duration.AsDuration().Seconds())
 	}
+	if forecast.UnconfirmedScope != nil {
+		description += " (unconfirmed)"
+	}
 	if reason := cmp.Or(forecast.RestartReason, forecast.HostMemoryProblem); reason != "" {
 		description += fmt.Sprintf(" %q", reason)
 	}

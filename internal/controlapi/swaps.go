@@ -33,8 +33,16 @@ func NeedsSwapCheck(verdict *controlv1.SwapVerdict, digest []byte) bool {
 	return verdict == nil || verdict.GetResult() == controlv1.SwapVerdict_RESULT_INCOMPLETE && !bytes.Equal(verdict.GetCheck().GetDigest(), digest)
 }
 
-// HasSwapVerdict reports whether desired has the verdict on sample.
+// NeedsSwapConfirmation reports whether verdict permits swaps, but no fresh start has confirmed the version with digest.
+func NeedsSwapConfirmation(verdict *controlv1.SwapVerdict, digest []byte) bool {
+	return PermitsSwaps(verdict) && FindSwapReference(verdict, digest) == nil
+}
+
+// HasSwapVerdict reports whether desired has the verdict on sample. Concurrent confirmations of a version share one verdict.
 func HasSwapVerdict(desired *controlv1.DesiredState, sample *controlv1.SwapSample) bool {
+	if sample.GetCheck().GetIsConfirmation() {
+		return !NeedsSwapConfirmation(FindSwapVerdict(desired, sample.GetScope()), sample.GetCheck().GetDigest())
+	}
 	return slices.ContainsFunc(desired.GetSwapVerdicts(), func(verdict *controlv1.SwapVerdict) bool {
 		return verdict.GetCheck().GetId() == sample.GetCheck().GetId()
 	})

@@ -66,6 +66,10 @@ type EngineConfig struct {
 	ProbeTimeout time.Duration `yaml:"probe_timeout"`
 	// SwapTimeout bounds a swap of weights, after which the engine restarts.
 	SwapTimeout time.Duration `yaml:"swap_timeout"`
+	// ServesUnconfirmedSwaps lets a swapped engine serve before a fresh start has confirmed its version. It saves one engine
+	// start in each rollout of a new release. It is off because clients then get a faulty swap's answers until the audit.
+	// Turn it on only if a rollout's time matters more than that (journal/weight-swaps.md).
+	ServesUnconfirmedSwaps bool `yaml:"serve_unconfirmed_swaps,omitempty"`
 	// Health applies to engines that run as processes.
 	Health health.Config `yaml:"health"`
 	Fake   fake.Config   `yaml:"fake"`

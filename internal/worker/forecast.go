@@ -52,6 +52,10 @@ func (v engineView) forecastLoad(digest core.Digest) *controlv1.LoadForecast {
 	}
 	if forecast.GetSwaps() {
 		forecast.HostMemoryProblem = target.lockProblem
+		if v.history.needsConfirmation(v.desired, target.Inspection, digest) {
+			forecast.UnconfirmedScope = v.history.getScope(target.Inspection)
+			forecast.Duration = encodeDuration(forecast.GetDuration().AsDuration() + v.history.getStartDuration())
+		}
 	}
 	return forecast
 }
@@ -87,6 +91,9 @@ func (v engineView) forecastNextRelease() *controlv1.LoadForecast {
 	if prepared := v.prepared[current]; forecast.GetSwaps() && prepared != nil && !prepared.canBeLocked {
 		forecast.HostMemoryProblem = prepared.lockProblem
 	}
+	if forecast.GetSwaps() && !v.history.servesUnconfirmedSwaps {
+		forecast.UnconfirmedScope = v.history.getScope(source.inspection)
+	}
 	return forecast
 }
 
@@ -98,9 +105,12 @@ func (v engineView) describeEngine(digest core.Digest) *controlv1.EngineReport {
 		return nil
 	}
 	needsCheck := controlapi.NeedsSwapCheck(v.history.findVerdict(v.desired, prepared.Inspection), digest[:])
+	sample := v.history.findConfirmationSample(digest)
 	return &controlv1.EngineReport{
 		Scope: v.history.getScope(prepared.Inspection), Swapped: state.isSwapped, Fingerprint: state.fingerprint, NeedsCheck: needsCheck,
-		IsStarting: needsCheck && !state.hasEngine && min(time.Since(state.createdAt), time.Since(prepared.inspectedAt)) < startingPeriod,
+		IsStarting:   needsCheck && !state.hasEngine && min(time.Since(state.createdAt), time.Since(prepared.inspectedAt)) < startingPeriod,
+		IsConfirming: state.isConfirming && (!state.loaded || sample != nil) && !sample.GetIsFirstError(),
+		LostMismatch: v.history.findLostMismatch(v.desired, prepared.Inspection),
 	}
 }
 

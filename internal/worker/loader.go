@@ -23,6 +23,7 @@ const maxCheckConcurrency = 8
 
 // loader turns a staged version into an instance that may serve.
 type loader struct {
+	name         core.NodeName
 	config       Config
 	engine       engine.Engine
 	stager       *stager

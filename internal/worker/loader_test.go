@@ -79,7 +79,7 @@ func TestEngineThatItsFingerprintCrashesRestartsWithoutSwaps(t *testing.T) {
 	config := newFakeEngineConfig()
 	config.Engine.Fake.SwapDelay = new(swapDelay)
 	starter := &loader{
-		config: config, engine: fragileEngine{fake.New(config.Engine.Fake, nil)}, desired: &desiredState{}, history: &loadHistory{},
+		config: config, engine: fragileEngine{fake.New(config.Engine.Fake, nil)}, desired: &desiredState{}, history: &loadHistory{mismatches: &swapMismatches{}},
 		failedChecks: &failedChecks{directory: t.TempDir()}, metrics: newMetrics(prometheus.NewRegistry(), 1), logger: slog.New(slog.DiscardHandler),
 	}
 	started, err := starter.startEngine(t.Context(), enginetest.Files{"weights": {1}}.StageComplete(t, enginetest.OpenStore(t)))

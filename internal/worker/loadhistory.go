@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"cmp"
 	"sync"
 	"time"
@@ -14,8 +15,12 @@ import (
 )
 
 // loadHistory is what the worker has learned from its engines. It decides between a
-// swap and a start, and predicts their durations. The zero value is ready for use.
+// swap and a start, and predicts their durations.
 type loadHistory struct {
+	// servesUnconfirmedSwaps is that of EngineConfig.
+	servesUnconfirmedSwaps bool
+	mismatches             *swapMismatches
+
 	mutex         sync.Mutex
 	startDuration time.Duration
 	// engines is keyed by the profile's digest.
@@ -57,6 +62,12 @@ func (h *loadHistory) recordStart(duration time.Duration) {
 	h.startDuration = duration
 }
 
+func (h *loadHistory) getStartDuration() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.startDuration
+}
+
 // getNoSwapReason returns why no verdict lets an engine of inspection swap, or "".
 func (h *loadHistory) getNoSwapReason(inspection engine.Inspection) string {
 	record := h.getRecord(inspection)
@@ -69,7 +80,16 @@ func (h *loadHistory) getScope(inspection engine.Inspection) *controlv1.SwapScop
 }
 
 func (h *loadHistory) findVerdict(desired *controlv1.DesiredState, inspection engine.Inspection) *controlv1.SwapVerdict {
-	return controlapi.FindSwapVerdict(desired, h.getScope(inspection))
+	return cmp.Or(h.findLostMismatch(desired, inspection), controlapi.FindSwapVerdict(desired, h.getScope(inspection)))
+}
+
+// findLostMismatch returns the stored mismatch of inspection's scope if desired lacks it, or nil.
+func (h *loadHistory) findLostMismatch(desired *controlv1.DesiredState, inspection engine.Inspection) *controlv1.SwapVerdict {
+	scope := h.getScope(inspection)
+	if controlapi.FindSwapVerdict(desired, scope).GetResult() == controlv1.SwapVerdict_RESULT_MISMATCHED {
+		return nil
+	}
+	return h.mismatches.findVerdict(scope)
 }
 
 // forecastLoad returns how an engine that holds source changes to target.
@@ -87,10 +107,13 @@ func (h *loadHistory) forecastLoad(desired *controlv1.DesiredState, source, targ
 	}
 }
 
+// needsConfirmation reports whether an engine of inspection may swap to the version with digest, but must not serve it yet.
+func (h *loadHistory) needsConfirmation(desired *controlv1.DesiredState, inspection engine.Inspection, digest core.Digest) bool {
+	return !h.servesUnconfirmedSwaps && controlapi.NeedsSwapConfirmation(h.findVerdict(desired, inspection), digest[:])
+}
+
 func (h *loadHistory) forecastStart(reason string) *controlv1.LoadForecast {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return &controlv1.LoadForecast{RestartReason: reason, Duration: encodeDuration(h.startDuration)}
+	return &controlv1.LoadForecast{RestartReason: reason, Duration: encodeDuration(h.getStartDuration())}
 }
 
 // encodeDuration returns nil for 0, which is unknown.
@@ -108,11 +131,17 @@ func (h *loadHistory) completeCheck(check *controlv1.SwapCheck, sample *controlv
 	h.completedCheckID, h.sample = check.GetId(), sample
 }
 
-// findPendingCheck returns the check that the worker with name must still do, or nil.
+func (h *loadHistory) setSample(sample *controlv1.SwapSample) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.sample = sample
+}
+
+// findPendingCheck returns the first check or audit that the worker with name must still do, or nil.
 func (h *loadHistory) findPendingCheck(desired *controlv1.DesiredState, name core.NodeName) *controlv1.SwapCheck {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if check := desired.GetSwapCheck(); check.GetWorker() == string(name) && check.GetId() != h.completedCheckID {
+	if check := desired.GetSwapCheck(); check.GetWorker() == string(name) && check.GetId() != h.completedCheckID && !check.GetIsConfirmation() {
 		return check
 	}
 	return nil
@@ -123,6 +152,14 @@ func (h *loadHistory) getSample() *controlv1.SwapSample {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.sample
+}
+
+// findConfirmationSample returns the sample that awaits a verdict if it confirms the version with digest, or nil.
+func (h *loadHistory) findConfirmationSample(digest core.Digest) *controlv1.SwapSample {
+	if sample := h.getSample(); sample.GetCheck().GetIsConfirmation() && bytes.Equal(sample.GetCheck().GetDigest(), digest[:]) {
+		return sample
+	}
+	return nil
 }
 
 // dropOutdatedSample forgets a sample that has its verdict, or whose version no engine will start.

@@ -79,6 +79,8 @@ func (r *reconciler) waitUntilStopped() {
 
 func (r *reconciler) reconcile(ctx context.Context) (isStaging bool) {
 	desired := r.desired.getLatest()
+	// The write comes last, so that a slow disk does not delay the stop of a contradicted engine.
+	defer r.history.mismatches.recordVerdicts(desired)
 	r.history.dropOutdatedSample(desired)
 	r.removeReleased()
 	view := r.newEngineView(desired)

@@ -7,10 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/health"
 )
@@ -58,6 +60,8 @@ type residentState struct {
 	// hasEngine means that a process holds or swaps to the version. engineState is zero without one.
 	hasEngine bool
 	engineState
+	// isConfirming means that the resident's first load confirms the version.
+	isConfirming bool
 	// restartReason is why the resident starts an engine although one was running, or "".
 	restartReason string
 	// failure is the last load, probe or engine error, until a load succeeds.
@@ -108,8 +112,11 @@ type residentRunner struct {
 // takes ownership of process, which is nil or swaps to the version. prepared is set if
 // process or version.check is.
 func (r *residentRunner) run(ctx context.Context, version *resident, prepared *preparation, process engine.Process) {
+	if process != nil {
+		r.loader.waitForConfirmation(ctx, prepared.Inspection, version.digest)
+	}
 	retry := backoff.Backoff{Min: loadRetryMinDelay, Max: loadRetryMaxDelay}
-	for check := version.check; ; check = nil {
+	for check := version.check; ctx.Err() == nil; check = nil {
 		loaded, err := r.loadEngine(ctx, version, prepared, process, check)
 		process = nil
 		if err == nil {
@@ -150,12 +157,14 @@ func (r *residentRunner) loadEngine(ctx context.Context, version *resident, prep
 		}
 		return nil, err
 	case process != nil:
-		loaded, err := r.loader.swapEngine(ctx, weights, prepared, process)
+		loaded, err := r.reuseProcess(ctx, version, weights, prepared, process)
 		if loaded != nil {
 			return loaded, err
 		}
-		r.logger.Error("swap failed, so the engine restarts", "digest", version.digest, "error", err)
-		r.metrics.failedSwaps.Inc()
+		if !errors.Is(err, errConfirmationRestart) && !errors.Is(err, errSwapsForbidden) {
+			r.logger.Error("swap failed, so the engine restarts", "digest", version.digest, "error", err)
+			r.metrics.failedSwaps.Inc()
+		}
 		version.updateState(func(state *residentState) {
 			state.hasEngine, state.engineState, state.restartReason = false, engineState{}, encodeError(err)
 		})
@@ -168,7 +177,27 @@ func (r *residentRunner) loadEngine(ctx context.Context, version *resident, prep
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return r.loader.startEngine(ctx, weights)
+	started, err := r.loader.startEngine(ctx, weights)
+	if err == nil && ctx.Err() == nil {
+		r.loader.endIncomparableConfirmation(started, version.digest)
+	}
+	return started, err
+}
+
+// reuseProcess takes ownership of process, and swaps it or confirms the version with it. Its results are those of loader.swapEngine.
+func (r *residentRunner) reuseProcess(ctx context.Context, version *resident, weights *store.Version, prepared *preparation, process engine.Process) (*loadedEngine, error) {
+	// The verdict can have changed since the reconciler chose process.
+	switch desired := r.loader.desired.getLatest(); {
+	case !controlapi.PermitsSwaps(r.loader.history.findVerdict(desired, prepared.Inspection)):
+		process.Close()
+		return nil, errSwapsForbidden
+	case r.loader.history.needsConfirmation(desired, prepared.Inspection, version.digest):
+		version.updateState(func(state *residentState) { state.isConfirming = true })
+		r.changed.Notify()
+		return r.loader.sampleUnconfirmedSwap(ctx, weights, prepared, process)
+	default:
+		return r.loader.swapEngine(ctx, weights, prepared, process)
+	}
 }
 
 // serveEngine closes loaded. It returns the process if that has drained, and may swap.

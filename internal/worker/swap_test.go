@@ -29,9 +29,14 @@ const (
 	resultMismatched = controlv1.SwapVerdict_RESULT_MISMATCHED
 )
 
-func enableSwaps(config *Config) {
+func enableConfirmedSwaps(config *Config) {
 	limitToOneVersion(config)
 	config.Engine.Fake.LoadDelay, config.Engine.Fake.SwapDelay = loadDelay, new(swapDelay)
+}
+
+func enableSwaps(config *Config) {
+	enableConfirmedSwaps(config)
+	config.Engine.ServesUnconfirmedSwaps = true
 }
 
 // setVerdict acts as the leader for the scope of the engine that holds version.

@@ -12,7 +12,10 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
-var errSwapContradicted = errors.New("the swapped engine is not known to equal a fresh start")
+var (
+	errSwapContradicted = errors.New("the swapped engine is not known to equal a fresh start")
+	errSwapsForbidden   = errors.New("the latest verdict on the profile forbids swaps")
+)
 
 // swapEngine takes ownership of process, and swaps it to weights. Only the worker's
 // shutdown interrupts the swap, because that would cost a start. After an error the

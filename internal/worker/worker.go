@@ -107,13 +107,16 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		retainedCount: config.RetainedVersionCount, versions: versions, transfers: c.transfers, epochs: epochs,
 		logger: self.Logger, orderChanged: wakeup.NewSignal(),
 	}
-	history := &loadHistory{}
+	history := &loadHistory{
+		servesUnconfirmedSwaps: config.Engine.ServesUnconfirmedSwaps,
+		mismatches:             openSwapMismatches(filepath.Join(self.Config.DataDir, swapMismatchesFileName), self.Logger),
+	}
 	c.reconciler = &reconciler{
 		name: self.Config.Name, config: config, desired: c.desired, stager: c.stager, changed: changed,
 		preparer: newPreparer(adapter, c.stager, config.getHostMemoryLimit(), changed), history: history,
 		runner: &residentRunner{
 			loader: &loader{
-				config: config, engine: adapter, stager: c.stager, desired: c.desired, history: history,
+				name: self.Config.Name, config: config, engine: adapter, stager: c.stager, desired: c.desired, history: history,
 				failedChecks: &failedChecks{directory: filepath.Join(self.Config.DataDir, failedChecksDirectoryName)},
 				metrics:      counters, logger: self.Logger, changed: changed,
 			},

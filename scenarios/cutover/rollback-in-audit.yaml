@@ -7,7 +7,7 @@ topology:
   routers: 1
   settings:
     control: {swap_audit_delay: 5s}
-    worker: {engine: {fake: {token_interval: 10ms, load_after_staging: true}}}
+    worker: {engine: {serve_unconfirmed_swaps: true, fake: {token_interval: 10ms, load_after_staging: true}}}
 model:
   size: 2MB
   chunk_size: 1MB

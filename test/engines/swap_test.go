@@ -26,9 +26,21 @@ func requireSwapSuite(t *testing.T) {
 	}
 }
 
-// startSwapFleet returns a fleet whose profile has its verdict.
+// newUnconfirmedSwapSettings returns the settings of a worker that starts no engine to confirm a release.
+func newUnconfirmedSwapSettings() yamlfile.Settings {
+	return yamlfile.Settings{}.With("engine.serve_unconfirmed_swaps", true)
+}
+
+// startSwapFleet returns a fleet that neither confirms nor audits its swaps.
 func startSwapFleet(t *testing.T, server enginetest.Server, workerCounts ...int) *fleet {
-	lab := startFleet(t, fleetOptions{server: server, sites: newSites(workerCounts...), controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "1h")})
+	return startCheckedFleet(t, fleetOptions{
+		server: server, sites: newSites(workerCounts...), workerSettings: newUnconfirmedSwapSettings(), controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "1h"),
+	})
+}
+
+// startCheckedFleet returns a fleet whose profile has its verdict.
+func startCheckedFleet(t *testing.T, options fleetOptions) *fleet {
+	lab := startFleet(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
 	defer cancel()
 	require.NoError(t, lab.Operator.WaitForSwapChecks(ctx, lab.nodes))
@@ -174,4 +186,29 @@ func TestStaleDerivedTensorOnVLLMForbidsSwaps(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The load compares every response with that of a fresh start.
+func TestConfirmationOnVLLMKeepsAStaleSwapFromClients(t *testing.T) {
+	const workerCount = 2
+	server, faults := enginetest.GetSwappingVLLMServer(t, "DERIVED_TENSOR=refreshed")
+	load, lab := newExactLoad(t, server), startCheckedFleet(t, fleetOptions{server: server, sites: newSites(workerCount)})
+	files := server.GenerateModel(3)
+	require.NoError(t, load.prepareVersion(t, "v3", files)())
+	lab.pushVersion(t, "v3", files)
+	load.startLoops(t, lab, 1)
+
+	startCount := lab.countEngineStarts(t)
+	for _, arguments := range [][]string{{"rollout", "start", "v2"}, {"rollout", "undo"}} {
+		lab.Run(t, arguments...)
+		load.waitForLogprobs(t, lab, workerCount)
+		lab.waitUntilCurrent(t)
+		require.Equal(t, startCount+1, lab.countEngineStarts(t), arguments)
+	}
+
+	faults.Inject(t, "stop-refreshing")
+	lab.Run(t, "rollout", "start", "v3")
+	load.waitForLogprobs(t, lab, workerCount)
+	lab.waitForStatus(t, "differed from a fresh start in its logprobs")
+	require.Zero(t, lab.countWorkerLogLines(t, "engine stopped"))
 }

@@ -162,7 +162,7 @@ func TestSwapSuiteOutageWith2GB(t *testing.T) {
 		return enginetest.TransformersModel{Seed: seed, HiddenSize: 2048, LayerCount: 12}.Generate()
 	}
 	lab := startFleet(t, fleetOptions{
-		server: server, sites: newSites(1), workerSettings: yamlfile.Settings{}.With("host_memory_limit", "8GB"),
+		server: server, sites: newSites(1), workerSettings: newUnconfirmedSwapSettings().With("host_memory_limit", "8GB"),
 		controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "1h"),
 	})
 	lab.waitForStatus(t, "1 worker will swap weights.")
@@ -242,7 +242,9 @@ func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
 		sites[index].SlotCount = slotsPerWorker
 	}
 	load := newExactLoad(t, server)
-	lab := startFleet(t, fleetOptions{server: server, sites: sites, controlSettings: yamlfile.Settings{}.With("swap_audit_delay", auditDelay.String())})
+	lab := startFleet(t, fleetOptions{
+		server: server, sites: sites, workerSettings: newUnconfirmedSwapSettings(), controlSettings: yamlfile.Settings{}.With("swap_audit_delay", auditDelay.String()),
+	})
 	lab.waitForStatus(t, "6 workers will swap weights.")
 	slotCount, startCount := len(sites)*workersPerSite*slotsPerWorker, lab.countEngineStarts(t)
 	saturationRate := float64(slotCount) / meanStreamDuration.Seconds()

@@ -37,7 +37,7 @@ func TestOperatorSeesWhetherARolloutSwapsAlsoAfterAControlRestart(t *testing.T) 
 	t.Parallel()
 	layout := labtest.NewTopology()
 	layout.Settings = topology.Settings{
-		core.RoleWorker:  yamlfile.Settings{}.With("resident_version_limit", 1).With("engine.fake.swap_delay", "10ms"),
+		core.RoleWorker:  yamlfile.Settings{}.With("resident_version_limit", 1).With("engine.fake.swap_delay", "10ms").With("engine.serve_unconfirmed_swaps", true),
 		core.RoleControl: yamlfile.Settings{}.With("swap_audit_delay", "1h"),
 	}
 	lab := labtest.Start(t, labtest.Options{Topology: layout, KeepEmpty: true})

@@ -69,6 +69,10 @@ func (a assessment) describeRollout() *controlv1.Rollout {
 	}
 	slices.Sort(rollout.BlockingSites)
 	rollout.Reason, rollout.BlockingSites = joinFirst(reasons, "; "), slices.Compact(rollout.BlockingSites)
+	// Workers that hold two versions count toward the gate only after the confirmation.
+	if !a.gate.Passes() && a.getPlan().AwaitsConfirmation {
+		rollout.Reason = a.describeConfirmation() + "; " + rollout.GetReason()
+	}
 	return rollout
 }
 

@@ -37,6 +37,10 @@ func (a assessment) listCapacityBlockers() (blockers []blocker) {
 		blockers = append(blockers, failure)
 	}
 	switch {
+	case plan.AwaitsConfirmation:
+		return append(blockers, a.newConfirmationBlocker())
+	case stallReason == planner.StallConfirmation:
+		return append(blockers, a.newConfirmationLoadBlocker())
 	case stallReason == planner.StallLoad:
 		return append(blockers, a.newLoadBlocker())
 	case stallReason == planner.StallCanary:
@@ -51,6 +55,9 @@ func (a assessment) listCapacityBlockers() (blockers []blocker) {
 // listPreviewBlockers returns why a stage-only rollout that passes the gate has no worker that has passed its checks.
 // It is empty if the load leaves no worker for them.
 func (a assessment) listPreviewBlockers() []blocker {
+	if a.getPlan().AwaitsConfirmation {
+		return []blocker{a.newConfirmationBlocker()}
+	}
 	if len(a.selectWorkers(matchIncomingState(planner.StateReady)).names) > 0 {
 		return nil
 	}

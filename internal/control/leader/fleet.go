@@ -56,6 +56,7 @@ func (a assessment) measureFleet() *measuredFleet {
 	}
 	a.demand.limitPrefill(&fleet.Fleet, len(desired.GetAssignments()) > 0 && !a.awaitsFirstReports(a.now), a.now)
 	a.progress.retries.markRetries(fleet, a.progress.isStalled, a.now)
+	a.markUnconfirmedWorkers(fleet)
 	setLoadDurations(fleet.Workers, fleet.loadForecasts)
 	a.progress.reloads.updateWorkers(fleet, a.now)
 	return fleet

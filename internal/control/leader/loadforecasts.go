@@ -20,6 +20,8 @@ type loadForecast struct {
 	sameProfile time.Duration
 	// otherVersion is the forecast for another version or, from a worker of cluster version 3, a measured reload, which includes a drain.
 	otherVersion time.Duration
+	// unconfirmedScope is that of the forecast for the incoming version or, without one, for the next release. It may be nil.
+	unconfirmedScope *controlv1.SwapScope
 }
 
 func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount]*controlv1.WorkerVersion) loadForecast {
@@ -29,9 +31,10 @@ func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount
 		reload = cmp.Or(reload, version.GetReloadDuration().AsDuration())
 	}
 	return loadForecast{
-		incoming:     versions[planner.Incoming].GetLoadForecast().GetDuration().AsDuration(),
-		sameProfile:  report.GetNextLoad().GetDuration().AsDuration(),
-		otherVersion: cmp.Or(forecast, reload),
+		incoming:         versions[planner.Incoming].GetLoadForecast().GetDuration().AsDuration(),
+		sameProfile:      report.GetNextLoad().GetDuration().AsDuration(),
+		otherVersion:     cmp.Or(forecast, reload),
+		unconfirmedScope: cmp.Or(versions[planner.Incoming].GetLoadForecast(), report.GetNextLoad()).GetUnconfirmedScope(),
 	}
 }
 

@@ -84,7 +84,8 @@ func (a assessment) isGateExpected() bool {
 // selectWave returns the cohorts that the next wave leaves behind. It requires that a commit is permitted.
 func (a assessment) selectWave() (deferred core.CohortSet, isDue bool) {
 	if a.rollout.GetOptions().GetUrgent() {
-		return deferred, a.hasPassedChecks()
+		// Once one worker is ready, its verdict is near. A commit before it would restart every engine.
+		return deferred, a.hasPassedChecks() && (!a.hasReadyWorker() || !a.getPlan().AwaitsConfirmation)
 	}
 	if a.state.GetDesiredState().GetEpoch() == 0 {
 		return deferred, !slices.ContainsFunc(a.gate.Sites, lacksLoadedSlots)
@@ -107,10 +108,14 @@ func lacksLoadedSlots(site state.SiteGate) bool {
 	return !controlapi.MeetsGate(site.Capacity.GetReadySlots(), site.RegisteredSlots)
 }
 
+func (a assessment) hasReadyWorker() bool {
+	return slices.ContainsFunc(a.gate.Sites, func(site state.SiteGate) bool { return site.Capacity.GetReadySlots() > 0 })
+}
+
 // hasPassedChecks reports whether the rollout's version is ready on a worker, or has served before and has not
 // failed to load since. The gate does not imply it, because single-resident workers count once they have its files.
 func (a assessment) hasPassedChecks() bool {
-	if slices.ContainsFunc(a.gate.Sites, func(site state.SiteGate) bool { return site.Capacity.GetReadySlots() > 0 }) {
+	if a.hasReadyWorker() {
 		return true
 	}
 	hasServed := a.rollout.GetVersion() == a.state.GetDesiredState().GetPrevious().GetName() ||

@@ -21,8 +21,10 @@ type reloadTracker struct {
 
 type reloadPhase struct {
 	isDraining bool
-	startedAt  clock.Instant
-	forecast   time.Duration
+	// isUnconfirmed means that the load includes a start, whose error says nothing about later swaps.
+	isUnconfirmed bool
+	startedAt     clock.Instant
+	forecast      time.Duration
 }
 
 // updateWorkers sets each worker's PhaseDuration. It also corrects the workers' own forecasts
@@ -34,11 +36,11 @@ func (t *reloadTracker) updateWorkers(fleet *measuredFleet, now clock.Instant) {
 		phase, wasReloading := t.phases[name]
 		switch {
 		case worker.IsLoading() && worker.States[planner.Incoming] == planner.StateVerified:
-			if !wasReloading || phase.isDraining != worker.IsDraining() {
-				phase = reloadPhase{worker.IsDraining(), now, worker.LoadDuration}
+			if isUnconfirmed := worker.UnconfirmedScope != ""; !wasReloading || phase.isDraining != worker.IsDraining() || phase.isUnconfirmed != isUnconfirmed {
+				phase = reloadPhase{worker.IsDraining(), isUnconfirmed, now, worker.LoadDuration}
 			}
 			phases[name], worker.PhaseDuration = phase, now.Sub(phase.startedAt)+reportDelay
-		case wasReloading && !phase.isDraining && worker.States[planner.Incoming] == planner.StateReady:
+		case wasReloading && !phase.isDraining && !phase.isUnconfirmed && worker.States[planner.Incoming] == planner.StateReady:
 			excess := now.Sub(phase.startedAt) - phase.forecast
 			position, _ := slices.BinarySearch(t.excesses, excess)
 			t.excesses = slices.Insert(t.excesses, position, excess)

@@ -28,7 +28,7 @@ func (s step) proposeSwapUpdate() {
 	if verdict := update.GetVerdict(); verdict != nil {
 		s.options.Logger.Info("swap verdict proposed", "result", controlapi.FormatEnum(verdict.GetResult()), "reason", verdict.GetReason(), "platform", verdict.GetScope().GetPlatform())
 	} else if check := update.GetCheck(); check != nil {
-		s.options.Logger.Info("swap check proposed", "worker", check.GetWorker(), "audit", check.GetIsAudit())
+		s.options.Logger.Info("swap check proposed", "worker", check.GetWorker(), "audit", check.GetIsAudit(), "confirmation", check.GetIsConfirmation())
 	}
 	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_UpdateSwaps{UpdateSwaps: update}}})
 }
@@ -68,12 +68,17 @@ func (l *leader) findNextLoad(worker *controlv1.WorkerReport) *controlv1.LoadFor
 func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
 	fleet := l.measureSwapFleet(now)
 	status := &controlv1.SwapStatus{
-		Version: l.state.GetIncomingRollout().GetVersion(), CheckingWorker: fleet.Desired.GetSwapCheck().GetWorker(),
+		Version: l.state.GetIncomingRollout().GetVersion(), ConfirmingWorkers: swapcheck.ListConfirmingWorkers(fleet),
 		AwaitsAudit: swapcheck.AwaitsAudit(fleet), Mismatch: swapcheck.FindMismatch(fleet),
+	}
+	if check := fleet.Desired.GetSwapCheck(); !check.GetIsConfirmation() {
+		status.CheckingWorker = check.GetWorker()
 	}
 	reasonCounts, problemCounts := map[string]int{}, map[string]int{}
 	for _, worker := range fleet.Workers {
-		switch forecast := l.findNextLoad(worker.Report); {
+		forecast := l.findNextLoad(worker.Report)
+		status.AwaitsConfirmation = status.GetAwaitsConfirmation() || forecast.GetUnconfirmedScope() != nil
+		switch {
 		case forecast == nil:
 		case !forecast.GetSwaps():
 			status.RestartWorkerCount++
@@ -86,7 +91,7 @@ func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
 			status.SwapWorkerCount++
 		}
 	}
-	if status.GetSwapWorkerCount()+status.GetRestartWorkerCount() == 0 && status.GetCheckingWorker()+status.GetMismatch() == "" {
+	if status.GetSwapWorkerCount()+status.GetRestartWorkerCount() == 0 && status.GetCheckingWorker()+status.GetMismatch() == "" && len(status.GetConfirmingWorkers()) == 0 {
 		return nil
 	}
 	status.RestartReason, status.HostMemoryProblem = findMostCommon(reasonCounts), findMostCommon(problemCounts)
@@ -97,6 +102,11 @@ func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
 func formatSwapStatus(status *controlv1.SwapStatus) string {
 	countWorkers := func(count uint32) string { return english.Plural(int(count), "worker", "") }
 	var clauses []string
+	if names := status.GetConfirmingWorkers(); len(names) > 0 {
+		clauses = append(clauses, "the swap awaits its confirmation by a fresh start on "+joinFirst(names, ", "))
+	} else if status.GetAwaitsConfirmation() {
+		clauses = append(clauses, "a fresh start must first confirm the swap")
+	}
 	if count := status.GetSwapWorkerCount(); count > 0 {
 		clauses = append(clauses, countWorkers(count)+" will swap weights")
 	}

@@ -55,6 +55,8 @@ const (
 	StallFailure
 	// StallCanary means that Outgoing cannot spare a worker for as long as a canary bakes.
 	StallCanary
+	// StallConfirmation replaces StallLoad if engines could swap, but Outgoing cannot spare a worker to confirm Incoming.
+	StallConfirmation
 )
 
 // Plan is the next step of a cutover.
@@ -64,6 +66,8 @@ type Plan struct {
 	// Wave has the cohorts that should move from Outgoing to Incoming now.
 	Wave        core.CohortSet
 	StallReason StallReason
+	// AwaitsConfirmation means that no wave should commit before a worker has confirmed Incoming.
+	AwaitsConfirmation bool
 	// RoundCount is how many times workers must load before the last cohort can move.
 	RoundCount int
 	// TimeLeft is the expected time until then.
@@ -108,6 +112,9 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 		p.markSiteTrials()
 	}
 	allocator.assignRetries(forecast.needsEarlyRelease || isForced)
+	if isFinal := allocator.planConfirmation(&plan); isFinal {
+		return plan
+	}
 	switch {
 	case !p.remaining.IsEmpty() && p.sumSlots(matchRetry) > 0 && (p.sumSlots(matchReady(Incoming)) == 0 || len(p.listUnprovenSites()) > 0):
 		// No other worker reloads, and no wave commits, before a retry has succeeded.

@@ -3,7 +3,8 @@
 // workers' reports, so a new leader continues where the last one stopped.
 //
 // One check runs at a time. A scope's first check starts from random weights, and its
-// verdict permits swaps. Each version that workers have swapped to then gets an audit.
+// verdict permits swaps. One worker then confirms each version before swapped engines serve it.
+// A version that they serve without a confirmation gets an audit.
 package swapcheck
 
 import (
@@ -62,12 +63,16 @@ func (f Fleet) listHolders(digest []byte) (holders []holder) {
 // ComputeUpdate returns the next log entry, or nil.
 func ComputeUpdate(fleet Fleet) *controlv1.UpdateSwaps {
 	check := fleet.Desired.GetSwapCheck()
-	for _, sample := range fleet.listOpenSamples() {
-		if verdict := fleet.judgeSample(sample); verdict != nil {
-			if check.GetId() == sample.GetCheck().GetId() {
-				check = nil
-			}
-			return &controlv1.UpdateSwaps{Check: check, Verdict: verdict}
+	if verdict := fleet.findNextVerdict(); verdict != nil {
+		if check.GetId() == verdict.GetCheck().GetId() {
+			check = nil
+		}
+		return &controlv1.UpdateSwaps{Check: check, Verdict: verdict}
+	}
+	// An audit yields, because its sample gets a verdict without the check.
+	if check == nil || check.GetIsAudit() && !check.GetIsConfirmation() {
+		if confirmation := fleet.selectConfirmation(); confirmation != nil {
+			return &controlv1.UpdateSwaps{Check: confirmation}
 		}
 	}
 	if check != nil {
@@ -77,7 +82,7 @@ func ComputeUpdate(fleet Fleet) *controlv1.UpdateSwaps {
 		return &controlv1.UpdateSwaps{}
 	}
 	digest := controlapi.GetIncomingVersion(fleet.Desired).GetDigest()
-	holders := slices.DeleteFunc(fleet.listHolders(digest), fleet.awaitsVerdict)
+	holders := slices.DeleteFunc(fleet.listHolders(digest), func(found holder) bool { return fleet.awaitsVerdict(found, digest) })
 	if selected := fleet.selectFirstCheck(holders, digest); selected != nil {
 		return &controlv1.UpdateSwaps{Check: &controlv1.SwapCheck{Worker: selected.Report.GetName(), Digest: digest}}
 	}
@@ -105,6 +110,8 @@ func (f Fleet) canComplete(check *controlv1.SwapCheck) bool {
 	}
 	checker := holders[index]
 	switch hasSample := checker.Report.GetSwapSample().GetCheck().GetId() == check.GetId(); {
+	case check.GetIsConfirmation():
+		return f.canConfirm(checker, check.GetDigest())
 	case check.GetIsAudit():
 		return hasSample && !checker.isReady || checker.engine.GetSwapped() && (!f.IsRollingOut || findOutlier(holders) != nil)
 	case hasSample:
@@ -119,12 +126,13 @@ func isPeer(other, checker holder) bool {
 	return other.Report != checker.Report && controlapi.MatchesSwapScope(other.engine.GetScope(), checker.engine.GetScope())
 }
 
-// awaitsVerdict reports whether a worker of found's scope has a sample, and is starting an engine to compare it with.
-func (f Fleet) awaitsVerdict(found holder) bool {
+// awaitsVerdict reports whether a worker of found's scope has a sample of the version with digest, and is starting an engine to
+// compare it with. A sample of another version may never get its start.
+func (f Fleet) awaitsVerdict(found holder, digest []byte) bool {
 	return slices.ContainsFunc(f.Workers, func(worker Worker) bool {
 		sample := worker.Report.GetSwapSample()
-		return sample != nil && controlapi.MatchesSwapScope(sample.GetScope(), found.engine.GetScope()) && !controlapi.HasSwapVerdict(f.Desired, sample) &&
-			!controlapi.IsReady(controlapi.FindWorkerVersion(worker.Report, sample.GetCheck().GetDigest()))
+		return sample != nil && bytes.Equal(sample.GetCheck().GetDigest(), digest) && controlapi.MatchesSwapScope(sample.GetScope(), found.engine.GetScope()) &&
+			!controlapi.HasSwapVerdict(f.Desired, sample) && !controlapi.IsReady(controlapi.FindWorkerVersion(worker.Report, digest))
 	})
 }
 
@@ -153,8 +161,11 @@ func (f Fleet) selectAudit(holders []holder, digest []byte) *holder {
 }
 
 func (f Fleet) needsAudit(found holder, digest []byte) bool {
-	verdict := controlapi.FindSwapVerdict(f.Desired, found.engine.GetScope())
-	return found.engine.GetSwapped() && controlapi.PermitsSwaps(verdict) && controlapi.FindSwapReference(verdict, digest) == nil
+	return found.engine.GetSwapped() && f.isUnconfirmed(found, digest)
+}
+
+func (f Fleet) isUnconfirmed(found holder, digest []byte) bool {
+	return controlapi.NeedsSwapConfirmation(controlapi.FindSwapVerdict(f.Desired, found.engine.GetScope()), digest)
 }
 
 // AwaitsAudit reports whether workers have swapped to the current version, and no fresh start has been compared with them.

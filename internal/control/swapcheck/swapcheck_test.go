@@ -69,6 +69,8 @@ func describeUpdate(update *controlv1.UpdateSwaps) string {
 		return "verdict"
 	case check == nil:
 		return "end"
+	case check.GetIsConfirmation():
+		return "confirm " + check.GetWorker()
 	case check.GetIsAudit():
 		return "audit " + check.GetWorker()
 	default:

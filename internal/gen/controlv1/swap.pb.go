@@ -89,8 +89,11 @@ type LoadForecast struct {
 	RestartReason string `protobuf:"bytes,3,opt,name=restart_reason,json=restartReason,proto3" json:"restart_reason,omitempty"`
 	// Why the files are not locked in host memory, so that a swap may read the disk.
 	HostMemoryProblem string `protobuf:"bytes,4,opt,name=host_memory_problem,json=hostMemoryProblem,proto3" json:"host_memory_problem,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set with `swaps` while no fresh start has confirmed the version in this scope. If the worker loads the
+	// version before one has, it swaps, samples and restarts the engine. `duration` includes that start, except in next_load.
+	UnconfirmedScope *SwapScope `protobuf:"bytes,5,opt,name=unconfirmed_scope,json=unconfirmedScope,proto3" json:"unconfirmed_scope,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LoadForecast) Reset() {
@@ -149,6 +152,13 @@ func (x *LoadForecast) GetHostMemoryProblem() string {
 		return x.HostMemoryProblem
 	}
 	return ""
+}
+
+func (x *LoadForecast) GetUnconfirmedScope() *SwapScope {
+	if x != nil {
+		return x.UnconfirmedScope
+	}
+	return nil
 }
 
 // SwapScope is what one verdict on swaps applies to.
@@ -275,12 +285,16 @@ type EngineReport struct {
 	Scope *SwapScope             `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	// The version came by a swap, and not with the engine's start.
 	Swapped bool `protobuf:"varint,2,opt,name=swapped,proto3" json:"swapped,omitempty"`
-	// After a swap, only the parameter digest. After a start, absent unless a check may need it.
+	// After a swap, only the parameter digest. After a start, absent if a verdict forbids swaps.
 	Fingerprint *Fingerprint `protobuf:"bytes,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// No verdict permits or forbids the engine's swaps.
 	NeedsCheck bool `protobuf:"varint,4,opt,name=needs_check,json=needsCheck,proto3" json:"needs_check,omitempty"`
 	// The engine's start has just begun, so a check costs no capacity.
-	IsStarting    bool `protobuf:"varint,5,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	IsStarting bool `protobuf:"varint,5,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	// The worker has begun to confirm the version, and has not seen the verdict.
+	IsConfirming bool `protobuf:"varint,6,opt,name=is_confirming,json=isConfirming,proto3" json:"is_confirming,omitempty"`
+	// A mismatched verdict on `scope` that the worker has stored, and the desired state lacks.
+	LostMismatch  *SwapVerdict `protobuf:"bytes,7,opt,name=lost_mismatch,json=lostMismatch,proto3" json:"lost_mismatch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,19 +364,37 @@ func (x *EngineReport) GetIsStarting() bool {
 	return false
 }
 
+func (x *EngineReport) GetIsConfirming() bool {
+	if x != nil {
+		return x.IsConfirming
+	}
+	return false
+}
+
+func (x *EngineReport) GetLostMismatch() *SwapVerdict {
+	if x != nil {
+		return x.LostMismatch
+	}
+	return nil
+}
+
 // SwapCheck tells one worker to report a SwapSample, which must equal a fresh start.
 type SwapCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The index of the log entry that requested the check.
+	// The index of the log entry that requested the check. In the sample of a confirmation it is random.
 	Id     uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Worker string `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`
 	// The version.
 	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The worker samples the engine that it has swapped, and then restarts it. Otherwise it
 	// starts an engine with random weights, swaps that to the version, and awaits the verdict.
-	IsAudit       bool `protobuf:"varint,4,opt,name=is_audit,json=isAudit,proto3" json:"is_audit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAudit bool `protobuf:"varint,4,opt,name=is_audit,json=isAudit,proto3" json:"is_audit,omitempty"`
+	// The audit is a confirmation: its engine has not served the version. A worker begins one by itself. In the
+	// desired state, this check tells the other workers of `scope` that hold two versions to wait for `worker`.
+	IsConfirmation bool       `protobuf:"varint,5,opt,name=is_confirmation,json=isConfirmation,proto3" json:"is_confirmation,omitempty"`
+	Scope          *SwapScope `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SwapCheck) Reset() {
@@ -423,6 +455,20 @@ func (x *SwapCheck) GetIsAudit() bool {
 	return false
 }
 
+func (x *SwapCheck) GetIsConfirmation() bool {
+	if x != nil {
+		return x.IsConfirmation
+	}
+	return false
+}
+
+func (x *SwapCheck) GetScope() *SwapScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
 // SwapSample is the result of a worker's latest SwapCheck, until that has a verdict.
 type SwapSample struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -430,8 +476,10 @@ type SwapSample struct {
 	Scope       *SwapScope             `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
 	Fingerprint *Fingerprint           `protobuf:"bytes,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Why there is no fingerprint.
-	Error         string               `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	SwapDuration  *durationpb.Duration `protobuf:"bytes,5,opt,name=swap_duration,json=swapDuration,proto3" json:"swap_duration,omitempty"`
+	Error        string               `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	SwapDuration *durationpb.Duration `protobuf:"bytes,5,opt,name=swap_duration,json=swapDuration,proto3" json:"swap_duration,omitempty"`
+	// The error is the worker's first in a confirmation of this version, and may be the machine's. It needs a second for a verdict.
+	IsFirstError  bool `protobuf:"varint,6,opt,name=is_first_error,json=isFirstError,proto3" json:"is_first_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +549,13 @@ func (x *SwapSample) GetSwapDuration() *durationpb.Duration {
 	return nil
 }
 
+func (x *SwapSample) GetIsFirstError() bool {
+	if x != nil {
+		return x.IsFirstError
+	}
+	return false
+}
+
 // SwapVerdict says whether the engines of a scope may swap.
 type SwapVerdict struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -511,7 +566,7 @@ type SwapVerdict struct {
 	// The latest check.
 	Check        *SwapCheck           `protobuf:"bytes,4,opt,name=check,proto3" json:"check,omitempty"`
 	SwapDuration *durationpb.Duration `protobuf:"bytes,5,opt,name=swap_duration,json=swapDuration,proto3" json:"swap_duration,omitempty"`
-	// What fresh starts of the latest checked versions held. Oldest first.
+	// What fresh starts of the latest checked versions held. Oldest first. With RESULT_PASSED, these are the confirmed versions.
 	References    []*SwapReference `protobuf:"bytes,6,rep,name=references,proto3" json:"references,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -717,9 +772,13 @@ type SwapStatus struct {
 	// All of the above, for an operator.
 	Description string `protobuf:"bytes,9,opt,name=description,proto3" json:"description,omitempty"`
 	// The reason of a mismatched verdict on an engine of the current version, or empty.
-	Mismatch      string `protobuf:"bytes,10,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mismatch string `protobuf:"bytes,10,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	// Workers swap only after a fresh start has confirmed the version, and none has yet.
+	AwaitsConfirmation bool `protobuf:"varint,11,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
+	// The workers that are confirming it, sorted.
+	ConfirmingWorkers []string `protobuf:"bytes,12,rep,name=confirming_workers,json=confirmingWorkers,proto3" json:"confirming_workers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SwapStatus) Reset() {
@@ -822,23 +881,38 @@ func (x *SwapStatus) GetMismatch() string {
 	return ""
 }
 
+func (x *SwapStatus) GetAwaitsConfirmation() bool {
+	if x != nil {
+		return x.AwaitsConfirmation
+	}
+	return false
+}
+
+func (x *SwapStatus) GetConfirmingWorkers() []string {
+	if x != nil {
+		return x.ConfirmingWorkers
+	}
+	return nil
+}
+
 var File_gulmora_control_v1_swap_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\n" +
-	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xb2\x01\n" +
+	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xfe\x01\n" +
 	"\fLoadForecast\x12\x14\n" +
 	"\x05swaps\x18\x01 \x01(\bR\x05swaps\x125\n" +
 	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12%\n" +
 	"\x0erestart_reason\x18\x03 \x01(\tR\rrestartReason\x12.\n" +
-	"\x13host_memory_problem\x18\x04 \x01(\tR\x11hostMemoryProblem\"A\n" +
+	"\x13host_memory_problem\x18\x04 \x01(\tR\x11hostMemoryProblem\x12J\n" +
+	"\x11unconfirmed_scope\x18\x05 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x10unconfirmedScope\"A\n" +
 	"\tSwapScope\x12\x18\n" +
 	"\aprofile\x18\x01 \x01(\fR\aprofile\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\"{\n" +
 	"\vFingerprint\x12)\n" +
 	"\x10parameter_digest\x18\x01 \x01(\fR\x0fparameterDigest\x12%\n" +
 	"\x0ederived_digest\x18\x02 \x01(\fR\rderivedDigest\x12\x1a\n" +
-	"\blogprobs\x18\x03 \x03(\x02R\blogprobs\"\xe2\x01\n" +
+	"\blogprobs\x18\x03 \x03(\x02R\blogprobs\"\xcd\x02\n" +
 	"\fEngineReport\x123\n" +
 	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12\x18\n" +
 	"\aswapped\x18\x02 \x01(\bR\aswapped\x12A\n" +
@@ -846,19 +920,24 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\vneeds_check\x18\x04 \x01(\bR\n" +
 	"needsCheck\x12\x1f\n" +
 	"\vis_starting\x18\x05 \x01(\bR\n" +
-	"isStarting\"f\n" +
+	"isStarting\x12#\n" +
+	"\ris_confirming\x18\x06 \x01(\bR\fisConfirming\x12D\n" +
+	"\rlost_mismatch\x18\a \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\flostMismatch\"\xc4\x01\n" +
 	"\tSwapCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x19\n" +
-	"\bis_audit\x18\x04 \x01(\bR\aisAudit\"\x8f\x02\n" +
+	"\bis_audit\x18\x04 \x01(\bR\aisAudit\x12'\n" +
+	"\x0fis_confirmation\x18\x05 \x01(\bR\x0eisConfirmation\x123\n" +
+	"\x05scope\x18\x06 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\"\xb5\x02\n" +
 	"\n" +
 	"SwapSample\x123\n" +
 	"\x05check\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\x05check\x123\n" +
 	"\x05scope\x18\x02 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12A\n" +
 	"\vfingerprint\x18\x03 \x01(\v2\x1f.gulmora.control.v1.FingerprintR\vfingerprint\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12>\n" +
-	"\rswap_duration\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fswapDuration\"\xb5\x03\n" +
+	"\rswap_duration\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fswapDuration\x12$\n" +
+	"\x0eis_first_error\x18\x06 \x01(\bR\fisFirstError\"\xb5\x03\n" +
 	"\vSwapVerdict\x123\n" +
 	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12>\n" +
 	"\x06result\x18\x02 \x01(\x0e2&.gulmora.control.v1.SwapVerdict.ResultR\x06result\x12\x16\n" +
@@ -878,7 +957,7 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\x10parameter_digest\x18\x02 \x01(\fR\x0fparameterDigest\"}\n" +
 	"\vUpdateSwaps\x123\n" +
 	"\x05check\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\x05check\x129\n" +
-	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\x99\x03\n" +
+	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\xf9\x03\n" +
 	"\n" +
 	"SwapStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
@@ -891,7 +970,9 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\fawaits_audit\x18\b \x01(\bR\vawaitsAudit\x12 \n" +
 	"\vdescription\x18\t \x01(\tR\vdescription\x12\x1a\n" +
 	"\bmismatch\x18\n" +
-	" \x01(\tR\bmismatchB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	" \x01(\tR\bmismatch\x12/\n" +
+	"\x13awaits_confirmation\x18\v \x01(\bR\x12awaitsConfirmation\x12-\n" +
+	"\x12confirming_workers\x18\f \x03(\tR\x11confirmingWorkersB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_swap_proto_rawDescOnce sync.Once
@@ -923,24 +1004,27 @@ var file_gulmora_control_v1_swap_proto_goTypes = []any{
 }
 var file_gulmora_control_v1_swap_proto_depIdxs = []int32{
 	11, // 0: gulmora.control.v1.LoadForecast.duration:type_name -> google.protobuf.Duration
-	2,  // 1: gulmora.control.v1.EngineReport.scope:type_name -> gulmora.control.v1.SwapScope
-	3,  // 2: gulmora.control.v1.EngineReport.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	5,  // 3: gulmora.control.v1.SwapSample.check:type_name -> gulmora.control.v1.SwapCheck
-	2,  // 4: gulmora.control.v1.SwapSample.scope:type_name -> gulmora.control.v1.SwapScope
-	3,  // 5: gulmora.control.v1.SwapSample.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	11, // 6: gulmora.control.v1.SwapSample.swap_duration:type_name -> google.protobuf.Duration
-	2,  // 7: gulmora.control.v1.SwapVerdict.scope:type_name -> gulmora.control.v1.SwapScope
-	0,  // 8: gulmora.control.v1.SwapVerdict.result:type_name -> gulmora.control.v1.SwapVerdict.Result
-	5,  // 9: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
-	11, // 10: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
-	8,  // 11: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
-	5,  // 12: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
-	7,  // 13: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 1: gulmora.control.v1.LoadForecast.unconfirmed_scope:type_name -> gulmora.control.v1.SwapScope
+	2,  // 2: gulmora.control.v1.EngineReport.scope:type_name -> gulmora.control.v1.SwapScope
+	3,  // 3: gulmora.control.v1.EngineReport.fingerprint:type_name -> gulmora.control.v1.Fingerprint
+	7,  // 4: gulmora.control.v1.EngineReport.lost_mismatch:type_name -> gulmora.control.v1.SwapVerdict
+	2,  // 5: gulmora.control.v1.SwapCheck.scope:type_name -> gulmora.control.v1.SwapScope
+	5,  // 6: gulmora.control.v1.SwapSample.check:type_name -> gulmora.control.v1.SwapCheck
+	2,  // 7: gulmora.control.v1.SwapSample.scope:type_name -> gulmora.control.v1.SwapScope
+	3,  // 8: gulmora.control.v1.SwapSample.fingerprint:type_name -> gulmora.control.v1.Fingerprint
+	11, // 9: gulmora.control.v1.SwapSample.swap_duration:type_name -> google.protobuf.Duration
+	2,  // 10: gulmora.control.v1.SwapVerdict.scope:type_name -> gulmora.control.v1.SwapScope
+	0,  // 11: gulmora.control.v1.SwapVerdict.result:type_name -> gulmora.control.v1.SwapVerdict.Result
+	5,  // 12: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
+	11, // 13: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
+	8,  // 14: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
+	5,  // 15: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
+	7,  // 16: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_swap_proto_init() }

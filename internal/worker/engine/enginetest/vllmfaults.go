@@ -23,6 +23,7 @@ type VLLMFaults struct{ directory string }
 //
 //	DERIVED_TENSOR=attribute  one layer computes with a copy of its weight, which a reload leaves stale
 //	DERIVED_TENSOR=closure    the same, with a copy that no module refers to
+//	DERIVED_TENSOR=refreshed  the same, but reloads refresh the copy until the fault "stop-refreshing", which lasts
 //	STEP_SECONDS=0.05         the least duration of a scheduler step
 func GetSwappingVLLMServer(test testing.TB, environment ...string) (Server, VLLMFaults) {
 	server, faults := GetVLLMServer(test), VLLMFaults{test.TempDir()}

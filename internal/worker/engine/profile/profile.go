@@ -23,6 +23,8 @@ import (
 const (
 	commandPart = "the engine's command"
 	tensorsPart = "a tensor's name, type or shape"
+	// adapterPrefix starts the names under which PEFT saves an adapter. A swap does not reload one.
+	adapterPrefix = "adapter_model"
 	// A file above maxReadSize bytes is identified by its blocks' digests, which also depend on the block size.
 	maxReadSize = 64 << 20
 )
@@ -55,7 +57,7 @@ type Options struct {
 }
 
 // Compute returns the profile of weights, whose blocks must be staged. Only safetensors
-// files at the top level are weights. Any other file counts with its whole content.
+// files at the top level are weights, except an adapter's. Any other file counts with its whole content.
 func Compute(weights *store.Version, options Options) (Profile, error) {
 	parts := map[string]core.Digest{commandPart: hashStrings(options.Command)}
 	var tensors []string
@@ -91,7 +93,7 @@ func Compute(weights *store.Version, options Options) (Profile, error) {
 // describeTensors returns tensor.ErrFormat for a file that is not weights.
 func describeTensors(weights *store.Version, fileIndex int) (described []string, err error) {
 	file := weights.Files()[fileIndex]
-	if path.Ext(file.Path) != ".safetensors" || path.Dir(file.Path) != "." {
+	if path.Ext(file.Path) != ".safetensors" || path.Dir(file.Path) != "." || strings.HasPrefix(file.Path, adapterPrefix) {
 		return nil, tensor.ErrFormat
 	}
 	tensors, err := tensor.ReadHeader(manifest.FileReader{Model: weights, FileIndex: fileIndex}, file.Size)

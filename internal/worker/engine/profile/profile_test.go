@@ -28,7 +28,8 @@ func TestOnlyWhatAnEngineReadsAtItsStartCounts(t *testing.T) {
 	query, key := newTensor("q", tensor.BF16, 2, 4), newTensor("k", tensor.BF16, 2, 4)
 	base := enginetest.Files{
 		"model.safetensors": encodeShard(t, 1, query, key), "lora/adapter.safetensors": encodeShard(t, 1, query), "pytorch_model.bin": {1},
-		"config.json": []byte(`{"rope_theta":10000,"_name_or_path":"a"}`), "chat_template.jinja": []byte("a"), "README.md": []byte("a"), "prompt.md": []byte("a"),
+		"adapter_model.safetensors": encodeShard(t, 1, newTensor("lora", tensor.BF16, 8)),
+		"config.json":               []byte(`{"rope_theta":10000,"_name_or_path":"a"}`), "chat_template.jinja": []byte("a"), "README.md": []byte("a"), "prompt.md": []byte("a"),
 	}
 	compute := func(changes enginetest.Files, command ...string) Profile {
 		files := maps.Clone(base)
@@ -49,19 +50,20 @@ func TestOnlyWhatAnEngineReadsAtItsStartCounts(t *testing.T) {
 		"resharded": {enginetest.Files{
 			"model.safetensors": nil, "a.safetensors": encodeShard(t, 2, key), "b.safetensors": encodeShard(t, 2, query), "model.safetensors.index.json": []byte("{}"),
 		}, ""},
-		"documents":       {enginetest.Files{"README.md": []byte("b"), "LICENSE": []byte("b"), release.FileName: []byte("checks: []")}, ""},
-		"provenance":      {enginetest.Files{"config.json": []byte(`{ "transformers_version": "5", "rope_theta": 10000 }`)}, ""},
-		"rope_theta":      {enginetest.Files{"config.json": []byte(`{"rope_theta":500000}`)}, "config.json"},
-		"template":        {enginetest.Files{"chat_template.jinja": []byte("b")}, "chat_template.jinja"},
-		"removed file":    {enginetest.Files{"chat_template.jinja": nil}, "chat_template.jinja"},
-		"added file":      {enginetest.Files{"generation_config.json": []byte("{}")}, "generation_config.json"},
-		"named document":  {enginetest.Files{"prompt.md": []byte("b")}, "prompt.md"},
-		"adapter":         {enginetest.Files{"lora/adapter.safetensors": encodeShard(t, 2, query)}, "lora/adapter.safetensors"},
-		"pickled weights": {enginetest.Files{"pytorch_model.bin": {2}}, "pytorch_model.bin"},
-		"missing tensor":  {enginetest.Files{"model.safetensors": encodeShard(t, 1, query)}, tensorsPart},
-		"added tensor":    {enginetest.Files{"head.safetensors": encodeShard(t, 1, newTensor("head", tensor.BF16, 8))}, tensorsPart},
-		"shape":           {enginetest.Files{"model.safetensors": encodeShard(t, 1, query, newTensor("k", tensor.BF16, 4, 2))}, tensorsPart},
-		"type":            {enginetest.Files{"model.safetensors": encodeShard(t, 1, query, newTensor("k", tensor.F16, 2, 4))}, tensorsPart},
+		"documents":         {enginetest.Files{"README.md": []byte("b"), "LICENSE": []byte("b"), release.FileName: []byte("checks: []")}, ""},
+		"provenance":        {enginetest.Files{"config.json": []byte(`{ "transformers_version": "5", "rope_theta": 10000 }`)}, ""},
+		"rope_theta":        {enginetest.Files{"config.json": []byte(`{"rope_theta":500000}`)}, "config.json"},
+		"template":          {enginetest.Files{"chat_template.jinja": []byte("b")}, "chat_template.jinja"},
+		"removed file":      {enginetest.Files{"chat_template.jinja": nil}, "chat_template.jinja"},
+		"added file":        {enginetest.Files{"generation_config.json": []byte("{}")}, "generation_config.json"},
+		"named document":    {enginetest.Files{"prompt.md": []byte("b")}, "prompt.md"},
+		"adapter":           {enginetest.Files{"lora/adapter.safetensors": encodeShard(t, 2, query)}, "lora/adapter.safetensors"},
+		"top-level adapter": {enginetest.Files{"adapter_model.safetensors": encodeShard(t, 2, newTensor("lora", tensor.BF16, 8))}, "adapter_model.safetensors"},
+		"pickled weights":   {enginetest.Files{"pytorch_model.bin": {2}}, "pytorch_model.bin"},
+		"missing tensor":    {enginetest.Files{"model.safetensors": encodeShard(t, 1, query)}, tensorsPart},
+		"added tensor":      {enginetest.Files{"head.safetensors": encodeShard(t, 1, newTensor("head", tensor.BF16, 8))}, tensorsPart},
+		"shape":             {enginetest.Files{"model.safetensors": encodeShard(t, 1, query, newTensor("k", tensor.BF16, 4, 2))}, tensorsPart},
+		"type":              {enginetest.Files{"model.safetensors": encodeShard(t, 1, query, newTensor("k", tensor.F16, 2, 4))}, tensorsPart},
 	} {
 		changed := compute(test.changes)
 		require.Equal(t, test.expected == "", original.Digest() == changed.Digest(), name)

@@ -34,6 +34,8 @@ def wrap_method(owner, name, wrapper):
 def reload_weights(original, runner):
     apply_faults("before-reload", runner.model_config.model)
     original(runner)
+    if os.environ.get("DERIVED_TENSOR") == "refreshed" and not (DIRECTORY / "stop-refreshing").exists():
+        install_weight_copy(runner.get_model())
     apply_faults("after-reload", runner.model_config.model)
 
 
@@ -65,8 +67,12 @@ def get_compile_cache_key(worker):
 
 
 def copy_one_weight(original, model, *arguments):
-    """Makes one layer compute with a copy of its weight, as repacking and quantizing kernels do."""
     original(model, *arguments)
+    install_weight_copy(model)
+
+
+def install_weight_copy(model):
+    """Makes one layer compute with a copy of its weight, as repacking and quantizing kernels do."""
     layer = model.model.layers[1].self_attn.o_proj
     copy = layer.weight.detach().clone()
     layer.cpu_linear = lambda inputs, weight, bias: torch.nn.functional.linear(inputs, copy, bias)

@@ -1,0 +1,38 @@
+# B26: Clients get a swapped engine's tokens before a fresh start has confirmed the version
+
+- **Status:** fixed
+- **Found by:** the sixth audit in journal/promise-audit.md, and independent testing of 141606f
+- **Tests:** `TestConfirmationOnVLLMKeepsAStaleSwapFromClients` in `test/engines`; `TestNewReleaseCostsOneStartAndItsRollbackNone` in `test/worker`; `swapconfirmation_test.go` in `internal/worker`; `confirmation_test.go` in `internal/control/swapcheck` and `internal/control/planner`
+- **Changelog:** No client gets a swapped engine's tokens until a fresh start has confirmed that version, and a mismatch then stops nothing that serves.
+- **Upgrade step:** Upgrade the control nodes and every worker; an older worker still serves unconfirmed swaps. `engine.serve_unconfirmed_swaps: true` keeps the earlier rollout times and their risk.
+- **Cost:** One swap and one engine start for each new release (184 s in the main job, by design), and none for a rollback to a confirmed version. A fleet of single-resident workers that cannot spare one for that time stalls until it can; a fleet of one worker restarts for each new release.
+
+## Symptom
+
+An engine that kept a stale derived tensor only after its profile's first check gave 183 wrong responses before the audit's verdict. That verdict
+stopped every swapped engine, which refused 40 requests. A rollout during an audit's restart blocked all later audits.
+
+## Cause
+
+The comparison with a fresh start ran after clients had moved. `awaitsVerdict` also let the sample of any version block the checks
+of its scope, although its worker would never start that version again.
+
+## Fix
+
+The worker enforces the rule, so it holds under any leader: for a version without a reference in its verdict, it swaps, takes the fingerprint,
+restarts, and serves only from the fresh engine. The leader only keeps that to one worker for each scope:
+
+- The planner assigns one single-resident worker, and commits no wave until the verdict. Without a spare worker it stalls with its own reason.
+- Workers that hold two versions wait with their idle engine for the worker that the leader selects. After 5 s without a selection, as under an older leader, each confirms by itself.
+- A mismatch keeps the references of other versions, and those of the current and the previous version are never evicted.
+- One failed attempt may be the machine's, so only a second makes the rollout restart engines.
+- The confirmation's duration is left out of the correction of the swap forecasts, which a start's variance would otherwise dominate.
+
+A first version let `--urgent` commit when the confirming worker was ready, half a second before the verdict, and a second engine then restarted.
+
+Not built: comparing every swapped engine's logprobs with the reference. It lengthens each outage by nine steps, and a mismatch
+would appear only after half of the fleet has drained.
+
+## Verification
+
+On vLLM, with a stale copy that appears only at the third version, all 444 responses equaled a fresh start's. The demo passed in 84 s on two cores.

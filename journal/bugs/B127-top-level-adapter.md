@@ -1,0 +1,25 @@
+# B127: A release that changes a top-level adapter swaps, and keeps the old adapter
+
+- **Status:** fixed
+- **Found by:** independent testing of 141606f, as a lead
+- **Tests:** `TestOnlyWhatAnEngineReadsAtItsStartCounts` in `internal/worker/engine/profile`
+- **Changelog:** A release that changes a top-level `adapter_model.safetensors` restarts the engines.
+- **Upgrade step:** none
+- **Cost:** Versions with such a file get a new profile, and so repeat their first check.
+
+## Symptom
+
+Two versions that differed in the values of `adapter_model.safetensors` had one profile. vLLM's `reload_weights` reloads only the base model,
+and the fingerprint's request names no adapter. This was shown for the profile, and not on an engine.
+
+## Cause
+
+Every top-level `.safetensors` file counted as weights, and so only by its tensors' shapes.
+
+## Fix
+
+A file with PEFT's name for an adapter counts with its content, as one in a subdirectory already did.
+
+## Verification
+
+Without the fix, the test's case `top-level adapter` has equal profiles. There is no reproduction script.
