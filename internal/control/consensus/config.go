@@ -9,8 +9,8 @@ import (
 const TickInterval = 50 * time.Millisecond
 
 const (
-	// MaxProposalBytes limits the data of one log entry.
-	MaxProposalBytes = 8 << 20
+	// MaxProposalBytes limits the data of one log entry. The raise of the cluster version holds a whole, compressed snapshot.
+	MaxProposalBytes = MaxSnapshotBytes - 4<<20
 	// MaxSnapshotBytes limits a message between members, and a backup file.
 	MaxSnapshotBytes = 64 << 20
 

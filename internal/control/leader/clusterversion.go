@@ -2,14 +2,19 @@ package leader
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
+
+// raiseRetryDelay limits the cost of a failing raise, each attempt at which encodes the whole state.
+const raiseRetryDelay = 3 * time.Second
 
 type binaryReport struct {
 	core.Binary
@@ -27,7 +32,7 @@ func (c *Coordinator) RecordBinary(node core.NodeName, binary core.Binary) {
 // can be older than the fleet's features, and the node must join the new generation anyway.
 func (s step) proposeClusterVersion() {
 	version := core.LatestClusterVersion
-	if version == s.state.GetClusterVersion() || isPending(s.leader, (*controlv1.Entry).GetRaiseClusterVersion) {
+	if version == s.state.GetClusterVersion() || s.now < s.nextRaiseAt || isPending(s.leader, (*controlv1.Entry).GetRaiseClusterVersion) {
 		return
 	}
 	controls := slices.Clone(s.voters) // A removed node votes until the others have a majority without it.
@@ -47,16 +52,17 @@ func (s step) proposeClusterVersion() {
 	if version <= s.state.GetClusterVersion() || !s.canRaiseTo(version) {
 		return
 	}
-	raise := &controlv1.RaiseClusterVersion{Version: version}
-	if version >= core.ClusterVersion5 {
-		s.proposeRenewals()
-		var err error
-		if raise.LeaderState, err = s.encodeStateAfterPending(); err != nil {
-			s.options.Logger.Error("cluster version not raised", "error", err)
-			return
-		}
+	s.proposeRenewals()
+	handleFailure := func(err error) {
+		s.options.Logger.Warn("cluster version not raised", "version", version, "error", err)
+		s.nextRaiseAt = s.now.Add(raiseRetryDelay)
 	}
-	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_RaiseClusterVersion{RaiseClusterVersion: raise}}})
+	raise, err := s.newRaise(version)
+	if err != nil {
+		handleFailure(err)
+		return
+	}
+	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_RaiseClusterVersion{RaiseClusterVersion: raise}}, onFailed: handleFailure})
 }
 
 func (s step) canRaiseTo(version uint32) bool {
@@ -68,8 +74,8 @@ func (s step) canRaiseTo(version uint32) bool {
 	return s.state.IsRecovering() || !s.awaitsFirstReports(s.now) && !s.assessHistory(s.now).isLost
 }
 
-// encodeStateAfterPending returns the state to which the next proposal applies, if it commits.
-func (l *leader) encodeStateAfterPending() ([]byte, error) {
+// newRaise uses the state to which the next proposal applies, if it commits.
+func (l *leader) newRaise(version uint32) (*controlv1.RaiseClusterVersion, error) {
 	encoded, err := l.state.EncodeSnapshot()
 	if err != nil {
 		return nil, err
@@ -81,5 +87,19 @@ func (l *leader) encodeStateAfterPending() ([]byte, error) {
 	for _, pending := range l.pending {
 		_, _ = future.Apply(pending.position.Index, proto.CloneOf(pending.entry)) // A rejection is part of the state.
 	}
-	return future.EncodeSnapshot()
+	return future.NewRaise(version)
+}
+
+// restoreLeaderState treats the state in raise, which may be nil, as a snapshot if it differs from this member's.
+func (c *Coordinator) restoreLeaderState(committed consensus.Entry, raise *controlv1.RaiseClusterVersion) error {
+	if raise.GetLeaderState() == nil {
+		return nil
+	}
+	encoded, err := state.ExtractLeaderState(raise)
+	if err != nil || c.state.IsEqualTo(encoded) {
+		return err
+	}
+	c.options.Logger.Info("adopting the leader's state, which differs from this member's", "log_index", committed.Index)
+	committed.Data = encoded
+	return c.RestoreSnapshot(committed)
 }

@@ -115,11 +115,8 @@ func (c *Coordinator) Apply(committed consensus.Entry) error {
 	if err != nil {
 		return err
 	}
-	if leaderState := entry.GetRaiseClusterVersion().GetLeaderState(); leaderState != nil && !c.state.IsEqualTo(leaderState) {
-		c.options.Logger.Info("adopting the leader's state, which differs from this member's", "log_index", committed.Index)
-		if err := c.RestoreSnapshot(consensus.Entry{Position: committed.Position, Data: leaderState, AppendedAt: committed.AppendedAt}); err != nil {
-			return err
-		}
+	if err := c.restoreLeaderState(committed, entry.GetRaiseClusterVersion()); err != nil {
+		return err
 	}
 	incomingID := c.state.GetIncomingRollout().GetId()
 	rollout, rejection := c.state.Apply(committed.Index, entry)

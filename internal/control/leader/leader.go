@@ -47,7 +47,8 @@ type leader struct {
 	// bakeReview is nil unless a rollout is baking.
 	bakeReview *bakeReview
 
-	identities identityTracker
+	identities  identityTracker
+	nextRaiseAt clock.Instant
 
 	demand                                   fleetDemand
 	plan                                     *capacityPlan

@@ -1,8 +1,13 @@
 package state
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -55,7 +60,7 @@ func (t transition) raiseClusterVersion(raise *controlv1.RaiseClusterVersion) er
 		return fmt.Errorf("cluster version %d is not above the current version %d", version, t.GetClusterVersion())
 	}
 	if version >= core.ClusterVersion5 {
-		if err := t.adoptLeaderState(raise.GetLeaderState()); err != nil {
+		if err := t.adoptLeaderState(raise); err != nil {
 			return err
 		}
 		if t.GetClusterVersion() < core.ClusterVersion4 {
@@ -68,10 +73,40 @@ func (t transition) raiseClusterVersion(raise *controlv1.RaiseClusterVersion) er
 }
 
 // adoptLeaderState ends any difference that earlier releases have left between the members' snapshots.
-func (t transition) adoptLeaderState(encoded []byte) error {
+func (t transition) adoptLeaderState(raise *controlv1.RaiseClusterVersion) error {
+	encoded, err := ExtractLeaderState(raise)
+	if err != nil {
+		return err
+	}
 	leaderState, err := DecodeSnapshot(encoded)
 	if err == nil {
 		*t.State = *leaderState
 	}
 	return err
+}
+
+// NewRaise returns the entry that raises this state to version. Compression keeps
+// it from delaying the entries behind it, because most of a large state is text.
+func (s *State) NewRaise(version uint32) (*controlv1.RaiseClusterVersion, error) {
+	if version < core.ClusterVersion5 {
+		return &controlv1.RaiseClusterVersion{Version: version}, nil
+	}
+	encoded, err := s.EncodeSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err = writer.Write(encoded)
+	err = errors.Join(err, writer.Close())
+	return &controlv1.RaiseClusterVersion{Version: version, LeaderState: compressed.Bytes()}, err
+}
+
+// ExtractLeaderState returns the snapshot in raise.
+func ExtractLeaderState(raise *controlv1.RaiseClusterVersion) ([]byte, error) {
+	reader, err := gzip.NewReader(bytes.NewReader(raise.GetLeaderState()))
+	if err != nil {
+		return nil, fmt.Errorf("decompress leader_state: %w", err)
+	}
+	return io.ReadAll(reader)
 }

@@ -13,9 +13,8 @@ import (
 )
 
 func (m *machine) raiseToLatestVersion() {
-	leaderState, err := m.EncodeSnapshot()
+	raise, err := m.NewRaise(core.LatestClusterVersion)
 	require.NoError(m.t, err)
-	raise := &controlv1.RaiseClusterVersion{Version: core.LatestClusterVersion, LeaderState: leaderState}
 	require.NoError(m.t, m.applyEntry(&controlv1.Entry{Operation: &controlv1.Entry_RaiseClusterVersion{RaiseClusterVersion: raise}}))
 }
 

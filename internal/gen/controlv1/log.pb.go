@@ -1062,7 +1062,7 @@ func (x *FinishRecovery) GetDepartedWorkers() []string {
 type RaiseClusterVersion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The leader's encoded Snapshot just before this entry, which replaces each member's. Absent below cluster version 5.
+	// The leader's Snapshot just before this entry, compressed with gzip, which replaces each member's. Absent below cluster version 5.
 	LeaderState   []byte `protobuf:"bytes,2,opt,name=leader_state,json=leaderState,proto3" json:"leader_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
