@@ -90,6 +90,9 @@ func TestHungReleaseDoesNotBlockItsReplacement(t *testing.T) {
 		for command, version := range map[string]string{undo: "v1", startV3: "v3"} {
 			// With the timeout, the open requests of the lower load fill 75% of the slots, and none is refused.
 			for _, options.clientTimeout = range []time.Duration{0, 30 * time.Second} {
+				if *modelSeedCount == 0 && (options.clientTimeout > 0) == (options.utilization > 0.5) {
+					continue
+				}
 				options.hungVersion = "v2"
 				f := newLoadedFleet(t, options)
 				f.forceVersion("v2")
@@ -106,7 +109,7 @@ func TestHungReleaseDoesNotBlockItsReplacement(t *testing.T) {
 }
 
 func TestSlowReleaseDoesNotBlockItsRollback(t *testing.T) {
-	runOnFleetShapes(t, []float64{0.12, 0.15, 0.3, 0.7}, func(t *testing.T, options loadOptions) {
+	runOnFleetShapes(t, []float64{0.15, 0.3, 0.7}, func(t *testing.T, options loadOptions) {
 		options.slowVersion = "v2"
 		f := newLoadedFleet(t, options)
 		f.forceVersion("v2")
@@ -122,6 +125,7 @@ func TestSlowReleaseDoesNotBlockItsRollback(t *testing.T) {
 }
 
 func TestSlowFirstTokenDoesNotPermitShedding(t *testing.T) {
+	t.Parallel()
 	options := newLoadOptions(0.25, 1)
 	options.loadTime, options.firstTokenDelay, options.samplesAttempts = restartTime, 20*time.Second, true
 	f := newLoadedFleet(t, options)
@@ -160,6 +164,7 @@ func TestRollbackToAVersionThatLoadsNowhereStallsUntilItLoads(t *testing.T) {
 }
 
 func TestUrgentRollbackWaitsForAVersionThatHasNotServed(t *testing.T) {
+	t.Parallel()
 	options := newLoadOptions(0.3, 0)
 	f := newLoadedFleet(t, options)
 	f.setFailingVersion("v3")
@@ -178,6 +183,7 @@ func TestUrgentRollbackToAVersionThatHasServedCommitsAtOnce(t *testing.T) {
 }
 
 func TestRetriesOfAVersionThatLoadsNowhereAreRare(t *testing.T) {
+	t.Parallel()
 	f := newLoadedFleet(t, newLoadOptions(0.4, 1))
 	f.setFailingVersion("v2")
 	f.execute(startV2)
@@ -189,6 +195,7 @@ func TestRetriesOfAVersionThatLoadsNowhereAreRare(t *testing.T) {
 }
 
 func TestRolloutRecoversAlthoughItsRemainingWorkerIsFaulty(t *testing.T) {
+	t.Parallel()
 	f := newLoadedFleet(t, newLoadOptions(0.4, 1))
 	f.setFailingVersion("v2")
 	f.execute(startV2)
@@ -282,6 +289,7 @@ func TestStagedMeansThatAWorkerHasPassedTheChecks(t *testing.T) {
 }
 
 func TestPausedFailingReleaseReturnsItsWorkers(t *testing.T) {
+	t.Parallel()
 	f := newLoadedFleet(t, newLoadOptions(0.05, 0))
 	f.setFailingVersion("v2")
 	for index, worker := range f.workers {

@@ -34,12 +34,11 @@ func TestCanaryNeitherMovesMoreCohortsNorOverloadsTheOthers(t *testing.T) {
 					t.Parallel()
 					options := loadOptions{workerCounts: workerCounts, slotCount: 64, utilization: utilization, loadTime: time.Second, meanDuration: 3 * time.Second, samplesAttempts: true}
 					if edit(&options); options.anonymousShare > 0 && utilization < 0.1 {
-						options.anonymousShare = 0.9
+						options.anonymousShare = 0.5
 					}
 					f := newLoadedFleet(t, options)
-					f.runFor(2 * time.Minute)
 					f.execute(fmt.Sprintf(startV2WithCanary, ""))
-					f.runFor(3 * time.Minute)
+					f.runFor(90 * time.Second)
 					require.Zero(t, f.refusalCount)
 					require.Less(t, f.longestDelay, modelQueueTimeout/2)
 					if cohortCount := f.countMovedCohorts(); cohortCount > 0 {

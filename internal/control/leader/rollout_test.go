@@ -50,12 +50,13 @@ func TestRestartingWorkerDoesNotHideStall(t *testing.T) {
 }
 
 func TestRollbackOutlastsTheDeadline(t *testing.T) {
-	for _, command := range []string{undo, `undo_rollout {options {deadline {seconds: 30}}}`} {
+	t.Parallel()
+	for command, deadline := range map[string]time.Duration{undo: leader.DefaultConfig().RolloutDeadline, `undo_rollout {options {deadline {seconds: 30}}}`: 30 * time.Second} {
 		f := startBakingFleet(t, `canary_share: 0.01 bake {seconds: 20}`, new(slices.Repeat(servedOutcome, 20)))
 		f.sites[1].setReadyWorkerCount(2)
 		f.execute(command)
 		f.stepInterval = 500 * time.Millisecond
-		f.runFor(leader.DefaultConfig().RolloutDeadline + time.Minute)
+		f.runFor(deadline + time.Minute)
 		require.Equal(t, "stalled", f.getRolloutState())
 		f.sites[1].setReadyWorkerCount(workersPerSite)
 		f.runUntilState("active")
