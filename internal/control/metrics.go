@@ -21,7 +21,7 @@ var (
 	stalledDescription      = prometheus.NewDesc("gulmora_control_rollout_stalled", "1 while the latest rollout is stalled.", nil, nil)
 	rolloutDescription      = prometheus.NewDesc("gulmora_control_rollout_info", "1, with the latest rollout in the labels.", []string{"version", "state"}, nil)
 	problemDescription      = prometheus.NewDesc("gulmora_control_health_problem", "1 while `gulmora status` lists the problem.", []string{"code", "severity"}, nil)
-	shareDescription        = prometheus.NewDesc("gulmora_control_version_traffic_share", "The share of the open streams whose clients get the version.", []string{"version", "epoch"}, nil)
+	shareDescription        = prometheus.NewDesc("gulmora_control_version_traffic_share", "The share of the recent requests whose clients get the version.", []string{"version", "epoch"}, nil)
 	interTokenDescription   = newWorkerDescription("inter_token_seconds", "The worker's recent time between tokens.")
 	speedDescription        = newWorkerDescription("relative_speed", "The worker's token rate, as a multiple of the median of comparable workers.")
 	routerDescription       = newSiteDescription("routers", "Routers of the site, except those that are drained and stopped.")

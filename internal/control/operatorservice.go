@@ -75,7 +75,7 @@ func (s *server) getLocalStatus(request *controlv1.GetStatusRequest) (*controlv1
 	status, err := s.coordinator.GetStatus(request)
 	if err == nil && request.GetIncludeNodes() {
 		s.prober.setStates(status.GetNodes())
-		health.RateWorkerSpeeds(status.GetNodes(), s.healthLimits)
+		health.RateWorkerSpeeds(status, s.healthLimits)
 		status.Health = health.DiagnoseFleet(status, s.healthLimits)
 	}
 	return status, err

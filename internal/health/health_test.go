@@ -55,6 +55,7 @@ func TestDiagnoseFleet(t *testing.T) {
 		{`sites {name: "a" registered_slots: 100 serving_slots: 0} sites {name: "b" registered_slots: 100}`, `capacity_low: .*: a \(0 of 100\)\.`},
 		{`sites {name: "a" active_streams: 100 stalled_stream_count: 21} sites {name: "b" active_streams: 100 stalled_stream_count: 20}`, `streams_stalled: .*: a \(21 of 100\)\.`},
 		{formatTraffic(`error_rates {key: "no_capacity" value: 1}`), ``},
+		{`sites {name: "a" drained: true traffic {request_rate: 100 error_rates {key: "no_lease" value: 50}}}`, ``},
 		{`sites {name: "a" traffic {request_rate: 0.2 error_rates {key: "no_capacity" value: 0.2}}}`, ``},
 		{
 			formatTraffic(`rejection_rates {key: "invalid_request" value: 11} error_rates {key: "no_capacity" value: 4} error_rates {key: "no_lease" value: 1}`),

@@ -15,8 +15,11 @@ type peerGroup struct{ site, digests string }
 
 // RateWorkerSpeeds sets each measured worker's relative speed. It compares a worker with those
 // of its site that serve the same versions, or with the fleet's if it is alone in its site.
-func RateWorkerSpeeds(nodes []*controlv1.NodeStatus, limits Limits) {
-	measured := nodeList(nodes).selectNodes(func(node *controlv1.NodeStatus) bool { return node.GetInterTokenSeconds() > 0 })
+// It omits a worker that serves several versions at once, whose speed depends on which of their clients it has.
+func RateWorkerSpeeds(status *controlv1.Status, limits Limits) {
+	measured := nodeList(status.GetNodes()).selectNodes(func(node *controlv1.NodeStatus) bool {
+		return node.GetInterTokenSeconds() > 0 && (len(status.GetVersionShares()) < 2 || len(listReadyDigests(node)) < 2)
+	})
 	slices.SortFunc(measured, func(a, b *controlv1.NodeStatus) int {
 		return cmp.Compare(a.GetInterTokenSeconds(), b.GetInterTokenSeconds())
 	})
@@ -38,14 +41,18 @@ func RateWorkerSpeeds(nodes []*controlv1.NodeStatus, limits Limits) {
 	}
 }
 
-func listPeerGroups(worker *controlv1.NodeStatus) []peerGroup {
-	var digests strings.Builder
+func listReadyDigests(worker *controlv1.NodeStatus) (digests []string) {
 	for _, version := range worker.GetVersions() {
 		if controlapi.IsReady(version) {
-			digests.Write(version.GetDigest())
+			digests = append(digests, string(version.GetDigest()))
 		}
 	}
-	return []peerGroup{{worker.GetSite(), digests.String()}, {"", digests.String()}}
+	return digests
+}
+
+func listPeerGroups(worker *controlv1.NodeStatus) []peerGroup {
+	digests := strings.Join(listReadyDigests(worker), "")
+	return []peerGroup{{worker.GetSite(), digests}, {"", digests}}
 }
 
 // DescribeSpeed returns a worker's time between tokens and its relative speed, or "".

@@ -20,6 +20,9 @@ const (
 	minStalledStreamCount = 3
 )
 
+// noLeaseCode is the API's error code at a router without a lease.
+const noLeaseCode = "no_lease"
+
 // maxStalledPercent allows for some long prefills.
 const maxStalledPercent = 20
 
@@ -40,7 +43,10 @@ func (d *diagnosis) checkTraffic() {
 
 func (d *diagnosis) checkFailures(code Code, predicate string, limit units.Share, getRates func(*controlv1.Traffic) map[string]float64) {
 	d.addSiteProblem(code, fmt.Sprintf("Over %v of requests %s", limit, predicate), func(site *controlv1.SiteStatus) (string, bool) {
-		rates, failureRate := getRates(site.GetTraffic()), 0.0
+		rates, failureRate := maps.Clone(getRates(site.GetTraffic())), 0.0
+		if site.GetDrained() {
+			delete(rates, noLeaseCode) // The operator has asked for these refusals.
+		}
 		for _, rate := range rates {
 			failureRate += rate
 		}

@@ -18,6 +18,8 @@ const (
 	dividedPrefillTimeConstant = 5 * time.Minute
 	// prefillRecoveryTime is how long the routers' means still include that period.
 	prefillRecoveryTime = 30 * time.Second
+	// minTrafficRate is the requests a second below which shares of them say little.
+	minTrafficRate = 0.5
 	// noCapacityCode is the API's error code for a request that got no slot.
 	noCapacityCode = "no_capacity"
 )
@@ -35,6 +37,26 @@ type fleetDemand struct {
 	lastRequestAt clock.Instant
 	// refusedShare is the share of the requests in the routers' traffic reports that got no slot.
 	refusedShare float64
+	// requestRates is indexed by cohort. It is empty while a router with open streams omits its rates.
+	requestRates []float64
+}
+
+// getTrafficShare returns the share of the requests that come from cohorts, or nil without traffic. Their share of the open
+// streams, which a version that hangs or is slow inflates, stands in for it during an upgrade.
+func (d *fleetDemand) getTrafficShare(cohorts core.CohortSet) *float64 {
+	var rate, totalRate float64
+	for cohort, cohortRate := range d.requestRates {
+		if totalRate += cohortRate; cohorts.Contains(core.Cohort(cohort)) {
+			rate += cohortRate
+		}
+	}
+	if totalRate >= minTrafficRate {
+		return new(rate / totalRate)
+	}
+	if streamCount := d.SumDemand(core.GetAllCohorts()).Smoothed; streamCount >= 1 {
+		return new(d.SumDemand(cohorts).Smoothed / streamCount)
+	}
+	return nil
 }
 
 // getIdleDuration returns the time since the last request.
@@ -76,16 +98,21 @@ func (l *leader) listRouterReports(site state.Site, now clock.Instant) []*contro
 func (l *leader) sampleDemand(now clock.Instant) {
 	var sample planner.LoadSample
 	var endedCount, refusedCount uint64
+	requestRates := make([]float64, core.CohortCount)
 	for _, site := range l.state.ListSites() {
 		for _, report := range l.listRouterReports(site, now) {
 			addCounts(sample.CohortCounts[:], report.GetLoad().GetCohortStreamCounts())
 			addCounts(sample.YoungerCounts[:], report.GetLoad().GetYoungerStreamCounts())
 			sample.QueuedCount += float64(report.GetLoad().GetQueuedCount())
+			addCounts(requestRates, report.GetLoad().GetCohortRequestRates())
+			if len(report.GetLoad().GetCohortRequestRates()) == 0 && len(report.GetLoad().GetCohortStreamCounts()) > 0 {
+				requestRates = nil
+			}
 			endedCount += report.GetTraffic().GetRequestCount()
 			refusedCount += report.GetTraffic().GetErrorCounts()[noCapacityCode]
 		}
 	}
-	l.demand.refusedShare = float64(refusedCount) / float64(max(endedCount, 1))
+	l.demand.requestRates, l.demand.refusedShare = requestRates, float64(refusedCount)/float64(max(endedCount, 1))
 	if endedCount > 0 || slices.Max(sample.CohortCounts[:]) > 0 {
 		l.demand.lastRequestAt = now
 	}
@@ -103,7 +130,7 @@ func (l *leader) awaitsFirstReports(now clock.Instant) bool {
 }
 
 // addCounts adds each count to the sum with its index.
-func addCounts(sums []float64, counts []uint32) {
+func addCounts[Count uint32 | float32](sums []float64, counts []Count) {
 	for index, count := range counts[:min(len(counts), len(sums))] {
 		sums[index] += float64(count)
 	}

@@ -15,7 +15,7 @@ import (
 
 // listVersionShares counts the cohorts of a pending wave at their old epoch.
 func (l *leader) listVersionShares() (shares []*controlv1.VersionShare) {
-	desired, totalStreams := l.state.GetDesiredState(), l.sumSmoothedStreams(core.GetAllCohorts())
+	desired := l.state.GetDesiredState()
 	current := core.GetAllCohorts().Subtract(controlapi.GetLaggingCohorts(desired))
 	groups := []*controlv1.CohortGroup{{Epoch: desired.GetEpoch(), Version: desired.GetCurrent(), Cohorts: current.Encode()}}
 	for _, group := range append(groups, controlapi.ListLaggingGroups(desired)...) {
@@ -29,20 +29,11 @@ func (l *leader) listVersionShares() (shares []*controlv1.VersionShare) {
 			clientCohortCount--
 		}
 		share.ClientIdShare = float64(clientCohortCount) / core.ClientCohortCount
-		if totalStreams >= 1 {
-			share.TrafficShare = new(l.sumSmoothedStreams(cohorts) / totalStreams)
-		}
+		share.TrafficShare = l.demand.getTrafficShare(cohorts)
 		shares = append(shares, share)
 	}
 	slices.SortFunc(shares, func(a, b *controlv1.VersionShare) int { return cmp.Compare(b.GetEpoch(), a.GetEpoch()) })
 	return shares
-}
-
-func (l *leader) sumSmoothedStreams(cohorts core.CohortSet) (streamCount float64) {
-	for cohort := range cohorts.All() {
-		streamCount += l.demand.Demands[cohort].Smoothed
-	}
-	return streamCount
 }
 
 // describeRolledBack returns the value of Status.RolledBack for a status about rollback.

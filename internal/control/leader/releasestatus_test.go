@@ -74,3 +74,12 @@ func TestTheHistoryGivesEveryCohortsEpochAtEveryTime(t *testing.T) {
 	require.Greater(t, len(observations), 1000)
 	require.Greater(t, certainCount, len(observations)*99/100)
 }
+
+func TestHungCanaryDoesNotInflateItsShareOfTheTraffic(t *testing.T) {
+	options := newLoadOptions(0.2, 0)
+	options.hungVersion, options.meanDuration, options.loadTime = "v2", time.Second, time.Second
+	f := newLoadedFleet(t, options)
+	f.execute(`start_rollout {version: "v2" options {canary_share: 0.02 bake {seconds: 600}}}`)
+	f.runFor(40 * time.Second)
+	require.InDelta(t, 0.02, f.getStatus().GetVersionShares()[0].GetTrafficShare(), 0.015)
+}

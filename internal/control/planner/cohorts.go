@@ -17,6 +17,8 @@ const (
 	minWaveShare = 0.02
 	// maxCanaryExcess limits a canary's share of the traffic, relative to Policy.CanaryShare.
 	maxCanaryExcess = 2
+	// minActiveCanaryCount cohorts with traffic give a bake the clients that it needs as evidence.
+	minActiveCanaryCount = 8
 )
 
 // cohortOrder lists cohorts in the order in which they move.
@@ -108,6 +110,11 @@ func (p *planner) selectCanary(streamLimit float64) core.CohortSet {
 	slices.SortStableFunc(candidates, func(first, second core.Cohort) int {
 		return cmp.Compare(getDistanceFromMean(first), getDistanceFromMean(second))
 	})
+	// With few client IDs, the cohorts with traffic are few, and would all be preferred.
+	isIdle := func(cohort core.Cohort) bool { return p.Demands[cohort].GetStreamCount() == 0 }
+	if activeCount := slices.IndexFunc(candidates, isIdle); activeCount > minActiveCanaryCount {
+		candidates = candidates[:max(int(p.CanaryShare*float64(activeCount)), minActiveCanaryCount)]
+	}
 	var canary core.CohortSet
 	var demand Demand
 	for _, cohort := range candidates[:min(max(int(p.CanaryShare*core.ClientCohortCount), 1), len(candidates))] {

@@ -74,6 +74,14 @@ func TestCanaryHasClientsOfAverageDemand(t *testing.T) {
 	require.NotZero(t, f.getWaveShare())
 }
 
+func TestCanaryHasItsShareOfFewClients(t *testing.T) {
+	const clientCount = 60
+	f := newTestFleet(10, 10, 100, swapTime).withClientIDs().withLoad(0.6).withIncoming(30, statesReady, 0)
+	clear(f.Demands[clientCount+1:])
+	f.CanaryShare = 0.2
+	require.InDelta(t, 0.2, f.getWaveShare(), 0.02)
+}
+
 func TestSlowWorkerThatHoldsTwoVersionsDelaysOnlyTheSlack(t *testing.T) {
 	f := newTestFleet(1, 10, 100, restartTime).withLoad(0.77).withIncoming(8, statesReady, 0).withIncoming(2, statesLoading, 0)
 	for index := range f.Workers {

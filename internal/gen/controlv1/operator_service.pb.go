@@ -593,7 +593,7 @@ type VersionShare struct {
 	ClientIdShare float64 `protobuf:"fixed64,3,opt,name=client_id_share,json=clientIdShare,proto3" json:"client_id_share,omitempty"`
 	// Requests without a client ID get this version.
 	IncludesAnonymous bool `protobuf:"varint,4,opt,name=includes_anonymous,json=includesAnonymous,proto3" json:"includes_anonymous,omitempty"`
-	// The share of the recent open streams. Absent without traffic.
+	// The share of the recent requests. Absent without traffic.
 	TrafficShare  *float64 `protobuf:"fixed64,5,opt,name=traffic_share,json=trafficShare,proto3,oneof" json:"traffic_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

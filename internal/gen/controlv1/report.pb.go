@@ -549,9 +549,11 @@ type LoadReport struct {
 	// The requests that have no slot yet.
 	QueuedCount uint32 `protobuf:"varint,70,opt,name=queued_count,json=queuedCount,proto3" json:"queued_count,omitempty"`
 	// How long a request may wait for a slot during a rollout. A router of cluster version 3 omits it.
-	QueueTimeout  *durationpb.Duration `protobuf:"bytes,71,opt,name=queue_timeout,json=queueTimeout,proto3" json:"queue_timeout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueueTimeout *durationpb.Duration `protobuf:"bytes,71,opt,name=queue_timeout,json=queueTimeout,proto3" json:"queue_timeout,omitempty"`
+	// The recent requests a second, indexed by cohort, without trailing zeros. A router of cluster version 4 omits it.
+	CohortRequestRates []float32 `protobuf:"fixed32,140,rep,packed,name=cohort_request_rates,json=cohortRequestRates,proto3" json:"cohort_request_rates,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LoadReport) Reset() {
@@ -615,6 +617,13 @@ func (x *LoadReport) GetQueuedCount() uint32 {
 func (x *LoadReport) GetQueueTimeout() *durationpb.Duration {
 	if x != nil {
 		return x.QueueTimeout
+	}
+	return nil
+}
+
+func (x *LoadReport) GetCohortRequestRates() []float32 {
+	if x != nil {
+		return x.CohortRequestRates
 	}
 	return nil
 }
@@ -921,14 +930,15 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aH\n" +
 	"\x1aUnmovableStreamCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x92\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc5\x02\n" +
 	"\n" +
 	"LoadReport\x120\n" +
 	"\x14cohort_stream_counts\x18\x01 \x03(\rR\x12cohortStreamCounts\x122\n" +
 	"\x15younger_stream_counts\x18\x02 \x03(\rR\x13youngerStreamCounts\x12;\n" +
 	"\bversions\x18\x03 \x03(\v2\x1f.gulmora.control.v1.VersionLoadR\bversions\x12!\n" +
 	"\fqueued_count\x18F \x01(\rR\vqueuedCount\x12>\n" +
-	"\rqueue_timeout\x18G \x01(\v2\x19.google.protobuf.DurationR\fqueueTimeout\"H\n" +
+	"\rqueue_timeout\x18G \x01(\v2\x19.google.protobuf.DurationR\fqueueTimeout\x121\n" +
+	"\x14cohort_request_rates\x18\x8c\x01 \x03(\x02R\x12cohortRequestRates\"H\n" +
 	"\vVersionLoad\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12!\n" +
 	"\fstream_count\x18\x02 \x01(\rR\vstreamCount\"\x93\x01\n" +

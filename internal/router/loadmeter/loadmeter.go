@@ -3,6 +3,8 @@
 package loadmeter
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,8 +14,13 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// ageResolution makes the cost of a report independent of the number of streams.
-const ageResolution = 100 * time.Millisecond
+const (
+	// ageResolution makes the cost of a report independent of the number of streams.
+	ageResolution = 100 * time.Millisecond
+	// rateTimeConstant smooths the request rates, and one below minRequestRate is reported as 0.
+	rateTimeConstant = 15 * time.Second
+	minRequestRate   = 1e-3
+)
 
 // Meter is safe for concurrent use. The zero value has no streams.
 type Meter struct {
@@ -21,6 +28,9 @@ type Meter struct {
 	// origin is the time of the first stream, before which the maps are nil.
 	origin       time.Time
 	cohortCounts [core.CohortCount]uint32
+	// requestRates has decayed until sampledAt.
+	requestRates [core.CohortCount]float32
+	sampledAt    time.Time
 	// startCounts is keyed by the time after origin, rounded to ageResolution. No count in either map is 0.
 	startCounts   map[time.Duration]uint32
 	versionCounts map[core.Digest]uint32
@@ -43,6 +53,7 @@ func (m *Meter) OpenStream(cohort core.Cohort, now time.Time) Entry {
 	}
 	entry := Entry{meter: m, cohort: cohort, start: now.Sub(m.origin).Round(ageResolution)}
 	m.cohortCounts[cohort]++
+	m.requestRates[cohort] += float32(1 / rateTimeConstant.Seconds())
 	m.startCounts[entry.start]++
 	return entry
 }
@@ -83,15 +94,33 @@ func decrementCount[Key comparable](counts map[Key]uint32, key Key) {
 	}
 }
 
+func (m *Meter) decayRates(now time.Time) {
+	elapsed := max(now.Sub(cmp.Or(m.sampledAt, now)), 0)
+	factor := float32(math.Exp(-elapsed.Seconds() / rateTimeConstant.Seconds()))
+	m.sampledAt = now
+	for cohort := range m.requestRates {
+		if m.requestRates[cohort] *= factor; m.requestRates[cohort] < minRequestRate {
+			m.requestRates[cohort] = 0
+		}
+	}
+}
+
+func cloneWithoutTrailingZeros[Number uint32 | float32](values []Number) []Number {
+	for len(values) > 0 && values[len(values)-1] == 0 {
+		values = values[:len(values)-1]
+	}
+	return slices.Clone(values)
+}
+
 // SampleReport returns the open streams at now.
 func (m *Meter) SampleReport(now time.Time) *controlv1.LoadReport {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	cohortCounts := m.cohortCounts[:]
-	for len(cohortCounts) > 0 && cohortCounts[len(cohortCounts)-1] == 0 {
-		cohortCounts = cohortCounts[:len(cohortCounts)-1]
+	m.decayRates(now)
+	report := &controlv1.LoadReport{
+		CohortStreamCounts: cloneWithoutTrailingZeros(m.cohortCounts[:]), CohortRequestRates: cloneWithoutTrailingZeros(m.requestRates[:]),
+		YoungerStreamCounts: make([]uint32, controlapi.AgeLimitCount),
 	}
-	report := &controlv1.LoadReport{CohortStreamCounts: slices.Clone(cohortCounts), YoungerStreamCounts: make([]uint32, controlapi.AgeLimitCount)}
 	for index := range report.YoungerStreamCounts {
 		earliestStart := now.Sub(m.origin) - controlapi.GetAgeLimit(index)
 		for start, streamCount := range m.startCounts {
