@@ -3,6 +3,8 @@ package bake
 import (
 	"cmp"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -14,6 +16,31 @@ type Condition struct {
 	LacksAnswers bool
 	// Slowdown is how many times longer than the baseline's the version's responses take, or 0 unless every kind of them has regressed.
 	Slowdown float64
+}
+
+// ListReportedSamples returns the samples that the leader needs in desired's state. Those are all of them during a bake. During
+// any other rollout it needs them only from a router on which a version hangs or is slow, so others leave the links to the transfer.
+func (r *Recorder) ListReportedSamples(desired *controlv1.DesiredState) []*controlv1.EpochSamples {
+	isRollingOut := desired.GetTarget() != nil || controlapi.IsCutoverPending(desired)
+	if desired.GetBaking() || isRollingOut && r.hasAbnormalVersion() {
+		return r.ListSamples()
+	}
+	return nil
+}
+
+// hasAbnormalVersion compares the retained epochs with each other, at most once in a sweepInterval.
+func (r *Recorder) hasAbnormalVersion() bool {
+	r.assessment.mutex.Lock()
+	defer r.assessment.mutex.Unlock()
+	if now := r.readClock(); now >= r.assessment.expiresAt {
+		samples := r.ListSamples()
+		r.assessment.expiresAt, r.assessment.isAbnormal = now.Add(sweepInterval), false
+		for index, sampled := range samples {
+			evidence := Compare([]RouterSamples{{Epochs: samples}}, core.Epoch(sampled.GetEpoch()), core.Epoch(getCell(samples, 1-index).GetEpoch()))
+			r.assessment.isAbnormal = r.assessment.isAbnormal || AssessCondition(evidence) != Condition{}
+		}
+	}
+	return r.assessment.isAbnormal
 }
 
 // AssessCondition takes a result of Compare.

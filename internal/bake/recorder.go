@@ -38,6 +38,13 @@ type Recorder struct {
 	// epochs is in ascending order.
 	epochs  []*epochRecord
 	sweptAt clock.Instant
+
+	// assessment is the latest result of hasAbnormalVersion.
+	assessment struct {
+		mutex      sync.Mutex
+		expiresAt  clock.Instant
+		isAbnormal bool
+	}
 }
 
 type epochRecord struct {

@@ -250,7 +250,7 @@ func TestVersionThatFailsInSomeSitesMovesNoClient(t *testing.T) {
 						workerCounts: slices.Repeat([]int{siteSize}, 3), slotCount: 16, utilization: utilization, loadTime: 2 * time.Second, anonymousShare: anonymousShare, meanDuration: 3 * time.Second,
 					})
 					for _, worker := range f.workers[siteSize:] {
-						worker.failingVersion = "v2"
+						worker.failingVersion, worker.extraLoadTime = "v2", 2*time.Second
 					}
 					f.execute(startV2)
 					f.runFor(2 * time.Minute)

@@ -37,8 +37,21 @@ type fleetDemand struct {
 	lastRequestAt clock.Instant
 	// refusedShare is the share of the requests in the routers' traffic reports that got no slot.
 	refusedShare float64
-	// requestRates is indexed by cohort. It is empty while a router with open streams omits its rates.
-	requestRates []float64
+	// requestRates is indexed by cohort. isRateMissing means that a router with open streams has reported none.
+	requestRates  []float64
+	isRateMissing bool
+	// busyRouterCount is the number of routers that have open streams.
+	busyRouterCount int
+}
+
+// hasClientIDs reports whether a request of about the last minute has had a client ID.
+func (d *fleetDemand) hasClientIDs() bool {
+	for cohort, rate := range d.requestRates {
+		if rate > 0 && core.Cohort(cohort) != core.DefaultCohort {
+			return true
+		}
+	}
+	return false
 }
 
 // getTrafficShare returns the share of the requests that come from cohorts, or nil without traffic. Their share of the open
@@ -50,7 +63,7 @@ func (d *fleetDemand) getTrafficShare(cohorts core.CohortSet) *float64 {
 			rate += cohortRate
 		}
 	}
-	if totalRate >= minTrafficRate {
+	if totalRate >= minTrafficRate && !d.isRateMissing {
 		return new(rate / totalRate)
 	}
 	if streamCount := d.SumDemand(core.GetAllCohorts()).Smoothed; streamCount >= 1 {
@@ -98,20 +111,23 @@ func (l *leader) listRouterReports(site state.Site, now clock.Instant) []*contro
 func (l *leader) sampleDemand(now clock.Instant) {
 	var sample planner.LoadSample
 	var endedCount, refusedCount uint64
-	requestRates := make([]float64, core.CohortCount)
+	requestRates, isRateMissing := make([]float64, core.CohortCount), false
+	l.demand.busyRouterCount = 0
 	for _, site := range l.state.ListSites() {
 		for _, report := range l.listRouterReports(site, now) {
 			addCounts(sample.CohortCounts[:], report.GetLoad().GetCohortStreamCounts())
 			addCounts(sample.YoungerCounts[:], report.GetLoad().GetYoungerStreamCounts())
 			sample.QueuedCount += float64(report.GetLoad().GetQueuedCount())
 			addCounts(requestRates, report.GetLoad().GetCohortRequestRates())
-			if len(report.GetLoad().GetCohortRequestRates()) == 0 && len(report.GetLoad().GetCohortStreamCounts()) > 0 {
-				requestRates = nil
+			if len(report.GetLoad().GetCohortStreamCounts()) > 0 {
+				l.demand.busyRouterCount++
+				isRateMissing = isRateMissing || len(report.GetLoad().GetCohortRequestRates()) == 0
 			}
 			endedCount += report.GetTraffic().GetRequestCount()
 			refusedCount += report.GetTraffic().GetErrorCounts()[noCapacityCode]
 		}
 	}
+	l.demand.isRateMissing = isRateMissing
 	l.demand.requestRates, l.demand.refusedShare = requestRates, float64(refusedCount)/float64(max(endedCount, 1))
 	if endedCount > 0 || slices.Max(sample.CohortCounts[:]) > 0 {
 		l.demand.lastRequestAt = now

@@ -32,7 +32,7 @@ func TestCanaryNeitherMovesMoreCohortsNorOverloadsTheOthers(t *testing.T) {
 			for _, utilization := range []float64{0.01, 0.4, 0.8} {
 				t.Run(fmt.Sprint(name, workerCounts, utilization), func(t *testing.T) {
 					t.Parallel()
-					options := loadOptions{workerCounts: workerCounts, slotCount: 64, utilization: utilization, loadTime: time.Second, meanDuration: 3 * time.Second, samplesAttempts: true}
+					options := loadOptions{workerCounts: workerCounts, slotCount: 64, utilization: utilization, loadTime: time.Second, meanDuration: 3 * time.Second}
 					if edit(&options); options.anonymousShare > 0 && utilization < 0.1 {
 						options.anonymousShare = 0.5
 					}

@@ -256,7 +256,7 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 	report := &controlv1.SiteReport{
 		Load: f.meters[siteIndex].SampleReport(f.now.Wall), PrefillBacklog: f.prefillBacklogs[siteIndex], UnmovableStreamCounts: map[string]uint32{},
 	}
-	report.Traffic, report.EpochSamples = f.trafficMeters[siteIndex].SampleReport(f.now.Wall, nil), f.recorders[siteIndex].ListSamples()
+	report.Traffic, report.EpochSamples = f.trafficMeters[siteIndex].SampleReport(f.now.Wall, nil), f.recorders[siteIndex].ListReportedSamples(desired)
 	report.Load.QueuedCount, report.Load.QueueTimeout = f.countQueuedStreams(siteIndex), durationpb.New(modelQueueTimeout)
 	for _, worker := range f.workers {
 		if worker.siteIndex != siteIndex || f.now.Boot < worker.restartsAt {

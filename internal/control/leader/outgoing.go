@@ -8,7 +8,6 @@ import (
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
-	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 // overloadRefusalShare is the share of refused requests from which a rollback no longer stalls in order to avoid refusals.
@@ -21,7 +20,6 @@ type outgoingReview struct {
 	reviewedAt clock.Instant
 	// refusedShare is the share of the recent requests that got no slot.
 	refusedShare float64
-	hasClientIDs bool
 }
 
 // reviewOutgoing returns a review that is at most bakeReviewInterval old.
@@ -35,14 +33,11 @@ func (a assessment) reviewOutgoing() outgoingReview {
 	if a.rollout.GetEpoch() != 0 {
 		outgoingEpoch, otherEpoch = otherEpoch, outgoingEpoch
 	}
-	*review = outgoingReview{
-		Condition:  bake.AssessCondition(bake.Compare(samples, core.Epoch(outgoingEpoch), core.Epoch(otherEpoch))),
-		reviewedAt: a.now, refusedShare: a.demand.refusedShare,
-		hasClientIDs: slices.ContainsFunc(samples, func(router bake.RouterSamples) bool {
-			return slices.ContainsFunc(router.Epochs, func(sampled *controlv1.EpochSamples) bool {
-				return sampled.GetEpoch() == outgoingEpoch && sampled.GetIdentified() != nil
-			})
-		}),
+	*review = outgoingReview{reviewedAt: a.now, refusedShare: a.demand.refusedShare}
+	// Outside a bake, only the routers that see such a version send samples. A few of them show a fault of their sites.
+	samples = slices.DeleteFunc(samples, func(router bake.RouterSamples) bool { return len(router.Epochs) == 0 })
+	if 2*len(samples) >= a.demand.busyRouterCount {
+		review.Condition = bake.AssessCondition(bake.Compare(samples, core.Epoch(outgoingEpoch), core.Epoch(otherEpoch)))
 	}
 	if a.rollout.GetEpoch() != 0 && !state.IsRollback(a.rollout) {
 		review.Slowdown = 0 // The old version is not at fault for a faster successor.

@@ -50,7 +50,7 @@ type Fleet struct {
 	QueueTimeout time.Duration
 	// IdleDuration is the time since the last request.
 	IdleDuration time.Duration
-	// HasClientIDs means that a request to Outgoing has had a client ID. Load can miss short requests.
+	// HasClientIDs means that a recent request has had a client ID. Load can miss short requests.
 	HasClientIDs bool
 }
 

@@ -50,6 +50,10 @@ func TestOneStepWaitsForTheFirstReloads(t *testing.T) {
 	} {
 		f := newTestFleet(6, 10, 32, swapTime).withLoad(0.65)
 		f.withIncoming(test.readyCount, statesReady, 0).withIncoming(19-test.readyCount, test.states, test.phaseDuration)
+		require.Zero(t, f.getWaveShare(), "%s, but most sites have not run the checks", name)
+		for index := range f.Sites {
+			f.Sites[index].HasLoadedIncoming = true
+		}
 		require.Equal(t, test.expectedShare, f.getWaveShare(), name)
 	}
 }

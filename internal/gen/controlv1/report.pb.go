@@ -383,7 +383,8 @@ type SiteReport struct {
 	// Those of them that it refused or that failed.
 	ErrorCount uint64      `protobuf:"varint,5,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
 	Load       *LoadReport `protobuf:"bytes,12,opt,name=load,proto3" json:"load,omitempty"`
-	// The two highest epochs at which this router has used its site's engines. Only during a bake.
+	// The two highest epochs at which this router has used its site's engines. Only during a bake,
+	// or during another rollout if one of them hangs or is slow.
 	EpochSamples []*EpochSamples `protobuf:"bytes,40,rep,name=epoch_samples,json=epochSamples,proto3" json:"epoch_samples,omitempty"`
 	Traffic      *TrafficReport  `protobuf:"bytes,6,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Workers whose engine produces no output, and those that this router has ejected.

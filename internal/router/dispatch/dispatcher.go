@@ -105,9 +105,7 @@ func (d *Dispatcher) GetClock() *starvation.Clock { return &d.clock }
 func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
 	now := time.Now()
 	report := &controlv1.SiteReport{Load: d.load.SampleReport(now), StalledStreamCount: d.monitor.stalledStreamCount.Load()}
-	if d.scheduler.getDesiredState().GetBaking() {
-		report.EpochSamples = d.recorder.ListSamples()
-	}
+	report.EpochSamples = d.recorder.ListReportedSamples(d.scheduler.getDesiredState())
 	d.scheduler.mutex.Lock()
 	defer d.scheduler.mutex.Unlock()
 	report.Load.QueuedCount = uint32(d.scheduler.queue.CountAboveLowPriority())
