@@ -207,8 +207,8 @@ func (a assessment) estimateProgress() *controlv1.WaveProgress {
 	plan := a.getPlan()
 	moved := plan.fleet.Cohorts[planner.Incoming].Subtract(plan.fleet.Cohorts[planner.Outgoing])
 	progress := &controlv1.WaveProgress{MovedShare: float64(moved.Len()) / core.CohortCount}
-	if streamCount := plan.fleet.SumDemand(core.GetAllCohorts()).Smoothed; streamCount >= 1 {
-		progress.MovedShare = plan.fleet.SumDemand(moved).Smoothed / streamCount
+	if share := a.demand.getTrafficShare(moved); share != nil {
+		progress.MovedShare = *share
 	}
 	if plan.StallReason != planner.StallNone || a.rollout.GetEpoch() == 0 && !a.gate.Passes() {
 		return progress
