@@ -30,3 +30,4 @@ that it withholds for a stop sequence if it reaches `max_tokens`. That was not b
 
 Without the fix the worker admitted the second request of the first test. The second test expects the engine's own behaviour to fail.
 `engines/llama_canceled_requests_keep_slots` does not pass: its fleet has one worker, which now refuses the next request with 503.
+A weaker copy, `engines/llama_canceled_requests_keep_slots_adapted`, accepts that refusal, and shows that the request no longer waits.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestEngineThatItsFingerprintCrashesRestartsWithoutSwaps` in `internal/worker`
+- **Tests:** `TestEngineThatItsFingerprintCrashesRestartsWithoutSwaps` in `internal/worker`, `TestLoRAAdapterHasTheContextLengthOfItsBaseModel` in `internal/worker/engine/openai`
 - **Changelog:** An engine that crashes on the worker's fingerprint request restarts without swaps before it counts as ready.
 - **Upgrade step:** none
 - **Cost:** One more engine start, for each worker and profile that crashes so.
@@ -23,5 +23,4 @@ unknown, so the worker takes that of the base model.
 
 ## Verification
 
-Without the fix the test's probe of the started engine failed. `engines/fingerprint_crash_is_reported_ready` passes. It alone covers the context
-length.
+Without the fix the first test's probe of the started engine failed. `engines/fingerprint_crash_is_reported_ready` passes.
