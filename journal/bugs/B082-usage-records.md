@@ -16,6 +16,7 @@ Each usage object replaced the previous one. The handler of unknown paths did no
 
 ## Fix
 The worker sums the latest usage of each choice, unless the engine sends chunks with only usage, whose sum then counts. That also fits vLLM's running counts and total.
+A first version counted the prompt once for each of its `n` choices, which `TestUsageCountsAPromptOnceForAllItsChoices` now rules out.
 The 404 has its key. An upload that ends with a closed connection or a reset stream is recorded as `canceled`.
 
 ## Verification

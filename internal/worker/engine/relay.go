@@ -45,7 +45,9 @@ type Relay struct {
 	// choiceUsages has the latest usage of each choice index, and usageOnlySum those of all chunks without a choice.
 	choiceUsages            map[int64]usageCounts
 	choiceSum, usageOnlySum usageCounts
-	end                     *workerv1.End
+	// choicesPerPrompt is set together with choiceUsages.
+	choicesPerPrompt int64
+	end              *workerv1.End
 }
 
 // NewRelay returns the Relay for the response to request. If tokenIDField is nil,

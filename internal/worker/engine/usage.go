@@ -4,6 +4,8 @@ import (
 	"cmp"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
 
 // usageCounts is the tokens of an engine's usage object.
@@ -29,15 +31,22 @@ func (u *usageCounts) replaceTerm(removed, added usageCounts) {
 
 // addUsage applies the usage of an object with choices. llama-server reports each choice by itself, in its last chunk or in a chunk
 // without choices. vLLM and SGLang end with one chunk without choices that has the total, and can report running counts before it.
+// A prompt counts once, although each of its choices reports it.
 func (r *Relay) addUsage(usage gjson.Result, choices []gjson.Result) {
 	counts := parseUsage(usage)
 	if len(choices) == 0 {
+		if r.request.GetEndpoint() == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS && r.usageOnlySum.prompt > 0 {
+			counts = usageCounts{completion: counts.completion}
+		}
 		r.usageOnlySum.replaceTerm(usageCounts{}, counts)
 	} else {
 		if r.choiceUsages == nil {
-			r.choiceUsages = map[int64]usageCounts{}
+			r.choiceUsages, r.choicesPerPrompt = map[int64]usageCounts{}, max(gjson.GetBytes(r.request.GetBody(), "n").Int(), 1)
 		}
 		index := choices[0].Get("index").Int()
+		if index%r.choicesPerPrompt != 0 {
+			counts = usageCounts{completion: counts.completion}
+		}
 		r.choiceSum.replaceTerm(r.choiceUsages[index], counts)
 		r.choiceUsages[index] = counts
 	}

@@ -29,3 +29,24 @@ func TestUsageCoversEveryChoice(t *testing.T) {
 		require.Equal(t, []uint32{30, 5}, []uint32{end.GetPromptTokenCount(), end.GetCompletionTokenCount()}, name)
 	}
 }
+
+func TestUsageCountsAPromptOnceForAllItsChoices(t *testing.T) {
+	const usage = `"usage":{"prompt_tokens":10,"completion_tokens":2}}`
+	formatChoice := func(index int) string { return fmt.Sprintf(`{"choices":[{"index":%d,"finish_reason":"stop"}],`, index) }
+	for endpoint, test := range map[workerv1.Endpoint]struct {
+		starts   []string
+		expected []uint32
+	}{
+		workerv1.Endpoint_ENDPOINT_COMPLETIONS:      {[]string{formatChoice(1), formatChoice(3), formatChoice(2), formatChoice(0)}, []uint32{20, 8}},
+		workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: {[]string{formatChoice(0), `{"choices":[],`, `{"choices":[],`}, []uint32{10, 4}},
+	} {
+		request := newTestRequest(endpoint)
+		request.Body = []byte(`{"n":2}`)
+		relay := NewRelay(request, &kindSink{}, nil)
+		for _, start := range test.starts {
+			require.Nil(t, relay.WriteEvent("", []byte(start+usage)))
+		}
+		end := relay.WriteEvent("", []byte(openaiwire.DoneData))
+		require.Equal(t, test.expected, []uint32{end.GetPromptTokenCount(), end.GetCompletionTokenCount()}, endpoint)
+	}
+}
