@@ -2,6 +2,7 @@ package controlapi
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -98,12 +99,14 @@ func SumCapacity(desired *controlv1.DesiredState, site core.SiteName, workers []
 			continue
 		}
 		counted[worker.GetName()] = true
-		capacity.RunningSlots += GetGateSlots(member)
+		// A worker keeps running if its registration of fewer slots is refused.
+		slotCount := min(GetGateSlots(member), cmp.Or(worker.GetSlotCount(), member.GetSlots()))
+		capacity.RunningSlots += slotCount
 		if CountsTowardGate(worker, capacity.Digest) {
-			capacity.VerifiedSlots += GetGateSlots(member)
+			capacity.VerifiedSlots += slotCount
 		}
 		if IsReady(FindWorkerVersion(worker, capacity.Digest)) {
-			capacity.ReadySlots += GetGateSlots(member)
+			capacity.ReadySlots += slotCount
 		}
 	}
 	return capacity

@@ -47,3 +47,15 @@ func TestStatusJSONHasThePublicFields(t *testing.T) {
 		require.Contains(t, string(encoded), expected)
 	}
 }
+
+func TestGateCountsNoMoreSlotsThanAWorkerHas(t *testing.T) {
+	desired := &controlv1.DesiredState{
+		Target:   &controlv1.Version{Digest: []byte{2}},
+		Registry: &controlv1.Registry{Members: []*controlv1.Member{{Name: "worker", Site: "east", Slots: 48}}},
+	}
+	versions := []*controlv1.WorkerVersion{{Digest: []byte{2}, State: controlv1.VersionState_VERSION_STATE_READY}}
+	for reported, expected := range map[int64]int64{0: 48, 1: 1, 64: 48} {
+		capacity := controlapi.SumCapacity(desired, "east", []*controlv1.WorkerReport{{Name: "worker", Versions: versions, SlotCount: reported}})
+		require.Equal(t, expected, capacity.GetVerifiedSlots())
+	}
+}

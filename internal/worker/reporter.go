@@ -60,6 +60,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		RetainsPrevious: current.retainsPrevious,
 		HighestEpoch:    uint64(r.epochs.getHighest()),
 		StoredDigests:   r.listStoredDigests(),
+		SlotCount:       int64(r.streams.slotCount),
 	}
 	status := &workerv1.Status{
 		Incarnation:    uint64(r.self.Incarnation),

@@ -107,6 +107,8 @@ type WorkerReport struct {
 	SwapSample *SwapSample   `protobuf:"bytes,111,opt,name=swap_sample,json=swapSample,proto3" json:"swap_sample,omitempty"`
 	// The versions that are complete on the worker's disk, also those that `versions` lacks. Sorted.
 	StoredDigests [][]byte `protobuf:"bytes,13,rep,name=stored_digests,json=storedDigests,proto3" json:"stored_digests,omitempty"`
+	// The slots that the worker runs with. A worker of cluster version 4 omits it.
+	SlotCount     int64 `protobuf:"varint,100,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *WorkerReport) GetStoredDigests() [][]byte {
 		return x.StoredDigests
 	}
 	return nil
+}
+
+func (x *WorkerReport) GetSlotCount() int64 {
+	if x != nil {
+		return x.SlotCount
+	}
+	return 0
 }
 
 // WorkerVersion is the state of one version on one worker.
@@ -875,7 +884,7 @@ var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xcf\x04\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xee\x04\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
@@ -890,7 +899,9 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\tnext_load\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\bnextLoad\x12?\n" +
 	"\vswap_sample\x18o \x01(\v2\x1e.gulmora.control.v1.SwapSampleR\n" +
 	"swapSample\x12%\n" +
-	"\x0estored_digests\x18\r \x03(\fR\rstoredDigests\"\x9b\x04\n" +
+	"\x0estored_digests\x18\r \x03(\fR\rstoredDigests\x12\x1d\n" +
+	"\n" +
+	"slot_count\x18d \x01(\x03R\tslotCount\"\x9b\x04\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
