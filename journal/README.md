@@ -3,6 +3,8 @@
 Each file records one design decision or investigation: the problem, the options with their measurements, and what failed.
 An entry describes the code at the time of its writing. [The manual](../README.md#documentation) describes the current product.
 
+[bugs/](bugs/README.md) has one file for each bug.
+
 ## Rollouts and releases
 
 - [weight-swaps](weight-swaps.md): Replacing weights in a running engine, and proving that the result equals a fresh start.

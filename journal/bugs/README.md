@@ -1,0 +1,159 @@
+# Bugs
+
+One file for each bug: who found it, how it showed, its cause, its fix, its cost and its tests. A bug with parts in several areas has a file for each.
+Names such as `storage/push_livelock_after_remove` are the testers' reproduction scripts, which run real nodes and are not part of this repository.
+A bug that is not fixed has a test that is [expected to fail](../../docs/testing.md#open-bugs), and a line in the [known issues](../../README.md#known-issues).
+
+## Upgrades
+
+| Bug | Title | Status |
+| --- | --- | --- |
+| [B1](B001-refused-pause-splits-state.md) | A refused pause splits the control state during an upgrade | fixed |
+| [B2](B002-refused-commands-apply-on-replay.md) | Refused commands take effect when a later release replays the log | fixed |
+| [B30](B030-epoch-falls-between-keys.md) | During an upgrade from d2754fa, a client ID's epoch can fall between keys | open |
+| [B51](B051-upgrade-stops-routers.md) | A priority key or a restore during an upgrade stops every router, and an open bake cannot pass | fixed |
+| [B129](B129-large-state-blocks-raise.md) | With a state above 8 MiB, an upgrade never reaches cluster version 5 | fixed |
+
+## Control group and recovery
+
+| Bug | Title | Status |
+| --- | --- | --- |
+| [B6](B006-foreign-record-makes-group-lost.md) | One record of another fleet makes a healthy group "lost" | fixed |
+| [B7](B007-backup-of-lost-history.md) | A backup of a lost history replaces the good backup | fixed |
+| [B8](B008-override-leaves-reachable-node.md) | An override leaves a reachable node in the old generation | fixed |
+| [B12](B012-recovery-forgets-state.md) | A recovery forgets a rollback, a pause, a replacement or an ephemeral flag | fixed |
+| [B14](B014-corrupt-meta-page.md) | A corrupt meta page of raft.db silently undoes the last write | fixed |
+| [B27](B027-override-commits-aborted-rollout.md) | An override commits a rollout whose abort was confirmed | fixed |
+| [B28](B028-empty-router-serves-reverted-group.md) | A router with an empty disk serves a reverted group's epoch | fixed |
+| [B29](B029-override-repeats-epoch.md) | An override lowers the epoch if every record is an older copy | fixed |
+| [B49](B049-moved-control-node.md) | A control node at a new address stops every site, or does not vote | fixed |
+| [B50](B050-removed-leader.md) | Removing the leader stops every site, and an unstarted node disables the guard | fixed |
+| [B52](B052-routers-ignore-grants.md) | Routers ignore every grant after an interrupted recovery | fixed |
+| [B53](B053-hung-control-disk.md) | A control node with a hung disk stays ready | fixed |
+| [B54](B054-recovery-exceeds-message-limit.md) | A recovery at the documented limits never ends | fixed |
+| [B64](B064-corrupt-database-panics.md) | A corrupt raft.db panics the node | fixed |
+| [B65](B065-early-release-elections.md) | On busy cores, each new leader retries the early activation | fixed |
+| [B88](B088-history-lacks-lagging-epoch.md) | After a restore between waves, `rollout history` lacks an epoch | fixed |
+| [B92](B092-restore-of-another-fleets-backup.md) | A restore accepts another fleet's backup | fixed |
+| [B93](B093-backup-of-lagging-node.md) | A backup without a quorum replaces a newer backup | fixed |
+| [B104](B104-foreign-control-disk.md) | One control node with another fleet's disk takes over the fleet | fixed |
+| [B105](B105-returning-override-node.md) | A node that crashed after an override returns, and discards confirmed changes | fixed |
+| [B107](B107-copied-control-database.md) | A control node on a copy of another node's raft.db never rejoins | fixed |
+| [B114](B114-log-of-764dad2-replays-differently.md) | A log of 764dad2 replays with other results | fixed |
+
+## Access
+
+| Bug | Title | Status |
+| --- | --- | --- |
+| [B37](B037-revoked-admin-overrides.md) | A revoked admin overrides a healthy group through a cut-off control node | fixed |
+| [B38](B038-revoked-admin-in-reverted-group.md) | A revoked admin acts in a reverted or empty control group | fixed |
+| [B39](B039-revocation-in-reverted-group.md) | Revocations that a reverted group confirms have no effect | fixed |
+| [B40](B040-restore-evicts-newest-revocation.md) | With 10,000 revoked keys, a restore erases the newest revocation | fixed |
+| [B42](B042-releaser-removes-by-digest.md) | A releaser deletes a confirmed push from every origin | fixed |
+| [B43](B043-removed-nodes-return.md) | Removed nodes fetch new weights, and a removed site returns | fixed |
+| [B94](B094-external-authority.md) | `init` overwrites keys from the operator's own authority, and a chain is refused | fixed |
+| [B97](B097-key-revoked-during-recovery.md) | A key that is revoked during a recovery returns | fixed |
+| [B119](B119-prompts-in-the-debug-log.md) | A worker's debug log can hold prompts | fixed |
+
+## Rollouts
+
+| Bug | Title | Status |
+| --- | --- | --- |
+| [B21](B021-dropped-release-check.md) | YAML drops a pattern or a document of a release file | fixed |
+| [B31](B031-damaged-target.md) | The gate counts a worker with a dead engine or deleted files | fixed |
+| [B31](B031-replacement-lowers-gate-capacity.md) | A replacement lowers the capacity that the gate requires | fixed |
+| [B79](B079-rollout-start-after-override.md) | `rollout start` reports a rollback after an override | fixed |
+| [B113](B113-failed-check-after-commit.md) | A worker serves a release whose check it has failed | fixed |
+
+## Swaps
+
+| Bug | Title | Status |
+| --- | --- | --- |
+| [B26](B026-unconfirmed-swaps.md) | Clients get a swapped engine's tokens before a fresh start has confirmed the version | fixed |
+| [B125](B125-fresh-starts-never-compared.md) | Fresh starts of one version with different parameters go unnoticed | partly fixed |
+| [B126](B126-lost-swap-mismatch.md) | A restore, or 16 later scopes, make the fleet forget a swap mismatch | fixed |
+| [B127](B127-top-level-adapter.md) | A release that changes a top-level adapter swaps, and keeps the old adapter | fixed |
+
+## Requests
+
+| Bug | Title | Status |
+| --- | --- | --- |
+| [B16](B016-haproxy-ends-cut-stream.md) | Behind HAProxy, a router's crash ends HTTP/2 streams as if they were complete | fixed |
+| [B18](B018-error-under-next-epoch.md) | One version's tokens or error go out under the next epoch's headers | fixed |
+| [B33](B033-null-n-predict.md) | A null n_predict removes the client's max_tokens | fixed |
+| [B34](B034-harmless-requests-quarantined.md) | Harmless requests are quarantined | fixed |
+| [B35](B035-retracted-quarantine-returns.md) | A partition brings a retracted quarantine back | fixed |
+| [B44](B044-content-parts.md) | One small compressed request grows a worker to over 2 GB | fixed |
+| [B44](B044-unread-responses.md) | One key's unread responses escape every memory and stream limit | fixed |
+| [B48](B048-rollout-throttles-fleet.md) | A rollout throttles engines whose first token takes a few hundred milliseconds | fixed |
+| [B66](B066-rollback-restarts-unstreamed.md) | A rollback restarts healthy unstreamed requests, and then refuses new ones | fixed |
+| [B69](B069-canary-behind-cut-link.md) | One cut link between live sites refuses a site's canary clients | fixed |
+| [B70](B070-spilled-request-not-retried.md) | A spilled request is not retried after its worker's loss or its engine's error | fixed |
+| [B71](B071-large-body-blocks-queue.md) | One key's large bodies block the queue for every key | fixed |
+| [B72](B072-response-in-transfer-is-cut.md) | A shutdown, or HTTP/2's timer, cuts a response that the client is reading | fixed |
+| [B73](B073-large-events-and-responses.md) | Events and responses within the documented limits fail | fixed |
+| [B74](B074-paused-router-drops-requests.md) | A paused router closes connections that hold complete requests | fixed |
+| [B75](B075-lapsed-lease-answers-401.md) | A router whose lease has lapsed answers a valid key with 401 | fixed |
+| [B82](B082-usage-records.md) | Usage records count one choice, omit a 404, and take a canceled upload for an invalid request | fixed |
+| [B84](B084-long-hold-and-late-keep-alive.md) | A restarted router holds first bytes for 8 s, and each resumption postpones the keep-alive | fixed |
+| [B89](B089-responses-token-limit.md) | max_completion_tokens in /v1/responses bypasses the token limit | fixed |
+| [B121](B121-unstreamed-hang-not-reported.md) | `status` shows nothing while only unstreamed requests hang | fixed |
+
+## Engines and workers
+
+| Bug | Title | Status |
+| --- | --- | --- |
+| [B15](B015-tokens-without-events.md) | A resumed llama-server chat continues from another context | fixed |
+| [B17](B017-default-limit-of-chats.md) | Newer vLLM truncates migrated chats | fixed |
+| [B24](B024-hash-after-the-load.md) | Bytes that change between the worker's hash and the engine's read are served | fixed |
+| [B25](B025-missing-tensor-in-vllm.md) | vLLM serves a checkpoint that lacks a tensor | partly fixed |
+| [B32](B032-resumed-stream-details.md) | A resumed stream shows special tokens, ends early, exceeds a reasoning budget or has wrong usage | fixed |
+| [B45](B045-hung-engine.md) | An engine that hangs under unstreamed requests never restarts | fixed |
+| [B45](B045-suspect-copies.md) | Copies of a known suspect run at once | fixed |
+| [B54](B054-long-check-error.md) | A failed check with a long pattern stops a site | fixed |
+| [B55](B055-blocked-log.md) | A blocked log hangs a router's requests | fixed |
+| [B56](B056-tmp-cleanup.md) | The clean-up of /tmp restarts every {socket} engine | fixed |
+| [B76](B076-healthy-engine-restarted.md) | Load alone restarts a healthy engine, and EngineCore outlives its reaper | fixed |
+| [B77](B077-port-range.md) | Some SGLang releases refuse every {port} | fixed |
+| [B90](B090-prompt-with-another-date.md) | A resumed chat continues from a prompt with another date | fixed |
+| [B99](B099-canceled-llama-requests.md) | A canceled unstreamed request keeps its llama-server slot | partly fixed |
+| [B110](B110-llama-default-cache.md) | A resumed stream can differ with llama-server's default cache | partly fixed |
+| [B111](B111-transient-listener.md) | A listener that joins an engine's port briefly can get a request | open |
+| [B116](B116-fingerprint-crash.md) | An engine that its fingerprint has crashed is reported ready | fixed |
+
+## Models and storage
+
+| Bug | Title | Status |
+| --- | --- | --- |
+| [B3](B003-tombstones-of-another-fleet.md) | Origins delete a confirmed push by another fleet's tombstones | fixed |
+| [B4](B004-tombstone-of-a-backup.md) | A restored backup's tombstone deletes a version that was pushed again | fixed |
+| [B5](B005-push-confirmed-without-copy.md) | A push exits 0 with no copy | fixed |
+| [B23](B023-tensor-in-two-files.md) | A tensor in two files gives two answers at one epoch | fixed |
+| [B25](B025-damaged-files-in-a-push.md) | A push accepts damaged files | fixed |
+| [B59](B059-isolated-owner-and-unreadable-base.md) | One worker without a wide-area link, or with an unreadable base, stalls its site | fixed |
+| [B61](B061-damage-stalls-a-transfer.md) | Damage stalls a rollout or a rollback | fixed |
+| [B62](B062-push-without-end.md) | A push uploads without end, and ignores its stall timeout | fixed |
+| [B63](B063-staging-order.md) | An empty node stages its versions in any order | fixed |
+| [B85](B085-scrub-postpones-expiry.md) | Each scrub restarts `incomplete_push_timeout` | fixed |
+| [B86](B086-s3-listings-and-throttling.md) | An S3 push fails on an empty page, on throttling and on a directory marker | fixed |
+| [B91](B091-init-shared-data-directory.md) | `init` accepts two nodes of one machine with one `data_dir` | fixed |
+| [B91](B091-shared-data-directory.md) | A worker in an origin's `data_dir` deletes confirmed pushes | fixed |
+| [B95](B095-failed-fsync-after-restart.md) | One failed fsync after a restart loses an intact version | fixed |
+| [B106](B106-origin-replacement-after-restore.md) | Replacing the origins after a restore loses a confirmed push | fixed |
+
+## Operator tools
+
+| Bug | Title | Status |
+| --- | --- | --- |
+| [B9](B009-init-founds-again.md) | `init` founds an installed fleet again, and cannot be repeated after an interruption | fixed |
+| [B10](B010-install-node-after-failed-ssh.md) | A failed SSH call makes `install-node` overwrite a private key or keep a truncated raft.db | fixed |
+| [B11](B011-copied-fleet-directory.md) | A copy of the fleet directory acts on the original | fixed |
+| [B13](B013-ephemeral-worker-loses-drain.md) | An ephemeral worker's restart loses its drain | fixed |
+| [B36](B036-empty-setting.md) | An empty key in a node's settings discards the role's section | fixed |
+| [B80](B080-formerly-joined-machine.md) | `install-node` exits 0 without installing on a machine that once joined | fixed |
+| [B81](B081-certificate-list-after-restore.md) | After a restore, `certificate list` shows a working admin as revoked | fixed |
+| [B98](B098-folded-data-dir.md) | `install-node` misplaces the founding state if `data_dir` is long and has spaces | fixed |
+| [B115](B115-worker-named-operator.md) | A worker named `operator` blocks the revocation of that credential | fixed |
+| [B117](B117-finish-without-rotation.md) | `rotate-ca finish` succeeds without a rotation | fixed |
+| [B118](B118-pem-byte-order-mark.md) | A PEM file with a byte order mark is refused without the cause | fixed |
+| [B120](B120-checker-hashes-excluded-files.md) | `lab check --weights` reports wrong tokens for a Git clone | fixed |
