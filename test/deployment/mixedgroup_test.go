@@ -1,6 +1,7 @@
 package deployment_test
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"hash/crc32"
@@ -168,7 +169,9 @@ func TestEveryCommandHasOneResultInAMixedGroup(t *testing.T) {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			g := newControlGroup(installRelease(t, buildRelease(t, commit), 2))
-			earlierLeader, followers := g.getStatus().Leader, g.listFollowers()
+			// The first voter in name order wins the election after a leader's failure.
+			slices.SortFunc(g.members, func(a, b core.Member) int { return cmp.Compare(a.Name, b.Name) })
+			earlierLeader, followers := string(g.members[0].Name), g.members[1:]
 			g.updateNodes("", followers...)
 			for attempt, leader := 0, g.getStatus().Leader; leader != earlierLeader; attempt++ {
 				require.Less(t, attempt, 10, "elections that %s did not win", earlierLeader)
@@ -224,6 +227,7 @@ func TestRefusedCommandsStayRefusedThroughEveryRelease(t *testing.T) {
 
 	// The raise follows the last update, so that member does not lead it.
 	g.updateNodes("", append(slices.DeleteFunc(slices.Clone(g.members), func(member core.Member) bool { return member == misapplying || member == upgraded }), misapplying)...)
+	g.depose(string(misapplying.Name))
 	g.waitForClusterVersion(core.LatestClusterVersion)
 	desired := g.waitForEqualStates("the raise").GetDesiredState()
 	require.EqualValues(t, 3, desired.GetEpoch())
