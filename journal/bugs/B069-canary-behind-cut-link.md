@@ -20,4 +20,4 @@ reachability, takes a reload, and takes a worker from a version that may have no
 
 ## Verification
 The test uses the new field, so it does not compile without the fix. `requests/canary_clients_refused_behind_one_cut_link` exits 0 in runs in which only one
-site had the version, and so does its control.
+site had the version (2 of 2). Its control exited 1 once, with refusals at every site, while it shared one core with a build and other tests, and 0 on two free cores.
