@@ -6,7 +6,7 @@ import "time"
 const (
 	// ClearingTokenCount tokens past the position of a crash clear a resumed request.
 	ClearingTokenCount = 16
-	// A body that was in ExclusiveTrialCrashCount crashes runs only on an engine without another such body.
+	// A body that was in ExclusiveTrialCrashCount crashes runs only on an engine without another suspect.
 	ExclusiveTrialCrashCount = 3
 	// SuspectRenewalInterval is the time between the updates that repeat a stall or a trial.
 	SuspectRenewalInterval = 2 * time.Second

@@ -99,8 +99,8 @@ func (c *crashState) dropEarlyCancellations() {
 	c.canceled = slices.DeleteFunc(c.canceled, func(candidate *crashCandidate) bool { return candidate.canceledAt.Before(earliest) })
 }
 
-// selectSuspects starts a new crash, which happened at failedAt. Its suspects are the trial that has repeated an
-// earlier crash if there is one, and otherwise all candidates.
+// selectSuspects starts a new crash, which happened at failedAt. Its suspects are all candidates, unless
+// a trial has failed its engine at once for the second time. A wrong choice of the cause thus leaves the real one a suspect.
 func (c *crashState) selectSuspects(candidates []*crashCandidate, failedAt time.Time) (suspects []*crashCandidate) {
 	for _, candidate := range candidates {
 		candidate.crashAge = max(failedAt.Sub(candidate.startedAt), 0)
@@ -108,7 +108,7 @@ func (c *crashState) selectSuspects(candidates []*crashCandidate, failedAt time.
 	cause := c.findCause(candidates)
 	for _, candidate := range candidates {
 		candidate.isAmbiguous = cause == nil || candidate.hash != cause.hash
-		candidate.isSuspected = !candidate.isAmbiguous || cause == nil || !cause.isTrial()
+		candidate.isSuspected = !candidate.isAmbiguous || cause == nil || !cause.hasFailedAtOnceTwice()
 		if candidate.isSuspected {
 			suspects = append(suspects, candidate)
 		}
@@ -122,15 +122,13 @@ func (c *crashState) findCause(candidates []*crashCandidate) *crashCandidate {
 	if only := findOnlyBody(candidates); only != nil {
 		return only
 	}
-	newCandidates := filterCandidates(candidates, (*crashCandidate).isNew)
-	trials := c.listTrialsAtRisk(candidates)
-	switch trial := findOnlyBody(trials); {
-	case trial != nil && (len(newCandidates) == 0 || trial.earlierCrashCount > 1 || trial.hasRepeatedCrashAge()):
+	switch trial := findOnlyBody(c.listTrialsAtRisk(candidates)); {
+	case trial != nil && c.isTrialConclusive(trial, candidates):
 		return trial
 	case slices.ContainsFunc(candidates, (*crashCandidate).isTrial):
 		return nil
 	default:
-		return findOnlyBody(newCandidates)
+		return findOnlyBody(filterCandidates(candidates, (*crashCandidate).isNew))
 	}
 }
 

@@ -19,12 +19,15 @@ type silentInstance struct{ engine.Instance }
 func (silentInstance) StartStream(context.Context, *workerv1.Request, engine.Sink) {}
 
 func TestCrashIsAttributedToTheRequestInIsolation(t *testing.T) {
-	for crashDelay, isOrdinarySuspected := range map[time.Duration]bool{isolationPeriod / 2: false, isolationPeriod: true} {
+	for crashDelay, isOrdinarySuspected := range map[time.Duration]bool{crashAgeTolerance: false, isolationPeriod: true} {
 		bubble.Run(t, func(t *testing.T) {
 			digest := core.Digest{1}
 			streams, router := connectStreamTable(t, digest, silentInstance{})
 			var started [3]*testStream
 			for index := range started {
+				if index == 1 {
+					time.Sleep(2 * isolationPeriod) // A request that arrives with the trial is as likely a cause.
+				}
 				started[index] = router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], Body: []byte{byte(index)}, NeedsIsolation: index > 0})
 			}
 			time.Sleep(crashDelay)
@@ -44,15 +47,20 @@ func TestCrashHasOneCauseOnlyIfNoOtherBodyIsAsLikely(t *testing.T) {
 		expected             string
 	}
 	for name, arrivals := range map[string][]arrival{
-		"only request":             {{age: time.Minute, expected: "cause"}},
-		"ordinary requests":        {{age: 3 * time.Second, expected: "ambiguous"}, {age: 2 * time.Second, expected: "ambiguous"}},
-		"one new request":          {{age: 3 * time.Second, expected: "ambiguous"}, {expected: "cause"}},
-		"two trials at risk":       {{2 * time.Second, 1, 3000, "ambiguous"}, {2 * time.Second, 1, 2000, "ambiguous"}},
-		"one trial at risk":        {{time.Minute, 0, 0, "cleared"}, {2 * time.Second, 1, 30_000, "cleared"}, {2 * time.Second, 1, 2000, "cause"}},
-		"trial and new request":    {{2 * time.Second, 1, 6000, "ambiguous"}, {expected: "ambiguous"}},
-		"trial repeats its age":    {{6 * time.Second, 1, 6000, "cause"}, {expected: "cleared"}},
-		"trial outlives its crash": {{time.Minute, 0, 0, "ambiguous"}, {9 * time.Second, 1, 2000, "ambiguous"}},
-		"exclusive trial":          {{time.Minute, 3, 0, "cause"}, {2 * time.Second, 2, 2000, "cleared"}},
+		"only request":                    {{age: time.Minute, expected: "cause"}},
+		"ordinary requests":               {{age: 3 * time.Second, expected: "ambiguous"}, {age: 2 * time.Second, expected: "ambiguous"}},
+		"one new request":                 {{age: 3 * time.Second, expected: "ambiguous"}, {expected: "cause"}},
+		"two trials at risk":              {{2 * time.Second, 1, 3000, "ambiguous"}, {2 * time.Second, 1, 2000, "ambiguous"}},
+		"one trial at risk":               {{time.Minute, 0, 0, "ambiguous"}, {2 * time.Second, 1, 2000, "cause"}},
+		"trial at another age":            {{time.Minute, 0, 0, "ambiguous"}, {2 * time.Second, 1, 3000, "ambiguous"}},
+		"trial and later request":         {{3 * time.Second, 1, 3000, "ambiguous"}, {2 * time.Second, 0, 0, "ambiguous"}},
+		"trial past its period":           {{4 * time.Second, 1, 500, "ambiguous"}, {1500 * time.Millisecond, 1, 1500, "ambiguous"}},
+		"trial outlives its crash":        {{time.Minute, 0, 0, "ambiguous"}, {9 * time.Second, 1, 2000, "ambiguous"}},
+		"immediate crash":                 {{time.Second, 0, 0, "cleared"}, {time.Second, 1, 30_000, "cleared"}, {0, 1, 10, "cause"}},
+		"immediate crash and new request": {{200 * time.Millisecond, 1, 200, "ambiguous"}, {expected: "ambiguous"}},
+		"third crash at the same age":     {{6 * time.Second, 2, 6000, "cause"}, {expected: "ambiguous"}},
+		"third crash at another age":      {{6 * time.Second, 2, 1000, "ambiguous"}, {expected: "ambiguous"}},
+		"exclusive trial":                 {{time.Minute, 3, 0, "cause"}, {expected: "ambiguous"}},
 	} {
 		bubble.Run(t, func(t *testing.T) {
 			digest, crashAt := core.Digest{1}, time.Now().Add(time.Minute)
@@ -106,6 +114,21 @@ func TestStoppingWorkerSuspectsNoRequest(t *testing.T) {
 			time.Sleep(time.Second)
 			require.NotZero(t, started.getErrorCode())
 			require.Zero(t, started.end.Load().GetSuspectedCrashId())
+		})
+	}
+}
+
+func TestExclusiveTrialSharesItsEngineWithNoOtherTrial(t *testing.T) {
+	for _, crashCounts := range [][2]uint32{{1, core.ExclusiveTrialCrashCount}, {core.ExclusiveTrialCrashCount, 1}} {
+		bubble.Run(t, func(t *testing.T) {
+			digest := core.Digest{1}
+			_, router := connectStreamTable(t, digest, silentInstance{})
+			var last *testStream
+			for _, crashCount := range crashCounts {
+				last = router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], CrashCount: crashCount})
+				time.Sleep(time.Minute)
+			}
+			require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, last.getErrorCode())
 		})
 	}
 }

@@ -154,7 +154,7 @@ func (t *streamTable) selectInstanceLocked(request *workerv1.Request, candidate 
 			fmt.Sprintf("digest %s of epoch %d is not loaded", digest.Short(), request.Epoch))
 	case !t.hasSlotLocked(request):
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, fmt.Sprintf("all %d slots are in use", t.slotCount))
-	case request.NeedsIsolation && !instance.canIsolate(candidate):
+	case candidate.isTrial() && !t.canStartTrialLocked(instance, candidate, request.NeedsIsolation):
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, "another request is in isolation")
 	default:
 		return instance, nil

@@ -8,11 +8,15 @@ import (
 )
 
 // A trial is the attempt of a body that routers suspect. Its risk period is the time in which it would
-// repeat its earlier crash. A crash counts against a trial alone if it lies in no other's risk period.
+// repeat its earlier crash. A crash has a trial as its cause only if it lies in no other's risk period, and isTrialConclusive.
 const (
 	// After one crash at age A, the risk period is from A/4 - isolationPeriod/4 to 2A + isolationPeriod.
 	// After more, and for a resumption, it is the whole attempt.
 	isolationPeriod = time.Second
+	// A failure repeats one at age A if their ages differ by at most A/10 plus a tolerance. The time of a stall is less exact.
+	crashAgeTolerance, stallAgeTolerance = 250 * time.Millisecond, 600 * time.Millisecond
+	// An ordinary request is as likely a cause as a trial if it is at most twice as old, plus arrivalTolerance.
+	arrivalTolerance = 100 * time.Millisecond
 	// unlimitedRiskDuration exceeds the duration of any attempt.
 	unlimitedRiskDuration = 365 * 24 * time.Hour
 )
@@ -28,14 +32,43 @@ func (c *crashCandidate) getRiskPeriod() (startsAt, endsAt time.Time) {
 	return startsAt, endsAt
 }
 
-// hasRepeatedCrashAge reports whether the engine failed at about the same age of the request as the earlier one.
-func (c *crashCandidate) hasRepeatedCrashAge() bool {
-	return !c.isResumption && (c.crashAge-c.earlierCrashAge).Abs() <= isolationPeriod/2+c.earlierCrashAge/5
+// hasPassedItsCrash reports whether the trial has had enough tokens after the position of its earlier crash.
+func (c *crashCandidate) hasPassedItsCrash() bool {
+	hasCrashedAtStart := c.isResumption || c.earlierCrashCount == 1 && c.earlierCrashAge <= isolationPeriod
+	return hasCrashedAtStart && c.tokenCount.Load() >= core.ClearingTokenCount
 }
 
-// takesPrecedence reports whether the trial's body was in so many crashes that no other body counts beside it.
-func (c *crashCandidate) takesPrecedence() bool {
+// isOpenTrial is also true outside the risk period, because a body may crash engines at varying times.
+func (c *crashCandidate) isOpenTrial() bool { return c.isTrial() && !c.hasPassedItsCrash() }
+
+func (c *crashCandidate) hasFailedAtOnceTwice() bool {
+	return c.isTrial() && !c.isResumption && max(c.crashAge, c.earlierCrashAge) <= isolationPeriod
+}
+
+// isExclusive reports whether the trial's body was in so many crashes that it shares its engine with no other trial.
+func (c *crashCandidate) isExclusive() bool {
 	return c.earlierCrashCount >= core.ExclusiveTrialCrashCount
+}
+
+// isTrialConclusive reports whether the failure counts against trial, which alone among candidates is in its risk period.
+// A second one must repeat the age of the first, and have no other likely cause. A third must only repeat the age.
+func (c *crashState) isTrialConclusive(trial *crashCandidate, candidates []*crashCandidate) bool {
+	isStall, tolerance := c.reviewTimer != nil, crashAgeTolerance
+	if isStall {
+		tolerance = stallAgeTolerance
+	}
+	hasRepeatedAge := !trial.isResumption && (trial.crashAge-trial.earlierCrashAge).Abs() <= tolerance+trial.earlierCrashAge/10
+	hasOtherCause := slices.ContainsFunc(candidates, func(other *crashCandidate) bool {
+		switch startsAt, _ := other.getRiskPeriod(); {
+		case other.hash == trial.hash:
+			return false
+		case other.isOpenTrial():
+			return !trial.hasFailedAtOnceTwice() || !time.Now().Before(startsAt)
+		default: // Requests keep arriving at an engine that hangs.
+			return !isStall && !other.hasTokens() && other.crashAge <= 2*trial.crashAge+arrivalTolerance
+		}
+	})
+	return trial.isExclusive() || hasRepeatedAge && trial.earlierCrashCount > 1 || (hasRepeatedAge || trial.isResumption) && !hasOtherCause
 }
 
 // addTrial ignores a request that is not on trial.
@@ -47,8 +80,7 @@ func (c *crashState) addTrial(started *crashCandidate) {
 
 // hasRiskEnded requires of an engine that can hang that it has had some output after the risk period.
 func (c *crashState) hasRiskEnded(trial *crashCandidate) bool {
-	hasCrashedAtStart := trial.isResumption || trial.earlierCrashCount == 1 && trial.earlierCrashAge <= isolationPeriod
-	if hasCrashedAtStart && trial.tokenCount.Load() >= core.ClearingTokenCount {
+	if trial.hasPassedItsCrash() {
 		return true
 	}
 	_, endsAt := trial.getRiskPeriod()
@@ -60,23 +92,23 @@ func (c *crashState) hasRiskEnded(trial *crashCandidate) bool {
 	return !silence.LastOutputAt.Before(endsAt) || !trial.canceledAt.IsZero() && silence.ProbeStartedAt.IsZero()
 }
 
-// canIsolate reports whether the risk period of added would overlap no other.
-func (c *crashState) canIsolate(added *crashCandidate) bool {
+// canStartTrialLocked reports whether added would share instance with no exclusive trial, and,
+// if it needsIsolation, whether its risk period would overlap no other.
+func (t *streamTable) canStartTrialLocked(instance *loadedInstance, added *crashCandidate, needsIsolation bool) bool {
+	if added.isExclusive() && slices.ContainsFunc(t.listCandidatesLocked(instance), (*crashCandidate).isOpenTrial) {
+		return false
+	}
 	_, endsAt := added.getRiskPeriod()
-	return !slices.ContainsFunc(c.trials, func(trial *crashCandidate) bool {
+	return !slices.ContainsFunc(instance.trials, func(trial *crashCandidate) bool {
 		otherStartsAt, _ := trial.getRiskPeriod()
-		return !c.hasRiskEnded(trial) && otherStartsAt.Before(endsAt) && (trial.takesPrecedence() || !added.takesPrecedence())
+		return !instance.hasRiskEnded(trial) && (trial.isExclusive() || needsIsolation && otherStartsAt.Before(endsAt))
 	})
 }
 
 // listTrialsAtRisk returns the candidates whose risk period includes the present.
 func (c *crashState) listTrialsAtRisk(candidates []*crashCandidate) []*crashCandidate {
-	trials := filterCandidates(candidates, func(candidate *crashCandidate) bool {
+	return filterCandidates(candidates, func(candidate *crashCandidate) bool {
 		startsAt, _ := candidate.getRiskPeriod()
 		return candidate.isTrial() && !time.Now().Before(startsAt) && !c.hasRiskEnded(candidate)
 	})
-	if preceding := filterCandidates(trials, (*crashCandidate).takesPrecedence); len(preceding) > 0 {
-		return preceding
-	}
-	return trials
 }

@@ -212,11 +212,12 @@ func (t *Table) recordFailureLocked(found *record, update *workerv1.SuspectUpdat
 	}
 }
 
-// clearOtherSuspectsLocked retracts the crashes of cause, which is quarantined, from the requests that were open beside it.
+// clearOtherSuspectsLocked retracts the earlier crashes of cause, which is quarantined, from the requests that were open beside it.
+// The latest one stays, so that a request that has caused it after all remains a suspect.
 func (t *Table) clearOtherSuspectsLocked(cause *record) {
 	for _, request := range t.records.Keys() {
 		other, _ := t.records.Peek(request)
-		for _, explained := range cause.failures {
+		for _, explained := range cause.failures[:len(cause.failures)-1] {
 			if other.findFailure(explained.crashID) != nil && !other.isQuarantined() {
 				t.retractLocked(tombstone{request, explained.crashID}, other)
 			}
