@@ -34,7 +34,7 @@ var (
 	healthUnknown       = Code{"health_unknown", warning, "Run the command again in a few seconds. If this persists, finish upgrading the fleet."}
 	controlNodeDown     = Code{"control_node_down", warning, "Start them or repair their network, and restart no other control node meanwhile."}
 	controlNotRedundant = Code{"control_not_redundant", warning, "Add control nodes in other sites with `gulmora node add`, until there are three or five."}
-	foreignRecord       = Code{"foreign_record", warning, "Stop each one, delete its epoch.json, and start it. The control group needs no override or restore."}
+	foreignRecord       = Code{"foreign_record", warning, "Stop each one, delete its epoch.json, and start it. Only if their fleet is this one, and the control group was founded again, run `gulmora quorum restore FILE`."}
 	originDown          = Code{"origin_down", warning, "Start them or repair their network. Serving is not affected."}
 	routerDown          = Code{"router_down", warning, "Start them, or run `gulmora node remove`."}
 	routerDiskFailed    = Code{"router_disk_failed", warning, "They keep serving, but a restart would lose their latest epoch. Free space, or repair the disk."}

@@ -97,6 +97,9 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 	if options.Keys, err = keyring.Open(self.Config.DataDir, config.APIKeysFile, self.Logger); err != nil {
 		return nil, err
 	}
+	if self.Revocations.HasOtherAuthority() {
+		options.Keys.DiscardCredentials()
+	}
 	self.Revocations.Add(options.Keys.GetStored())
 	if config.ClientTLS.Certificate != "" {
 		if options.TLS, err = clientapi.LoadTLSConfig(config.ClientTLS.Certificate, config.ClientTLS.Key); err != nil {

@@ -24,7 +24,7 @@ type divergence struct {
 	cause error
 	// hasOtherGroup means that the node's record is not known to come from this control group.
 	hasOtherGroup bool
-	groupID       uint64
+	position      *controlv1.HistoryPosition
 	// isLogIntact means that a recovery causes the refusal, and not a lost entry.
 	isLogIntact bool
 }
@@ -61,7 +61,7 @@ func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 	if err := l.checkPosition(request); err != nil {
 		found := l.newDivergence(request.GetPosition(), err)
 		// Routers of cluster version 3 can be the only nodes that saw a lost entry.
-		found.hasOtherGroup = found.hasOtherGroup && found.groupID != 0 && !l.state.IsRecovering()
+		found.hasOtherGroup = found.hasOtherGroup && found.position.GetGroupId() != 0 && !l.state.IsRecovering()
 		view.history.divergentNodes[router], view.history.refusal = found, err
 	} else if view.history.isDone {
 		view.history.refusal = l.checkOtherWitnesses(router, view, now)
@@ -78,7 +78,7 @@ func (l *leader) checkContinuity(position *controlv1.HistoryPosition) error {
 func (l *leader) newDivergence(position *controlv1.HistoryPosition, cause error) divergence {
 	lineage := l.state.GetDesiredState().GetLineage()
 	return divergence{
-		cause: cause, groupID: position.GetGroupId(), hasOtherGroup: position.GetGroupId() != lineage.GetGroupId(),
+		cause: cause, position: position, hasOtherGroup: position.GetGroupId() != lineage.GetGroupId(),
 		isLogIntact: errors.Is(cause, errOpenRecovery) || position.GetLogIndex() < lineage.GetRecoveryIndex(),
 	}
 }

@@ -22,7 +22,8 @@ type historyAssessment struct {
 // assessHistory takes one node of this control group as proof of a loss. Nodes of
 // another group are proof only if that is the fleet's group: the running one was then founded again.
 func (l *leader) assessHistory(now clock.Instant) historyAssessment {
-	divergentNodes, otherCounts := map[string]divergence{}, map[uint64]int{}
+	divergentNodes := map[string]divergence{}
+	var votes []groupVote
 	for router := range l.routers {
 		if view := l.findRunningView(router, now); view != nil {
 			maps.Copy(divergentNodes, view.history.divergentNodes)
@@ -33,17 +34,17 @@ func (l *leader) assessHistory(now clock.Instant) historyAssessment {
 		switch {
 		case found.hasOtherGroup:
 			assessment.foreignNodes[name] = true
-			otherCounts[found.groupID]++
+			votes = append(votes, groupVote{found.position, l.routers[name] != nil})
 		case found.isLogIntact:
 			assessment.needsOverride = true
 		default:
 			assessment.isLost = true
 		}
 	}
-	if len(otherCounts) == 0 {
+	if len(votes) == 0 {
 		return assessment
 	}
-	if _, isOther := l.selectFleetGroup(l.countContinuingNodes(divergentNodes, now), otherCounts); isOther {
+	if _, isOther := l.selectFleetGroup(l.countContinuingNodes(divergentNodes, now), votes); isOther {
 		return historyAssessment{isLost: true}
 	}
 	return assessment
@@ -66,11 +67,32 @@ func (l *leader) countContinuingNodes(divergentNodes map[string]divergence, now 
 	return len(hasRecord)
 }
 
-// selectFleetGroup returns the control group with the most records, unless that is this one, which has ownCount.
-// otherCounts has the others by ID. This group wins a tie if it has committed an epoch.
-func (l *leader) selectFleetGroup(ownCount int, otherCounts map[uint64]int) (groupID uint64, isOther bool) {
-	groupID = slices.MaxFunc(slices.Sorted(maps.Keys(otherCounts)), func(a, b uint64) int { return cmp.Compare(otherCounts[a], otherCounts[b]) })
-	return groupID, otherCounts[groupID] > ownCount || otherCounts[groupID] == ownCount && l.state.GetDesiredState().GetEpoch() == 0
+// groupVote is a node's record of another control group.
+type groupVote struct {
+	position *controlv1.HistoryPosition
+	isRouter bool
+}
+
+// selectFleetGroup returns the other control group with the most votes, and whether it outnumbers this one, which has ownCount records.
+// A record without an epoch proves little, because a node with an empty disk takes the ID of any group.
+func (l *leader) selectFleetGroup(ownCount int, votes []groupVote) (groupID uint64, isOther bool) {
+	hasEpoch := func(vote groupVote) bool { return vote.position.GetEpoch() > 0 }
+	needsEpoch, hasOwnEpoch := !l.hasNoVersions() || slices.ContainsFunc(votes, hasEpoch), l.state.GetDesiredState().GetEpoch() > 0
+	counts := map[uint64]int{}
+	for _, vote := range votes {
+		if hasEpoch(vote) || !needsEpoch {
+			counts[vote.position.GetGroupId()]++
+		}
+		// A new fleet may reuse a few workers' disks, but a router that has served is likely to be the fleet's own.
+		if hasEpoch(vote) && vote.isRouter && !hasOwnEpoch {
+			ownCount = 0
+		}
+	}
+	if len(counts) == 0 {
+		return 0, false
+	}
+	groupID = slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b uint64) int { return cmp.Compare(counts[a], counts[b]) })
+	return groupID, counts[groupID] > ownCount || counts[groupID] == ownCount && !hasOwnEpoch
 }
 
 // hasNoVersions reports whether a recovery from the records of another group could replace nothing that clients get.

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/health"
 )
@@ -195,10 +197,7 @@ func TestRecoveryOfARevokedAdminNeverEnds(t *testing.T) {
 func TestRestoreOfAnotherFleetsBackupNeverEnds(t *testing.T) {
 	f, other := newFleet(t, true), newFleet(t, true)
 	ownBackup := f.takeBackup()
-	f.restartControl(10*time.Second, other.takeBackup())
-	f.RecordOverrideRequest("operator", true)
-	f.position.Index += 1000
-	require.NoError(t, f.ApplyRecovery(consensus.Entry{Position: f.position, AppendedAt: f.now.Boot}))
+	f.recoverFrom(other.takeBackup(), true)
 	f.runFor(30 * time.Second)
 	require.Contains(t, f.getStatus().GetRecovery(), "with this fleet's backup")
 	require.False(t, f.AcceptsOverride(false))
@@ -216,4 +215,41 @@ func TestRouterRefusesAnotherFleetThatHasRecoveredToAHigherEpoch(t *testing.T) {
 	holder.HandleDesiredState(other.NewWatchResponse("s0", 0).GetDesiredState())
 	require.ErrorContains(t, holder.GetDivergence(), "of control group")
 	require.EqualValues(t, 1, holder.GetDesiredState().GetEpoch())
+}
+
+func TestRecordsWithoutAnEpochDoNotOutvoteTheFleet(t *testing.T) {
+	for _, backupVersion := range []uint32{0, core.ClusterVersion3, core.LatestClusterVersion} {
+		f := newFleet(t, true)
+		backup := &controlv1.Snapshot{}
+		require.NoError(t, proto.Unmarshal(f.takeBackup(), backup))
+		if backupVersion == core.ClusterVersion3 {
+			backup.StateMachineVersion, backup.DesiredState.Lineage = backupVersion, nil
+		}
+		f.execute(startV2)
+		f.runUntilState("active")
+		f.replaceControlDisks(f.foundingSnapshot, newRegistration("v9", "v9"))
+		emptyRecord := controlapi.AdvanceEpochRecord(nil, f.NewWatchResponse("s0", 0).GetDesiredState(), "s0-w0")
+		for _, s := range f.sites {
+			s.setWorkerRecords(func(int) *controlv1.EpochRecord { return emptyRecord })
+		}
+		f.runFor(3 * time.Second)
+		require.Contains(t, f.listProblemCodes(), "control_state_lost")
+
+		source, err := proto.Marshal(backup)
+		require.NoError(t, err)
+		if backupVersion == 0 {
+			source = f.takeBackup()
+		}
+		f.recoverFrom(source, backupVersion != 0)
+		f.runUntilRecovered()
+		require.Equal(t, "v2", f.getStatus().GetVersion(), "backup of cluster version %d", backupVersion)
+	}
+}
+
+// recoverFrom is restoreBackup with an audit record that tells a restore from an override.
+func (f *fleet) recoverFrom(source []byte, isRestore bool) {
+	f.restartControl(10*time.Second, source)
+	f.RecordOverrideRequest("operator", isRestore)
+	f.position.Index += 1000
+	require.NoError(f.t, f.ApplyRecovery(consensus.Entry{Position: f.position, AppendedAt: f.now.Boot}))
 }

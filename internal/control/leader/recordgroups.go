@@ -75,13 +75,13 @@ func (l *leader) resolveDeferredRecords() {
 	}
 }
 
-// selectRecordedGroup is selectFleetGroup for the records so far, of which at least one must be deferred.
+// selectRecordedGroup is selectFleetGroup for the records so far.
 func (l *leader) selectRecordedGroup() (groupID uint64, isOther bool) {
-	otherCounts := map[uint64]int{}
+	var votes []groupVote
 	for _, deferred := range l.records.groups.deferred {
-		otherCounts[getRecordGroupID(deferred.record)]++
+		votes = append(votes, groupVote{deferred.record.GetServing().GetPosition(), deferred.role == core.RoleRouter})
 	}
-	return l.selectFleetGroup(len(l.records.groups.ownNodes), otherCounts)
+	return l.selectFleetGroup(len(l.records.groups.ownNodes), votes)
 }
 
 // checkRecoverySource fails if the current recovery must not end, because its state would replace the fleet's keys and delete its versions.

@@ -1,8 +1,10 @@
 package pki
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -56,8 +58,9 @@ type Credentials struct {
 }
 
 type material struct {
-	keyPair     tls.Certificate
-	authorities *x509.CertPool
+	keyPair      tls.Certificate
+	authorities  *x509.CertPool
+	authorityIDs []string
 }
 
 // Load reads files and checks that the certificate is trusted and current.
@@ -108,7 +111,7 @@ func (c *Credentials) parseMaterial(contents [][]byte) (material, error) {
 	} else if identity != c.identity {
 		return material{}, fmt.Errorf("the new certificate is for %s, expected %s", identity, c.identity)
 	}
-	return material{keyPair: keyPair, authorities: authorities}, nil
+	return material{keyPair: keyPair, authorities: authorities, authorityIDs: listAuthorityIDs(contents[0])}, nil
 }
 
 // Identity returns the holder's Identity.
@@ -116,6 +119,23 @@ func (c *Credentials) Identity() Identity { return c.identity }
 
 // Expiry returns the time at which the current certificate expires.
 func (c *Credentials) Expiry() time.Time { return c.getMaterial().keyPair.Leaf.NotAfter }
+
+// ListAuthorityIDs identifies the trusted authorities by their public keys.
+func (c *Credentials) ListAuthorityIDs() []string {
+	if c.getMaterial == nil {
+		return nil
+	}
+	return c.getMaterial().authorityIDs
+}
+
+func listAuthorityIDs(bundle []byte) (ids []string) {
+	for block, rest := pem.Decode(removeByteOrderMarks(bundle)); block != nil; block, rest = pem.Decode(rest) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
+			ids = append(ids, fmt.Sprintf("%x", sha256.Sum256(certificate.RawSubjectPublicKeyInfo)))
+		}
+	}
+	return ids
+}
 
 // IsJoined reports whether the holder is a worker that joined with a token.
 func (c *Credentials) IsJoined() bool { return IsJoined(c.getMaterial().keyPair.Leaf) }

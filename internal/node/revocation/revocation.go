@@ -27,6 +27,8 @@ import (
 const (
 	credentialsFile = "revocations.json"
 	keysFile        = "revoked-keys.json"
+	// authoritiesFile has the authorities that the node trusted when it wrote credentialsFile.
+	authoritiesFile = "revocation-authorities.json"
 	formatVersion   = 1
 	// maxRetryDelay is well below the time for which recovery collects the workers' records.
 	maxRetryDelay = 3 * time.Second
@@ -38,6 +40,7 @@ type Store struct {
 	credentials             *pki.Credentials
 	logger                  *slog.Logger
 	needsWrite, needsReport wakeup.Signal
+	hasOtherAuthority       bool
 
 	mutex sync.Mutex
 	// known is immutable, and missing is the part of it that the latest registry lacks.
@@ -49,23 +52,37 @@ type Store struct {
 func Open(directory string, credentials *pki.Credentials, logger *slog.Logger) (*Store, error) {
 	generations, credentialsErr := statefile.Read[pki.Revocations](filepath.Join(directory, credentialsFile), formatVersion)
 	digests, keysErr := statefile.Read[[][]byte](filepath.Join(directory, keysFile), formatVersion)
-	for _, err := range []error{credentialsErr, keysErr} {
+	authorityIDs, authoritiesErr := statefile.Read[[]string](filepath.Join(directory, authoritiesFile), formatVersion)
+	for _, err := range []error{credentialsErr, keysErr, authoritiesErr} {
 		if errors.Is(err, statefile.ErrCorrupt) {
 			logger.Error("stored revocations ignored", "error", err)
 		} else if err != nil {
 			return nil, err
 		}
 	}
+	hasOtherAuthority := len(authorityIDs) > 0 && !slices.ContainsFunc(authorityIDs, func(id string) bool { return slices.Contains(credentials.ListAuthorityIDs(), id) })
+	if hasOtherAuthority {
+		// No certificate of that authority is valid here, and its names can be this fleet's too.
+		logger.Warn("revocations of another authority's credentials discarded", "credential_count", len(generations))
+		generations = nil
+	}
 	stored := &controlv1.Access{ApiKeys: &controlv1.ApiKeySet{RevokedSha256: digests}}
 	for _, name := range slices.Sorted(maps.Keys(generations)) {
 		stored.Credentials = append(stored.Credentials, &controlv1.Credential{Name: string(name), Generation: generations[name]})
 	}
 	credentials.SetRevocations(generations)
-	return &Store{
-		directory: directory, credentials: credentials, logger: logger,
+	store := &Store{
+		directory: directory, credentials: credentials, logger: logger, hasOtherAuthority: hasOtherAuthority,
 		needsWrite: wakeup.NewSignal(), needsReport: wakeup.NewSignal(), known: controlapi.ExtractRevocations(stored),
-	}, nil
+	}
+	if hasOtherAuthority || len(generations) > 0 && len(authorityIDs) == 0 {
+		store.needsWrite.Notify()
+	}
+	return store, nil
 }
+
+// HasOtherAuthority reports whether the data directory was last used with authorities that are no longer trusted.
+func (s *Store) HasOtherAuthority() bool { return s.hasOtherAuthority }
 
 // Add records the revocations in access.
 func (s *Store) Add(access *controlv1.Access) {
@@ -124,7 +141,11 @@ func (s *Store) Run(ctx context.Context, report func(context.Context, *controlv1
 }
 
 func (s *Store) writeFiles() error {
-	return errors.Join(
+	err := errors.Join(
 		statefile.Write(filepath.Join(s.directory, credentialsFile), formatVersion, s.credentials.GetRevocations()),
 		statefile.Write(filepath.Join(s.directory, keysFile), formatVersion, s.GetKnown().GetApiKeys().GetRevokedSha256()))
+	if err != nil {
+		return err
+	}
+	return statefile.Write(filepath.Join(s.directory, authoritiesFile), formatVersion, s.credentials.ListAuthorityIDs())
 }

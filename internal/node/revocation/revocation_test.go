@@ -67,3 +67,31 @@ func TestRevocationOutlastsAFailedWriteAndARestartAndReturnsToAnOlderRegistry(t 
 		require.True(t, proto.Equal(revoked, <-reports), "a second restore")
 	})
 }
+
+func TestCredentialRevocationsHoldOnlyUnderTheirAuthority(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		var files [2]pki.Files
+		for index := range files {
+			authority, err := pki.CreateAuthority(t.TempDir())
+			require.NoError(t, err)
+			files[index], err = authority.Issue(t.TempDir(), pki.Identity{Name: "worker", Role: core.RoleWorker, Site: "east"})
+			require.NoError(t, err)
+		}
+		directory := t.TempDir()
+		restart := func(files pki.Files) *revocation.Store {
+			credentials, err := pki.Load(files)
+			require.NoError(t, err)
+			store, _ := startStore(t, directory, credentials)
+			return store
+		}
+		restart(files[0]).Add(revoked)
+		time.Sleep(time.Second)
+		require.True(t, proto.Equal(revoked, restart(files[0]).GetKnown()))
+		for range 2 {
+			known := restart(files[1]).GetKnown()
+			require.Empty(t, known.GetCredentials())
+			require.Len(t, known.GetApiKeys().GetRevokedSha256(), 1)
+			time.Sleep(time.Second)
+		}
+	})
+}

@@ -94,6 +94,12 @@ func (k *Keyring) GetReport(isRecovering bool) *controlv1.Access {
 // GetStored returns the stored keys and revocations.
 func (k *Keyring) GetStored() *controlv1.Access { return k.access.Load() }
 
+// DiscardCredentials forgets the stored credentials and their revocations, and keeps the API keys. It must precede ApplyRegistry.
+func (k *Keyring) DiscardCredentials() {
+	k.access.Store(&controlv1.Access{ApiKeys: k.access.Load().GetApiKeys()})
+	k.changed.Notify()
+}
+
 // CheckLoaded returns an error while the router cannot tell whether a key is valid.
 func (k *Keyring) CheckLoaded() error {
 	if k.getKeys.Load() == nil {
