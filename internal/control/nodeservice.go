@@ -30,7 +30,6 @@ func (s *server) Renew(ctx context.Context, call *connect.Request[controlv1.Rene
 	if !isForwarded(ctx) {
 		renewal.Router = string(transport.PeerFromContext(ctx).Name)
 	}
-	s.recordRouterGroup(request)
 	start := time.Now()
 	response, err := leaderCall[controlv1.RenewResponse]{
 		handle: func(reply func(*controlv1.RenewResponse, error)) { s.coordinator.Renew(request, reply) },

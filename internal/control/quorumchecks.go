@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,36 +23,6 @@ import (
 // callerCheckTimeout covers a TLS handshake and a request between any two sites.
 const callerCheckTimeout = 2 * time.Second
 
-// routerGroupLifetime exceeds the time between two renewals.
-const routerGroupLifetime = 3 * time.Second
-
-// routerGroup is the control group whose epochs a router has served.
-type routerGroup struct {
-	groupID    uint64
-	receivedAt time.Time
-}
-
-// recordRouterGroup runs also without a leader or a log.
-func (s *server) recordRouterGroup(request *controlv1.RenewRequest) {
-	if position := request.GetPosition(); position.GetEpoch() > 0 && position.GetGroupId() != 0 {
-		s.routerGroups.Store(request.GetRenewal().GetRouter(), routerGroup{position.GetGroupId(), time.Now()})
-	}
-}
-
-// checkBackupGroup fails if routers are renewing, and none of them has served backupGroupID. That is 0 below cluster version 4.
-func (s *server) checkBackupGroup(backupGroupID uint64) (err error) {
-	for _, value := range s.routerGroups.Range {
-		switch group := value.(routerGroup); {
-		case time.Since(group.receivedAt) > routerGroupLifetime:
-		case backupGroupID == 0 || backupGroupID == group.groupID:
-			return nil
-		default:
-			err = leader.NewForeignBackupError(backupGroupID, group.groupID)
-		}
-	}
-	return err
-}
-
 // checkOverride refuses a caller whose revocation any reachable node knows. This node's own log and
 // disk are no evidence, because an override follows their loss. backup may be empty.
 func (s *server) checkOverride(ctx context.Context, backup []byte) error {
@@ -61,8 +32,9 @@ func (s *server) checkOverride(ctx context.Context, backup []byte) error {
 		if err != nil {
 			return connect.NewError(connect.CodeInvalidArgument, err)
 		}
-		if err := s.checkBackupGroup(desired.GetLineage().GetGroupId()); err != nil {
-			return connect.NewError(connect.CodeFailedPrecondition, err)
+		var refusal error
+		if err := s.group.Do(ctx, func() { refusal = s.coordinator.CheckBackupGroup(desired.GetLineage().GetGroupId()) }); err != nil || refusal != nil {
+			return toConnectError(cmp.Or(err, refusal))
 		}
 		registries = append(registries, desired.GetRegistry())
 	}

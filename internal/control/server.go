@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,11 +23,9 @@ type server struct {
 	node  *node.Node
 	group *consensus.Group
 	// coordinator may be used only inside group.Do.
-	coordinator *leader.Coordinator
-	changes     *notifier
-	prober      *prober
-	// routerGroups maps a router's name to its latest routerGroup.
-	routerGroups   sync.Map
+	coordinator    *leader.Coordinator
+	changes        *notifier
+	prober         *prober
 	renewalSeconds prometheus.Histogram
 	renewalBytes   prometheus.Counter
 

@@ -54,6 +54,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	})
 	control := self.NewControlClient()
 	control.GetEpochRecord = epochs.GetRecord
+	control.HasAcceptedState = func() bool { return parts.desired.getLatest() != nil }
 
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	group, serveCtx := errgroup.WithContext(serveCtx)

@@ -3,9 +3,9 @@
 - **Status:** fixed
 - **Found by:** independent testing of 141606f
 - **Tests:** `TestRecoveryWaitsForAControlNodeIfEveryRecordIsAnOlderCopy`, `TestRecoveryNeedsNoControlNodeIfEverySiteKeptARouterRunning` in `internal/control/leader`
-- **Changelog:** A recovery waits for stopped control nodes whenever a site's routers have all restarted, so older copies of their disks cannot lower the epoch.
+- **Changelog:** A recovery waits for stopped control nodes whenever a site's routers and workers have all restarted, so older copies of their disks cannot lower the epoch.
 - **Upgrade step:** Run `gulmora node remove` for lost control nodes directly after an override, without waiting for the recovery to end.
-- **Cost:** After an override in which a whole site's routers restarted or are lost, leases resume only once each missing control node has started or is removed.
+- **Cost:** After an override in which a whole site restarted or is lost, leases resume only once each missing control node has started or is removed.
 
 ## Symptom
 
@@ -17,7 +17,8 @@ Recovery waited for control nodes only if a site's records were empty. An older 
 
 ## Fix
 
-Only a router that has run since it held a lease is proof of what its site served. Without one in each site, recovery waits until each control node reports or is removed. `TestRecoveryNeedsNoControlNodeIfEverySiteKeptARecord` asserted the old rule, and is replaced.
+Only a router that has run since it held a lease, or a worker that has run since it accepted a state, is proof of what its site served. Without one in each site, recovery waits until each control node reports or is removed. `TestRecoveryNeedsNoControlNodeIfEverySiteKeptARecord` asserted the old rule, and is replaced.
+At first only routers counted. That stalled a restore in which the routers were erased and every worker kept running. Workers of earlier releases do not say whether they have restarted.
 
 ## Verification
 

@@ -18,6 +18,7 @@ The fix of B6 counted every record with a group ID as a vote, but a node with an
 ## Fix
 
 A record of another group counts only if it has an epoch, unless no record has one and the group has no version. While the running group has no epoch, its own records do not count against a router that has served. They still count against workers, so that a new fleet can start with a reused worker disk.
+The first attempt still counted the running group's own records without an epoch. A backup of cluster version 3 gets its new ID from the leader's process, which can be the one that founded the empty group.
 
 ## Verification
 

@@ -95,6 +95,8 @@ type Application interface {
 	IsRevoked(requester Requester) bool
 	// SummarizeHistory runs for each message.
 	SummarizeHistory() HistorySummary
+	// GetServedGroupID returns the group ID whose epochs most routers have served, or 0. It needs no leader.
+	GetServedGroupID() uint64
 	// SetVoters reports the Raft membership, which follows the registered control nodes with a delay.
 	SetVoters(voters []core.NodeName)
 	// SetLeadership reports each change, before any entry of a later term applies.

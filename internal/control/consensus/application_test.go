@@ -20,10 +20,11 @@ const recoveryValue = "recovery"
 // listApplication replicates a list of values. The values "add NAME" and "remove
 // NAME" also edit the registry, and "found LETTER", "command" and "serve" the history.
 type listApplication struct {
-	Values    []string
-	Controls  []core.Member
-	History   HistorySummary
-	lastEntry Entry
+	Values        []string
+	Controls      []core.Member
+	History       HistorySummary
+	lastEntry     Entry
+	servedGroupID uint64
 	// recoveryRecords are those that other members have reported.
 	recoveryRecords []string
 }
@@ -64,6 +65,8 @@ func (a *listApplication) Advance(Log)                       {}
 
 func (a *listApplication) SummarizeHistory() HistorySummary { return a.History }
 func (a *listApplication) SetVoters([]core.NodeName)        {}
+
+func (a *listApplication) GetServedGroupID() uint64 { return a.servedGroupID }
 
 func (a *listApplication) IsRevoked(requester Requester) bool {
 	return slices.Contains(a.Values, "revoke "+string(requester.Name))

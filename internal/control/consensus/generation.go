@@ -38,11 +38,15 @@ func decodeRequester(requester *consensusv1.Requester) Requester {
 	}
 }
 
+var errRelayed = errors.New("its sender has no log of it")
+
 // checkLaterGeneration returns why this member does not join the later generation of message, or nil.
 func (r *Replica) checkLaterGeneration(message Message) error {
 	// A generation's number is the time of its override.
 	hasLaterChange := r.options.Application.SummarizeHistory().ChangedAt.After(time.UnixMicro(int64(message.Generation)))
 	switch leader := r.leadership.Leader; {
+	case message.IsRelay:
+		return errRelayed
 	case message.Generation == r.abandonedGeneration:
 		return errors.New("another control node has refused it")
 	case r.options.Application.IsRevoked(message.Requester):
@@ -58,7 +62,7 @@ func (r *Replica) checkLaterGeneration(message Message) error {
 
 // refuseGeneration handles a message for which checkLaterGeneration returned cause.
 func (r *Replica) refuseGeneration(message Message, cause error) {
-	if r.refusedGeneration != message.Generation {
+	if r.refusedGeneration != message.Generation && !errors.Is(cause, errRelayed) {
 		r.refusedGeneration = message.Generation
 		r.options.Logger.Error("later generation refused", "control", message.From, "generation", message.Generation, "cause", cause)
 	}
@@ -73,7 +77,14 @@ func (r *Replica) refuseGeneration(message Message, cause error) {
 // Without a leader there, this member may hold the only usable log, and waits for a valid override.
 func (r *Replica) leaveIfRefused(message Message) error {
 	report := message.Report
-	if report.GetRefusedGeneration() != r.identity.Generation || !report.GetIsLeader() || !r.isCurrentReport(report) {
+	if report.GetRefusedGeneration() != r.identity.Generation || !r.isCurrentReport(report) {
+		return nil
+	}
+	// A node with a log of the later generation brings this member back.
+	if r.isRelay() && !message.IsRelay {
+		return r.joinGeneration(message.Generation, message.Requester, fmt.Sprintf("%s has a log, and this node has none of generation %d", message.From, r.identity.Generation))
+	}
+	if !report.GetIsLeader() {
 		return nil
 	}
 	return r.abandonLog(message, fmt.Sprintf("%s leads an earlier generation, and refuses generation %d: its log has the cause", message.From, r.identity.Generation))
@@ -86,13 +97,24 @@ func (r *Replica) abandonLog(message Message, cause string) error {
 	return r.joinGeneration(message.Generation, message.Requester, cause)
 }
 
-// getGroupID returns the ID of the group that wrote this member's log. It is 0 if the log
-// awaits its replacement, and during a recovery, whose end can change the ID.
+// getGroupID returns the ID of the group that wrote this member's log. It is 0 if the log awaits its replacement.
 func (r *Replica) getGroupID() uint64 {
-	if r.isLogAbandoned || r.isRecovering() {
+	if r.isLogAbandoned || r.lastPosition.Generation != r.identity.Generation {
 		return 0
 	}
 	return r.options.Application.SummarizeHistory().GroupID
+}
+
+// getUsablePosition returns the end of the log that an override may use. A log of a later generation than this member's is abandoned too.
+func (r *Replica) getUsablePosition() LogPosition {
+	if r.isLogAbandoned || r.lastPosition.Generation > r.identity.Generation {
+		return LogPosition{}
+	}
+	return r.lastPosition
+}
+
+func (r *Replica) isRelay() bool {
+	return r.lastPosition.Generation != r.identity.Generation && r.override == nil
 }
 
 func (r *Replica) isRecovering() bool {
@@ -108,8 +130,10 @@ func (r *Replica) isForeign(message Message) bool {
 		return false
 	case message.Generation > r.identity.Generation:
 		return message.Requester.ReplacedGroupID != groupID
+	case message.Generation == r.identity.Generation:
+		return !message.IsRecovering && !r.isRecovering() // The end of a recovery can change the ID.
 	default:
-		return message.Generation == r.identity.Generation || r.identity.Requester.ReplacedGroupID != message.GroupID
+		return r.identity.Requester.ReplacedGroupID != message.GroupID
 	}
 }
 
@@ -119,7 +143,8 @@ type foreignPoll struct {
 	report  *consensusv1.Report
 }
 
-// handleForeignMessage gives up this member's log once most configured control nodes have one other group's log.
+// handleForeignMessage gives up this member's log for one of the group that the routers have served. If they have
+// served neither, it does so once most configured control nodes are members of the other group.
 func (r *Replica) handleForeignMessage(message Message) error {
 	if message.Poll != nil {
 		r.sendMessage(message.From, Message{Report: r.buildReport(message.Poll)})
@@ -133,14 +158,14 @@ func (r *Replica) handleForeignMessage(message Message) error {
 		if seed.Name != r.options.Name {
 			controlCount++
 		}
-		if poll := r.foreignPolls[seed.Name]; poll.groupID == message.GroupID && !r.isExpired(poll.report) {
+		if poll := r.foreignPolls[seed.Name]; poll.groupID == message.GroupID && !poll.report.GetIsJoining() && !r.isExpired(poll.report) {
 			agreeingCount++
 		}
 	}
-	if 2*agreeingCount <= controlCount {
+	if servedID := r.options.Application.GetServedGroupID(); servedID == r.getGroupID() || servedID != message.GroupID && 2*agreeingCount <= controlCount {
 		return nil
 	}
-	return r.abandonLog(message, fmt.Sprintf("%s comes from control group %016x, and most control nodes are in group %016x", databaseFileName, r.getGroupID(), message.GroupID))
+	return r.abandonLog(message, fmt.Sprintf("%s comes from control group %016x, and the fleet has group %016x", databaseFileName, r.getGroupID(), message.GroupID))
 }
 
 // listForeignControls returns the control nodes that have recently answered with the log of another fleet.

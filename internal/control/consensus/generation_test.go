@@ -100,3 +100,59 @@ func TestNodeWithACopyOfAnotherNodesDiskRejoins(t *testing.T) {
 	cluster.requireValues("x")
 	require.NotEqual(t, cluster.getStatus("b").RaftID, cluster.getStatus("c").RaftID)
 }
+
+// newOverriddenForeignDisk returns the disk of the only node, a, of another fleet with a later generation.
+// If isRecovering, the end of the recovery is the last entry, which the disk does not mark as committed.
+func newOverriddenForeignDisk(t *testing.T, isRecovering bool) *MemoryStorage {
+	foreign := startTestCluster(t, "a")
+	foreign.commitValue("found f")
+	foreign.disks["a"].state.Identity.RaftID = 0
+	foreign.startNodes("a")
+	foreign.overrideAlone("a")
+	foreign.commitValue("serve")
+	if !isRecovering {
+		foreign.commitValue("foreign")
+	}
+	return foreign.disks["a"]
+}
+
+func TestEmptyNodeDoesNotRelayTheGenerationOfAnotherFleet(t *testing.T) {
+	for _, restartsMajority := range []bool{false, true} {
+		cluster := startFiveNodes(t)
+		cluster.commitValue("found p")
+		cluster.commitValue("own")
+		cluster.eraseDisks("a", "b")
+		cluster.runFor(5 * time.Second)
+		cluster.disks["a"] = newOverriddenForeignDisk(t, false)
+		cluster.partition("a", "b")
+		cluster.startNodes("a", "b")
+		cluster.runFor(5 * time.Second)
+		cluster.startNodes("b")
+		cluster.partition()
+		if restartsMajority {
+			cluster.startNodes("c", "d", "e")
+		}
+		cluster.runFor(15 * time.Second)
+		cluster.requireValues("found p", "own")
+	}
+}
+
+func TestOverrideUsesTheLogOfTheGroupThatRoutersHaveServed(t *testing.T) {
+	for _, isRecovering := range []bool{false, true} {
+		cluster := startTestCluster(t, "a", "b", "c")
+		cluster.commitValue("found p")
+		cluster.commitValue("own")
+		cluster.runFor(time.Second)
+		cluster.eraseDisks("a", "b")
+		cluster.disks["a"] = newOverriddenForeignDisk(t, isRecovering)
+		cluster.startNodes("a", "b")
+		require.Equal(t, isRecovering, cluster.replicas["a"].isRecovering())
+		getApplication(cluster.replicas["a"]).servedGroupID = 'p'
+		cluster.runFor(5 * time.Second)
+		cluster.startNodes("a")
+		cluster.runFor(15 * time.Second)
+		require.ErrorContains(t, cluster.replicas["a"].Override(OverrideRequest{}), "c has a newer log")
+		require.NoError(t, cluster.replicas["c"].Override(OverrideRequest{}))
+		cluster.requireValues("found p", "own", recoveryValue)
+	}
+}

@@ -20,15 +20,17 @@ type Message struct {
 	// GroupID and IsRecovering describe the sender's log.
 	GroupID      uint64
 	IsRecovering bool
-	Raft         *raftpb.Message
-	Poll         *consensusv1.Poll
-	Report       *consensusv1.Report
+	// IsRelay means that the sender has only heard of Generation, perhaps from a node of another fleet.
+	IsRelay bool
+	Raft    *raftpb.Message
+	Poll    *consensusv1.Poll
+	Report  *consensusv1.Report
 }
 
 func encodeMessage(message Message) ([]byte, error) {
 	envelope := &consensusv1.Envelope{
 		FormatVersion: formatVersion, Generation: message.Generation, Requester: encodeRequester(message.Requester),
-		GroupId: message.GroupID, IsRecovering: message.IsRecovering,
+		GroupId: message.GroupID, IsRecovering: message.IsRecovering, IsRelay: message.IsRelay,
 	}
 	switch {
 	case message.Poll != nil:
@@ -56,7 +58,8 @@ func decodeMessage(sender core.NodeName, data []byte) (Message, error) {
 	}
 	message := Message{
 		From: sender, Generation: envelope.GetGeneration(), Requester: decodeRequester(envelope.GetRequester()),
-		GroupID: envelope.GetGroupId(), IsRecovering: envelope.GetIsRecovering(), Poll: envelope.GetPoll(), Report: envelope.GetReport(),
+		GroupID: envelope.GetGroupId(), IsRecovering: envelope.GetIsRecovering(), IsRelay: envelope.GetIsRelay(),
+		Poll: envelope.GetPoll(), Report: envelope.GetReport(),
 	}
 	if message.Poll != nil || message.Report != nil {
 		return message, nil

@@ -56,7 +56,7 @@ type pendingOverride struct {
 func (r *Replica) Override(request OverrideRequest) error {
 	r.discountStarvation()
 	override := &pendingOverride{controls: slices.Sorted(maps.Keys(r.reports)), deadline: r.readClock().Add(r.options.Config.getOverrideDelay())}
-	source := r.lastPosition
+	source := r.getUsablePosition()
 	if len(request.Backup) > 0 {
 		backup, err := decodeBackup(request.Backup)
 		if err != nil {
@@ -136,7 +136,7 @@ func (r *Replica) checkSilentControls(reachable []core.NodeName) error {
 }
 
 func (r *Replica) checkNewestSource(source LogPosition, controls []core.NodeName) error {
-	newestName, newest := r.options.Name, r.lastPosition
+	newestName, newest := r.options.Name, r.getUsablePosition()
 	for _, control := range controls {
 		if position := decodeLogPosition(r.reports[control].GetLastPosition()); position.Compare(newest) > 0 {
 			newestName, newest = control, position

@@ -57,7 +57,7 @@ func (r *Replica) buildReport(poll *consensusv1.Poll) *consensusv1.Report {
 		HasLeader:      r.leadership.Leader != "",
 		HasSlowDisk:    r.slowSaves.count > 0,
 		Term:           r.getHardState().GetTerm(),
-		LastPosition:   encodeLogPosition(r.lastPosition),
+		LastPosition:   encodeLogPosition(r.getUsablePosition()),
 		Membership:     r.membership,
 		BinaryVersion:  binary.Version,
 		ClusterVersion: binary.ClusterVersion,

@@ -76,7 +76,7 @@ func (r *Replica) GetStatus() Status {
 		Generation:   r.identity.Generation,
 		RaftID:       r.raftID,
 		AppliedIndex: r.applied.Index,
-		LastPosition: r.lastPosition,
+		LastPosition: r.getUsablePosition(),
 		Members:      decodeMembers(r.membership.GetMembers()),
 	}
 }

@@ -33,7 +33,7 @@ type divergence struct {
 type historyCheck struct {
 	// isDone is false until a renewal has committed outside a recovery.
 	isDone bool
-	// hasRecord is false for a router that has accepted no state.
+	// hasRecord is isOwnVote for the router's position.
 	hasRecord, needsFirstLease bool
 	// divergentNodes has the router and its workers, by name.
 	divergentNodes map[string]divergence
@@ -47,7 +47,7 @@ func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 	router, now := request.GetRenewal().GetRouter(), l.readClock()
 	view := cmp.Or(l.routers[router], &routerView{})
 	view.history = historyCheck{
-		isDone: !l.state.IsRecovering(), hasRecord: request.GetPosition().GetLogIndex() > 0,
+		isDone: !l.state.IsRecovering(), hasRecord: l.isOwnVote(request.GetPosition()),
 		needsFirstLease: request.GetNeedsFirstLease(), divergentNodes: map[string]divergence{},
 	}
 	if view.history.isDone {

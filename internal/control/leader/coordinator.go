@@ -44,6 +44,8 @@ type Coordinator struct {
 	state      *state.State
 	leadership consensus.Leadership
 	voters     []core.NodeName
+	// servedGroups is by router name.
+	servedGroups map[string]servedGroup
 	// leader is nil unless leadership.IsLeader.
 	leader        *leader
 	interruptions releaseInterruptions
@@ -84,6 +86,7 @@ func New(options Options) *Coordinator {
 		state:           state.NewState(),
 		binaries:        map[core.NodeName]binaryReport{options.Name: {Binary: core.GetBinary()}},
 		grantAppendedAt: map[holderKey]clock.Instant{},
+		servedGroups:    map[string]servedGroup{},
 	}
 }
 
@@ -106,6 +109,7 @@ func (c *Coordinator) RecordWatch(node core.NodeName, request *controlv1.WatchRe
 	if record := request.GetEpochRecord(); record != nil && c.leader != nil {
 		c.leader.recordPersistedLimit(string(node), record.GetTtlLimit().GetLogIndex())
 		c.leader.collectWorkerRecord(string(node), record)
+		c.leader.records.hasKeptRunning[string(node)] = request.GetHasAcceptedState() && c.leader.isFleetGroup(getRecordGroupID(record))
 	}
 }
 

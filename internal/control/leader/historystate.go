@@ -60,7 +60,7 @@ func (l *leader) countContinuingNodes(divergentNodes map[string]divergence, now 
 		}
 		hasRecord[router] = view.history.hasRecord
 		for _, worker := range view.workers {
-			hasRecord[worker.GetName()] = controlapi.GetPosition(worker.GetEpochRecord(), nil).GetLogIndex() > 0
+			hasRecord[worker.GetName()] = l.isOwnVote(controlapi.GetPosition(worker.GetEpochRecord(), nil))
 		}
 	}
 	maps.DeleteFunc(hasRecord, func(name string, hasRecord bool) bool { return !hasRecord || divergentNodes[name].cause != nil })
@@ -93,6 +93,11 @@ func (l *leader) selectFleetGroup(ownCount int, votes []groupVote) (groupID uint
 	}
 	groupID = slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b uint64) int { return cmp.Compare(counts[a], counts[b]) })
 	return groupID, counts[groupID] > ownCount || counts[groupID] == ownCount && !hasOwnEpoch
+}
+
+// isOwnVote reports whether position, which continues this log, counts for this group in selectFleetGroup.
+func (l *leader) isOwnVote(position *controlv1.HistoryPosition) bool {
+	return position.GetEpoch() > 0 || position.GetLogIndex() > 0 && l.state.GetDesiredState().GetEpoch() == 0
 }
 
 // hasNoVersions reports whether a recovery from the records of another group could replace nothing that clients get.

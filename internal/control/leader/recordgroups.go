@@ -44,7 +44,7 @@ func (l *leader) filterRecord(node string, role core.Role, record *controlv1.Epo
 	groups, groupID := &l.records.groups, getRecordGroupID(record)
 	if l.isFleetGroup(groupID) {
 		delete(groups.deferred, node)
-		if groupID != 0 && role != core.RoleControl {
+		if groupID != 0 && role != core.RoleControl && l.isOwnVote(record.GetServing().GetPosition()) {
 			groups.ownNodes[node] = true
 		}
 		return record, true
@@ -99,13 +99,13 @@ func (l *leader) checkRecoverySource() error {
 		return nil
 	}
 	if groupID, isOther := l.selectRecordedGroup(); isOther {
-		return NewForeignBackupError(lineage.GetGroupId(), groupID)
+		return newForeignBackupError(lineage.GetGroupId(), groupID)
 	}
 	return nil
 }
 
-// NewForeignBackupError explains the refusal of a backup from backupGroupID, in a fleet whose records come from fleetGroupID.
-func NewForeignBackupError(backupGroupID, fleetGroupID uint64) error {
+// newForeignBackupError explains the refusal of a backup from backupGroupID, in a fleet whose records come from fleetGroupID.
+func newForeignBackupError(backupGroupID, fleetGroupID uint64) error {
 	return fmt.Errorf("the backup comes from control group %016x, but the routers and workers have served group %016x: run `gulmora quorum restore FILE` "+
 		"with this fleet's backup, or stop those nodes and delete their epoch.json to discard their history", backupGroupID, fleetGroupID)
 }

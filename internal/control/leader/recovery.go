@@ -33,6 +33,8 @@ type recordCollection struct {
 	// isComplete has the workers and control nodes that have reported, and the
 	// routers that have held a lease since they started.
 	isComplete map[string]bool
+	// hasKeptRunning has the workers that have accepted a state since they started.
+	hasKeptRunning map[string]bool
 	// servingEpoch is the highest epoch of any serving state.
 	servingEpoch uint64
 	// assignments is FinishRecovery.Assignments.
@@ -44,7 +46,7 @@ type recordCollection struct {
 
 func newRecordCollection() recordCollection {
 	return recordCollection{
-		isComplete: map[string]bool{}, hasRegistered: map[string]bool{}, assignments: map[string]string{},
+		isComplete: map[string]bool{}, hasKeptRunning: map[string]bool{}, hasRegistered: map[string]bool{}, assignments: map[string]string{},
 		hasRevocations: map[core.NodeName]bool{}, isUnreachable: map[core.NodeName]bool{},
 		groups: recordGroups{ownNodes: map[string]bool{}, deferred: map[string]deferredRecord{}},
 	}
@@ -205,9 +207,10 @@ func (l *leader) listUnreportedWorkers() []string {
 // listUnreportedControls returns the control nodes that missed the override, if every record of an epoch
 // that some router served may be lost. A record on disk proves nothing, because it can be an older copy.
 func (l *leader) listUnreportedControls() []string {
-	hasKeptRunning := func(router string) bool { return l.records.isComplete[router] }
+	isComplete := func(router string) bool { return l.records.isComplete[router] }
+	hasKeptRunning := func(worker string) bool { return l.records.hasKeptRunning[worker] }
 	if !l.state.GetRecovery().GetHasRemovedRouter() && !slices.ContainsFunc(l.state.ListSites(), func(site state.Site) bool {
-		return len(site.Routers) > 0 && !slices.ContainsFunc(site.Routers, hasKeptRunning)
+		return len(site.Routers) > 0 && !slices.ContainsFunc(site.Routers, isComplete) && !slices.ContainsFunc(site.Workers, hasKeptRunning)
 	}) {
 		return nil
 	}

@@ -163,6 +163,16 @@ func TestRecoveryNeedsNoControlNodeIfEverySiteKeptARouterRunning(t *testing.T) {
 	requireAbout(t, 10*time.Second, f.runUntilRecovered())
 }
 
+func TestRecoveryNeedsNoControlNodeIfEverySiteKeptAWorkerRunning(t *testing.T) {
+	f := newFleet(t, true)
+	f.restoreWithErasedRouters()
+	for _, s := range f.sites {
+		f.reportWorkerRecords(s, &controlv1.EpochRecord{HighestEpoch: 5})
+		f.RecordWatch(core.NodeName(s.getWorkerName(0)), &controlv1.WatchRequest{EpochRecord: &controlv1.EpochRecord{HighestEpoch: 5}, HasAcceptedState: true})
+	}
+	requireAbout(t, 10*time.Second, f.runUntilRecovered())
+}
+
 func TestRecoveryWaitsForWorkersOfRemovedRouter(t *testing.T) {
 	f := newFleet(t, true)
 	f.execute(`add_nodes {members {name: "lost-router" role: "router" site: "s0" address: "host:2"} members {name: "stopped" role: "worker" site: "s0" address: "host:3" slots: 1}}`)

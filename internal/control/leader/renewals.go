@@ -36,6 +36,7 @@ type queuedRenewal struct {
 // Renew queues a router's renewal, and calls reply exactly once. It replies with
 // a grant only after the renewal has committed, so a deposed leader grants nothing.
 func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*controlv1.RenewResponse, error)) {
+	c.recordServedGroup(request)
 	if err := c.checkAcceptsRequests(); err != nil {
 		reply(nil, err)
 		return

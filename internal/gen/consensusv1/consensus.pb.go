@@ -629,7 +629,9 @@ type Envelope struct {
 	// The ID of the control group that wrote the sender's log, or 0 if that is unknown.
 	GroupId uint64 `protobuf:"fixed64,7,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// The sender has not seen the end of its generation's recovery.
-	IsRecovering  bool `protobuf:"varint,8,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	IsRecovering bool `protobuf:"varint,8,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// The sender knows its generation only from another node's message, and has no log of it.
+	IsRelay       bool `protobuf:"varint,9,opt,name=is_relay,json=isRelay,proto3" json:"is_relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *Envelope) GetGroupId() uint64 {
 func (x *Envelope) GetIsRecovering() bool {
 	if x != nil {
 		return x.IsRecovering
+	}
+	return false
+}
+
+func (x *Envelope) GetIsRelay() bool {
+	if x != nil {
+		return x.IsRelay
 	}
 	return false
 }
@@ -973,7 +982,7 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x0ebinary_version\x18\f \x01(\tR\rbinaryVersion\x12'\n" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0frecovery_record\x18\x0e \x01(\fR\x0erecoveryRecord\x12-\n" +
-	"\x12refused_generation\x18\x0f \x01(\x04R\x11refusedGeneration\"\xdb\x02\n" +
+	"\x12refused_generation\x18\x0f \x01(\x04R\x11refusedGeneration\"\xf6\x02\n" +
 	"\bEnvelope\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
@@ -984,7 +993,8 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\x1c.gulmora.consensus.v1.ReportH\x00R\x06report\x12=\n" +
 	"\trequester\x18\x06 \x01(\v2\x1f.gulmora.consensus.v1.RequesterR\trequester\x12\x19\n" +
 	"\bgroup_id\x18\a \x01(\x06R\agroupId\x12#\n" +
-	"\ris_recovering\x18\b \x01(\bR\fisRecoveringB\t\n" +
+	"\ris_recovering\x18\b \x01(\bR\fisRecovering\x12\x19\n" +
+	"\bis_relay\x18\t \x01(\bR\aisRelayB\t\n" +
 	"\apayload\"\x9a\x01\n" +
 	"\tRequester\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +

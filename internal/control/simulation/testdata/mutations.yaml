@@ -566,7 +566,7 @@
       old: "return l.listUnreportedMembers(core.RoleWorker)"
       new: "return nil"
 - name: stopped-controls-not-awaited
-  rule: If no router of a site has kept running, recovery waits for every control node.
+  rule: If no router or worker of a site has kept running, recovery waits for every control node.
   unit_test: {package: control/leader, name: TestRecoveryFindsEpochThatOnlyAStoppedControlNodeKnows}
   edits:
     - file: control/leader/recovery.go
