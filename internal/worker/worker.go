@@ -14,10 +14,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/file/disk"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
@@ -53,8 +55,11 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 		return cmp.Or(parts.desired.getDivergence(), checkReadiness(parts.routers.getStatus(), parts.desired.getLatest()))
 	})
 	control := self.NewControlClient()
-	control.GetEpochRecord = epochs.GetRecord
-	control.HasAcceptedState = func() bool { return parts.desired.getLatest() != nil }
+	control.GetEpochRecord = func() *controlv1.EpochRecord {
+		record := controlapi.CopyEpochRecord(epochs.GetRecord())
+		record.HasAcceptedState = parts.desired.getLatest() != nil
+		return record
+	}
 
 	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	group, serveCtx := errgroup.WithContext(serveCtx)

@@ -109,7 +109,7 @@ func (c *Coordinator) RecordWatch(node core.NodeName, request *controlv1.WatchRe
 	if record := request.GetEpochRecord(); record != nil && c.leader != nil {
 		c.leader.recordPersistedLimit(string(node), record.GetTtlLimit().GetLogIndex())
 		c.leader.collectWorkerRecord(string(node), record)
-		c.leader.records.hasKeptRunning[string(node)] = request.GetHasAcceptedState() && c.leader.isFleetGroup(getRecordGroupID(record))
+		c.leader.records.hasKeptRunning[string(node)] = record.GetHasAcceptedState() && c.leader.isFleetGroup(getRecordGroupID(record))
 	}
 }
 

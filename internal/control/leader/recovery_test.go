@@ -168,7 +168,7 @@ func TestRecoveryNeedsNoControlNodeIfEverySiteKeptAWorkerRunning(t *testing.T) {
 	f.restoreWithErasedRouters()
 	for _, s := range f.sites {
 		f.reportWorkerRecords(s, &controlv1.EpochRecord{HighestEpoch: 5})
-		f.RecordWatch(core.NodeName(s.getWorkerName(0)), &controlv1.WatchRequest{EpochRecord: &controlv1.EpochRecord{HighestEpoch: 5}, HasAcceptedState: true})
+		f.RecordWatch(core.NodeName(s.getWorkerName(0)), &controlv1.WatchRequest{EpochRecord: &controlv1.EpochRecord{HighestEpoch: 5, HasAcceptedState: true}})
 	}
 	requireAbout(t, 10*time.Second, f.runUntilRecovered())
 }

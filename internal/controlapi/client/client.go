@@ -40,8 +40,6 @@ var ErrUnavailable = errors.New("the control group is unavailable")
 type Client struct {
 	// GetEpochRecord, if set before the first call, supplies the record that each watch reports.
 	GetEpochRecord func() *controlv1.EpochRecord
-	// HasAcceptedState, if set before the first call, supplies WatchRequest.HasAcceptedState.
-	HasAcceptedState func() bool
 	// OnRecovery, if set before the first call, is called whenever a watch finds the group in recovery. It must not block.
 	OnRecovery func()
 

@@ -117,7 +117,6 @@ func (c *Client) watchControl(ctx context.Context, control core.Member, updates 
 		if c.GetEpochRecord != nil {
 			request.EpochRecord = c.GetEpochRecord()
 		}
-		request.HasAcceptedState = c.HasAcceptedState != nil && c.HasAcceptedState()
 		stream, err := service.Watch(ctx, connect.NewRequest(request))
 		if err != nil {
 			continue

@@ -34,9 +34,11 @@ type EpochRecord struct {
 	// Only on a router's disk: the log index, routers and workers of the newest registry.
 	Registry *Registry `protobuf:"bytes,5,opt,name=registry,proto3" json:"registry,omitempty"`
 	// Absent if a binary of cluster version 3 wrote the record.
-	Serving       *ServingState `protobuf:"bytes,6,opt,name=serving,proto3" json:"serving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Serving *ServingState `protobuf:"bytes,6,opt,name=serving,proto3" json:"serving,omitempty"`
+	// Set only in a worker's watch, and never on disk: the process has accepted a state, so this is not an older copy.
+	HasAcceptedState bool `protobuf:"varint,120,opt,name=has_accepted_state,json=hasAcceptedState,proto3" json:"has_accepted_state,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EpochRecord) Reset() {
@@ -109,6 +111,13 @@ func (x *EpochRecord) GetServing() *ServingState {
 		return x.Serving
 	}
 	return nil
+}
+
+func (x *EpochRecord) GetHasAcceptedState() bool {
+	if x != nil {
+		return x.HasAcceptedState
+	}
+	return false
 }
 
 // ServingState is each cohort's version, and the rollouts that will change it. A
@@ -256,14 +265,15 @@ var File_gulmora_control_v1_epoch_record_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_epoch_record_proto_rawDesc = "" +
 	"\n" +
-	"%gulmora/control/v1/epoch_record.proto\x12\x12gulmora.control.v1\x1a&gulmora/control/v1/desired_state.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\"\xb0\x02\n" +
+	"%gulmora/control/v1/epoch_record.proto\x12\x12gulmora.control.v1\x1a&gulmora/control/v1/desired_state.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\"\xde\x02\n" +
 	"\vEpochRecord\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
 	"\aversion\x18\x03 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x129\n" +
 	"\tttl_limit\x18\x04 \x01(\v2\x1c.gulmora.control.v1.TtlLimitR\bttlLimit\x128\n" +
 	"\bregistry\x18\x05 \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12:\n" +
-	"\aserving\x18\x06 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\"\xb2\x05\n" +
+	"\aserving\x18\x06 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\x12,\n" +
+	"\x12has_accepted_state\x18x \x01(\bR\x10hasAcceptedState\"\xb2\x05\n" +
 	"\fServingState\x12?\n" +
 	"\bposition\x18\x01 \x01(\v2#.gulmora.control.v1.HistoryPositionR\bposition\x125\n" +
 	"\acurrent\x18\x02 \x01(\v2\x1b.gulmora.control.v1.VersionR\acurrent\x12%\n" +
