@@ -25,7 +25,7 @@ func printRenewal(command *cobra.Command, directory, restartAdvice string) error
 func newCertificateRenewCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "renew",
-		Short:   "Issue a new key and certificate for every node and for the operator",
+		Short:   "Issue a new key and certificate for every node of the fleet directory, and for the operator",
 		Example: "  gulmora certificate renew",
 		Args:    cobra.NoArgs,
 		RunE: withFleetDirectory(func(command *cobra.Command, directory string, _ []string) error {
@@ -38,7 +38,8 @@ func newCertificateRenewCommand() *cobra.Command {
 }
 
 func newCertificateRotateCommand() *cobra.Command {
-	return &cobra.Command{
+	var acceptsOutage bool
+	command := &cobra.Command{
 		Use:   "rotate-ca prepare|switch|finish",
 		Short: "Replace the certificate authority, which revokes every old certificate",
 		Long: `Replace the certificate authority, which revokes every old certificate.
@@ -52,7 +53,7 @@ Run the three steps in order. After each one, copy the new files to every node.`
 			if err := provision.CheckRotationStep(directory, step); err != nil {
 				return err
 			}
-			if step != pki.RotationPrepare {
+			if step != pki.RotationPrepare && !acceptsOutage {
 				err := withControlClient(func(command *cobra.Command, control *client.Client, _ []string) error {
 					return waitForJoinedWorkers(command, control, directory, step)
 				})(command, nil)
@@ -69,4 +70,6 @@ Run the three steps in order. After each one, copy the new files to every node.`
 			return printRenewal(command, directory, "This step needs no restart.")
 		}),
 	}
+	command.Flags().BoolVar(&acceptsOutage, acceptOutageFlag, false, "do not wait for the workers that joined with a token, which must then join again")
+	return command
 }

@@ -25,17 +25,14 @@ const rotationWaitTimeout = 10 * time.Minute
 func waitForJoinedWorkers(command *cobra.Command, control *client.Client, directory string, step pki.RotationStep) error {
 	dialer, err := provision.NewRotatedDialer(directory, step)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil // The step is repeated or out of order.
+		return nil // The step is repeated.
 	} else if err != nil {
 		return err
 	}
 	defer dialer.Close()
-	ctx, cancel := context.WithTimeout(command.Context(), optionalControlTimeout)
-	defer cancel()
-	desired, err := control.GetDesiredState(ctx)
+	desired, err := control.GetLatestDesiredState(command.Context())
 	if err != nil {
-		command.PrintErrf("Workers that joined with a token are not checked: %v\n", err)
-		return nil
+		return fmt.Errorf("step %s may cut off workers that joined with a token, and --%s skips their check: %w", step, acceptOutageFlag, err)
 	}
 	var names []string
 	for _, member := range desired.GetRegistry().GetMembers() {
@@ -49,7 +46,7 @@ func waitForJoinedWorkers(command *cobra.Command, control *client.Client, direct
 	command.PrintErrf("Waiting for the previous step to reach %s. Each fetches it within 5 minutes, or when it restarts.\n", english.Plural(len(names), "joined worker", ""))
 	return waitForNodes(command.Context(), control, names, rotationWaitTimeout, func(ctx context.Context, node *controlv1.NodeStatus) error {
 		if _, err := queryNode(ctx, dialer, controlapi.GetStatusMember(node), "/healthz"); err != nil {
-			return fmt.Errorf("step %s would cut off %s; install every control node, and start or remove the worker: %w", step, node.GetName(), err)
+			return fmt.Errorf("step %s would cut off %s; install every control node, and start, upgrade or remove the worker: %w", step, node.GetName(), err)
 		}
 		return nil
 	})

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
 
@@ -38,7 +41,15 @@ loopback at a secret URL until it is interrupted.`,
 				return err
 			}
 			if !noBrowser {
-				go openBrowser(url)
+				// Every local account can read a process's arguments, so the browser gets a private file with the URL.
+				directory, err := os.MkdirTemp("", "gulmora-dashboard-")
+				if err == nil {
+					defer os.RemoveAll(directory)
+					err = openBrowser(url, directory)
+				}
+				if err != nil {
+					command.PrintErrf("Open the URL in a browser: %v\n", err)
+				}
 			}
 			return transport.ServeHTTP(command.Context(), listener, handler, slog.Default())
 		}),
@@ -48,11 +59,17 @@ loopback at a secret URL until it is interrupted.`,
 	return command
 }
 
-// openBrowser ignores failure: the URL is already printed.
-func openBrowser(url string) {
+// openBrowser opens a page in directory that redirects to url. It ignores the result of the browser.
+func openBrowser(url, directory string) error {
+	path := filepath.Join(directory, "dashboard.html")
+	page := fmt.Sprintf(`<!doctype html><meta http-equiv="refresh" content="0; url=%s"><a href="%[1]s">Open the dashboard</a>`, url)
+	if err := os.WriteFile(path, []byte(page), 0o600); err != nil {
+		return err
+	}
 	opener := "xdg-open"
 	if runtime.GOOS == "darwin" {
 		opener = "open"
 	}
-	_ = exec.Command(opener, url).Run()
+	go func() { _ = exec.Command(opener, path).Run() }()
+	return nil
 }

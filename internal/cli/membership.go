@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,7 +21,7 @@ import (
 const acceptOutageFlag = "accept-outage"
 
 func addAcceptOutageFlag(command *cobra.Command) *cobra.Command {
-	command.Flags().Bool(acceptOutageFlag, false, "proceed even if the fleet is left with no serving capacity, or with a control group that tolerates no failure")
+	command.Flags().Bool(acceptOutageFlag, false, "proceed even if the fleet is left with no serving capacity, no origin, or a control group that tolerates no failure")
 	return command
 }
 
@@ -37,8 +38,16 @@ func addNode(command *cobra.Command, control *client.Client, entry provision.Nod
 	isEntry := func(other provision.Node) bool { return other.Member == entry.Member }
 	var isRetry bool
 	err := updateFleetNodes(command, func(nodes []provision.Node) []provision.Node {
-		isRetry = slices.ContainsFunc(nodes, isEntry)
-		return append(slices.DeleteFunc(nodes, isEntry), entry)
+		index := slices.IndexFunc(nodes, isEntry)
+		if isRetry = index >= 0; !isRetry {
+			return append(nodes, entry)
+		}
+		// A repetition keeps the values for which it has no flag.
+		stored := &nodes[index]
+		stored.Listen, stored.AdminListen = cmp.Or(entry.Listen, stored.Listen), cmp.Or(entry.AdminListen, stored.AdminListen)
+		stored.ClientListen, stored.URL = cmp.Or(entry.ClientListen, stored.ClientListen), cmp.Or(entry.URL, stored.URL)
+		stored.DataDir = cmp.Or(entry.DataDir, stored.DataDir)
+		return nodes
 	})
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -35,7 +36,7 @@ func newNodeDrainCommand() *cobra.Command {
 		}
 		return printNodesResult(command, names, "drained", "drained", true)
 	})
-	command.Flags().BoolVar(&shouldWait, "wait", false, "return once the nodes have no open stream")
+	command.Flags().BoolVar(&shouldWait, "wait", false, "return once the nodes have no open stream, and routers no lease")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "fail if streams remain after this time; implies --wait")
 	return addAcceptOutageFlag(command)
 }
@@ -54,37 +55,46 @@ func setNodesDrained(command *cobra.Command, control *client.Client, names []str
 	return executeChange(command, control, change)
 }
 
-// waitUntilIdle returns once none of the named nodes has an open stream. It does
+// waitUntilIdle returns once none of the named nodes has an open stream or can start one. It does
 // not wait for a node that neither this command nor the fleet can reach.
 func waitUntilIdle(ctx context.Context, control *client.Client, names []string, timeout time.Duration) error {
 	if err := backoff.Sleep(ctx, drainPropagationDelay); err != nil {
 		return err
 	}
 	return waitForNodes(ctx, control, names, timeout-drainPropagationDelay, func(ctx context.Context, node *controlv1.NodeStatus) error {
-		switch streamCount, err := fetchStreamCount(ctx, control.Dialer(), node); {
+		switch streamCount, leaseSeconds, err := fetchActivity(ctx, control.Dialer(), node); {
 		case err != nil && node.GetRunning():
 			return fmt.Errorf("count the streams of %s: %w", node.GetName(), err)
 		case streamCount > 0:
-			return fmt.Errorf("%s has %d open streams", node.GetName(), streamCount)
+			return fmt.Errorf("%s has %.0f open streams", node.GetName(), streamCount)
+		case leaseSeconds > 0:
+			return fmt.Errorf("%s admits requests for the remaining %.1f s of its lease", node.GetName(), leaseSeconds)
 		default:
 			return nil
 		}
 	})
 }
 
-func fetchStreamCount(ctx context.Context, dialer *transport.Dialer, node *controlv1.NodeStatus) (int, error) {
+// fetchActivity returns a node's open streams and, for a router, the rest of its lease.
+func fetchActivity(ctx context.Context, dialer *transport.Dialer, node *controlv1.NodeStatus) (streamCount, leaseSeconds float64, err error) {
 	metrics, err := queryNode(ctx, dialer, controlapi.GetStatusMember(node), "/metrics")
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	parser, name := expfmt.NewTextParser(model.UTF8Validation), fmt.Sprintf("gulmora_%s_open_streams", node.GetRole())
+	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(metrics))
-	if err != nil || families[name] == nil {
-		return 0, errors.Join(fmt.Errorf("/metrics has no %s", name), err)
+	sumGauge := func(name string) (sum float64) {
+		if families[name] == nil {
+			err = errors.Join(err, fmt.Errorf("/metrics has no %s", name))
+		}
+		for _, series := range families[name].GetMetric() {
+			sum += series.GetGauge().GetValue()
+		}
+		return sum
 	}
-	var streamCount int
-	for _, series := range families[name].GetMetric() {
-		streamCount += int(series.GetGauge().GetValue())
+	streamCount = sumGauge(fmt.Sprintf("gulmora_%s_open_streams", node.GetRole()))
+	if core.Role(node.GetRole()) == core.RoleRouter {
+		leaseSeconds = sumGauge("gulmora_router_lease_remaining_seconds")
 	}
-	return streamCount, nil
+	return streamCount, leaseSeconds, err
 }

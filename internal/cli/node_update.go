@@ -93,7 +93,11 @@ func (u *workerUpdate) validateFlags() error {
 
 func (u *workerUpdate) run(command *cobra.Command, control *client.Client, names []string) error {
 	u.control = control
-	status, err := u.GetStatus(command.Context())
+	fleet, err := rolling.NewEphemeralTracker(u, provision.GetRestartDirectory(u.directory))
+	if err != nil {
+		return err
+	}
+	status, err := fleet.GetStatus(command.Context())
 	if err != nil {
 		return err
 	}
@@ -110,7 +114,8 @@ func (u *workerUpdate) run(command *cobra.Command, control *client.Client, names
 	}
 	startedAt := time.Now()
 	u.options.ReportEvent = func(event string) { command.PrintErrf("%7s  %s\n", time.Since(startedAt).Round(time.Second), event) }
-	result, err := rolling.Run(command.Context(), u, u.options)
+	result, err := rolling.Run(command.Context(), fleet, u.options)
+	err = errors.Join(err, fleet.Forget(result))
 	for _, name := range slices.Sorted(maps.Keys(result.Failed)) {
 		err = errors.Join(err, fmt.Errorf("%s: %s", name, result.Failed[name]))
 	}

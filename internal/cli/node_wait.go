@@ -11,12 +11,16 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 const (
-	readinessPollInterval = 200 * time.Millisecond
-	nodeQueryTimeout      = 3 * time.Second
+	readinessPollInterval   = 200 * time.Millisecond
+	nodeQueryTimeout        = 3 * time.Second
+	registryRefreshInterval = time.Second
+	// registrationTimeout is how long a name may be absent from the registry.
+	registrationTimeout = 10 * time.Second
 )
 
 func newNodeWaitCommand() *cobra.Command {
@@ -26,14 +30,10 @@ func newNodeWaitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		deadline := time.Now().Add(timeout)
+		waiter := &readinessWaiter{control: control, registry: desired.GetRegistry(), startedAt: time.Now(), timeout: timeout}
 		for _, name := range names {
-			member := controlapi.FindMember(desired.GetRegistry(), name)
-			if member == nil {
-				return fmt.Errorf("node %q is not registered", name)
-			}
-			if err := waitUntilReady(command.Context(), control.Dialer(), controlapi.DecodeMember(member), deadline); err != nil {
-				return fmt.Errorf("%s is not ready within --timeout %v: %w", name, timeout, err)
+			if err := waiter.waitUntilReady(command.Context(), name); err != nil {
+				return err
 			}
 		}
 		return printNodesResult(command, names, "ready", "ready", true)
@@ -42,12 +42,44 @@ func newNodeWaitCommand() *cobra.Command {
 	return command
 }
 
-func waitUntilReady(ctx context.Context, dialer *transport.Dialer, member core.Member, deadline time.Time) error {
+// readinessWaiter follows the registry, because a node registers a new address, or returns as an ephemeral worker, only after its start.
+type readinessWaiter struct {
+	control   *client.Client
+	registry  *controlv1.Registry
+	startedAt time.Time
+	timeout   time.Duration
+}
+
+func (w *readinessWaiter) waitUntilReady(ctx context.Context, name string) error {
+	registeredAt, refreshedAt := time.Now(), time.Now()
 	for {
-		_, err := queryNode(ctx, dialer, member, "/readyz")
-		if err == nil || time.Now().After(deadline) || backoff.Sleep(ctx, readinessPollInterval) != nil {
+		if member := controlapi.FindMember(w.registry, name); member != nil {
+			_, err := queryNode(ctx, w.control.Dialer(), controlapi.DecodeMember(member), "/readyz")
+			if err == nil {
+				return nil
+			} else if time.Since(w.startedAt) > w.timeout {
+				return fmt.Errorf("%s is not ready within --timeout %v: %w", name, w.timeout, err)
+			}
+			registeredAt = time.Now()
+		} else if time.Since(registeredAt) > min(w.timeout, registrationTimeout) {
+			return fmt.Errorf("node %q is not registered", name)
+		}
+		if err := backoff.Sleep(ctx, readinessPollInterval); err != nil {
 			return err
 		}
+		if time.Since(refreshedAt) >= registryRefreshInterval {
+			w.refreshRegistry(ctx)
+			refreshedAt = time.Now()
+		}
+	}
+}
+
+// refreshRegistry keeps the earlier registry without a quorum. Only the node's own answer ends the wait.
+func (w *readinessWaiter) refreshRegistry(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, nodeQueryTimeout)
+	defer cancel()
+	if desired, err := w.control.GetLatestDesiredState(ctx); err == nil {
+		w.registry = desired.GetRegistry()
 	}
 }
 

@@ -22,6 +22,10 @@ import (
 // Register implements controlv1connect.NodeServiceHandler.
 func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.RegisterRequest]) (*connect.Response[controlv1.RegisterResponse], error) {
 	request := call.Msg
+	// The state machine accepts such an address, as it did when the existing logs were written.
+	if address := request.GetMember().GetAddress(); !core.IsPrintable(address) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("address %q has an unprintable character", address))
+	}
 	if !isForwarded(ctx) {
 		if err := bindRegistration(ctx, request); err != nil {
 			return nil, connect.NewError(connect.CodePermissionDenied, err)
@@ -43,7 +47,7 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 				reply(nil, err)
 				return
 			}
-			caller := leader.Registrant{Incarnation: request.GetIncarnation(), HasOtherProcess: request.GetHasOtherProcess()}
+			caller := leader.Registrant{Incarnation: request.GetIncarnation(), HasOtherProcess: request.GetHasOtherProcess(), NewKeySha256: hashKey(request.GetNewPublicKey())}
 			s.coordinator.Register(newRegisterCommand(request), caller, func(entry *controlv1.Member, err error) {
 				response.Ephemeral = entry.GetEphemeral()
 				reply(response, err)
@@ -89,6 +93,9 @@ func (s *server) hasOtherProcess(ctx context.Context, request *controlv1.Registe
 func bindRegistration(ctx context.Context, request *controlv1.RegisterRequest) error {
 	caller, certificate := transport.PeerFromContext(ctx), transport.CertificateFromContext(ctx)
 	requested, permitted := pki.IdentityOf(controlapi.DecodeMember(request.GetMember())), caller
+	if request.Issuer = nil; !pki.IsJoined(certificate) || request.GetLeave() {
+		request.NewPublicKey = nil
+	}
 	switch {
 	case caller.Role == core.RoleJoiner && len(request.GetPublicKey()) == 0:
 		return errors.New("a join needs a public_key")
@@ -96,7 +103,7 @@ func bindRegistration(ctx context.Context, request *controlv1.RegisterRequest) e
 		request.Incarnation, request.Leave = 0, false
 		request.Token, permitted = string(caller.Name), pki.Identity{Name: requested.Name, Role: core.RoleWorker, Site: caller.Site}
 	case pki.IsJoined(certificate):
-		request.Token, request.PublicKey = "", certificate.RawSubjectPublicKeyInfo
+		request.Token, request.PublicKey, request.Issuer = "", certificate.RawSubjectPublicKeyInfo, certificate.RawIssuer
 	default:
 		request.Token, request.PublicKey = "", nil
 	}
@@ -106,12 +113,18 @@ func bindRegistration(ctx context.Context, request *controlv1.RegisterRequest) e
 	return nil
 }
 
+// hashKey returns nil for no key.
+func hashKey(publicKey []byte) []byte {
+	if len(publicKey) == 0 {
+		return nil
+	}
+	return new(sha256.Sum256(publicKey))[:]
+}
+
 func newRegisterCommand(request *controlv1.RegisterRequest) *controlv1.ExecuteRequest {
 	// The conversion drops the fields that a node may not set.
 	member := controlapi.EncodeMembers([]core.Member{controlapi.DecodeMember(request.GetMember())})[0]
-	if len(request.GetPublicKey()) > 0 {
-		member.KeySha256 = new(sha256.Sum256(request.GetPublicKey()))[:]
-	}
+	member.KeySha256 = hashKey(request.GetPublicKey())
 	register := &controlv1.RegisterNode{Member: member, Join: request.GetToken() != "", Leave: request.GetLeave()}
 	// Outside a join, the flag applies only to a worker that the registry lacks.
 	member.Ephemeral = len(member.GetKeySha256()) > 0 && request.GetMember().GetEphemeral()
@@ -130,6 +143,17 @@ func (s *server) signWorkerCertificate(request *controlv1.RegisterRequest) (*con
 		return nil, fmt.Errorf("control node %s cannot sign certificates; run `gulmora init` and install every node again: %w", s.node.Config.Name, err)
 	}
 	identity := pki.IdentityOf(controlapi.DecodeMember(request.GetMember()))
-	certificate, err := issuer.Sign(identity, request.GetPublicKey(), s.workerCertificateLifetime)
+	publicKey := request.GetPublicKey()
+	switch {
+	case len(request.GetNewPublicKey()) > 0:
+		if err := pki.CheckKeysDiffer(publicKey, request.GetNewPublicKey()); err != nil {
+			return nil, err
+		}
+		publicKey = request.GetNewPublicKey()
+	case len(request.GetIssuer()) > 0 && !issuer.HasName(request.GetIssuer()):
+		// A rotation of the authority must end every key that may have leaked before it.
+		return &controlv1.RegisterResponse{NeedsNewKey: true}, nil
+	}
+	certificate, err := issuer.Sign(identity, publicKey, s.workerCertificateLifetime)
 	return &controlv1.RegisterResponse{Certificate: certificate, Authorities: issuer.GetBundle()}, err
 }

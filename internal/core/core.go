@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // Epoch numbers a committed version. Epochs start at 1 and only increase; 0
@@ -116,6 +117,11 @@ func ValidateAddress(address string) error {
 		return fmt.Errorf("address %q must be host:port, with a port up to 65535", address)
 	}
 	return nil
+}
+
+// IsPrintable reports whether a terminal shows text as it is, on one line.
+func IsPrintable(text string) bool {
+	return utf8.ValidString(text) && !strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) })
 }
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)

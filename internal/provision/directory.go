@@ -9,6 +9,7 @@
 //	operator/             the operator credential
 //	nodes/NAME/           config.yaml, tls/, and data/, which holds a founding control node's first state
 //	removed/NAME/         what nodes/NAME/ held when the node was removed
+//	restarting/           the ephemeral workers that `node update` has stopped, and not seen again
 //
 // Every function that writes the directory holds its lock, so commands can run concurrently.
 package provision
@@ -51,6 +52,9 @@ func LoadDescription(directory string) (Description, error) {
 func GetNodeDirectory(directory string, name core.NodeName) string {
 	return filepath.Join(directory, nodesDirectory, string(name))
 }
+
+// GetRestartDirectory returns the directory of a rolling.EphemeralTracker.
+func GetRestartDirectory(directory string) string { return filepath.Join(directory, "restarting") }
 
 // GetConfigPath returns the path of a node's configuration file.
 func GetConfigPath(directory string, name core.NodeName) string {

@@ -198,3 +198,9 @@ func TestWorkerThatIsStoppedDuringARestoreReturnsAsEphemeral(t *testing.T) {
 	f.waitForNode(`spot .* ready`)
 	require.Regexp(t, `spot .*ephemeral`, f.run("node list"))
 }
+
+func TestJoinRefusesAnUnprintableAddress(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	f.requireFailure("unprintable character", "join --no-start --token-file %s --name joined --address %s --dir %s", f.createToken("1h").path, "[::1%\x1bc]:1", t.TempDir())
+}

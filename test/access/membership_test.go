@@ -1,15 +1,20 @@
 package access_test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/lab/topology"
+	"github.com/gulmora/gulmora/internal/node/launch"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/provision"
 )
@@ -80,4 +85,43 @@ func TestDrainNeedsConfirmationForTheLastCapacityAndCanWait(t *testing.T) {
 	f.run("site remove site2 --cluster %s", f.issueCredential("alice", "admin"))
 	f.run("site remove site2")
 	require.NoDirExists(t, provision.GetNodeDirectory(f.File.FleetDirectory, "site2-worker1"))
+}
+
+func TestDrainWaitOutlastsARoutersLease(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, func(layout *topology.Topology) { layout.LeaseTTL = 10 * time.Second })
+	f.run("node drain site1-router1 --wait")
+	_, err := requestCompletion(f.File.NodesWithRole(core.RoleRouter)[0].URL, f.File.APIKey)
+	require.ErrorContains(t, err, "status 503")
+}
+
+func TestWaitFollowsTheRegistry(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	f.requireFailure("is not registered", "node wait unknown --timeout 1s")
+	token, directory, addresses := f.createToken("1h"), t.TempDir(), nodetest.ReserveAddresses(t, 2)
+	wait := f.NewCommand(t.Context(), "node", "wait", "joined", "--timeout", "1m")
+	require.NoError(t, wait.Start())
+	// The command first finds no entry, and then one with an address at which the worker never runs.
+	time.Sleep(time.Second)
+	f.run("join --no-start --token-file %s --name joined --address %s --dir %s", token.path, addresses[0], directory)
+	time.Sleep(2 * time.Second)
+	configPath := filepath.Join(directory, provision.ConfigFile)
+	config, err := os.ReadFile(configPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(configPath, []byte(strings.ReplaceAll(string(config), addresses[0], addresses[1])), 0o600))
+	f.start("worker --config %s", configPath)
+	require.NoError(t, wait.Wait())
+}
+
+func TestRepeatedAddKeepsTheEarlierFlags(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	address, directory := nodetest.ReserveAddresses(t, 1)[0], t.TempDir()
+	f.run("node add added --role origin --site site1 --address %s --data-dir %s", address, directory)
+	f.run("node add added --role origin --site site1 --address %s --admin-listen 127.0.0.1:0", address)
+	config, err := launch.LoadConfig(provision.GetConfigPath(f.File.FleetDirectory, "added"))
+	require.NoError(t, err)
+	require.Equal(t, directory, config.Node.DataDir)
+	require.Equal(t, "127.0.0.1:0", config.Node.AdminListen)
 }

@@ -6,11 +6,14 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 var (
-	errLastCapacity   = errors.New("this would take the fleet's last serving capacity out of service, and every request would be refused: repeat the command with --accept-outage to confirm")
+	errLastCapacity = errors.New("this would take the fleet's last serving capacity out of service, and every request would be refused: repeat the command with --accept-outage to confirm")
+	errLastOrigin   = errors.New("this would remove the fleet's last origin, so no push would succeed, and the versions that no worker has would be unavailable: " +
+		"first add an origin and wait until `gulmora model list` shows its copies, or repeat the command with --accept-outage to confirm")
 	errReportsPending = errors.New("the new leader is waiting for the other nodes' reports")
 )
 
@@ -36,7 +39,7 @@ func newWithdrawal(commands ...*controlv1.Command) withdrawal {
 	return withdrawn
 }
 
-// CheckOutage refuses a command after which a serving fleet would serve nothing, or the control group would
+// CheckOutage refuses a command after which a serving fleet would serve nothing or have no origin, or the control group would
 // tolerate no failure, unless it has AcceptOutage. Commands that are not applied yet count too.
 // A fleet in recovery serves nothing, so its commands need no confirmation.
 func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
@@ -50,6 +53,10 @@ func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
 	}
 	if err := l.checkControlRedundancy(command, unapplied); err != nil {
 		return err
+	}
+	origins := omitRemovedMembers(controlapi.ListMembers(l.getRegistry(), core.RoleOrigin), unapplied...)
+	if len(origins) > 0 && len(omitRemovedMembers(origins, command)) == 0 {
+		return RejectionError{errLastOrigin}
 	}
 	withdrawn := newWithdrawal(command)
 	switch {

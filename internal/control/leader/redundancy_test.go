@@ -64,3 +64,22 @@ func TestUnstartedControlNodeDoesNotPermitARemoval(t *testing.T) {
 		require.NoError(t, f.CheckOutage(newRemoval("unstarted")))
 	}
 }
+
+func TestRemovalOfTheLastOriginNeedsConfirmation(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(`add_nodes {members {name: "o1" role: "origin" site: "storage" address: "o1:1"} members {name: "o2" role: "origin" site: "storage" address: "o2:1"}}`)
+	for text, isRefused := range map[string]bool{
+		`remove_nodes {names: ["o1"]}`:                           false,
+		`remove_nodes {names: ["o1", "o2"]}`:                     true,
+		`remove_site {name: "storage"}`:                          true,
+		`remove_nodes {names: ["o1", "o2"]} accept_outage: true`: false,
+	} {
+		command := &controlv1.Command{}
+		require.NoError(t, prototext.Unmarshal([]byte(text), command))
+		if err := f.CheckOutage(command); isRefused {
+			require.ErrorContains(t, err, "last origin", text)
+		} else {
+			require.NoError(t, err, text)
+		}
+	}
+}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
-	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -42,6 +42,8 @@ type Registrant struct {
 	Incarnation uint64
 	// HasOtherProcess means that another process with the name answers at the registered address.
 	HasOtherProcess bool
+	// NewKeySha256 is the key that a joined worker wants in place of its registered one, or nil.
+	NewKeySha256 []byte
 }
 
 // Register is Execute for a RegisterNode command, and replies with the node's entry. It logs
@@ -58,7 +60,11 @@ func (c *Coordinator) Register(request *controlv1.ExecuteRequest, caller Registr
 	findEntry := func() *controlv1.Member {
 		return controlapi.FindMember(c.state.GetDesiredState().GetRegistry(), register.GetMember().GetName())
 	}
-	isCurrent, err := c.leader.checkRegistration(register, findEntry(), caller)
+	check := c.leader.checkRegistration
+	if caller.NewKeySha256 != nil {
+		check = c.leader.checkKeyReplacement
+	}
+	isCurrent, err := check(register, findEntry(), caller)
 	if isCurrent || err != nil {
 		reply(findEntry(), err)
 		return
@@ -77,7 +83,11 @@ func (l *leader) checkRegistration(register *controlv1.RegisterNode, existing *c
 	switch {
 	case isReplacement && caller.HasOtherProcess:
 		delete(l.identities.absences, existing.GetName())
-		return false, RejectionError{fmt.Errorf("%w; it is running, and a join replaces only a dead worker", state.NewNameError(existing))}
+		return false, RejectionError{fmt.Errorf("the name %s belongs to another machine, a %s at %s; it is running, and a join replaces only a dead worker: choose another name",
+			existing.GetName(), existing.GetRole(), existing.GetAddress())}
+	case err != nil && existing != nil && !register.GetJoin() && !slices.Equal(existing.GetKeySha256(), register.GetMember().GetKeySha256()):
+		return false, RejectionError{fmt.Errorf("the name %s belongs to another machine, a %s at %s, which has replaced this one: stop this process, or join under another name with an empty --dir",
+			existing.GetName(), existing.GetRole(), existing.GetAddress())}
 	case err != nil:
 		return false, RejectionError{err}
 	case isReplacement:
@@ -86,6 +96,25 @@ func (l *leader) checkRegistration(register *controlv1.RegisterNode, existing *c
 		return isCurrent, nil
 	}
 	return isCurrent, l.identities.checkDuplicate(register.GetMember(), existing, caller, now)
+}
+
+// checkKeyReplacement turns a worker's own registration into a command that changes only its key.
+func (l *leader) checkKeyReplacement(register *controlv1.RegisterNode, existing *controlv1.Member, caller Registrant) (isCurrent bool, err error) {
+	// The reply to an earlier call was lost. The certificate is of use only to the holder of the new key.
+	if slices.Equal(existing.GetKeySha256(), caller.NewKeySha256) && existing.GetSite() == register.GetMember().GetSite() {
+		return true, nil
+	}
+	if isCurrent, err = l.checkRegistration(register, existing, caller); err != nil {
+		return false, err
+	} else if !isCurrent {
+		return false, RejectionError{fmt.Errorf("worker %s must register before it replaces its key", register.GetMember().GetName())}
+	}
+	register.Member.KeySha256, register.Member.Ephemeral = caller.NewKeySha256, existing.GetEphemeral()
+	register.Join, register.Replaced, register.KeepsMachine = true, existing, l.state.GetClusterVersion() >= core.ClusterVersion5
+	if _, err := l.state.CheckRegistration(register); err != nil {
+		return false, RejectionError{err}
+	}
+	return false, nil
 }
 
 // checkAbsence returns nil once no router has reported worker for replacementDelay. The caller repeats it meanwhile.

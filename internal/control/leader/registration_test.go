@@ -83,3 +83,16 @@ func TestSecondProcessOfAnIdentityIsRefusedAndReported(t *testing.T) {
 	require.NoError(t, f.registerWorker(false, leader.Registrant{Incarnation: 2}))
 	require.Empty(t, getDuplicateAddress())
 }
+
+func TestNoRefusalAdvisesRemovingARunningWorker(t *testing.T) {
+	f := newFleet(t, true)
+	err := f.registerWorker(true, leader.Registrant{HasOtherProcess: true})
+	require.ErrorContains(t, err, "choose another name")
+	require.NotContains(t, err.Error(), "node remove")
+
+	f.execute(`remove_node {name: "s0-w0"}`)
+	require.NoError(t, f.registerWorker(true, leader.Registrant{}))
+	err = f.registerWorker(false, leader.Registrant{})
+	require.ErrorContains(t, err, "has replaced this one")
+	require.NotContains(t, err.Error(), "node remove")
+}

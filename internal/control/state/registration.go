@@ -109,7 +109,7 @@ func (t transition) registerNode(register *controlv1.RegisterNode) error {
 			existing.KeySha256, existing.Ephemeral = member.GetKeySha256(), member.GetEphemeral()
 		}
 		// An ephemeral worker may take all of its slots away.
-		if register.GetReplaced() != nil && !existing.GetEphemeral() && t.GetClusterVersion() >= core.ClusterVersion5 {
+		if register.GetReplaced() != nil && !register.GetKeepsMachine() && !existing.GetEphemeral() && t.GetClusterVersion() >= core.ClusterVersion5 {
 			existing.MinSlots = existing.GetSlots()
 		}
 		existing.Site, existing.Address, existing.Slots = member.GetSite(), member.GetAddress(), member.GetSlots()

@@ -84,3 +84,32 @@ func (v Value) MarshalYAML() (any, error) {
 		return v.leaf, nil
 	}
 }
+
+// Normalize returns v as maps, slices and scalars. A scalar that has more than
+// its value in its text, as 1.10 has for a field of type string, becomes that text.
+func (v Value) Normalize() any {
+	switch node, isNode := v.leaf.(*yaml.Node); {
+	case v.mapping != nil:
+		mapping := map[string]any{}
+		for key, value := range v.mapping {
+			mapping[key] = value.Normalize()
+		}
+		return mapping
+	case v.sequence != nil:
+		sequence := make([]any, len(v.sequence))
+		for index, value := range v.sequence {
+			sequence[index] = value.Normalize()
+		}
+		return sequence
+	case isNode:
+		var value any
+		if node.Load(&value) == nil {
+			if encoded, err := Encode(value); err == nil && strings.TrimSpace(string(encoded)) == node.Value {
+				return value
+			}
+		}
+		return node.Value
+	default:
+		return v.leaf
+	}
+}

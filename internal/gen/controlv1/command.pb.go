@@ -1099,7 +1099,9 @@ type RegisterNode struct {
 	// Set by the leader: the entry of the dead worker whose name the join takes. The command fails if that has changed.
 	Replaced *Member `protobuf:"bytes,90,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// The ephemeral worker removes its entry.
-	Leave         bool `protobuf:"varint,91,opt,name=leave,proto3" json:"leave,omitempty"`
+	Leave bool `protobuf:"varint,91,opt,name=leave,proto3" json:"leave,omitempty"`
+	// Set by the leader from cluster version 5 on: the worker in replaced has only made a new key.
+	KeepsMachine  bool `protobuf:"varint,92,opt,name=keeps_machine,json=keepsMachine,proto3" json:"keeps_machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1160,13 @@ func (x *RegisterNode) GetReplaced() *Member {
 func (x *RegisterNode) GetLeave() bool {
 	if x != nil {
 		return x.Leave
+	}
+	return false
+}
+
+func (x *RegisterNode) GetKeepsMachine() bool {
+	if x != nil {
+		return x.KeepsMachine
 	}
 	return false
 }
@@ -1540,12 +1549,13 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\adrained\x18\x02 \x01(\bR\adrained\" \n" +
 	"\n" +
 	"RemoveSite\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xa4\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xc9\x01\n" +
 	"\fRegisterNode\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.gulmora.control.v1.MemberR\x06member\x12\x12\n" +
 	"\x04join\x18\x02 \x01(\bR\x04join\x126\n" +
 	"\breplaced\x18Z \x01(\v2\x1a.gulmora.control.v1.MemberR\breplaced\x12\x14\n" +
-	"\x05leave\x18[ \x01(\bR\x05leave\"#\n" +
+	"\x05leave\x18[ \x01(\bR\x05leave\x12#\n" +
+	"\rkeeps_machine\x18\\ \x01(\bR\fkeepsMachine\"#\n" +
 	"\vRemoveNodes\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"<\n" +
 	"\n" +

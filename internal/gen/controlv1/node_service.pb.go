@@ -671,8 +671,12 @@ type RegisterRequest struct {
 	Leave bool `protobuf:"varint,91,opt,name=leave,proto3" json:"leave,omitempty"`
 	// Set by the control node: another process with this identity answers at the registered address.
 	HasOtherProcess bool `protobuf:"varint,92,opt,name=has_other_process,json=hasOtherProcess,proto3" json:"has_other_process,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The PKIX public key that replaces public_key, after a response with needs_new_key.
+	NewPublicKey []byte `protobuf:"bytes,93,opt,name=new_public_key,json=newPublicKey,proto3" json:"new_public_key,omitempty"`
+	// Set by the control node: the issuer's name, as DER, in the certificate of a worker that has joined.
+	Issuer        []byte `protobuf:"bytes,94,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -747,13 +751,29 @@ func (x *RegisterRequest) GetHasOtherProcess() bool {
 	return false
 }
 
+func (x *RegisterRequest) GetNewPublicKey() []byte {
+	if x != nil {
+		return x.NewPublicKey
+	}
+	return nil
+}
+
+func (x *RegisterRequest) GetIssuer() []byte {
+	if x != nil {
+		return x.Issuer
+	}
+	return nil
+}
+
 // RegisterResponse is empty unless the request has a public key.
 type RegisterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A new certificate for the public key, and the trusted authorities, as PEM.
-	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Authorities   []byte `protobuf:"bytes,2,opt,name=authorities,proto3" json:"authorities,omitempty"`
-	Ephemeral     bool   `protobuf:"varint,90,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
+	Certificate []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Authorities []byte `protobuf:"bytes,2,opt,name=authorities,proto3" json:"authorities,omitempty"`
+	Ephemeral   bool   `protobuf:"varint,90,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
+	// There is no certificate, because the issuer has changed, and signs no key that the earlier one has signed.
+	NeedsNewKey   bool `protobuf:"varint,91,opt,name=needs_new_key,json=needsNewKey,proto3" json:"needs_new_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +825,13 @@ func (x *RegisterResponse) GetAuthorities() []byte {
 func (x *RegisterResponse) GetEphemeral() bool {
 	if x != nil {
 		return x.Ephemeral
+	}
+	return false
+}
+
+func (x *RegisterResponse) GetNeedsNewKey() bool {
+	if x != nil {
+		return x.NeedsNewKey
 	}
 	return false
 }
@@ -962,7 +989,7 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\rdesired_state\x18\x01 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12,\n" +
-	"\x12is_release_delayed\x18\x14 \x01(\bR\x10isReleaseDelayed\"\xde\x01\n" +
+	"\x12is_release_delayed\x18\x14 \x01(\bR\x10isReleaseDelayed\"\x9c\x02\n" +
 	"\x0fRegisterRequest\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.gulmora.control.v1.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -970,11 +997,14 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18Z \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05leave\x18[ \x01(\bR\x05leave\x12*\n" +
-	"\x11has_other_process\x18\\ \x01(\bR\x0fhasOtherProcess\"t\n" +
+	"\x11has_other_process\x18\\ \x01(\bR\x0fhasOtherProcess\x12$\n" +
+	"\x0enew_public_key\x18] \x01(\fR\fnewPublicKey\x12\x16\n" +
+	"\x06issuer\x18^ \x01(\fR\x06issuer\"\x98\x01\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
 	"\vauthorities\x18\x02 \x01(\fR\vauthorities\x12\x1c\n" +
-	"\tephemeral\x18Z \x01(\bR\tephemeral\"l\n" +
+	"\tephemeral\x18Z \x01(\bR\tephemeral\x12\"\n" +
+	"\rneeds_new_key\x18[ \x01(\bR\vneedsNewKey\"l\n" +
 	"\x18ReportRevocationsRequest\x12<\n" +
 	"\vrevocations\x18\x01 \x01(\v2\x1a.gulmora.control.v1.AccessR\vrevocations\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\"\x1b\n" +

@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -34,12 +35,26 @@ func FilesIn(directory string) Files {
 // GetPaths returns a pointer to each path.
 func (f *Files) GetPaths() []*string { return []*string{&f.CA, &f.Certificate, &f.Key} }
 
-// SaveCertificate replaces the certificate of the existing key, and the trusted authorities.
+// SaveCertificate replaces the certificate and the trusted authorities. If the certificate
+// is for the key of EnsureNextKey, it then deletes the earlier key.
 func (f *Files) SaveCertificate(certificate, authorities []byte) error {
+	keys, err := os.ReadFile(f.Key)
+	if err == nil {
+		_, keys, err = findKeyPair(certificate, keys)
+	}
+	if err != nil {
+		return fmt.Errorf("the new certificate does not fit %s: %w", f.Key, err)
+	}
 	if err := disk.UpdateFile(f.CA, authorities, 0o644); err != nil {
 		return err
 	}
-	return disk.UpdateFile(f.Certificate, certificate, 0o644)
+	if err := disk.UpdateFile(f.Certificate, certificate, 0o644); err != nil {
+		return err
+	}
+	if err := disk.SyncPath(disk.System{}, filepath.Dir(f.Certificate)); err != nil {
+		return err
+	}
+	return writeSecret(f.Key, keys)
 }
 
 // PEM is the content of a holder's Files.

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -16,9 +17,25 @@ func removeByteOrderMarks(content []byte) []byte {
 	return bytes.ReplaceAll(content, []byte("\ufeff"), nil)
 }
 
-// ParseKeyPair is tls.X509KeyPair for files that may have byte order marks.
+// ParseKeyPair is tls.X509KeyPair for files that may have byte order marks. Of several keys, it takes the certificate's.
 func ParseKeyPair(certificatePEM, keyPEM []byte) (tls.Certificate, error) {
-	return tls.X509KeyPair(removeByteOrderMarks(certificatePEM), removeByteOrderMarks(keyPEM))
+	keyPair, _, err := findKeyPair(certificatePEM, keyPEM)
+	return keyPair, err
+}
+
+// findKeyPair also returns keyPEM without the blocks before the certificate's key.
+func findKeyPair(certificatePEM, keyPEM []byte) (keyPair tls.Certificate, remainingPEM []byte, firstError error) {
+	for remainingPEM = removeByteOrderMarks(keyPEM); ; {
+		keyPair, err := tls.X509KeyPair(removeByteOrderMarks(certificatePEM), remainingPEM)
+		if err == nil {
+			return keyPair, remainingPEM, nil
+		}
+		firstError = cmp.Or(firstError, err)
+		var block *pem.Block
+		if block, remainingPEM = pem.Decode(remainingPEM); block == nil {
+			return tls.Certificate{}, nil, firstError
+		}
+	}
 }
 
 // CheckKeyMatches returns an error if the key and the certificate both exist, and are no pair.

@@ -61,6 +61,9 @@ func LoadWorkerIssuer(files Files) (*Authority, error) {
 	return &Authority{signer: signer, bundle: bundle}, err
 }
 
+// HasName reports whether the authority's signatures have the DER-encoded name as their issuer.
+func (a *Authority) HasName(name []byte) bool { return slices.Equal(a.signer.Leaf.RawSubject, name) }
+
 // IsJoined reports whether a worker issuer signed a certificate that is already verified.
 func IsJoined(certificate *x509.Certificate) bool {
 	return slices.Contains(certificate.Issuer.OrganizationalUnit, string(core.RoleWorker))

@@ -42,15 +42,16 @@ func HashBinary(path string) (hash string, err error) {
 }
 
 // HashSettings hashes the part of a worker's configuration file that machines can share:
-// log_level, and the worker section without slots. Order, comments and style do not count.
+// log_level, and the worker section without slots. Order, comments and style do not count,
+// but a number's text does, because an engine's arguments are passed as typed.
 func HashSettings(configContent []byte) (string, error) {
-	var config map[string]any
+	var config yamlfile.Settings
 	if err := yamlfile.Decode(configContent, &config); err != nil {
 		return "", err
 	}
-	section, _ := config["worker"].(map[string]any)
+	section, _ := config["worker"].Normalize().(map[string]any)
 	delete(section, "slots")
-	canonical, err := yamlfile.Encode([]any{config["log_level"], section})
+	canonical, err := yamlfile.Encode([]any{config["log_level"].Normalize(), section})
 	return formatHash(xxhash.Sum64(canonical)), err
 }
 

@@ -1,6 +1,6 @@
 // Package registration keeps a node's registry entry equal to its configuration,
-// renews the certificate of a worker that joined with a token, and removes the
-// entry of an ephemeral worker that stops.
+// renews the certificate and key of a worker that joined with a token, and removes
+// the entry of an ephemeral worker that stops.
 package registration
 
 import (
@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/file/reload"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/node"
@@ -80,8 +81,8 @@ func (r *registrar) renewPeriodically(ctx context.Context) {
 	}
 }
 
-func (r *registrar) sendRequest(ctx context.Context, isLeaving bool) (response *controlv1.RegisterResponse, err error) {
-	request := &controlv1.RegisterRequest{Member: controlapi.EncodeMembers([]core.Member{r.member})[0], Incarnation: uint64(r.self.Incarnation), Leave: isLeaving}
+func (r *registrar) sendRequest(ctx context.Context, request *controlv1.RegisterRequest) (response *controlv1.RegisterResponse, err error) {
+	request.Member, request.Incarnation = controlapi.EncodeMembers([]core.Member{r.member})[0], uint64(r.self.Incarnation)
 	_, markerErr := os.Stat(r.getMarkerPath())
 	request.Member.Ephemeral = markerErr == nil
 	err = r.self.CallControl(func(control *client.Client) error {
@@ -92,7 +93,11 @@ func (r *registrar) sendRequest(ctx context.Context, isLeaving bool) (response *
 }
 
 func (r *registrar) register(ctx context.Context) error {
-	response, err := r.sendRequest(ctx, false)
+	response, err := r.sendRequest(ctx, &controlv1.RegisterRequest{})
+	// The group refuses the earlier key if it has registered the next one, and that reply was lost.
+	if response.GetNeedsNewKey() || err != nil && r.self.Config.TLS.HasNextKey() {
+		return r.replaceKey(ctx)
+	}
 	if err != nil || len(response.GetCertificate()) == 0 {
 		return err
 	}
@@ -111,10 +116,28 @@ func (r *registrar) updateMarker() error {
 	return os.RemoveAll(r.getMarkerPath())
 }
 
+// replaceKey returns once new connections use the new key.
+func (r *registrar) replaceKey(ctx context.Context) error {
+	publicKey, err := r.self.Config.TLS.EnsureNextKey()
+	if err != nil {
+		return err
+	}
+	// A stop does not cancel the call, because an ephemeral worker can leave only with the registered key.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+	defer cancel()
+	response, err := r.sendRequest(ctx, &controlv1.RegisterRequest{NewPublicKey: publicKey})
+	if err != nil {
+		return err
+	}
+	r.mayBeEphemeral = response.GetEphemeral()
+	defer time.Sleep(reload.CheckInterval)
+	return r.self.Config.TLS.SaveCertificate(response.GetCertificate(), response.GetAuthorities())
+}
+
 func (r *registrar) leave(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
-	if _, err := r.sendRequest(ctx, true); err != nil {
+	if _, err := r.sendRequest(ctx, &controlv1.RegisterRequest{Leave: true}); err != nil {
 		r.self.Logger.Warn("cannot leave the registry: an ephemeral worker now needs `gulmora node remove`", "error", err)
 	}
 }

@@ -96,8 +96,11 @@ func (c *capacity) getRestartingShare(worker *controlv1.NodeStatus) float64 {
 // the worker's site keeps half of its slots. One worker of a site may always go.
 func (c *capacity) canSpare(worker *controlv1.NodeStatus) bool {
 	site, slots := c.sites[worker.GetSite()], worker.GetSlots()
-	return !c.isServing[worker.GetName()] ||
-		float64(c.servingSlots-slots) >= c.requiredSlots && (site.restartingSlots == 0 || site.restartingSlots+slots <= site.servingSlots-slots)
+	if !c.isServing[worker.GetName()] {
+		// A silent worker may return at any moment, unless it restarts.
+		return !isSilent(worker) || site.restartingSlots == 0 || site.restartingSlots+slots <= site.servingSlots
+	}
+	return float64(c.servingSlots-slots) >= c.requiredSlots && (site.restartingSlots == 0 || site.restartingSlots+slots <= site.servingSlots-slots)
 }
 
 // countSpareWorkers returns how many workers of the mean size the fleet can do without

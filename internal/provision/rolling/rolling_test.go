@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -34,7 +36,9 @@ type fleet struct {
 	goal    string
 	// failureDelay, if set, is when an engine with the settings "bad" fails.
 	failureDelay time.Duration
-	timers       sync.WaitGroup
+	// hasLiveMachines lets a step succeed for an unreachable worker. With the goal "exiting", no new process reports.
+	hasLiveMachines bool
+	timers          sync.WaitGroup
 
 	mutex         sync.Mutex
 	status        *controlv1.Status
@@ -74,7 +78,9 @@ func runWithFleet(t *testing.T, siteCount, workersPerSite int, utilization float
 func (f *fleet) GetStatus(context.Context) (*controlv1.Status, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return proto.CloneOf(f.status), nil
+	status := proto.CloneOf(f.status)
+	status.Nodes = slices.DeleteFunc(status.Nodes, func(worker *controlv1.NodeStatus) bool { return worker.Ephemeral && worker.State == stateUnreachable })
+	return status, nil
 }
 
 func (f *fleet) editStatus(edit func()) {
@@ -103,13 +109,16 @@ func (f *fleet) setState(name string, state controlv1.NodeState, settings string
 			if worker.Name == name {
 				controlapi.SetNodeState(worker, state, "unknown flag")
 				worker.Process = &controlv1.Process{Incarnation: fmt.Sprint(f.restartCounts[name]), SettingsHash: settings}
+				if state == stateUnreachable {
+					worker.Process = nil
+				}
 			}
 		}
 	})
 }
 
 func (f *fleet) RunStep(_ context.Context, step rolling.Step, worker *controlv1.NodeStatus) error {
-	if worker.State == stateUnreachable {
+	if worker.State == stateUnreachable && !f.hasLiveMachines {
 		time.Sleep(2 * time.Minute)
 		return errors.New("connection timed out")
 	}
@@ -121,6 +130,10 @@ func (f *fleet) RunStep(_ context.Context, step rolling.Step, worker *controlv1.
 	time.Sleep(drainTime)
 	f.editStatus(func() { f.restartCounts[worker.Name]++ })
 	goal, delay, outcome := f.goal, loadTime, stateRunning
+	if goal == "exiting" {
+		f.setState(worker.Name, stateUnreachable, "")
+		return nil
+	}
 	if goal == "bad" {
 		delay, outcome = f.failureDelay, stateFailed
 	}
@@ -311,4 +324,68 @@ func TestUpdateWaitsForCapacityAndForRollouts(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, result.Updated, 1)
 	})
+}
+
+func TestUpdateWaitsForARolloutThatStalledAfterItsFirstWave(t *testing.T) {
+	runWithFleet(t, 1, 4, 0, func(t *testing.T, f *fleet) {
+		f.status.Rollout = &controlv1.Rollout{State: controlv1.RolloutState_ROLLOUT_STATE_STALLED, Epoch: 2}
+		_, err := f.runUpdate(t)
+		require.ErrorContains(t, err, "waiting for the rollout")
+		require.Empty(t, f.restartCounts)
+	})
+}
+
+func TestPauseOfWorkersLiftsNoLimit(t *testing.T) {
+	for _, pause := range []struct{ delay, duration time.Duration }{{0, 3 * time.Second}, {10 * time.Second, 3 * time.Second}, {10 * time.Second, 2 * loadTime}} {
+		runWithFleet(t, 1, 6, 0, func(t *testing.T, f *fleet) {
+			f.hasLiveMachines, f.options.FirstBatchSize = true, 1
+			setStates := func(state controlv1.NodeState) {
+				f.editStatus(func() {
+					for _, worker := range f.status.Nodes[1:] {
+						if worker.GetProcess().GetSettingsHash() == "old" && worker.State != stateLoading {
+							controlapi.SetNodeState(worker, state, "")
+						}
+					}
+				})
+			}
+			time.AfterFunc(pause.delay, func() { setStates(stateUnreachable) })
+			time.AfterFunc(pause.delay+pause.duration, func() { setStates(stateRunning) })
+			time.Sleep(time.Millisecond)
+			result, err := f.runUpdate(t)
+			require.NoError(t, err)
+			require.Len(t, result.Updated, 6)
+			require.LessOrEqual(t, result.MaxConcurrentCount, 3, "%+v", pause)
+		})
+	}
+}
+
+func TestRepetitionsOfAnUpdateWhoseProcessExitsStopOneWorker(t *testing.T) {
+	for _, isEphemeral := range []bool{false, true} {
+		runWithFleet(t, 1, 6, 0.3, func(t *testing.T, f *fleet) {
+			f.hasLiveMachines, f.goal = true, "exiting"
+			for _, worker := range f.status.Nodes {
+				worker.Ephemeral = isEphemeral
+			}
+			directory := t.TempDir()
+			runUpdate := func() (rolling.Result, error) {
+				tracker, err := rolling.NewEphemeralTracker(f, directory)
+				require.NoError(t, err)
+				result, err := rolling.Run(t.Context(), tracker, f.options)
+				require.NoError(t, tracker.Forget(result))
+				return result, err
+			}
+			for range 3 {
+				_, err := runUpdate()
+				require.ErrorContains(t, err, "the update stopped")
+				require.Len(t, f.restartCounts, 1)
+			}
+			f.goal = "new"
+			result, err := runUpdate()
+			require.NoError(t, err)
+			require.Len(t, result.Updated, 6)
+			records, err := os.ReadDir(directory)
+			require.NoError(t, err)
+			require.Empty(t, records)
+		})
+	}
 }

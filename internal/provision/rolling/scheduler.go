@@ -36,6 +36,8 @@ type scheduler struct {
 	// order has the tasks with the sites interleaved, so that every site has staged workers early.
 	order  []*task
 	demand demandMeter
+	// isGoalProven means that a selected worker has served with the binary and the settings of the update.
+	isGoalProven bool
 
 	// firstBatchSize and batchSize never fall. If the load rises, canSpare limits the batches without adding a whole one.
 	firstBatchSize, batchSize int
@@ -70,10 +72,11 @@ func (s *scheduler) advance(status *controlv1.Status, now time.Time) (commands [
 		s.adoptEarlierRestarts(status, now)
 	}
 	demand := s.demand.addSample(status, now)
-	s.addTasks(status)
+	s.addTasks(status, now)
 	s.observeWorkers(status, now)
-	if failureCount := s.countTasks(func(t *task) bool { return t.state == stateFailed && !t.wasBroken }); failureCount > s.options.MaxFailureCount {
-		return nil, false, fmt.Errorf("the update stopped, because the count of failed workers is %d and --max-failures is %d", failureCount, s.options.MaxFailureCount)
+	s.isGoalProven = s.isGoalProven || s.countTasks(isUpdated) > 0
+	if err := s.checkFailureCount(); err != nil {
+		return nil, false, err
 	}
 	if s.countTasks((*task).hasEnded) == len(s.order) {
 		return nil, true, nil
@@ -89,12 +92,26 @@ func (s *scheduler) advance(status *controlv1.Status, now time.Time) (commands [
 	return commands, false, s.recordWait(waitReason, now)
 }
 
+func (s *scheduler) checkFailureCount() error {
+	countsAsFailure := func(t *task) bool { return t.countsAsFailure(s.isGoalProven) }
+	failureCount := s.countTasks(countsAsFailure)
+	if failureCount <= s.options.MaxFailureCount {
+		return nil
+	}
+	var advice string
+	if s.countTasks(func(t *task) bool { return countsAsFailure(t) && t.mayBeEarlierVictim() }) > 0 {
+		advice = "; a worker that was dead and does not start counts until another serves with this binary and these settings"
+	}
+	return fmt.Errorf("the update stopped, because the count of failed workers is %d and --max-failures is %d%s", failureCount, s.options.MaxFailureCount, advice)
+}
+
 // adoptEarlierRestarts counts the workers that already fail or still load with the goal, unless another serves with
 // the same binary and settings. Otherwise each repetition of a bad update would break another batch.
 func (s *scheduler) adoptEarlierRestarts(status *controlv1.Status, now time.Time) {
 	current := slices.DeleteFunc(listWorkers(status), func(worker *controlv1.NodeStatus) bool {
 		return s.options.IsForced || !s.options.IsSelected(worker) || !worker.GetRunning() || s.options.FindDifference(worker) != ""
 	})
+	s.isGoalProven = slices.ContainsFunc(current, hasLoadedEngine)
 	for _, worker := range current {
 		isProven := slices.ContainsFunc(current, func(other *controlv1.NodeStatus) bool {
 			return hasLoadedEngine(other) && other.GetProcess().GetSettingsHash() == worker.GetProcess().GetSettingsHash()
@@ -118,14 +135,14 @@ func (s *scheduler) adoptEarlierRestarts(status *controlv1.Status, now time.Time
 }
 
 // addTasks also finds the workers that join with old settings during the update.
-func (s *scheduler) addTasks(status *controlv1.Status) {
+func (s *scheduler) addTasks(status *controlv1.Status, now time.Time) {
 	var added []*task
 	ranks, siteCounts := map[*task]int{}, map[string]int{}
 	for _, worker := range ListPending(status, s.options) {
 		// A worker that goes silent later was current when it was last seen.
-		isLateAndSilent := len(s.order) > 0 && !worker.GetRunning()
+		isLateAndSilent := len(s.demand.samples) > 1 && !worker.GetRunning()
 		if s.tasks[worker.GetName()] == nil && !isLateAndSilent {
-			t := &task{worker: worker, wasBroken: isBroken(worker)}
+			t := &task{worker: worker, createdAt: now}
 			s.tasks[worker.GetName()], added = t, append(added, t)
 			ranks[t] = siteCounts[worker.GetSite()]
 			siteCounts[worker.GetSite()]++
@@ -152,7 +169,7 @@ func (s *scheduler) observeWorkers(status *controlv1.Status, now time.Time) {
 		case t.state == stateStarting || t.state == stateLoading:
 			s.observeRestart(t, now)
 		case !t.isRestarting():
-			t.wasBroken = isBroken(t.worker)
+			t.observeHealth(s.options, now)
 		}
 	}
 }
@@ -168,7 +185,7 @@ func (s *scheduler) observeRestart(t *task, now time.Time) {
 func isUpdated(t *task) bool { return t.state == stateUpdated }
 
 func (s *scheduler) failTask(t *task, cause error) {
-	t.state, t.failure = stateFailed, cause.Error()
+	t.failedState, t.state, t.failure = t.state, stateFailed, cause.Error()
 	s.options.ReportEvent(fmt.Sprintf("%s failed: %v", t.worker.GetName(), cause))
 }
 
@@ -214,13 +231,14 @@ func (s *scheduler) stageWorkers(now time.Time) (commands []command) {
 func findRolloutConflict(status *controlv1.Status) string {
 	state := status.GetRollout().GetState()
 	isMovingClients := status.GetEpoch() > 0 && status.GetPhase() != controlv1.CutoverPhase_CUTOVER_PHASE_ACTIVE
-	if isMovingClients || state == controlv1.RolloutState_ROLLOUT_STATE_STAGING || state == controlv1.RolloutState_ROLLOUT_STATE_COMMITTED {
+	hasStalledAfterWave := state == controlv1.RolloutState_ROLLOUT_STATE_STALLED && status.GetRollout().GetEpoch() > 0
+	if isMovingClients || hasStalledAfterWave || state == controlv1.RolloutState_ROLLOUT_STATE_STAGING || state == controlv1.RolloutState_ROLLOUT_STATE_COMMITTED {
 		return "waiting for the rollout in progress to end"
 	}
 	return ""
 }
 
-// updateRestartLimit returns how many workers that were not broken may be restarting.
+// updateRestartLimit returns how many workers that were not out of service may be restarting.
 func (s *scheduler) updateRestartLimit(available *capacity, now time.Time) int {
 	spareCount := max(available.countSpareWorkers(1), 1)
 	switch {
@@ -263,13 +281,18 @@ func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 
 
 func (s *scheduler) activateWorkers(available *capacity, now time.Time) (commands []command) {
 	limit := s.updateRestartLimit(available, now)
-	restartingCount := s.countTasks(func(t *task) bool { return t.isRestarting() && !t.wasBroken })
+	restartingCount := s.countTasks(func(t *task) bool { return t.isRestarting() && !t.isOutOfService })
+	// The goal is tried on the dead workers first, or each repetition of a bad update would stop one more.
+	awaitsDeadWorkers := !s.isGoalProven && s.countTasks(func(t *task) bool { return t.mayBeEarlierVictim() && !t.hasEnded() }) > 0
 	isAllowed := func(t *task) bool {
 		// A worker's state is unknown while its site has no router, or the leader is new.
 		if t.state != stateStaged || t.worker.GetState() == controlv1.NodeState_NODE_STATE_UNKNOWN {
 			return false
 		}
-		return t.wasBroken || restartingCount < limit && (available.canSpare(t.worker) || s.options.AcceptsOutage && restartingCount == 0)
+		if awaitsDeadWorkers && !t.wasBroken {
+			return false
+		}
+		return t.isOutOfService || restartingCount < limit && (available.canSpare(t.worker) || s.options.AcceptsOutage && restartingCount == 0)
 	}
 	for {
 		candidates := slices.DeleteFunc(slices.Clone(s.order), func(t *task) bool { return !isAllowed(t) })
@@ -282,7 +305,7 @@ func (s *scheduler) activateWorkers(available *capacity, now time.Time) (command
 		t.oldIncarnation = t.worker.GetProcess().GetIncarnation()
 		t.setState(stateActivating, now)
 		available.withdrawWorker(t.worker)
-		if !t.wasBroken {
+		if !t.isOutOfService {
 			restartingCount++
 		}
 		commands = append(commands, command{StepActivate, t.worker})

@@ -13,6 +13,8 @@ const (
 	startTimeout = time.Minute
 	// startObservationTime lets an engine that exits at once, as for an unknown flag, be reported.
 	startObservationTime = time.Second
+	// deathConfirmationTime is how long a worker must be silent from the start of the update to count as dead.
+	deathConfirmationTime = 30 * time.Second
 )
 
 type taskState int
@@ -39,10 +41,44 @@ type task struct {
 	oldIncarnation, newIncarnation string
 	// reportedAt is when the activation returned, or the successor was last reported.
 	reportedAt time.Time
-	// wasBroken means that the worker was unreachable or had failed before its update.
-	// Its restart then costs no capacity, and its failure says nothing about the update.
-	wasBroken bool
-	failure   string
+	// wasBroken means that the worker was silent or had failed in the last status before its restart, and wasSilent the former.
+	wasBroken, wasSilent bool
+	// wasHealthy means that the update has seen the worker in another state, so its fault may be a short pause.
+	wasHealthy bool
+	// isOutOfService means that the fault is confirmed. The restart then costs no capacity, and no limit applies to it.
+	isOutOfService bool
+	createdAt      time.Time
+	// failure is the cause of stateFailed, and failedState the state before it.
+	failure     string
+	failedState taskState
+}
+
+// observeHealth follows a worker whose restart has not begun.
+func (t *task) observeHealth(options Options, now time.Time) {
+	t.wasSilent = isSilent(t.worker)
+	t.wasBroken = t.wasSilent || t.worker.GetState() == controlv1.NodeState_NODE_STATE_FAILED
+	t.wasHealthy = t.wasHealthy || !t.wasBroken && t.worker.GetState() != controlv1.NodeState_NODE_STATE_UNKNOWN
+	t.isOutOfService = t.wasBroken && !t.wasHealthy && (!t.wasSilent || now.Sub(t.createdAt) >= min(deathConfirmationTime, options.Timeout/2))
+}
+
+// mayBeEarlierVictim reports whether an earlier run with the same goal may have stopped the worker.
+// A silent worker cannot report its binary and settings.
+func (t *task) mayBeEarlierVictim() bool { return t.wasSilent && !t.wasHealthy }
+
+// countsAsFailure reports whether the task has failed in a way that the goal may have caused.
+func (t *task) countsAsFailure(isGoalProven bool) bool {
+	switch {
+	case t.state != stateFailed:
+		return false
+	case !t.wasBroken:
+		return true
+	case t.failedState == stateStaging:
+		return false
+	case t.wasHealthy:
+		return t.failedState != stateActivating
+	default:
+		return t.wasSilent && !isGoalProven
+	}
 }
 
 func (t *task) setState(state taskState, now time.Time) { t.state, t.enteredAt = state, now }
@@ -51,13 +87,8 @@ func (t *task) isRestarting() bool { return t.state >= stateActivating && t.stat
 
 func (t *task) hasEnded() bool { return t.state >= stateUpdated }
 
-func isBroken(worker *controlv1.NodeStatus) bool {
-	switch worker.GetState() {
-	case controlv1.NodeState_NODE_STATE_UNREACHABLE, controlv1.NodeState_NODE_STATE_JOINING, controlv1.NodeState_NODE_STATE_FAILED:
-		return true
-	default:
-		return false
-	}
+func isSilent(worker *controlv1.NodeStatus) bool {
+	return worker.GetState() == controlv1.NodeState_NODE_STATE_UNREACHABLE || worker.GetState() == controlv1.NodeState_NODE_STATE_JOINING
 }
 
 // hasLoadedEngine is also true for an ejected worker, which is only slow.
