@@ -23,6 +23,6 @@ A harmless suspect can still be quarantined if a much older request, or a fault,
 without any other request, which a busy fleet does not have.
 
 ## Verification
-Without the fix, the cases "trial at another age", "trial and later request" and "trial past its period" name a cause. `api/crash_blames_harmless_trial` exits 0
+Without the fix, the first test fails: it names a harmless trial as the cause beside one that is past its risk period. `api/crash_blames_harmless_trial` exits 0
 in 2 of 2 runs, in 3 of 3 with `--two-bodies`, and with `--control`, where the body costs two engines. So do `api/innocent_requests_quarantined` and
 `requests/harmless_requests_quarantined_with_crashing_one`, which still costs two.
