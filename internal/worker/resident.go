@@ -213,7 +213,7 @@ func (r *residentRunner) serveEngine(ctx context.Context, version *resident, loa
 	case wasOffered && version.getState().audit != nil && loaded.isSwapped:
 		r.loader.auditSwap(r.loader.lifetime, loaded, version.getState().audit)
 		return nil, nil
-	case r.canSwap(loaded.inspection):
+	case r.canSwap(loaded.inspection) && !r.loader.isUnconfirmedStart(loaded, version.digest):
 		return loaded.getSwappable().Detach(), err
 	default:
 		return nil, err

@@ -80,6 +80,14 @@ func (l *loader) sampleUnconfirmedSwap(ctx context.Context, weights *store.Versi
 	return nil, cmp.Or(err, errConfirmationRestart)
 }
 
+// isUnconfirmedStart reports whether loaded has started on the version with digest, which is neither confirmed nor committed. It must
+// not swap: what it derived from that version could stay stale in a confirmed one, and would pass a later confirmation of its own.
+func (l *loader) isUnconfirmedStart(loaded *loadedEngine, digest core.Digest) bool {
+	desired := l.desired.getLatest()
+	return !loaded.isSwapped && l.history.needsConfirmation(desired, loaded.inspection, digest) &&
+		digest != controlapi.GetDigest(desired.GetCurrent()) && digest != controlapi.GetDigest(desired.GetPrevious())
+}
+
 // endIncomparableConfirmation turns the sample of the version with digest into an error if the leader
 // cannot compare it with started. The rollout would otherwise wait for its verdict without end.
 func (l *loader) endIncomparableConfirmation(started *loadedEngine, digest core.Digest) {

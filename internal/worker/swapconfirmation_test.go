@@ -48,6 +48,17 @@ func TestUnconfirmedVersionServesOnlyFromAFreshStart(t *testing.T) {
 	})
 }
 
+func TestEngineThatStartedOnAnUnconfirmedTargetDoesNotSwapBack(t *testing.T) {
+	runWithFixture(t, enableConfirmedSwaps, func(t *testing.T, f *fixture) {
+		v1, v2 := f.activateVersion(f.pushVersion("v1")), f.pushVersion("v2")
+		f.confirmVersion(v1)
+		f.setTarget(v2, workerName)
+		f.waitForState(v2, stateReady)
+		f.setTarget(nil)
+		require.False(t, f.waitForState(v1, stateReady).GetEngine().GetSwapped())
+	})
+}
+
 func TestMismatchOfAnotherVersionStopsNoConfirmedEngine(t *testing.T) {
 	runWithFixture(t, enableConfirmedSwaps, func(t *testing.T, f *fixture) {
 		v1 := f.activateVersion(f.pushVersion("v1"))

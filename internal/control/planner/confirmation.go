@@ -32,7 +32,7 @@ func (a allocator) planConfirmation(plan *Plan) (isFinal bool) {
 		return false
 	}
 	plan.StallReason = StallConfirmation
-	// A worker that has loaded Incoming without a confirmation may hold the only spare slots. It returns by a swap.
+	// A worker that has loaded Incoming without a confirmation may hold the only spare slots.
 	for _, worker := range a.listWorkers(func(worker *Worker) bool {
 		return worker.IsSingleResident && worker.isReady(Incoming) && !worker.HasStaleReport
 	}) {
