@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestVLLMDoesNotStartWithoutATensor` in `internal/worker/engine/openai`
+- **Tests:** `TestVLLMDoesNotStartWithoutATensor`, and the expected failure `TestVLLMWithoutThePluginDoesNotStartWithoutATensor`, in `internal/worker/engine/openai`
 - **Changelog:** vLLM no longer starts on a checkpoint that lacks a floating-point tensor of a linear layer or an expert, so its rollout stalls and names the parameter.
 - **Upgrade step:** A stored version that lacks such a tensor no longer starts. Roll out a complete one first.
 - **Cost:** Two more passes over the weights in the device's memory at each start of vLLM.
@@ -27,4 +27,4 @@ Only the CPU build of vLLM 0.10.2 with float32 weights has run this.
 
 ## Verification
 
-Without the fix the test's engine started. `engines/checkpoint_without_tensor_is_served` and its control pass.
+Without the fix the first test's engine started. `engines/checkpoint_without_tensor_is_served` and its control pass.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
@@ -116,14 +117,24 @@ func TestBytesThatChangeDuringAStartAreNeverServed(t *testing.T) {
 	}
 }
 
-func TestVLLMDoesNotStartWithoutATensor(t *testing.T) {
+// loadIncompleteModel returns the error of vLLM's start on a checkpoint that lacks a k_proj.
+func loadIncompleteModel(t *testing.T, environment ...string) error {
 	server := enginetest.GetVLLMServer(t)
 	adapter := newTestEngine(t, server.Command...)
-	adapter.config.Environment = server.Environment
+	adapter.config.Environment = append(server.Environment, environment...)
 	files := enginetest.TransformersModel{Seed: 1, OmittedTensor: "model.layers.1.self_attn.k_proj"}.Generate()
 	loaded, err := adapter.Load(t.Context(), files.StageComplete(t, enginetest.OpenStore(t)))
 	if err == nil {
 		loaded.Close()
 	}
-	require.ErrorContains(t, err, "the checkpoint lacks a tensor of model.layers.1.self_attn.qkv_proj.weight")
+	return err
+}
+
+func TestVLLMDoesNotStartWithoutATensor(t *testing.T) {
+	require.ErrorContains(t, loadIncompleteModel(t), "the checkpoint lacks a tensor of model.layers.1.self_attn.qkv_proj.weight")
+}
+
+func TestVLLMWithoutThePluginDoesNotStartWithoutATensor(t *testing.T) {
+	err := loadIncompleteModel(t, "VLLM_PLUGINS=")
+	expectedfailure.Run(t, "B25", func(t require.TestingT) { require.Error(t, err) })
 }
