@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/provision"
@@ -34,14 +35,9 @@ func waitForJoinedWorkers(command *cobra.Command, control *client.Client, direct
 	if err != nil {
 		return fmt.Errorf("step %s may cut off workers that joined with a token, and --%s skips their check: %w", step, acceptOutageFlag, err)
 	}
-	var names []string
-	for _, member := range desired.GetRegistry().GetMembers() {
-		if len(member.GetKeySha256()) > 0 {
-			names = append(names, member.GetName())
-		}
-	}
+	names, err := listJoinedWorkers(desired, step)
 	if len(names) == 0 {
-		return nil
+		return err
 	}
 	command.PrintErrf("Waiting for the previous step to reach %s. Each fetches it within 5 minutes, or when it restarts.\n", english.Plural(len(names), "joined worker", ""))
 	return waitForNodes(command.Context(), control, names, rotationWaitTimeout, func(ctx context.Context, node *controlv1.NodeStatus) error {
@@ -50,4 +46,17 @@ func waitForJoinedWorkers(command *cobra.Command, control *client.Client, direct
 		}
 		return nil
 	})
+}
+
+// listJoinedWorkers refuses RotationSwitch while a control node may lead that would sign their old keys.
+func listJoinedWorkers(desired *controlv1.DesiredState, step pki.RotationStep) (names []string, err error) {
+	for _, member := range desired.GetRegistry().GetMembers() {
+		if len(member.GetKeySha256()) > 0 {
+			names = append(names, member.GetName())
+		}
+	}
+	if version := desired.GetClusterVersion(); len(names) > 0 && step == pki.RotationSwitch && version < core.ClusterVersion5 {
+		return nil, fmt.Errorf("joined workers get new keys from cluster version %d on, and the fleet has %d: upgrade the control nodes first", core.ClusterVersion5, version)
+	}
+	return names, nil
 }

@@ -171,7 +171,7 @@ func newCertificateRevokeCommand() *cobra.Command {
 
 // checkNotNode refuses a revocation that would succeed, and leave the node's certificate valid.
 func checkNotNode(ctx context.Context, control *client.Client, name string) error {
-	desired, err := control.GetDesiredState(ctx)
+	desired, err := control.GetLatestDesiredState(ctx)
 	if member := controlapi.FindMember(desired.GetRegistry(), name); member != nil {
 		return fmt.Errorf("%s is a %s, and a node's certificate cannot be revoked alone: run `gulmora node remove %[1]s`, and `gulmora certificate rotate-ca` if its key has leaked", name, member.GetRole())
 	}
