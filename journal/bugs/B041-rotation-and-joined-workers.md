@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestRotationReplacesTheKeyOfAJoinedWorker`, `TestRunningEphemeralWorkerFollowsARotationWithANewKey` and `TestRotationStepNeedsTheListOfJoinedWorkers` in `test/access`
+- **Tests:** `TestRotationReplacesTheKeyOfAJoinedWorker`, `TestRunningEphemeralWorkerFollowsARotationWithANewKey` and `TestRotationStepNeedsTheListOfJoinedWorkers` in `test/access`; `TestSwitchWithJoinedWorkersNeedsControlNodesThatReplaceTheirKeys` in `internal/cli`
 - **Changelog:** `rotate-ca` gives joined workers new keys, and fails if it cannot check them.
 - **Upgrade step:** Upgrade every control node and joined worker before a rotation. If you rotated the authority because a joined worker's key had leaked, remove that worker and rotate again.
 - **Cost:** new fields in `Register` and `RegisterNode`; one log entry for each joined worker in a rotation
@@ -25,6 +25,9 @@ repeated. A worker of an earlier release gets no new certificate, and `finish` w
 
 The steps read the registry with `GetLatestDesiredState`, and fail without a quorum. `--accept-outage` skips the check, for a fleet that has no
 control group.
+
+`switch` refuses joined workers below cluster version 5, because an earlier leader signs their old keys. `certificate revoke` had the same stale read, in
+its check that the name is no node's.
 
 Whoever holds the leaked key can still ask for the new certificate in the worker's place, as can a clone of its disk. The real worker is then refused,
 and `finish` fails for it. The access page therefore says to remove a worker whose key is known to have leaked.
