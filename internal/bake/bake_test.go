@@ -315,6 +315,17 @@ func TestVerdictDoesNotDependOnTheOrderOfAClientsRequests(t *testing.T) {
 	}
 }
 
+func TestRetriesDoNotHideErrors(t *testing.T) {
+	recorder, random := NewRecorder(func() clock.Instant { return 0 }), rand.New(rand.NewPCG(1, 2))
+	for clientIndex := range uint64(4 * 300) {
+		for random.Float64() < 0.18 {
+			recorder.StartAttempt(2, core.Digest{2}, 1+clientIndex%300, true).End(failed)
+		}
+		recorder.StartAttempt(2, core.Digest{2}, 1+clientIndex%300, true).End(served)
+	}
+	require.True(t, Compare([]RouterSamples{{Epochs: recorder.ListSamples()}}, 2, 1).GetComparisons()[1].GetRegression())
+}
+
 func TestFailingClientsOfThreeSitesFailABake(t *testing.T) {
 	for _, testCase := range []struct {
 		failingCounts []int

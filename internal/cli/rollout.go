@@ -48,10 +48,7 @@ func (f *rolloutFlags) bind(command *cobra.Command, submit func(context.Context,
 		if err != nil {
 			return err
 		}
-		if rollout.GetStaged() && !f.stageOnly {
-			return failWithRollout(command, rollout, "another command has added --stage-only, so no client has moved. "+describeRollout(rollout))
-		}
-		return printRolloutOutcome(command, rollout)
+		return printRolloutOutcome(command, rollout, describeFailure(rollout, nil, f.stageOnly))
 	})
 }
 
@@ -196,12 +193,7 @@ func newRolloutStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// The rollback of a failed bake is the outcome of the rollout that the caller has started.
-			if controlapi.HasFailedBake(status.GetRolledBack()) {
-				status.Rollout = rollout
-				return failWithRollout(command, rollout, describeRolledBack(status)+"\n"+describeRollout(rollout))
-			}
-			return printRolloutOutcome(command, rollout)
+			return printRolloutOutcome(command, rollout, describeFailure(rollout, status.GetRolledBack(), true))
 		}),
 	}
 	command.Flags().BoolVarP(&watch, "watch", "w", false, "follow the rollout until it ends, and exit with status 1 if it aborts or rolls back")

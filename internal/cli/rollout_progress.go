@@ -103,18 +103,28 @@ func printRollout(command *cobra.Command, rollout *controlv1.Rollout) error {
 	return printMessage(command, controlapi.ToJSONValue(rollout), "%s", describeRollout(rollout))
 }
 
-// printRolloutOutcome is printRollout for commands that fail if the rollout aborted or rolled back.
-func printRolloutOutcome(command *cobra.Command, rollout *controlv1.Rollout) error {
-	if rollout.State != controlv1.RolloutState_ROLLOUT_STATE_ABORTED {
-		return printRollout(command, rollout)
+// describeFailure returns why a command that has followed rollout fails, or "". rolledBack is the rollout that it replaces, or nil.
+func describeFailure(rollout, rolledBack *controlv1.Rollout, acceptsStaged bool) string {
+	switch {
+	case rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_ABORTED:
+		return describeRollout(rollout)
+	case rollout.GetStaged() && !acceptsStaged:
+		return "another command has added --stage-only, so no client has moved. " + describeRollout(rollout)
+	case controlapi.HasFailedBake(rolledBack):
+		return describeRolledBack(&controlv1.Status{Rollout: rollout, RolledBack: rolledBack}) + "\n" + describeRollout(rollout)
+	default:
+		return ""
 	}
-	return failWithRollout(command, rollout, describeRollout(rollout))
 }
 
-// failWithRollout returns message as an error. With --json, it also prints rollout.
-func failWithRollout(command *cobra.Command, rollout *controlv1.Rollout, message string) error {
-	if cliutil.IsJSON(command) {
-		return errors.Join(errors.New(message), printRollout(command, rollout))
+// printRolloutOutcome is printRollout if failure is empty, and otherwise returns it as an error.
+func printRolloutOutcome(command *cobra.Command, rollout *controlv1.Rollout, failure string) error {
+	switch {
+	case failure == "":
+		return printRollout(command, rollout)
+	case cliutil.IsJSON(command):
+		return errors.Join(errors.New(failure), printRollout(command, rollout))
+	default:
+		return errors.New(failure)
 	}
-	return errors.New(message)
 }

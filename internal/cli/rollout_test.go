@@ -92,3 +92,13 @@ The rollout to v2 is committed as epoch 5.
   recovered  the other clients kept v1, as epoch 4, which serves 75% of the client IDs
 `, output.String())
 }
+
+func TestExitStatusReflectsWhatClientsGet(t *testing.T) {
+	staged := parseRollout(t, `kind: ROLLOUT_KIND_ROLLOUT state: ROLLOUT_STATE_STAGING version: "v2" staged: true`)
+	require.Empty(t, describeFailure(staged, nil, true))
+	require.Contains(t, describeFailure(staged, nil, false), "no client has moved")
+
+	rollback := parseRollout(t, `kind: ROLLOUT_KIND_ROLLBACK state: ROLLOUT_STATE_ACTIVE version: "v1" epoch: 3 ended {}`)
+	require.Empty(t, describeFailure(rollback, parseRollout(t, `version: "v2" bake_evidence {} bake_passed {}`), true))
+	require.Contains(t, describeFailure(rollback, parseRollout(t, `version: "v2" bake_evidence {} reason: "errors"`), true), "v2 was rolled back: errors.")
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -121,4 +122,28 @@ func TestFullSmallFleetRollsBackOrShowsItsStall(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFullSmallFleetRollsBack(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{1, 1, 1}, slotCount: 64, utilization: 0.9, loadTime: 2 * time.Second, anonymousShare: 1})
+	f.forceVersion("v2")
+	f.runFor(3 * time.Minute)
+	f.execute(undo)
+	f.runFor(30 * time.Second)
+	expectedfailure.Run(t, "B58", func(t require.TestingT) { require.Equal(t, "active", f.getRolloutState()) })
+}
+
+func TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{1, 1, 1}, slotCount: 64, utilization: 0.5, loadTime: 2 * time.Second, anonymousShare: 1})
+	f.execute(startV2)
+	f.runUntil(func(*controlv1.Rollout) bool { return f.countWorkers("v2") > 0 })
+	for _, worker := range f.workers {
+		if f.listPlannedVersions(worker)[0] != "v2" {
+			worker.failingVersion = "v2"
+		}
+	}
+	f.runFor(time.Minute)
+	expectedfailure.Run(t, "B100", func(t require.TestingT) { require.Equal(t, "v1", f.getStatus().GetVersion()) })
 }

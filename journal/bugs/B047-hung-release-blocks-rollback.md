@@ -1,0 +1,34 @@
+# B47: A release that hangs or is slow blocks its own rollback
+
+- **Status:** fixed
+- **Found by:** independent testing of 141606f
+- **Tests:** `TestHungReleaseDoesNotBlockItsReplacement`, `TestSlowReleaseDoesNotBlockItsRollback` and `TestSlowFirstTokenDoesNotPermitShedding` in `internal/control/leader`; `TestOnlyAnAbnormalVersionIsReportedOutsideABake` in `internal/bake`
+- **Changelog:** A release whose requests hang, or are several times slower, no longer stalls its rollback, and a hanging one does not stall a rollout forward.
+- **Upgrade step:** none
+- **Cost:** Such a rollback refuses requests without `--accept-shedding`, but only while the old version fails them too. A router that sees such a version adds about 4 kB to each renewal during the rollout.
+
+## Symptom
+
+At 30% load, `rollout undo` of a hanging release reloaded no worker, and the status blamed the load.
+
+## Cause
+
+The planner counted the hung requests as demand for which the old version had to keep its workers. Only a bake's rollback could shed.
+
+## Fix
+
+The leader runs the bake's comparison on the outgoing version of any rollout (`leader/outgoing.go`). If it hangs, or is slow and fills every slot, half of
+the workers reload. If it is slow and has slots left, a rollback reloads the workers that the same requests need on the faster version, without a refusal.
+A rollback also stops waiting once 10% of the requests are refused, which needs no baseline and works with older routers. B66 restarts the hung requests.
+
+The count of stalled streams was rejected as evidence: it includes a healthy engine's long prefill, and omits unstreamed requests.
+
+The first attempt passed in the model, but took 58 s on real processes, because routers sent their samples only during a bake. They now also send them
+during a rollout if they see such a version, and the model uses the same function.
+
+A slowdown below 2.5 still counts as load, and can stall a rollback visibly. In a rollout forward, hung unstreamed requests hold a draining worker for up to `token_timeout`.
+
+## Verification
+
+`rollouts/hung_release_stalls_its_own_rollback` passes, also with `--client-ids` (18 s, with 15 s restarts) and `--slow`, and so does
+`rollouts/forward_rollout_keeps_hung_requests`. The tests cover 3 to 24 workers, loads of 2 to 60 s, 10-70% utilization, client IDs and unstreamed requests.

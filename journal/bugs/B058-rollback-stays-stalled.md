@@ -1,0 +1,29 @@
+# B58: A rollback stays stalled after a start failure, or stalls without showing it
+
+- **Status:** partly fixed
+- **Found by:** independent testing of 141606f
+- **Tests:** `TestRollbackToAVersionThatLoadsNowhereStallsUntilItLoads`, `TestRolloutRecoversAlthoughItsRemainingWorkerIsFaulty`, `TestRetriesOfAVersionThatLoadsNowhereAreRare` and `TestFullSmallFleetRollsBackOrShowsItsStall` in `internal/control/leader`; `TestWrongAnswerDoesNotAwaitARetry` in `internal/worker`; `TestFullSmallFleetRollsBack` (expected failure)
+- **Changelog:** A rollout or rollback continues by itself once engines start again, and one that does not fit the load shows as stalled.
+- **Upgrade step:** none
+- **Cost:** While a version loads nowhere, a second worker reloads twice every 4 minutes (from the design).
+- **Known issue:** Three workers that hold one version cannot roll back above about 75% utilization with long streams; the rollback shows as stalled, and needs `--accept-shedding`.
+
+## Symptom
+
+A rollback stayed stalled on old errors after engines could start again. On three workers at 90%, a rollback stayed `staging` without a wave.
+
+## Cause
+
+A worker that returned to the old version kept its failure, and the planner never assigned a failed worker. Near the limit, single plans fitted, and each restarted the stall timer.
+
+## Fix
+
+A worker reports that it awaits a retry, except after a wrong answer to a check. Once one worker succeeds, the leader assigns the others again. Until then one tries
+at a time, at intervals of 30 s to 4 minutes. Letting the failure expire on the worker was rejected, because a broken worker would count toward the gate again.
+
+A stall now ends only when plans fit for 5 s or a worker loads. The full fleet still cannot roll back without refusals: its last worker keeps the longest streams,
+and the other two cannot carry 90% within the queue timeout. It stalls, and names `--accept-shedding`.
+
+## Verification
+
+`rollouts/transient_load_failure_stalls_rollback_forever` passes: active 7 and 15 s after the fault. `rollouts/small_fleet_rollback_stalls` still exits 1, now with the state `stalled`.
