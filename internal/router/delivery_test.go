@@ -103,6 +103,23 @@ func TestOnlyResponseOfAKeyMayExceedTheMemoryLimit(t *testing.T) {
 	})
 }
 
+func TestUnreadResponseBeyondTheMemoryLimitRefusesNoOtherKey(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 8)
+		keys := fleet.addKeys(map[string]apikey.Key{"slow": {}, "other": {}})
+		east := fleet.addRouter("east", func(config *router.Config) {
+			config.Limits.RequestSize, config.Limits.RequestMemory = units.KiB, units.MiB
+		})
+		pending := east.startChat(unstreamedChat, "Authorization", keys["slow"])
+		sendLargeResponse(fleet.receiveStream())
+		unread := receiveValue(t, pending)
+		fleet.serveStreams(sendGreeting)
+		east.sendChat(streamedChat, "Authorization", keys["other"]).requireGreeting()
+		east.sendChat(streamedChat, "Authorization", keys["slow"]).requireRefusal(http.StatusServiceUnavailable, "router_overloaded")
+		require.Len(t, unread.readBody(), largeResponseSize)
+	})
+}
+
 func TestLargeEventsDoNotFailAClientThatReads(t *testing.T) {
 	runForEachProtocol(t, nil, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		stream, response := fleet.openStream(east)

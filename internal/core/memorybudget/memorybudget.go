@@ -20,6 +20,8 @@ type Budget struct {
 
 	mutex    sync.Mutex
 	usedSize units.Bytes
+	// excessSize is the part of usedSize that Resize has added beyond a key's share. It reduces no other key's share.
+	excessSize units.Bytes
 	// keySizes has no zero value.
 	keySizes map[uint64]units.Bytes
 }
@@ -34,12 +36,19 @@ func (b *Budget) GetUsedSize() units.Bytes {
 	return b.usedSize
 }
 
+// IsOvercommitted reports whether keys hold over an eighth of the limit beyond their shares.
+func (b *Budget) IsOvercommitted() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.excessSize > b.limit/8
+}
+
 // Reservation is one request's part of a Budget. It is not safe for concurrent use.
 type Reservation struct {
-	budget   *Budget
-	keyHash  uint64
-	priority core.Priority
-	size     units.Bytes
+	budget           *Budget
+	keyHash          uint64
+	priority         core.Priority
+	size, excessSize units.Bytes
 }
 
 // NewReservation returns an empty reservation for the key with keyHash.
@@ -51,8 +60,9 @@ func (b *Budget) NewReservation(keyHash uint64, priority core.Priority) Reservat
 // reduction always succeeds, and so does the only reservation of a budget, up to its limit.
 func (r *Reservation) TryResize(size units.Bytes) bool { return r.resize(size, false) }
 
-// Resize changes the reservation to size, even beyond the limit. It is for memory that is already in use.
-func (r *Reservation) Resize(size units.Bytes) { r.resize(size, true) }
+// Resize changes the reservation to size, even beyond the key's share, and reports whether it is within it.
+// It is for memory that is already in use.
+func (r *Reservation) Resize(size units.Bytes) (isWithinShare bool) { return r.resize(size, true) }
 
 // GetSize returns the reserved bytes.
 func (r *Reservation) GetSize() units.Bytes { return r.size }
@@ -64,16 +74,22 @@ func (r *Reservation) resize(size units.Bytes, isForced bool) bool {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	keySize, freeSize := b.keySizes[r.keyHash]+increase, b.limit-b.usedSize-increase
-	isAlone := b.usedSize == r.size && freeSize >= 0
-	if increase > 0 && !isForced && !isAlone && keySize > computeShare(freeSize, size, r.priority) {
+	keySize, freeSize := b.keySizes[r.keyHash]+increase, b.limit-(b.usedSize-b.excessSize)-increase
+	isAlone := !isForced && b.usedSize == r.size && freeSize >= 0
+	isWithinShare := increase < 0 || isAlone || keySize <= computeShare(freeSize, size, r.priority)
+	if !isWithinShare && !isForced {
 		return false
 	}
+	excessIncrease := max(min(increase, 0), -r.excessSize)
+	if !isWithinShare {
+		excessIncrease = increase
+	}
+	b.excessSize, r.excessSize = b.excessSize+excessIncrease, r.excessSize+excessIncrease
 	b.usedSize, b.keySizes[r.keyHash], r.size = b.usedSize+increase, keySize, size
 	if keySize == 0 {
 		delete(b.keySizes, r.keyHash)
 	}
-	return true
+	return isWithinShare
 }
 
 // Release frees the reservation.

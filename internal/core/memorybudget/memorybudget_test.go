@@ -38,3 +38,19 @@ func TestOnlyReservationMayUseTheWholeLimit(t *testing.T) {
 	require.True(t, only.TryResize(units.MiB))
 	require.False(t, only.TryResize(units.MiB+1))
 }
+
+func TestMemoryBeyondAKeysShareRefusesOnlyThatKey(t *testing.T) {
+	for _, size := range []units.Bytes{99 * units.MiB, 300 * units.MiB} {
+		budget := memorybudget.New(100 * units.MiB)
+		forced, sameKey, otherKey := budget.NewReservation(1, core.PriorityNormal), budget.NewReservation(1, core.PriorityNormal), budget.NewReservation(2, core.PriorityLow)
+		require.False(t, forced.Resize(size))
+		require.True(t, budget.IsOvercommitted())
+		require.True(t, otherKey.TryResize(50*units.MiB))
+		require.False(t, sameKey.TryResize(units.MiB))
+		forced.Release()
+		require.False(t, budget.IsOvercommitted())
+		require.Equal(t, 50*units.MiB, budget.GetUsedSize())
+		require.True(t, sameKey.TryResize(33*units.MiB))
+		require.False(t, sameKey.TryResize(34*units.MiB))
+	}
+}

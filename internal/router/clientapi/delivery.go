@@ -13,13 +13,17 @@ import (
 // A delivery is the rest of a response that has ended at its engine, and that its client has yet to read.
 // It counts against the limits of its key and of the router, and a shutdown waits for it.
 
-// A smaller response than minRefusedSize is worth more than the memory that its refusal would save.
+// A smaller response than minRefusedSize is worth more than the memory that its refusal would save, until many add up.
 const minRefusedSize = 1 << 20
 
 // reserveBody moves the reservation from the request's body to the response's. The first delivery of
 // a key always fits, so that no setting of request_memory makes a valid response impossible.
 func (r *response) reserveBody(size int) (isReserved bool) {
-	return size < minRefusedSize || r.memory.TryResize(requestOverhead+units.Bytes(size)) || !r.server.keyLimits.hasDelivery(r.call.key)
+	if size <= maxUnsentSize {
+		return true
+	}
+	isWithinShare := r.memory.Resize(requestOverhead + units.Bytes(size))
+	return isWithinShare || size < minRefusedSize && !r.server.options.RequestMemory.IsOvercommitted() || !r.server.keyLimits.hasDelivery(r.call.key)
 }
 
 // endResponse writes last, records the outcome and releases the limits. The last two precede
