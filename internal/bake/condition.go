@@ -16,6 +16,8 @@ type Condition struct {
 	LacksAnswers bool
 	// Slowdown is how many times longer than the baseline's the version's responses take, or 0 unless every kind of them has regressed.
 	Slowdown float64
+	// HasSlowTokens means that Slowdown also holds for each token. Unstreamed responses may be slower only because clients ask for longer ones.
+	HasSlowTokens bool
 }
 
 // ListReportedSamples returns the samples that the leader needs in desired's state. Those are all of them during a bake. During
@@ -53,6 +55,7 @@ func AssessCondition(evidence *controlv1.BakeEvidence) Condition {
 		case controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL, controlv1.BakeSignal_BAKE_SIGNAL_RESPONSE_TIME:
 			if ratio := float64(comparison.GetMedianMilliseconds()) / float64(comparison.GetBaselineMedianMilliseconds()); comparison.GetRegression() {
 				condition.Slowdown = min(cmp.Or(condition.Slowdown, ratio), ratio)
+				condition.HasSlowTokens = condition.HasSlowTokens || comparison.GetSignal() == controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL
 			} else {
 				isAnyKindFast = isAnyKindFast || comparison.GetShare() <= 0.5 && comparison.GetSampleCount() >= minAnsweredCount
 			}
@@ -60,7 +63,7 @@ func AssessCondition(evidence *controlv1.BakeEvidence) Condition {
 		}
 	}
 	if isAnyKindFast {
-		condition.Slowdown = 0
+		condition.Slowdown, condition.HasSlowTokens = 0, false
 	}
 	return condition
 }

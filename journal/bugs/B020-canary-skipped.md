@@ -24,4 +24,5 @@ With few IDs, the selection preferred all cohorts that had traffic, so a 20% can
 
 ## Verification
 
+The first test above fails on the code before the fix.
 `rollouts/canary_skipped_when_identified_requests_are_short` (8 of 257 cohorts at 5%) and `rollouts/canary_skipped_when_cohort_exceeds_spare_slots` (2 at 1%) pass.

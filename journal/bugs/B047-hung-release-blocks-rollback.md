@@ -18,7 +18,7 @@ The planner counted the hung requests as demand for which the old version had to
 ## Fix
 
 The leader runs the bake's comparison on the outgoing version of any rollout (`leader/outgoing.go`). If it hangs, or is slow and fills every slot, half of
-the workers reload. If it is slow and has slots left, a rollback reloads the workers that the same requests need on the faster version, without a refusal.
+the workers reload. If its tokens are slow and it has slots left (B138), a rollback reloads the workers that the same requests need on the faster version, without a refusal.
 A rollback also stops waiting once 10% of the requests are refused, which needs no baseline and works with older routers. B66 restarts the hung requests.
 
 The count of stalled streams was rejected as evidence: it includes a healthy engine's long prefill, and omits unstreamed requests.
@@ -30,5 +30,6 @@ A slowdown below 2.5 still counts as load, and can stall a rollback visibly. In 
 
 ## Verification
 
+The first test above fails on the code before the fix.
 `rollouts/hung_release_stalls_its_own_rollback` passes, also with `--client-ids` (18 s, with 15 s restarts) and `--slow`, and so does
 `rollouts/forward_rollout_keeps_hung_requests`. The tests cover 3 to 24 workers, loads of 2 to 60 s, 10-70% utilization, client IDs and unstreamed requests.

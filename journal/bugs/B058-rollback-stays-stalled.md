@@ -21,9 +21,10 @@ A worker that returned to the old version kept its failure, and the planner neve
 A worker reports that it awaits a retry, except after a wrong answer to a check. Once one worker succeeds, the leader assigns the others again. Until then one tries
 at a time, at intervals of 30 s to 4 minutes. Letting the failure expire on the worker was rejected, because a broken worker would count toward the gate again.
 
-A stall now ends only when plans fit for 5 s or a worker loads. The full fleet still cannot roll back without refusals: its last worker keeps the longest streams,
+A stall now ends only when a worker loads, or plans fit for 5 s without a drain. The full fleet still cannot roll back without refusals: its last worker keeps the longest streams,
 and the other two cannot carry 90% within the queue timeout. It stalls, and names `--accept-shedding`.
 
 ## Verification
 
+The first test above fails on the code before the fix.
 `rollouts/transient_load_failure_stalls_rollback_forever` passes: active 7 and 15 s after the fault. `rollouts/small_fleet_rollback_stalls` still exits 1, now with the state `stalled`.

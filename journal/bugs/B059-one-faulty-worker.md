@@ -22,4 +22,5 @@ and the failed one returns to the old version if that needs its slots.
 
 ## Verification
 
+The first test above fails on the code before the fix.
 `rollouts/one_faulty_preview_worker_blocks_rollout` and `rollouts/one_full_disk_blocks_urgent_rollout` pass.

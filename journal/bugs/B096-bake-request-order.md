@@ -22,4 +22,5 @@ if the bucket skipped a request meanwhile, which is when that attempt is biased 
 
 ## Verification
 
+The first test above fails on the code before the fix.
 `rollouts/bake_verdict_depends_on_request_order` passes, also with `--bad-release` (78.5% against 24.9%).

@@ -26,5 +26,6 @@ A site that gets no worker of the first round is not tried before the wave, as w
 
 ## Verification
 
+The first test above fails on the code before the fix.
 `rollouts/version_failing_at_some_sites_takes_their_workers` passes, also with `--bake`. `rollouts/release_failing_checks_at_some_sites_is_served` still failed with the first
 rule alone, and passes with both.

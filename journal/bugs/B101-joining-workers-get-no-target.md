@@ -21,4 +21,5 @@ During a rollout, running workers join at once if the fleet has no other undrain
 
 ## Verification
 
+The first test above fails on the code before the fix.
 `rollouts/joining_workers_never_get_target` passes.

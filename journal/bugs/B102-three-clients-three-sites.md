@@ -21,4 +21,5 @@ All samples must reach p < 0.00001, and those without any one site p < 0.001. On
 
 ## Verification
 
+The first test above fails on the code before the fix.
 `rollouts/three_failing_clients_never_fail_bake` passes.

@@ -21,4 +21,5 @@ It is set when a rollout becomes the incoming one, and by commands for that roll
 
 ## Verification
 
+The first test above fails on the code before the fix.
 `rollouts/queued_rollout_aborts_at_its_turn` passes.

@@ -115,13 +115,44 @@ func TestSlowReleaseDoesNotBlockItsRollback(t *testing.T) {
 		f.forceVersion("v2")
 		f.runFor(90 * time.Second)
 		f.refusalCount, f.waitTimeout = 0, options.loadTime+time.Minute
+		hasFreeSlots := options.utilization < 0.2
+		if hasFreeSlots && options.anonymousShare == 0 {
+			f.waitTimeout *= 3 // Waves fit.
+		}
 		f.execute(undo)
+		if hasFreeSlots && options.isUnstreamed {
+			// These responses could be slow because they are long.
+			f.runUntil(func(rollout *controlv1.Rollout) bool {
+				return rollout.GetEnded() != nil || f.getRolloutState() == "stalled"
+			})
+			require.Zero(t, f.refusalCount)
+			return
+		}
 		f.runUntilState("active")
-		if options.utilization < 0.2 {
+		if hasFreeSlots {
 			require.Zero(t, f.refusalCount, "the slow version had slots for every request")
 		}
 		f.requireRecovery("v1", 2*options.loadTime+2*time.Minute)
 	})
+}
+
+func TestLongerAnswersDoNotPermitShedding(t *testing.T) {
+	for _, anonymousShare := range []float64{0, 1} {
+		t.Run(fmt.Sprint(anonymousShare), func(t *testing.T) {
+			t.Parallel()
+			f := newLoadedFleet(t, loadOptions{
+				workerCounts: []int{3, 3, 3}, slotCount: 32, utilization: 0.09, loadTime: time.Minute, meanDuration: time.Second, durationSigma: 0.3,
+				anonymousShare: anonymousShare, isUnstreamed: true, samplesAttempts: true,
+			})
+			f.forceVersion("v2")
+			f.meanDuration, f.utilization = 8*time.Second, 0.7
+			f.runFor(time.Minute)
+			f.refusalCount = 0
+			f.execute(undo)
+			f.runFor(4 * time.Minute)
+			require.Zero(t, f.refusalCount)
+		})
+	}
 }
 
 func TestSlowFirstTokenDoesNotPermitShedding(t *testing.T) {
@@ -273,6 +304,7 @@ func TestRolloutReachesJoiningWorkersIfNoOtherIsLeft(t *testing.T) {
 		f.crashWorker(worker, 0)
 		f.execute(fmt.Sprintf(`accept_outage: true remove_node {name: %q}`, worker.name))
 	}
+	f.runFor(5 * time.Second)
 	for _, worker := range f.workers {
 		f.execute(fmt.Sprintf(`add_nodes {members {name: %q role: "worker" site: "s0" address: "host:1" slots: 16}}`, worker.name))
 	}

@@ -55,9 +55,9 @@ func TestCanaryNeitherMovesMoreCohortsNorOverloadsTheOthers(t *testing.T) {
 }
 
 func TestSheddingKeepsTheCanary(t *testing.T) {
-	f := newLoadedFleet(t, loadOptions{workerCounts: []int{2, 2, 2}, slotCount: 32, utilization: 0.95, loadTime: time.Minute})
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{2, 2, 2}, slotCount: 32, utilization: 0.85, loadTime: restartTime, anonymousShare: 0.8})
 	f.execute(fmt.Sprintf(startV2WithCanary, "accept_shedding: true"))
-	f.runFor(3 * time.Minute)
+	f.runFor(restartTime + time.Minute)
 	require.Contains(t, []int{1, 2}, f.countMovedCohorts())
 	require.Equal(t, 1, f.countWorkers("v2"))
 }
@@ -146,4 +146,21 @@ func TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient(t *testing.T) {
 	}
 	f.runFor(time.Minute)
 	expectedfailure.Run(t, "B100", func(t require.TestingT) { require.Equal(t, "v1", f.getStatus().GetVersion()) })
+}
+
+func TestRollbackKeepsItsEarlyReleaseThroughALongDrain(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newLoadedFleet(t, loadOptions{
+				workerCounts: []int{1, 1, 1}, slotCount: 32, utilization: 0.75, loadTime: 2 * time.Second, meanDuration: 4 * time.Second, durationSigma: 0.3, anonymousShare: 1, seed: seed,
+			})
+			f.forceVersion("v2")
+			f.runFor(time.Minute)
+			f.refusalCount, f.waitTimeout = 0, 15*time.Second
+			f.runRollout(undo)
+			f.runFor(time.Minute)
+			require.Zero(t, f.refusalCount)
+		})
+	}
 }

@@ -48,9 +48,9 @@ func (a assessment) reviewOutgoing() outgoingReview {
 // applyToPolicy lets a plan refuse requests only if they already fail.
 func (r outgoingReview) applyToPolicy(policy *planner.Policy) {
 	isOverloaded := r.refusedShare >= overloadRefusalShare
-	policy.MustShed = r.refusedShare > 0 && (r.IsHung || r.Slowdown > 0) || isOverloaded && r.LacksAnswers
+	policy.MustShed = r.refusedShare > 0 && r.IsHung || isOverloaded && (r.Slowdown > 0 || r.LacksAnswers)
 	policy.AcceptsShedding = policy.AcceptsShedding || r.IsHung || isOverloaded && policy.IsRollback
 	if policy.IsRollback {
-		policy.Slowdown = r.Slowdown
+		policy.Slowdown, policy.HasSlowTokens = r.Slowdown, r.HasSlowTokens
 	}
 }

@@ -27,7 +27,7 @@ type rolloutProgress struct {
 	// feasibleAt is when stallReason was last planner.StallNone.
 	feasibleAt clock.Instant
 	// stallReason is that of the plan of infeasibleAt. It ends with a wave, with a plan that fits and loads a worker,
-	// or once the plans have fitted for minFeasibleDuration. fittedAt is the time of the last plan that fitted.
+	// or once the plans have fitted for minFeasibleDuration and no worker drains. fittedAt is the time of the last plan that fitted.
 	stallReason            planner.StallReason
 	infeasibleAt, fittedAt clock.Instant
 	isStalled              bool
@@ -109,8 +109,11 @@ func (a assessment) recordFeasibility() {
 		return
 	}
 	a.progress.fittedAt = a.now
+	// The next plan that does not fit would revoke a drain.
+	isDraining := slices.ContainsFunc(plan.Workers, func(worker planner.Worker) bool { return worker.IsDraining() })
+	isRevocable := isDraining && a.progress.stallReason != planner.StallNone
 	isLoading := slices.ContainsFunc(plan.Workers, func(worker planner.Worker) bool { return worker.IsLoading() && !worker.IsDraining() })
-	if isLoading || a.now.Sub(a.progress.infeasibleAt) >= minFeasibleDuration {
+	if isLoading || !isRevocable && a.now.Sub(a.progress.infeasibleAt) >= minFeasibleDuration {
 		a.progress.stallReason, a.progress.feasibleAt = planner.StallNone, a.now
 	}
 }

@@ -25,7 +25,7 @@ func (p *planner) hasOnlyOneWorker() bool {
 }
 
 // chooseForcedStep refuses requests only with Policy.AcceptsShedding, or if Outgoing would refuse them too.
-func (p *planner) chooseForcedStep(forecast forecast, stallReason StallReason) (_ forcedStep, isForced bool) {
+func (p *planner) chooseForcedStep(stallReason StallReason) (_ forcedStep, isForced bool) {
 	if p.remaining.IsEmpty() || stallReason == StallFailure {
 		return forcedStep{}, false
 	}
@@ -37,7 +37,8 @@ func (p *planner) chooseForcedStep(forecast forecast, stallReason StallReason) (
 		canarySlots := p.margin.getSlots(p.SumDemand(p.selectCanary(math.Inf(1))).GetStreamCount())
 		return forcedStep{slots: min(canarySlots, halfSlots), keptSlots: 1}, (isShedding || isStalled && p.totalStreams < 1) && !p.hasOnlyOneWorker()
 	}
-	if step, fits := p.planStepFromSlowVersion(); fits && !mustShed && (isStalled || forecast.roundCount > 1) {
+	// Waves need no estimate of Incoming's speed, so they are safer where they fit.
+	if step, fits := p.planStepFromSlowVersion(); fits && !mustShed && isStalled {
 		return step, true
 	}
 	switch {
@@ -64,7 +65,7 @@ func (p *planner) canReloadOnlyWorker() bool {
 // planStepFromSlowVersion gives Incoming the slots for the streams that the same requests would keep open
 // there. fits means that the requests to Outgoing can wait while those slots reload.
 func (p *planner) planStepFromSlowVersion() (_ forcedStep, fits bool) {
-	if p.Slowdown <= 1 {
+	if p.Slowdown <= 1 || !p.HasSlowTokens {
 		return forcedStep{}, false
 	}
 	remainingDemand := p.SumDemand(p.remaining).GetStreamCount()

@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -133,6 +135,11 @@ func (p *planner) forecastFirstReloads(margin margin, mayReleaseEarly bool) (pro
 		if released, reloadSeconds, delay := state.releaseEarly(); delay <= delayLimit {
 			return released, forecast{seconds: reloadSeconds, delay: delay, needsEarlyRelease: true}
 		}
+	}
+	// A released worker's drain may outlast several swaps. Revoking it would only start it again.
+	if p.IsRollback && state.readySlots == 0 && len(state.arrivals) > 0 && p.sumSlots((*Worker).IsDraining) > 0 && p.getCurrentDelay() <= p.getQueueLimit() {
+		firstArrival := slices.MinFunc(state.arrivals, func(first, second arrival) int { return cmp.Compare(first.seconds, second.seconds) })
+		state, seconds = state.advanceWithoutWave(firstArrival.seconds), seconds+firstArrival.seconds
 	}
 	return state, forecast{seconds: seconds}
 }

@@ -39,6 +39,8 @@ type Policy struct {
 	MustShed bool
 	// Slowdown is how many times longer a stream lasts on Outgoing than on Incoming, or 0 if that is not known.
 	Slowdown float64
+	// HasSlowTokens means that longer answers do not explain Slowdown.
+	HasSlowTokens bool
 	// IsCapacityGrowing means that a worker has recently become ready for Incoming.
 	IsCapacityGrowing bool
 }
@@ -97,7 +99,7 @@ type planner struct {
 func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	p := newPlanner(fleet, policy)
 	forecast, stallReason := p.chooseMargin()
-	forced, isForced := p.chooseForcedStep(forecast, stallReason)
+	forced, isForced := p.chooseForcedStep(stallReason)
 	if isForced {
 		forecast.roundCount, forecast.seconds, stallReason = 1, p.reloadTime, StallNone
 	}
