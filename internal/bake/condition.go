@@ -2,6 +2,7 @@ package bake
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -38,20 +39,41 @@ func (r *Recorder) hasAbnormalVersion() bool {
 		samples := r.ListSamples()
 		r.assessment.expiresAt, r.assessment.isAbnormal = now.Add(sweepInterval), false
 		for index, sampled := range samples {
-			evidence := Compare([]RouterSamples{{Epochs: samples}}, core.Epoch(sampled.GetEpoch()), core.Epoch(getCell(samples, 1-index).GetEpoch()))
-			r.assessment.isAbnormal = r.assessment.isAbnormal || AssessCondition(evidence) != Condition{}
+			condition := AssessCondition([]RouterSamples{{Epochs: samples}}, core.Epoch(sampled.GetEpoch()), core.Epoch(getCell(samples, 1-index).GetEpoch()))
+			r.assessment.isAbnormal = r.assessment.isAbnormal || condition != Condition{}
 		}
 	}
 	return r.assessment.isAbnormal
 }
 
-// AssessCondition takes a result of Compare.
-func AssessCondition(evidence *controlv1.BakeEvidence) Condition {
-	condition, isAnyKindFast := Condition{LacksAnswers: evidence.GetAnsweredCount() < evidence.GetPendingCount()}, false
+// isHung requires a majority both with and without client IDs, because either group may be a few clients. A request
+// that its client cancels counts only after a long wait, because a client's short timeout is no fault of the version.
+func isHung(evidence *controlv1.BakeEvidence, routers []RouterSamples, epoch core.Epoch) (isSignificant bool) {
+	for _, isAnonymous := range []bool{false, true} {
+		sampled := selectGroup(routers, epoch, isAnonymous)
+		waits := slices.Concat(sampled.listLatencies((*controlv1.SampleTable).GetFirstTokenMilliseconds), sampled.listLatencies((*controlv1.SampleTable).GetResponseMilliseconds))
+		slices.Sort(waits)
+		hasMajority := false
+		for _, comparison := range evidence.GetComparisons() {
+			isHang := comparison.GetSignal() == controlv1.BakeSignal_BAKE_SIGNAL_HANGS ||
+				comparison.GetSignal() == controlv1.BakeSignal_BAKE_SIGNAL_UNANSWERED && waits.getPercentile(50) >= minWaitLimitMilliseconds
+			if isHang && comparison.GetAnonymous() == isAnonymous && comparison.GetShare() > 0.5 {
+				hasMajority, isSignificant = true, isSignificant || comparison.GetRegression()
+			}
+		}
+		if len(sampled.tables) > 0 && !hasMajority {
+			return false
+		}
+	}
+	return isSignificant
+}
+
+// AssessCondition takes the parameters of Compare.
+func AssessCondition(routers []RouterSamples, epoch, previousEpoch core.Epoch) Condition {
+	evidence, isAnyKindFast := Compare(routers, epoch, previousEpoch), false
+	condition := Condition{IsHung: isHung(evidence, routers, epoch), LacksAnswers: evidence.GetAnsweredCount() < evidence.GetPendingCount()}
 	for _, comparison := range evidence.GetComparisons() {
 		switch comparison.GetSignal() {
-		case controlv1.BakeSignal_BAKE_SIGNAL_HANGS, controlv1.BakeSignal_BAKE_SIGNAL_UNANSWERED:
-			condition.IsHung = condition.IsHung || comparison.GetRegression() && comparison.GetShare() > 0.5
 		case controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL, controlv1.BakeSignal_BAKE_SIGNAL_RESPONSE_TIME:
 			if ratio := float64(comparison.GetMedianMilliseconds()) / float64(comparison.GetBaselineMedianMilliseconds()); comparison.GetRegression() {
 				condition.Slowdown = min(cmp.Or(condition.Slowdown, ratio), ratio)

@@ -3,9 +3,12 @@ package bake
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -28,5 +31,24 @@ func TestOnlyAnAbnormalVersionIsReportedOutsideABake(t *testing.T) {
 		require.Empty(t, recorder.ListReportedSamples(&controlv1.DesiredState{}), name)
 		require.NotEmpty(t, recorder.ListReportedSamples(&controlv1.DesiredState{Baking: true}), name)
 		require.Equal(t, testCase.isAbnormal, len(recorder.ListReportedSamples(&controlv1.DesiredState{Target: &controlv1.Version{}})) > 0, name)
+	}
+}
+
+func TestClientsThatCancelDoNotMakeAVersionHung(t *testing.T) {
+	for _, testCase := range []struct {
+		timeout                   time.Duration
+		hasOtherClients, expected bool
+	}{{2 * time.Second, false, false}, {2 * time.Second, true, false}, {30 * time.Second, true, false}, {30 * time.Second, false, true}} {
+		var now clock.Instant
+		recorder := NewRecorder(func() clock.Instant { return now })
+		for clientIndex := range uint64(6) {
+			attempt := recorder.StartAttempt(1, core.Digest{1}, clientIndex+1, false)
+			now = now.Add(testCase.timeout)
+			attempt.Cancel()
+			if testCase.hasOtherClients {
+				recorder.StartAttempt(1, core.Digest{1}, 0, true).End(served)
+			}
+		}
+		require.Equal(t, testCase.expected, AssessCondition([]RouterSamples{{Epochs: recorder.ListSamples()}}, 1, 0).IsHung, "%+v", testCase)
 	}
 }

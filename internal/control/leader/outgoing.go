@@ -37,7 +37,7 @@ func (a assessment) reviewOutgoing() outgoingReview {
 	// Outside a bake, only the routers that see such a version send samples. A few of them show a fault of their sites.
 	samples = slices.DeleteFunc(samples, func(router bake.RouterSamples) bool { return len(router.Epochs) == 0 })
 	if 2*len(samples) >= a.demand.busyRouterCount {
-		review.Condition = bake.AssessCondition(bake.Compare(samples, core.Epoch(outgoingEpoch), core.Epoch(otherEpoch)))
+		review.Condition = bake.AssessCondition(samples, core.Epoch(outgoingEpoch), core.Epoch(otherEpoch))
 	}
 	if a.rollout.GetEpoch() != 0 && !state.IsRollback(a.rollout) {
 		review.Slowdown = 0 // The old version is not at fault for a faster successor.
