@@ -125,3 +125,19 @@ func TestLeaderAcceptsARenewalWithTheLargestRegistryAndKeySet(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestRecoveryWaitsForAnOriginIfEveryRouterAndWorkerRestarted(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		require.NoError(t, c.operator.AddNodes(t.Context(), []core.Member{c.newNode("origin", core.RoleOrigin)}))
+		c.restoreWithLostRevocations("origin")
+		c.startRouter()
+		c.startWatcher("worker")
+		nodetest.Start(t, c.nodes["router"].Serve)
+		nodetest.Start(t, c.nodes["worker"].Serve)
+		time.Sleep(time.Minute)
+		require.Contains(t, c.getStatus().GetRecovery(), "origins origin:")
+
+		nodetest.Start(t, c.nodes["origin"].Serve)
+		c.requireRevocationsInFirstState()
+	})
+}

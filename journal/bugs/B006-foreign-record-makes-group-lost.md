@@ -26,3 +26,4 @@ A fleet that was cloned from a backup has the same group ID, and records of clus
 ## Verification
 
 Without the comparison of group IDs the test fails. `recovery/override_adopts_version_of_another_fleet` and `recovery/restore_accepted_by_intact_group` pass.
+The control runs pass too.

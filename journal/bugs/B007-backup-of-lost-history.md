@@ -23,3 +23,4 @@ A group without routers or without a leader cannot know of a loss, so the comman
 ## Verification
 
 Without the two checks both tests fail. `recovery/backup_of_lost_history_replaces_good_backup` passes.
+The control runs pass too.

@@ -23,3 +23,4 @@ Refusing for any silent node was tried first. It blocked a restore while one sit
 ## Verification
 
 Without the check the test fails. `recovery/override_leaves_reachable_node_in_old_generation` passes.
+The control runs pass too.

@@ -24,3 +24,4 @@ A router of an earlier release does not send the flag. If no running router or w
 ## Verification
 
 Without the wait the first test fails. `recovery/empty_router_serves_reverted_group` passes: 0 of 496 requests were served.
+The control runs pass too.

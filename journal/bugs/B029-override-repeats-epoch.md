@@ -23,3 +23,4 @@ At first only routers counted. That stalled a restore in which the routers were 
 ## Verification
 
 With the wait removed the first test fails. `recovery/override_repeats_epoch_with_older_records` passes: epoch 4 is followed by 6.
+The control runs pass too.

@@ -29,3 +29,4 @@ A router that was cut off together with the node has seen the recovery, and need
 ## Verification
 
 Without the checks the tests of a refusal fail. `operator/revoked_admin_overrides_quorum` passes, with no refused request.
+The control runs pass too.

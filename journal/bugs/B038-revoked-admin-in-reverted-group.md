@@ -24,3 +24,4 @@ A reverted group still answers reads, and it cannot detect a loss while no route
 ## Verification
 
 Without the checks the tests fail. `recovery/revoked_admin_creates_key_in_reverted_group` and `recovery/revoked_admin_restores_empty_controls` pass.
+The control runs pass too.

@@ -22,3 +22,4 @@ The group refuses every command until the override or restore, as described for 
 ## Verification
 
 Without the check the tests fail. `recovery/revocation_in_reverted_group_has_no_effect` passes, because both commands now fail.
+The control runs pass too.

@@ -25,3 +25,4 @@ Each path trusted one source of addresses. Registration, forwarding, routers and
 ## Verification
 
 Without these changes both tests fail. `recovery/moved_leader_stays_at_old_address`, `recovery/restore_on_new_control_addresses` and `operator/moved_control_node_does_not_vote` pass.
+The control runs pass too.

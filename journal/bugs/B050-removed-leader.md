@@ -23,3 +23,4 @@ The guard counts voters, which also refuses to remove the only voter. A raise of
 ## Verification
 
 Without these changes both tests fail. `recovery/removed_leader_stops_every_site` passes with 0 of 90 requests refused, and `recovery/control_removal_guard_counts_unstarted_node` passes.
+The control runs pass too.

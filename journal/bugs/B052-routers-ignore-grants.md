@@ -22,3 +22,4 @@ The router reports the index of the open recovery. It must not simply return to 
 ## Verification
 
 Without the comparison the test fails. `recovery/routers_ignore_grants_after_interrupted_recovery` passes.
+The control runs pass too.

@@ -22,3 +22,4 @@ The status has an age. After four election timeouts without a finished batch or 
 ## Verification
 
 Without the age the test fails. `recovery/hung_control_disk_stays_ready` passes, also with `--leader`.
+The control runs pass too.

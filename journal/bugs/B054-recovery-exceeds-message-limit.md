@@ -22,3 +22,4 @@ Renewals have their own limit of 64 MiB, that of a snapshot. Only routers and co
 ## Verification
 
 With the old limit the test fails. `dependencies/recovery_exceeds_message_limit` passes: the router serves 5 s after the drain.
+The control run passes too.

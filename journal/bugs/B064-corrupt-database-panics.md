@@ -23,3 +23,4 @@ bbolt's `Tx.Check` was not used: it recurses into a cycle too. Reading the last 
 ## Verification
 
 Without the check the test fails. `recovery/corrupt_freelist_panics_control_node` and `dependencies/corrupt_freelist_panics` pass.
+The control runs pass too.

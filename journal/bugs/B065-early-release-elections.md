@@ -23,3 +23,4 @@ Neither of the two fixes that had been proposed was taken. Without any retry aft
 ## Verification
 
 Without the suspension the test fails. The test elects a new leader at each attempt.
+The scenario was not run again on busy cores, so it is not shown that the two remaining elections keep every lease.

@@ -24,3 +24,4 @@ A backup below cluster version 4 has no group ID, and is not checked.
 ## Verification
 
 Without the checks both tests fail. `recovery/restore_accepts_backup_of_another_fleet` passes.
+The control runs pass too.

@@ -22,3 +22,4 @@ The comparison with the existing file that B7 added refuses an older state too. 
 ## Verification
 
 Without the comparison the test fails. `recovery/backup_of_lagging_node_replaces_newer_backup` passes.
+The control runs pass too.

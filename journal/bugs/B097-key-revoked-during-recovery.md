@@ -22,3 +22,4 @@ The leader does not log a revocation, creation or import of keys until every rou
 ## Verification
 
 Without the check the test fails. `recovery/key_revoked_during_recovery_returns` passes.
+The control runs pass too.

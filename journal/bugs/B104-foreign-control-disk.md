@@ -24,3 +24,4 @@ The only node of another fleet can lead before it reaches anybody, so routers an
 ## Verification
 
 Without the comparison the first test fails. `recovery/foreign_control_disk_takes_over_healthy_group` passes, also with `--three`.
+The control runs pass too.

@@ -24,3 +24,4 @@ At first any member could make the sender leave. The simulation then let a group
 ## Verification
 
 Without the rule the test fails. `recovery/returning_override_node_discards_confirmed_changes` passes, with no refused request.
+The control runs pass too.

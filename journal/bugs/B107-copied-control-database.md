@@ -22,3 +22,4 @@ It retires a Raft ID that belongs to another name when it starts.
 ## Verification
 
 Without the check the test fails. `recovery/control_node_with_copied_database_never_votes` passes.
+The control runs pass too.

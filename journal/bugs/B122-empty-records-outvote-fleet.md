@@ -23,3 +23,4 @@ The first attempt still counted the running group's own records without an epoch
 ## Verification
 
 With every record as a vote the test fails. `recovery/empty_worker_records_outvote_fleet` passes, also with `--old-backup`.
+The control runs pass too.

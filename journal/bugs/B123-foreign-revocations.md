@@ -23,3 +23,4 @@ That loses nothing after a rotation either, since the revoked certificates are t
 ## Verification
 
 Without the comparison the test fails. `recovery/foreign_worker_disk_revokes_admin` passes, also with `--new-fleet`.
+The control runs pass too.

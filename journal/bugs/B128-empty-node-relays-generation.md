@@ -24,3 +24,4 @@ The script then still failed in one of two runs. A disk may not mark the end of 
 ## Verification
 
 Without these rules both tests fail. `recovery/empty_control_relays_foreign_generation` passes, also with `--override`.
+The control runs pass too.

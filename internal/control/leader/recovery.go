@@ -207,14 +207,31 @@ func (l *leader) listUnreportedWorkers() []string {
 // listUnreportedControls returns the control nodes that missed the override, if every record of an epoch
 // that some router served may be lost. A record on disk proves nothing, because it can be an older copy.
 func (l *leader) listUnreportedControls() []string {
-	isComplete := func(router string) bool { return l.records.isComplete[router] }
-	hasKeptRunning := func(worker string) bool { return l.records.hasKeptRunning[worker] }
 	if !l.state.GetRecovery().GetHasRemovedRouter() && !slices.ContainsFunc(l.state.ListSites(), func(site state.Site) bool {
-		return len(site.Routers) > 0 && !slices.ContainsFunc(site.Routers, isComplete) && !slices.ContainsFunc(site.Workers, hasKeptRunning)
+		return len(site.Routers) > 0 && !l.hasRunningWitness(site)
 	}) {
 		return nil
 	}
 	return l.listUnreportedMembers(core.RoleControl)
+}
+
+// hasRunningWitness reports whether a router or a worker of site has run since before the loss.
+func (l *leader) hasRunningWitness(site state.Site) bool {
+	return slices.ContainsFunc(site.Routers, func(router string) bool { return l.records.isComplete[router] }) ||
+		slices.ContainsFunc(site.Workers, func(worker string) bool { return l.records.hasKeptRunning[worker] })
+}
+
+// listUnreportedOrigins returns the origins whose revocations are missing, if every router and worker may have lost its own.
+func (l *leader) listUnreportedOrigins() (names []string) {
+	if slices.ContainsFunc(l.state.ListSites(), l.hasRunningWitness) {
+		return nil
+	}
+	for _, origin := range controlapi.ListMembers(l.getRegistry(), core.RoleOrigin) {
+		if !l.records.hasRevocations[origin.Name] && !l.state.IsSettled(string(origin.Name)) {
+			names = append(names, string(origin.Name))
+		}
+	}
+	return names
 }
 
 func (l *leader) listUnreportedMembers(role core.Role) (names []string) {
@@ -242,6 +259,9 @@ func (l *leader) describeUnreportedNodes() string {
 	}
 	if sources := l.listPendingSources(); len(sources) > 0 {
 		return "waiting for the revocations of nodes " + joinFirst(sources, ", ")
+	}
+	if origins := l.listUnreportedOrigins(); len(origins) > 0 {
+		return fmt.Sprintf("waiting for the revocations of origins %s: start them, or run `gulmora node remove NAME` for those that are lost", joinFirst(origins, ", "))
 	}
 	return ""
 }

@@ -1,0 +1,30 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+)
+
+func TestRunningMajorityElectsALeaderAfterAReboot(t *testing.T) {
+	cluster := startTestCluster(t, "a", "b", "c")
+	cluster.commitValue("x")
+	cluster.killNodes("c")
+	cluster.startNodes("b")
+	cluster.runFor(time.Minute)
+	expectedfailure.Run(t, "B136", func(t require.TestingT) { require.NotNil(t, cluster.findLeader()) })
+}
+
+func TestOverrideBehindAPartitionLeavesOneLeader(t *testing.T) {
+	cluster := startTestCluster(t, "a", "b", "c")
+	cluster.partition("c")
+	cluster.runFor(15 * time.Second)
+	require.NoError(t, cluster.replicas["c"].Override(OverrideRequest{}))
+	cluster.runFor(time.Minute)
+	expectedfailure.Run(t, "B137", func(t require.TestingT) {
+		require.False(t, cluster.getStatus("a").IsLeader && cluster.getStatus("c").IsLeader)
+	})
+}
