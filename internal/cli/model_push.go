@@ -93,6 +93,9 @@ func runPush(command *cobra.Command, client push.Client, request push.Request) e
 		excludedPaths = paths
 		command.PrintErrf("Left out version-control and download-cache data: %q\n", paths)
 	}
+	request.ReportDefects = func(defects error) {
+		command.PrintErrf("Warning: the fleet already has this version, but a new one with these defects would be refused: %v\n", defects)
+	}
 	m, err := client.Publish(command.Context(), request)
 	display.Close()
 	if err != nil {

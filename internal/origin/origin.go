@@ -28,12 +28,13 @@ const collectionInterval = time.Second
 var errNoRegistry = errors.New("no control node has sent the registry yet")
 
 type origin struct {
-	node        *node.Node
-	store       *store.Store
-	relay       *relay.Service
-	desired     *desiredVersions
-	collector   *collector
-	pushedBytes atomic.Int64
+	node            *node.Node
+	store           *store.Store
+	relay           *relay.Service
+	desired         *desiredVersions
+	collector       *collector
+	pushedBytes     atomic.Int64
+	hasStartedEmpty bool
 }
 
 // getRegistry returns nil until a control node has sent one.
@@ -52,7 +53,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	}
 	o := &origin{
 		node: n, store: versions, relay: relay.NewService(n, versions, config.Relay),
-		collector: newCollector(versions, pushes, config.IncompletePushTimeout),
+		collector: newCollector(versions, pushes, config.IncompletePushTimeout), hasStartedEmpty: len(versions.List()) == 0,
 	}
 	o.desired = &desiredVersions{relay: o.relay, store: versions}
 	o.registerHandlers()

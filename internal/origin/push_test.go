@@ -16,6 +16,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
@@ -191,5 +192,27 @@ func TestPushReplacesOriginThatFreezesDuringUpload(t *testing.T) {
 		digest := f.publishVersion(t, request)
 		require.Less(t, time.Since(start), 2*request.StallTimeout)
 		require.True(t, usesThirdOrigin.Load() && f.origins[1].hasCopy(digest) && f.origins[2].hasCopy(digest))
+	})
+}
+
+func TestDefectiveVersionThatTheFleetHasCanBePushedAgain(t *testing.T) {
+	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		request := newRequest(t, "v1", synthetic.Options{})
+		require.NoError(t, os.WriteFile(filepath.Join(request.Directory, "model.gguf"), []byte("GGUF"), 0o600))
+		m, err := manifest.Build(t.Context(), request.Directory, manifestOptions)
+		require.NoError(t, err)
+		require.NoError(t, f.control.RegisterVersion(t.Context(), "v1", m.Digest(), m.TotalBytes()))
+		var defects error
+		request.ReportDefects = func(err error) { defects = err }
+		require.True(t, f.origins[0].hasCopy(f.publishVersion(t, request)))
+		require.ErrorContains(t, defects, "it is truncated")
+
+		request.Name = "v2"
+		f.requireRefusal(t, request, "it is truncated")
+		f.control.updateRegistry(func(registry *controlv1.Registry) { registry.Versions = nil })
+		f.publishVersion(t, request)
+
+		require.NoError(t, os.WriteFile(filepath.Join(request.Directory, "model.gguf"), []byte("ggml"), 0o600))
+		f.requireRefusal(t, request, "it is truncated")
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1"
@@ -245,5 +246,48 @@ func TestOriginsReplicateVersionThatARecoveryUnregistered(t *testing.T) {
 			require.Empty(t, reports[index].Copies)
 			require.NoError(t, origin.node.CheckReadiness())
 		}
+	})
+}
+
+func TestEmptyOriginIsNotReadyWhileAnotherHidesItsCopies(t *testing.T) {
+	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
+		earlier, member := f.nodes.NewNode("earlier", core.RoleOrigin, "east")
+		path, handler := originv1connect.NewOriginServiceHandler(originv1connect.UnimplementedOriginServiceHandler{})
+		earlier.Server.HandleHTTP(path, core.ListViewerRoles(), handler)
+		stopEarlier := nodetest.Start(t, earlier.Serve)
+		registry := f.control.getState().GetRegistry()
+		registry.LogIndex, registry.Members = 1001, append(registry.Members, controlapi.EncodeMembers([]core.Member{member})...)
+		f.control.replaceState(registry, &controlv1.Lineage{RecoveryIndex: 1000})
+		for _, origin := range f.origins {
+			origin.stop()
+		}
+		require.NoError(t, os.RemoveAll(f.origins[0].node.Config.DataDir))
+		for _, origin := range f.origins {
+			origin.restart(t)
+		}
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, f.origins[0].node.CheckReadiness(), "origin earlier does not list")
+		require.NoError(t, f.origins[1].node.CheckReadiness())
+		stopEarlier()
+		f.origins[0].waitForReadiness(t, "<nil>")
+	})
+}
+
+func TestOrphanWithoutAPositionIsReplicated(t *testing.T) {
+	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		backup := f.control.getState().GetRegistry()
+		digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
+		for _, origin := range f.origins {
+			origin.stop()
+		}
+		backup.LogIndex = 1001
+		f.control.replaceState(backup, &controlv1.Lineage{RecoveryIndex: 1000})
+		require.NoError(t, os.RemoveAll(f.origins[0].node.Config.DataDir))
+		require.NoError(t, os.Remove(filepath.Join(f.origins[1].node.Config.DataDir, pushLogFileName)))
+		for _, origin := range f.origins {
+			origin.restart(t)
+		}
+		f.origins[0].waitForCopy(t, digest, true)
 	})
 }

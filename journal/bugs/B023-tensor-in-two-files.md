@@ -4,7 +4,7 @@
 - **Found by:** independent testing of 141606f
 - **Tests:** `TestTensorInTwoLoadedFilesIsRefused` and `TestCompleteAndOpaqueModelsPass` in `internal/model/integrity`
 - **Changelog:** `model push` refuses a model in which two files that an engine loads have different values of one tensor.
-- **Upgrade step:** Delete the leftover file that a refused push names. Stored versions are not checked; to check one, push it again.
+- **Upgrade step:** Delete the leftover file that a refused push names. Stored versions are not checked; to check one, push it again and read the warning.
 - **Cost:** none
 
 ## Symptom
@@ -18,7 +18,7 @@ vLLM loads files in directory order, and keeps the last value of a tensor. The p
 ## Fix
 
 The push selects the files as vLLM's default loader does, and refuses a repeated name unless both tensors have the same type, shape and bytes. For PyTorch files it reads the
-names from the pickle, and refuses any repetition. Files that are named for a rank repeat names legitimately, and are exempt.
+names from the pickle, and refuses any repetition. The files of ranks repeat names legitimately, and are not compared with each other ([B143](B143-leftover-named-like-a-rank.md)).
 
 ## Verification
 

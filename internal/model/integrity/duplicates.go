@@ -1,6 +1,7 @@
 package integrity
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/tensor"
@@ -18,8 +20,10 @@ const loadedIndexName = "model.safetensors.index.json"
 
 var (
 	loadedExtensions = []string{".safetensors", ".bin", ".pt"}
-	// unloadedFilePattern matches a trainer's state, and the files of single ranks, which repeat the tensors' names.
-	unloadedFilePattern = regexp.MustCompile(`(?i)(training_args|optimizer|scheduler|scaler)\.(bin|pt)$|(^|[^a-z])(rank|[tmpe]p)[-_.]?\d|^consolidated\.\d`)
+	// unloadedFilePattern matches a trainer's state.
+	unloadedFilePattern = regexp.MustCompile(`(training_args|optimizer|scheduler|scaler)\.(bin|pt)$`)
+	// rankPattern captures the rank in one of its groups.
+	rankPattern = regexp.MustCompile(`(?i)(?:^|[^a-z])(?:rank|tp)[-_.]?(\d+)|(\d+)-mp\d|^consolidated\.(\d+)`)
 )
 
 // storedTensor is a tensor in one file of a model.
@@ -66,18 +70,31 @@ func listLoadedFiles(model manifest.ModelReader, directory map[string]int) (file
 		names = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(shards, name) })
 	}
 	for _, extension := range loadedExtensions {
-		hasExtension := false
-		for _, name := range names {
-			hasExtension = hasExtension || path.Ext(name) == extension
-			if path.Ext(name) == extension && !unloadedFilePattern.MatchString(name) {
-				fileIndexes = append(fileIndexes, directory[name])
-			}
+		loaded := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return path.Ext(name) != extension || unloadedFilePattern.MatchString(name) })
+		for _, name := range excludeLaterRanks(loaded) {
+			fileIndexes = append(fileIndexes, directory[name])
 		}
-		if hasExtension {
+		if len(loaded) > 0 {
 			break
 		}
 	}
 	return fileIndexes, nil
+}
+
+// excludeLaterRanks keeps only rank 0 of the files of tensor-parallel ranks, which repeat the tensors' names.
+// Numbers that do not count from 0 without a gap mean something else, such as the rank of a merged adapter.
+func excludeLaterRanks(names []string) []string {
+	ranks := map[string]int{}
+	for _, name := range names {
+		if match := rankPattern.FindStringSubmatch(name); match != nil {
+			ranks[name], _ = strconv.Atoi(cmp.Or(match[1:]...))
+		}
+	}
+	distinct := slices.Compact(slices.Sorted(maps.Values(ranks)))
+	if len(distinct) == 0 || distinct[len(distinct)-1] != len(distinct)-1 {
+		return names
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return ranks[name] > 0 })
 }
 
 func checkDuplicates(model manifest.ModelReader, fileIndexes []int, tensors [][]tensor.Tensor) error {

@@ -114,11 +114,14 @@ func TestDamagedFilesAreRefused(t *testing.T) {
 func TestTensorInTwoLoadedFilesIsRefused(t *testing.T) {
 	first, second := newMatrixFile(t, 1), newMatrixFile(t, 2)
 	for name, files := range map[string]modelFiles{
-		"leftover":     {"model.safetensors": first, "checkpoint-100.safetensors": second},
-		"steps":        {"step-100.safetensors": first, "step-200.safetensors": second},
-		"variant":      {"model.safetensors": first, "model.fp16.safetensors": strings.Replace(first, `"BF16"`, `"F16" `, 1)},
-		"subdirectory": {"a/config.json": "{}", "a/model.safetensors": first, "a/old.safetensors": second},
-		"PyTorch":      {"pytorch_model.bin": readTorchFile(t, "archive"), "pytorch_model_old.bin": readTorchFile(t, "legacy")},
+		"leftover":      {"model.safetensors": first, "checkpoint-100.safetensors": second},
+		"epochs":        {"model_ep0.safetensors": first, "model_ep1.safetensors": second},
+		"adapter ranks": {"merged-rank8.safetensors": first, "merged-rank16.safetensors": second},
+		"one rank":      {"model.safetensors": first, "model-rank-0.safetensors": second},
+		"steps":         {"step-100.safetensors": first, "step-200.safetensors": second},
+		"variant":       {"model.safetensors": first, "model.fp16.safetensors": strings.Replace(first, `"BF16"`, `"F16" `, 1)},
+		"subdirectory":  {"a/config.json": "{}", "a/model.safetensors": first, "a/old.safetensors": second},
+		"PyTorch":       {"pytorch_model.bin": readTorchFile(t, "archive"), "pytorch_model_old.bin": readTorchFile(t, "legacy")},
 		"indexed": {
 			"model.safetensors.index.json": `{"weight_map": {"lm_head.weight": "b.safetensors", "norm": "c.safetensors", "half": "a.safetensors"}}`,
 			"a.safetensors":                first, "b.safetensors": second, "c.safetensors": readReference(t, "safetensors"),
@@ -157,11 +160,10 @@ func TestCompleteAndOpaqueModelsPass(t *testing.T) {
 		"unindexed duplicate": {"model.safetensors.index.json": `{"weight_map": {"lm_head.weight": "a.safetensors"}}`, "a.safetensors": newMatrixFile(t, 1), "b.safetensors": newMatrixFile(t, 2)},
 		"other directory":     {"model.safetensors": newMatrixFile(t, 1), "original/model.safetensors": newMatrixFile(t, 2)},
 		"ranks":               {"model-rank-0-part-0.safetensors": newMatrixFile(t, 1), "model-rank-1-part-0.safetensors": newMatrixFile(t, 2)},
-		"other names of ranks": {
-			"rank0.safetensors": newMatrixFile(t, 1), "rank1.safetensors": newMatrixFile(t, 2), "model0-mp2.safetensors": newMatrixFile(t, 3),
-			"model1-mp2.safetensors": newMatrixFile(t, 4), "consolidated.00.safetensors": newMatrixFile(t, 5), "consolidated.01.safetensors": newMatrixFile(t, 6),
-		},
-		"PyTorch": {"pytorch_model.bin": newArchive(t)},
+		"DeepSeek's ranks":    {"model0-mp2.safetensors": newMatrixFile(t, 1), "model1-mp2.safetensors": newMatrixFile(t, 2)},
+		"Meta's ranks":        {"consolidated.00.safetensors": newMatrixFile(t, 1), "consolidated.01.safetensors": newMatrixFile(t, 2)},
+		"short ranks":         {"rank0.safetensors": newMatrixFile(t, 1), "rank1.safetensors": newMatrixFile(t, 2)},
+		"PyTorch":             {"pytorch_model.bin": newArchive(t)},
 	} {
 		require.NoError(t, checkFiles(t, files), name)
 	}

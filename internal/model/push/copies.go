@@ -30,6 +30,8 @@ type OriginReport struct {
 	Copies []*originv1.Copy
 	// Err is set if the origin did not answer, or refused.
 	Err error
+	// IsRefused means that the origin does not permit the call to this credential.
+	IsRefused bool
 }
 
 // DescribeProblem returns why a copy cannot complete, or an empty string.
@@ -113,10 +115,11 @@ func callOrigins(ctx context.Context, dialer *transport.Dialer, registry *contro
 	for i, origin := range origins {
 		calls.Go(func() {
 			copies, err := call(ctx, newOriginClient(dialer, origin))
+			isRefused := connect.CodeOf(err) == connect.CodePermissionDenied
 			if err != nil {
 				err = fmt.Errorf("origin %s: %w", origin.Name, removeErrorCode(err))
 			}
-			reports[i] = OriginReport{Origin: origin.Name, Copies: copies, Err: err}
+			reports[i] = OriginReport{Origin: origin.Name, Copies: copies, Err: err, IsRefused: isRefused}
 		})
 	}
 	calls.Wait()

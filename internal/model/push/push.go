@@ -48,6 +48,8 @@ type Request struct {
 	ReportProgress func(Progress)
 	// ReportExcluded, if set, receives the paths that the version leaves out, if there are any.
 	ReportExcluded func(paths []string)
+	// ReportDefects, if set, receives the defects of a version that the fleet already has, which do not stop its push.
+	ReportDefects func(error)
 	// BaseDirectory is the path or URL of a copy of a registered version, against which
 	// blocks may be coded. If it is empty, the locations in History are tried.
 	BaseDirectory string
@@ -121,7 +123,7 @@ func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifes
 			return nil, fmt.Errorf("base: %w", err)
 		}
 	}
-	model, err := hashModel(ctx, request)
+	model, err := c.hashModel(ctx, request, before.GetRegistry())
 	if err != nil {
 		return nil, err
 	}
@@ -237,7 +239,25 @@ func scanSource(ctx context.Context, location string) (*manifest.Source, error) 
 	return manifest.ScanDirectory(location)
 }
 
-func hashModel(ctx context.Context, request Request) (*model, error) {
+// listKnownDigests returns the digest that is registered as name, or else the complete, unregistered copies that have sizeBytes.
+func (c Client) listKnownDigests(ctx context.Context, registry *controlv1.Registry, name core.VersionName, sizeBytes int64) (digests []core.Digest) {
+	if digest, isRegistered := findVersion(registry.GetVersions(), name); isRegistered {
+		return []core.Digest{digest}
+	}
+	for _, report := range ListOriginCopies(ctx, c.Dialer, registry) {
+		for _, stored := range report.Copies {
+			digest, err := core.DigestFromBytes(stored.GetDigest())
+			if err == nil && stored.GetComplete() && stored.GetTotalBytes() == sizeBytes && controlapi.CheckUnregistered(registry, digest) == nil {
+				digests = append(digests, digest)
+			}
+		}
+	}
+	return digests
+}
+
+// hashModel refuses a model with defects, unless an earlier release has accepted it. That
+// one must stay repairable, and an edit would change its digest.
+func (c Client) hashModel(ctx context.Context, request Request, registry *controlv1.Registry) (*model, error) {
 	source, err := scanSource(ctx, request.Directory)
 	if err != nil {
 		return nil, err
@@ -245,8 +265,12 @@ func hashModel(ctx context.Context, request Request) (*model, error) {
 	if excluded := source.ExcludedPaths(); len(excluded) > 0 && request.ReportExcluded != nil {
 		request.ReportExcluded(excluded)
 	}
-	if err := errors.Join(integrity.CheckModel(source), release.ValidateSource(source)); err != nil {
-		return nil, err
+	var knownDigests []core.Digest
+	defects := errors.Join(integrity.CheckModel(source), release.ValidateSource(source))
+	if defects != nil {
+		if knownDigests = c.listKnownDigests(ctx, registry, request.Name, source.TotalBytes()); len(knownDigests) == 0 {
+			return nil, defects
+		}
 	}
 	var mutex sync.Mutex
 	progress := Progress{Step: HashStep, TotalBytes: source.TotalBytes()}
@@ -256,6 +280,14 @@ func hashModel(ctx context.Context, request Request) (*model, error) {
 		progress.DoneBytes += byteCount
 		request.ReportProgress(progress)
 	})
+	if err == nil && defects != nil {
+		if !slices.Contains(knownDigests, m.Digest()) {
+			return nil, defects
+		}
+		if request.ReportDefects != nil {
+			request.ReportDefects(defects)
+		}
+	}
 	return &model{source: source, manifest: m}, err
 }
 

@@ -18,7 +18,7 @@ import (
 func TestStreamReturnsRejectionToSender(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, synthetic.Generate(t.Context(), directory, synthetic.Options{Size: 100_000}))
-	model, err := hashModel(t.Context(), Request{Directory: directory, ReportProgress: func(Progress) {}})
+	model, err := Client{}.hashModel(t.Context(), Request{Directory: directory, ReportProgress: func(Progress) {}}, nil)
 	require.NoError(t, err)
 	client, server := net.Pipe()
 	var received []int
@@ -53,7 +53,7 @@ func (c halfClosingConnection) Close() error                   { return c.output
 func TestSourceErrorIsNotReplacedByTheOriginsReply(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, synthetic.Generate(t.Context(), directory, synthetic.Options{Size: 100_000}))
-	model, err := hashModel(t.Context(), Request{Directory: directory, ReportProgress: func(Progress) {}})
+	model, err := Client{}.hashModel(t.Context(), Request{Directory: directory, ReportProgress: func(Progress) {}}, nil)
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(directory))
 	clientOutput, serverInput := net.Pipe()
