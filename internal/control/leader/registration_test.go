@@ -96,3 +96,33 @@ func TestNoRefusalAdvisesRemovingARunningWorker(t *testing.T) {
 	require.ErrorContains(t, err, "has replaced this one")
 	require.NotContains(t, err.Error(), "node remove")
 }
+
+func TestRestoredDepartureAdmitsTheWorkersNewKeyUntilItIsRemoved(t *testing.T) {
+	f := newFleet(t, true)
+	formatMember := func(name, key string) string {
+		return fmt.Sprintf(`name: %q role: "worker" site: "s0" address: "%[1]s:1" slots: 1 key_sha256: %q`, name, key)
+	}
+	names := []string{"returning", "removed"}
+	for _, name := range names {
+		f.execute(`register_node {join: true member {ephemeral: true ` + formatMember(name, name) + `}}`)
+	}
+	backup := f.takeBackup()
+	for _, name := range names {
+		f.execute(`register_node {leave: true member {` + formatMember(name, name) + `}}`)
+	}
+	f.runFor(2 * time.Second)
+	f.restoreBackup(backup)
+	f.runUntilRecovered()
+	f.execute(`remove_node {name: "removed"}`)
+	status, err := f.GetStatus(&controlv1.GetStatusRequest{IncludeNodes: true})
+	require.NoError(t, err)
+	require.Equal(t, []string{"returning"}, status.GetDepartedWorkers())
+	for name, key := range map[string][]byte{"removed": []byte("new"), "returning": nil} {
+		member := &controlv1.Member{Name: name, Role: "worker", Site: "s0", Address: "new:1", Slots: 1, KeySha256: key}
+		_, err := f.GetState().CheckRegistration(&controlv1.RegisterNode{Member: member})
+		require.ErrorContains(t, err, "was removed", name)
+	}
+	f.execute(`register_node {member {` + formatMember("returning", "new") + `}}`)
+	require.True(t, controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "returning").GetEphemeral())
+	require.Empty(t, f.GetState().ListDepartedWorkers())
+}

@@ -66,7 +66,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 	status.Traffic = traffic.SumReports(trafficReports)
 	status.Versions = listVersionStatuses(desired.GetRegistry(), workers)
 	if request.GetIncludeNodes() {
-		status.Nodes = l.listNodeStatuses(sites, workers, now)
+		status.Nodes, status.DepartedWorkers = l.listNodeStatuses(sites, workers, now), c.state.ListDepartedWorkers()
 	}
 	sortByName(status.Sites)
 	sortByName(status.Nodes)

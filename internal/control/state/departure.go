@@ -17,12 +17,12 @@ func (s *State) ListDepartedWorkers() (names []string) {
 }
 
 func (s *State) hasDeparted(member *controlv1.Member) bool {
-	return slices.ContainsFunc(s.snapshot.GetDepartedKeys(), matchKey(member))
+	return slices.ContainsFunc(s.snapshot.GetDepartedKeys(), matchKey(member)) || s.findDepartedWorker(member) != nil
 }
 
 // findDepartedWorker returns nil also for a worker that left below cluster version 5.
 func (s *State) findDepartedWorker(member *controlv1.Member) *controlv1.Member {
-	return find(s.snapshot.GetDepartedWorkers(), func(departed *controlv1.Member) bool { return matchKey(member)(departed.GetKeySha256()) })
+	return find(s.snapshot.GetDepartedWorkers(), matchDeparture(member))
 }
 
 // mayReturn reports whether member has left as an ephemeral worker, and no operator has removed it or its site since.
@@ -35,6 +35,16 @@ func matchKey(member *controlv1.Member) func([]byte) bool {
 	return func(key []byte) bool { return bytes.Equal(key, member.GetKeySha256()) }
 }
 
+// matchDeparture takes a departure without a key, which restoreDepartures records, for that of any joined worker with its name and site.
+func matchDeparture(member *controlv1.Member) func(*controlv1.Member) bool {
+	return func(departed *controlv1.Member) bool {
+		if len(departed.GetKeySha256()) == 0 {
+			return len(member.GetKeySha256()) > 0 && departed.GetName() == member.GetName() && departed.GetSite() == member.GetSite()
+		}
+		return matchKey(member)(departed.GetKeySha256())
+	}
+}
+
 func (t transition) recordDeparture(member *controlv1.Member) {
 	t.snapshot.DepartedKeys = appendBounded(t.snapshot.GetDepartedKeys(), member.GetKeySha256(), MaxMemberCount)
 	if t.GetClusterVersion() >= core.ClusterVersion5 {
@@ -45,9 +55,7 @@ func (t transition) recordDeparture(member *controlv1.Member) {
 
 func (t transition) clearDeparture(member *controlv1.Member) {
 	t.snapshot.DepartedKeys = slices.DeleteFunc(t.snapshot.GetDepartedKeys(), matchKey(member))
-	t.snapshot.DepartedWorkers = slices.DeleteFunc(t.snapshot.GetDepartedWorkers(), func(departed *controlv1.Member) bool {
-		return matchKey(member)(departed.GetKeySha256())
-	})
+	t.snapshot.DepartedWorkers = slices.DeleteFunc(t.snapshot.GetDepartedWorkers(), matchDeparture(member))
 }
 
 // forgetDepartedWorkers follows an operator's removal. It covers the workers with removedNames, and those whose site has no node left.

@@ -73,7 +73,9 @@ func (t transition) restoreDepartures(names []string) error {
 	var departed []string
 	for _, name := range names {
 		if member := controlapi.FindMember(t.desired.GetRegistry(), name); member.GetEphemeral() && t.GetClusterVersion() >= core.ClusterVersion5 {
-			t.recordDeparture(member)
+			// The worker may have replaced its key in the lost log.
+			departure := &controlv1.Member{Name: name, Site: member.GetSite(), Drained: member.GetDrained()}
+			t.snapshot.DepartedWorkers = appendBounded(t.snapshot.GetDepartedWorkers(), departure, MaxMemberCount)
 			departed = append(departed, name)
 		}
 	}

@@ -408,10 +408,12 @@ type Status struct {
 	// The rollout that waits for the running one to end, unless that is `rollout` itself.
 	QueuedRollout *Rollout `protobuf:"bytes,140,opt,name=queued_rollout,json=queuedRollout,proto3" json:"queued_rollout,omitempty"`
 	// Absent if no worker has a forecast.
-	Swaps         *SwapStatus  `protobuf:"bytes,110,opt,name=swaps,proto3" json:"swaps,omitempty"`
-	HistoryState  HistoryState `protobuf:"varint,120,opt,name=history_state,json=historyState,proto3,enum=gulmora.control.v1.HistoryState" json:"history_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Swaps        *SwapStatus  `protobuf:"bytes,110,opt,name=swaps,proto3" json:"swaps,omitempty"`
+	HistoryState HistoryState `protobuf:"varint,120,opt,name=history_state,json=historyState,proto3,enum=gulmora.control.v1.HistoryState" json:"history_state,omitempty"`
+	// Only with include_nodes: the ephemeral workers that left at cluster version 5 or later, and may return.
+	DepartedWorkers []string `protobuf:"bytes,150,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -582,6 +584,13 @@ func (x *Status) GetHistoryState() HistoryState {
 		return x.HistoryState
 	}
 	return HistoryState_HISTORY_STATE_UNSPECIFIED
+}
+
+func (x *Status) GetDepartedWorkers() []string {
+	if x != nil {
+		return x.DepartedWorkers
+	}
+	return nil
 }
 
 // VersionShare is the part of the clients that is admitted at one epoch. Shares are from 0 to 1.
@@ -1354,7 +1363,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xdd\a\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\x89\b\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -1377,7 +1386,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"rolledBack\x12C\n" +
 	"\x0equeued_rollout\x18\x8c\x01 \x01(\v2\x1b.gulmora.control.v1.RolloutR\rqueuedRollout\x124\n" +
 	"\x05swaps\x18n \x01(\v2\x1e.gulmora.control.v1.SwapStatusR\x05swaps\x12E\n" +
-	"\rhistory_state\x18x \x01(\x0e2 .gulmora.control.v1.HistoryStateR\fhistoryState\"\xd1\x01\n" +
+	"\rhistory_state\x18x \x01(\x0e2 .gulmora.control.v1.HistoryStateR\fhistoryState\x12*\n" +
+	"\x10departed_workers\x18\x96\x01 \x03(\tR\x0fdepartedWorkers\"\xd1\x01\n" +
 	"\fVersionShare\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -45,12 +46,18 @@ func NewEphemeralTracker(fleet Fleet, directory string) (*EphemeralTracker, erro
 	return tracker, nil
 }
 
-// GetStatus lists the remembered workers that have not returned as unreachable.
+// GetStatus lists the remembered workers that have not returned as unreachable, and forgets those that were removed.
 func (t *EphemeralTracker) GetStatus(ctx context.Context) (*controlv1.Status, error) {
 	status, err := t.fleet.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, worker := range t.departed {
-		hasSite := slices.ContainsFunc(status.GetSites(), func(site *controlv1.SiteStatus) bool { return site.GetName() == worker.GetSite() })
-		if hasSite && !slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return node.GetName() == worker.GetName() }) {
+		switch {
+		case slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return node.GetName() == worker.GetName() }):
+		case status.GetClusterVersion() >= core.ClusterVersion5 && !slices.Contains(status.GetDepartedWorkers(), worker.GetName()):
+			err = errors.Join(err, os.RemoveAll(t.getPath(worker.GetName())))
+		case slices.ContainsFunc(status.GetSites(), func(site *controlv1.SiteStatus) bool { return site.GetName() == worker.GetSite() }):
 			status.Nodes = append(status.Nodes, worker)
 		}
 	}

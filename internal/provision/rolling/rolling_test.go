@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/provision/rolling"
@@ -79,7 +80,14 @@ func (f *fleet) GetStatus(context.Context) (*controlv1.Status, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	status := proto.CloneOf(f.status)
-	status.Nodes = slices.DeleteFunc(status.Nodes, func(worker *controlv1.NodeStatus) bool { return worker.Ephemeral && worker.State == stateUnreachable })
+	status.Nodes = slices.DeleteFunc(status.Nodes, func(worker *controlv1.NodeStatus) bool {
+		hasDeparted := worker.Ephemeral && worker.State == stateUnreachable
+		if hasDeparted {
+			status.DepartedWorkers = append(status.DepartedWorkers, worker.Name)
+		}
+		return hasDeparted
+	})
+	status.ClusterVersion = core.ClusterVersion5
 	return status, nil
 }
 
@@ -367,20 +375,13 @@ func TestRepetitionsOfAnUpdateWhoseProcessExitsStopOneWorker(t *testing.T) {
 				worker.Ephemeral = isEphemeral
 			}
 			directory := t.TempDir()
-			runUpdate := func() (rolling.Result, error) {
-				tracker, err := rolling.NewEphemeralTracker(f, directory)
-				require.NoError(t, err)
-				result, err := rolling.Run(t.Context(), tracker, f.options)
-				require.NoError(t, tracker.Forget(result))
-				return result, err
-			}
 			for range 3 {
-				_, err := runUpdate()
+				_, err := f.runTrackedUpdate(t, directory)
 				require.ErrorContains(t, err, "the update stopped")
 				require.Len(t, f.restartCounts, 1)
 			}
 			f.goal = "new"
-			result, err := runUpdate()
+			result, err := f.runTrackedUpdate(t, directory)
 			require.NoError(t, err)
 			require.Len(t, result.Updated, 6)
 			records, err := os.ReadDir(directory)
@@ -388,4 +389,26 @@ func TestRepetitionsOfAnUpdateWhoseProcessExitsStopOneWorker(t *testing.T) {
 			require.Empty(t, records)
 		})
 	}
+}
+
+func (f *fleet) runTrackedUpdate(t *testing.T, directory string) (rolling.Result, error) {
+	tracker, err := rolling.NewEphemeralTracker(f, directory)
+	require.NoError(t, err)
+	result, err := rolling.Run(t.Context(), tracker, f.options)
+	require.NoError(t, tracker.Forget(result))
+	return result, err
+}
+
+func TestUpdateForgetsAnEphemeralWorkerThatWasRemoved(t *testing.T) {
+	runWithFleet(t, 1, 6, 0.3, func(t *testing.T, f *fleet) {
+		f.hasLiveMachines, f.goal, f.status.Nodes[0].Ephemeral = true, "exiting", true
+		directory := t.TempDir()
+		result, _ := f.runTrackedUpdate(t, directory)
+		require.Contains(t, result.Failed, "site0-0")
+		f.goal, f.status.Nodes = "new", f.status.Nodes[1:]
+		result, err := f.runTrackedUpdate(t, directory)
+		require.NoError(t, err)
+		require.Len(t, result.Updated, 5)
+		require.Equal(t, 1, f.restartCounts["site0-0"])
+	})
 }
