@@ -254,3 +254,25 @@ func (f *fleet) recoverFrom(source []byte, isRestore bool) {
 	f.position.Index += 1000
 	require.NoError(f.t, f.ApplyRecovery(consensus.Entry{Position: f.position, AppendedAt: f.now.Boot}))
 }
+
+func TestLateRegistryDoesNotUndoTheRemovalsAndJoinsOfARecovery(t *testing.T) {
+	f := newFleet(t, true)
+	backup := f.takeBackup()
+	f.execute(newRegistration("v4", "v4"))
+	f.runFor(time.Second)
+	for _, s := range f.sites {
+		s.isPartitioned = true
+	}
+	f.restoreBackup(backup)
+	const replacement = `name: "s0-w0" role: "worker" site: "s0" address: "new:1" slots: 100 key_sha256: "00000000000000000000000000000000"`
+	f.execute(`register_node {member {` + replacement + `} join: true replaced {name: "s0-w0" role: "worker" site: "s0" address: "host:1" slots: 100}}`)
+	f.execute(`remove_node {name: "s0-w1"}`)
+	f.execute(`remove_nodes {names: ["s0-w2", "s0-w3"]}`)
+	f.electLeader()
+	for _, s := range f.sites {
+		s.isPartitioned = false
+	}
+	f.runUntilRecovered()
+	require.Equal(t, []string{"s0-w0", "s0-w4"}, f.GetState().ListSites()[0].Workers)
+	require.Equal(t, "new:1", controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "s0-w0").GetAddress())
+}

@@ -3,7 +3,9 @@ package leader
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -173,10 +175,12 @@ func (s step) proposeRecord(record *controlv1.EpochRecord) {
 // or had replaced, so that recovery waits for them too. The idempotency key keeps a later
 // leader from adding those that the operator has removed since.
 func (s step) proposeRecordedMembers() {
-	if s.records.registry.GetLogIndex() == s.records.proposedRegistryIndex {
+	if s.records.registry.GetLogIndex() == s.records.proposedRegistryIndex || isPending(s.leader, (*controlv1.Entry).GetCommand) {
 		return
 	}
-	if restore := s.state.NewMemberRestore(s.records.registry); restore != nil {
+	isDecided := s.listDecidedNodes()
+	members := slices.DeleteFunc(slices.Clone(s.records.registry.GetMembers()), func(member *controlv1.Member) bool { return isDecided[member.GetName()] })
+	if restore := s.state.NewMemberRestore(&controlv1.Registry{Members: members}); restore != nil {
 		command := &controlv1.Command{
 			IdempotencyKey: fmt.Sprintf("recovery-%d-registry-%d", s.state.GetRecoveryIndex(), s.records.registry.GetLogIndex()),
 			Operation:      &controlv1.Command_AddNodes{AddNodes: restore},
@@ -186,6 +190,28 @@ func (s step) proposeRecordedMembers() {
 		}
 	}
 	s.records.proposedRegistryIndex = s.records.registry.GetLogIndex()
+}
+
+// namePattern finds the first node name, or list of names, in the arguments of an audit record.
+var namePattern = regexp.MustCompile(`\bnames?=([^ }]*)`)
+
+// listDecidedNodes returns the nodes that were removed or have joined during this recovery, which is
+// later than every record. It reads the audit log, because an earlier leader may have confirmed that.
+func (l *leader) listDecidedNodes() map[string]bool {
+	isDecided := map[string]bool{}
+	for _, change := range slices.Backward(l.state.ListChanges()) {
+		if change.GetLogIndex() <= l.state.GetRecoveryIndex() {
+			break
+		}
+		operation, arguments := change.GetOperation(), change.GetArguments()
+		isJoin := operation == "register_node" && strings.Contains(arguments, "join=true")
+		if match := namePattern.FindStringSubmatch(arguments); match != nil && (isJoin || operation == "remove_node" || operation == "remove_nodes") {
+			for name := range strings.SplitSeq(match[1], ",") {
+				isDecided[name] = true
+			}
+		}
+	}
+	return isDecided
 }
 
 // needsWorkerRecords reports whether some router may have served an epoch that it
