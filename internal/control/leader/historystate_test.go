@@ -78,6 +78,11 @@ func TestRecordsOfAnotherFleetNeitherStopTheGroupNorEnterARecovery(t *testing.T)
 			require.Equal(t, "v1", f.getStatus().GetVersion())
 			require.Len(t, f.getStatus().GetVersions(), 3)
 			require.Nil(t, controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "foreign-router"))
+			if name == "one router" {
+				require.Zero(t, f.getRemainingLease(0))
+			} else {
+				require.Positive(t, f.getRemainingLease(0))
+			}
 			require.Positive(t, f.getRemainingLease(1))
 			require.Contains(t, f.listProblemCodes(), "foreign_record")
 		})
