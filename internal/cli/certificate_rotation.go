@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -35,6 +36,9 @@ func waitForJoinedWorkers(command *cobra.Command, control *client.Client, direct
 	if err != nil {
 		return fmt.Errorf("step %s may cut off workers that joined with a token, and --%s skips their check: %w", step, acceptOutageFlag, err)
 	}
+	if err := reportDepartedWorkers(command, control); err != nil {
+		return err
+	}
 	names, err := listJoinedWorkers(desired, step)
 	if len(names) == 0 {
 		return err
@@ -46,6 +50,15 @@ func waitForJoinedWorkers(command *cobra.Command, control *client.Client, direct
 		}
 		return nil
 	})
+}
+
+// reportDepartedWorkers does not wait for them, because under an autoscaler most never return.
+func reportDepartedWorkers(command *cobra.Command, control *client.Client) error {
+	status, err := control.GetStatus(command.Context(), &controlv1.GetStatusRequest{IncludeNodes: true})
+	if names := status.GetDepartedWorkers(); len(names) > 0 {
+		command.PrintErrf("These ephemeral workers are stopped, and must join again with an empty --dir if they miss a step: %s\n", strings.Join(names, ", "))
+	}
+	return err
 }
 
 // listJoinedWorkers refuses RotationSwitch while a control node may lead that would sign their old keys.

@@ -6,12 +6,15 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/file/reload"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -99,4 +102,26 @@ func TestRotationStepNeedsTheListOfJoinedWorkers(t *testing.T) {
 	f.requireFailure("may cut off workers", "certificate rotate-ca switch")
 	_, err := os.Stat(filepath.Join(f.File.FleetDirectory, "authority/next.pem"))
 	require.NoError(t, err)
+}
+
+func TestRotationNamesAStoppedEphemeralWorker(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	directory := t.TempDir()
+	stop := f.start("join --ephemeral --token-file %s --name spot --address %s --dir %s", f.createToken("1h").path, nodetest.ReserveAddresses(t, 1)[0], directory)
+	f.waitForNode(`spot .* ready`)
+	stop()
+	f.run("certificate rotate-ca prepare")
+	for _, step := range []string{"switch", "finish"} {
+		output, err := f.NewCommand(t.Context(), "certificate", "rotate-ca", step).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Regexp(t, "must join again.*spot", string(output))
+	}
+
+	time.Sleep(2 * reload.CheckInterval)
+	connection, err := f.newClient(pki.Load(pki.FilesIn(filepath.Join(directory, "tls")))).Dialer().Dial(t.Context(), f.File.MembersWithRole(core.RoleControl)[0], "h2")
+	if err == nil {
+		defer connection.Close()
+	}
+	expectedfailure.Run(t, "B146", func(t require.TestingT) { require.NoError(t, err, "the worker cannot return") })
 }
