@@ -25,6 +25,7 @@ restarts, and serves only from the fresh engine. The leader only keeps that to o
 - The planner assigns one single-resident worker, and commits no wave until the verdict. Without a spare worker it stalls with its own reason.
 - Workers that hold two versions wait with their idle engine for the worker that the leader selects. After 5 s without a selection, as under an older leader, each confirms by itself.
 - A mismatch keeps the references of other versions, and those of the current and the previous version are never evicted.
+- An engine that started on an unconfirmed version, which was then aborted, does not swap. It would pass a later confirmation of that version without proving anything.
 - One failed attempt may be the machine's, so only a second makes the rollout restart engines.
 - The confirmation's duration is left out of the correction of the swap forecasts, which a start's variance would otherwise dominate.
 
@@ -35,4 +36,12 @@ would appear only after half of the fleet has drained.
 
 ## Verification
 
-On vLLM, with a stale copy that appears only at the third version, all 444 responses equaled a fresh start's. The demo passed in 84 s on two cores.
+With the rule removed from the worker, the hold from the planner, or the version from `awaitsVerdict`, the respective unit tests fail.
+
+- On vLLM, with a stale copy that appears only at the third version, all 444 responses equaled a fresh start's.
+- `engines/interrupted_audit_blocks_next_audit` stops in its set-up, because the default has no audit. Its copy with `serve_unconfirmed_swaps`,
+  `interrupted_audit_blocks_next_audit_adapted`, exits 0, as does its control.
+- `engines/swap_confirmation_faults` aborts a confirmation, and kills its worker and the leader, under load. It exits 0 with one and with two resident versions, and with two
+  of five workers at 141606f. Without the kills, it does so with one worker, and with control nodes and a router at 141606f. Those restart 3 to 5 of 5 engines in place of one.
+- The demo passed in 84 s on two cores, and both cases of `scenarios/cutover/confirmation.yaml` passed.
+- `scenarios/main-job.yaml` was not run unscaled. It keeps its deadlines, so it reports a miss for each new release that has one.

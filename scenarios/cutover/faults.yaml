@@ -23,6 +23,7 @@ windows: [{name: other-sites, max_failed: 0}]
 cooldown: 25s
 matrix:
   - - {name: one-step, model: {swap_delay: 4s}}
+    - {name: confirmed, model: {swap_delay: 4s}, topology: {settings: {worker: {engine: {serve_unconfirmed_swaps: false}}}}}
     - {name: waves, traffic: {client_ids: {fraction: 1}}}
   - - {name: leader, timeline: [{name: fault, targets: [leader], fault: {kind: silent_crash}}]}
     - name: router
