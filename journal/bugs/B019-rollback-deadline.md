@@ -24,3 +24,4 @@ version 5, the abort of a rollback pauses the interrupted rollout in the same en
 
 The first test above fails on the code before the fix.
 `rollouts/rollback_deadline_resumes_undone_rollout` passes: 0 of 285 responses came from the undone version.
+Its control passes.

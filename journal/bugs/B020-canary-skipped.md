@@ -17,7 +17,8 @@ An empty selection meant "no canary", and the shedding plan did not look for one
 
 ## Fix
 
-`needsCanary` decides that separately: only traffic without any client ID in about the last minute skips the canary. Routers report each cohort's
+`needsCanary` decides that separately: only traffic without any client ID in about the last minute skips the canary. The leader remembers an ID for the
+whole rollout, because a stalled canary otherwise moved every client after a minute without one; a new leader starts from the last minute again. Routers report each cohort's
 request rate, so short requests count. The selection passes over cohorts that do not fit, and the rollout stalls if none does.
 
 With few IDs, the selection preferred all cohorts that had traffic, so a 20% canary reached up to 41 of 60 IDs. It now takes its share of them, or 8.
@@ -26,3 +27,4 @@ With few IDs, the selection preferred all cohorts that had traffic, so a 20% can
 
 The first test above fails on the code before the fix.
 `rollouts/canary_skipped_when_identified_requests_are_short` (8 of 257 cohorts at 5%) and `rollouts/canary_skipped_when_cohort_exceeds_spare_slots` (2 at 1%) pass.
+The controls of these scripts pass.

@@ -23,3 +23,4 @@ The leader and the planner assumed that the target of a rollback has served.
 
 The first test above fails on the code before the fix.
 `rollouts/undo_to_unserved_version_skips_checks` passes: 0 of 472 responses came from the version.
+Its control passes.

@@ -24,3 +24,4 @@ and none from a version that fails most requests, because those that it answers 
 
 Without the fix, the first test rolled the fix back in its six cases with 90% of failures, and the second kept 1,000 ms.
 `rollouts/bake_rolls_fix_back_to_failing_version` passes.
+Its control passes.

@@ -29,3 +29,4 @@ A load whose forecast ended exactly at a plan's instant was taken for absent, wh
 
 The first test above fails on the code before the fix.
 `rollouts/rollback_commits_version_that_loads_nowhere` passes: the rollback stalls, and no request fails.
+Its control passes.

@@ -1,11 +1,12 @@
 # B47: A release that hangs or is slow blocks its own rollback
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestHungReleaseDoesNotBlockItsReplacement`, `TestSlowReleaseDoesNotBlockItsRollback` and `TestSlowFirstTokenDoesNotPermitShedding` in `internal/control/leader`; `TestOnlyAnAbnormalVersionIsReportedOutsideABake` in `internal/bake`
+- **Tests:** `TestHungReleaseDoesNotBlockItsReplacement`, `TestSlowReleaseDoesNotBlockItsRollback` (an expected failure for five fleets) and `TestSlowFirstTokenDoesNotPermitShedding` in `internal/control/leader`; `TestOnlyAnAbnormalVersionIsReportedOutsideABake` in `internal/bake`
 - **Changelog:** A release whose requests hang, or are several times slower, no longer stalls its rollback, and a hanging one does not stall a rollout forward.
 - **Upgrade step:** none
 - **Cost:** Such a rollback refuses requests without `--accept-shedding`, but only while the old version fails them too. A router that sees such a version adds about 4 kB to each renewal during the rollout.
+- **Known issue:** While a slow release leaves slots free, its rollback on restarting workers can stall until `--accept-shedding` if requests are unstreamed and have no client IDs, or take several restarts if they have IDs.
 
 ## Symptom
 
@@ -31,5 +32,6 @@ A slowdown below 2.5 still counts as load, and can stall a rollback visibly. In 
 ## Verification
 
 The first test above fails on the code before the fix.
-`rollouts/hung_release_stalls_its_own_rollback` passes, also with `--client-ids` (18 s, with 15 s restarts) and `--slow`, and so does
+`rollouts/hung_release_stalls_its_own_rollback` passes, also with `--client-ids` (18 s, with 15 s restarts) and `--slow` (30 s), and so does
 `rollouts/forward_rollout_keeps_hung_requests`. The tests cover 3 to 24 workers, loads of 2 to 60 s, 10-70% utilization, client IDs and unstreamed requests.
+The control of the first script passes; the others were not run.

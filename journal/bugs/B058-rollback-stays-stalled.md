@@ -28,3 +28,4 @@ and the other two cannot carry 90% within the queue timeout. It stalls, and name
 
 The first test above fails on the code before the fix.
 `rollouts/transient_load_failure_stalls_rollback_forever` passes: active 7 and 15 s after the fault. `rollouts/small_fleet_rollback_stalls` still exits 1, now with the state `stalled`.
+The controls of these scripts pass.

@@ -24,3 +24,4 @@ and the failed one returns to the old version if that needs its slots.
 
 The first test above fails on the code before the fix.
 `rollouts/one_faulty_preview_worker_blocks_rollout` and `rollouts/one_full_disk_blocks_urgent_rollout` pass.
+The controls of these scripts pass.

@@ -23,3 +23,4 @@ A plan that may shed revokes no drain, unless the gate is blocked.
 
 The first test above fails on the code before the fix.
 `rollouts/shedding_plan_oscillates_without_reloading` passes with one change of the assignments, also with `--urgent`.
+Its control passes.

@@ -24,3 +24,4 @@ of a pause, all but one return if the version loads nowhere, and the reason has 
 
 The first test above fails on the code before the fix.
 `rollouts/canary_overloads_old_version_during_bake` passes with 0 of 2,180 refused, and `rollouts/paused_failing_release_takes_most_workers` with 11 of 12 workers on the old version.
+The controls of these scripts pass.

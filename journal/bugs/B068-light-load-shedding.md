@@ -23,3 +23,4 @@ Such a load always keeps a worker. The only worker reloads if the drain and the 
 
 The first test above fails on the code before the fix.
 `requests/rollout_sheds_light_load_without_accept_shedding` passes: the rollout stalls, and 221 of 221 requests succeed.
+Its control passes.

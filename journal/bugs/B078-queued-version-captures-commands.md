@@ -24,3 +24,4 @@ The status has the running rollout, and the queued one in a field of its own, wh
 
 The first test above fails on the code before the fix.
 `rollouts/queued_version_captures_undo_and_promote` passes, also with `--undo`.
+Its control passes.

@@ -25,3 +25,4 @@ rollout that continues. A rollout is staged once its preview worker is ready, an
 
 The first test above fails on the code before the fix.
 `rollouts/rollout_start_exits_zero_without_commit` and `rollouts/stage_only_hides_failed_check` pass.
+The controls of these scripts pass.

@@ -22,3 +22,4 @@ The periods of the next 10 minutes, the default `first_token_timeout`, follow wi
 ## Verification
 
 `rollouts/lookup_names_wrong_version_for_queued_requests` passes: 0 of 120 wrong.
+Its control passes.

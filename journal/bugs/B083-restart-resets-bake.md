@@ -24,3 +24,4 @@ For a bake that began inside a snapshot, both the next entry's time and the memb
 
 The first test above fails on the code before the fix.
 `rollouts/control_restart_resets_bake_time` (86 s, then 79 s) and `recovery/restarted_leader_forgets_time_baked` (56 s, then 49 s) pass.
+The control of the first passes; the other was not run.

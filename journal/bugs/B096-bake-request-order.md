@@ -24,3 +24,4 @@ if the bucket skipped a request meanwhile, which is when that attempt is biased 
 
 The first test above fails on the code before the fix.
 `rollouts/bake_verdict_depends_on_request_order` passes, also with `--bad-release` (78.5% against 24.9%).
+Its control passes.

@@ -23,3 +23,4 @@ During a rollout, running workers join at once if the fleet has no other undrain
 
 The first test above fails on the code before the fix.
 `rollouts/joining_workers_never_get_target` passes.
+Its control passes.

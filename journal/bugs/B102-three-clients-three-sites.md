@@ -23,3 +23,4 @@ All samples must reach p < 0.00001, and those without any one site p < 0.001. On
 
 The first test above fails on the code before the fix.
 `rollouts/three_failing_clients_never_fail_bake` passes.
+Its control passes.

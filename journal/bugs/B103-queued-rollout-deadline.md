@@ -23,3 +23,4 @@ It is set when a rollout becomes the incoming one, and by commands for that roll
 
 The first test above fails on the code before the fix.
 `rollouts/queued_rollout_aborts_at_its_turn` passes.
+Its control passes.

@@ -23,3 +23,4 @@ Each bucket keeps the share of each outcome among its last 16 or so attempts, fo
 
 The first test above fails on the code before the fix.
 `rollouts/retry_hides_engine_errors_from_bake` passes: the release is rolled back.
+Its control passes.

@@ -5,7 +5,7 @@
 - **Tests:** `TestLongerAnswersDoNotPermitShedding` in `internal/control/leader`
 - **Changelog:** none; the fix of B47 was not released without this one.
 - **Upgrade step:** none
-- **Cost:** The rollback of a slow version with unstreamed requests, no client IDs and free slots can stall until `--accept-shedding`.
+- **Cost:** The rollback of a slow version with unstreamed requests, no client IDs and free slots can stall until `--accept-shedding`. With client IDs it takes waves instead of one restart: over 120 s with 60 s restarts on six workers, in the model. B47 is therefore only partly fixed.
 
 ## Symptom
 
@@ -22,4 +22,4 @@ every slot. A rollout forward sheds for a slow version only at 10% of refusals. 
 
 ## Verification
 
-Without the fix, the test refuses requests with and without client IDs.
+Without the fix, the test refuses requests with and without client IDs. `rollouts/longer_answers_make_rollback_shed` passes with 6 waves and no refusal. Its control was not run.

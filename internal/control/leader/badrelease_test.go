@@ -3,11 +3,13 @@ package leader_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -90,9 +92,6 @@ func TestHungReleaseDoesNotBlockItsReplacement(t *testing.T) {
 		for command, version := range map[string]string{undo: "v1", startV3: "v3"} {
 			// With the timeout, the open requests of the lower load fill 75% of the slots, and none is refused.
 			for _, options.clientTimeout = range []time.Duration{0, 30 * time.Second} {
-				if *modelSeedCount == 0 && (options.clientTimeout > 0) == (options.utilization > 0.5) {
-					continue
-				}
 				options.hungVersion = "v2"
 				f := newLoadedFleet(t, options)
 				f.forceVersion("v2")
@@ -109,29 +108,28 @@ func TestHungReleaseDoesNotBlockItsReplacement(t *testing.T) {
 }
 
 func TestSlowReleaseDoesNotBlockItsRollback(t *testing.T) {
-	runOnFleetShapes(t, []float64{0.15, 0.3, 0.7}, func(t *testing.T, options loadOptions) {
+	// These have free slots, and either take waves or have responses that could be slow because they are long.
+	lateShapes := []string{"3x2/15s/unstreamed/12%", "3x1/1m0s/unstreamed/12%", "3x2/15s/unstreamed/15%", "3x1/1m0s/unstreamed/15%", "3x2/1m0s/ids/15%"}
+	runOnFleetShapes(t, []float64{0.12, 0.15, 0.3, 0.7}, func(t *testing.T, options loadOptions) {
 		options.slowVersion = "v2"
 		f := newLoadedFleet(t, options)
 		f.forceVersion("v2")
 		f.runFor(90 * time.Second)
-		f.refusalCount, f.waitTimeout = 0, options.loadTime+time.Minute
-		hasFreeSlots := options.utilization < 0.2
-		if hasFreeSlots && options.anonymousShare == 0 {
-			f.waitTimeout *= 3 // Waves fit.
-		}
+		f.refusalCount = 0
 		f.execute(undo)
-		if hasFreeSlots && options.isUnstreamed {
-			// These responses could be slow because they are long.
-			f.runUntil(func(rollout *controlv1.Rollout) bool {
-				return rollout.GetEnded() != nil || f.getRolloutState() == "stalled"
-			})
-			require.Zero(t, f.refusalCount)
-			return
-		}
-		f.runUntilState("active")
-		if hasFreeSlots {
+		deadline := f.now.Boot.Add(options.loadTime + time.Minute)
+		f.runUntil(func(rollout *controlv1.Rollout) bool { return rollout.GetEnded() != nil || f.now.Boot >= deadline })
+		if options.utilization < 0.2 {
 			require.Zero(t, f.refusalCount, "the slow version had slots for every request")
 		}
+		requireActive := func(t require.TestingT) { require.Equal(t, "active", f.getRolloutState()) }
+		if _, shape, _ := strings.Cut(t.Name(), "/"); slices.Contains(lateShapes, shape) {
+			expectedfailure.Run(t, "B47", requireActive)
+			f.execute("promote_rollout {accept_shedding: true}")
+			f.waitTimeout = 2 * (options.loadTime + time.Minute)
+			f.runUntilState("active")
+		}
+		requireActive(t)
 		f.requireRecovery("v1", 2*options.loadTime+2*time.Minute)
 	})
 }
@@ -275,23 +273,25 @@ func TestVersionThatFailsInSomeSitesMovesNoClient(t *testing.T) {
 	for _, siteSize := range []int{4, 20} {
 		for _, anonymousShare := range []float64{0, 1} {
 			for _, utilization := range []float64{0.1, 0.6, 0.8} {
-				t.Run(fmt.Sprint(siteSize, anonymousShare, utilization), func(t *testing.T) {
-					t.Parallel()
-					f := newLoadedFleet(t, loadOptions{
-						workerCounts: slices.Repeat([]int{siteSize}, 3), slotCount: 16, utilization: utilization, loadTime: 2 * time.Second, anonymousShare: anonymousShare, meanDuration: 3 * time.Second,
+				for _, extraLoadTime := range []time.Duration{0, 2 * time.Second} {
+					t.Run(fmt.Sprint(siteSize, anonymousShare, utilization, extraLoadTime), func(t *testing.T) {
+						t.Parallel()
+						f := newLoadedFleet(t, loadOptions{
+							workerCounts: slices.Repeat([]int{siteSize}, 3), slotCount: 16, utilization: utilization, loadTime: 2 * time.Second, anonymousShare: anonymousShare, meanDuration: 3 * time.Second,
+						})
+						for _, worker := range f.workers[siteSize:] {
+							worker.failingVersion, worker.extraLoadTime = "v2", extraLoadTime
+						}
+						f.execute(startV2)
+						f.runFor(2 * time.Minute)
+						require.Equal(t, []any{"v1", "stalled"}, []any{f.getStatus().GetVersion(), f.getRolloutState()})
+						require.Contains(t, f.getStatus().GetRollout().GetReason(), "the probe failed")
+						f.setFailingVersion("")
+						f.waitTimeout = 6 * time.Minute
+						f.runUntilState("active")
+						require.Zero(t, f.refusalCount)
 					})
-					for _, worker := range f.workers[siteSize:] {
-						worker.failingVersion, worker.extraLoadTime = "v2", 2*time.Second
-					}
-					f.execute(startV2)
-					f.runFor(2 * time.Minute)
-					require.Equal(t, []any{"v1", "stalled"}, []any{f.getStatus().GetVersion(), f.getRolloutState()})
-					require.Contains(t, f.getStatus().GetRollout().GetReason(), "the probe failed")
-					f.setFailingVersion("")
-					f.waitTimeout = 6 * time.Minute
-					f.runUntilState("active")
-					require.Zero(t, f.refusalCount)
-				})
+				}
 			}
 		}
 	}

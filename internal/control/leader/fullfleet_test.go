@@ -33,13 +33,14 @@ func TestCanaryNeitherMovesMoreCohortsNorOverloadsTheOthers(t *testing.T) {
 			for _, utilization := range []float64{0.01, 0.4, 0.8} {
 				t.Run(fmt.Sprint(name, workerCounts, utilization), func(t *testing.T) {
 					t.Parallel()
-					options := loadOptions{workerCounts: workerCounts, slotCount: 64, utilization: utilization, loadTime: time.Second, meanDuration: 3 * time.Second}
+					options := loadOptions{workerCounts: workerCounts, slotCount: 64, utilization: utilization, loadTime: time.Second, meanDuration: 3 * time.Second, samplesAttempts: true}
 					if edit(&options); options.anonymousShare > 0 && utilization < 0.1 {
-						options.anonymousShare = 0.5
+						options.anonymousShare = 0.9
 					}
 					f := newLoadedFleet(t, options)
+					f.runFor(2 * time.Minute)
 					f.execute(fmt.Sprintf(startV2WithCanary, ""))
-					f.runFor(90 * time.Second)
+					f.runFor(3 * time.Minute)
 					require.Zero(t, f.refusalCount)
 					require.Less(t, f.longestDelay, modelQueueTimeout/2)
 					if cohortCount := f.countMovedCohorts(); cohortCount > 0 {
@@ -55,11 +56,14 @@ func TestCanaryNeitherMovesMoreCohortsNorOverloadsTheOthers(t *testing.T) {
 }
 
 func TestSheddingKeepsTheCanary(t *testing.T) {
-	f := newLoadedFleet(t, loadOptions{workerCounts: []int{2, 2, 2}, slotCount: 32, utilization: 0.85, loadTime: restartTime, anonymousShare: 0.8})
-	f.execute(fmt.Sprintf(startV2WithCanary, "accept_shedding: true"))
-	f.runFor(restartTime + time.Minute)
-	require.Contains(t, []int{1, 2}, f.countMovedCohorts())
-	require.Equal(t, 1, f.countWorkers("v2"))
+	for _, options := range []loadOptions{{utilization: 0.95, loadTime: time.Minute}, {utilization: 0.85, loadTime: restartTime, anonymousShare: 0.8}} {
+		options.workerCounts, options.slotCount = []int{2, 2, 2}, 32
+		f := newLoadedFleet(t, options)
+		f.execute(fmt.Sprintf(startV2WithCanary, "accept_shedding: true"))
+		f.runFor(options.loadTime + 2*time.Minute)
+		require.Contains(t, []int{1, 2}, f.countMovedCohorts())
+		require.Equal(t, 1, f.countWorkers("v2"))
+	}
 }
 
 func TestSheddingReloadsEachWorkerOnce(t *testing.T) {
@@ -145,7 +149,7 @@ func TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient(t *testing.T) {
 		}
 	}
 	f.runFor(time.Minute)
-	expectedfailure.Run(t, "B100", func(t require.TestingT) { require.Equal(t, "v1", f.getStatus().GetVersion()) })
+	expectedfailure.Run(t, "B142", func(t require.TestingT) { require.Equal(t, "v1", f.getStatus().GetVersion()) })
 }
 
 func TestRollbackKeepsItsEarlyReleaseThroughALongDrain(t *testing.T) {

@@ -33,10 +33,12 @@ type rolloutProgress struct {
 	isStalled              bool
 	// hasFailure means that a worker has reported the incoming version as failed.
 	hasFailure bool
-	reloads    reloadTracker
-	hold       holdEstimate
-	outgoing   outgoingReview
-	retries    retryTracker
+	// hasClientIDs means that a request has had a client ID. A pause in such requests does not release a stalled canary.
+	hasClientIDs bool
+	reloads      reloadTracker
+	hold         holdEstimate
+	outgoing     outgoingReview
+	retries      retryTracker
 }
 
 type siteProgress struct {
