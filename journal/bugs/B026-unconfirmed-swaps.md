@@ -44,4 +44,8 @@ With the rule removed from the worker, the hold from the planner, or the version
 - `engines/swap_confirmation_faults` aborts a confirmation, and kills its worker and the leader, under load. It exits 0 with one and with two resident versions, and with two
   of five workers at 141606f. Without the kills, it does so with one worker, and with control nodes and a router at 141606f. Those restart 3 to 5 of 5 engines in place of one.
 - The demo passed in 84 s on two cores, and both cases of `scenarios/cutover/confirmation.yaml` passed.
-- `scenarios/main-job.yaml` was not run unscaled. It keeps its deadlines, so it reports a miss for each new release that has one.
+- Of the 25 `confirmed` cases of `scenarios/cutover/faults.yaml`, only `largest-site/load` was run. It passed.
+- `scenarios/main-job.yaml` was not run unscaled. It keeps its deadlines, so it reports a miss for each new release that has one. A copy with a tenth of the load,
+  half of the bytes and 20 s starts ran to its end with 0 violations and one confirmation for each release, but met only 8 of 15 expectations. It missed all five deadlines,
+  the rollback's too (13.8 s), and 17 requests failed in the healthy window and 17% in the faulty one. Every refusal was `no_lease`, and the control leader changed
+  repeatedly without a fault. Its 79 nodes shared four cores with other scenarios, which is the likely cause, but no run without the fix was compared.
