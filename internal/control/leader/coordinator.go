@@ -208,6 +208,9 @@ func (c *Coordinator) ListControlMembers() []core.Member {
 // SummarizeHistory implements consensus.Application.
 func (c *Coordinator) SummarizeHistory() consensus.HistorySummary {
 	summary := consensus.HistorySummary{GroupID: c.state.GetDesiredState().GetLineage().GetGroupId(), IsRecovering: c.state.IsRecovering()}
+	if hasProvisionalGroupID(c.state) {
+		summary.GroupID = 0
+	}
 	if changes := c.state.ListChanges(); len(changes) > 0 {
 		summary.ChangedAt = changes[len(changes)-1].GetAction().GetTime().AsTime()
 	}

@@ -131,6 +131,29 @@ func TestRolledBackVersionStaysWithdrawnAfterRestoreOfAnEarlierBackup(t *testing
 	}
 }
 
+func TestRestoredBackupWithoutAGroupIDNeverLooksForeign(t *testing.T) {
+	f := newFleet(t, true)
+	fleetGroupID, lineage := f.SummarizeHistory().GroupID, f.GetState().GetDesiredState().GetLineage()
+	require.NotZero(t, fleetGroupID)
+	f.setClusterVersion(core.ClusterVersion3)
+	f.GetState().GetDesiredState().Lineage = nil
+	backup := f.takeBackup()
+	f.setClusterVersion(core.LatestClusterVersion)
+	f.GetState().GetDesiredState().Lineage = lineage
+	f.execute(startV2)
+	f.runUntilState("active")
+
+	f.restoreBackup(backup)
+	hasProvisionalID := false
+	f.runUntil(func(*controlv1.Rollout) bool {
+		hasProvisionalID = hasProvisionalID || f.GetState().IsRecovering() && f.GetState().GetDesiredState().GetLineage().GetGroupId() != 0
+		require.Contains(t, []uint64{0, fleetGroupID}, f.SummarizeHistory().GroupID)
+		return !f.GetState().IsRecovering()
+	})
+	require.True(t, hasProvisionalID)
+	require.Equal(t, fleetGroupID, f.SummarizeHistory().GroupID)
+}
+
 func TestLookupMarksThePeriodWhoseRolloutsARestoreLost(t *testing.T) {
 	for name, commands := range map[string][]string{
 		"bake":     {`start_rollout {version: "v2" options {canary_share: 0.1 bake {seconds: 3600}}}`},

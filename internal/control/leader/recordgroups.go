@@ -90,18 +90,23 @@ func (l *leader) checkRecoverySource() error {
 		return err
 	}
 	recoveryIndex, lineage := l.state.GetRecoveryIndex(), l.state.GetDesiredState().GetLineage()
-	// A backup below cluster version 4 has no group ID, and gets a new one during the recovery.
-	hadGroupID := lineage.GetRecoveryIndex() != 0 || controlapi.FindBranch(lineage, recoveryIndex) != nil
 	isRestore := slices.ContainsFunc(l.state.ListChanges(), func(change *controlv1.Change) bool {
 		return change.GetLogIndex() == recoveryIndex && change.GetOperation() == state.OperationRestore
 	})
-	if !hadGroupID || !isRestore {
+	if hasProvisionalGroupID(l.state) || !isRestore {
 		return nil
 	}
 	if groupID, isOther := l.selectRecordedGroup(); isOther {
 		return newForeignBackupError(lineage.GetGroupId(), groupID)
 	}
 	return nil
+}
+
+// hasProvisionalGroupID reports whether the current recovery began from a state below cluster version 4. That has no
+// group ID, and the one that it gets during the recovery says nothing about its fleet.
+func hasProvisionalGroupID(current *state.State) bool {
+	lineage := current.GetDesiredState().GetLineage()
+	return current.IsRecovering() && lineage.GetRecoveryIndex() == 0 && controlapi.FindBranch(lineage, current.GetRecoveryIndex()) == nil
 }
 
 // newForeignBackupError explains the refusal of a backup from backupGroupID, in a fleet whose records come from fleetGroupID.
