@@ -1,11 +1,12 @@
 # B20: `--canary` moves every client
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestCanaryNeitherMovesMoreCohortsNorOverloadsTheOthers` and `TestSheddingKeepsTheCanary` in `internal/control/leader`; `TestCanaryHasItsShareOfFewClients` in `internal/control/planner`
+- **Tests:** `TestCanaryNeitherMovesMoreCohortsNorOverloadsTheOthers` and `TestSheddingKeepsTheCanary` in `internal/control/leader`; `TestCanaryHasItsShareOfFewClients` in `internal/control/planner`; `TestStalledCanaryOutlastsAChangeOfLeaderBetweenRequestsWithIDs` in `internal/control/leader` (expected failure)
 - **Changelog:** `--canary` limits the first wave whenever requests have client IDs, also with `--accept-shedding`, and takes only its share of a few IDs.
 - **Upgrade step:** none
 - **Cost:** If few requests have IDs, the bake can lack evidence and stall, where it used to run on all clients. Renewals grow by up to 1 kB (from the format).
+- **Known issue:** If the control leader changes while a canary is stalled, and no request of the last minute has a client ID, the rollout skips the canary and moves every client.
 
 ## Symptom
 

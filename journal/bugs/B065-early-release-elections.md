@@ -23,4 +23,4 @@ Neither of the two fixes that had been proposed was taken. Without any retry aft
 ## Verification
 
 Without the suspension the test fails. The test elects a new leader at each attempt.
-The scenario was not run again on busy cores, so it is not shown that the two remaining elections keep every lease.
+`scenarios/waves/high-utilization.yaml` then passed once on 7 cores, with no failure in 124,320 responses. It failed only in some runs before, so that does not show that the two remaining elections keep every lease.

@@ -40,6 +40,16 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B105](B105-returning-override-node.md) | A node that crashed after an override returns, and discards confirmed changes | fixed |
 | [B107](B107-copied-control-database.md) | A control node on a copy of another node's raft.db never rejoins | fixed |
 | [B114](B114-log-of-764dad2-replays-differently.md) | A log of 764dad2 replays with other results | fixed |
+| [B122](B122-empty-records-outvote-fleet.md) | Records without an epoch outvote the fleet | fixed |
+| [B124](B124-recovery-reverts-own-replacement.md) | A recovery reverts a worker's replacement that it confirmed itself | fixed |
+| [B128](B128-empty-node-relays-generation.md) | An empty control node relays another fleet's generation | fixed |
+| [B132](B132-last-origin.md) | Removing the last origin needs no confirmation | fixed |
+| [B135](B135-late-revocation-report.md) | Leases resume before a slow node reports its revocations | fixed |
+| [B136](B136-reboot-with-one-node-down.md) | A reboot of one control node while another is down needs an operator | open |
+| [B137](B137-override-behind-partition.md) | An override while the majority runs behind a partition makes two groups | open |
+| [B145](B145-restore-after-new-key.md) | After `rotate-ca`, a restore locks a stopped ephemeral worker out | fixed |
+| [B147](B147-restore-of-an-earlier-backup-looks-foreign.md) | A restore of d2754fa's backup is abandoned when an old member returns | fixed |
+| [B148](B148-override-abandoned-after-a-reversion.md) | An override is abandoned after every control disk was reverted | open |
 
 ## Access
 
@@ -49,21 +59,52 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B38](B038-revoked-admin-in-reverted-group.md) | A revoked admin acts in a reverted or empty control group | fixed |
 | [B39](B039-revocation-in-reverted-group.md) | Revocations that a reverted group confirms have no effect | fixed |
 | [B40](B040-restore-evicts-newest-revocation.md) | With 10,000 revoked keys, a restore erases the newest revocation | fixed |
+| [B41](B041-rotation-and-joined-workers.md) | `rotate-ca` signs a joined worker's leaked key again, and skips its wait without a quorum | fixed |
 | [B42](B042-releaser-removes-by-digest.md) | A releaser deletes a confirmed push from every origin | fixed |
 | [B43](B043-removed-nodes-return.md) | Removed nodes fetch new weights, and a removed site returns | fixed |
 | [B94](B094-external-authority.md) | `init` overwrites keys from the operator's own authority, and a chain is refused | fixed |
 | [B97](B097-key-revoked-during-recovery.md) | A key that is revoked during a recovery returns | fixed |
+| [B108](B108-unprintable-address.md) | A join puts control characters into `node list` | fixed |
+| [B109](B109-dashboard-secret-in-arguments.md) | The dashboard's secret URL is in the arguments of `xdg-open` | fixed |
+| [B115](B115-worker-named-operator.md) | A worker named `operator` blocks the revocation of that credential | fixed |
 | [B119](B119-prompts-in-the-debug-log.md) | A worker's debug log can hold prompts | fixed |
+| [B123](B123-foreign-revocations.md) | Another fleet's revocations revoke this fleet's admin in a recovery | fixed |
+| [B146](B146-rotation-and-stopped-ephemeral-worker.md) | `rotate-ca` cuts off a stopped ephemeral worker | partly fixed |
 
 ## Rollouts
 
 | Bug | Title | Status |
 | --- | --- | --- |
+| [B19](B019-rollback-deadline.md) | A rollback aborts at its deadline, and the undone version reaches every client | fixed |
+| [B20](B020-canary-skipped.md) | `--canary` moves every client | partly fixed |
 | [B21](B021-dropped-release-check.md) | YAML drops a pattern or a document of a release file | fixed |
+| [B21](B021-undo-skips-checks.md) | `undo --to` serves a version that failed its checks | fixed |
+| [B22](B022-bake-fast-failures.md) | A bake rolls a fix back to a version that fails every request | fixed |
 | [B31](B031-damaged-target.md) | The gate counts a worker with a dead engine or deleted files | fixed |
 | [B31](B031-replacement-lowers-gate-capacity.md) | A replacement lowers the capacity that the gate requires | fixed |
+| [B46](B046-rollback-loads-nowhere.md) | A rollback commits a version that loads nowhere | fixed |
+| [B47](B047-hung-release-blocks-rollback.md) | A release that hangs or is slow blocks its own rollback | partly fixed |
+| [B58](B058-rollback-stays-stalled.md) | A rollback stays stalled after a start failure, or stalls without showing it | partly fixed |
+| [B59](B059-one-faulty-worker.md) | One faulty worker blocks a rollout | fixed |
+| [B60](B060-shedding-livelock.md) | `--accept-shedding` and `--urgent` livelock | fixed |
+| [B67](B067-hold-takes-workers.md) | A canary or a pause takes workers that the old version needs | fixed |
+| [B68](B068-light-load-shedding.md) | A rollout sheds a light load | fixed |
+| [B78](B078-queued-version-captures-commands.md) | A queued version captures `undo` and `promote` | fixed |
+| [B79](B079-rollout-exit-statuses.md) | Rollout commands report the wrong outcome | fixed |
 | [B79](B079-rollout-start-after-override.md) | `rollout start` reports a rollback after an override | fixed |
+| [B83](B083-restart-resets-bake.md) | Restarting the control nodes resets the time baked | fixed |
+| [B87](B087-misleading-shares-and-alarms.md) | The status overstates a hanging canary, and raises false alarms | fixed |
+| [B96](B096-bake-request-order.md) | A bake's verdict depends on the order of each client's requests | fixed |
+| [B100](B100-version-fails-in-some-sites.md) | A version that fails in some sites takes their workers | fixed |
+| [B101](B101-joining-workers-get-no-target.md) | No rollout reaches a fleet of joining workers | fixed |
+| [B102](B102-three-clients-three-sites.md) | Three failing clients at three sites do not fail a bake | fixed |
+| [B103](B103-queued-rollout-deadline.md) | A queued rollout spends its deadline while it waits | fixed |
+| [B112](B112-retry-hides-errors.md) | A retry hides engine errors from the bake | fixed |
 | [B113](B113-failed-check-after-commit.md) | A worker serves a release whose check it has failed | fixed |
+| [B138](B138-longer-answers-shed.md) | A rollback refuses requests if answers have become longer | fixed |
+| [B141](B141-client-timeouts-shed.md) | Clients with a short timeout make a rollout shed | fixed |
+| [B142](B142-untried-sites.md) | A version commits although it fails in sites where no worker has tried it | open |
+| [B149](B149-rollback-wave-without-loaded-worker.md) | A rollback's wave commits with no loaded worker | open |
 
 ## Swaps
 
@@ -98,6 +139,8 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B84](B084-long-hold-and-late-keep-alive.md) | A restarted router holds first bytes for 8 s, and each resumption postpones the keep-alive | fixed |
 | [B89](B089-responses-token-limit.md) | max_completion_tokens in /v1/responses bypasses the token limit | fixed |
 | [B121](B121-unstreamed-hang-not-reported.md) | `status` shows nothing while only unstreamed requests hang | fixed |
+| [B133](B133-crash-blamed-on-harmless-trial.md) | A crash is blamed on a harmless suspect, which clears the real cause | fixed |
+| [B134](B134-unread-responses-refuse-other-keys.md) | One key's unread responses make a router refuse every key | fixed |
 
 ## Engines and workers
 
@@ -140,6 +183,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B91](B091-shared-data-directory.md) | A worker in an origin's `data_dir` deletes confirmed pushes | fixed |
 | [B95](B095-failed-fsync-after-restart.md) | One failed fsync after a restart loses an intact version | fixed |
 | [B106](B106-origin-replacement-after-restore.md) | Replacing the origins after a restore loses a confirmed push | fixed |
+| [B139](B139-repair-push-refused.md) | The new checks of a push refuse the repair of a registered version | fixed |
+| [B140](B140-earlier-origin-hides-its-copies.md) | Beside an origin of 141606f, replacing the origins after a restore loses a push | fixed |
+| [B143](B143-leftover-named-like-a-rank.md) | A leftover that is named like a rank's file gives two answers at one epoch | fixed |
 
 ## Operator tools
 
@@ -150,10 +196,18 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B11](B011-copied-fleet-directory.md) | A copy of the fleet directory acts on the original | fixed |
 | [B13](B013-ephemeral-worker-loses-drain.md) | An ephemeral worker's restart loses its drain | fixed |
 | [B36](B036-empty-setting.md) | An empty key in a node's settings discards the role's section | fixed |
+| [B57](B057-node-update-limits.md) | `node update` ignores its limits after a pause, in a repetition and during a bake | fixed |
+| [B80](B080-drain-wait.md) | `node drain --wait` returns while a router still admits requests | fixed |
 | [B80](B080-formerly-joined-machine.md) | `install-node` exits 0 without installing on a machine that once joined | fixed |
+| [B80](B080-update-misses-argument.md) | `node update` misses a changed engine argument | fixed |
+| [B80](B080-wait-at-old-address.md) | `update-node` waits at a worker's old address | fixed |
 | [B81](B081-certificate-list-after-restore.md) | After a restore, `certificate list` shows a working admin as revoked | fixed |
+| [B81](B081-join-advice.md) | A refusal advises removing a running worker | fixed |
+| [B81](B081-lookup-of-waiting-requests.md) | `rollout lookup` names the wrong version for a request that waited | fixed |
 | [B98](B098-folded-data-dir.md) | `install-node` misplaces the founding state if `data_dir` is long and has spaces | fixed |
-| [B115](B115-worker-named-operator.md) | A worker named `operator` blocks the revocation of that credential | fixed |
 | [B117](B117-finish-without-rotation.md) | `rotate-ca finish` succeeds without a rotation | fixed |
 | [B118](B118-pem-byte-order-mark.md) | A PEM file with a byte order mark is refused without the cause | fixed |
 | [B120](B120-checker-hashes-excluded-files.md) | `lab check --weights` reports wrong tokens for a Git clone | fixed |
+| [B130](B130-wait-after-join.md) | `node wait` says "not registered" directly after a join | fixed |
+| [B131](B131-repeated-node-add.md) | A repeated `node add` drops `--data-dir` | fixed |
+| [B144](B144-update-restarts-removed-worker.md) | `node update` restarts a removed ephemeral worker | fixed |

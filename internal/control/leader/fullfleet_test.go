@@ -55,6 +55,22 @@ func TestCanaryNeitherMovesMoreCohortsNorOverloadsTheOthers(t *testing.T) {
 	}
 }
 
+func TestStalledCanaryOutlastsAChangeOfLeaderBetweenRequestsWithIDs(t *testing.T) {
+	f := newLoadedFleet(t, loadOptions{
+		workerCounts: []int{1}, slotCount: 64, utilization: 0.01, loadTime: time.Second, meanDuration: 3 * time.Second, samplesAttempts: true, anonymousShare: 0.9,
+	})
+	f.runFor(2 * time.Minute)
+	f.execute(fmt.Sprintf(startV2WithCanary, ""))
+	f.runFor(30 * time.Second)
+	require.Equal(t, "stalled", f.getRolloutState())
+	f.anonymousShare = 1
+	f.runFor(5 * time.Minute)
+	require.Zero(t, f.countMovedCohorts())
+	f.electLeader()
+	f.runFor(time.Minute)
+	expectedfailure.Run(t, "B20", func(t require.TestingT) { require.LessOrEqual(t, f.countMovedCohorts(), 2) })
+}
+
 func TestSheddingKeepsTheCanary(t *testing.T) {
 	for _, options := range []loadOptions{{utilization: 0.95, loadTime: time.Minute}, {utilization: 0.85, loadTime: restartTime, anonymousShare: 0.8}} {
 		options.workerCounts, options.slotCount = []int{2, 2, 2}, 32

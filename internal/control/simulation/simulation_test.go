@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -56,6 +58,30 @@ func TestQuorumLossInEveryRolloutPhase(t *testing.T) {
 	for _, phase := range listRolloutPhases() {
 		require.Positive(t, total["quorum lost in phase: "+phase.name], phase.name)
 	}
+}
+
+// In these seeds, every control disk returns to an older copy, and members then abandon the override.
+func TestOverrideAfterEveryDiskWasRevertedTakesEffect(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{90596, 240322} {
+		err := runSeedThatMayViolate(t, seed, InvariantLiveness)
+		expectedfailure.Run(t, "B148", func(t require.TestingT) { require.NoError(t, err) })
+	}
+}
+
+func TestRollbackJustAfterAnElectionWaitsForALoadedWorker(t *testing.T) {
+	t.Parallel()
+	err := runSeedThatMayViolate(t, 1230501, InvariantAvailability)
+	expectedfailure.Run(t, "B149", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// runSeedThatMayViolate fails at once if the seed violates another invariant.
+func runSeedThatMayViolate(t *testing.T, seed uint64, invariant Invariant) error {
+	_, err := Run(seed, nil)
+	if violation, _ := errors.AsType[Violation](err); err != nil {
+		require.Equal(t, invariant, violation.Invariant, err)
+	}
+	return err
 }
 
 // runSeeds fails at the first violation, and otherwise returns the sum of the runs' statistics.
