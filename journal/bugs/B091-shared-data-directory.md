@@ -21,4 +21,4 @@ Each node locks its directory while it runs. A lock alone leaves the time of an 
 
 ## Verification
 
-The test failed without the check. `storage/worker_deletes_versions_of_origin_in_same_data_dir` and its control pass.
+The test failed without the check. `storage/worker_deletes_versions_of_origin_in_same_data_dir` and its control passed with the lock alone. The script now stops in its set-up, because `init` refuses such a description too.
