@@ -20,7 +20,7 @@ The checks read only headers, and knew few names of leftovers.
 Each case has a check. The size of a legacy PyTorch file is computed from the storages that its pickle names, by a scanner that builds no object. A GGUF's last tensor is compared
 with any other of its type and row length. If there is none, nothing in the file gives its length; an engine that knows the type checks it at the load.
 
-A tail of zeros is not refused: padded embeddings and zero-initialized layers are legitimate, and a push has no flag to overrule a refusal.
+B150 covers a tail of zeros.
 
 ## Verification
 

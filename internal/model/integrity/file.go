@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"path"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/gulmora/gulmora/internal/model/manifest"
@@ -76,29 +75,12 @@ func checkFile(file manifest.File, reader io.ReaderAt) (tensors []tensor.Tensor,
 	return nil, nil
 }
 
-// checkTensorFile reads the data up to its first byte that is not zero.
 func checkTensorFile(reader io.ReaderAt, size int64) ([]tensor.Tensor, error) {
 	tensors, err := tensor.CheckFile(reader, size)
 	if err != nil {
 		return nil, err
 	}
-	// A bias may be zero, but not every matrix of a file.
-	hasMatrix := slices.ContainsFunc(tensors, func(t tensor.Tensor) bool { return len(t.Shape) > 1 && t.Length > 0 })
-	if hasMatrix && isZeroFilled(io.NewSectionReader(reader, tensors[0].Offset, size-tensors[0].Offset)) {
-		return nil, errors.New("it has only zeros after its header, as an unfinished download does")
-	}
-	return append([]tensor.Tensor{}, tensors...), nil
-}
-
-// isZeroFilled is false after a read error, which the hashing then reports.
-func isZeroFilled(reader io.Reader) bool {
-	buffer := make([]byte, readBufferSize)
-	for {
-		length, err := reader.Read(buffer)
-		if isZero := bytes.Count(buffer[:length], []byte{0}) == length; !isZero || err != nil {
-			return isZero && errors.Is(err, io.EOF)
-		}
-	}
+	return append([]tensor.Tensor{}, tensors...), checkTrailingZeros(reader, size, tensors)
 }
 
 // isTruncatedJSON is false for any other syntax error, because Python also accepts values such as Infinity.
