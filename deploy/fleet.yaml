@@ -37,7 +37,7 @@ nodes:
   - {name: west-control, role: control, site: west, address: "west-control.example.com:7400", admin_listen: "127.0.0.1:7401"}
   - {name: north-control, role: control, site: north, address: "north-control.example.com:7400", admin_listen: "127.0.0.1:7401"}
 
-  # A push is confirmed once two origins have stored it.
+  # A push is confirmed once two origins have stored it. A fleet with one origin has only one copy.
   - {name: east-origin, role: origin, site: east, address: "east-origin.example.com:7400"}
   - {name: west-origin, role: origin, site: west, address: "west-origin.example.com:7400"}
 
