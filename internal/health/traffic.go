@@ -37,7 +37,7 @@ func (d *diagnosis) checkTraffic() {
 		return fmt.Sprintf("%d of %d", stalledCount, streamCount), stalledCount >= minStalledStreamCount && 100*stalledCount > maxStalledPercent*streamCount
 	})
 	d.addSiteProblem(usageRecordsLost, "Routers cannot write their usage records", func(site *controlv1.SiteStatus) (string, bool) {
-		return "", site.GetTraffic().GetLostUsageRecordCount() > 0
+		return "", site.GetTraffic().GetLostUsageRecordCount() > 0 || site.GetTraffic().GetDelayedUsageRecordCount() > 0
 	})
 }
 

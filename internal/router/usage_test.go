@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -108,5 +109,37 @@ func TestCanceledPromptsAreCountedByTheirWorkerUpToARateLimit(t *testing.T) {
 			counts = append(counts, fmt.Sprint(gjson.Get(line, "request_bytes").Int() > largePromptSize, " ", gjson.Get(line, "prompt_tokens").Raw))
 		}
 		require.ElementsMatch(t, []string{"true 11", "true 11", "true null", "false 11", "false 11"}, counts)
+	})
+}
+
+func TestUsageRecordIsInTheFileBeforeItsResponseEnds(t *testing.T) {
+	runForEachProtocol(t, nil, func(t *testing.T, fleet *testFleet, east *testRouter) {
+		fleet.serveStreams(sendGreeting)
+		for index := range 30 {
+			requestID := fmt.Sprint("request-", index)
+			east.sendChat([]string{streamedChat, unstreamedChat, "invalid"}[index%3], "X-Request-Id", requestID).readBody()
+			records, err := os.ReadFile(filepath.Join(east.node.Config.DataDir, "usage", "usage.jsonl"))
+			require.NoError(t, err)
+			require.Contains(t, string(records), `"`+requestID+`"`)
+		}
+	})
+}
+
+func TestUsageRecordsOutlastAFailingDisk(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 4)
+		fleet.serveStreams(sendGreeting)
+		east := fleet.addRouter("east")
+		directory := filepath.Join(east.node.Config.DataDir, "usage")
+		require.NoError(t, os.WriteFile(directory, nil, 0o600))
+		for range 3 {
+			east.sendChat(streamedChat).requireGreeting()
+			time.Sleep(time.Second)
+		}
+		waitUntil(t, "the router reports the records", func() bool {
+			return fleet.control.GetLastRenewal(east.node.Identity.Name).GetReport().GetTraffic().GetDelayedUsageRecordCount() == 3
+		})
+		require.NoError(t, os.Remove(directory))
+		require.Equal(t, []string{"ok", "ok", "ok"}, east.stopAndListOutcomes())
 	})
 }

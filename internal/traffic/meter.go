@@ -54,6 +54,7 @@ type Meter struct {
 
 type counters struct {
 	requestCount, lostRecordCount uint64
+	delayedRecordCount            uint64
 	errorCounts, rejectionCounts  map[string]uint64
 	firstToken, interToken        histogram
 }
@@ -110,6 +111,13 @@ func (m *Meter) CountLostRecords(recordCount int) {
 	m.totals.lostRecordCount += uint64(recordCount)
 }
 
+// SetDelayedRecordCount sets the usage records that wait for a failing or stalled disk.
+func (m *Meter) SetDelayedRecordCount(recordCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.totals.delayedRecordCount = uint64(recordCount)
+}
+
 // GetTotals returns the requests that have ended since NewMeter, and those with OutcomeFailed.
 func (m *Meter) GetTotals() (requestCount, errorCount uint64) {
 	m.mutex.Lock()
@@ -154,6 +162,8 @@ func (s *snapshot) encodeIncrease(earlier *snapshot) *controlv1.TrafficReport {
 		InterTokenCounts:     s.interToken.encodeIncrease(&earlier.interToken),
 		ReceivedBytes:        subtractCounts(s.receivedBytes, earlier.receivedBytes),
 		LostUsageRecordCount: s.lostRecordCount - earlier.lostRecordCount,
+
+		DelayedUsageRecordCount: s.delayedRecordCount,
 	}
 }
 

@@ -22,6 +22,7 @@ func SumReports(reports []*controlv1.TrafficReport) *controlv1.Traffic {
 		sum.ErrorRate = new(sum.GetErrorRate() + addRates(sum.ErrorRates, report.GetErrorCounts(), seconds))
 		sum.RejectionRate = new(sum.GetRejectionRate() + addRates(sum.RejectionRates, report.GetRejectionCounts(), seconds))
 		sum.LostUsageRecordCount += report.GetLostUsageRecordCount()
+		sum.DelayedUsageRecordCount += report.GetDelayedUsageRecordCount()
 		for _, refusal := range report.GetRefusals() {
 			refusalRates[refusalKey{refusal.GetKey(), refusal.GetCode()}] += refusal.GetRate()
 		}

@@ -128,15 +128,16 @@ func (c *call) describeUsage(failure *apiError) usage.Request {
 }
 
 // recordOutcome counts and logs a call that has ended. failure is nil after success.
-func (s *Server) recordOutcome(call *call, failure *apiError) {
+// It returns the result of usage.Recorder.RecordRequest.
+func (s *Server) recordOutcome(call *call, failure *apiError) (written <-chan struct{}) {
 	request, level := call.describeUsage(failure), slog.LevelDebug
-	s.options.Usage.RecordRequest(request)
+	written = s.options.Usage.RecordRequest(request)
 	needsWarning := request.Outcome == traffic.OutcomeFailed && s.warningLimiter.Allow()
 	if needsWarning {
 		level = slog.LevelWarn
 	}
 	if !s.options.Logger.Enabled(context.Background(), level) {
-		return
+		return written
 	}
 	attributes := []any{"request_id", call.requestID, "key", call.key.Name, "code", request.Code, "duration", time.Since(call.receivedAt)}
 	if call.traceParent != "" {
@@ -149,4 +150,5 @@ func (s *Server) recordOutcome(call *call, failure *apiError) {
 		attributes = append(attributes, "error", failure.Message)
 	}
 	s.options.Logger.Log(context.Background(), level, "request ended", attributes...)
+	return written
 }

@@ -123,7 +123,11 @@ func (s *Server) startStream(writer http.ResponseWriter, request *http.Request, 
 		if s.options.IsWithdrawn() {
 			writer.PreventReuse()
 		}
-		return s.options.Dispatcher.Start(upstreamRequest, sink).Cancel
+		stream := s.options.Dispatcher.Start(upstreamRequest, sink)
+		return func() {
+			stream.Cancel()
+			sink.deferredEnd.Wait()
+		}
 	}
 	switch writer := writer.(type) {
 	case *http1server.ResponseWriter:

@@ -1,9 +1,11 @@
 package clientapi
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"net/http"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/units"
@@ -38,12 +40,29 @@ func (r *response) endResponse(last []byte, failure *apiError) {
 	}
 	r.server.keyLimits.closeStream(r.call.key)
 	isRecorded := failure != nil || !isLarge
+	var written <-chan struct{}
 	if isRecorded {
-		r.server.recordOutcome(r.call, failure)
+		written = r.server.recordOutcome(r.call, failure)
 	}
+	if written == nil || isLarge {
+		r.writeEnd(last, isLarge, isRecorded)
+		return
+	}
+	// A crash must not lose the usage record of a response that its client has received.
+	last = bytes.Clone(last)
+	r.server.deferredEndCount.Add(1)
+	r.deferredEnd.Go(func() {
+		defer r.server.deferredEndCount.Add(-1)
+		<-written
+		r.writeEnd(last, false, true)
+	})
+}
+
+func (r *response) writeEnd(last []byte, isLarge, isRecorded bool) {
 	r.writer.WriteBody(last, true)
 	if !isLarge {
-		if size = r.getBacklogSize(); size == 0 {
+		size := r.getBacklogSize()
+		if size == 0 {
 			return
 		}
 		r.beginDelivery(size)
@@ -102,7 +121,11 @@ func (r *response) newWriteTimeoutError() *apiError {
 }
 
 // WaitForDeliveries returns once clients have read the responses that have ended, or ctx ends.
+// It first lets the ends that wait for their usage records be written, also after ctx has ended.
 func (s *Server) WaitForDeliveries(ctx context.Context) {
+	for deadline := time.Now().Add(closeTimeout); s.deferredEndCount.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(closePollInterval)
+	}
 	for s.deliveryCount.Load() > 0 && ctx.Err() == nil {
 		_ = backoff.Sleep(ctx, closePollInterval)
 	}

@@ -75,7 +75,9 @@ func (s *Server) authenticateClient(request *http.Request) (apikey.Key, bool) {
 }
 
 func (s *Server) refuseCall(writer http.ResponseWriter, call *call, refusal *apiError) {
-	s.recordOutcome(call, refusal)
+	if written := s.recordOutcome(call, refusal); written != nil {
+		<-written
+	}
 	writer.Header().Set(headerRequestID, call.requestID)
 	body := refusal.encodeResponse(writer.Header())
 	writer.WriteHeader(refusal.status)

@@ -3,6 +3,7 @@ package clientapi
 import (
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/memorybudget"
@@ -51,6 +52,8 @@ type response struct {
 	endpoint   workerv1.Endpoint
 	call       *call
 	memory     memorybudget.Reservation
+	// deferredEnd has the goroutine, if any, that makes the last write after End.
+	deferredEnd sync.WaitGroup
 }
 
 // releaseLimits ends the request's part in the limits of its key and of the router.

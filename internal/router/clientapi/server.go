@@ -86,6 +86,8 @@ type Server struct {
 	http2Server          *http2server.Server
 	http2ConnectionCount atomic.Int64
 	deliveryCount        atomic.Int64
+	// deferredEndCount is the responses whose last write waits for their usage records.
+	deferredEndCount atomic.Int64
 	// isClosing means that Serve is closing the remaining connections.
 	isClosing atomic.Bool
 }

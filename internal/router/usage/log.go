@@ -2,123 +2,187 @@ package usage
 
 import (
 	"bytes"
-	"cmp"
+	"context"
 	"io"
-	"path/filepath"
+	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/DeRuina/timberjack"
-
-	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/net/pki"
 )
 
 const (
-	fileSizeMiB   = 100
-	maxFileCount  = 100_000
-	flushInterval = 250 * time.Millisecond
-	// maxQueuedCount bounds memory while the disk stalls. That many records fit in one file.
-	maxQueuedCount = 1 << 16
+	// writeTimeout bounds the wait of a response for its record.
+	writeTimeout = 50 * time.Millisecond
+	// syncInterval is also the longest delay before a failed write is repeated.
+	syncInterval = time.Second
+	// stallThreshold is the time for which records may wait for a write before operators learn of it.
+	stallThreshold = 5 * time.Second
+	// maxUnwrittenSize bounds memory while the disk stalls or fails. That many bytes fit in one file.
+	maxUnwrittenSize = 64 << 20
+	maxReusedSize    = 1 << 20
 )
 
-// LogConfig is the usage_log section of a router's configuration.
-type LogConfig struct {
-	IsEnabled bool `yaml:"enabled"`
-	// File defaults to usage/usage.jsonl in the data directory.
-	File string `yaml:"file,omitempty"`
-	// FileCount is the number of files kept, the current one included.
-	FileCount int `yaml:"file_count"`
+// recordFile allows a Sync during a Write.
+type recordFile interface {
+	io.WriteCloser
+	Sync() error
 }
 
-// DefaultLogConfig keeps about 2.5 million records.
-func DefaultLogConfig() LogConfig { return LogConfig{IsEnabled: true, FileCount: 10} }
-
-// Validate reports the first invalid key.
-func (c LogConfig) Validate() error {
-	return core.CheckRange("file_count", c.FileCount, 2, maxFileCount)
-}
-
-// openFile creates the file and its directory at the first write.
-func (c LogConfig) openFile(dataDirectory string) io.WriteCloser {
-	path := cmp.Or(c.File, filepath.Join(dataDirectory, "usage", "usage.jsonl"))
-	return &timberjack.Logger{Filename: path, MaxSize: fileSizeMiB, MaxBackups: c.FileCount - 1}
-}
-
-// recordLog encodes and writes records in batches, on its own goroutine.
+// recordLog writes records at once, on its own goroutine, and keeps those that the file refuses.
 type recordLog struct {
-	router pki.Identity
-	// onLoss gets a nil cause for a record that found the queue full.
-	onLoss  func(recordCount int, cause error)
-	closing chan struct{}
-	writer  sync.WaitGroup
+	file    recordFile
+	router  pki.Identity
+	logger  *slog.Logger
+	onLoss  func(recordCount int)
+	added   wakeup.Signal
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
+	isDirty atomic.Bool
+	// isInsideLine means that a failed write left the rest of a line. The writing goroutine owns it.
+	isInsideLine bool
 
-	mutex  sync.Mutex
-	queued []Request
-
-	// The writing goroutine owns the remaining fields.
-	file io.WriteCloser
-	// unwritten is empty between batches, unless a failed write left the rest of a line.
-	unwritten bytes.Buffer
+	mutex sync.Mutex
+	// unwritten includes the bytes of the write in progress. It ends with a whole line.
+	unwritten      []byte
+	unwrittenCount int
+	// progressAt is the end of the latest successful write, or when unwritten was last empty.
+	progressAt time.Time
+	// nextWrite is nil unless a response waits for the next write.
+	nextWrite *pendingWrite
+	// isSlow means that the latest write has failed or exceeded writeTimeout, so that no response waits.
+	isSlow bool
 }
 
-func startLog(file io.WriteCloser, router pki.Identity, onLoss func(recordCount int, cause error)) *recordLog {
-	log := &recordLog{file: file, router: router, onLoss: onLoss, closing: make(chan struct{})}
-	log.writer.Go(log.writeUntilClosed)
+// pendingWrite is what the responses of one write wait for.
+type pendingWrite struct {
+	done chan struct{}
+	// timeout closes done, unless the writer stops it first.
+	timeout *time.Timer
+}
+
+func startLog(file recordFile, router pki.Identity, logger *slog.Logger, onLoss func(recordCount int)) *recordLog {
+	ctx, stop := context.WithCancel(context.Background())
+	log := &recordLog{file: file, router: router, logger: logger, onLoss: onLoss, added: wakeup.NewSignal(), stop: stop}
+	log.tasks.Go(func() {
+		log.added.Serve(ctx, syncInterval, log.writeRecords, func(err error) { logger.Error("usage records not written", "error", err) })
+	})
+	log.tasks.Go(func() {
+		for ticks := time.Tick(syncInterval); ctx.Err() == nil; log.syncFile() {
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+			}
+		}
+	})
 	return log
 }
 
-func (l *recordLog) addRequest(request Request) {
+// addRequest returns the result of Recorder.RecordRequest.
+func (l *recordLog) addRequest(request *Request) (written <-chan struct{}) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.queued) == maxQueuedCount {
-		l.onLoss(1, nil)
-		return
+	if len(l.unwritten) >= maxUnwrittenSize {
+		l.onLoss(1)
+		return nil
 	}
-	l.queued = append(l.queued, request)
+	if l.unwrittenCount == 0 {
+		l.progressAt = time.Now()
+	}
+	l.unwritten, l.unwrittenCount = appendRecord(l.unwritten, request, l.router), l.unwrittenCount+1
+	l.added.Notify()
+	if l.isSlow {
+		return nil
+	}
+	if l.nextWrite == nil {
+		done := make(chan struct{})
+		l.nextWrite = &pendingWrite{done, time.AfterFunc(writeTimeout, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.isSlow = l.isSlow || l.unwrittenCount > 0
+			close(done)
+		})}
+	}
+	return l.nextWrite.done
 }
 
-func (l *recordLog) writeUntilClosed() {
-	defer l.file.Close()
-	var batch []Request
-	for ticks, isClosing := time.Tick(flushInterval), false; !isClosing; {
-		select {
-		case <-ticks:
-		case <-l.closing:
-			isClosing = true
-		}
-		l.mutex.Lock()
-		batch, l.queued = l.queued, batch[:0]
-		l.mutex.Unlock()
-		l.writeBatch(batch)
+func (l *recordLog) writeRecords() error {
+	l.mutex.Lock()
+	lines, awaited := l.unwritten, l.nextWrite
+	l.nextWrite = nil
+	l.mutex.Unlock()
+	if len(lines) == 0 {
+		return nil
 	}
-}
 
-func (l *recordLog) writeBatch(batch []Request) {
-	isInsideLine := l.unwritten.Len() > 0
-	for index := range batch {
-		l.unwritten.Write(appendRecord(l.unwritten.AvailableBuffer(), &batch[index], l.router))
+	startedAt := time.Now()
+	writtenSize, err := l.writeLines(lines)
+	l.isDirty.Store(true)
+	writtenCount := bytes.Count(lines[:writtenSize], []byte{'\n'})
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if writtenSize == len(l.unwritten) && writtenSize <= maxReusedSize && cap(l.unwritten) <= maxReusedSize {
+		l.unwritten = l.unwritten[:0]
+	} else if writtenSize > 0 {
+		l.unwritten = bytes.Clone(l.unwritten[writtenSize:])
 	}
-	if l.unwritten.Len() == 0 {
-		return
-	}
-	writtenSize, err := l.file.Write(l.unwritten.Bytes())
-	if written := l.unwritten.Next(writtenSize); len(written) > 0 {
-		isInsideLine = written[len(written)-1] != '\n'
-	}
+	l.unwrittenCount -= writtenCount
+	l.isSlow = err != nil || time.Since(startedAt) >= writeTimeout
 	if err == nil {
+		l.progressAt = time.Now()
+	}
+	if awaited != nil && awaited.timeout.Stop() {
+		close(awaited.done)
+	}
+	return err
+}
+
+// writeLines completes a partial line in a write of its own, so that no rotation divides it.
+func (l *recordLog) writeLines(lines []byte) (writtenSize int, err error) {
+	for writtenSize < len(lines) && err == nil {
+		part := lines[writtenSize:]
+		if l.isInsideLine {
+			part = part[:bytes.IndexByte(part, '\n')+1]
+		}
+		var partSize int
+		if partSize, err = l.file.Write(part); partSize > 0 {
+			writtenSize, l.isInsideLine = writtenSize+partSize, part[partSize-1] != '\n'
+		}
+	}
+	return writtenSize, err
+}
+
+func (l *recordLog) syncFile() {
+	if wasDirty := l.isDirty.Swap(false); !wasDirty {
 		return
 	}
-	// The next batch completes a partial line, so that every line stays valid JSON.
-	retainedSize := 0
-	if isInsideLine {
-		retainedSize = bytes.IndexByte(l.unwritten.Bytes(), '\n') + 1
+	if err := l.file.Sync(); err != nil {
+		l.logger.Error("usage records not synced", "error", err)
 	}
-	l.onLoss(bytes.Count(l.unwritten.Bytes()[retainedSize:], []byte("\n")), err)
-	l.unwritten.Truncate(retainedSize)
+}
+
+// countDelayedRecords returns the records in memory if no write has succeeded for stallThreshold, and otherwise 0.
+func (l *recordLog) countDelayedRecords() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.progressAt) < stallThreshold {
+		return 0
+	}
+	return l.unwrittenCount
 }
 
 func (l *recordLog) close() {
-	close(l.closing)
-	l.writer.Wait()
+	l.stop()
+	l.tasks.Wait()
+	defer l.file.Close()
+	defer l.syncFile()
+	if err := l.writeRecords(); err != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.onLoss(l.unwrittenCount)
+		l.logger.Error("usage records lost", "record_count", l.unwrittenCount, "error", err)
+	}
 }

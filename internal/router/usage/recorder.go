@@ -86,12 +86,9 @@ func NewRecorder(options Options) *Recorder {
 	}
 	options.Metrics.MustRegister(recorder.metrics)
 	if options.Log.IsEnabled {
-		recorder.log = startLog(options.Log.openFile(options.DataDirectory), options.Router, func(recordCount int, cause error) {
+		recorder.log = startLog(options.Log.openFile(options.DataDirectory), options.Router, options.Logger, func(recordCount int) {
 			recorder.meter.CountLostRecords(recordCount)
 			recorder.metrics.lostRecords.Add(float64(recordCount))
-			if cause != nil {
-				options.Logger.Error("usage records lost", "record_count", recordCount, "error", cause)
-			}
 		})
 	}
 	return recorder
@@ -104,8 +101,9 @@ func (r *Recorder) RecordFirstToken(version core.VersionName, receivedAt, now ti
 }
 
 // RecordRequest counts request. It logs none without a key, so that anonymous
-// requests cannot rotate the others out of the log.
-func (r *Recorder) RecordRequest(request Request) {
+// requests cannot rotate the others out of the log. Unless written is nil, the end of the
+// response must wait for it: it is closed once a crash cannot lose the record, or after writeTimeout.
+func (r *Recorder) RecordRequest(request Request) (written <-chan struct{}) {
 	r.meter.CountRequest(request.Outcome, request.Code)
 	if request.IsForLimit {
 		r.meter.CountRefusal(request.KeyName, request.Code)
@@ -116,16 +114,17 @@ func (r *Recorder) RecordRequest(request Request) {
 	if prompt := request.Uncounted; prompt.Request != nil {
 		request.Uncounted = UncountedPrompt{}
 		r.storeWithPromptCount(request, prompt)
-		return
+		return nil
 	}
-	r.storeRequest(request)
+	return r.storeRequest(request)
 }
 
-func (r *Recorder) storeRequest(request Request) {
+func (r *Recorder) storeRequest(request Request) (written <-chan struct{}) {
 	queueUpdate(r.metrics, &r.metrics.pendingRequests, request)
-	if r.log != nil && request.KeyName != "" {
-		r.log.addRequest(request)
+	if r.log == nil || request.KeyName == "" {
+		return nil
 	}
+	return r.log.addRequest(&request)
 }
 
 // RecordRejectedConnection counts a connection that was closed before its first request.
@@ -137,6 +136,9 @@ func (r *Recorder) RecordRejectedConnection(code string) {
 // CompleteReport adds the clients' traffic to a report that has the workers' part.
 func (r *Recorder) CompleteReport(report *controlv1.SiteReport) {
 	report.RequestCount, report.ErrorCount = r.meter.GetTotals()
+	if r.log != nil {
+		r.meter.SetDelayedRecordCount(r.log.countDelayedRecords())
+	}
 	report.Traffic = r.meter.SampleReport(time.Now(), report.GetReceivedBytes())
 }
 

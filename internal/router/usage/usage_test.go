@@ -1,11 +1,9 @@
 package usage
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
+	"log/slog"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -50,60 +48,18 @@ func TestLabelsAreBoundedAndIdleValuesAreReplaced(t *testing.T) {
 	}
 }
 
-// limitedFile fails past capacity bytes, as a full disk does.
-type limitedFile struct {
-	bytes.Buffer
-	capacity int
-}
-
-func (f *limitedFile) Write(data []byte) (int, error) {
-	size, _ := f.Buffer.Write(data[:min(len(data), f.capacity-f.Len())])
-	if size < len(data) {
-		return size, syscall.ENOSPC
-	}
-	return size, nil
-}
-
-func (*limitedFile) Close() error { return nil }
-
-func TestEveryRecordIsWrittenWholeOrCountedAsLost(t *testing.T) {
-	file, lostCount := &limitedFile{}, 0
-	log := &recordLog{file: file, onLoss: func(recordCount int, _ error) { lostCount += recordCount }}
-	capacities := []int{0, 400, 400, 410, 1000, 1 << 20}
-	for _, file.capacity = range capacities {
-		log.writeBatch(make([]Request, 10))
-	}
-	lineCount := 0
-	for line := range strings.Lines(file.String()) {
-		require.True(t, json.Valid([]byte(line)), line)
-		lineCount++
-	}
-	require.Greater(t, lineCount, 10)
-	require.Equal(t, 10*len(capacities), lineCount+lostCount)
-
-	lostCount = 0
-	for range maxQueuedCount + 3 {
-		log.addRequest(Request{})
-	}
-	require.Equal(t, 3, lostCount)
-}
-
 // BenchmarkRecordRequest includes encoding and writing the record.
 func BenchmarkRecordRequest(b *testing.B) {
-	recorder, now := NewRecorder(Options{Metrics: prometheus.NewRegistry()}), time.Now()
-	log := &recordLog{file: DefaultLogConfig().openFile(b.TempDir())}
-	defer log.file.Close()
-	recorder.log = log
+	recorder, now := NewRecorder(Options{Log: DefaultLogConfig(), DataDirectory: b.TempDir(), Logger: slog.Default(), Metrics: prometheus.NewRegistry()}), time.Now()
+	defer recorder.Close()
 	request := Request{
 		ID: strings.Repeat("A", 26), KeyName: "default", Epoch: 7, Version: "v7", Site: "east", Code: CodeSuccess, PromptTokenCount: 1155, OutputTokenCount: 211,
 		ReceivedAt: now, FirstTokenAt: now.Add(51234567), EndedAt: now.Add(5312345678),
 	}
 	for b.Loop() {
 		recorder.RecordFirstToken(request.Version, request.ReceivedAt, request.FirstTokenAt)
-		recorder.RecordRequest(request)
-		if len(log.queued) == 25 {
-			log.writeBatch(log.queued)
-			log.queued = log.queued[:0]
+		if written := recorder.RecordRequest(request); written != nil {
+			<-written
 		}
 	}
 }
