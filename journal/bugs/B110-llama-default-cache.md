@@ -1,17 +1,15 @@
 # B110: A resumed stream can differ with llama-server's default cache
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** an intermittent test failure; see [test-review.md](../test-review.md)
-- **Tests:** `TestResumptionWithLlamaServersDefaultCache` in `internal/worker/engine/openai`
-- **Changelog:** The documented llama-server command has the options that make a resumed stream equal an uninterrupted one.
-- **Upgrade step:** Add `--cache-type-k f32 --cache-type-v f32 --flash-attn off` if resumed streams must equal uninterrupted ones.
-- **Cost:** Twice the KV cache's memory, for those who use the documented command.
-- **Known issue:** Without the three documented options, a llama-server stream that resumes or migrates at temperature 0 can continue with the other of two nearly tied tokens.
+- **Tests:** `TestResumptionIsExactAlthoughLlamaServersPrefillRoundsDifferently`, `TestStreamThatMustBeDecodedAgainDoesNotMigrate`, `TestStreamResumesFromItsTokensIfTheEngineDoesNotRepeatThem` and `TestRegenerationKeepsStopSequencesAndHiddenTokens` in `internal/worker/engine/openai`, `TestWorkerOfAnotherSiteLearnsThatItsRequestIsAMigration` in `internal/router/dispatch`
+- **Changelog:** A llama-server stream that resumes at temperature 0 equals the uninterrupted one, also with the default cache and with quantized weights.
+- **Upgrade step:** none
+- **Cost:** Unless llama-server has F32 weights and an F32 cache, its streams at temperature 0 do not migrate, and a resumption pauses for as long as the response has taken so far. Each start prefills two short prompts and decodes 16 tokens.
 
 ## Symptom
 
-With the default F16 cache, 6 of 40 responses of 400 tokens at temperature 0 differed from the uninterrupted one after a resumption at token 100. The
-documented command had that cache, and no test ran it.
+With the default F16 cache, 6 of 40 responses of 400 tokens at temperature 0 differed from the uninterrupted one after a resumption at token 100.
 
 ## Cause
 
@@ -19,13 +17,25 @@ The engine rounds differently when it prefills tokens than when it decodes them,
 
 ## Fix
 
-The documented command now has an F32 cache and no flash attention. The test runs the default cache again: length and usage must be exact, and equal
-text is an expected failure.
+The first attempt put an F32 cache without flash attention into the documented command, and the second idea was to make those options the worker's defaults. Both
+work only for the tests' F32 weights. The table counts responses of 400 tokens, out of 16, that differed from the bare server's first one:
 
-The worker does not set those options itself. They double the cache's memory, and a quantized cache needs flash attention, so running deployments
-could fail to start. Generating the whole response again would take as long as it took the first time, so no migration would catch up.
+| Weights | Cache | Logprobs, prefill against decoding | 100 tokens prefilled | Decoded again | Uninterrupted, beside three others |
+| --- | --- | --- | --- | --- | --- |
+| F32 | F32 | 1e-6 | 0 | 0 | 0 |
+| F32 | Default | 1e-3 | 1 | 0 | 0 |
+| F16 | F32 | 1e-3 | 6 | 0 | 0 |
+| Q8_0 | F32 | 2e-2 | 16 | 0 | 0 |
+| Q4_0 | F32 | 1e-2 | 16 | 0 | 0 |
+| Q4_0 | Default | 2e-2 | 16 | 0 | 4 |
+
+So the worker measures the third column at each start. Above 1e-5, a greedy stream resumes by decoding from the prompt, and the worker drops the text that the
+client has. No migration could catch up in that way, so the worker refuses one, and routers treat the stream like others that cannot migrate. A router now passes
+`is_migration` on from another site to its worker.
+
+If the engine does not repeat the client's text, the request has no single uninterrupted response, as in the last column. The stream then continues from a
+prefill of its tokens. An error would cost the client its response and protect nothing.
 
 ## Verification
 
-The test finds a differing response within its first prompts. With the documented options,
-`TestContinuationEqualsTheUninterruptedResponseOnRealServers` requires equal text.
+With `needsRegeneration` always false, the first test failed for both the default cache and Q8_0, and the second failed too. The router's test failed without its change.

@@ -271,7 +271,8 @@ type Request struct {
 	// The crashes and stalls that count against the body, and the age of its attempt at the latest.
 	CrashCount           uint32 `protobuf:"varint,24,opt,name=crash_count,json=crashCount,proto3" json:"crash_count,omitempty"`
 	CrashAgeMilliseconds uint32 `protobuf:"varint,25,opt,name=crash_age_milliseconds,json=crashAgeMilliseconds,proto3" json:"crash_age_milliseconds,omitempty"`
-	// Between routers only: another attempt still serves the stream, so a draining worker must not take it.
+	// Another attempt still serves the stream, so a draining worker must not take it. A worker that
+	// could never catch up with that attempt ends this one with ERROR_CODE_NOT_RESUMABLE.
 	IsMigration bool `protobuf:"varint,30,opt,name=is_migration,json=isMigration,proto3" json:"is_migration,omitempty"`
 	// The API key's core.Priority. A worker ends a stream of low priority to start any other.
 	Priority int32 `protobuf:"zigzag32,90,opt,name=priority,proto3" json:"priority,omitempty"`

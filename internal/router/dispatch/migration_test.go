@@ -168,3 +168,22 @@ func TestSpilledStreamLeavesASiteThatHasNoOtherSlot(t *testing.T) {
 		require.True(t, spilled.isCanceled())
 	})
 }
+
+func TestWorkerOfAnotherSiteLearnsThatItsRequestIsAMigration(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addWorker(1, digest1)
+		client, source := f.openStream()
+		require.False(t, source.request.GetIsMigration())
+		remote := newFixture(t, "west")
+		remote.addWorker(8, digest1)
+		f.connectUpstream(core.RoleRouter, remote)
+		source.worker.drainVersion()
+		target := remote.receiveAttempt(5 * time.Second)
+		require.True(t, target.request.GetIsMigration())
+		target.sendEnd(&workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE})
+		remote.requireNoAttempt(5 * time.Second)
+		source.sendTokens("b")
+		source.finish()
+		client.requireReceived("epoch1 a b ok")
+	})
+}

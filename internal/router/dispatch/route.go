@@ -282,7 +282,7 @@ func (s *Stream) sendRequest(assigned *attempt, reserve []openaiwire.Output, isM
 			request.ResumeTokenCount, request.Checkpoint = request.ResumeTokenCount+uint32(output.TokenCount), append(request.Checkpoint, output.Data...)
 		}
 	}
-	request.IsMigration, request.OnlyIfResumable, request.MayRelay, request.QueuedMilliseconds = isMigration, assigned.onlyIfResumable, assigned.isRelayed, 0
+	request.IsMigration, request.OnlyIfResumable, request.MayRelay, request.QueuedMilliseconds = isMigration || s.retry.isPeerMigration, assigned.onlyIfResumable, assigned.isRelayed, 0
 	if isMigration {
 		request.NeedsIsolation, request.CrashCount = false, 0
 	}

@@ -3,9 +3,14 @@ package enginetest
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -42,7 +47,7 @@ func GetLlamaCommand(test testing.TB) []string {
 	return []string{
 		findProgram(test, "llama-server"), "--model", "{directory}/" + LlamaModelFile, "--alias", "{model}", "--host", "127.0.0.1", "--port", "{port}",
 		"--offline", "--chat-template", "chatml", "--threads", "1",
-		// Otherwise prefill and decoding round differently, and a continuation can select another token.
+		// Otherwise prefill and decoding round differently, and no stream at temperature 0 migrates.
 		"--cache-type-k", "f32", "--cache-type-v", "f32", "--flash-attn", "off",
 		"--parallel", fmt.Sprint(LlamaSlotCount), "--ctx-size", fmt.Sprint(contextLength),
 	}
@@ -67,6 +72,18 @@ func GenerateLlamaModelWithOpening(seed uint64, opening Script) Files {
 	openingIDs := addVocabulary(&builder, seed, opening)
 	addTensors(&builder, rand.New(rand.NewPCG(seed, 0)), openingIDs)
 	return Files{LlamaModelFile: builder.encodeFile()}
+}
+
+// QuantizeLlamaModel returns model with weights of type Q8_0. It skips the test if llama-quantize is not installed.
+func QuantizeLlamaModel(test testing.TB, model Files) Files {
+	test.Helper()
+	input, output := filepath.Join(test.TempDir(), LlamaModelFile), filepath.Join(test.TempDir(), LlamaModelFile)
+	require.NoError(test, os.WriteFile(input, model[LlamaModelFile], 0o600))
+	log, err := exec.CommandContext(test.Context(), findProgram(test, "llama-quantize"), input, output, "Q8_0", "1").CombinedOutput()
+	require.NoError(test, err, "%s", log)
+	quantized, err := os.ReadFile(output)
+	require.NoError(test, err)
+	return Files{LlamaModelFile: quantized}
 }
 
 func addVocabulary(builder *ggufBuilder, seed uint64, opening Script) (openingIDs []uint64) {

@@ -30,10 +30,25 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 	if failure := c.restoreTokens(ctx, body, promptIDs, &saved); failure != nil {
 		return convertPreparationFailure(failure)
 	}
+	if c.needsRegeneration(body) {
+		// An engine that does not repeat its own text, as in a batch with other requests, has no single uninterrupted response.
+		end, hasRepeated := c.generateRest(ctx, body, engineDialect, promptIDs, newFirstPosition(saved), openaiwire.Member{Name: "cache_prompt", Value: "false"})
+		if hasRepeated || end.ErrorCode != workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE {
+			return end
+		}
+	}
 	start, failure := c.findPosition(ctx, body, engineDialect, saved)
 	if failure != nil {
 		return failure
 	}
+	end, _ := c.generateRest(ctx, body, engineDialect, promptIDs, start)
+	return end
+}
+
+// generateRest completes the response from start. Unless hasRepeated, the engine has not reached the end of the client's text, and the sink has no output.
+func (c *call) generateRest(
+	ctx context.Context, body clientBody, engineDialect *dialect, promptIDs []string, start position, extraMembers ...openaiwire.Member,
+) (_ *workerv1.End, hasRepeated bool) {
 	rest := &continuation{
 		sink:         c.sink,
 		encoder:      openaiwire.NewTextEncoder(c.request),
@@ -45,25 +60,27 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 		end:          &workerv1.End{PromptTokenCount: uint32(len(promptIDs)), CompletionTokenCount: uint32(len(start.tokenIDs))},
 		sentCount:    c.request.ResumeTokenCount,
 		startCount:   uint32(len(start.tokenIDs)),
+
+		skipsLeadingSpace: start.skipsLeadingSpace,
 	}
 	remainingCount := c.getMaxTokens(body, len(promptIDs)) - len(start.tokenIDs)
 	if remainingCount <= 0 {
-		return rest.finish("length", rest.stops.getFinalText("length"))
+		return rest.finish("length", rest.stops.getFinalText("length")), rest.repeatedText == ""
 	}
-	changes := slices.Concat(c.listIdentityChanges(), engineDialect.listMembers(), listSamplingMembers(body))
+	changes := slices.Concat(c.listIdentityChanges(), engineDialect.listMembers(), listSamplingMembers(body), extraMembers)
 	changes = append(changes, newCountMember("max_tokens", uint32(remainingCount)),
 		openaiwire.Member{Name: "prompt", Value: formatTokenIDs(append(promptIDs, start.tokenIDs...))})
 	request := openaiwire.AppendEditedObject(nil, `{"stream":true,"stream_options":{"include_usage":true}}`, changes...)
 	end := c.convertRejection(ctx, c.streamEvents(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), request, rest.handleEvent))
 	if end != rest.end || rest.stoppingEvent == nil {
-		return end
+		return end, rest.repeatedText == ""
 	}
 	text, excessCount := rest.stoppingEvent.cutAtStop(func(tokenIDs []string) string {
 		text, _ := c.fetchText(ctx, engineDialect, tokenIDs) // After a failure the whole event counts.
 		return text
 	})
 	rest.end.CompletionTokenCount -= uint32(excessCount)
-	return rest.finish("stop", text)
+	return rest.finish("stop", text), true
 }
 
 func listSamplingMembers(body clientBody) (members []openaiwire.Member) {
@@ -118,6 +135,8 @@ type continuation struct {
 	stoppingEvent *stoppingEvent
 	// repeatedText is the client's text that the engine has yet to generate.
 	repeatedText string
+	// skipsLeadingSpace is that of the position, until the engine has generated other text.
+	skipsLeadingSpace bool
 	// tokenIDs go with the next record.
 	tokenIDs []byte
 	// end counts all tokens of the response. startCount precede the completion, and the sink knows of sentCount.
@@ -155,6 +174,10 @@ func (c *continuation) handleEvent(_ string, data []byte) *workerv1.End {
 }
 
 func (c *continuation) handleText(eventText string, eventTokenIDs []byte) *workerv1.End {
+	if c.skipsLeadingSpace {
+		eventText = trimLeadingSpace(eventText)
+		c.skipsLeadingSpace = eventText == ""
+	}
 	repeatedSize := min(len(eventText), len(c.repeatedText))
 	if eventText[:repeatedSize] != c.repeatedText[:repeatedSize] {
 		return newResumptionFailure("the engine did not repeat the text that the client has")

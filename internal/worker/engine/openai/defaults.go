@@ -31,6 +31,8 @@ type serverDefaults struct {
 	allowsContinuation bool
 	// forbidsChatContinuation means that one of those applies to chats alone.
 	forbidsChatContinuation bool
+	// prefillRoundsDifferently means that llama-server's logprobs depend on whether it has prefilled or decoded the earlier tokens.
+	prefillRoundsDifferently bool
 	// hasTimeInTemplate means that llama-server's chat template may render the date or the time.
 	hasTimeInTemplate bool
 }

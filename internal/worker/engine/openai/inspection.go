@@ -42,6 +42,10 @@ func (c *client) inspectServer(ctx context.Context, config Config, logger *slog.
 		defaults.forbidsChatContinuation = true
 		logger.Warn("the engine has a reasoning budget, so its chats cannot resume or migrate")
 	}
+	if c.model.Owner == llamaOwner && !inspection.fetchLlamaRoundsEqually(ctx) {
+		defaults.prefillRoundsDifferently = true
+		logger.Info("the engine rounds differently in prefill and in decoding, so its streams at temperature 0 do not migrate, and resume from their first token")
+	}
 	c.defaults = defaults
 }
 

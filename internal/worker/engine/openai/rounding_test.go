@@ -8,27 +8,98 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
-func TestResumptionWithLlamaServersDefaultCache(t *testing.T) {
-	t.Parallel()
-	const tokenCount, promptCount = 1000, 100
-	command := enginetest.GetLlamaServer(t)
-	start := slices.Index(command.Command, "--cache-type-k")
-	command.Command = slices.Delete(command.Command, start, start+6)
-	// The first server would reuse its cache of the response.
-	source, target, hasDiverged := loadRealServer(t, command), loadRealServer(t, command), false
-	for index := 0; index < promptCount && !hasDiverged; index++ {
-		body := fmt.Appendf(nil, `{"prompt":"m1w%d","temperature":0}`, index)
-		request := &workerv1.Request{Endpoint: textEndpoint, Body: body, IsStreamed: true, MaxTokens: tokenCount}
-		outputs, end := runStream(t, source, request)
-		resumed, resumedEnd := resumeStream(t, target, request, cutOutputs(outputs, 100))
-		require.Len(t, strings.Fields(expandText(resumed, resumedEnd)), tokenCount)
-		require.EqualValues(t, tokenCount, resumedEnd.CompletionTokenCount)
-		hasDiverged = expandText(resumed, resumedEnd) != expandText(outputs, end)
+func getLlamaServerWithDefaultCache(t *testing.T) enginetest.Server {
+	server := enginetest.GetLlamaServer(t)
+	start := slices.Index(server.Command, "--cache-type-k")
+	server.Command = slices.Delete(server.Command, start, start+6)
+	return server
+}
+
+func withQuantizedWeights(t *testing.T, server enginetest.Server) enginetest.Server {
+	generateModel := server.GenerateModel
+	server.GenerateModel = func(seed uint64) enginetest.Files { return enginetest.QuantizeLlamaModel(t, generateModel(seed)) }
+	return server
+}
+
+func newPromptRequest(endpoint workerv1.Endpoint, prompt, members string, tokenCount uint32) *workerv1.Request {
+	body := fmt.Appendf(nil, `{"prompt":%q,%s}`, prompt, members)
+	if endpoint == chatEndpoint {
+		body = fmt.Appendf(nil, `{"messages":[{"role":"user","content":%q}],%s}`, prompt, members)
 	}
-	expectedfailure.Run(t, "B110", func(t require.TestingT) { require.False(t, hasDiverged) })
+	return &workerv1.Request{Endpoint: endpoint, Body: body, IsStreamed: true, MaxTokens: tokenCount}
+}
+
+func TestResumptionIsExactAlthoughLlamaServersPrefillRoundsDifferently(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		server      enginetest.Server
+		promptCount int
+	}{
+		"default cache":     {getLlamaServerWithDefaultCache(t), 16},
+		"quantized weights": {withQuantizedWeights(t, enginetest.GetLlamaServer(t)), 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const tokenCount = 1000
+			// A prompt that the server has in its cache can have another uninterrupted response.
+			source, target := loadRealServer(t, withArguments(test.server, "--no-cache-prompt")), loadRealServer(t, test.server)
+			for index := range test.promptCount {
+				request := newPromptRequest([]workerv1.Endpoint{textEndpoint, chatEndpoint}[index%2], fmt.Sprint("m1w", index), `"temperature":0`, tokenCount)
+				outputs, end := runStream(t, source, request)
+				require.Len(t, strings.Fields(expandText(outputs, end)), tokenCount)
+				resumed, resumedEnd := resumeStream(t, target, request, cutOutputs(outputs, 100))
+				require.Equal(t, describeResponse(outputs, end), describeResponse(resumed, resumedEnd), "%s", request.Body)
+			}
+		})
+	}
+}
+
+func TestStreamThatMustBeDecodedAgainDoesNotMigrate(t *testing.T) {
+	t.Parallel()
+	server := loadRealServer(t, getLlamaServerWithDefaultCache(t))
+	for members, expected := range map[string]workerv1.ErrorCode{
+		`"temperature":0`: workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, `"temperature":1`: workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED,
+	} {
+		request := newPromptRequest(textEndpoint, "m1w1", members+`,"top_k":2,"seed":1`, 8)
+		outputs, _ := runStream(t, server, request)
+		migration := newResumption(request, cutOutputs(outputs, 4))
+		migration.IsMigration, request.OnlyIfResumable = true, true
+		for _, attempt := range []*workerv1.Request{migration, request} {
+			_, end := runStream(t, server, attempt)
+			require.Equal(t, expected, end.ErrorCode, members)
+		}
+	}
+}
+
+// Another prompt stands for an engine whose output depends on the other requests of its batches.
+func TestStreamResumesFromItsTokensIfTheEngineDoesNotRepeatThem(t *testing.T) {
+	t.Parallel()
+	const tokenCount, receivedCount = 20, 10
+	server := loadRealServer(t, getLlamaServerWithDefaultCache(t))
+	generateWords := func(prompt string) []string {
+		return strings.Fields(expandText(runStream(t, server, newPromptRequest(textEndpoint, prompt, `"temperature":0`, tokenCount))))
+	}
+	original := generateWords("m1w1")
+	require.NotEqual(t, original[:receivedCount], generateWords("other")[:receivedCount])
+	outputs, _ := runStream(t, server, newPromptRequest(textEndpoint, "m1w1", `"temperature":0`, tokenCount))
+	resumed, end := resumeStream(t, server, newPromptRequest(textEndpoint, "other", `"temperature":0`, tokenCount), cutOutputs(outputs, receivedCount))
+	words := strings.Fields(expandText(resumed, end))
+	require.Len(t, words, tokenCount)
+	require.Equal(t, original[:receivedCount], words[:receivedCount])
+	require.EqualValues(t, tokenCount, end.CompletionTokenCount)
+}
+
+func TestRegenerationKeepsStopSequencesAndHiddenTokens(t *testing.T) {
+	t.Parallel()
+	for _, opening := range []enginetest.Script{{"<think>", "\n\n", "</think>"}, {"\n\n"}, {"Hello", "<|marker|>", "\n\n", "\xf0", "\x9f", "\x98", "\x80", "b", "END"}} {
+		server := loadLlamaWithOpening(t, opening)
+		require.False(t, server.defaults.prefillRoundsDifferently)
+		server.defaults.prefillRoundsDifferently = true
+		for _, endpoint := range []workerv1.Endpoint{chatEndpoint, textEndpoint} {
+			require.Zero(t, countRefusedResumptions(t, server, newPromptRequest(endpoint, "a\n", `"temperature":0,"stop":["\n\nUser:","bEND"]`, 12)))
+		}
+	}
 }

@@ -33,6 +33,8 @@ func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	switch hasCheckpoint := len(c.request.Checkpoint) > 0; {
 	case c.request.OnlyIfResumable && !canReplay && engineDialect == nil:
 		return newResumptionFailure("the request has only_if_resumable, and the engine reports no token IDs for it")
+	case (c.request.OnlyIfResumable || c.request.IsMigration) && c.needsRegeneration(body):
+		return newResumptionFailure("the stream cannot migrate, because the engine would have to decode all of its tokens again")
 	case !c.request.IsResumption:
 	case !hasCheckpoint && c.request.ResumeTokenCount == 0 && (canReplay || engineDialect != nil):
 		// A response without tokens restarts, because it may yet begin with reasoning.
