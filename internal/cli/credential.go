@@ -36,7 +36,7 @@ func recordCredential(ctx context.Context, control *client.Client, credential *c
 	}
 	existing := controlapi.FindCredential(access, credential.GetName())
 	if role := existing.GetRole(); role != "" && role != credential.GetRole() {
-		return fmt.Errorf("%w, %s: run `gulmora certificate revoke %s` first", errRoleConflict, role, credential.GetName())
+		return fmt.Errorf("%w: pass --role %s, or run `gulmora certificate revoke %s` first", errRoleConflict, role, credential.GetName())
 	}
 	credential.Generation = existing.GetGeneration()
 	_, err = control.Execute(ctx, &controlv1.Command{Operation: &controlv1.Command_IssueCredential{IssueCredential: credential}})
@@ -52,6 +52,14 @@ func parseOperatorRole(name string) (core.Role, error) {
 	return roles[index], nil
 }
 
+// selectDefaultRole returns the least privileged role, unless outputDirectory holds the credential with which fleetDirectory's commands run.
+func selectDefaultRole(fleetDirectory, outputDirectory string) core.Role {
+	if provision.IsOperatorDirectory(fleetDirectory, outputDirectory) {
+		return core.RoleOperator
+	}
+	return core.RoleViewer
+}
+
 func newCertificateOperatorCommand() *cobra.Command {
 	var roleName string
 	command := &cobra.Command{
@@ -60,10 +68,10 @@ func newCertificateOperatorCommand() *cobra.Command {
 		Long: `Write a personal operator credential.
 
 Earlier credentials with the same name stay valid until "certificate revoke".`,
-		Example: "  gulmora certificate operator alice ./alice --role viewer\n  gulmora status --cluster alice/cluster.json",
+		Example: "  gulmora certificate operator alice ./alice --role releaser\n  gulmora status --cluster alice/cluster.json",
 		Args:    cobra.ExactArgs(2),
-		RunE: withFleetDirectory(func(command *cobra.Command, _ string, arguments []string) error {
-			role, err := parseOperatorRole(roleName)
+		RunE: withFleetDirectory(func(command *cobra.Command, fleetDirectory string, arguments []string) error {
+			role, err := parseOperatorRole(cmp.Or(roleName, selectDefaultRole(fleetDirectory, arguments[1]).GetDisplayName()))
 			if err != nil {
 				return err
 			}
@@ -73,7 +81,7 @@ Earlier credentials with the same name stay valid until "certificate revoke".`,
 			return issueOperator(command, pki.Identity{Name: core.NodeName(arguments[0]), Role: role}, arguments[1])
 		}),
 	}
-	command.Flags().StringVar(&roleName, "role", "admin", "viewer (read), releaser (also push, roll out and undo) or admin")
+	command.Flags().StringVar(&roleName, "role", "", "viewer (read), releaser (also push, roll out and undo) or admin (default viewer, or admin for the fleet directory's own credential)")
 	_ = command.RegisterFlagCompletionFunc("role", cobra.FixedCompletions([]string{"viewer", "releaser", "admin"}, cobra.ShellCompDirectiveNoFileComp))
 	return command
 }

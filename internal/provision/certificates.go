@@ -1,8 +1,10 @@
 package provision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -62,6 +64,14 @@ func getOperatorHolder(directory string) certificateHolder {
 		operator.identity = identity
 	}
 	return operator
+}
+
+// IsOperatorDirectory reports whether path, which need not exist, is where the fleet directory keeps its own credential.
+func IsOperatorDirectory(directory, path string) bool {
+	path, pathErr := filepath.Abs(path)
+	expected, expectedErr := os.Stat(directory)
+	parent, parentErr := os.Stat(filepath.Dir(path))
+	return cmp.Or(pathErr, expectedErr, parentErr) == nil && os.SameFile(expected, parent) && filepath.Base(path) == operatorDirectory
 }
 
 func (d Description) listHolders(directory string) []certificateHolder {

@@ -63,6 +63,22 @@ func TestRolesLimitEveryOperatorCall(t *testing.T) {
 	f.requireFailure("another role", "certificate operator ci %s --role viewer", t.TempDir())
 }
 
+func TestDefaultRoleIsViewerOutsideTheFleetDirectory(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	directory := t.TempDir()
+	f.run("certificate operator alice %s", directory)
+	f.run("status --cluster %s", filepath.Join(directory, clusterfile.Name))
+	f.requireFailure("not permitted", "key create web --cluster %s", filepath.Join(directory, clusterfile.Name))
+
+	f.issueCredential("bob", "admin")
+	f.requireFailure("pass --role admin", "certificate operator bob %s", t.TempDir())
+
+	f.run("certificate operator operator-2 %s/operator/", f.File.FleetDirectory)
+	f.run("certificate revoke operator")
+	require.Regexp(t, `operator-2 +admin`, f.run("certificate list"))
+}
+
 func TestRevokedCredentialIsRefusedByEveryNode(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 3)
