@@ -24,5 +24,14 @@ quote_words() {
 
 run_remote() { ssh "$destination" "sudo$(quote_words "$@")"; }
 
+# read_remote COMMAND... prints only the standard output of COMMAND, without what the login shell writes around it.
+read_remote() {
+  local marker=gulmora-output-$RANDOM$RANDOM output
+  output=$(run_remote sh -ec 'printf "$0"; "$@"; printf "$0"' "$marker" "$@" </dev/null) || return
+  if [[ $output != *"$marker"*"$marker"* ]]; then echo "$destination did not run $1 to its end, and printed: $output" >&2 && return 1; fi
+  output=${output#*"$marker"}
+  printf '%s' "${output%"$marker"*}"
+}
+
 # copy_file PATH MODE writes standard input. Its exit status says whether the copy is complete.
 copy_file() { run_remote sh -ec 'cat >"$1"; chmod "$2" "$1"' sh "$1" "$2"; }

@@ -71,3 +71,26 @@ func TestStageNodeReadsAFoldedOrQuotedDataDirectory(t *testing.T) {
 		require.FileExists(t, w.getPath(dataRoot+"/control/raft.db"))
 	}
 }
+
+// noisySSH reaches a login shell that writes to standard output before and after each command.
+const noisySSH = `#!/usr/bin/env bash
+PATH=${PATH#*:}
+printf 'Welcome: %s\nlast login' "$1"
+ssh "$@" && echo goodbye
+`
+
+func TestStageNodeIgnoresTheOutputOfALoginShell(t *testing.T) {
+	w := newStagingWorkstation(t, "data")
+	require.NoError(t, os.WriteFile(w.getPath("faulty/ssh"), []byte(noisySSH), 0o700))
+	w.runScript(`PATH=$PWD/faulty:$PATH
+		deploy/stage-node fleet worker
+		deploy/stage-node fleet control
+		test ! -e fleet/removed
+		cd machines/worker
+		mv etc/gulmora/worker.staged etc/gulmora/worker
+		echo worker > etc/gulmora/worker/joined
+		cp "$(command -v gulmora)" usr/local/bin
+		GULMORA_SETTINGS_ONLY=false ../../deploy/stage-node ../../fleet worker
+		test ! -e usr/local/bin/gulmora.staged-worker
+		diff etc/gulmora/worker{,.staged}/config.yaml`)
+}
