@@ -18,7 +18,7 @@ The stored revocations named no authority.
 ## Fix
 
 A node stores the public keys' digests of the authorities that it trusts beside its revocations. If it later trusts none of them, it discards the credentials, also those in a router's copy of the keys.
-That loses nothing after a rotation either, since the revoked certificates are then invalid. Revoked API keys stay. A disk that only earlier releases have used has no such record, so its revocations still count.
+That loses nothing after a rotation either, since the revoked certificates are then invalid. Revoked API keys stay. B157 covers a disk that only earlier releases have used.
 
 ## Verification
 

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -73,9 +75,9 @@ type Credentials struct {
 }
 
 type material struct {
-	keyPair      tls.Certificate
-	authorities  *x509.CertPool
-	authorityIDs []string
+	keyPair     tls.Certificate
+	authorities *x509.CertPool
+	roots       []*x509.Certificate // The content of authorities.
 }
 
 // Load reads files and checks that the certificate is trusted and current.
@@ -126,7 +128,7 @@ func (c *Credentials) parseMaterial(contents [][]byte) (material, error) {
 	} else if identity != c.identity {
 		return material{}, fmt.Errorf("the new certificate is for %s, expected %s", identity, c.identity)
 	}
-	return material{keyPair: keyPair, authorities: authorities, authorityIDs: listAuthorityIDs(contents[0])}, nil
+	return material{keyPair: keyPair, authorities: authorities, roots: parseRoots(contents[0])}, nil
 }
 
 // Identity returns the holder's Identity.
@@ -136,20 +138,36 @@ func (c *Credentials) Identity() Identity { return c.identity }
 func (c *Credentials) Expiry() time.Time { return c.getMaterial().keyPair.Leaf.NotAfter }
 
 // ListAuthorityIDs identifies the trusted authorities by their public keys.
-func (c *Credentials) ListAuthorityIDs() []string {
+func (c *Credentials) ListAuthorityIDs() (ids []string) {
+	for _, root := range c.listRoots() {
+		ids = append(ids, fmt.Sprintf("%x", sha256.Sum256(root.RawSubjectPublicKeyInfo)))
+	}
+	return ids
+}
+
+// PrecedesAuthorities reports whether every trusted authority was created after instant.
+// It is false with an external authority, whose key may be older than its certificate.
+func (c *Credentials) PrecedesAuthorities(instant time.Time) bool {
+	roots := c.listRoots()
+	return len(roots) > 0 && !slices.ContainsFunc(roots, func(root *x509.Certificate) bool {
+		return !strings.HasPrefix(root.Subject.CommonName, authorityNamePrefix) || !instant.Before(root.NotBefore.Add(backdating))
+	})
+}
+
+func (c *Credentials) listRoots() []*x509.Certificate {
 	if c.getMaterial == nil {
 		return nil
 	}
-	return c.getMaterial().authorityIDs
+	return c.getMaterial().roots
 }
 
-func listAuthorityIDs(bundle []byte) (ids []string) {
+func parseRoots(bundle []byte) (roots []*x509.Certificate) {
 	for block, rest := pem.Decode(removeByteOrderMarks(bundle)); block != nil; block, rest = pem.Decode(rest) {
 		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
-			ids = append(ids, fmt.Sprintf("%x", sha256.Sum256(certificate.RawSubjectPublicKeyInfo)))
+			roots = append(roots, certificate)
 		}
 	}
-	return ids
+	return roots
 }
 
 // IsJoined reports whether the holder is a worker that joined with a token.

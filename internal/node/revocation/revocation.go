@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -60,7 +61,7 @@ func Open(directory string, credentials *pki.Credentials, logger *slog.Logger) (
 			return nil, err
 		}
 	}
-	hasOtherAuthority := len(authorityIDs) > 0 && !slices.ContainsFunc(authorityIDs, func(id string) bool { return slices.Contains(credentials.ListAuthorityIDs(), id) })
+	hasOtherAuthority := isFromOtherAuthority(directory, authorityIDs, credentials)
 	if hasOtherAuthority {
 		// No certificate of that authority is valid here, and its names can be this fleet's too.
 		logger.Warn("revocations of another authority's credentials discarded", "credential_count", len(generations))
@@ -79,6 +80,16 @@ func Open(directory string, credentials *pki.Credentials, logger *slog.Logger) (
 		store.needsWrite.Notify()
 	}
 	return store, nil
+}
+
+// isFromOtherAuthority reports whether credentials trusts none of the authorities under which directory's revocations were stored.
+func isFromOtherAuthority(directory string, authorityIDs []string, credentials *pki.Credentials) bool {
+	if len(authorityIDs) > 0 {
+		return !slices.ContainsFunc(authorityIDs, func(id string) bool { return slices.Contains(credentials.ListAuthorityIDs(), id) })
+	}
+	// Below cluster version 5 a node stores no authorityIDs. A revocation covers no certificate of an authority that is newer than it.
+	info, err := os.Stat(filepath.Join(directory, credentialsFile))
+	return err == nil && credentials.PrecedesAuthorities(info.ModTime())
 }
 
 // HasOtherAuthority reports whether the data directory was last used with authorities that are no longer trusted.

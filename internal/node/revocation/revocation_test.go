@@ -14,6 +14,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/file/statefile"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/node/revocation"
@@ -66,6 +67,26 @@ func TestRevocationOutlastsAFailedWriteAndARestartAndReturnsToAnOlderRegistry(t 
 		store.ApplyRegistry(&controlv1.Registry{})
 		require.True(t, proto.Equal(revoked, <-reports), "a second restore")
 	})
+}
+
+// Releases up to 141606f store no authority beside the revocations.
+func TestRevocationsWithoutAnAuthorityHoldOnlyIfTheyAreNewerThanIt(t *testing.T) {
+	authority, err := pki.CreateAuthority(t.TempDir())
+	require.NoError(t, err)
+	files, err := authority.Issue(t.TempDir(), pki.Identity{Name: "worker", Role: core.RoleWorker, Site: "east"})
+	require.NoError(t, err)
+	for age, isKept := range map[time.Duration]bool{0: true, time.Hour: false} {
+		directory := t.TempDir()
+		path := filepath.Join(directory, "revocations.json")
+		require.NoError(t, statefile.Write(path, 1, pki.Revocations{"operator": 1}))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+		credentials, err := pki.Load(files)
+		require.NoError(t, err)
+		store, err := revocation.Open(directory, credentials, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		require.Equal(t, isKept, credentials.CheckRevocation(pki.Identity{Name: "operator", Role: core.RoleOperator}) != nil, age)
+		require.Equal(t, !isKept, store.HasOtherAuthority(), age)
+	}
 }
 
 func TestCredentialRevocationsHoldOnlyUnderTheirAuthority(t *testing.T) {
