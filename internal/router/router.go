@@ -31,6 +31,7 @@ type router struct {
 	workerRegistry        *controlv1.Registry
 	isDrained, isStopping atomic.Bool
 	hasClientIDsOnAnyKey  atomic.Bool
+	hasClientIDFence      atomic.Bool
 	// hasBeenReady means that checkReadiness has passed once.
 	hasBeenReady atomic.Bool
 }
@@ -119,6 +120,7 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 	quarantineService{role.dispatcher.GetSuspects(), self.Logger}.registerHandlers(self.Server)
 	options.Dispatcher, options.IsWithdrawn = role.dispatcher, role.isWithdrawn
 	options.HasClientIDsOnAnyKey, options.HasLease = role.hasClientIDsOnAnyKey.Load, role.hasLease
+	options.WaitForClientIDFence = role.waitForClientIDFence
 	role.api, err = clientapi.NewServer(options)
 	return role, err
 }

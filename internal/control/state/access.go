@@ -226,16 +226,3 @@ func (t transition) restoreAccess(reported *controlv1.Access) error {
 		return nil
 	})
 }
-
-// updateClientIDScope makes all routers that hold a lease select cohorts by one rule. A change of
-// the rule moves clients between cohorts, so it waits until all cohorts have one epoch.
-func (t transition) updateClientIDScope() {
-	if t.IsRecovering() && t.GetClusterVersion() >= core.ClusterVersion5 {
-		return // No router holds a lease, so finishRecovery decides by their reports.
-	}
-	isSupported := t.RequireRouterVersion(core.ClusterVersion4, "a client ID on any key") == nil
-	if isSupported != t.desired.GetClientIdsOnAnyKey() && !controlapi.AreCohortsSplit(t.desired) {
-		t.desired.ClientIdsOnAnyKey = isSupported
-		t.stampDesiredState()
-	}
-}

@@ -122,6 +122,37 @@ func TestAllRoutersSelectCohortsByOneRule(t *testing.T) {
 	require.True(t, renewAll(core.ClusterVersion4))
 }
 
+func TestUpgradeBetweenWavesChangesTheRuleForClientIDsBehindAFence(t *testing.T) {
+	for laggingCohort, isChangeSafe := range map[core.Cohort]bool{core.DefaultCohort: true, 1: false} {
+		m := newMachine(t)
+		m.rollOut("v1")
+		m.renew("a1", "cluster_version: 3")
+		m.stage("v2")
+		m.runWave(laggingCohort)
+		renewAll := func(clusterVersion uint32) *controlv1.DesiredState {
+			for _, holder := range m.ListHolders() {
+				m.renew(holder.GetRenewal().GetRouter(), fmt.Sprint("cluster_version: ", clusterVersion))
+			}
+			return m.NewDesiredState("a", 0)
+		}
+		require.False(t, renewAll(core.ClusterVersion4).GetClientIdsOnAnyKey(), "these routers ignore the fence")
+		desired := renewAll(core.ClusterVersion5)
+		require.Equal(t, isChangeSafe, desired.GetClientIdsOnAnyKey())
+		if !isChangeSafe {
+			continue
+		}
+		for range 3 {
+			m.renew("a1", "cluster_version: 5")
+		}
+		require.Equal(t, desired.GetLogIndex(), m.NewDesiredState("a", 0).GetClientIdFenceIndex(), "only a1 has seen the rule")
+		require.ErrorContains(t, m.CheckGrant(&controlv1.Renewal{Router: "a2", ClusterVersion: core.ClusterVersion4}), "rule for client IDs")
+		renewAll(core.ClusterVersion5)
+		desired = renewAll(core.ClusterVersion5)
+		require.True(t, desired.GetClientIdsOnAnyKey())
+		require.Zero(t, desired.GetClientIdFenceIndex())
+	}
+}
+
 func TestKeyWithAPriorityNeedsEveryRouterToSupportIt(t *testing.T) {
 	m := newMachine(t)
 	require.NoError(t, m.execute("import_keys {}"))

@@ -34,6 +34,8 @@ func (s *State) CheckGrant(renewal *controlv1.Renewal) error {
 		return fmt.Errorf("router %s or its site %s is drained", router.GetName(), router.GetSite())
 	case controlapi.AreCohortsSplit(s.desired) && s.desired.GetClientIdsOnAnyKey() && renewal.GetClusterVersion() < core.ClusterVersion4:
 		return fmt.Errorf("a rollout in waves is in progress, and router %s runs a binary that ignores client IDs on some API keys: upgrade it", router.GetName())
+	case s.desired.GetClientIdFenceIndex() != 0 && renewal.GetClusterVersion() < core.ClusterVersion5:
+		return fmt.Errorf("the routers are changing their rule for client IDs, and router %s runs a binary that would not wait for the others", router.GetName())
 	case renewal.GetClusterVersion() < core.ClusterVersion4 && s.requiresKeyLimits():
 		return fmt.Errorf("router %s runs a binary that ignores the priorities and stream limits of API keys: upgrade it", router.GetName())
 	case !IsLive(s.findHolder(renewal.GetRouter(), renewal.GetIncarnation())):
@@ -50,6 +52,7 @@ func (s *State) findHolder(router string, incarnation uint64) *controlv1.Holder 
 }
 
 func (t transition) renewLeases(batch *controlv1.RenewLeases) {
+	t.endClientIDFence()
 	for _, renewal := range batch.GetRenewals() {
 		if t.IsRecovering() {
 			t.recordEpoch(renewal)

@@ -199,6 +199,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		Baking:             s.desired.GetBaking(),
 		PreviousQueued:     s.desired.GetPreviousQueued(),
 		ClientIdsOnAnyKey:  s.desired.GetClientIdsOnAnyKey(),
+		ClientIdFenceIndex: s.desired.GetClientIdFenceIndex(),
 		SwapCheck:          s.desired.GetSwapCheck(),
 		SwapVerdicts:       s.desired.GetSwapVerdicts(),
 		RolledBackDigests:  s.listRolledBackDigests(),

@@ -140,8 +140,11 @@ type DesiredState struct {
 	UnfinishedRollout *Rollout `protobuf:"bytes,71,opt,name=unfinished_rollout,json=unfinishedRollout,proto3" json:"unfinished_rollout,omitempty"`
 	StagingRollback   *Rollout `protobuf:"bytes,72,opt,name=staging_rollback,json=stagingRollback,proto3" json:"staging_rollback,omitempty"`
 	// A client ID selects the cohort on every API key. Otherwise it does only on keys that require one, as on
-	// routers of cluster version 3. The value changes only while all cohorts have one epoch.
+	// routers of cluster version 3. The value changes while all cohorts have one epoch, or with `client_id_fence_index`.
 	ClientIdsOnAnyKey bool `protobuf:"varint,60,opt,name=client_ids_on_any_key,json=clientIdsOnAnyKey,proto3" json:"client_ids_on_any_key,omitempty"`
+	// The entry that set `client_ids_on_any_key` between waves, until every router that holds a lease has seen it.
+	// Otherwise 0. Meanwhile a request waits if the earlier rule would admit it at another epoch.
+	ClientIdFenceIndex uint64 `protobuf:"varint,61,opt,name=client_id_fence_index,json=clientIdFenceIndex,proto3" json:"client_id_fence_index,omitempty"`
 	// Absent unless a check is in progress.
 	SwapCheck *SwapCheck `protobuf:"bytes,110,opt,name=swap_check,json=swapCheck,proto3" json:"swap_check,omitempty"`
 	// Least recently changed first.
@@ -346,6 +349,13 @@ func (x *DesiredState) GetClientIdsOnAnyKey() bool {
 		return x.ClientIdsOnAnyKey
 	}
 	return false
+}
+
+func (x *DesiredState) GetClientIdFenceIndex() uint64 {
+	if x != nil {
+		return x.ClientIdFenceIndex
+	}
+	return 0
 }
 
 func (x *DesiredState) GetSwapCheck() *SwapCheck {
@@ -810,7 +820,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x95\v\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xc8\v\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -837,7 +847,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\alineage\x18F \x01(\v2\x1b.gulmora.control.v1.LineageR\alineage\x12J\n" +
 	"\x12unfinished_rollout\x18G \x01(\v2\x1b.gulmora.control.v1.RolloutR\x11unfinishedRollout\x12F\n" +
 	"\x10staging_rollback\x18H \x01(\v2\x1b.gulmora.control.v1.RolloutR\x0fstagingRollback\x120\n" +
-	"\x15client_ids_on_any_key\x18< \x01(\bR\x11clientIdsOnAnyKey\x12<\n" +
+	"\x15client_ids_on_any_key\x18< \x01(\bR\x11clientIdsOnAnyKey\x121\n" +
+	"\x15client_id_fence_index\x18= \x01(\x04R\x12clientIdFenceIndex\x12<\n" +
 	"\n" +
 	"swap_check\x18n \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\tswapCheck\x12D\n" +
 	"\rswap_verdicts\x18o \x03(\v2\x1f.gulmora.control.v1.SwapVerdictR\fswapVerdicts\x1a>\n" +

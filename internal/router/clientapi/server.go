@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -58,6 +59,8 @@ type Options struct {
 	HasLease func() bool
 	// HasClientIDsOnAnyKey returns DesiredState.client_ids_on_any_key.
 	HasClientIDsOnAnyKey func() bool
+	// WaitForClientIDFence applies DesiredState.client_id_fence_index. It fails only without a lease.
+	WaitForClientIDFence func(core.Cohort) error
 	// Admin serves /healthz and /readyz.
 	Admin   http.Handler
 	Logger  *slog.Logger
