@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -97,6 +98,20 @@ func TestBuildDetectsChangesAfterScan(t *testing.T) {
 		require.ErrorIs(t, err, ErrSourceChanged)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestOverwriteThatKeepsSizeAndModificationTimeIsDetected(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"a": "first"})
+	path := filepath.Join(directory, "a")
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+	source, err := ScanDirectory(directory)
+	require.NoError(t, err)
+	// The kernel's clock for file times advances in ticks, so the first overwrite can have the scan's time.
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.NoError(t, os.WriteFile(path, []byte("other"), 0o600))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+		require.ErrorContains(t, source.CheckUnchanged(), `"a" was modified`)
+	}, 10*time.Second, 10*time.Millisecond)
 }
 
 func TestCountNewBytesIgnoresMovedBlocks(t *testing.T) {

@@ -9,7 +9,8 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxDirectoryCount bounds a scan, in which symbolic links can multiply paths.
@@ -78,8 +79,12 @@ func (s *directoryScan) scanPath(relativePath string, ancestors []fs.FileInfo) e
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("%q has mode %s, expected a regular file or a directory", relativePath, info.Mode())
 	}
-	inode := info.Sys().(*syscall.Stat_t)
-	return s.listing.AddFile(relativePath, Revision{Size: info.Size(), Tag: fmt.Sprint(inode.Dev, inode.Ino, info.ModTime().UnixNano())})
+	// A writer can set the modification time back, as `cp -p` does, but not the change time.
+	var inode unix.Stat_t
+	if err := unix.Stat(s.root.resolvePath(relativePath), &inode); err != nil {
+		return fmt.Errorf("stat %q: %w", relativePath, err)
+	}
+	return s.listing.AddFile(relativePath, Revision{Size: inode.Size, Tag: fmt.Sprint(inode.Dev, inode.Ino, inode.Mtim, inode.Ctim)})
 }
 
 func (s *directoryScan) scanChildren(relativePath string, info fs.FileInfo, ancestors []fs.FileInfo) error {
