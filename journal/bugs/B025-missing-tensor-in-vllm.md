@@ -2,11 +2,11 @@
 
 - **Status:** partly fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestVLLMDoesNotStartWithoutATensor`, and the expected failure `TestVLLMWithoutThePluginDoesNotStartWithoutATensor`, in `internal/worker/engine/openai`
-- **Changelog:** vLLM no longer starts on a checkpoint that lacks a floating-point tensor of a linear layer or an expert, so its rollout stalls and names the parameter.
-- **Upgrade step:** A stored version that lacks such a tensor no longer starts. Roll out a complete one first.
+- **Tests:** `TestLayerThatLacksATensorIsRefused` and `TestLayersThatDifferByDesignPass` in `internal/model/integrity`; `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues`, `TestHeaderThatTheDiskHasDamagedIsRepaired`, `TestVLLMDoesNotStartWithoutATensor`, and the expected failure `TestVLLMWithoutThePluginDoesNotStartWithoutATensor`, in `internal/worker/engine/openai`
+- **Changelog:** A push refuses, and no engine starts on, a checkpoint in which a layer lacks a tensor that its otherwise equal layers have, quantized or not. vLLM with the plugin also refuses one that all layers lack.
+- **Upgrade step:** A stored version that lacks such a tensor, or whose loaded files are damaged, no longer starts. If this release's `model push` refuses the current or the previous version's directory, roll out a complete one before you update the workers.
 - **Cost:** Two more passes over the weights in the device's memory at each start of vLLM.
-- **Known issue:** A checkpoint that lacks a tensor can still serve wrong answers on SGLang, on vLLM without the plugin, or if the model is quantized and the tensor is not a floating-point weight of a linear layer; give each release a check.
+- **Known issue:** On SGLang, on vLLM without the plugin, or with a quantized model, a checkpoint can still serve wrong answers if it lacks a tensor outside its layers, such as `lm_head`, several modules of one layer, or the same tensor in all layers; give each release a check.
 
 ## Symptom
 
@@ -25,6 +25,15 @@ tensors.
 
 Only the CPU build of vLLM 0.10.2 with float32 weights has run this.
 
+For every other engine and for quantized models, a push and each start compare the checkpoint's layers by the names, types and shapes of their tensors. A layer
+that equals another except for one projection, or one tensor of it, is refused. So is the only inner layer without some other module.
+
+Wider rules would refuse real architectures, and a push has no flag to overrule a refusal. Layers that share a KV cache lack two projections, first layers
+lack a norm or alone have a position bias, pruned layers lack whole blocks, and embedding and draft models lack `lm_head`. Only the engine's code for an architecture says which
+tensors it needs, so the remaining cases need a hook in each engine. SGLang and quantized vLLM kernels do not run without a GPU, so no such hook could be tested.
+
 ## Verification
 
-Without the fix the first test's engine started. `engines/checkpoint_without_tensor_is_served` and its control pass.
+Without the plugin's check, the engine of `TestVLLMDoesNotStartWithoutATensor` started. Without `checkLayers`, the push's test and the worker's accept their checkpoints.
+
+The comparison refused none of the 348 architectures that Transformers 4.57.6 could build from their default configurations. It found a removed `k_proj` of layer 1 in all 150 that have one.

@@ -1,12 +1,11 @@
 # B125: Fresh starts of one version with different parameters go unnoticed
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestFreshStartsThatDifferAreAMismatch` and `TestFreshStartThatDiffersFromTheReferenceDoesNotServe` (expected failure)
-- **Changelog:** `status` reports `swap_mismatched` if two fresh starts of one version have different parameters.
-- **Upgrade step:** none
-- **Cost:** Each start of an engine that may swap takes a fingerprint: one request of 168 tokens, and one pass over the parameters.
-- **Known issue:** A version that an earlier release accepted with one tensor in two files can load differently on two workers; `status` reports that for engines that swap, but both keep serving.
+- **Tests:** `TestFreshStartsThatDifferAreAMismatch`, and `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues` in `internal/worker/engine/openai`
+- **Changelog:** No engine starts on a stored version with two values of one tensor, and `status` reports `swap_mismatched` if two fresh starts of one version have different parameters.
+- **Upgrade step:** If this release's `model push` refuses the current or the previous version's directory for two values of one tensor, roll out a repaired one before you update the workers.
+- **Cost:** Each start of an engine that may swap takes a fingerprint: one request of 168 tokens, and one pass over the parameters. Each start also reads both copies of any repeated tensor.
 
 ## Symptom
 
@@ -15,16 +14,18 @@ stopped and restarted, and `status` then showed nothing while one epoch served t
 
 ## Cause
 
-Only swapped engines were compared with the reference.
+An engine keeps the later of two values, and the order of a directory differs between machines. Only swapped engines were compared with the reference.
 
 ## Fix
 
-Each fresh start reports its fingerprint unless swaps are forbidden, and the leader turns a difference from the reference into a mismatch that names the worker.
-By default the reference now exists before any swapped engine serves, so an outlier stops none. A push refuses such files (B23).
+A push refuses such files (B23). For versions that are already stored, the worker applies the same check to the directory that its command names, before it
+unloads anything and before each start. A fixed order of loading was the alternative. It needs code inside each engine, and nothing says which value is the intended one.
 
-Refusing to serve the differing start was not built. Either start can be the wrong one, and the platform names no CPU model, whose kernels may repack
-parameters, so healthy workers could stay out of service for good.
+Each fresh start also reports its fingerprint unless swaps are forbidden, and the leader turns a difference from the reference into a mismatch that names the worker.
+Such a worker still serves. Its files are verified and unambiguous, and the platform names no CPU model, whose kernels may repack
+parameters, so a refusal could keep healthy workers out of service for good.
 
 ## Verification
 
-Without `judgeFreshStarts`, the test gets no verdict. `engines/duplicate_tensor_splits_epoch` was not rerun, because the push refuses its version.
+Without `judgeFreshStarts`, the first test gets no verdict. Without `checkCheckpoints`, the second test's inspection succeeds. It replaces an expected failure
+that gave a fake engine another fingerprint, and so had no ambiguous file.

@@ -46,7 +46,7 @@ func TestSwapSuiteChangedProfilesRestart(t *testing.T) {
 		{"doubled-mlp", "a tensor's name, type or shape", func() { model.FeedForwardSize = 256 }},
 		{"tied", "a tensor's name, type or shape", func() { model.IsTied = true }},
 		{"untied", "a tensor's name, type or shape", func() { model.IsTied = false }},
-		{"no-k-proj", "a tensor's name, type or shape", func() { model.OmittedTensor = "model.layers.0.self_attn.k_proj" }},
+		{"no-k-proj", "a tensor's name, type or shape", func() { model.OmittedTensor = "self_attn.k_proj" }},
 	} {
 		release.change()
 		model.Seed = uint64(index + 2)

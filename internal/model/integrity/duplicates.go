@@ -1,10 +1,9 @@
 package integrity
 
 import (
+	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"fmt"
-	"io"
 	"maps"
 	"path"
 	"regexp"
@@ -18,6 +17,9 @@ import (
 // vLLM loads the shards that this index names. Without it, it loads every file of the first of loadedExtensions that a directory has.
 const loadedIndexName = "model.safetensors.index.json"
 
+// comparisonSize is the number of bytes of each tensor that are compared at once.
+const comparisonSize = 1 << 20
+
 var (
 	loadedExtensions = []string{".safetensors", ".bin", ".pt"}
 	// unloadedFilePattern matches a trainer's state.
@@ -30,32 +32,6 @@ var (
 type storedTensor struct {
 	tensor.Tensor
 	fileIndex int
-}
-
-// findDuplicateTensors reports each directory in which an engine would load two values of one tensor. It keeps
-// the later one, and the order of a directory differs between machines. tensors has the result of checkFile for each file.
-func findDuplicateTensors(model manifest.ModelReader, tensors [][]tensor.Tensor) (problems []error) {
-	directories := map[string]map[string]int{}
-	for index, file := range model.Files() {
-		directory := path.Dir(file.Path)
-		if directories[directory] == nil {
-			directories[directory] = map[string]int{}
-		}
-		directories[directory][path.Base(file.Path)] = index
-	}
-	for _, directory := range slices.Sorted(maps.Keys(directories)) {
-		if _, hasConfig := directories[directory]["config.json"]; !hasConfig && directory != "." {
-			continue
-		}
-		fileIndexes, err := listLoadedFiles(model, directories[directory])
-		if err == nil {
-			err = checkDuplicates(model, fileIndexes, tensors)
-		}
-		if err != nil {
-			problems = append(problems, err)
-		}
-	}
-	return problems
 }
 
 // listLoadedFiles takes the indexes of one directory's files by name, and returns those that an engine loads together.
@@ -97,6 +73,7 @@ func excludeLaterRanks(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return ranks[name] > 0 })
 }
 
+// checkDuplicates fails if an engine would load two values of one tensor. It keeps the later one, and the order of a directory differs between machines.
 func checkDuplicates(model manifest.ModelReader, fileIndexes []int, tensors [][]tensor.Tensor) error {
 	seen := map[string]storedTensor{}
 	for _, fileIndex := range fileIndexes {
@@ -119,16 +96,20 @@ func checkDuplicates(model manifest.ModelReader, fileIndexes []int, tensors [][]
 
 // areTensorsEqual is false for tensors of which only the names are known.
 func areTensorsEqual(model manifest.ModelReader, first, second storedTensor) (bool, error) {
-	if first.Type == "" || first.Type != second.Type || !slices.Equal(first.Shape, second.Shape) {
+	if first.Type == "" || first.Type != second.Type || first.Length != second.Length || !slices.Equal(first.Shape, second.Shape) {
 		return false, nil
 	}
-	var digests [2]string
-	for index, t := range []storedTensor{first, second} {
-		hash := sha256.New()
-		if _, err := io.Copy(hash, io.NewSectionReader(manifest.FileReader{Model: model, FileIndex: t.fileIndex}, t.Offset, t.Length)); err != nil {
-			return false, err
+	buffers := [2][]byte{make([]byte, min(first.Length, comparisonSize)), make([]byte, min(first.Length, comparisonSize))}
+	for offset := int64(0); offset < first.Length; offset += comparisonSize {
+		length := min(first.Length-offset, comparisonSize)
+		for index, t := range []storedTensor{first, second} {
+			if _, err := (manifest.FileReader{Model: model, FileIndex: t.fileIndex}).ReadAt(buffers[index][:length], t.Offset+offset); err != nil {
+				return false, err
+			}
 		}
-		digests[index] = string(hash.Sum(nil))
+		if !bytes.Equal(buffers[0][:length], buffers[1][:length]) {
+			return false, nil
+		}
 	}
-	return digests[0] == digests[1], nil
+	return true, nil
 }

@@ -40,7 +40,7 @@ func CheckModel(model manifest.ModelReader) error {
 		problems = findMissingShards(model, tensors)
 	}
 	if len(problems) == 0 {
-		problems = findDuplicateTensors(model, tensors)
+		problems = findDefectiveCheckpoints(model, tensors)
 	}
 	if len(problems) > maxReportedCount {
 		problems = append(problems[:maxReportedCount], fmt.Errorf("and %d more", len(problems)-maxReportedCount))

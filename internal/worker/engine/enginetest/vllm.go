@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -55,7 +56,7 @@ type TransformersModel struct {
 	HiddenSize, FeedForwardSize, LayerCount int
 	// IsTied makes the embeddings the output layer.
 	IsTied bool
-	// OmittedTensor is a name without ".weight", or "".
+	// OmittedTensor is the end of the omitted tensors' names without ".weight", or "".
 	OmittedTensor string
 }
 
@@ -96,7 +97,7 @@ func (m TransformersModel) generateSafetensors() []byte {
 	var data []byte
 	// A vector is a norm's weights, which are 1.
 	addTensor := func(name string, shape ...int) {
-		if name == m.OmittedTensor || name == "lm_head" && m.IsTied {
+		if m.OmittedTensor != "" && strings.HasSuffix(name, m.OmittedTensor) || name == "lm_head" && m.IsTied {
 			return
 		}
 		start := len(data)

@@ -56,6 +56,9 @@ func (e *Engine) Inspect(weights *store.Version) (engine.Inspection, error) {
 	if _, err := exec.LookPath(config.Command[0]); err != nil && !strings.Contains(config.Command[0], directoryPlaceholder) {
 		return engine.Inspection{}, fmt.Errorf("the engine's program is missing: %w", err)
 	}
+	if err := config.checkCheckpoints(weights); err != nil {
+		return engine.Inspection{}, err
+	}
 	inspection := engine.Inspection{Profile: computed}
 	if !config.canSwap() {
 		inspection.NoSwapReason = "the engine's command lacks vLLM's --worker-extension-cls " + vllmplugin.SwapExtension

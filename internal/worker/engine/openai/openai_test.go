@@ -1,7 +1,9 @@
 package openai
 
 import (
+	"bytes"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -117,12 +119,12 @@ func TestBytesThatChangeDuringAStartAreNeverServed(t *testing.T) {
 	}
 }
 
-// loadIncompleteModel returns the error of vLLM's start on a checkpoint that lacks a k_proj.
+// loadIncompleteModel returns the error of vLLM's start on a checkpoint in which no layer has a k_proj, so that no comparison of layers finds it.
 func loadIncompleteModel(t *testing.T, environment ...string) error {
 	server := enginetest.GetVLLMServer(t)
 	adapter := newTestEngine(t, server.Command...)
 	adapter.config.Environment = append(server.Environment, environment...)
-	files := enginetest.TransformersModel{Seed: 1, OmittedTensor: "model.layers.1.self_attn.k_proj"}.Generate()
+	files := enginetest.TransformersModel{Seed: 1, OmittedTensor: "self_attn.k_proj"}.Generate()
 	loaded, err := adapter.Load(t.Context(), files.StageComplete(t, enginetest.OpenStore(t)))
 	if err == nil {
 		loaded.Close()
@@ -131,10 +133,39 @@ func loadIncompleteModel(t *testing.T, environment ...string) error {
 }
 
 func TestVLLMDoesNotStartWithoutATensor(t *testing.T) {
-	require.ErrorContains(t, loadIncompleteModel(t), "the checkpoint lacks a tensor of model.layers.1.self_attn.qkv_proj.weight")
+	require.ErrorContains(t, loadIncompleteModel(t), "the checkpoint lacks a tensor of model.layers.0.self_attn.qkv_proj.weight")
 }
 
 func TestVLLMWithoutThePluginDoesNotStartWithoutATensor(t *testing.T) {
 	err := loadIncompleteModel(t, "VLLM_PLUGINS=")
 	expectedfailure.Run(t, "B25", func(t require.TestingT) { require.Error(t, err) })
+}
+
+func TestNoServerStartsOnAStoredCheckpointWithUndefinedValues(t *testing.T) {
+	incomplete := enginetest.TransformersModel{Seed: 1, OmittedTensor: "model.layers.1.self_attn.k_proj"}.Generate()
+	ambiguous := enginetest.TransformersModel{Seed: 1}.Generate()
+	ambiguous["old.safetensors"] = enginetest.TransformersModel{Seed: 2}.Generate()[enginetest.VLLMWeightsFile]
+	for expected, files := range map[string]enginetest.Files{`lacks "model.layers.1.self_attn.k_proj"`: incomplete, "both have tensor": ambiguous} {
+		files[mockserver.TokenFile] = []byte("a")
+		adapter, weights := newTestEngine(t, mockserver.GetCommand()...), files.StageComplete(t, enginetest.OpenStore(t))
+		_, err := adapter.Inspect(weights)
+		require.ErrorContains(t, err, expected)
+		_, err = adapter.Load(t.Context(), weights)
+		require.ErrorContains(t, err, expected)
+		_, err = newTestEngine(t, "true", "{directory}/model.gguf").Inspect(weights)
+		require.NoError(t, err, "the command loads another file")
+	}
+}
+
+func TestHeaderThatTheDiskHasDamagedIsRepaired(t *testing.T) {
+	files := enginetest.TransformersModel{Seed: 1}.Generate()
+	adapter, weights := newTestEngine(t, mockserver.GetCommand()...), files.StageComplete(t, enginetest.OpenStore(t))
+	path := filepath.Join(weights.Directory(), enginetest.VLLMWeightsFile)
+	require.NoError(t, os.Chmod(path, 0o600))
+	require.NoError(t, os.WriteFile(path, bytes.Replace(files[enginetest.VLLMWeightsFile], []byte(`"F32"`), []byte(`"F16"`), 1), 0o600))
+	_, err := adapter.Inspect(weights)
+	require.ErrorIs(t, err, store.ErrCorrupt)
+	files.FillVersion(t, weights)
+	_, err = adapter.Inspect(weights)
+	require.NoError(t, err)
 }

@@ -39,6 +39,9 @@ func (e *Engine) startServer(weights *store.Version, extraArguments ...string) (
 	if err != nil {
 		return nil, err
 	}
+	if err := config.checkCheckpoints(weights); err != nil {
+		return nil, err
+	}
 	digest := weights.Manifest().Digest()
 	modelName := fmt.Sprintf("gulmora-%s-%08x", digest.Short(), rand.Uint32())
 	s := &server{config: config, logger: e.logger.With("model", modelName)}
