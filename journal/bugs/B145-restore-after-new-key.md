@@ -18,7 +18,7 @@ Since the fix of B41 a worker's key can change. A recovery recorded the departur
 ## Fix
 
 A departure that a recovery infers has no key. It admits a joined worker with that name and site, until one returns or the name is removed.
-A new join under the name ends it too. An earlier, replaced machine with that name and site can take the departure, if its certificate is still valid.
+A new join under the name ends it too. B158 keeps an earlier machine from taking it.
 
 ## Verification
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -125,4 +126,40 @@ func TestRestoredDepartureAdmitsTheWorkersNewKeyUntilItIsRemoved(t *testing.T) {
 	f.execute(`register_node {member {` + formatMember("returning", "new") + `}}`)
 	require.True(t, controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "returning").GetEphemeral())
 	require.Empty(t, f.GetState().ListDepartedWorkers())
+}
+
+func TestRestoredDepartureAdmitsNoEarlierMachine(t *testing.T) {
+	const entry = `name: "spot" role: "worker" site: "s0" address: "spot:1" slots: 1 ephemeral: true key_sha256: `
+	for name, commands := range map[string][]string{
+		"replaced":              nil,
+		"removed":               {`remove_node {name: "spot"}`},
+		"removed while stopped": {`register_node {leave: true member {` + entry + `"earlier"}}`, `remove_node {name: "spot"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, true)
+			f.execute(`register_node {join: true member {` + entry + `"earlier"}}`)
+			for _, command := range commands {
+				f.execute(command)
+			}
+			replaced := ""
+			if existing := controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "spot"); existing != nil {
+				replaced = "replaced {" + prototext.Format(existing) + "}"
+			}
+			f.execute(`register_node {join: true ` + replaced + ` member {` + entry + `"current"}}`)
+			backup := f.takeBackup()
+			f.execute(`register_node {leave: true member {` + entry + `"current"}}`)
+			f.runFor(2 * time.Second)
+			f.restoreBackup(backup)
+			f.runUntilRecovered()
+
+			checkReturn := func(key string) error {
+				member := &controlv1.Member{Name: "spot", Role: "worker", Site: "s0", Address: "spot:1", Slots: 1, KeySha256: []byte(key)}
+				_, err := f.GetState().CheckRegistration(&controlv1.RegisterNode{Member: member})
+				return err
+			}
+			require.ErrorContains(t, checkReturn("earlier"), "was removed")
+			require.NoError(t, checkReturn("current"))
+			require.NoError(t, checkReturn("rotated"))
+		})
+	}
 }

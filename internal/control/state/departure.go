@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -22,7 +23,7 @@ func (s *State) hasDeparted(member *controlv1.Member) bool {
 
 // findDepartedWorker returns nil also for a worker that left below cluster version 5.
 func (s *State) findDepartedWorker(member *controlv1.Member) *controlv1.Member {
-	return find(s.snapshot.GetDepartedWorkers(), matchDeparture(member))
+	return find(s.snapshot.GetDepartedWorkers(), s.matchDeparture(member))
 }
 
 // mayReturn reports whether member has left as an ephemeral worker, and no operator has removed it or its site since.
@@ -35,11 +36,13 @@ func matchKey(member *controlv1.Member) func([]byte) bool {
 	return func(key []byte) bool { return bytes.Equal(key, member.GetKeySha256()) }
 }
 
-// matchDeparture takes a departure without a key, which restoreDepartures records, for that of any joined worker with its name and site.
-func matchDeparture(member *controlv1.Member) func(*controlv1.Member) bool {
+// matchDeparture takes a departure without a key, which restoreDepartures records, for that of any joined worker
+// with its name and site, other than one that was replaced or removed.
+func (s *State) matchDeparture(member *controlv1.Member) func(*controlv1.Member) bool {
 	return func(departed *controlv1.Member) bool {
 		if len(departed.GetKeySha256()) == 0 {
-			return len(member.GetKeySha256()) > 0 && departed.GetName() == member.GetName() && departed.GetSite() == member.GetSite()
+			return len(member.GetKeySha256()) > 0 && departed.GetName() == member.GetName() && departed.GetSite() == member.GetSite() &&
+				!slices.ContainsFunc(s.snapshot.GetFormerKeys(), matchKey(member))
 		}
 		return matchKey(member)(departed.GetKeySha256())
 	}
@@ -55,7 +58,7 @@ func (t transition) recordDeparture(member *controlv1.Member) {
 
 func (t transition) clearDeparture(member *controlv1.Member) {
 	t.snapshot.DepartedKeys = slices.DeleteFunc(t.snapshot.GetDepartedKeys(), matchKey(member))
-	t.snapshot.DepartedWorkers = slices.DeleteFunc(t.snapshot.GetDepartedWorkers(), matchDeparture(member))
+	t.snapshot.DepartedWorkers = slices.DeleteFunc(t.snapshot.GetDepartedWorkers(), t.matchDeparture(member))
 }
 
 // forgetDepartedWorkers follows an operator's removal. It covers the workers with removedNames, and those whose site has no node left.
@@ -65,7 +68,26 @@ func (t transition) forgetDepartedWorkers(removedNames ...string) {
 		_, hasSite := searchSites(t.sites, departed.GetSite())
 		key := string(departed.GetKeySha256())
 		isForgotten[key] = !hasSite || slices.Contains(removedNames, departed.GetName())
+		if isForgotten[key] {
+			t.recordFormerKey(departed)
+		}
 		return isForgotten[key]
 	})
 	t.snapshot.DepartedKeys = slices.DeleteFunc(t.snapshot.GetDepartedKeys(), func(key []byte) bool { return isForgotten[string(key)] })
+}
+
+// recordFormerKeys records the keys that only previous lists, except those of the ephemeral workers that have left.
+func (t transition) recordFormerKeys(previous, registry *controlv1.Registry) {
+	for _, member := range previous.GetMembers() {
+		isKey := matchKey(member)
+		if !isKey(controlapi.FindMember(registry, member.GetName()).GetKeySha256()) && !slices.ContainsFunc(t.snapshot.GetDepartedKeys(), isKey) {
+			t.recordFormerKey(member)
+		}
+	}
+}
+
+func (t transition) recordFormerKey(member *controlv1.Member) {
+	if len(member.GetKeySha256()) > 0 && t.GetClusterVersion() >= core.ClusterVersion5 {
+		t.snapshot.FormerKeys = appendBounded(t.snapshot.GetFormerKeys(), member.GetKeySha256(), MaxMemberCount)
+	}
 }

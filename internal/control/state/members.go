@@ -78,6 +78,7 @@ func (t transition) editRegistry(edit func(*controlv1.Registry) error) error {
 	t.markJoiningWorkers(registry)
 	registry.LogIndex = t.index
 	t.recordRemovedNodes(t.desired.GetRegistry(), registry)
+	t.recordFormerKeys(t.desired.GetRegistry(), registry)
 	t.desired.Registry, t.sites = registry, listSites(registry)
 	t.stampDesiredState()
 	return nil

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -71,16 +72,19 @@ func (s *State) ListLostDepartures(recorded *controlv1.Registry) (names []string
 // restoreDepartures skips any of names that is no longer an ephemeral worker.
 func (t transition) restoreDepartures(names []string) error {
 	var departed []string
+	isDepartedKey := map[string]bool{}
 	for _, name := range names {
 		if member := controlapi.FindMember(t.desired.GetRegistry(), name); member.GetEphemeral() && t.GetClusterVersion() >= core.ClusterVersion5 {
 			// The worker may have replaced its key in the lost log.
 			departure := &controlv1.Member{Name: name, Site: member.GetSite(), Drained: member.GetDrained()}
 			t.snapshot.DepartedWorkers = appendBounded(t.snapshot.GetDepartedWorkers(), departure, MaxMemberCount)
-			departed = append(departed, name)
+			departed, isDepartedKey[string(member.GetKeySha256())] = append(departed, name), true
 		}
 	}
 	if len(departed) == 0 {
 		return nil
 	}
-	return t.deleteMembers(departed...)
+	err := t.deleteMembers(departed...)
+	t.snapshot.FormerKeys = slices.DeleteFunc(t.snapshot.GetFormerKeys(), func(key []byte) bool { return isDepartedKey[string(key)] })
+	return err
 }

@@ -1143,8 +1143,10 @@ type Snapshot struct {
 	HasUncheckedKeyLimits bool `protobuf:"varint,100,opt,name=has_unchecked_key_limits,json=hasUncheckedKeyLimits,proto3" json:"has_unchecked_key_limits,omitempty"`
 	// The last entry of each worker of `departed_keys` that left at cluster version 5 or later. Oldest first.
 	DepartedWorkers []*Member `protobuf:"bytes,101,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Member.key_sha256 of the latest workers that were replaced or removed at cluster version 5 or later. Oldest first.
+	FormerKeys    [][]byte `protobuf:"bytes,130,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1271,6 +1273,13 @@ func (x *Snapshot) GetHasUncheckedKeyLimits() bool {
 func (x *Snapshot) GetDepartedWorkers() []*Member {
 	if x != nil {
 		return x.DepartedWorkers
+	}
+	return nil
+}
+
+func (x *Snapshot) GetFormerKeys() [][]byte {
+	if x != nil {
+		return x.FormerKeys
 	}
 	return nil
 }
@@ -1601,7 +1610,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
-	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\x9b\x06\n" +
+	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xbd\x06\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1617,7 +1626,9 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\achanges\x18) \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges\x12#\n" +
 	"\rdeparted_keys\x18Z \x03(\fR\fdepartedKeys\x127\n" +
 	"\x18has_unchecked_key_limits\x18d \x01(\bR\x15hasUncheckedKeyLimits\x12E\n" +
-	"\x10departed_workers\x18e \x03(\v2\x1a.gulmora.control.v1.MemberR\x0fdepartedWorkers\"\xda\x01\n" +
+	"\x10departed_workers\x18e \x03(\v2\x1a.gulmora.control.v1.MemberR\x0fdepartedWorkers\x12 \n" +
+	"\vformer_keys\x18\x82\x01 \x03(\fR\n" +
+	"formerKeys\"\xda\x01\n" +
 	"\x06Holder\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1f\n" +
