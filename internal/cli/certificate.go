@@ -53,11 +53,12 @@ Run the three steps in order. After each one, copy the new files to every node.`
 			if err := provision.CheckRotationStep(directory, step); err != nil {
 				return err
 			}
-			if step != pki.RotationPrepare && !acceptsOutage {
+			if !acceptsOutage {
 				err := withControlClient(func(command *cobra.Command, control *client.Client, _ []string) error {
 					return waitForJoinedWorkers(command, control, directory, step)
 				})(command, nil)
-				if err != nil {
+				// RotationPrepare cuts off no worker, so it needs no control group.
+				if err != nil && step != pki.RotationPrepare {
 					return err
 				}
 			}

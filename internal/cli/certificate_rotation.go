@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,12 @@ const rotationWaitTimeout = 10 * time.Minute
 // waitForJoinedWorkers returns once step would cut off no worker that
 // joined with a token. The operator installs no files on those workers.
 func waitForJoinedWorkers(command *cobra.Command, control *client.Client, directory string, step pki.RotationStep) error {
+	if step == pki.RotationPrepare {
+		// After this step, a stopped worker can still be started in time.
+		ctx, cancel := context.WithTimeout(command.Context(), optionalControlTimeout)
+		defer cancel()
+		return reportDepartedWorkers(ctx, command, control)
+	}
 	dialer, err := provision.NewRotatedDialer(directory, step)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // The step is repeated.
@@ -36,7 +43,7 @@ func waitForJoinedWorkers(command *cobra.Command, control *client.Client, direct
 	if err != nil {
 		return fmt.Errorf("step %s may cut off workers that joined with a token, and --%s skips their check: %w", step, acceptOutageFlag, err)
 	}
-	if err := reportDepartedWorkers(command, control); err != nil {
+	if err := reportDepartedWorkers(command.Context(), command, control); err != nil {
 		return err
 	}
 	names, err := listJoinedWorkers(desired, step)
@@ -53,9 +60,12 @@ func waitForJoinedWorkers(command *cobra.Command, control *client.Client, direct
 }
 
 // reportDepartedWorkers does not wait for them, because under an autoscaler most never return.
-func reportDepartedWorkers(command *cobra.Command, control *client.Client) error {
-	status, err := control.GetStatus(command.Context(), &controlv1.GetStatusRequest{IncludeNodes: true})
-	if names := status.GetDepartedWorkers(); len(names) > 0 {
+func reportDepartedWorkers(ctx context.Context, command *cobra.Command, control *client.Client) error {
+	status, err := control.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true})
+	names := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(status.GetDepartedWorkers()))), func(name string) bool {
+		return slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return node.GetName() == name })
+	})
+	if len(names) > 0 {
 		command.PrintErrf("These ephemeral workers are stopped, and must join again with an empty --dir if they miss a step: %s\n", strings.Join(names, ", "))
 	}
 	return err

@@ -2,7 +2,10 @@ package access_test
 
 import (
 	"crypto/x509"
+	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,7 +16,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/file/reload"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
@@ -104,24 +106,45 @@ func TestRotationStepNeedsTheListOfJoinedWorkers(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestRotationNamesAStoppedEphemeralWorker(t *testing.T) {
+func TestEphemeralWorkerThatMissesARotationSaysWhyAndJoinsAgain(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1)
-	directory := t.TempDir()
-	stop := f.start("join --ephemeral --token-file %s --name spot --address %s --dir %s", f.createToken("1h").path, nodetest.ReserveAddresses(t, 1)[0], directory)
-	f.waitForNode(`spot .* ready`)
-	stop()
-	f.run("certificate rotate-ca prepare")
-	for _, step := range []string{"switch", "finish"} {
+	addresses, directories := nodetest.ReserveAddresses(t, 2), []string{t.TempDir(), t.TempDir()}
+	joinWorker := func(index int, directory string) (stop func()) {
+		defer f.waitForNode(fmt.Sprintf(`spot%d .* ready`, index))
+		return f.start("join --ephemeral --token-file %s --name spot%d --address %s --dir %s", f.createToken("1h").path, index, addresses[index], directory)
+	}
+	rotateAuthority := func(step, expected string) {
 		output, err := f.NewCommand(t.Context(), "certificate", "rotate-ca", step).CombinedOutput()
 		require.NoError(t, err, "%s", output)
-		require.Regexp(t, "must join again.*spot", string(output))
+		require.Regexp(t, "must join again.*: "+expected+"\n", string(output))
+		time.Sleep(2 * reload.CheckInterval)
 	}
+	// spot0 refuses the control node's new certificate. spot1 accepts it, and is refused.
+	joinWorker(0, directories[0])()
+	rotateAuthority("prepare", "spot0")
+	joinWorker(1, directories[1])()
+	rotateAuthority("switch", "spot0, spot1")
+	rotateAuthority("finish", "spot0, spot1")
 
-	time.Sleep(2 * reload.CheckInterval)
-	connection, err := f.newClient(pki.Load(pki.FilesIn(filepath.Join(directory, "tls")))).Dialer().Dial(t.Context(), f.File.MembersWithRole(core.RoleControl)[0], "h2")
-	if err == nil {
-		defer connection.Close()
+	var workers []*exec.Cmd
+	for _, directory := range directories {
+		worker := f.NewCommand(t.Context(), "worker", "--config", filepath.Join(directory, "config.yaml"))
+		log, err := os.Create(filepath.Join(directory, "log"))
+		require.NoError(t, err)
+		worker.Stderr = log
+		require.NoError(t, errors.Join(worker.Start(), log.Close()))
+		workers = append(workers, worker)
 	}
-	expectedfailure.Run(t, "B146", func(t require.TestingT) { require.NoError(t, err, "the worker cannot return") })
+	for index, worker := range workers {
+		f.waitUntil(func(collect *assert.CollectT) {
+			log, _ := os.ReadFile(filepath.Join(directories[index], "log"))
+			assert.Regexp(collect, "ERROR.*rotate-ca.*join again with an empty --dir", string(log))
+		})
+		require.NoError(t, worker.Process.Kill())
+		require.Error(t, worker.Wait())
+	}
+	require.NotContains(t, f.run("node list"), "spot")
+	joinWorker(0, t.TempDir())
+	rotateAuthority("prepare", "spot1")
 }

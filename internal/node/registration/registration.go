@@ -17,6 +17,7 @@ import (
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/file/reload"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
 )
 
@@ -71,7 +72,7 @@ func (r *registrar) renewPeriodically(ctx context.Context) {
 		switch {
 		case errors.Is(ctx.Err(), context.Canceled):
 		case err != nil:
-			r.self.Logger.Warn("registration failed", "error", err)
+			r.logFailure(err)
 			_ = retry.Wait(ctx)
 		default:
 			isRegistered = true
@@ -79,6 +80,19 @@ func (r *registrar) renewPeriodically(ctx context.Context) {
 			_ = backoff.Sleep(ctx, backoff.Jitter(min(renewalInterval, max(time.Until(r.self.Credentials.Expiry())/4, time.Second))))
 		}
 	}
+}
+
+func (r *registrar) logFailure(err error) {
+	if !transport.IsCertificateRefusal(err) {
+		r.self.Logger.Warn("registration failed", "error", err)
+		return
+	}
+	advice := "install this node's files from the fleet directory again"
+	if r.self.Credentials.IsJoined() {
+		advice = "stop this worker, and join again with an empty --dir and a new token"
+	}
+	r.self.Logger.Error("registration failed, because this node and a control node do not accept each other's certificates", "error", err,
+		"advice", "if this node missed a step of `gulmora certificate rotate-ca`, or its certificate has expired, "+advice)
 }
 
 func (r *registrar) sendRequest(ctx context.Context, request *controlv1.RegisterRequest) (response *controlv1.RegisterResponse, err error) {
