@@ -53,8 +53,9 @@ type HistorySummary struct {
 	GroupID uint64
 	// IsRecovering is true from ApplyRecovery until the application serves again.
 	IsRecovering bool
-	// ChangedAt is the leader's time at the latest confirmed command.
-	ChangedAt time.Time
+	// ChangeIndex and ChangedAt are the log index of the latest confirmed command, and the leader's time then.
+	ChangeIndex uint64
+	ChangedAt   time.Time
 }
 
 // Log accepts proposals.
@@ -91,6 +92,8 @@ type Application interface {
 	// AcceptsOverride reports whether this member leads a log that other nodes refuse,
 	// so that an override or a restore is needed although the group has a quorum.
 	AcceptsOverride(isRestore bool) bool
+	// IsHistoryConfirmed reports whether this member leads a log that a running router continues, or that has no router.
+	IsHistoryConfirmed() bool
 	// IsRevoked reports whether the applied state has revoked requester. This member then joins no generation of requester.
 	IsRevoked(requester Requester) bool
 	// SummarizeHistory runs for each message.

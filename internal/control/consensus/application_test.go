@@ -18,13 +18,15 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 const recoveryValue = "recovery"
 
 // listApplication replicates a list of values. The values "add NAME" and "remove
-// NAME" also edit the registry, and "found LETTER", "command" and "serve" the history.
+// NAME" also edit the registry, and "found LETTER", "command", "earlier-command" and "serve" the history.
 type listApplication struct {
 	Values        []string
 	Controls      []core.Member
 	History       HistorySummary
 	lastEntry     Entry
 	servedGroupID uint64
+	// isHistoryUnconfirmed and isHistoryLost model the routers' reports.
+	isHistoryUnconfirmed, isHistoryLost bool
 	// recoveryRecords are those that other members have reported.
 	recoveryRecords []string
 }
@@ -38,6 +40,8 @@ func (a *listApplication) Apply(entry Entry) error {
 		a.History.GroupID = uint64(name[0])
 	case "command":
 		a.History.ChangedAt = time.Unix(1_900_000_000, 0) // This follows every override.
+	case "earlier-command":
+		a.History.ChangeIndex = entry.Index
 	case "serve":
 		a.History.IsRecovering = false
 	case "remove":
@@ -59,7 +63,8 @@ func (a *listApplication) RestoreSnapshot(snapshot Entry) error {
 func (a *listApplication) EncodeSnapshot() ([]byte, error)   { return json.Marshal(a) }
 func (a *listApplication) ListControlMembers() []core.Member { return a.Controls }
 func (a *listApplication) SetLeadership(Leadership)          {}
-func (a *listApplication) AcceptsOverride(bool) bool         { return false }
+func (a *listApplication) AcceptsOverride(bool) bool         { return a.isHistoryLost }
+func (a *listApplication) IsHistoryConfirmed() bool          { return !a.isHistoryUnconfirmed }
 func (a *listApplication) IsFailoverUrgent() bool            { return slices.Contains(a.Values, "urgent") }
 func (a *listApplication) Advance(Log)                       {}
 

@@ -10,6 +10,8 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 )
 
+const firstGeneration = 1
+
 // ErrAlreadyBootstrapped reports that Bootstrap found a disk that is not empty.
 var ErrAlreadyBootstrapped = errors.New("the control database is not empty")
 
@@ -47,7 +49,7 @@ func BootstrapStorage(storage Storage, name core.NodeName, controls []core.Membe
 	if ownRaftID == 0 {
 		return fmt.Errorf("node %q is not among the %d control nodes", name, len(controls))
 	}
-	_, err = writeGeneration(storage, Identity{Generation: 1, RaftID: ownRaftID}, 1, members, applicationState)
+	_, err = writeGeneration(storage, Identity{Generation: firstGeneration, RaftID: ownRaftID}, 1, members, applicationState)
 	return err
 }
 

@@ -73,6 +73,9 @@ func (c Config) getReportLifetime() time.Duration { return 2 * c.ElectionTimeout
 // override. It is longer than a start-up poll followed by an election.
 func (c Config) getOverrideDelay() time.Duration { return 4 * c.ElectionTimeout }
 
+// getStepDownDelay returns how long a leader can run after it has lost its quorum.
+func (c Config) getStepDownDelay() time.Duration { return 2 * c.ElectionTimeout }
+
 // getSlowSaveDuration returns the duration from which a write to disk is slow.
 // In an urgent failover, followers suspect a leader that is blocked for so long.
 func (c Config) getSlowSaveDuration() time.Duration {

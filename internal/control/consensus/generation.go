@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 )
 
@@ -16,9 +17,10 @@ import (
 type Requester struct {
 	Name                 core.NodeName
 	CredentialGeneration uint64
-	// Control accepted the override, and then had a log of ReplacedGroupID. Replica.Override sets both.
-	Control         core.NodeName
-	ReplacedGroupID uint64
+	// Control accepted the override, and then had a log of ReplacedGroupID and ReplacedGeneration. The new
+	// generation has the entries of its source up to SourceIndex at least. Replica.Override sets these four.
+	Control                                          core.NodeName
+	ReplacedGroupID, ReplacedGeneration, SourceIndex uint64
 }
 
 func encodeRequester(requester Requester) *consensusv1.Requester {
@@ -28,6 +30,7 @@ func encodeRequester(requester Requester) *consensusv1.Requester {
 	return &consensusv1.Requester{
 		Name: string(requester.Name), CredentialGeneration: requester.CredentialGeneration,
 		Control: string(requester.Control), ReplacedGroupId: requester.ReplacedGroupID,
+		ReplacedGeneration: requester.ReplacedGeneration, SourceIndex: requester.SourceIndex,
 	}
 }
 
@@ -35,15 +38,26 @@ func decodeRequester(requester *consensusv1.Requester) Requester {
 	return Requester{
 		Name: core.NodeName(requester.GetName()), CredentialGeneration: requester.GetCredentialGeneration(),
 		Control: core.NodeName(requester.GetControl()), ReplacedGroupID: requester.GetReplacedGroupId(),
+		ReplacedGeneration: requester.GetReplacedGeneration(), SourceIndex: requester.GetSourceIndex(),
 	}
 }
 
-var errRelayed = errors.New("its sender has no log of it")
+// hasReplaced reports whether the override replaced a log of groupID or of generation. The ID alone is not enough, because
+// the end of a recovery can change it. Every fleet has the first generation, and each later number is unique.
+func (r Requester) hasReplaced(groupID, generation uint64) bool {
+	return r.ReplacedGroupID == groupID || r.ReplacedGeneration == generation && generation > firstGeneration
+}
+
+var (
+	errRelayed     = errors.New("its sender has no log of it")
+	errLaterChange = errors.New("it has granted no lease, and the running group has confirmed changes that it lacks")
+)
 
 // checkLaterGeneration returns why this member does not join the later generation of message, or nil.
 func (r *Replica) checkLaterGeneration(message Message) error {
-	// A generation's number is the time of its override.
-	hasLaterChange := r.options.Application.SummarizeHistory().ChangedAt.After(time.UnixMicro(int64(message.Generation)))
+	// The source can be from another generation, whose indexes say nothing. A generation's number is at least the time of its override.
+	history := r.options.Application.SummarizeHistory()
+	hasLaterChange := history.ChangeIndex > message.Requester.SourceIndex || history.ChangedAt.After(time.UnixMicro(int64(message.Generation)))
 	switch leader := r.leadership.Leader; {
 	case message.IsRelay:
 		return errRelayed
@@ -54,7 +68,7 @@ func (r *Replica) checkLaterGeneration(message Message) error {
 	case leader == "" || leader == message.From || leader == message.Requester.Control:
 		return nil
 	case message.IsRecovering && hasLaterChange && !r.options.Application.AcceptsOverride(true):
-		return errors.New("it has granted no lease, and the running group has confirmed changes since its override")
+		return errLaterChange
 	default:
 		return nil
 	}
@@ -68,13 +82,27 @@ func (r *Replica) refuseGeneration(message Message, cause error) {
 	}
 	if message.Poll != nil {
 		report := r.buildReport(message.Poll)
-		report.RefusedGeneration = message.Generation
+		report.RefusedGeneration, report.HasLaterChange = message.Generation, errors.Is(cause, errLaterChange)
+		report.IsRefusalFinal = !errors.Is(cause, errRelayed) && (!report.GetHasLaterChange() || r.options.Application.IsHistoryConfirmed())
 		r.sendMessage(message.From, Message{Report: report})
 	}
 }
 
-// leaveIfRefused returns to the earlier generation of message, if its leader refuses this one: only a leader knows whether its group has lost its history.
-// Without a leader there, this member may hold the only usable log, and waits for a valid override.
+// generationConflict is the refusal of this member's generation by the leader of an earlier one, which has later changes.
+type generationConflict struct {
+	leader              core.NodeName
+	startedAt, latestAt clock.Instant
+}
+
+// hasConflict makes this member act as if its generation had no leader, so that the recovery
+// cannot end and the routers report to the other leader.
+func (r *Replica) hasConflict() bool {
+	return r.conflict.leader != "" && r.readClock().Sub(r.conflict.latestAt) <= r.options.Config.getReportLifetime()
+}
+
+// leaveIfRefused returns to the earlier generation of message, if its leader refuses this one. Without a leader there, this member
+// may hold the only usable log, and waits for a valid override. A leader with later changes may have lost its quorum, or the fleet's
+// history. It must therefore refuse for longer than it can lead without a quorum, and a router must have confirmed its history.
 func (r *Replica) leaveIfRefused(message Message) error {
 	report := message.Report
 	if report.GetRefusedGeneration() != r.identity.Generation || !r.isCurrentReport(report) {
@@ -85,6 +113,15 @@ func (r *Replica) leaveIfRefused(message Message) error {
 		return r.joinGeneration(message.Generation, message.Requester, fmt.Sprintf("%s has a log, and this node has none of generation %d", message.From, r.identity.Generation))
 	}
 	if !report.GetIsLeader() {
+		return nil
+	}
+	if report.GetHasLaterChange() {
+		if !r.hasConflict() {
+			r.conflict.startedAt = r.readClock()
+		}
+		r.conflict.leader, r.conflict.latestAt = message.From, r.readClock()
+	}
+	if !report.GetIsRefusalFinal() || report.GetHasLaterChange() && getPollTime(report).Sub(r.conflict.startedAt) < r.options.Config.getStepDownDelay() {
 		return nil
 	}
 	return r.abandonLog(message, fmt.Sprintf("%s leads an earlier generation, and refuses generation %d: its log has the cause", message.From, r.identity.Generation))
@@ -129,11 +166,11 @@ func (r *Replica) isForeign(message Message) bool {
 	case groupID == 0 || message.GroupID == 0 || groupID == message.GroupID:
 		return false
 	case message.Generation > r.identity.Generation:
-		return message.Requester.ReplacedGroupID != groupID
+		return !message.Requester.hasReplaced(groupID, r.identity.Generation)
 	case message.Generation == r.identity.Generation:
 		return !message.IsRecovering && !r.isRecovering() // The end of a recovery can change the ID.
 	default:
-		return r.identity.Requester.ReplacedGroupID != message.GroupID
+		return !r.identity.Requester.hasReplaced(message.GroupID, message.Generation)
 	}
 }
 

@@ -156,3 +156,90 @@ func TestOverrideUsesTheLogOfTheGroupThatRoutersHaveServed(t *testing.T) {
 		cluster.requireValues("found p", "own", recoveryValue)
 	}
 }
+
+// overrideBehindPartition leaves a and b running with a command that the recovery on c lacks. The partition remains.
+func overrideBehindPartition(t *testing.T, command string) *testCluster {
+	cluster := startTestCluster(t, "a", "b", "c")
+	cluster.commitValue("x")
+	cluster.partition("c")
+	cluster.commitValue(command)
+	cluster.runFor(15 * time.Second)
+	require.NoError(t, cluster.replicas["c"].Override(OverrideRequest{}))
+	cluster.runFor(5 * time.Second)
+	require.True(t, cluster.getStatus("c").IsLeader)
+	return cluster
+}
+
+func TestUnfinishedRecoveryYieldsToCommandsFromBeforeItsOverride(t *testing.T) {
+	cluster := overrideBehindPartition(t, "earlier-command")
+	cluster.partition()
+	cluster.runFor(10 * time.Second)
+	cluster.requireValues("x", "earlier-command")
+}
+
+func TestOverrideWaitsUntilRoutersHaveCheckedTheRefusingLeader(t *testing.T) {
+	for _, isHistoryLost := range []bool{true, false} {
+		cluster := overrideBehindPartition(t, "command")
+		refuser := getApplication(cluster.replicas["a"])
+		refuser.isHistoryUnconfirmed = true
+		cluster.partition()
+		cluster.runFor(time.Minute)
+		require.True(t, cluster.getStatus("a").IsLeader)
+		require.False(t, cluster.getStatus("c").IsLeader)
+		require.Contains(t, cluster.getStatus("c").Reason, "start one that reaches a")
+
+		refuser.isHistoryUnconfirmed, refuser.isHistoryLost = isHistoryLost, isHistoryLost
+		cluster.runFor(10 * time.Second)
+		cluster.requireValues("x", map[bool]string{true: recoveryValue, false: "command"}[isHistoryLost])
+	}
+}
+
+func TestOverrideOutlastsALeaderThatHasLostItsQuorum(t *testing.T) {
+	cluster := overrideBehindPartition(t, "command")
+	cluster.killNodes("b")
+	cluster.partition()
+	cluster.runFor(15 * time.Second)
+	cluster.requireValues("x", recoveryValue)
+}
+
+func TestOverrideOfARecoveryIsNotForeignOnceThatRecoveryHasChangedTheGroupID(t *testing.T) {
+	cluster := startTestCluster(t, "a", "b", "c")
+	cluster.commitValue("found n")
+	getApplication(cluster.replicas["a"]).isHistoryLost = true
+	require.NoError(t, cluster.replicas["a"].Override(OverrideRequest{}))
+	cluster.runFor(10 * time.Second)
+	cluster.requireValues("found n", recoveryValue)
+
+	cluster.partition("c")
+	cluster.commitValue("found p")
+	cluster.commitValue("serve")
+	cluster.runFor(15 * time.Second)
+	require.NoError(t, cluster.replicas["c"].Override(OverrideRequest{}))
+	cluster.runFor(5 * time.Second)
+	getApplication(cluster.replicas["a"]).isHistoryLost = true
+	cluster.partition()
+	cluster.runFor(10 * time.Second)
+	cluster.requireValues("found n", recoveryValue, recoveryValue)
+}
+
+func TestMemberIgnoresTheRefusalOfAPollFromBeforeItHadALog(t *testing.T) {
+	cluster := startFiveNodes(t)
+	cluster.commitValue("x")
+	cluster.partition("d", "e")
+	cluster.runFor(15 * time.Second)
+	require.NoError(t, cluster.replicas["d"].Override(OverrideRequest{}))
+	var refusals []addressedMessage
+	cluster.isDropped = func(recipient core.NodeName, message Message) bool {
+		if recipient == "e" && message.From == "a" && message.Report.GetRefusedGeneration() != 0 {
+			refusals = append(refusals, addressedMessage{recipient, message})
+		}
+		isRelayedPoll := recipient == "a" && message.From == "e" && message.IsRelay
+		return !isRelayedPoll && (recipient >= "d") != (message.From >= "d")
+	}
+	cluster.waitUntil(func() bool {
+		return cluster.getStatus("e").Phase == PhaseVoting && cluster.getStatus("e").Leader == "d"
+	})
+	require.NotEmpty(t, refusals)
+	require.NoError(t, cluster.replicas["e"].Step(refusals[len(refusals)-1].message))
+	require.Equal(t, cluster.getStatus("d").Generation, cluster.getStatus("e").Generation)
+}

@@ -57,12 +57,14 @@ func (r *Replica) Override(request OverrideRequest) error {
 	r.discountStarvation()
 	override := &pendingOverride{controls: slices.Sorted(maps.Keys(r.reports)), deadline: r.readClock().Add(r.options.Config.getOverrideDelay())}
 	source := r.getUsablePosition()
+	request.Requester.SourceIndex = r.applied.Index
 	if len(request.Backup) > 0 {
 		backup, err := decodeBackup(request.Backup)
 		if err != nil {
 			return err
 		}
 		override.backup, source = backup, decodeLogPosition(backup.GetPosition())
+		request.Requester.SourceIndex = source.Index
 	}
 	// A leader has the newest log, whose length says nothing about a backup from a lost history.
 	if !r.isLeading() || !r.options.Application.AcceptsOverride(override.backup != nil) {
@@ -74,6 +76,7 @@ func (r *Replica) Override(request OverrideRequest) error {
 		return err
 	}
 	request.Requester.Control, request.Requester.ReplacedGroupID = r.options.Name, r.options.Application.SummarizeHistory().GroupID
+	request.Requester.ReplacedGeneration = r.lastPosition.Generation
 	override.term = max(source.Term, r.computeFloor().term) + 1
 	// Routers and workers ignore messages with lower log indexes, and the lost log
 	// may have been longer than any that survives. It grew by less than one entry

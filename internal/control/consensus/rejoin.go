@@ -19,6 +19,7 @@ func (r *Replica) rejoin(cause string) error {
 func (r *Replica) joinGeneration(generation uint64, requester Requester, cause string) error {
 	if generation != r.identity.Generation {
 		clear(r.reports)
+		r.conflict = generationConflict{}
 	}
 	if identity := (Identity{Generation: generation, Requester: requester}); identity != r.identity {
 		if err := r.saveUpdate(Update{Identity: identity}); err != nil {

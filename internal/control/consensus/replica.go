@@ -96,6 +96,7 @@ type Replica struct {
 	// isLastWriteLost is DurableState.MayLackLastWrite, if that made this process retire its Raft ID.
 	isLastWriteLost bool
 	foreignPolls    map[core.NodeName]foreignPoll
+	conflict        generationConflict
 }
 
 // NewReplica loads options.Storage into options.Application. The member starts
@@ -287,7 +288,7 @@ func (r *Replica) isLeading() bool {
 }
 
 func (r *Replica) computeLeadership() Leadership {
-	if r.raft == nil {
+	if r.raft == nil || r.hasConflict() {
 		return Leadership{}
 	}
 	status := r.raft.BasicStatus()

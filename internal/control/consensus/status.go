@@ -108,6 +108,9 @@ func (r *Replica) explainPhase(phase Phase) string {
 	switch {
 	case phase == PhaseOverriding:
 		return fmt.Sprintf("the override waits for %v to leave the previous generation", r.override.controls)
+	case r.hasConflict():
+		return fmt.Sprintf("%s leads the group that an override on %s replaces, and has later changes: the routers decide between them, so start one that reaches %[1]s",
+			r.conflict.leader, r.identity.Requester.Control)
 	case r.leadership.Leader == "" && len(r.listForeignControls()) > 0:
 		return fmt.Sprintf("this node and %v have the logs of different fleets: stop the nodes whose data directories were used in another fleet, and move their %s away",
 			r.listForeignControls(), databaseFileName)

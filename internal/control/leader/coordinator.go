@@ -212,7 +212,8 @@ func (c *Coordinator) SummarizeHistory() consensus.HistorySummary {
 		summary.GroupID = 0
 	}
 	if changes := c.state.ListChanges(); len(changes) > 0 {
-		summary.ChangedAt = changes[len(changes)-1].GetAction().GetTime().AsTime()
+		latest := changes[len(changes)-1]
+		summary.ChangeIndex, summary.ChangedAt = latest.GetLogIndex(), latest.GetAction().GetTime().AsTime()
 	}
 	return summary
 }

@@ -135,6 +135,18 @@ func (c *Coordinator) AcceptsOverride(isRestore bool) bool {
 	}
 }
 
+// IsHistoryConfirmed implements consensus.Application. A router that has seen an unfinished recovery counts, because its record continues the log.
+func (c *Coordinator) IsHistoryConfirmed() bool {
+	if c.leader == nil {
+		return false
+	}
+	now := c.readClock()
+	continuingCount, routerCount := c.leader.countRouters(now, func(check historyCheck) bool {
+		return check.refusal == nil || errors.Is(check.refusal, errOpenRecovery)
+	})
+	return (continuingCount > 0 || routerCount == 0) && CheckHistoryState(c.leader.getHistoryState(now)) == nil
+}
+
 // CheckHistoryState returns why a group in state must accept no command and give no backup, or nil.
 // A lost log can lack the caller's revocation, and the key or credential that a command names.
 func CheckHistoryState(state controlv1.HistoryState) error {

@@ -181,6 +181,7 @@ func TestRoutersThatSawAnInterruptedRecoveryMakeTheOldGroupAcceptAnOverride(t *t
 	require.Contains(t, f.listProblemCodes(), "control_state_lost")
 	require.True(t, f.AcceptsOverride(false))
 	require.False(t, f.AcceptsOverride(true), "the log is intact")
+	require.True(t, f.IsHistoryConfirmed())
 
 	f.position.Index += 1000
 	f.restoreBackup(f.takeBackup())
@@ -280,4 +281,27 @@ func TestLateRegistryDoesNotUndoTheRemovalsAndJoinsOfARecovery(t *testing.T) {
 	f.runUntilRecovered()
 	require.Equal(t, []string{"s0-w0", "s0-w4"}, f.GetState().ListSites()[0].Workers)
 	require.Equal(t, "new:1", controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "s0-w0").GetAddress())
+}
+
+func TestOnlyARouterConfirmsTheHistory(t *testing.T) {
+	for _, isReverted := range []bool{false, true} {
+		f := newFleet(t, true)
+		disk := f.takeBackup()
+		f.execute(startV2)
+		f.runUntilState("active")
+		for _, s := range f.sites {
+			s.isPartitioned = true
+		}
+		if !isReverted {
+			disk = f.takeBackup()
+		}
+		f.replaceControlDisks(disk)
+		f.runFor(10 * time.Second)
+		require.NoError(t, f.CheckHistory(nil))
+		require.False(t, f.IsHistoryConfirmed())
+
+		f.sites[0].isPartitioned = false
+		f.runFor(2 * time.Second)
+		require.Equal(t, !isReverted, f.IsHistoryConfirmed())
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -22,8 +23,18 @@ func (w *world) convergeFleet() {
 		}
 		if leader := w.findLeader(); leader != nil && w.operator.pendingCount == 0 {
 			w.operator.requestFinalState(leader.application.GetState())
+			w.repeatDiscardedOverride(leader)
 		}
 		w.runFor(convergenceCheckInterval)
+	}
+}
+
+// repeatDiscardedOverride follows the advice for routers that saw a recovery which an intact group has refused. A copy
+// from a recovery is intact once it has finished that again. A group that has lost its history gets no second override.
+func (w *world) repeatDiscardedOverride(leader *controlNode) {
+	isIntact := leader.application.AcceptsOverride(false) && !leader.application.AcceptsOverride(true)
+	if isIntact && !leader.isPaused() && leader.replica.GetStatus().Generation < w.highestGeneration && leader.replica.Override(consensus.OverrideRequest{}) == nil {
+		leader.application.isOverridden, w.highestGeneration = true, leader.replica.GetStatus().Generation
 	}
 }
 

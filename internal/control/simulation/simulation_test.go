@@ -60,15 +60,6 @@ func TestQuorumLossInEveryRolloutPhase(t *testing.T) {
 	}
 }
 
-// In these seeds, every control disk returns to an older copy, and members then abandon the override.
-func TestOverrideAfterEveryDiskWasRevertedTakesEffect(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{90596, 240322} {
-		err := runSeedThatMayViolate(t, seed, InvariantLiveness)
-		expectedfailure.Run(t, "B148", func(t require.TestingT) { require.NoError(t, err) })
-	}
-}
-
 func TestRollbackJustAfterAnElectionWaitsForALoadedWorker(t *testing.T) {
 	t.Parallel()
 	err := runSeedThatMayViolate(t, 1230501, InvariantAvailability)

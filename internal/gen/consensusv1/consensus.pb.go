@@ -475,8 +475,12 @@ type Report struct {
 	RecoveryRecord []byte `protobuf:"bytes,14,opt,name=recovery_record,json=recoveryRecord,proto3" json:"recovery_record,omitempty"`
 	// The poll's generation, if this node does not join it.
 	RefusedGeneration uint64 `protobuf:"varint,15,opt,name=refused_generation,json=refusedGeneration,proto3" json:"refused_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cause of that refusal is a change that only this node's log has.
+	HasLaterChange bool `protobuf:"varint,16,opt,name=has_later_change,json=hasLaterChange,proto3" json:"has_later_change,omitempty"`
+	// The refusal does not await the poll of a node with a log, or a router's confirmation of this node's history.
+	IsRefusalFinal bool `protobuf:"varint,17,opt,name=is_refusal_final,json=isRefusalFinal,proto3" json:"is_refusal_final,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -612,6 +616,20 @@ func (x *Report) GetRefusedGeneration() uint64 {
 		return x.RefusedGeneration
 	}
 	return 0
+}
+
+func (x *Report) GetHasLaterChange() bool {
+	if x != nil {
+		return x.HasLaterChange
+	}
+	return false
+}
+
+func (x *Report) GetIsRefusalFinal() bool {
+	if x != nil {
+		return x.IsRefusalFinal
+	}
+	return false
 }
 
 // Envelope is one message between control nodes.
@@ -773,8 +791,12 @@ type Requester struct {
 	// The control node that accepted the override, and the group ID of its log before then.
 	Control         string `protobuf:"bytes,3,opt,name=control,proto3" json:"control,omitempty"`
 	ReplacedGroupId uint64 `protobuf:"fixed64,4,opt,name=replaced_group_id,json=replacedGroupId,proto3" json:"replaced_group_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The generation of that log.
+	ReplacedGeneration uint64 `protobuf:"varint,5,opt,name=replaced_generation,json=replacedGeneration,proto3" json:"replaced_generation,omitempty"`
+	// The last index that is known to be committed in the log or backup from which the generation started.
+	SourceIndex   uint64 `protobuf:"varint,6,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Requester) Reset() {
@@ -831,6 +853,20 @@ func (x *Requester) GetControl() string {
 func (x *Requester) GetReplacedGroupId() uint64 {
 	if x != nil {
 		return x.ReplacedGroupId
+	}
+	return 0
+}
+
+func (x *Requester) GetReplacedGeneration() uint64 {
+	if x != nil {
+		return x.ReplacedGeneration
+	}
+	return 0
+}
+
+func (x *Requester) GetSourceIndex() uint64 {
+	if x != nil {
+		return x.SourceIndex
 	}
 	return 0
 }
@@ -961,7 +997,7 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x11application_state\x18\x03 \x01(\fR\x10applicationState\"A\n" +
 	"\x04Poll\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
-	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xd5\x04\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xa9\x05\n" +
 	"\x06Report\x12.\n" +
 	"\x04poll\x18\x01 \x01(\v2\x1a.gulmora.consensus.v1.PollR\x04poll\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -982,7 +1018,9 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x0ebinary_version\x18\f \x01(\tR\rbinaryVersion\x12'\n" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0frecovery_record\x18\x0e \x01(\fR\x0erecoveryRecord\x12-\n" +
-	"\x12refused_generation\x18\x0f \x01(\x04R\x11refusedGeneration\"\xf6\x02\n" +
+	"\x12refused_generation\x18\x0f \x01(\x04R\x11refusedGeneration\x12(\n" +
+	"\x10has_later_change\x18\x10 \x01(\bR\x0ehasLaterChange\x12(\n" +
+	"\x10is_refusal_final\x18\x11 \x01(\bR\x0eisRefusalFinal\"\xf6\x02\n" +
 	"\bEnvelope\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
@@ -995,12 +1033,14 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\bgroup_id\x18\a \x01(\x06R\agroupId\x12#\n" +
 	"\ris_recovering\x18\b \x01(\bR\fisRecovering\x12\x19\n" +
 	"\bis_relay\x18\t \x01(\bR\aisRelayB\t\n" +
-	"\apayload\"\x9a\x01\n" +
+	"\apayload\"\xee\x01\n" +
 	"\tRequester\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x15credential_generation\x18\x02 \x01(\x04R\x14credentialGeneration\x12\x18\n" +
 	"\acontrol\x18\x03 \x01(\tR\acontrol\x12*\n" +
-	"\x11replaced_group_id\x18\x04 \x01(\x06R\x0freplacedGroupId\"\xf4\x01\n" +
+	"\x11replaced_group_id\x18\x04 \x01(\x06R\x0freplacedGroupId\x12/\n" +
+	"\x13replaced_generation\x18\x05 \x01(\x04R\x12replacedGeneration\x12!\n" +
+	"\fsource_index\x18\x06 \x01(\x04R\vsourceIndex\"\xf4\x01\n" +
 	"\x0eDatabaseHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
