@@ -16,15 +16,21 @@ import (
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
-// callerCheckTimeout covers a TLS handshake and a request between any two sites.
-const callerCheckTimeout = 2 * time.Second
+const (
+	// callerCheckTimeout covers a TLS handshake and a request between any two sites.
+	callerCheckTimeout = 2 * time.Second
+	// recentGrantAge is the time without a grant after which a router no longer proves that a control group runs.
+	recentGrantAge = 3 * lease.RenewalInterval
+)
 
 // checkOverride refuses a caller whose revocation any reachable node knows. This node's own log and
-// disk are no evidence, because an override follows their loss. backup may be empty.
+// disk are no evidence, because an override follows their loss. It also applies checkGrantsEnded. backup may be empty.
 func (s *server) checkOverride(ctx context.Context, backup []byte) error {
 	registries := []*controlv1.Registry{s.prober.registry.Load()}
 	if len(backup) > 0 {
@@ -38,7 +44,32 @@ func (s *server) checkOverride(ctx context.Context, backup []byte) error {
 		}
 		registries = append(registries, desired.GetRegistry())
 	}
-	return s.checkCaller(ctx, registries...)
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.Go(func() error { return s.checkCaller(ctx, registries...) })
+	if s.group.GetStatus().Leader == "" {
+		for _, registry := range registries {
+			for _, router := range controlapi.ListMembers(registry, core.RoleRouter) {
+				checks.Go(func() error { return s.checkGrantsEnded(ctx, router) })
+			}
+		}
+	}
+	return checks.Wait()
+}
+
+// checkGrantsEnded fails if router keeps getting leases, from control nodes that neither this one nor the operator reaches.
+// It asks twice, because the majority may have been lost only just now.
+func (s *server) checkGrantsEnded(ctx context.Context, router core.Member) error {
+	hasRecentGrant := func() bool {
+		ctx, cancel := context.WithTimeout(ctx, callerCheckTimeout)
+		defer cancel()
+		age, err := s.node.FetchGrantAge(ctx, router)
+		return err == nil && age < recentGrantAge
+	}
+	if !hasRecentGrant() || backoff.Sleep(ctx, recentGrantAge+lease.RenewalInterval) != nil || !hasRecentGrant() {
+		return nil
+	}
+	return connect.NewError(connect.CodeFailedPrecondition,
+		fmt.Errorf("router %s still gets leases, so the quorum is not lost: repair the network between the control nodes", router.Name))
 }
 
 // checkBackup refuses the backup of a log that has lost its history, or may have. Without a leader nobody can tell.

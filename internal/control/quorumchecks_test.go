@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -188,5 +189,61 @@ func TestRestoreOfAnotherFleetsBackupIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "with this fleet's backup")
 		_, err = c.newQuorumClient("operator").Override(t.Context(), ownBackup)
 		require.NoError(t, err)
+	})
+}
+
+func TestOverrideIsRefusedWhileARouterGetsLeases(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		router := c.startRouter()
+		nodetest.Start(t, c.nodes["router"].Serve)
+		c.rollOut("v1")
+		majority, cutOff := c.controls[:2], nodetest.GetHost(c.nodes[c.controls[2].Name])
+		for _, member := range majority {
+			c.fleet.Network.Block(nodetest.GetHost(c.nodes[member.Name]), cutOff)
+			c.fleet.Network.Block(cutOff, nodetest.GetHost(c.nodes[member.Name]))
+		}
+		time.Sleep(15 * time.Second)
+		quorum := c.newQuorumClient("operator")
+		quorum.Controls = c.controls[2:]
+		_, err := quorum.Override(t.Context(), nil)
+		require.ErrorContains(t, err, "router router still gets leases")
+
+		for _, member := range majority {
+			c.stops[member.Name]()
+		}
+		_, err = quorum.Override(t.Context(), nil)
+		require.NoError(t, err)
+		c.waitForAdmission(router, 3, "v1")
+	})
+}
+
+// offsetClock has a wall clock that is ahead by offset.
+type offsetClock struct {
+	clock.Clock
+	offset time.Duration
+}
+
+func (c offsetClock) Now() clock.Reading {
+	now := c.Clock.Now()
+	now.Wall = now.Wall.Add(c.offset)
+	return now
+}
+
+func TestRestoreOnAClockBehindAnEarlierRestore(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		router := c.startRouter()
+		nodetest.Start(t, c.nodes["router"].Serve)
+		c.rollOut("v1")
+		quorum, name := c.newQuorumClient("operator"), c.controls[0].Name
+		backup, _, err := quorum.CreateBackup(t.Context())
+		require.NoError(t, err)
+		correctClock := c.nodes[name].Clock
+		for index, offset := range []time.Duration{24 * time.Hour, 0} {
+			c.nodes[name].Config.Clock = offsetClock{correctClock, offset}
+			c.restartControls(c.eraseDisk)
+			_, err = quorum.Override(t.Context(), backup)
+			require.NoError(t, err)
+			c.waitForAdmission(router, core.Epoch(3+2*index), "v1")
+		}
 	})
 }

@@ -24,15 +24,9 @@ func (n *Node) serveIncarnation(writer http.ResponseWriter, _ *http.Request) {
 
 // HasOtherProcess reports whether a process with member's identity, other than incarnation, answers at member's address.
 func (n *Node) HasOtherProcess(ctx context.Context, member core.Member, incarnation core.Incarnation) bool {
-	dialer, err := transport.NewDialer(n.Credentials, n.Config.Network)
-	if err != nil {
-		return false
-	}
-	defer dialer.Close()
 	ctx, cancel := context.WithTimeout(ctx, processProbeTimeout)
 	defer cancel()
-	httpClient, baseURL := dialer.HTTPClient(member)
-	body, err := transport.FetchBody(ctx, httpClient, baseURL+incarnationPath)
+	body, err := n.fetchBody(ctx, member, incarnationPath)
 	// A binary of cluster version 3 lacks the path.
 	_, isRefusal := errors.AsType[transport.StatusError](err)
 	return isRefusal || err == nil && string(body) != fmt.Sprint(uint64(incarnation))

@@ -53,6 +53,7 @@ type Node struct {
 	readiness     atomic.Pointer[func() error]
 	registry      atomic.Pointer[controlv1.Registry]
 	control       atomic.Pointer[client.Client]
+	grantedAt     atomic.Pointer[clock.Instant]
 }
 
 // New loads the node's credentials, creates its data directory and binds its
@@ -94,6 +95,7 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 	node.registerDiagnostics()
 	node.Server.HandleHTTP(announcementPath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveAnnouncement))
 	node.Server.HandleHTTP(revocationsPath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveRevocations))
+	node.Server.HandleHTTP(grantAgePath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveGrantAge))
 	if node.Revocations, err = revocation.Open(config.DataDir, credentials, logger); err != nil {
 		return nil, err
 	}

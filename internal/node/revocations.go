@@ -29,13 +29,7 @@ func (n *Node) FetchRevocations(ctx context.Context, member core.Member) (*contr
 	if member.Name == n.Config.Name {
 		return n.Revocations.GetKnown(), nil
 	}
-	dialer, err := transport.NewDialer(n.Credentials, n.Config.Network)
-	if err != nil {
-		return nil, err
-	}
-	defer dialer.Close()
-	httpClient, baseURL := dialer.HTTPClient(member)
-	body, err := transport.FetchBody(ctx, httpClient, baseURL+revocationsPath)
+	body, err := n.fetchBody(ctx, member, revocationsPath)
 	revocations := &controlv1.Access{}
 	if refusal, _ := errors.AsType[transport.StatusError](err); refusal.StatusCode == http.StatusNotFound {
 		return revocations, nil // A binary of cluster version 3 lacks the path.

@@ -100,6 +100,8 @@ type Application interface {
 	SummarizeHistory() HistorySummary
 	// GetServedGroupID returns the group ID whose epochs most routers have served, or 0. It needs no leader.
 	GetServedGroupID() uint64
+	// GetHighestReportedIndex returns the highest log index that a router or a worker has reported, from any log. It needs no leader.
+	GetHighestReportedIndex() uint64
 	// SetVoters reports the Raft membership, which follows the registered control nodes with a delay.
 	SetVoters(voters []core.NodeName)
 	// SetLeadership reports each change, before any entry of a later term applies.

@@ -71,7 +71,8 @@ func (a *listApplication) Advance(Log)                       {}
 func (a *listApplication) SummarizeHistory() HistorySummary { return a.History }
 func (a *listApplication) SetVoters([]core.NodeName)        {}
 
-func (a *listApplication) GetServedGroupID() uint64 { return a.servedGroupID }
+func (a *listApplication) GetServedGroupID() uint64        { return a.servedGroupID }
+func (a *listApplication) GetHighestReportedIndex() uint64 { return 0 }
 
 func (a *listApplication) IsRevoked(requester Requester) bool {
 	return slices.Contains(a.Values, "revoke "+string(requester.Name))

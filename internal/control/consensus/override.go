@@ -80,9 +80,9 @@ func (r *Replica) Override(request OverrideRequest) error {
 	override.term = max(source.Term, r.computeFloor().term) + 1
 	// Routers and workers ignore messages with lower log indexes, and the lost log
 	// may have been longer than any that survives. It grew by less than one entry
-	// a microsecond, so the wall clock bounds it.
+	// a microsecond, so the wall clock bounds it. The reports cover a clock that is behind an earlier override.
 	wallMicroseconds := uint64(max(r.options.Clock.Now().Wall.UnixMicro(), 0))
-	generation := max(max(source.Index, r.identity.Generation)+minGenerationGap, wallMicroseconds)
+	generation := max(max(source.Index, r.identity.Generation, r.options.Application.GetHighestReportedIndex())+minGenerationGap, wallMicroseconds)
 	if err := r.joinGeneration(generation, request.Requester, "the operator requested an override"); err != nil {
 		return err
 	}

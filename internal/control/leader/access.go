@@ -64,19 +64,29 @@ func (c *Coordinator) ReportRevocations(node, idempotencyKey string, reported *c
 }
 
 // ListRevocationSources returns the registered nodes whose revocations this leader has not logged
-// in the current recovery. The caller must ask each, and call CollectRevocations or RecordCollectionFailure.
+// in the current recovery, and the routers of listRunningRouters. The caller must ask each, and call CollectRevocations or RecordCollectionFailure.
 func (c *Coordinator) ListRevocationSources() []core.Member {
 	if c.leader == nil || !c.state.IsRecovering() {
 		return nil
 	}
 	members := controlapi.ListMembers(c.getRegistry(), core.RoleControl, core.RoleRouter, core.RoleWorker, core.RoleOrigin)
-	return slices.DeleteFunc(members, func(member core.Member) bool { return c.leader.records.hasRevocations[member.Name] })
+	members = slices.DeleteFunc(members, func(member core.Member) bool { return c.leader.records.hasRevocations[member.Name] })
+	for _, name := range c.leader.listRunningRouters() {
+		if router := c.leader.records.runningRouters[core.NodeName(name)]; !slices.Contains(members, router) {
+			members = append(members, router)
+		}
+	}
+	return members
 }
 
 // CollectRevocations takes all revocations that node knows. Node remains a source until they have applied.
 func (c *Coordinator) CollectRevocations(node core.NodeName, revocations *controlv1.Access) {
 	if c.leader == nil {
 		return
+	}
+	member := controlapi.DecodeMember(controlapi.FindMember(c.getRegistry(), string(node)))
+	if _, hasReported := c.leader.records.isComplete[string(node)]; member.Role == core.RoleRouter && !hasReported {
+		c.leader.records.runningRouters[node] = member
 	}
 	hasRevocations := c.leader.records.hasRevocations
 	idempotencyKey := fmt.Sprintf("revocations-%s-%d-%d", node, c.leadership.Term, c.readClock())
@@ -88,7 +98,11 @@ func (c *Coordinator) CollectRevocations(node core.NodeName, revocations *contro
 
 // RecordCollectionFailure ends the wait for the revocations of node, unless recovery needs its epoch record.
 func (c *Coordinator) RecordCollectionFailure(node core.NodeName, cause error) {
-	if c.leader != nil && !c.leader.records.isUnreachable[node] {
+	if c.leader == nil {
+		return
+	}
+	delete(c.leader.records.runningRouters, node)
+	if !c.leader.records.isUnreachable[node] {
 		c.leader.records.isUnreachable[node] = true
 		c.options.Logger.Warn("revocations not collected", "source", node, "error", cause)
 	}
@@ -97,7 +111,7 @@ func (c *Coordinator) RecordCollectionFailure(node core.NodeName, cause error) {
 // listPendingSources returns the nodes that have neither supplied their revocations nor failed to.
 func (l *leader) listPendingSources() (names []string) {
 	for _, member := range l.ListRevocationSources() {
-		if !l.records.isUnreachable[member.Name] {
+		if !l.records.isUnreachable[member.Name] && !l.records.hasRevocations[member.Name] {
 			names = append(names, string(member.Name))
 		}
 	}

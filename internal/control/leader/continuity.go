@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/clock"
@@ -16,6 +17,7 @@ const divergenceRemedy = "follow the advice in `gulmora status` for control_stat
 var (
 	errOpenRecovery       = errors.New("has seen an override or a restore that the control group does not have")
 	errLostHistory        = errors.New("has held no lease since it started, and the control group has lost the history of other nodes")
+	errStaleEpoch         = errors.New("would serve a stale epoch, because another site has stored a wave that the control group lacks")
 	errHistoryUnconfirmed = errors.New("gets its first lease once its workers or the other routers have confirmed the control group's history")
 )
 
@@ -102,6 +104,9 @@ func (l *leader) checkPosition(request *controlv1.RenewRequest) error {
 
 // checkOtherWitnesses returns why a router that continues this log gets no lease, or nil. Its own disk may be empty or an older copy.
 func (l *leader) checkOtherWitnesses(router string, view *routerView, now clock.Instant) error {
+	if l.hasLostWave(now) {
+		return errStaleEpoch
+	}
 	if len(view.history.divergentNodes) == 0 && !view.history.needsFirstLease {
 		return nil
 	}
@@ -123,6 +128,30 @@ func (l *leader) checkOtherWitnesses(router string, view *routerView, now clock.
 	default:
 		return nil
 	}
+}
+
+// hasLostWave reports whether clients can have seen a wave that this log lacks. The evidence is a running router of
+// this fleet, or most of its workers, so that one worker with a reused disk cannot stop every site.
+func (l *leader) hasLostWave(now clock.Instant) bool {
+	desired := l.state.GetDesiredState()
+	for router, view := range l.routers {
+		var witnesses []string
+		for name, found := range view.history.divergentNodes {
+			order := cmp.Or(cmp.Compare(found.position.GetEpoch(), desired.GetEpoch()), cmp.Compare(found.position.GetWaveIndex(), desired.GetWaveIndex()))
+			if order > 0 && !found.isLogIntact {
+				witnesses = append(witnesses, name)
+			}
+		}
+		if len(witnesses) == 0 || l.findRunningView(router, now) == nil {
+			continue
+		}
+		foreignNodes := l.assessHistory(now).foreignNodes
+		witnesses = slices.DeleteFunc(witnesses, func(name string) bool { return foreignNodes[name] })
+		if slices.Contains(witnesses, router) || 2*len(witnesses) > max(len(view.workers), 2) {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitsWitnesses reports whether a running node that knows a later history may not have reported yet. Each wait ends after reportLifetime.

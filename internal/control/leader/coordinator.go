@@ -45,7 +45,8 @@ type Coordinator struct {
 	leadership consensus.Leadership
 	voters     []core.NodeName
 	// servedGroups is by router name.
-	servedGroups map[string]servedGroup
+	servedGroups         map[string]servedGroup
+	highestReportedIndex uint64
 	// leader is nil unless leadership.IsLeader.
 	leader        *leader
 	interruptions releaseInterruptions
@@ -106,6 +107,7 @@ func (c *Coordinator) NewWatchResponse(site core.SiteName, registryIndex uint64)
 // each change, because this member may have become the leader.
 func (c *Coordinator) RecordWatch(node core.NodeName, request *controlv1.WatchRequest) {
 	c.RecordBinary(node, controlapi.DecodeBinary(request.GetBinary()))
+	c.recordReportedIndex(request.GetEpochRecord())
 	if record := request.GetEpochRecord(); record != nil && c.leader != nil {
 		c.leader.recordPersistedLimit(string(node), record.GetTtlLimit().GetLogIndex())
 		c.leader.collectWorkerRecord(string(node), record)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -59,7 +60,9 @@ type site struct {
 	name          core.SiteName
 	holder        *lease.Holder
 	isPartitioned bool
-	streamCount   int64
+	// hasOtherLeader makes the router answer requests although isPartitioned stops its renewals.
+	hasOtherLeader bool
+	streamCount    int64
 	// getTargetState returns the state of the target version on a worker.
 	getTargetState func(workerIndex int) controlv1.VersionState
 	sampleReport   func() *controlv1.SiteReport
@@ -154,7 +157,11 @@ func (f *fleet) runStep() {
 		}
 	}
 	for _, source := range f.ListRevocationSources() {
-		f.CollectRevocations(source.Name, nil)
+		if source.Role == core.RoleRouter && !slices.ContainsFunc(f.sites, func(s *site) bool { return s.isReachableRouter(source.Name) }) {
+			f.RecordCollectionFailure(source.Name, os.ErrDeadlineExceeded)
+		} else {
+			f.CollectRevocations(source.Name, nil)
+		}
 	}
 	f.Advance(f)
 	f.commitEntries()
@@ -197,6 +204,10 @@ func (f *fleet) getStatus() *controlv1.Status {
 
 func (f *fleet) getRolloutState() string {
 	return controlapi.FormatEnum(f.getStatus().GetRollout().GetState())
+}
+
+func (s *site) isReachableRouter(name core.NodeName) bool {
+	return name == core.NodeName(s.name+"-router") && (!s.isPartitioned || s.hasOtherLeader)
 }
 
 func (s *site) getWorkerName(index int) string { return fmt.Sprintf("%s-w%d", s.name, index) }

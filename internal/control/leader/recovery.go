@@ -3,6 +3,7 @@ package leader
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -43,13 +44,15 @@ type recordCollection struct {
 	assignments map[string]string
 	// hasRevocations has the nodes whose revocations are all in the state. isUnreachable has those that a request for them did not reach.
 	hasRevocations, isUnreachable map[core.NodeName]bool
-	groups                        recordGroups
+	// runningRouters has the routers that answered the latest request for their revocations, and have sent no record.
+	runningRouters map[core.NodeName]core.Member
+	groups         recordGroups
 }
 
 func newRecordCollection() recordCollection {
 	return recordCollection{
 		isComplete: map[string]bool{}, hasKeptRunning: map[string]bool{}, hasRegistered: map[string]bool{}, assignments: map[string]string{},
-		hasRevocations: map[core.NodeName]bool{}, isUnreachable: map[core.NodeName]bool{},
+		hasRevocations: map[core.NodeName]bool{}, isUnreachable: map[core.NodeName]bool{}, runningRouters: map[core.NodeName]core.Member{},
 		groups: recordGroups{ownNodes: map[string]bool{}, deferred: map[string]deferredRecord{}},
 	}
 }
@@ -78,6 +81,7 @@ func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) (isFleetRec
 	record.Serving = request.GetRecordedServing()
 	record, isFleetRecord = l.filterRecord(renewal.GetRouter(), core.RoleRouter, record)
 	l.records.addRecord(renewal.GetRouter(), record, request.GetHasHeldLease())
+	delete(l.records.runningRouters, core.NodeName(renewal.GetRouter()))
 	switch registry := request.GetRecordedRegistry(); {
 	case l.records.groups.isDeferred(renewal.GetRouter()):
 		renewal.EpochRecord = nil // The log must not count the router as reported.
@@ -134,11 +138,22 @@ func (s step) advanceRecovery() {
 	s.proposeRecordedMembers()
 	isIdle := !isPending(s.leader, (*controlv1.Entry).GetCommand) && !isPending(s.leader, (*controlv1.Entry).GetFinishRecovery)
 	logged := s.state.GetRecovery().GetEpochRecord()
-	if merged := state.MergeEpochRecords(logged, s.records.merged); !proto.Equal(merged, logged) {
+	merged := state.MergeEpochRecords(logged, s.records.merged)
+	canFinish := isIdle && s.getLeaseWait(s.now) <= 0 && s.getCollectionWait(s.now) <= 0 && s.describeUnreportedNodes() == ""
+	if canFinish && s.needsWorkerRecords() {
+		merged.HighestEpoch = max(merged.GetHighestEpoch(), s.getLostEpochBound())
+	}
+	if !proto.Equal(merged, logged) {
 		s.proposeRecord(merged)
-	} else if isIdle && s.getLeaseWait(s.now) <= 0 && s.getCollectionWait(s.now) <= 0 && s.describeUnreportedNodes() == "" {
+	} else if canFinish {
 		s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_FinishRecovery{FinishRecovery: s.newFinishRecovery(logged)}}})
 	}
+}
+
+// getLostEpochBound returns the Unix time of the override in seconds, from its log index in microseconds. That exceeds the epochs that
+// no node reports, also those that follow an earlier recovery with this bound: a fleet commits far fewer than one epoch a second.
+func (l *leader) getLostEpochBound() uint64 {
+	return l.state.GetRecoveryIndex() / uint64(time.Second/time.Microsecond)
 }
 
 // newFinishRecovery omits the serving state if some record without one has a later epoch.
@@ -271,11 +286,22 @@ func (l *leader) listUnreportedMembers(role core.Role) (names []string) {
 	return names
 }
 
+// listRunningRouters returns the routers that answer this leader and have not seen the recovery. No drain or removal ends the wait for them.
+func (l *leader) listRunningRouters() (names []string) {
+	for _, router := range slices.Sorted(maps.Keys(l.records.runningRouters)) {
+		names = append(names, string(router))
+	}
+	return names
+}
+
 // describeUnreportedNodes returns "" once recovery has every record that it needs.
 func (l *leader) describeUnreportedNodes() string {
 	const format = "waiting for the highest epoch and the revocations of %s %s: start them, or run `gulmora node %s NAME` or `gulmora site drain SITE` for those that are lost"
 	if routers := slices.DeleteFunc(l.state.ListUnreportedRouters(), l.records.groups.isDeferred); len(routers) > 0 {
 		return fmt.Sprintf(format, "routers", joinFirst(routers, ", "), "drain")
+	}
+	if routers := l.listRunningRouters(); len(routers) > 0 {
+		return fmt.Sprintf("routers %s run but have not reported, so other control nodes may still grant them leases: stop those control nodes, or the routers", joinFirst(routers, ", "))
 	}
 	if workers := l.listUnreportedWorkers(); len(workers) > 0 {
 		return fmt.Sprintf(format, "workers", joinFirst(workers, ", "), "drain")

@@ -37,6 +37,7 @@ type queuedRenewal struct {
 // a grant only after the renewal has committed, so a deposed leader grants nothing.
 func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*controlv1.RenewResponse, error)) {
 	c.recordServedGroup(request)
+	c.recordSiteIndexes(request)
 	if err := c.checkAcceptsRequests(); err != nil {
 		reply(nil, err)
 		return

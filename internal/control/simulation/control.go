@@ -77,7 +77,7 @@ func (c *controlNode) handleTick() {
 // collectRevocations models only which nodes answer, because no simulated node has revocations.
 func (c *controlNode) collectRevocations() {
 	for _, source := range c.application.ListRevocationSources() {
-		if c.world.isNodeRunning(source.Name) {
+		if c.reachesNode(source.Name) {
 			c.application.CollectRevocations(source.Name, nil)
 		} else {
 			c.application.RecordCollectionFailure(source.Name, os.ErrDeadlineExceeded)
@@ -85,7 +85,8 @@ func (c *controlNode) collectRevocations() {
 	}
 }
 
-func (w *world) isNodeRunning(name core.NodeName) bool {
+func (c *controlNode) reachesNode(name core.NodeName) bool {
+	w := c.world
 	for _, site := range w.sites {
 		for _, member := range site.workers {
 			if member.Name == name {
@@ -93,7 +94,9 @@ func (w *world) isNodeRunning(name core.NodeName) bool {
 			}
 		}
 	}
-	return slices.ContainsFunc(w.machines, func(node *machine) bool { return node.Name == name && node.isRunning() })
+	return slices.ContainsFunc(w.machines, func(node *machine) bool {
+		return node.Name == name && node.isRunning() && w.network.isOpen(c.machine, node) && w.network.isOpen(node, c.machine)
+	})
 }
 
 func (c *controlNode) isReady() bool {

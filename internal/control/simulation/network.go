@@ -60,6 +60,12 @@ func (n *network) sendMessage(sender, recipient *machine, receive func()) {
 	}
 }
 
+// isOpen reports whether a message from sender can arrive now.
+func (n *network) isOpen(sender, recipient *machine) bool {
+	path := n.links[sender.index][recipient.index]
+	return !path.isCut && n.world.now >= max(path.droppedUntil, path.stalledUntil)
+}
+
 // setCut cuts or heals both directions between control and each of peers.
 func (n *network) setCut(control *controlNode, peers []*controlNode, isCut bool) {
 	for _, peer := range peers {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/leader"
@@ -68,9 +69,14 @@ func (o *operator) scheduleRandomCommand() {
 	})
 }
 
-// takeBackup keeps the previous backup if there is no leader.
+// takeBackup keeps the previous backup if there is no leader, or if the routers have served another group: a restore refuses such a backup.
 func (o *operator) takeBackup() {
-	if leader := o.world.findLeader(); leader != nil {
+	leader := o.world.findLeader()
+	hasServedOtherGroup := func(member *router) bool {
+		lineage := leader.application.GetState().GetDesiredState().GetLineage()
+		return controlapi.CheckRecoveredGroup(controlapi.GetPosition(member.record, nil), lineage, core.LatestClusterVersion) != nil
+	}
+	if leader != nil && !slices.ContainsFunc(o.world.routers, hasServedOtherGroup) {
 		backup, err := leader.replica.EncodeBackup()
 		requireSuccess(err)
 		o.backup = backup

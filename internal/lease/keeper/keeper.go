@@ -198,6 +198,9 @@ func (k *Keeper) handleResult(result renewalResult) {
 		k.reports.leaderHash = result.response.GetWorkersHash()
 		k.holder.HandleResponse(k.node.Clock.Now(), result.response)
 		k.publishLease()
+		if result.response.GetGrant() != nil && k.holder.GetDivergence() == nil {
+			k.node.RecordGrant()
+		}
 	}
 	if err := k.holder.GetDivergence(); err != nil && renewalError == "" {
 		renewalError = fmt.Sprintf("router %s %v", k.node.Identity.Name, err)
