@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 
@@ -13,7 +14,25 @@ import (
 
 // hasSlotLocked reports whether a slot is free, or held by a stream that request may preempt.
 func (t *streamTable) hasSlotLocked(request *workerv1.Request) bool {
-	return t.countOccupiedLocked() < t.slotCount || core.Priority(request.Priority) > core.PriorityLow && t.preemptible.Len() > 0
+	return t.countOccupiedLocked() < t.slotCount || core.Priority(request.Priority) > core.PriorityLow && t.countPreemptibleLocked() > 0
+}
+
+// countPreemptibleLocked counts the streams whose preemption would free a slot of their engine. An
+// engine that holds slots notices a cancellation only while no stream has output.
+func (t *streamTable) countPreemptibleLocked() int {
+	if t.streamedCount > 0 {
+		return t.preemptible.Len()
+	}
+	return t.preemptible.Len() + t.heldPreemptible.Len()
+}
+
+func (t *streamTable) removePreemptibleLocked(removed *stream) {
+	if removed.preemptibleElement != nil {
+		// A list ignores an element of another.
+		t.preemptible.Remove(removed.preemptibleElement)
+		t.heldPreemptible.Remove(removed.preemptibleElement)
+		removed.preemptibleElement = nil
+	}
 }
 
 // addPreemptibleLocked makes a new stream the next to be preempted, because it has the least work to lose.
@@ -35,7 +54,7 @@ func (t *streamTable) reserveLocked(request *workerv1.Request) (memorybudget.Res
 		return memory, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_MEMORY, fmt.Sprintf("a body of %v exceeds its key's share of request_memory", size))
 	}
 	if t.countOccupiedLocked() >= t.slotCount {
-		preempted := t.preemptible.Back().Value.(*stream)
+		preempted := cmp.Or(t.preemptible.Back(), t.heldPreemptible.Back()).Value.(*stream)
 		t.releaseLocked(preempted, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_PREEMPTED, "a request of higher priority needs the slot"))
 		preempted.Flush()
 	}

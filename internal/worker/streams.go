@@ -51,8 +51,11 @@ type streamTable struct {
 	// heldCount counts the streams that are no longer open, and that still occupy a slot of their engine.
 	heldCount int
 	// preemptible has the open streams of low priority. The last is preempted first.
-	preemptible  list.List
-	shuttingDown bool
+	// Those whose engine may ignore a cancellation are in heldPreemptible instead.
+	preemptible, heldPreemptible list.List
+	// streamedCount counts the open streams that are not unstreamed requests.
+	streamedCount int
+	shuttingDown  bool
 }
 
 func newStreamTable(config Config, publishLoad func(int, int), changed wakeup.Signal, metrics *metrics, logger *slog.Logger) *streamTable {
@@ -137,6 +140,9 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 	instance.addTrial(candidate)
 	t.open[key] = started
 	instance.streamCount++
+	if started.isStreamed {
+		t.streamedCount++
+	}
 	t.publishLoadLocked()
 	instance.StartStream(engine.WithSlotHolder(ctx, started.holdSlot), request, started)
 }
@@ -192,13 +198,14 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 	}
 	released.instance.recordRequestEnd(released.candidate, end == nil)
 	delete(t.open, released.streamKey)
-	if released.isHeld {
+	if released.holdCount > 0 {
 		t.heldCount++
 	}
-	released.memory.Release()
-	if released.preemptibleElement != nil {
-		t.preemptible.Remove(released.preemptibleElement)
+	if released.isStreamed {
+		t.streamedCount--
 	}
+	released.memory.Release()
+	t.removePreemptibleLocked(released)
 	released.instance.streamCount--
 	released.cancel()
 	t.publishLoadLocked()
@@ -219,7 +226,7 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 }
 
 func (t *streamTable) publishLoadLocked() {
-	t.publishLoad(t.countOccupiedLocked(), t.preemptible.Len())
+	t.publishLoad(t.countOccupiedLocked(), t.countPreemptibleLocked())
 	t.metrics.openStreams.Set(float64(len(t.open)))
 }
 
@@ -263,24 +270,29 @@ type stream struct {
 	cancel     context.CancelFunc
 	isStreamed bool
 	bodySize   int
-	// table.mutex guards isHeld, memory and preemptibleElement, which is nil unless the stream has low priority.
-	isHeld             bool
+	// table.mutex guards holdCount, memory and preemptibleElement, which is nil unless the stream is open and has low priority.
+	holdCount          int
 	memory             memorybudget.Reservation
 	preemptibleElement *list.Element
 }
 
 // holdSlot is that of engine.WithSlotHolder.
 func (s *stream) holdSlot() (release func()) {
-	setHeld := func(isHeld bool, delta int) {
+	addHold := func(delta int) {
 		s.table.mutex.Lock()
 		defer s.table.mutex.Unlock()
-		if s.isHeld = isHeld; s.table.open[s.streamKey] != s {
-			s.table.heldCount += delta
-			s.table.publishLoadLocked()
+		previousCount := s.holdCount
+		s.holdCount += delta
+		if s.table.open[s.streamKey] != s {
+			s.table.heldCount += min(s.holdCount, 1) - min(previousCount, 1)
+		} else if s.preemptibleElement != nil && previousCount == 0 {
+			s.table.removePreemptibleLocked(s)
+			s.preemptibleElement = s.table.heldPreemptible.PushBack(s)
 		}
+		s.table.publishLoadLocked()
 	}
-	setHeld(true, 1)
-	return func() { setHeld(false, -1) }
+	addHold(1)
+	return func() { addHold(-1) }
 }
 
 func (s *stream) WriteOutput(output openaiwire.Output) {

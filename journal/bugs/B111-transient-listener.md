@@ -1,26 +1,28 @@
 # B111: A listener that joins an engine's port briefly can get a request
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** review of the design; see [engine-supervision.md](../engine-supervision.md)
-- **Tests:** `TestConnectionToAListenerThatHasClosedAgainIsRefused` in `internal/worker/engine/openai`
-- **Changelog:** none
+- **Tests:** `TestListenerThatJoinsThePortBrieflyGetsNoConnection` in `internal/worker/engine/openai`
+- **Changelog:** On Linux, a socket that joins an engine's `{port}` gets no connection, however briefly it listens.
 - **Upgrade step:** none
 - **Cost:** none
-- **Known issue:** A process of the worker's own user that joins an engine's `{port}`, accepts a connection and closes its listener within a fraction of a millisecond gets that request.
 
 ## Symptom
 
-A second listener on the engine's `{port}` accepts a connection, and closes before the worker's check. The worker uses that connection.
+A second listener on the engine's `{port}` accepted a connection, and closed before the worker's check. The worker used that connection.
 
 ## Cause
 
-The worker lists the port's listeners after the handshake. It does not identify the process that has accepted the connection.
+vLLM and llama-server set `SO_REUSEPORT`, so the kernel spreads connections over all listeners of their user. The worker listed those only after the handshake.
 
 ## Fix
 
-None. Finding the accepted socket among the engine's descriptors costs time for each connection, which grows with the open streams, and is impossible
-for an engine in a container. `SO_REUSEPORT` admits only the worker's own user, who can also read the worker's key. `{socket}` has no such window.
+Once the engine is ready, the worker joins its group of listeners for an instant, and attaches a filter that selects only the earlier members. The filter
+stays with the group, and needs no privilege. Finding each accepted socket among the engine's descriptors would have cost time for every connection.
+
+The check after each handshake remains for macOS, and for an engine that listens on all addresses, against the manual. A process of the worker's own user
+that deliberately replaces the filter could also read the worker's key.
 
 ## Verification
 
-The test closes the second listener between the handshake and the check, and is an expected failure.
+The test closes a second listener between the handshake and the check, 40 times. Without the filter, that listener accepted a connection.

@@ -29,6 +29,11 @@ func (u *usageCounts) replaceTerm(removed, added usageCounts) {
 	u.completion += added.completion - removed.completion
 }
 
+// CountChoices returns the choices for each prompt that body asks for. n_cmpl is llama-server's own name for n.
+func CountChoices(body []byte) int64 {
+	return cmp.Or(gjson.GetBytes(body, "n_cmpl").Int(), gjson.GetBytes(body, "n").Int(), 1)
+}
+
 // addUsage applies the usage of an object with choices. llama-server reports each choice by itself, in its last chunk or in a chunk
 // without choices. vLLM and SGLang end with one chunk without choices that has the total, and can report running counts before it.
 // A prompt counts once, although each of its choices reports it.
@@ -41,7 +46,7 @@ func (r *Relay) addUsage(usage gjson.Result, choices []gjson.Result) {
 		r.usageOnlySum.replaceTerm(usageCounts{}, counts)
 	} else {
 		if r.choiceUsages == nil {
-			r.choiceUsages, r.choicesPerPrompt = map[int64]usageCounts{}, max(gjson.GetBytes(r.request.GetBody(), "n").Int(), 1)
+			r.choiceUsages, r.choicesPerPrompt = map[int64]usageCounts{}, max(CountChoices(r.request.GetBody()), 1)
 		}
 		index := choices[0].Get("index").Int()
 		if index%r.choicesPerPrompt != 0 {

@@ -179,10 +179,18 @@ func (c *call) fetchBody(ctx context.Context, path string, body []byte) (string,
 		return "", newIOFailure(path, err)
 	}
 	if len(content) > bodySizeLimit {
-		message := fmt.Sprintf("the response exceeds the limit of %d bytes: stream it, or split the request", bodySizeLimit)
-		return "", engine.NewEngineError(http.StatusBadRequest, openaiwire.Error{Message: message, Type: "invalid_request_error", Code: "response_too_large"}.EncodeBody())
+		return "", newResponseSizeError()
 	}
 	return content, nil
+}
+
+func newResponseSizeError() *workerv1.End {
+	return newRequestError("response_too_large", fmt.Sprintf("the response exceeds the limit of %d bytes: stream it, or split the request", bodySizeLimit))
+}
+
+// newRequestError returns the worker's own rejection of a request, in the form of an engine's.
+func newRequestError(code, message string) *workerv1.End {
+	return engine.NewEngineError(http.StatusBadRequest, openaiwire.Error{Message: message, Type: "invalid_request_error", Code: code}.EncodeBody())
 }
 
 // newIOFailure omits any quoted part of err, in which net/http repeats malformed bytes of the response.

@@ -20,6 +20,8 @@ type endpoint interface {
 	findListeners() (endpoint, error)
 	// checkOwner fails unless the listeners are tree's. hasModelName means that they list the name that only tree was given.
 	checkOwner(tree *subprocess.Tree, hasModelName bool) error
+	// excludeLaterListeners keeps connections from any socket that listens at the same address later.
+	excludeLaterListeners() error
 	// checkUnchanged fails if the listeners have closed, or another has appeared.
 	checkUnchanged() error
 	dial(ctx context.Context) (net.Conn, error)
@@ -41,6 +43,8 @@ func (socketEndpoint) getHost() string { return "localhost" }
 func (e socketEndpoint) findListeners() (endpoint, error) { return e, e.checkUnchanged() }
 
 func (socketEndpoint) checkOwner(*subprocess.Tree, bool) error { return nil }
+
+func (socketEndpoint) excludeLaterListeners() error { return nil }
 
 // checkUnchanged connects, because the file can outlive its listener.
 func (e socketEndpoint) checkUnchanged() error {

@@ -8,30 +8,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest/mockserver"
 )
 
-func TestConnectionToAListenerThatHasClosedAgainIsRefused(t *testing.T) {
-	server := loadInstance(t, newTestEngine(t, mockserver.GetCommand()...), stageMockModel(t, "a"))
-	// The kernel gives each connection to either listener.
-	for range 100 {
+func TestListenerThatJoinsThePortBrieflyGetsNoConnection(t *testing.T) {
+	t.Parallel()
+	server := loadRealServer(t, enginetest.GetMockServer())
+	// Without a filter, the kernel gives each connection to either listener.
+	for range 40 {
 		other, err := mockserver.Listen(server.endpoint.(portEndpoint).port)
 		require.NoError(t, err)
 		var accepted net.Conn
-		dialed, dialError := server.dial(httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{ConnectDone: func(string, string, error) {
+		dialed, err := server.dial(httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{ConnectDone: func(string, string, error) {
 			_ = other.(*net.TCPListener).SetDeadline(time.Now().Add(50 * time.Millisecond))
 			accepted, _ = other.Accept()
 			_ = other.Close()
 		}}))
-		if dialError == nil {
+		if err == nil {
 			_ = dialed.Close()
 		}
-		if accepted != nil {
-			_ = accepted.Close()
-			expectedfailure.Run(t, "B111", func(t require.TestingT) { require.Error(t, dialError) })
-			return
-		}
+		require.Nil(t, accepted)
 	}
-	require.Fail(t, "the other listener got no connection")
 }

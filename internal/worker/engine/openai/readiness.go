@@ -52,6 +52,9 @@ func (s *server) bindEndpoint(ctx context.Context, candidate endpoint) error {
 	if !hasName && (len(names) == 0 || s.config.hasPlaceholder(modelPlaceholder)) {
 		return fmt.Errorf("/v1/models lists %q, expected %q", names, s.model.Name)
 	}
+	if err := candidate.excludeLaterListeners(); err != nil {
+		s.logger.Warn("cannot keep connections from other listeners of the engine's port, so they are only detected", "error", err)
+	}
 	s.model = models[max(slices.Index(names, s.model.Name), 0)]
 	// A LoRA adapter's entry has no context length. It has that of the model that it adapts.
 	for _, model := range models {

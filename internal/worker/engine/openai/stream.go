@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"regexp"
 	"slices"
 	"time"
@@ -25,8 +24,7 @@ var streamPoller rawsocket.Poller
 func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 	body := parseClientBody(c.request.Body)
 	if body.hasExcessMembers {
-		message := fmt.Sprintf("the body has more than %d top-level members", maxMemberCount)
-		return engine.NewEngineError(http.StatusBadRequest, openaiwire.Error{Message: message, Type: "invalid_request_error", Code: "invalid_request"}.EncodeBody())
+		return newRequestError("invalid_request", fmt.Sprintf("the body has more than %d top-level members", maxMemberCount))
 	}
 	engineDialect, canReplay := c.selectDialect(body), c.canReplay(body)
 	saved := decodeCheckpoint(c.request.Checkpoint)
@@ -127,7 +125,11 @@ func (c *call) mayBeLimitRejection(end *workerv1.End) bool {
 
 func (c *call) relayBody(ctx context.Context, path string, body []byte, relay *engine.Relay) *workerv1.End {
 	fetchBody := c.fetchBody
-	if c.model.Owner == llamaOwner {
+	switch {
+	case c.model.Owner != llamaOwner:
+	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS || c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS:
+		fetchBody = c.fetchLlamaChoices
+	default:
 		fetchBody = c.fetchLlamaBody
 	}
 	response, failure := fetchBody(ctx, path, body)
