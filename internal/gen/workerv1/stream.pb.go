@@ -814,7 +814,9 @@ type SuspectUpdate struct {
 	IsCrashAmbiguous     bool   `protobuf:"varint,7,opt,name=is_crash_ambiguous,json=isCrashAmbiguous,proto3" json:"is_crash_ambiguous,omitempty"`
 	CrashAgeMilliseconds uint32 `protobuf:"varint,8,opt,name=crash_age_milliseconds,json=crashAgeMilliseconds,proto3" json:"crash_age_milliseconds,omitempty"`
 	// With KIND_TRIAL_STARTED: of the copies that claim a trial at the same time, the lowest runs. A running one has 0.
-	ClaimId       uint64 `protobuf:"fixed64,9,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	ClaimId uint64 `protobuf:"fixed64,9,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	// From the router that has the client: the hashes of the API key and of any client ID, each with the version.
+	Senders       []uint64 `protobuf:"fixed64,10,rep,packed,name=senders,proto3" json:"senders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +914,13 @@ func (x *SuspectUpdate) GetClaimId() uint64 {
 	return 0
 }
 
+func (x *SuspectUpdate) GetSenders() []uint64 {
+	if x != nil {
+		return x.Senders
+	}
+	return nil
+}
+
 var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
@@ -985,7 +994,7 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\vneeds_retry\x18\r \x01(\bR\n" +
 	"needsRetry\"L\n" +
 	"\x0eSuspectUpdates\x12:\n" +
-	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\x91\x04\n" +
+	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\xab\x04\n" +
 	"\rSuspectUpdate\x129\n" +
 	"\x04kind\x18\x01 \x01(\x0e2%.gulmora.worker.v1.SuspectUpdate.KindR\x04kind\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x19\n" +
@@ -997,7 +1006,9 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\rwas_streaming\x18\x06 \x01(\bR\fwasStreaming\x12,\n" +
 	"\x12is_crash_ambiguous\x18\a \x01(\bR\x10isCrashAmbiguous\x124\n" +
 	"\x16crash_age_milliseconds\x18\b \x01(\rR\x14crashAgeMilliseconds\x12\x19\n" +
-	"\bclaim_id\x18\t \x01(\x06R\aclaimId\"\xa3\x01\n" +
+	"\bclaim_id\x18\t \x01(\x06R\aclaimId\x12\x18\n" +
+	"\asenders\x18\n" +
+	" \x03(\x06R\asenders\"\xa3\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_CRASHED\x10\x01\x12\x16\n" +

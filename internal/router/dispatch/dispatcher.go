@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/memorybudget"
@@ -80,6 +81,7 @@ func (d *Dispatcher) runTimers(ctx context.Context) {
 // ApplyDesiredState forwards desired to the site's workers, and connects to the
 // members of its registry. It does not block.
 func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
+	d.suspects.SetWorkerCount(len(controlapi.ListMembers(desired.GetRegistry(), core.RoleWorker)))
 	d.scheduler.applyDesiredState(desired)
 }
 

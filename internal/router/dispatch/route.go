@@ -156,6 +156,8 @@ func (s *Stream) checkSuspicion(now time.Time) (mayRun bool) {
 	switch verdict {
 	case suspect.Quarantined:
 		s.fail(newQuarantineFailure(s.trial.GetFingerprint(s.getDigest())))
+	case suspect.SenderRefused:
+		s.fail(failureSenderRefused)
 	case suspect.TrialPending:
 		s.waitInQueue(waitqueue.Key{Reason: waitqueue.Trial, Suspect: s.trial.GetFingerprint(s.getDigest())}, now)
 	default:

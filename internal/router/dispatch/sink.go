@@ -128,6 +128,7 @@ var (
 	failureNoIdleCapacity = newFailure(CodeNoIdleCapacity, "the API key has low priority, and no reachable worker has an idle slot")
 	failurePreempted      = newFailure(CodePreempted, "the API key has low priority, and the response lost its slot and could not continue")
 	failureNoResumption   = newFailure(CodeWorkerFailed, "the worker failed, and no other worker has a free slot for the response's version")
+	failureSenderRefused  = newFailure(CodeQuarantined, "several requests of this client or API key have crashed or hung engines, so its requests are refused for up to %v", suspect.SenderWindow)
 	failureShuttingDown   = newFailure(CodeShuttingDown, "the router is shutting down")
 	failureClientTooSlow  = newFailure(CodeClientTooSlow, "the client does not read the response as fast as it is produced")
 	failureCanceled       = newFailure(CodeCanceled, "the client closed the connection")

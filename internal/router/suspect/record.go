@@ -29,6 +29,8 @@ type record struct {
 	isStalled    bool
 	requestID    string
 	refusalCount uint64
+	// senders is SuspectUpdate.senders of the latest copy that ran.
+	senders []uint64
 }
 
 // isQuarantined reports whether a confirmed failure without another likely cause has followed any confirmed one.
@@ -71,4 +73,10 @@ func (r *record) recordClaim(claimID uint64, now time.Time) {
 		r.lowestClaimID, r.claimedAt = claimID, now
 	}
 	r.trialEndsAt, r.isStalled = now.Add(trialLifetime), false
+}
+
+func (r *record) recordSenders(fingerprints []uint64) {
+	if len(fingerprints) > 0 && !r.isQuarantined() {
+		r.senders = fingerprints
+	}
 }

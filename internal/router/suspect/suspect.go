@@ -4,6 +4,7 @@
 // A request that was open during one crash is a suspect. All routers together then
 // run one copy of it at a time, its trial. An engine's answer clears it, and a further crash
 // that has no other likely cause quarantines it. Each router has a Table, and applies the updates of all routers.
+// Bodies that differ count separately, so an API key or a client with several quarantined bodies is refused as a whole.
 //
 // A stall only delays copies of its requests, because a long prefill also causes one. It expires unless its
 // worker renews it, or confirms it as a hang. A crash that no longer counts leaves a tombstone,
@@ -53,6 +54,8 @@ const (
 	TrialPending
 	// Quarantined requests are refused.
 	Quarantined
+	// SenderRefused means that other bodies of the request's API key or client are quarantined, so it is refused too.
+	SenderRefused
 )
 
 // tombstone identifies a crash or a stall that does not count against a request.
@@ -70,6 +73,10 @@ type Table struct {
 	records *simplelru.LRU[Fingerprint, *record]
 	// A value of tombstones is true if that crash was part of a quarantine, which other routers may still hold.
 	tombstones *simplelru.LRU[tombstone, bool]
+	// recentQuarantines includes every record that was quarantined within SenderWindow.
+	recentQuarantines []*record
+	answers           answerCounts
+	workerCount       int
 }
 
 // NewTable returns an empty Table.
@@ -168,6 +175,7 @@ func (t *Table) Apply(update *workerv1.SuspectUpdate, now time.Time) (retraction
 	case found == nil:
 	case kind == workerv1.SuspectUpdate_KIND_TRIAL_STARTED:
 		found.recordClaim(update.GetClaimId(), now)
+		found.recordSenders(update.GetSenders())
 	case kind == workerv1.SuspectUpdate_KIND_TRIAL_ENDED:
 		found.trialEndsAt, found.claimedAt = time.Time{}, time.Time{}
 	case kind == workerv1.SuspectUpdate_KIND_CLEARED:
@@ -187,6 +195,7 @@ func (t *Table) recordFailureLocked(found *record, update *workerv1.SuspectUpdat
 		}
 		t.records.Add(Fingerprint(update.GetFingerprint()), found)
 	}
+	found.recordSenders(update.GetSenders())
 	known := found.findFailure(update.GetCrashId())
 	if found.isQuarantined() || known == nil && !isFirst && update.GetWasStreaming() {
 		return
@@ -209,6 +218,9 @@ func (t *Table) recordFailureLocked(found *record, update *workerv1.SuspectUpdat
 	}
 	if found.isQuarantined() {
 		t.clearOtherSuspectsLocked(found)
+		if !slices.Contains(t.recentQuarantines, found) {
+			t.recentQuarantines = append(t.recentQuarantines, found)
+		}
 	}
 }
 
@@ -238,6 +250,7 @@ func (t *Table) clearLocked(request Fingerprint, found *record) {
 	for _, listed := range found.failures {
 		t.tombstones.Add(tombstone{request, listed.crashID}, found.isQuarantined())
 	}
+	found.failures = nil
 	t.records.Remove(request)
 }
 
@@ -298,7 +311,7 @@ func (t *Table) ListQuarantined(now time.Time) (updates []*workerv1.SuspectUpdat
 		for _, listed := range found.failures {
 			if listed.isConfirmed {
 				updates = append(updates, &workerv1.SuspectUpdate{
-					Kind: workerv1.SuspectUpdate_KIND_CRASHED, Fingerprint: uint64(request), CrashId: listed.crashID, RequestId: found.requestID,
+					Kind: workerv1.SuspectUpdate_KIND_CRASHED, Fingerprint: uint64(request), CrashId: listed.crashID, RequestId: found.requestID, Senders: found.senders,
 					AgeSeconds: uint32((RecordLifetime - listed.expiresAt.Sub(now)).Seconds()),
 				})
 			}

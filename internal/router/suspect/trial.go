@@ -35,6 +35,7 @@ type Trial struct {
 	publish     Publisher
 	requestHash core.RequestHash
 	requestID   string
+	senders     senders
 	// isRunning means that this is the one copy of the suspect with fingerprint that may run.
 	isRunning   bool
 	fingerprint Fingerprint
@@ -50,7 +51,10 @@ type Trial struct {
 
 // NewTrial returns the Trial of request.
 func NewTrial(table *Table, publish Publisher, request *workerv1.Request) Trial {
-	return Trial{table: table, publish: publish, requestHash: core.HashRequest(int32(request.GetEndpoint()), request.GetBody()), requestID: request.GetRequestId()}
+	return Trial{
+		table: table, publish: publish, requestHash: core.HashRequest(int32(request.GetEndpoint()), request.GetBody()),
+		requestID: request.GetRequestId(), senders: newSenders(request),
+	}
 }
 
 // GetFingerprint identifies the request to the version with digest.
@@ -89,13 +93,16 @@ func (t *Trial) Admit(progress Progress) Verdict {
 	if fingerprint != t.fingerprint {
 		t.End(progress)
 	}
+	if progress.TokenCount == 0 && !t.table.HasSucceeded(fingerprint) && t.table.isSenderRefused(t.senders, progress.Digest, progress.Now) {
+		return SenderRefused
+	}
 	verdict := t.table.Admit(fingerprint, t.isRunning, progress.Now)
 	if verdict == TrialGranted && !t.isRunning {
 		t.claimID = 0
 		if progress.TokenCount == 0 { // A resumption does not wait.
 			t.claimID = rand.Uint64() | 1
 		}
-		t.claimEndsAt = progress.Now.Add(t.announceStart(fingerprint, progress.Now))
+		t.claimEndsAt = progress.Now.Add(t.announceStart(fingerprint, progress))
 	}
 	t.isRunning, t.fingerprint = verdict == TrialGranted, fingerprint
 	switch {
@@ -118,16 +125,17 @@ func (t *Trial) GetClaimEnd() time.Time {
 	return t.claimEndsAt
 }
 
-func (t *Trial) announceStart(fingerprint Fingerprint, now time.Time) (roundTrip time.Duration) {
-	t.announcedAt = now
-	return t.applyUpdate(&workerv1.SuspectUpdate{Kind: workerv1.SuspectUpdate_KIND_TRIAL_STARTED, ClaimId: t.claimID}, fingerprint, now)
+func (t *Trial) announceStart(fingerprint Fingerprint, progress Progress) (roundTrip time.Duration) {
+	t.announcedAt = progress.Now
+	update := &workerv1.SuspectUpdate{Kind: workerv1.SuspectUpdate_KIND_TRIAL_STARTED, ClaimId: t.claimID, Senders: t.senders.listFingerprints(progress.Digest)}
+	return t.applyUpdate(update, fingerprint, progress.Now)
 }
 
 // Renew keeps other copies waiting while the trial runs. The caller repeats it more often than core.SuspectRenewalInterval.
 func (t *Trial) Renew(progress Progress) {
 	t.RecordProgress(progress)
 	if t.isRunning && progress.Now.Sub(t.announcedAt) >= core.SuspectRenewalInterval {
-		t.announceStart(t.fingerprint, progress.Now)
+		t.announceStart(t.fingerprint, progress)
 	}
 }
 
@@ -142,7 +150,7 @@ func (t *Trial) RecordCrash(progress Progress, end *workerv1.End, hadTokens bool
 	// A copy that was already streaming at the first crash is no evidence for a second.
 	if !hadTokens || t.isRunning || t.table.GetEvidence(fingerprint, progress.Now).CrashCount == 0 {
 		t.applyUpdate(&workerv1.SuspectUpdate{
-			Kind: workerv1.SuspectUpdate_KIND_CRASHED, CrashId: end.GetSuspectedCrashId(),
+			Kind: workerv1.SuspectUpdate_KIND_CRASHED, CrashId: end.GetSuspectedCrashId(), Senders: t.senders.listFingerprints(progress.Digest),
 			IsCrashAmbiguous: end.GetIsCrashAmbiguous(), CrashAgeMilliseconds: end.GetCrashAgeMilliseconds(),
 		}, fingerprint, progress.Now)
 	}
@@ -154,6 +162,7 @@ func (t *Trial) RecordAnswer(progress Progress) {
 	if !t.hasCrashed {
 		t.table.RecordSuccess(t.GetFingerprint(progress.Digest))
 	}
+	t.table.countAnswer(t.senders)
 	t.clearSuspicion(progress)
 }
 
