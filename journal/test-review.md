@@ -119,7 +119,7 @@ A model that did not write the changes under `test/` checked each:
 | Sequential loads are timed from the worker's start, not from the first engine's. | Less strict with a load of 1.5 s, which a slow reconnection could hide. The load now takes 5 s, and the two starts must also be 2.5 s apart. |
 | Longer timeouts for commands, scripts and a denied push. | As strict: they only end a hung test. |
 | The peak's streams are paced from their arrival. | Justified: the load is lighter on a busy machine, but is now the 65% that the test declares. |
-| The crash test waits until the second router has the quarantine. | The same counts. It no longer shows that the update arrives before a client's retry. |
+| The crash test waits until the second router has the quarantine. | The same counts. It no longer showed that the update arrives before a client's retry. The wait was removed again, and 20 of 20 runs passed, some on starved cores. |
 | The demo's timeout is 5 minutes, not 100 s. | It no longer bounds the demo's 2 minutes, which are only measured. |
 
 Another checked those under `internal/`:
@@ -128,7 +128,7 @@ Another checked those under `internal/`:
 | --- | --- |
 | Test nodes bind reserved addresses below the ephemeral range. | As strict: no assertion changed, and one restart now reuses its address. |
 | Router timeouts that a test lets expire are 5 s, and so is the margin in the tests of silence. | As strict: none asserted a duration, and the default margin has a test on a virtual clock. |
-| The quarantine test waits until every router has the update. | As strict with the new exact test of the refusal's delay. No test over sockets still shows that 100 ms suffices. |
+| The quarantine test waits until every router has the update. | As strict with the new exact test of the refusal's delay. It now runs in virtual time, and requires that every router has the update before the refusal. |
 | Reuse is checked on one connection, not by counting dials. | Stricter. |
 | The affinity test averages 20 runs. | As strict: an index would allocate in each. |
 | Tests that count transferred bytes slow the scheduler's clock 20 times. | The same limits. They no longer show that a healthy source meets the real timeouts. |

@@ -73,13 +73,6 @@ func TestRequestThatCrashesEnginesCostsTwoAndFailsNoOther(t *testing.T) {
 			var refusal *openai.Error
 			require.ErrorAs(t, sendChat(retrying, "fault=exit", 1), &refusal)
 			require.Equal(t, "request_quarantined", refusal.Code)
-			// The refusal allows its announcement only 100 ms more than a round trip.
-			waitUntil(t, func() error {
-				if labtest.ReadMetric(t, lab.routers[1], "gulmora_router_quarantined_requests") == 0 {
-					return fmt.Errorf("%s has no quarantined request", lab.routers[1].Name)
-				}
-				return nil
-			})
 		}
 	}
 	sendCrashingChats()
