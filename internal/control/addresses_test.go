@@ -103,3 +103,45 @@ func TestRemovedLeaderGrantsLeasesWhileTheGroupNeedsIt(t *testing.T) {
 		require.Equal(t, removal.GetName(), c.getStatus().GetLeader())
 	})
 }
+
+func TestRecoveryReachesAWorkerThatKnowsNoRunningControlNode(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		joined := c.newNode("joined", core.RoleWorker)
+		joined.SlotCount = 10
+		require.NoError(t, c.operator.AddNodes(t.Context(), []core.Member{joined}))
+		c.restoreWithLostRevocations("joined")
+		c.startRouter()
+		controls := c.controls
+		c.controls = []core.Member{c.newNode("replaced", core.RoleControl)}
+		c.startWatcher("joined")
+		c.controls = controls
+		nodetest.Start(t, c.nodes["worker"].Serve)
+		nodetest.Start(t, c.nodes["joined"].Serve)
+		c.requireRevocationsInFirstState()
+	})
+}
+
+func TestRunningOriginRegistersAgainAfterARestore(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		router := c.startRouter()
+		c.rollOut("v1")
+		backup, _, err := c.newQuorumClient("operator").CreateBackup(t.Context())
+		require.NoError(t, err)
+		member := c.newNode("origin", core.RoleOrigin)
+		origin := c.nodes["origin"]
+		origin.Config.Controls = c.controls
+		nodetest.Start(t, func(ctx context.Context) error {
+			return registration.Maintain(ctx, origin, member, func() error {
+				return origin.NewControlClient().WatchDesiredState(ctx, func(desired *controlv1.DesiredState) { origin.ApplyRegistry(desired.GetRegistry()) })
+			})
+		})
+		c.waitUntil("the origin is registered", func() bool { return origin.IsRegisteredAs(member) })
+
+		c.restartControls(c.eraseDisk)
+		_, err = c.newQuorumClient("operator").Override(t.Context(), backup)
+		require.NoError(t, err)
+		c.waitForAdmission(router, 3, "v1")
+		time.Sleep(10 * time.Second)
+		require.True(t, c.nodes["control-0"].IsRegisteredAs(member))
+	})
+}

@@ -14,7 +14,7 @@ import (
 const announcementInterval = 10 * time.Second
 
 // announceLeadership sends the leader's address to every router and origin until ctx ends.
-// One that missed the replacement of every control node has no other source for it.
+// One that missed the replacement of every control node has no other source for it. Neither has a worker that a recovery waits for.
 func (s *server) announceLeadership(ctx context.Context) {
 	for backoff.Sleep(ctx, announcementInterval) == nil {
 		registry := s.prober.registry.Load()
@@ -22,9 +22,11 @@ func (s *server) announceLeadership(ctx context.Context) {
 		if address == "" || s.group.GetStatus().Leader != s.node.Config.Name {
 			continue
 		}
+		members := controlapi.ListMembers(registry, core.RoleRouter, core.RoleOrigin)
+		_ = s.group.Do(ctx, func() { members = append(members, s.coordinator.ListAwaitedWorkers()...) }) // It fails only during shutdown.
 		callContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		var calls sync.WaitGroup
-		for _, member := range controlapi.ListMembers(registry, core.RoleRouter, core.RoleOrigin) {
+		for _, member := range members {
 			calls.Go(func() { _ = s.node.AnnounceLeader(callContext, member, address) }) // Health problems report unreachable nodes.
 		}
 		calls.Wait()

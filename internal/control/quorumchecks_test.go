@@ -26,6 +26,25 @@ func (c *cluster) newQuorumClient(admin core.NodeName) consensus.Client {
 	return consensus.Client{Dialer: c.fleet.NewDialer(pki.Identity{Name: admin, Role: core.RoleOperator}), Controls: c.controls}
 }
 
+// newCutOffClient returns the client of an admin whose machine does not reach the control nodes in hidden.
+func (c *cluster) newCutOffClient(admin core.NodeName, hidden []core.Member) consensus.Client {
+	machine, _ := c.fleet.NewNode(admin, core.RoleOperator, "east")
+	for _, member := range hidden {
+		c.fleet.Network.Block(nodetest.GetHost(machine), nodetest.GetHost(c.nodes[member.Name]))
+	}
+	return consensus.Client{Dialer: machine.Dialer, Controls: c.controls}
+}
+
+// isolateControl drops all traffic between the control node called name and the other nodes.
+func (c *cluster) isolateControl(name core.NodeName) {
+	for otherName, other := range c.nodes {
+		if otherName != name {
+			c.fleet.Network.Block(nodetest.GetHost(other), nodetest.GetHost(c.nodes[name]))
+			c.fleet.Network.Block(nodetest.GetHost(c.nodes[name]), nodetest.GetHost(other))
+		}
+	}
+}
+
 // restartControls stops every control node, calls editDisk with each data directory, and starts them again.
 func (c *cluster) restartControls(editDisk func(directory string)) {
 	for _, member := range c.controls {
@@ -137,13 +156,7 @@ func TestOverrideOfARevokedAdminOnACutOffNodeChangesNothing(t *testing.T) {
 		router := c.startRouter()
 		nodetest.Start(t, c.nodes["router"].Serve)
 		c.rollOut("v1")
-		cutOff := c.controls[2]
-		for name, other := range c.nodes {
-			if name != cutOff.Name {
-				c.fleet.Network.Block(nodetest.GetHost(other), nodetest.GetHost(c.nodes[cutOff.Name]))
-				c.fleet.Network.Block(nodetest.GetHost(c.nodes[cutOff.Name]), nodetest.GetHost(other))
-			}
-		}
+		c.isolateControl(c.controls[2].Name)
 		c.revokeBob()
 		time.Sleep(10 * time.Second)
 		bob := c.newQuorumClient("bob")
@@ -153,8 +166,7 @@ func TestOverrideOfARevokedAdminOnACutOffNodeChangesNothing(t *testing.T) {
 		require.ErrorContains(t, err, "revoked")
 
 		// No node that this client asks can know of the revocation.
-		bob.Controls = []core.Member{cutOff}
-		_, err = bob.Override(t.Context(), nil)
+		_, err = c.newCutOffClient("bob", c.controls[:2]).Override(t.Context(), nil)
 		require.NoError(t, err)
 		c.fleet.Network.Heal()
 		for range 300 {
@@ -203,15 +215,13 @@ func TestOverrideIsRefusedWhileARouterGetsLeases(t *testing.T) {
 			c.fleet.Network.Block(cutOff, nodetest.GetHost(c.nodes[member.Name]))
 		}
 		time.Sleep(15 * time.Second)
-		quorum := c.newQuorumClient("operator")
-		quorum.Controls = c.controls[2:]
-		_, err := quorum.Override(t.Context(), nil)
+		_, err := c.newCutOffClient("alice", majority).Override(t.Context(), nil)
 		require.ErrorContains(t, err, "router router still gets leases")
 
 		for _, member := range majority {
 			c.stops[member.Name]()
 		}
-		_, err = quorum.Override(t.Context(), nil)
+		_, err = c.newQuorumClient("operator").Override(t.Context(), nil)
 		require.NoError(t, err)
 		c.waitForAdmission(router, 3, "v1")
 	})
@@ -234,16 +244,32 @@ func TestRestoreOnAClockBehindAnEarlierRestore(t *testing.T) {
 		router := c.startRouter()
 		nodetest.Start(t, c.nodes["router"].Serve)
 		c.rollOut("v1")
-		quorum, name := c.newQuorumClient("operator"), c.controls[0].Name
-		backup, _, err := quorum.CreateBackup(t.Context())
+		name := c.controls[0].Name
+		backup, _, err := c.newQuorumClient("operator").CreateBackup(t.Context())
 		require.NoError(t, err)
 		correctClock := c.nodes[name].Clock
 		for index, offset := range []time.Duration{24 * time.Hour, 0} {
 			c.nodes[name].Config.Clock = offsetClock{correctClock, offset}
 			c.restartControls(c.eraseDisk)
-			_, err = quorum.Override(t.Context(), backup)
+			_, err = c.newQuorumClient("operator").Override(t.Context(), backup)
 			require.NoError(t, err)
 			c.waitForAdmission(router, core.Epoch(3+2*index), "v1")
 		}
+	})
+}
+
+func TestQuorumCommandsAskTheControlNodesThatTheClusterFileLacks(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.getStatus()
+		c.isolateControl(c.controls[2].Name)
+		time.Sleep(15 * time.Second)
+		quorum := c.newQuorumClient("operator")
+		quorum.Controls = c.controls[2:]
+		require.Len(t, quorum.ListStatuses(t.Context()), 3)
+		_, source, err := quorum.CreateBackup(t.Context())
+		require.NoError(t, err)
+		require.NotEqual(t, c.controls[2].Name, source)
+		_, err = quorum.Override(t.Context(), nil)
+		require.ErrorContains(t, err, "the quorum is not lost")
 	})
 }

@@ -18,7 +18,10 @@ const (
 // NewControlClient returns a client that also learns of control nodes from AnnounceLeader, until the next call.
 func (n *Node) NewControlClient() *client.Client {
 	control := client.New(n.Dialer, n.Config.Controls)
-	control.OnRecovery = n.Revocations.RequestReport // The leader cannot ask a node that its registry lacks.
+	control.OnRecovery = func() {
+		n.Revocations.RequestReport() // The leader cannot ask a node that its registry lacks.
+		n.Recovering.Notify()
+	}
 	n.control.Store(control)
 	return control
 }
@@ -32,7 +35,6 @@ func (n *Node) serveAnnouncement(_ http.ResponseWriter, request *http.Request) {
 
 // AnnounceLeader tells recipient that this control node leads, and listens at address.
 func (n *Node) AnnounceLeader(ctx context.Context, recipient core.Member, address string) error {
-	httpClient, baseURL := n.Dialer.HTTPClient(recipient)
-	_, err := transport.FetchBody(ctx, httpClient, baseURL+announcementPath+"?"+url.Values{addressParameter: {address}}.Encode())
+	_, err := n.fetchBody(ctx, recipient, announcementPath+"?"+url.Values{addressParameter: {address}}.Encode())
 	return err
 }

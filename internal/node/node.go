@@ -26,6 +26,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -45,6 +46,8 @@ type Node struct {
 	Dialer      *transport.Dialer
 	Server      *transport.Server
 	Revocations *revocation.Store
+	// Recovering is notified while a client of NewControlClient finds the control group in a recovery.
+	Recovering wakeup.Signal
 	// Process is nil unless the node is a worker that was started from a configuration file.
 	Process *controlv1.Process
 
@@ -90,6 +93,7 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 		Network:     network,
 		Dialer:      dialer,
 		Server:      transport.NewServer(credentials, logger),
+		Recovering:  wakeup.NewSignal(),
 	}
 	node.SetReadiness(func() error { return errors.New("the node is starting") })
 	node.registerDiagnostics()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,24 +41,54 @@ type NodeStatus struct {
 	isDenied bool
 }
 
-// ListStatuses asks every control node for its status.
+// ListStatuses asks each of c.Controls for its status, and each further control node that an answer names:
+// the operator's cluster file can be older than a replacement. The result has one entry for each name.
 func (c Client) ListStatuses(ctx context.Context) []NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	statuses := make([]NodeStatus, len(c.Controls))
-	var requests sync.WaitGroup
-	for index, control := range c.Controls {
-		requests.Go(func() {
-			response, err := c.connectTo(control).GetMemberStatus(ctx, connect.NewRequest(&consensusv1.GetMemberStatusRequest{}))
-			if err != nil {
-				statuses[index] = NodeStatus{Node: control, Status: Status{Phase: PhaseUnreachable, Reason: err.Error()}, isDenied: connect.CodeOf(err) == connect.CodePermissionDenied}
-				return
-			}
-			statuses[index] = NodeStatus{Node: control, Status: decodeStatus(response.Msg)}
-		})
+	var statuses []NodeStatus
+	answers, isAsked, pendingCount := make(chan NodeStatus), map[core.Member]bool{}, 0
+	findIndex := func(name core.NodeName) int {
+		return slices.IndexFunc(statuses, func(status NodeStatus) bool { return status.Node.Name == name })
 	}
-	requests.Wait()
+	askControls := func(controls []core.Member) {
+		for _, control := range controls {
+			index := findIndex(control.Name)
+			if index < 0 {
+				statuses = append(statuses, NodeStatus{Node: control})
+			} else if isAsked[control] || statuses[index].hasAnswered() {
+				continue
+			}
+			isAsked[control] = true
+			pendingCount++
+			go func() { answers <- c.fetchStatus(ctx, control) }()
+		}
+	}
+	askControls(c.Controls)
+	for ; pendingCount > 0; pendingCount-- {
+		answer := <-answers
+		if index := findIndex(answer.Node.Name); statuses[index].Phase == "" || answer.hasAnswered() {
+			statuses[index] = answer
+		}
+		askControls(answer.otherControls)
+	}
 	return statuses
+}
+
+func (s NodeStatus) hasAnswered() bool {
+	return s.isDenied || s.Phase != "" && s.Phase != PhaseUnreachable
+}
+
+func (c Client) fetchStatus(ctx context.Context, control core.Member) NodeStatus {
+	response, err := c.connectTo(control).GetMemberStatus(ctx, connect.NewRequest(&consensusv1.GetMemberStatusRequest{}))
+	if err != nil {
+		return NodeStatus{Node: control, Status: Status{Phase: PhaseUnreachable, Reason: err.Error()}, isDenied: connect.CodeOf(err) == connect.CodePermissionDenied}
+	}
+	status := decodeStatus(response.Msg)
+	for _, other := range response.Msg.GetOtherControls() {
+		status.otherControls = append(status.otherControls, decodeControl(other))
+	}
+	return NodeStatus{Node: control, Status: status}
 }
 
 // CreateBackup returns a backup from the reachable node that has applied the most. Only a leader can

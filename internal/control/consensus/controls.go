@@ -25,9 +25,13 @@ func (r *Replica) mergeControls(preferred []core.Member) []core.Member {
 		addControl(control)
 	}
 	for _, member := range r.findNewestMembership().GetMembers() {
-		addControl(core.Member{Name: core.NodeName(member.GetName()), Site: core.SiteName(member.GetSite()), Address: member.GetAddress()})
+		addControl(decodeControl(member))
 	}
 	return controls
+}
+
+func decodeControl(member *consensusv1.Member) core.Member {
+	return core.Member{Name: core.NodeName(member.GetName()), Role: core.RoleControl, Site: core.SiteName(member.GetSite()), Address: member.GetAddress()}
 }
 
 func searchControls(controls []core.Member, name core.NodeName) (index int, exists bool) {

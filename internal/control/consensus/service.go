@@ -27,7 +27,15 @@ func registerQuorumService(server *transport.Server, group *Group) {
 }
 
 func (s quorumService) GetMemberStatus(context.Context, *connect.Request[consensusv1.GetMemberStatusRequest]) (*connect.Response[consensusv1.GetMemberStatusResponse], error) {
-	return connect.NewResponse(encodeStatus(s.group.GetStatus())), nil
+	status := s.group.GetStatus()
+	response := encodeStatus(status)
+	for _, control := range status.otherControls {
+		response.OtherControls = append(response.OtherControls, buildMember(control, 0, false))
+		if connected, exists := s.group.FindControl(control.Name); exists && connected != control {
+			response.OtherControls = append(response.OtherControls, buildMember(connected, 0, false))
+		}
+	}
+	return connect.NewResponse(response), nil
 }
 
 func (s quorumService) CreateBackup(ctx context.Context, _ *connect.Request[consensusv1.CreateBackupRequest]) (*connect.Response[consensusv1.CreateBackupResponse], error) {

@@ -64,6 +64,8 @@ type Status struct {
 	AppliedIndex uint64      `json:"applied_index"`
 	LastPosition LogPosition `json:"last_position"`
 	Members      []Member    `json:"members"`
+	// otherControls is never modified.
+	otherControls []core.Member
 }
 
 // GetStatus returns the status as of the last Flush.
@@ -78,6 +80,8 @@ func (r *Replica) GetStatus() Status {
 		AppliedIndex: r.applied.Index,
 		LastPosition: r.getUsablePosition(),
 		Members:      decodeMembers(r.membership.GetMembers()),
+
+		otherControls: r.otherControls,
 	}
 }
 

@@ -32,10 +32,10 @@ func (c *Coordinator) GetChanges() ([]*controlv1.Change, error) {
 // Recovery waits for every router's epoch record. The renewal is logged without its record
 // until they have applied, so that a later leader also waits for them.
 func (c *Coordinator) restoreAccess(request *controlv1.RenewRequest) {
-	if c.state.MergeReportedAccess(request.GetAccess()) == nil {
+	renewal := request.GetRenewal()
+	if c.state.MergeReportedAccess(renewal.GetRouter(), request.GetAccess()) == nil {
 		return
 	}
-	renewal := request.GetRenewal()
 	renewal.EpochRecord = nil
 	if c.state.CheckAccessRestore(request.GetAccess()) != nil {
 		return
@@ -50,7 +50,7 @@ func (c *Coordinator) restoreAccess(request *controlv1.RenewRequest) {
 // After an error the node repeats its report.
 func (c *Coordinator) ReportRevocations(node, idempotencyKey string, reported *controlv1.Access, reply func(error)) {
 	revocations := controlapi.SubtractRevocations(reported, c.state.GetAccess())
-	if err := c.checkAcceptsRequests(); err != nil || c.state.MergeReportedAccess(revocations) == nil {
+	if err := c.checkAcceptsRequests(); err != nil || c.state.MergeReportedAccess(node, revocations) == nil {
 		reply(err)
 		return
 	}
@@ -92,7 +92,7 @@ func (c *Coordinator) CollectRevocations(node core.NodeName, revocations *contro
 	idempotencyKey := fmt.Sprintf("revocations-%s-%d-%d", node, c.leadership.Term, c.readClock())
 	c.ReportRevocations(string(node), idempotencyKey, revocations, func(error) {
 		// The command is rejected if another node's report applied first.
-		hasRevocations[node] = c.state.MergeReportedAccess(controlapi.ExtractRevocations(revocations)) == nil
+		hasRevocations[node] = c.state.MergeReportedAccess(string(node), controlapi.ExtractRevocations(revocations)) == nil
 	})
 }
 
@@ -123,12 +123,13 @@ func (c *Coordinator) IsRevoked(requester consensus.Requester) bool {
 	return requester.CredentialGeneration < controlapi.FindCredential(c.state.GetAccess(), string(requester.Name)).GetGeneration()
 }
 
-// checkRecoveryRequester fails if the admin who started the current recovery had been revoked by then. Such a recovery never ends.
+// checkRecoveryRequester fails if the admin who started the current recovery was revoked in another log. Such a recovery never ends.
 func (c *Coordinator) checkRecoveryRequester() error {
 	requester := c.leadership.Requester
-	// A credential's generation is the log index of its revocation.
-	revocationIndex := controlapi.FindCredential(c.state.GetAccess(), string(requester.Name)).GetGeneration()
-	if c.IsRevoked(requester) && revocationIndex < c.state.GetRecoveryIndex() {
+	if !c.state.IsRecovering() || !c.IsRevoked(requester) {
+		return nil
+	}
+	if !c.listNamesInRecovery(func(change *controlv1.Change) bool { return change.GetOperation() == "revoke_credential" })[string(requester.Name)] {
 		return fmt.Errorf("the revoked admin %s started this recovery: repair the network to the other control nodes, "+
 			"or run `gulmora quorum restore FILE` or `gulmora quorum override` with a valid credential", requester.Name)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -53,4 +54,45 @@ func TestRouterCountsAsReportedOnlyOnceItsKeysAreLogged(t *testing.T) {
 	}
 	require.Empty(t, f.GetState().ListUnreportedRouters())
 	require.Len(t, f.GetState().GetAccess().GetApiKeys().GetKeys(), 1)
+}
+
+func TestGroupThatWasFoundedAgainTakesRevocationsFromRoutersButNotWorkers(t *testing.T) {
+	f := newFleet(t, true)
+	for node, expected := range map[string]uint64{"s0-router": 7, "s0-w0": 0, "unregistered": 0} {
+		admin := "revoked-by-" + node
+		f.ReportRevocations(node, node, &controlv1.Access{Credentials: []*controlv1.Credential{{Name: admin, Generation: 7}}}, func(err error) { require.NoError(t, err) })
+		f.runStep()
+		require.Equal(t, expected, controlapi.FindCredential(f.GetState().GetAccess(), admin).GetGeneration(), node)
+	}
+}
+
+func TestRevocationCoversACertificateFromAnEarlierLog(t *testing.T) {
+	old := newFleet(t, true)
+	old.restoreAtWallClock(old.takeBackup())
+	old.runUntilRecovered()
+	old.execute(`revoke_credential {name: "bob"}`)
+	bob := consensus.Requester{Name: "bob", CredentialGeneration: controlapi.FindCredential(old.GetState().GetAccess(), "bob").GetGeneration()}
+
+	f := newFleet(t, true)
+	f.now.Wall = old.now.Wall.Add(time.Minute)
+	require.False(t, f.IsRevoked(bob))
+	f.execute(`revoke_credential {name: "bob"}`)
+	require.True(t, f.IsRevoked(bob))
+}
+
+func TestOnlyARevocationFromAnotherLogStopsTheRecoveryOfThatAdmin(t *testing.T) {
+	for _, isFromAnotherLog := range []bool{true, false} {
+		f := newFleet(t, true)
+		f.restoreAtWallClock(f.takeBackup())
+		f.SetLeadership(consensus.Leadership{Term: f.position.Term, Leader: "control", IsLeader: true, Requester: consensus.Requester{Name: "bob"}})
+		f.runFor(time.Second)
+		if isFromAnotherLog {
+			revoked := &controlv1.Credential{Name: "bob", Generation: uint64(f.now.Wall.UnixMicro())}
+			f.ReportRevocations("s1-w0", "report", &controlv1.Access{Credentials: []*controlv1.Credential{revoked}}, func(error) {})
+		} else {
+			f.execute(`revoke_credential {name: "bob"}`)
+		}
+		f.runFor(15 * time.Second)
+		require.Equal(t, isFromAnotherLog, f.GetState().IsRecovering())
+	}
 }

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -187,15 +188,13 @@ func (s step) proposeRecord(record *controlv1.EpochRecord) {
 }
 
 // proposeRecordedMembers registers the routers and workers that only the lost log had
-// or had replaced, so that recovery waits for them too. The idempotency key keeps a later
+// or had changed, so that recovery waits for them too. The idempotency key keeps a later
 // leader from adding those that the operator has removed since.
 func (s step) proposeRecordedMembers() {
 	if s.records.registry.GetLogIndex() == s.records.proposedRegistryIndex || isPending(s.leader, (*controlv1.Entry).GetCommand) {
 		return
 	}
-	isDecided := s.listDecidedNodes()
-	members := slices.DeleteFunc(slices.Clone(s.records.registry.GetMembers()), func(member *controlv1.Member) bool { return isDecided[member.GetName()] })
-	if restore := s.state.NewMemberRestore(&controlv1.Registry{Members: members}); restore != nil {
+	if restore := s.state.NewMemberRestore(&controlv1.Registry{Members: s.listRecordedMembers()}); restore != nil {
 		command := &controlv1.Command{
 			IdempotencyKey: fmt.Sprintf("recovery-%d-registry-%d", s.state.GetRecoveryIndex(), s.records.registry.GetLogIndex()),
 			Operation:      &controlv1.Command_AddNodes{AddNodes: restore},
@@ -210,23 +209,43 @@ func (s step) proposeRecordedMembers() {
 // namePattern finds the first node name, or list of names, in the arguments of an audit record.
 var namePattern = regexp.MustCompile(`\bnames?=([^ }]*)`)
 
-// listDecidedNodes returns the nodes that were removed or have joined during this recovery, which is
-// later than every record. It reads the audit log, because an earlier leader may have confirmed that.
-func (l *leader) listDecidedNodes() map[string]bool {
-	isDecided := map[string]bool{}
-	for _, change := range slices.Backward(l.state.ListChanges()) {
-		if change.GetLogIndex() <= l.state.GetRecoveryIndex() {
+// listNamesInRecovery returns the names in the selected commands of this recovery. It reads
+// the audit log, because an earlier leader may have confirmed them.
+func (c *Coordinator) listNamesInRecovery(isSelected func(*controlv1.Change) bool) map[string]bool {
+	isListed := map[string]bool{}
+	for _, change := range slices.Backward(c.state.ListChanges()) {
+		if change.GetLogIndex() <= c.state.GetRecoveryIndex() {
 			break
 		}
-		operation, arguments := change.GetOperation(), change.GetArguments()
-		isJoin := operation == "register_node" && strings.Contains(arguments, "join=true")
-		if match := namePattern.FindStringSubmatch(arguments); match != nil && (isJoin || operation == "remove_node" || operation == "remove_nodes") {
+		if match := namePattern.FindStringSubmatch(change.GetArguments()); match != nil && isSelected(change) {
 			for name := range strings.SplitSeq(match[1], ",") {
-				isDecided[name] = true
+				isListed[name] = true
 			}
 		}
 	}
-	return isDecided
+	return isListed
+}
+
+// listRecordedMembers returns the members of the routers' newest registry. This recovery is later than every record, so it omits
+// the nodes that were removed or have joined in it, and keeps the site, address and slots that a node has registered in it.
+func (l *leader) listRecordedMembers() (members []*controlv1.Member) {
+	isRegistration := func(change *controlv1.Change) bool { return change.GetOperation() == "register_node" }
+	hasRegistered := l.listNamesInRecovery(isRegistration)
+	isDecided := l.listNamesInRecovery(func(change *controlv1.Change) bool {
+		return isRegistration(change) && strings.Contains(change.GetArguments(), "join=true") || change.GetOperation() == "remove_node" || change.GetOperation() == "remove_nodes"
+	})
+	for _, member := range l.records.registry.GetMembers() {
+		name := member.GetName()
+		existing := controlapi.FindMember(l.getRegistry(), name)
+		if existing != nil && (hasRegistered[name] || l.records.hasRegistered[name]) && bytes.Equal(existing.GetKeySha256(), member.GetKeySha256()) {
+			member = proto.CloneOf(member)
+			member.Site, member.Address, member.Slots = existing.GetSite(), existing.GetAddress(), existing.GetSlots()
+		}
+		if !isDecided[name] {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // needsWorkerRecords reports whether some router may have served an epoch that it
@@ -243,6 +262,17 @@ func (l *leader) listUnreportedWorkers() []string {
 		return nil
 	}
 	return l.listUnreportedMembers(core.RoleWorker)
+}
+
+// ListAwaitedWorkers returns the workers that the current recovery waits for.
+func (c *Coordinator) ListAwaitedWorkers() (workers []core.Member) {
+	if c.leader == nil || !c.state.IsRecovering() {
+		return nil
+	}
+	for _, name := range c.leader.listUnreportedWorkers() {
+		workers = append(workers, controlapi.DecodeMember(controlapi.FindMember(c.getRegistry(), name)))
+	}
+	return workers
 }
 
 // listUnreportedControls returns the control nodes that missed the override, if every record of an epoch

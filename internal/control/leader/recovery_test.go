@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -269,4 +271,30 @@ func TestLoweredTTLShortensRecovery(t *testing.T) {
 	f.runFor(time.Minute)
 	f.restoreBackup(f.takeBackup())
 	requireAbout(t, 10*time.Second, f.runUntilRecovered())
+}
+
+func TestRecoveryRestoresAddressesAndSlotsUnlessTheNodeHasRegisteredSince(t *testing.T) {
+	f := newFleet(t, true)
+	register := func(name, role, address string, slotCount int) {
+		f.execute(fmt.Sprintf(`register_node {member {name: %q role: %q site: "s0" address: %q slots: %d}}`, name, role, address, slotCount))
+	}
+	backup := f.takeBackup()
+	register("s0-router", "router", "moved:1", 0)
+	register("s0-w0", "worker", "host:1", 1024)
+	register("s0-w1", "worker", "moved:2", 100)
+	f.runFor(time.Second)
+	for _, s := range f.sites {
+		s.isPartitioned = true
+	}
+	f.restoreBackup(backup)
+	register("s0-w1", "worker", "moved:3", 50)
+	f.electLeader()
+	for _, s := range f.sites {
+		s.isPartitioned = false
+	}
+	f.runUntilRecovered()
+	for name, expected := range map[string]string{"s0-router": "moved:1 0", "s0-w0": "host:1 1024", "s0-w1": "moved:3 50"} {
+		member := controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), name)
+		require.Equal(t, expected, fmt.Sprintf("%s %d", member.GetAddress(), member.GetSlots()), name)
+	}
 }

@@ -144,18 +144,22 @@ func (t transition) revokeCredential(name string) error {
 	}
 	return t.editAccess(func(access *controlv1.Access) error {
 		revoked := controlapi.FindCredential(access, name)
-		controlapi.PutCredential(access, &controlv1.Credential{Name: name, Generation: t.index, Site: revoked.GetSite(), Expiry: revoked.GetExpiry()})
+		generation := t.index
+		if t.GetClusterVersion() >= core.ClusterVersion5 {
+			// A certificate can have the generation of another log under the same authority. No log index exceeds the time in microseconds.
+			generation = max(t.index, uint64(max(t.action.GetTime().AsTime().UnixMicro(), 0)), revoked.GetGeneration()+1)
+		}
+		controlapi.PutCredential(access, &controlv1.Credential{Name: name, Generation: generation, Site: revoked.GetSite(), Expiry: revoked.GetExpiry()})
 		return nil
 	})
 }
 
-// MergeReportedAccess returns this state's keys and credentials with what only a node's
-// copy has, or nil if that changes nothing. It trusts a node only if committed entries
-// may have been lost. It takes keys during recovery, and after the restore of a backup that is
-// older than the import of the keys. It takes revocations at any time after a recovery.
-func (s *State) MergeReportedAccess(reported *controlv1.Access) *controlv1.Access {
+// MergeReportedAccess returns this state's keys and credentials with what only the copy of node
+// has, or nil if that changes nothing. It takes keys during recovery, and after the restore of a
+// backup that is older than the import of the keys. It takes revocations if acceptsRevocations.
+func (s *State) MergeReportedAccess(node string, reported *controlv1.Access) *controlv1.Access {
 	acceptsKeys := s.mayLackKeys(reported)
-	if reported == nil || !acceptsKeys && !s.wasOverridden() || validateKeys(reported.GetApiKeys().GetKeys()) != nil {
+	if reported == nil || !acceptsKeys && !s.acceptsRevocations(node) || validateKeys(reported.GetApiKeys().GetKeys()) != nil {
 		return nil
 	}
 	isVersion5, mergeRevocations := s.GetClusterVersion() >= core.ClusterVersion5, controlapi.MergeRevocationsAsOldest
@@ -173,6 +177,13 @@ func (s *State) MergeReportedAccess(reported *controlv1.Access) *controlv1.Acces
 		return nil
 	}
 	return merged
+}
+
+// acceptsRevocations is true for every node after a recovery. A group that was founded again cannot know of its loss, so
+// it trusts the registered nodes too, except workers: a join token is enough to become one.
+func (s *State) acceptsRevocations(node string) bool {
+	member := controlapi.FindMember(s.desired.GetRegistry(), node)
+	return s.GetClusterVersion() >= core.ClusterVersion5 && member != nil && !hasRole(member, core.RoleWorker) || s.wasOverridden()
 }
 
 // addIssuedCredentials adds the certificates that were issued after the last revocation that access has for their name.
@@ -211,7 +222,7 @@ func (s *State) wasOverridden() bool {
 }
 
 func (t transition) restoreAccess(reported *controlv1.Access) error {
-	merged := t.MergeReportedAccess(reported)
+	merged := t.MergeReportedAccess(t.action.GetActor(), reported)
 	if merged == nil || t.CheckAccessRestore(reported) != nil {
 		return errors.New("the router's keys and revocations add nothing")
 	}

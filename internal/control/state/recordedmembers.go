@@ -26,11 +26,11 @@ func (s *State) NewMemberRestore(recorded *controlv1.Registry) *controlv1.AddNod
 	return restore
 }
 
-// isSupersededBy reports whether another machine has taken the name of the worker existing. A worker that has
-// registered itself again also lacks its ephemeral flag. It corrects its address, site and slots by itself.
+// isSupersededBy reports whether the node existing has moved or changed its slots, or another machine has taken
+// its name. A worker that has registered itself again also lacks its ephemeral flag.
 func isSupersededBy(existing, recorded *controlv1.Member) bool {
-	return hasRole(existing, core.RoleWorker) && hasRole(recorded, core.RoleWorker) &&
-		(!bytes.Equal(existing.GetKeySha256(), recorded.GetKeySha256()) || recorded.GetEphemeral() && !existing.GetEphemeral() || recorded.GetMinSlots() > existing.GetMinSlots())
+	return existing.GetRole() == recorded.GetRole() && (controlapi.DecodeMember(existing) != controlapi.DecodeMember(recorded) ||
+		!bytes.Equal(existing.GetKeySha256(), recorded.GetKeySha256()) || recorded.GetEphemeral() && !existing.GetEphemeral() || recorded.GetMinSlots() > existing.GetMinSlots())
 }
 
 // restoreMembers applies a result of NewMemberRestore, which other entries may have preceded.

@@ -61,15 +61,17 @@ type GetMemberStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Phase string                 `protobuf:"bytes,1,opt,name=phase,proto3" json:"phase,omitempty"`
 	// Why the node is not ready; empty if it is.
-	Reason        string       `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	Generation    uint64       `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	RaftId        uint64       `protobuf:"varint,4,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Term          uint64       `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Leader        string       `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
-	IsLeader      bool         `protobuf:"varint,7,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	AppliedIndex  uint64       `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	LastPosition  *LogPosition `protobuf:"bytes,9,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
-	Members       []*Member    `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`
+	Reason       string       `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Generation   uint64       `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	RaftId       uint64       `protobuf:"varint,4,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Term         uint64       `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Leader       string       `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
+	IsLeader     bool         `protobuf:"varint,7,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	AppliedIndex uint64       `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	LastPosition *LogPosition `protobuf:"bytes,9,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	Members      []*Member    `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`
+	// The other control nodes that this one knows, with their sites and addresses. A name can have two addresses.
+	OtherControls []*Member `protobuf:"bytes,11,rep,name=other_controls,json=otherControls,proto3" json:"other_controls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *GetMemberStatusResponse) GetLastPosition() *LogPosition {
 func (x *GetMemberStatusResponse) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *GetMemberStatusResponse) GetOtherControls() []*Member {
+	if x != nil {
+		return x.OtherControls
 	}
 	return nil
 }
@@ -357,7 +366,7 @@ var File_gulmora_consensus_v1_quorum_proto protoreflect.FileDescriptor
 const file_gulmora_consensus_v1_quorum_proto_rawDesc = "" +
 	"\n" +
 	"!gulmora/consensus/v1/quorum.proto\x12\x14gulmora.consensus.v1\x1a$gulmora/consensus/v1/consensus.proto\"\x18\n" +
-	"\x16GetMemberStatusRequest\"\xee\x02\n" +
+	"\x16GetMemberStatusRequest\"\xb3\x03\n" +
 	"\x17GetMemberStatusResponse\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\tR\x05phase\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1e\n" +
@@ -371,7 +380,8 @@ const file_gulmora_consensus_v1_quorum_proto_rawDesc = "" +
 	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12F\n" +
 	"\rlast_position\x18\t \x01(\v2!.gulmora.consensus.v1.LogPositionR\flastPosition\x126\n" +
 	"\amembers\x18\n" +
-	" \x03(\v2\x1c.gulmora.consensus.v1.MemberR\amembers\"\x15\n" +
+	" \x03(\v2\x1c.gulmora.consensus.v1.MemberR\amembers\x12C\n" +
+	"\x0eother_controls\x18\v \x03(\v2\x1c.gulmora.consensus.v1.MemberR\rotherControls\"\x15\n" +
 	"\x13CreateBackupRequest\".\n" +
 	"\x14CreateBackupResponse\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\"X\n" +
@@ -413,17 +423,18 @@ var file_gulmora_consensus_v1_quorum_proto_goTypes = []any{
 var file_gulmora_consensus_v1_quorum_proto_depIdxs = []int32{
 	6, // 0: gulmora.consensus.v1.GetMemberStatusResponse.last_position:type_name -> gulmora.consensus.v1.LogPosition
 	7, // 1: gulmora.consensus.v1.GetMemberStatusResponse.members:type_name -> gulmora.consensus.v1.Member
-	0, // 2: gulmora.consensus.v1.QuorumService.GetMemberStatus:input_type -> gulmora.consensus.v1.GetMemberStatusRequest
-	2, // 3: gulmora.consensus.v1.QuorumService.CreateBackup:input_type -> gulmora.consensus.v1.CreateBackupRequest
-	4, // 4: gulmora.consensus.v1.QuorumService.Override:input_type -> gulmora.consensus.v1.OverrideRequest
-	1, // 5: gulmora.consensus.v1.QuorumService.GetMemberStatus:output_type -> gulmora.consensus.v1.GetMemberStatusResponse
-	3, // 6: gulmora.consensus.v1.QuorumService.CreateBackup:output_type -> gulmora.consensus.v1.CreateBackupResponse
-	5, // 7: gulmora.consensus.v1.QuorumService.Override:output_type -> gulmora.consensus.v1.OverrideResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7, // 2: gulmora.consensus.v1.GetMemberStatusResponse.other_controls:type_name -> gulmora.consensus.v1.Member
+	0, // 3: gulmora.consensus.v1.QuorumService.GetMemberStatus:input_type -> gulmora.consensus.v1.GetMemberStatusRequest
+	2, // 4: gulmora.consensus.v1.QuorumService.CreateBackup:input_type -> gulmora.consensus.v1.CreateBackupRequest
+	4, // 5: gulmora.consensus.v1.QuorumService.Override:input_type -> gulmora.consensus.v1.OverrideRequest
+	1, // 6: gulmora.consensus.v1.QuorumService.GetMemberStatus:output_type -> gulmora.consensus.v1.GetMemberStatusResponse
+	3, // 7: gulmora.consensus.v1.QuorumService.CreateBackup:output_type -> gulmora.consensus.v1.CreateBackupResponse
+	5, // 8: gulmora.consensus.v1.QuorumService.Override:output_type -> gulmora.consensus.v1.OverrideResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_consensus_v1_quorum_proto_init() }

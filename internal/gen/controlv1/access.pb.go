@@ -240,7 +240,7 @@ type Credential struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The role of the latest certificate. Empty if none was issued after the revocation.
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	// The log index of the latest revocation. A certificate with a lower generation is refused.
+	// At least the log index of the latest revocation. A certificate with a lower generation is refused.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Set for a join token.
 	Site          string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`

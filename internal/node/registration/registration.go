@@ -25,6 +25,8 @@ const (
 	// renewalInterval is short beside a certificate's lifetime, because a renewal
 	// also delivers each step of a rotation of the authority.
 	renewalInterval = 4 * time.Minute
+	// recoveryInterval limits the calls during a recovery, and is shorter than one at the default lease TTL.
+	recoveryInterval = 5 * time.Second
 	// leaveTimeout covers an election.
 	leaveTimeout = 10 * time.Second
 	// ephemeralMarkerFile exists in the data directory of an ephemeral worker. A control group that
@@ -75,9 +77,25 @@ func (r *registrar) renewPeriodically(ctx context.Context) {
 			r.logFailure(err)
 			_ = retry.Wait(ctx)
 		default:
-			isRegistered = true
 			retry.Reset()
-			_ = backoff.Sleep(ctx, backoff.Jitter(min(renewalInterval, max(time.Until(r.self.Credentials.Expiry())/4, time.Second))))
+			isRegistered = !r.waitForRenewal(ctx)
+		}
+	}
+}
+
+// waitForRenewal returns early, with true, if a recovery may have lost the node's entry. The node still has its registry from before the loss then.
+func (r *registrar) waitForRenewal(ctx context.Context) (mayBeLost bool) {
+	ctx, cancel := context.WithTimeout(ctx, backoff.Jitter(min(renewalInterval, max(time.Until(r.self.Credentials.Expiry())/4, time.Second))))
+	defer cancel()
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-r.self.Recovering:
+			if r.self.IsRegisteredAs(r.member) {
+				_ = backoff.Sleep(ctx, backoff.Jitter(recoveryInterval))
+				return true
+			}
 		}
 	}
 }
