@@ -59,3 +59,23 @@ func TestWithdrawnRouterFailsReadinessButStillServes(t *testing.T) {
 		})
 	}
 }
+
+// After Connection: close, the fetch of Node 22 and 24 takes a stream that a crash has cut for a complete one.
+func TestWithdrawnRouterEndsTheConnectionOfAFetchClientWithoutConnectionClose(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		fleet.serveStreams(sendGreeting)
+		east := fleet.addRouter("east")
+		fleet.control.UpdateRegistry(func(registry *controlv1.Registry) { registry.DrainedSites = []string{"east"} })
+		waitUntil(t, "/readyz fails", func() bool { return east.getStatus("/readyz") == http.StatusServiceUnavailable })
+		for _, connectionHeader := range []string{"keep-alive", "close"} {
+			connection := east.openConnection()
+			connection.sendText(east.formatChat("1.1", "sec-fetch-mode: cors\r\nconnection: "+connectionHeader+"\r\n"))
+			response := connection.readResponse()
+			require.False(t, response.Close)
+			require.Equal(t, "timeout=0", response.Header.Get("Keep-Alive"))
+			response.requireGreeting()
+			connection.requireClosed()
+		}
+	})
+}

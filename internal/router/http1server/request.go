@@ -112,6 +112,8 @@ func (c *connection) callHandler(request *http.Request) outcome {
 		stream: c.newStream(isHTTP11, request.Close || !isHTTP11),
 		isHead: request.Method == http.MethodHead,
 	}
+	// A proxy forwards the first header, but usually removes the second.
+	writer.stream.isFetchClient = request.Header.Get("Sec-Fetch-Mode") != "" && request.Header.Get("Connection") != ""
 	body := &requestBody{source: request.Body}
 	if request.ContentLength == 0 {
 		body.err = io.EOF

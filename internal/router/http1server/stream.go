@@ -26,6 +26,9 @@ type Stream struct {
 	isChunked bool
 	// supportsChunks is false for HTTP/1.0, where closing the connection ends a stream.
 	supportsChunks bool
+	// isFetchClient means that the peer may be the fetch of Node 22 or 24. After Connection: close,
+	// that takes the end of the connection for the end of a chunked body.
+	isFetchClient bool
 	// isLast means that the connection closes after the response. The connection's
 	// goroutine reads it only after the end.
 	isLast bool
@@ -55,9 +58,12 @@ func (s *Stream) WriteHeader(status int, header http.Header) {
 	if s.isChunked {
 		head = append(head, "Transfer-Encoding: chunked"+lineEnd...)
 	}
-	if header.Get("Connection") == "close" {
+	switch {
+	case header.Get("Connection") == "close":
 		s.isLast = true
-	} else if s.isLast {
+	case s.isLast && s.isChunked && s.isFetchClient:
+		head = append(head, "Keep-Alive: timeout=0"+lineEnd...)
+	case s.isLast:
 		head = append(head, "Connection: close"+lineEnd...)
 	}
 	buffer := bytes.NewBuffer(head)

@@ -48,6 +48,8 @@ type connection struct {
 	handlerCount int
 	// isDraining means that no further stream is accepted.
 	isDraining bool
+	// drainsWhenIdle means that draining starts once streams is empty.
+	drainsWhenIdle bool
 	// idleTimer runs while streams is empty.
 	idleTimer *time.Timer
 

@@ -38,6 +38,24 @@ func TestShutdownFinishesOpenStreams(t *testing.T) {
 	})
 }
 
+func TestHTTPXGetsNoGoAwayWhileItHasAnOpenStream(t *testing.T) {
+	for _, userAgent := range []string{"python-httpx/0.28.1", "AsyncOpenAI/Python 2.29.0"} {
+		runWithClient(t, func(_ *testing.T, client *frameClient) {
+			client.requireReply(client.writeRequest(1, http.MethodGet, "/detach", "user-agent", userAgent))
+			stream := <-client.detached
+			stream.AnnounceShutdown()
+			client.requireReply(client.writeRequest(3, http.MethodGet, "/close", "user-agent", userAgent), "HEADERS 3 200", "DATA 3 0 END")
+			stream.WriteHeader(http.StatusOK, nil)
+			stream.WriteBody(nil, true)
+			client.requireFrames("HEADERS 1 200", "DATA 1 0 END", "GOAWAY 3 NO_ERROR")
+		})
+		runWithClient(t, func(_ *testing.T, client *frameClient) {
+			proxied := client.writeRequest(1, http.MethodGet, "/close", "user-agent", userAgent, "x-forwarded-proto", "https")
+			client.requireReply(proxied, "GOAWAY 1 NO_ERROR", "HEADERS 1 200", "DATA 1 0 END")
+		})
+	}
+}
+
 func TestShutdownWaitsForSocketBacklog(t *testing.T) {
 	runWithClient(t, func(_ *testing.T, client *frameClient) {
 		client.conn.setStalled(true)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -36,6 +37,14 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	c.restoreInitialWindow()
 	c.startHandler(frame, request)
 	return nil
+}
+
+// isFromHTTPX reports whether Python's httpx, alone or in the OpenAI SDK, has sent a request without a proxy.
+func isFromHTTPX(header http.Header) bool {
+	product, version, _ := strings.Cut(header.Get("User-Agent"), "/")
+	isProxied := func(name string) bool { return header.Get(name) != "" }
+	return (product == "python-httpx" || strings.HasPrefix(version, "Python ")) &&
+		!slices.ContainsFunc([]string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Proto"}, isProxied)
 }
 
 func sumFieldSizes(frame *http2.MetaHeadersFrame) (size int) {

@@ -21,6 +21,8 @@ type Stream struct {
 	id            uint32
 	cancelRequest context.CancelFunc
 	isClosed      bool
+	// failsOnGoAway means that the client ends all its open streams at any GOAWAY.
+	failsOnGoAway bool
 
 	// windowOffset is the stream's send window minus connection.initialSendWindow.
 	windowOffset int
@@ -70,7 +72,9 @@ func (s *Stream) AnnounceShutdown() {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.flushAndUnlock()
-	if !c.isDraining {
+	if s.failsOnGoAway {
+		c.drainsWhenIdle = true
+	} else if !c.isDraining {
 		_ = c.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
 	}
 }
@@ -91,7 +95,7 @@ func (s *Stream) HasTimedOut() bool { return s.hasTimedOut.Load() }
 // The remaining methods require the connection's mutex.
 
 func (c *connection) openStream(frame *http2.MetaHeadersFrame, request *http.Request) *Stream {
-	stream := &Stream{connection: c, id: frame.StreamID}
+	stream := &Stream{connection: c, id: frame.StreamID, failsOnGoAway: isFromHTTPX(request.Header)}
 	stream.requestContext, stream.cancelRequest = context.WithCancel(context.Background())
 	stream.body = requestBody{
 		stream:        stream,
@@ -117,7 +121,11 @@ func (s *Stream) sendHeader(status int, header http.Header) {
 	}
 	s.body.needsContinue = false
 	c := s.connection
-	if header.Get("Connection") == "close" {
+	switch {
+	case header.Get("Connection") != "close":
+	case s.failsOnGoAway:
+		c.drainsWhenIdle = true
+	default:
 		c.startDraining()
 	}
 	c.encodeHeaderBlock(status, header)
@@ -200,5 +208,8 @@ func (s *Stream) close() {
 	s.cancelRequest()
 	c.bufferedSize -= s.bufferedSize
 	delete(c.streams, s.id)
+	if c.drainsWhenIdle && len(c.streams) == 0 {
+		c.startDraining()
+	}
 	c.resetIdleTimer()
 }
