@@ -203,6 +203,8 @@ func TestEvidenceNeedsCompletedAnswers(t *testing.T) {
 		{4, 0, 0, "only 4 of the required 5"},
 		{6, 0, 7, "only 6 of 13"},
 		{5, 4, 0, "a regression is suspected: engine errors"},
+		{9, 2, 0, "a regression is suspected: engine errors"},
+		{5, 1, 0, "^$"},
 		{5, 0, 5, "^$"},
 		{30, 1, 0, "^$"},
 	} {

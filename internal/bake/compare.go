@@ -12,8 +12,9 @@ const (
 	significanceLevel = 1e-5
 	// partialSignificanceLevel applies without any one site. Two clients that always fail reach it.
 	partialSignificanceLevel = 1e-3
-	// A result between inconclusiveLevel and significanceLevel neither fails nor passes a bake.
-	inconclusiveLevel = 1e-2
+	// A result between significanceLevel and one of these neither fails nor passes a bake. That for
+	// failures is just below the result of one client that always fails, among minAnsweredCount.
+	inconclusiveLatencyLevel, inconclusiveFailureLevel = 1e-2, 0.2
 	// The null hypothesis allows a signal toleratedOddsRatio times the baseline's
 	// odds, plus toleratedShareMargin, and toleratedSlowdown times its latency.
 	toleratedOddsRatio   = 2
@@ -94,8 +95,9 @@ func (s signal) compareGroups(candidate, baseline group) *controlv1.SignalCompar
 	if s.outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNANSWERED {
 		observe = observeUnanswered(baseline)
 	}
-	observeSlowed := observe
+	observeSlowed, inconclusiveLevel := observe, inconclusiveFailureLevel
 	if s.getLatencies != nil {
+		inconclusiveLevel = inconclusiveLatencyLevel
 		baselineLatencies := baseline.listBaselineLatencies(s.getLatencies)
 		if len(baselineLatencies) == 0 {
 			return nil
