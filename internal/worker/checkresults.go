@@ -9,36 +9,85 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// failedChecksDirectoryName is in the data directory. It has an empty file for each digest.
-const failedChecksDirectoryName = "failed-checks"
+// These are in the data directory, and have an empty file for each digest.
+const failedChecksDirectoryName, acceptedVersionsDirectoryName = "failed-checks", "accepted-versions"
 
-// failedChecks has the versions for which this worker's engine has given a wrong answer, and has not passed
-// since. Other workers can commit such a version, and it must then still pass its checks here, also after a restart.
-type failedChecks struct {
+// checkResults outlasts a restart. Other workers can commit a version, and it must then still pass its checks here.
+type checkResults struct {
+	// failed has the versions for which this worker's engine has given a wrong answer, and has not passed since.
+	failed digestSet
+	// accepted has the versions that have passed here, and those that the fleet served at the worker's first load.
+	accepted digestSet
+}
+
+func newCheckResults(dataDirectory string) *checkResults {
+	return &checkResults{
+		failed:   digestSet{directory: filepath.Join(dataDirectory, failedChecksDirectoryName)},
+		accepted: digestSet{directory: filepath.Join(dataDirectory, acceptedVersionsDirectoryName)},
+	}
+}
+
+// acceptServingVersions does nothing after the worker's first load. A check that has become
+// outdated must not keep new workers from the current version, or from a rollback.
+func (r *checkResults) acceptServingVersions(desired *controlv1.DesiredState) (err error) {
+	if !r.accepted.isEmpty() {
+		return nil
+	}
+	for _, version := range []*controlv1.Version{desired.GetCurrent(), desired.GetPrevious()} {
+		if version != nil {
+			err = errors.Join(err, r.accepted.setMember(controlapi.GetDigest(version), true))
+		}
+	}
+	return err
+}
+
+func (r *checkResults) recordResult(digest core.Digest, hasPassed bool) error {
+	err := r.failed.setMember(digest, !hasPassed)
+	if hasPassed {
+		err = errors.Join(err, r.accepted.setMember(digest, true))
+	}
+	return err
+}
+
+// digestSet is stored in a directory.
+type digestSet struct {
 	directory string
 	// latest overrides the files, which a faulty disk may not accept. It maps a core.Digest to a bool.
 	latest sync.Map
 }
 
-func (f *failedChecks) hasFailed(digest core.Digest) bool {
-	if hasFailed, isKnown := f.latest.Load(digest); isKnown {
-		return hasFailed.(bool)
+func (s *digestSet) contains(digest core.Digest) bool {
+	if isMember, isKnown := s.latest.Load(digest); isKnown {
+		return isMember.(bool)
 	}
-	_, err := os.Stat(filepath.Join(f.directory, digest.String()))
+	_, err := os.Stat(filepath.Join(s.directory, digest.String()))
 	return err == nil
 }
 
-func (f *failedChecks) setFailed(digest core.Digest, hasFailed bool) error {
-	f.latest.Store(digest, hasFailed)
-	path := filepath.Join(f.directory, digest.String())
-	if hasFailed {
-		return errors.Join(os.MkdirAll(f.directory, 0o750), renameio.WriteFile(path, nil, 0o600, renameio.WithTempDir(f.directory)))
+func (s *digestSet) isEmpty() bool {
+	for _, isMember := range s.latest.Range {
+		if isMember.(bool) {
+			return false
+		}
 	}
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+	entries, _ := os.ReadDir(s.directory)
+	return len(entries) == 0
+}
+
+func (s *digestSet) setMember(digest core.Digest, isMember bool) error {
+	s.latest.Store(digest, isMember)
+	path := filepath.Join(s.directory, digest.String())
+	switch _, err := os.Stat(path); {
+	case isMember && err != nil:
+		return errors.Join(os.MkdirAll(s.directory, 0o750), renameio.WriteFile(path, nil, 0o600, renameio.WithTempDir(s.directory)))
+	case isMember || errors.Is(err, fs.ErrNotExist):
 		return nil
+	default:
+		return os.Remove(path)
 	}
-	return os.Remove(path)
 }

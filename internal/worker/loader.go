@@ -29,7 +29,7 @@ type loader struct {
 	stager       *stager
 	desired      *desiredState
 	history      *loadHistory
-	failedChecks *failedChecks
+	checkResults *checkResults
 	metrics      *metrics
 	logger       *slog.Logger
 	changed      wakeup.Signal
@@ -105,25 +105,28 @@ func (l *loader) validateInstance(ctx context.Context, instance *loadedEngine, w
 		return err
 	}
 	digest := weights.Manifest().Digest()
+	if err := l.checkResults.acceptServingVersions(l.desired.getLatest()); err != nil {
+		l.logger.Warn("cannot store the versions that need no checks", "error", err)
+	}
 	needsChecks := l.needsChecks(digest)
 	// A base model may have been committed before release files existed.
-	needsChatProbe := !settings.IsBaseModel && (needsChecks || settings.HasFile())
+	needsChatProbe := !settings.IsBaseModel && (l.desired.isCandidate(digest) || settings.HasFile())
 	if err := l.probeInstance(ctx, instance, needsChatProbe); err != nil || !needsChecks {
 		return err
 	}
 	err = engine.RunChecks(ctx, instance, settings.Checks, min(l.config.SlotCount, maxCheckConcurrency))
 	if _, isWrongAnswer := errors.AsType[engine.WrongAnswerError](err); isWrongAnswer || err == nil {
-		if err := l.failedChecks.setFailed(digest, isWrongAnswer); err != nil {
+		if err := l.checkResults.recordResult(digest, !isWrongAnswer); err != nil {
 			l.logger.Warn("cannot store the result of the checks", "digest", digest, "error", err)
 		}
 	}
 	return err
 }
 
-// needsChecks is true only for a rollout, and after a wrong answer, so that a check that
-// fails by chance never takes a serving version away.
+// needsChecks is false for a committed version that the worker has accepted, so that
+// a check that fails by chance never takes it away from a worker that has served it.
 func (l *loader) needsChecks(digest core.Digest) bool {
-	return l.desired.isCandidate(digest) || l.failedChecks.hasFailed(digest)
+	return l.desired.isCandidate(digest) || l.checkResults.failed.contains(digest) || !l.checkResults.accepted.contains(digest)
 }
 
 // probeInstance needs neither text nor a chat after a swap, which keeps the tokenizer and the template.

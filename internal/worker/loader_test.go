@@ -41,11 +41,39 @@ func TestWorkerThatFailedACheckDoesNotServeTheCommittedVersion(t *testing.T) {
 	})
 }
 
+func TestWorkerThatFirstLoadsAVersionAfterItsCommitRunsItsChecks(t *testing.T) {
+	runWithFixture(t, limitToOneVersion, func(t *testing.T, f *fixture) {
+		v1 := f.activateVersion(f.pushVersion("v1"))
+		wrong := f.pushFiles("wrong", enginetest.Files{release.FileName: []byte("checks: [{name: sum, request: {prompt: Hi}, expect: xyz}]")})
+		f.stopWorker()
+		f.startWorker()
+		f.desired.Previous, f.desired.Current, f.desired.Epoch = v1, wrong, 2
+		f.setTarget(nil)
+		time.Sleep(time.Minute)
+		require.False(t, controlapi.IsReady(f.getVersionReport(wrong)))
+		require.Contains(t, f.getVersionReport(wrong).GetError(), "check `sum`")
+	})
+}
+
+func TestNewWorkerLoadsTheServingVersionsWithoutChecks(t *testing.T) {
+	runWithFixture(t, limitToOneVersion, func(t *testing.T, f *fixture) {
+		pushOutdated := func(name string) *controlv1.Version {
+			return f.pushFiles(name, enginetest.Files{release.FileName: []byte("checks: [{name: " + name + ", request: {prompt: Hi}, expect: xyz}]")})
+		}
+		v1, v2 := pushOutdated("v1"), pushOutdated("v2")
+		for _, versions := range [][2]*controlv1.Version{{v1, v2}, {v2, v1}} {
+			f.desired.Current = versions[0]
+			f.activateVersion(versions[1])
+		}
+	})
+}
+
 func TestPassedChecksAreNotNeededAfterARestart(t *testing.T) {
 	directory, digest := t.TempDir(), core.Digest{1}
 	for _, hasFailed := range []bool{false, true, false} {
-		require.NoError(t, (&failedChecks{directory: directory}).setFailed(digest, hasFailed))
-		require.Equal(t, hasFailed, (&failedChecks{directory: directory}).hasFailed(digest))
+		require.NoError(t, newCheckResults(directory).recordResult(digest, !hasFailed))
+		require.Equal(t, hasFailed, newCheckResults(directory).failed.contains(digest))
+		require.True(t, newCheckResults(directory).accepted.contains(digest))
 	}
 }
 
@@ -80,7 +108,7 @@ func TestEngineThatItsFingerprintCrashesRestartsWithoutSwaps(t *testing.T) {
 	config.Engine.Fake.SwapDelay = new(swapDelay)
 	starter := &loader{
 		config: config, engine: fragileEngine{fake.New(config.Engine.Fake, nil)}, desired: &desiredState{}, history: &loadHistory{mismatches: &swapMismatches{}},
-		failedChecks: &failedChecks{directory: t.TempDir()}, metrics: newMetrics(prometheus.NewRegistry(), 1), logger: slog.New(slog.DiscardHandler),
+		checkResults: newCheckResults(t.TempDir()), metrics: newMetrics(prometheus.NewRegistry(), 1), logger: slog.New(slog.DiscardHandler),
 	}
 	started, err := starter.startEngine(t.Context(), enginetest.Files{"weights": {1}}.StageComplete(t, enginetest.OpenStore(t)))
 	require.NoError(t, err)

@@ -123,7 +123,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		runner: &residentRunner{
 			loader: &loader{
 				name: self.Config.Name, config: config, engine: adapter, stager: c.stager, desired: c.desired, history: history,
-				failedChecks: &failedChecks{directory: filepath.Join(self.Config.DataDir, failedChecksDirectoryName)},
+				checkResults: newCheckResults(self.Config.DataDir),
 				metrics:      counters, logger: self.Logger, changed: changed,
 			},
 			previews: newPreviewServer(self.Server, c.desired, config.SlotCount),

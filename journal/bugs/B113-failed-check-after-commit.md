@@ -21,7 +21,7 @@ A wrong answer counted only while the version was a rollout's target.
 The worker records a wrong answer in `failed-checks` in its data directory. That version then needs its checks at every load until they pass, and
 `status` shows the failure. The worker tries again when it next loads the version, as after its restart.
 
-A worker that first loads a version after the commit still runs no checks, so that a check that fails by chance cannot take a serving version away.
+B142 adds the workers that first load a version after the commit.
 
 ## Verification
 

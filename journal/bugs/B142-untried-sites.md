@@ -1,12 +1,11 @@
 # B142: A version commits although it fails in sites where no worker has tried it
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** independent testing of a225160
-- **Tests:** `TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient` in `internal/control/leader` (expected failure)
-- **Changelog:** none
+- **Tests:** `TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient`, `TestRollbackAndForcedStepWaitForTheSitesThatLoad`, `TestSiteThatRestartsTriesAVersionBeforeTheOthersSwap` and `TestSiteThatCannotBeSparedStallsWithAdvice` in `internal/control/leader`; `TestWorkerThatFirstLoadsAVersionAfterItsCommitRunsItsChecks` and `TestNewWorkerLoadsTheServingVersionsWithoutChecks` in `internal/worker`
+- **Changelog:** No client moves until a worker in every site has loaded the version, and every worker runs a release's checks before it first serves that release.
 - **Upgrade step:** none
-- **Cost:** none
-- **Known issue:** With fewer spare workers than sites, a version that fails to load or fails its checks only in some sites can commit before any of their workers has tried it; those sites then serve nothing until `rollout undo`, or serve it unchecked.
+- **Cost:** With fewer idle workers than sites, a rollout takes two more reloads for each further turn. Each worker's first load of a version includes its checks. A rollback waits for the first worker of each site, if that is about to finish.
 
 ## Symptom
 
@@ -20,9 +19,19 @@ Its workers then skip the release's checks. Rollbacks and forced steps do not wa
 
 ## Fix
 
-Not tried. Either each site must load the version in turn before the first wave, which costs two reloads for each, or the old version must keep a site's other workers until one
-has loaded the new one, with a way back if it fails.
+The planner gives each untried site one worker first, and withholds the first wave until each has loaded the version (`planner/trial.go`). If the old version cannot spare
+that many, workers of tried sites return to it, and the other sites follow. A fleet without a spare worker releases one at a time if requests can wait for two reloads, and otherwise stalls with that reason.
+
+The other design keeps a site's remaining workers on the old version after the commit. It was rejected because their clients have moved, so those workers serve nothing either.
+
+A worker records each version that has passed in `accepted-versions` in its data directory, and runs the checks of any other. At its first load it accepts the current and
+the previous version, so an outdated check stops neither an upgrade nor a new worker.
+
+Three cases take no turns, because turns would prolong failures. A rollback trusts the sites that were live at its version's commit. A fleet that sheds load
+waits only for the sites in which a worker is loading. `--urgent` waits for one worker. An untried site can then fail to load the version, which costs its capacity, but it serves nothing unchecked.
+
+The first attempt let a stalled plan take back the worker that had just made room, four times a second. The preview worker of such a stall now comes from an untried site.
 
 ## Verification
 
-The test shows the commit. The script is `rollouts/untried_sites_commit_version_that_fails_there`, which showed it in 3 of 7 runs.
+The leader's tests and the worker's first test fail without the fix. They cover swaps and restarts, 0-90% utilization, client IDs and unstreamed requests.

@@ -1,12 +1,11 @@
 # B149: A rollback's wave commits with no loaded worker
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the simulation of 809d009
-- **Tests:** `TestRollbackJustAfterAnElectionWaitsForALoadedWorker` in `internal/control/simulation` (expected failure)
-- **Changelog:** none
+- **Tests:** `TestOutdatedSumOfAnotherRouterMakesNoWorkerReady` in `internal/control/leader`; `TestRollbackJustAfterAnElectionWaitsForALoadedWorker` in `internal/control/simulation`
+- **Changelog:** A rollout or rollback that is aborted and started again no longer moves clients to a worker that is still loading.
 - **Upgrade step:** none
 - **Cost:** none
-- **Known issue:** A rollback that is aborted and started again during a change of leader can move clients before a worker has loaded their version; they wait for that load, or are refused.
 
 ## Symptom
 
@@ -14,12 +13,13 @@ In one of 30,000 seeds, a new leader committed the first wave of a rollback a se
 
 ## Cause
 
-Not found. The rollback had been aborted and started again just before, which changed the assignments.
+Routers send a site's sum of ready slots at once, and its workers' reports later, so the leader credited any excess of that sum to a loading worker. It took the sum from one router and
+the reports from another. The sum was the older of the two: it counted a worker that the abort had returned to the current version. The election was incidental.
 
 ## Fix
 
-Not tried.
+The leader uses the sum of the router that sent the reports, which is never older than they are. A worker whose load was revoked may have finished it, so its slots are not credited to another.
 
 ## Verification
 
-Seed 1230501 fails the availability invariant. The bug was not shown on real processes, and 141606f was not compared.
+The first test needs no seed, and fails without the fix. Seed 1230501 passes. The bug was not shown on real processes.

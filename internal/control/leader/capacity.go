@@ -45,8 +45,12 @@ func (a assessment) listCapacityBlockers() (blockers []blocker) {
 		return append(blockers, a.newLoadBlocker())
 	case stallReason == planner.StallCanary:
 		return append(blockers, a.newCanaryBlocker())
+	case stallReason == planner.StallTrial && len(plan.UntriedSiteIndexes) > 0:
+		return append(blockers, a.newTrialLoadBlocker())
 	case len(blockers) > 0:
 		return blockers
+	case len(plan.UntriedSiteIndexes) > 0:
+		return []blocker{a.newTrialBlocker()}
 	default:
 		return []blocker{a.newWaitBlocker()}
 	}

@@ -49,10 +49,11 @@ func (a assessment) measureFleet() *measuredFleet {
 				fleet.addWorker(worker, desired)
 			}
 		}
-		fleet.applyNewerCapacity(site)
+		fleet.applyNewerCapacity(site, a.getSiteView(site.Site, a.now).renewal.GetCapacity())
 		measured := fleet.applyRouterReports(firstIndex, a.listRouterReports(site.Site, a.now))
 		measured.OccupiedSlots = float64(a.getSiteView(site.Site, a.now).report.GetActiveStreams())
 		measured.HasLoadedIncoming = a.getSiteProgress(site.Name).readySlots > 0
+		measured.HasServedIncoming = state.IsRollback(a.rollout) && a.hasSiteServed(site.Name)
 		fleet.Sites = append(fleet.Sites, measured)
 	}
 	a.demand.limitPrefill(&fleet.Fleet, len(desired.GetAssignments()) > 0 && !a.awaitsFirstReports(a.now), a.now)
@@ -180,16 +181,22 @@ func convertVersionState(version *controlv1.WorkerVersion) planner.VersionState 
 	}
 }
 
-// applyNewerCapacity advances the states of the last site's workers to match its
-// sums. Routers send those at once, and the workers' reports only twice a second.
-func (f *measuredFleet) applyNewerCapacity(site state.SiteGate) {
-	if !bytes.Equal(site.Capacity.GetDigest(), f.versions[planner.Incoming].GetDigest()) {
+// applyNewerCapacity advances the states of the last site's workers to match its sums. Routers send those at once, and the workers'
+// reports only twice a second. latest is from the router that sent the reports, because another one may count a worker that has since unloaded.
+func (f *measuredFleet) applyNewerCapacity(site state.SiteGate, latest *controlv1.SiteCapacity) {
+	digest := f.versions[planner.Incoming].GetDigest()
+	if !bytes.Equal(site.Capacity.GetDigest(), digest) {
 		return
 	}
 	var workers []*planner.Worker
-	unexplainedSlots := float64(site.Capacity.GetReadySlots())
+	var unexplainedSlots float64
+	if bytes.Equal(latest.GetDigest(), digest) {
+		unexplainedSlots = float64(latest.GetReadySlots())
+	}
 	for index := len(f.Workers) - 1; index >= 0 && f.Workers[index].SiteIndex == len(f.Sites); index-- {
-		if worker := &f.Workers[index]; worker.States[planner.Incoming] >= planner.StateDraining {
+		worker := &f.Workers[index]
+		hasRevokedLoad := !worker.IsLoading() && f.incomingReports[index].GetState() == controlv1.VersionState_VERSION_STATE_LOADING
+		if worker.States[planner.Incoming] >= planner.StateDraining || hasRevokedLoad {
 			unexplainedSlots -= worker.Slots
 		} else if worker.States[planner.Incoming] != planner.StateFailed {
 			workers = append(workers, worker)

@@ -154,20 +154,6 @@ func TestFullSmallFleetRollsBack(t *testing.T) {
 	expectedfailure.Run(t, "B58", func(t require.TestingT) { require.Equal(t, "active", f.getRolloutState()) })
 }
 
-func TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient(t *testing.T) {
-	t.Parallel()
-	f := newLoadedFleet(t, loadOptions{workerCounts: []int{1, 1, 1}, slotCount: 64, utilization: 0.5, loadTime: 2 * time.Second, anonymousShare: 1})
-	f.execute(startV2)
-	f.runUntil(func(*controlv1.Rollout) bool { return f.countWorkers("v2") > 0 })
-	for _, worker := range f.workers {
-		if f.listPlannedVersions(worker)[0] != "v2" {
-			worker.failingVersion = "v2"
-		}
-	}
-	f.runFor(time.Minute)
-	expectedfailure.Run(t, "B142", func(t require.TestingT) { require.Equal(t, "v1", f.getStatus().GetVersion()) })
-}
-
 func TestRollbackKeepsItsEarlyReleaseThroughALongDrain(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

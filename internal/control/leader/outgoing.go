@@ -49,6 +49,7 @@ func (a assessment) reviewOutgoing() outgoingReview {
 func (r outgoingReview) applyToPolicy(policy *planner.Policy) {
 	isOverloaded := r.refusedShare >= overloadRefusalShare
 	policy.MustShed = r.refusedShare > 0 && r.IsHung || isOverloaded && (r.Slowdown > 0 || r.LacksAnswers)
+	policy.IsOutgoingHung = r.IsHung
 	policy.AcceptsShedding = policy.AcceptsShedding || r.IsHung || isOverloaded && policy.IsRollback
 	if policy.IsRollback {
 		policy.Slowdown, policy.HasSlowTokens = r.Slowdown, r.HasSlowTokens

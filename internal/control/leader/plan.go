@@ -118,11 +118,25 @@ func (a assessment) hasPassedChecks() bool {
 	if a.hasReadyWorker() {
 		return true
 	}
-	hasServed := a.rollout.GetVersion() == a.state.GetDesiredState().GetPrevious().GetName() ||
-		slices.ContainsFunc(a.state.ListRollouts(), func(rollout *controlv1.Rollout) bool {
-			return rollout.GetVersion() == a.rollout.GetVersion() && rollout.GetEpoch() != 0
-		})
+	_, hasServed := a.findEarlierCommit()
 	return hasServed && !slices.ContainsFunc(a.getPlan().Workers, func(worker planner.Worker) bool { return worker.HasFailedToLoad() || worker.IsRetry })
+}
+
+// findEarlierCommit returns the latest committed rollout of the incoming version. It is nil if that has left the history.
+func (a assessment) findEarlierCommit() (_ *controlv1.Rollout, hasServed bool) {
+	for _, rollout := range slices.Backward(a.state.ListRollouts()) {
+		if rollout.GetVersion() == a.rollout.GetVersion() && rollout.GetEpoch() != 0 {
+			return rollout, true
+		}
+	}
+	return nil, a.rollout.GetVersion() == a.state.GetDesiredState().GetPrevious().GetName()
+}
+
+// hasSiteServed reports whether the incoming version has served before, and site was not absent from its commit.
+func (a assessment) hasSiteServed(site string) bool {
+	earlier, hasServed := a.findEarlierCommit()
+	shares := earlier.GetShares() // A recovery records none.
+	return hasServed && (len(shares) == 0 || slices.ContainsFunc(shares, func(share *controlv1.SiteShare) bool { return share.GetSite() == site }))
 }
 
 // proposeAssignments logs the plan's changes. It also lists every single-resident

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
 )
 
 func TestRollbackAfterEveryLeaseHasLapsedWaitsForLoadedWorkers(t *testing.T) {
@@ -27,4 +31,27 @@ func TestRollbackAfterEveryLeaseHasLapsedWaitsForLoadedWorkers(t *testing.T) {
 		f.runFor(time.Second)
 		require.Equal(t, "v2", f.GetState().GetDesiredState().GetCurrent().GetName(), "no worker has loaded v1")
 	}
+}
+
+func TestOutdatedSumOfAnotherRouterMakesNoWorkerReady(t *testing.T) {
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{4}, slotCount: 32, utilization: 0.1, loadTime: time.Minute, anonymousShare: 1})
+	f.execute(`add_nodes {members {name: "s0-slow" role: "router" site: "s0" address: "host:2"}}`)
+	f.execute(startV2)
+	f.runUntil(func(*controlv1.Rollout) bool { return f.countWorkers("v2") > 0 })
+	f.runFor(5 * time.Second)
+	// This router has an old report, from before an abort, of a worker that has since returned to v1.
+	outdated := proto.CloneOf(f.reports[0])
+	outdated.Load = &controlv1.LoadReport{QueueTimeout: outdated.GetLoad().GetQueueTimeout()}
+	outdated.Workers[0].Versions[1].State = ready
+	slow := lease.NewHolder("s0-slow", "s0", 1, nil)
+	f.beforeStep = func() {
+		f.advanceModel()
+		if slow.HandleDesiredState(f.NewWatchResponse("s0", 0).GetDesiredState()); slow.IsRenewalDue(f.now) {
+			// Without WorkersHash, the leader gets only the sums.
+			f.Renew(slow.NewRequest(f.now, outdated), func(response *controlv1.RenewResponse, _ error) { slow.HandleResponse(f.now, response) })
+		}
+	}
+	f.runFor(30 * time.Second)
+	require.Equal(t, "v1", f.getStatus().GetVersion(), "no worker has loaded v2")
+	f.runUntilState("active")
 }

@@ -111,7 +111,12 @@ func getSharedNeed(neededSlots, readySlots, sharedSlots float64) float64 {
 
 // assignPreviewWorker keeps Incoming on one worker, which measures the load time and serves previews.
 func (a allocator) assignPreviewWorker() {
-	if len(a.listWorkers(matchAssignedIncoming)) == 0 {
+	switch untriedIndexes := a.listRequiredTrials(); {
+	case len(a.listWorkers(matchAssignedIncoming)) > 0:
+	case !a.IsBlocked && len(untriedIndexes) > 0 && slices.ContainsFunc(a.Sites, func(site Site) bool { return site.HasLoadedIncoming }):
+		// A worker of another site may have just made room for these.
+		a.takeWorkers(math.SmallestNonzeroFloat64, a.getKeptSlots(), matchUntriedWorker(untriedIndexes...))
+	default:
 		a.growIncoming(math.SmallestNonzeroFloat64)
 	}
 }

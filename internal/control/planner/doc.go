@@ -19,6 +19,8 @@
 // A forced step replaces a forecast that does not fit, or that protects the requests of a version that hangs: some
 // workers reload although Outgoing needs them, and one wave follows. No wave commits before a worker has loaded Incoming.
 //
+// The first wave also waits until a worker of each site has loaded Incoming. If Outgoing cannot spare that many, the sites take turns.
+//
 // While engines may not swap to Incoming before a fresh start has confirmed it, only the worker for that start reloads.
 //
 // # Margins and cohorts

@@ -61,6 +61,15 @@ func (f *testFleet) withClientIDs() *testFleet {
 	return f
 }
 
+// withRollback makes Incoming a version that every site has served.
+func (f *testFleet) withRollback() *testFleet {
+	f.IsRollback = true
+	for index := range f.Sites {
+		f.Sites[index].HasServedIncoming = true
+	}
+	return f
+}
+
 // withMovedShare must precede withLoad.
 func (f *testFleet) withMovedShare(share float64) *testFleet {
 	for cohort := range core.Cohort(share * core.CohortCount) {

@@ -62,6 +62,8 @@ type Site struct {
 	StreamCounts [RoleCount]float64
 	// HasLoadedIncoming means that one of its workers has been ready for Incoming during this rollout.
 	HasLoadedIncoming bool
+	// HasServedIncoming means that the rollout is a rollback, and that the site has served its version before.
+	HasServedIncoming bool
 }
 
 // Worker is one machine's capacity.

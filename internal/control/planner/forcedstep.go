@@ -20,6 +20,12 @@ type forcedStep struct {
 
 func (p *planner) mayForceStep() bool { return p.AcceptsShedding || p.MustShed || p.Slowdown > 1 }
 
+// isShedding reports whether Outgoing fails its clients, or may give up workers that it needs and has no others.
+func (p *planner) isShedding(isForced bool) bool {
+	isShort := p.sumSlots(matchPlanned(Outgoing)) < p.totalStreams || p.sumSlots(matchAll)-p.getLargestWorkerSlots(matchAll) < p.totalStreams*(1+p.SlackShare)
+	return p.MustShed || p.IsOutgoingHung || p.mayForceStep() && (isForced || isShort)
+}
+
 func (p *planner) hasOnlyOneWorker() bool {
 	return len(p.Workers) == 1 && p.Workers[0].IsSingleResident
 }

@@ -37,6 +37,8 @@ type Policy struct {
 	AcceptsShedding bool
 	// MustShed means that Outgoing fails its clients, so that a plan that protects its requests would only prolong their failure.
 	MustShed bool
+	// IsOutgoingHung means that most of Outgoing's requests get no output.
+	IsOutgoingHung bool
 	// Slowdown is how many times longer a stream lasts on Outgoing than on Incoming, or 0 if that is not known.
 	Slowdown float64
 	// HasSlowTokens means that longer answers do not explain Slowdown.
@@ -59,6 +61,8 @@ const (
 	StallCanary
 	// StallConfirmation replaces StallLoad if engines could swap, but Outgoing cannot spare a worker to confirm Incoming.
 	StallConfirmation
+	// StallTrial means that Outgoing cannot spare a worker of a site that must try Incoming before the first wave.
+	StallTrial
 )
 
 // Plan is the next step of a cutover.
@@ -70,6 +74,8 @@ type Plan struct {
 	StallReason StallReason
 	// AwaitsConfirmation means that no wave should commit before a worker has confirmed Incoming.
 	AwaitsConfirmation bool
+	// UntriedSiteIndexes has the sites in which a worker must load Incoming before the first wave.
+	UntriedSiteIndexes []int
 	// RoundCount is how many times workers must load before the last cohort can move.
 	RoundCount int
 	// TimeLeft is the expected time until then.
@@ -151,6 +157,7 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 		} else {
 			allocator.restoreOutgoing(matchSingleResident)
 		}
+	case allocator.planTrials(&plan, p.isShedding(isForced)):
 	case isForced:
 		allocator.takeForcedSlots(forced)
 		plan.Wave = p.selectForcedWave(forced)
@@ -161,6 +168,9 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 			allocator.releaseEarly(matchVerified)
 		}
 		plan.Wave = p.selectWave(forecast)
+	}
+	if len(plan.UntriedSiteIndexes) > 0 || p.awaitsSiteVerdict(plan.Wave) {
+		plan.Wave = core.CohortSet{}
 	}
 	return plan
 }

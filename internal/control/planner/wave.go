@@ -45,7 +45,7 @@ func (p *planner) selectWave(forecast forecast) core.CohortSet {
 		// The workers for the last wave are loading. Filling the ready slots would keep it from starting before they arrive.
 		wave = p.selectPartialWave(0)
 	}
-	if p.isFirstWave() && (p.hasFullyRetainedSite() || !p.IsRollback && (p.awaitsSiteVerdict() || p.IsCapacityGrowing && p.hasAvoidableSpill(wave))) {
+	if p.isFirstWave() && (p.hasFullyRetainedSite() || !p.IsRollback && p.IsCapacityGrowing && p.hasAvoidableSpill(wave)) {
 		return core.CohortSet{}
 	}
 	return wave
@@ -109,16 +109,6 @@ func (p *planner) hasFullyRetainedSite() bool {
 		}
 	}
 	return false
-}
-
-// awaitsSiteVerdict reports whether the first worker of some site is about to pass or fail Incoming's checks.
-// The site's other workers skip them after the first wave.
-func (p *planner) awaitsSiteVerdict() bool {
-	readySlots := p.sumSlotsBySite(matchReady(Incoming))
-	return p.sumSlots(func(worker *Worker) bool {
-		isFirst := readySlots[worker.SiteIndex] == 0 && !p.Sites[worker.SiteIndex].HasLoadedIncoming
-		return isFirst && worker.IsSingleResident && worker.isArriving() && matchVerified(worker) && worker.estimateLoadTimeLeft() <= slowReloadRatio*p.reloadTime
-	}) > 0
 }
 
 // hasAvoidableSpill reports whether a site lacks slots for the part of wave that reaches it within

@@ -132,15 +132,18 @@ func TestFleetOfThreeWorkersStallsOnlyIfItsLongestStreamsOutlastTheQueue(t *test
 func TestRollbackWaitsForItsSwapsAlthoughSomeWorkersAreReady(t *testing.T) {
 	for phaseDuration, isDue := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
 		f := newTestFleet(6, 10, 32, swapTime).withLoad(0.8).withIncoming(2, statesReady, 0).withIncoming(8, statesLoading, phaseDuration)
-		f.IsRollback = true
+		require.Zero(t, f.withRollback().getWaveShare(), "four sites are about to load the version or to fail")
+		for index := range f.Sites {
+			f.Sites[index].HasLoadedIncoming = true
+		}
 		require.Equal(t, isDue, f.getWaveShare() == 1, phaseDuration)
 	}
 }
 
 func TestRollbackDoesNotWaitForAWorkerThatRestarts(t *testing.T) {
 	for loadDuration, workerCount := range map[time.Duration]int{swapTime: 1, restartTime: 2} {
-		f := newTestFleet(2, 2, 16, swapTime).withLoad(0.55).withIncoming(1, statesLoading, 0)
-		f.IsRollback, f.Workers[0].LoadDuration = true, loadDuration
+		f := newTestFleet(2, 2, 16, swapTime).withLoad(0.55).withIncoming(1, statesLoading, 0).withRollback()
+		f.Workers[0].LoadDuration = loadDuration
 		require.Zero(t, f.getWaveShare())
 		require.Len(t, f.listAssigned(), workerCount)
 		if loadDuration == restartTime {

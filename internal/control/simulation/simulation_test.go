@@ -63,7 +63,7 @@ func TestQuorumLossInEveryRolloutPhase(t *testing.T) {
 func TestRollbackJustAfterAnElectionWaitsForALoadedWorker(t *testing.T) {
 	t.Parallel()
 	err := runSeedThatMayViolate(t, 1230501, InvariantAvailability)
-	expectedfailure.Run(t, "B149", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 // runSeedThatMayViolate fails at once if the seed violates another invariant.

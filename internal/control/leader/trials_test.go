@@ -1,0 +1,90 @@
+package leader_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+// requireStallInSite checks that no client leaves current while version fails in one site.
+func (f *loadedFleet) requireStallInSite(current, version, command string, siteIndex int) {
+	f.t.Helper()
+	for _, worker := range f.workers {
+		if worker.siteIndex == siteIndex {
+			worker.failingVersion, worker.extraLoadTime = version, time.Second
+		}
+	}
+	f.execute(command)
+	f.runUntil(func(rollout *controlv1.Rollout) bool {
+		return rollout.GetEpoch() != 0 || rollout.GetState() == controlv1.RolloutState_ROLLOUT_STATE_STALLED && strings.Contains(rollout.GetReason(), "the probe failed")
+	})
+	f.runFor(f.loadTime + 10*time.Second)
+	require.Equal(f.t, current, f.getStatus().GetVersion())
+}
+
+func TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient(t *testing.T) {
+	for name, options := range map[string]loadOptions{
+		"idle":       {workerCounts: []int{1, 1, 1}, loadTime: 20 * time.Second},
+		"swaps":      {workerCounts: []int{1, 1, 1}, utilization: 0.5, loadTime: 2 * time.Second, anonymousShare: 1},
+		"no spare":   {workerCounts: []int{1, 1, 1}, utilization: 0.7, loadTime: 2 * time.Second, anonymousShare: 1},
+		"restarts":   {workerCounts: []int{2, 2, 2}, utilization: 0.65, loadTime: 30 * time.Second},
+		"unstreamed": {workerCounts: []int{2, 2, 2}, utilization: 0.6, loadTime: 2 * time.Second, anonymousShare: 1, isUnstreamed: true},
+	} {
+		for siteIndex := range 3 {
+			t.Run(fmt.Sprint(name, siteIndex), func(t *testing.T) {
+				t.Parallel()
+				options := options
+				options.slotCount, options.meanDuration, options.durationSigma = 32, 3*time.Second, 0.3
+				f := newLoadedFleet(t, options)
+				// The rollback is to a version that has never served.
+				f.requireStallInSite("v1", "v2", []string{startV2, `undo_rollout {version: "v2"}`, startV2}[siteIndex], siteIndex)
+				f.setFailingVersion("")
+				f.runUntilState("active")
+				require.Zero(t, f.refusalCount)
+			})
+		}
+	}
+}
+
+func TestRollbackAndForcedStepWaitForTheSitesThatLoad(t *testing.T) {
+	t.Parallel()
+	options := loadOptions{workerCounts: []int{2, 2, 2}, slotCount: 32, utilization: 0.3, loadTime: 2 * time.Second, meanDuration: 3 * time.Second, anonymousShare: 1}
+	f := newLoadedFleet(t, options)
+	f.forceVersion("v2")
+	f.requireStallInSite("v2", "v1", undo, 1)
+
+	options.utilization, options.loadTime = 0.9, time.Minute
+	f = newLoadedFleet(t, options)
+	f.workers[2].loadTime, f.workers[3].loadTime = 80*time.Second, 80*time.Second
+	f.requireStallInSite("v1", "v2", `start_rollout {version: "v2" options {accept_shedding: true}}`, 1)
+}
+
+func TestSiteThatRestartsTriesAVersionBeforeTheOthersSwap(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{4, 4, 2}, slotCount: 32, utilization: 0.55, loadTime: 2 * time.Second, meanDuration: 3 * time.Second, anonymousShare: 1})
+	f.workers[8].loadTime, f.workers[9].loadTime = time.Minute, time.Minute
+	f.execute(startV2)
+	f.runFor(30 * time.Second)
+	require.Contains(t, f.getStatus().GetRollout().GetReason(), "no worker in s2 has loaded v2 yet")
+	f.runUntilState("active")
+	require.Zero(t, f.refusalCount)
+}
+
+func TestSiteThatCannotBeSparedStallsWithAdvice(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{
+		workerCounts: []int{1, 4}, slotCount: 16, siteSlotCounts: map[int]int{0: 128}, utilization: 0.7, loadTime: 15 * time.Second, meanDuration: 3 * time.Second,
+	})
+	f.execute(startV2)
+	f.runFor(2 * time.Minute)
+	require.Equal(t, "stalled", f.getRolloutState())
+	require.Contains(t, f.getStatus().GetRollout().GetReason(), "--accept-shedding")
+	require.Zero(t, f.refusalCount)
+	f.utilization = 0.2
+	f.runUntilState("active")
+}

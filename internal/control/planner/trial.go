@@ -1,0 +1,152 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/gulmora/gulmora/internal/core"
+)
+
+// listUntriedSites returns the indexes of the sites that pass the gate although none of their workers has loaded Incoming.
+// If it fails there after the first wave, their workers give up Outgoing and then serve nothing.
+func (p *planner) listUntriedSites() (indexes []int) {
+	if !p.isFirstWave() || p.remaining.IsEmpty() {
+		return nil
+	}
+	loadedSlots := p.sumSlotsBySite(func(worker *Worker) bool { return worker.States[Incoming] >= StateDraining })
+	for index, slots := range p.sumSlotsBySite(matchSingleResident) {
+		if slots > 0 && loadedSlots[index] == 0 && !p.Sites[index].HasLoadedIncoming {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// listRequiredTrials returns the untried sites that the first wave must wait for. A rollback does not wait for those that have served Incoming.
+func (p *planner) listRequiredTrials() []int {
+	return slices.DeleteFunc(p.listUntriedSites(), func(index int) bool { return p.Sites[index].HasServedIncoming })
+}
+
+// isOnTrial reports whether worker is loading Incoming, and is not so late that another worker of its site should try.
+func (p *planner) isOnTrial(worker *Worker) bool {
+	return worker.IsLoading() && matchVerified(worker) &&
+		(worker.PhaseDuration-overdueDrainTime).Seconds() <= slowReloadRatio*max(p.reloadTime, p.newReload(worker).getDuration())
+}
+
+// listTrialCandidates returns the smallest worker of each site whose required trial has not started.
+func (a allocator) listTrialCandidates() (candidates []*Worker) {
+	trialSlots := a.sumSlotsBySite(a.isOnTrial)
+	for _, index := range a.listRequiredTrials() {
+		workers := a.listWorkers(matchUntriedWorker(index))
+		if trialSlots[index] == 0 && len(workers) > 0 {
+			candidates = append(candidates, slices.MinFunc(workers, func(first, second *Worker) int { return cmp.Compare(first.Slots, second.Slots) }))
+		}
+	}
+	return candidates
+}
+
+// matchUntriedWorker matches the workers that can try Incoming for the sites with untriedIndexes.
+func matchUntriedWorker(untriedIndexes ...int) func(*Worker) bool {
+	return func(worker *Worker) bool {
+		return slices.Contains(untriedIndexes, worker.SiteIndex) && worker.IsSingleResident && worker.Assignment == Outgoing && matchVerified(worker)
+	}
+}
+
+// planTrials gives Incoming one worker of each site that must try it. If Outgoing cannot spare one for each, the sites take turns.
+// It returns false if the ordinary plan applies, whose wave waits while plan.UntriedSiteIndexes is not empty.
+func (a allocator) planTrials(plan *Plan, isShedding bool) (isFinal bool) {
+	for _, candidate := range a.listTrialCandidates() {
+		a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, a.getKeptSlots(), matchUntriedWorker(candidate.SiteIndex))
+	}
+	plan.UntriedSiteIndexes = a.listRequiredTrials()
+	if isShedding {
+		// Turns would prolong the refusals, so only the trials that have started count.
+		trialSlots := a.sumSlotsBySite(a.isOnTrial)
+		plan.UntriedSiteIndexes = slices.DeleteFunc(plan.UntriedSiteIndexes, func(index int) bool { return trialSlots[index] == 0 })
+		return false
+	}
+	if candidates := a.listTrialCandidates(); len(candidates) > 0 && len(a.Workers) > 1 {
+		a.startNextTurn(plan, candidates)
+		return true
+	}
+	trialSeconds := a.estimateTrialTime(plan.UntriedSiteIndexes)
+	plan.TimeLeft = max(plan.TimeLeft, toDuration(trialSeconds))
+	if trialSeconds <= slowReloadRatio*a.reloadTime {
+		return false
+	}
+	// Outgoing's margin covers a shortage only for about one reload.
+	a.restoreOutgoing(matchTriedWorker(plan.UntriedSiteIndexes))
+	return true
+}
+
+// estimateTrialTime returns the seconds until each of the sites with siteIndexes has its first result.
+func (a allocator) estimateTrialTime(siteIndexes []int) (seconds float64) {
+	for _, index := range siteIndexes {
+		siteSeconds := math.Inf(1)
+		for _, worker := range a.listWorkers(func(worker *Worker) bool { return worker.SiteIndex == index && worker.IsLoading() }) {
+			siteSeconds = min(siteSeconds, worker.estimateLoadTimeLeft())
+		}
+		if !math.IsInf(siteSeconds, 1) {
+			seconds = max(seconds, siteSeconds)
+		}
+	}
+	return seconds
+}
+
+// matchTriedWorker matches the single-resident workers outside the sites with untriedIndexes, and those that have failed.
+func matchTriedWorker(untriedIndexes []int) func(*Worker) bool {
+	return func(worker *Worker) bool {
+		return worker.IsSingleResident && (!slices.Contains(untriedIndexes, worker.SiteIndex) || matchFailedLoad(worker))
+	}
+}
+
+// startNextTurn returns the workers of tried sites to Outgoing, so that it can spare candidates.
+// If it has all of its workers and still cannot, it releases one early.
+func (a allocator) startNextTurn(plan *Plan, candidates []*Worker) {
+	var candidateSlots float64
+	for _, candidate := range candidates {
+		candidateSlots += candidate.Slots
+	}
+	// The candidates may wait only for workers that still load Outgoing.
+	a.takeWorkers(a.getPreloadSlotLimit(), a.getKeptSlots()+candidateSlots, matchUntriedWorker(plan.UntriedSiteIndexes...))
+	spareSlots := a.sumSlots(matchPlanned(Outgoing)) - a.getKeptSlots()
+	turnCount := math.Ceil(candidateSlots / max(spareSlots+a.sumSlots(matchAssignedIncoming), a.getLargestWorkerSlots(matchAll)))
+	plan.TimeLeft += toDuration(2 * turnCount * a.reloadTime)
+	for worker := range a.newPool(Incoming, 0, matchTriedWorker(plan.UntriedSiteIndexes)).releaseWorkers {
+		if spareSlots >= candidateSlots {
+			break
+		}
+		worker.Assignment = Outgoing
+		spareSlots += worker.Slots
+	}
+	isReloading := a.sumSlots(a.isOnTrial) > 0 || a.sumSlots(matchPlanned(Outgoing)) > a.sumSlots(matchReady(Outgoing))
+	if isReloading || !a.isQueueShort() {
+		return
+	}
+	candidate := slices.MinFunc(candidates, func(first, second *Worker) int { return cmp.Compare(first.Slots, second.Slots) })
+	if !a.canReleaseForTrial(candidate) {
+		plan.StallReason = StallTrial
+	} else if !candidate.HasStaleReport {
+		a.assignIncoming(candidate)
+	}
+}
+
+// canReleaseForTrial reports whether Outgoing's requests can wait while candidate loads Incoming, and then Outgoing again.
+func (a allocator) canReleaseForTrial(candidate *Worker) bool {
+	slots := a.sumSlots(matchReady(Outgoing)) - candidate.Slots
+	shortageShare := max(1-a.newFallbackMargin().getStreamLimit(slots)/max(a.totalStreams, minDemand), 0)
+	return slots >= 1 && 2*shortageShare*(a.newReload(candidate).getDuration()+a.meanDuration) <= a.getQueueLimit().Seconds()
+}
+
+// awaitsSiteVerdict reports whether the first worker of an untried site is about to load Incoming or to fail.
+// A rollback that the ready workers can carry waits only briefly for that.
+func (p *planner) awaitsSiteVerdict(wave core.CohortSet) bool {
+	untriedIndexes, timeLimit := p.listUntriedSites(), slowReloadRatio*p.reloadTime
+	if p.IsRollback && p.SumDemand(wave).GetStreamCount() <= p.sumSlots(matchReady(Incoming)) {
+		timeLimit = min(timeLimit, briefReloadTime)
+	}
+	return p.sumSlots(func(worker *Worker) bool {
+		return slices.Contains(untriedIndexes, worker.SiteIndex) && worker.isArriving() && matchVerified(worker) && worker.estimateLoadTimeLeft() <= timeLimit
+	}) > 0
+}
