@@ -20,7 +20,7 @@ every backlog accordingly. That also applies to migrations, offers to other site
 A request that has waited for half of its timeout takes any free slot, so no estimate can cause a refusal.
 
 A first attempt divided the delay by the number of prompts ahead. Evenly spaced prompts then made a serial engine look concurrent, and two tests of drains failed.
-The planner's input is unchanged: it already caps the measured prefill, and errs toward smaller waves.
+The planner's input was left unchanged, which is B163.
 
 ## Verification
 Without the fix, waits in the first test pass its limit, and 9 of 40 requests start in the second. `requests/rollout_throttles_engines_with_slow_first_token` and its control exit 0.

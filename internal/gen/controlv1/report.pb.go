@@ -404,6 +404,7 @@ type SiteReport struct {
 	// The recent time between the tokens of this router's streams, by worker name.
 	TokenIntervalMicroseconds map[string]uint32 `protobuf:"bytes,50,rep,name=token_interval_microseconds,json=tokenIntervalMicroseconds,proto3" json:"token_interval_microseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The mean number of this router's new streams that are in, or wait for, a prefill on the site's workers, over about 15 s.
+	// Each counts by the share of its prefill for which it delays others.
 	PrefillBacklog float64 `protobuf:"fixed64,70,opt,name=prefill_backlog,json=prefillBacklog,proto3" json:"prefill_backlog,omitempty"`
 	// The recent share of prompt tokens that the engines found in their prefix caches.
 	CachedPromptShare float64 `protobuf:"fixed64,72,opt,name=cached_prompt_share,json=cachedPromptShare,proto3" json:"cached_prompt_share,omitempty"`

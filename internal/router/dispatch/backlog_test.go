@@ -1,11 +1,13 @@
 package dispatch
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
@@ -54,4 +56,28 @@ func TestRequestDoesNotTimeOutBesideAFreeSlot(t *testing.T) {
 		f.advanceTime(f.config.RolloutQueueTimeout / 2)
 		require.Len(t, f.attempts, requestCount)
 	})
+}
+
+func TestConcurrentPrefillIsNotReportedAsABacklog(t *testing.T) {
+	// Without affinity, the larger site always uses an idle engine.
+	for _, engineCount := range []int{2, 32} {
+		t.Run(fmt.Sprint(engineCount), func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
+				config := DefaultConfig()
+				config.AffinityLoadFactor = 0
+				f := newConfiguredFixture(t, "east", config)
+				for range engineCount {
+					f.addEngine(64, digest1).firstTokenDelay = 400 * time.Millisecond
+				}
+				f.ApplyDesiredState(rolloutState)
+				for range 200 {
+					f.startPrompt("", 10, 10)
+					time.Sleep(50 * time.Millisecond)
+				}
+				backlog := f.SampleReport().GetPrefillBacklog()
+				f.advanceTime(time.Minute)
+				require.Less(t, backlog, 0.5, "8 prompts are in prefill, and none delays another")
+			})
+		})
+	}
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
+// Prefill limits no plan while fewer than one in measuredBusyDivisor engines, or than minMeasuredBusyCount, have a prompt.
+const measuredBusyDivisor, minMeasuredBusyCount = 8, 2
+
 const (
 	// reportMaxSilence is the silence after which a worker is left out of the site's report.
 	reportMaxSilence = 2 * time.Second
@@ -128,8 +131,11 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 	if !ok {
 		return placement{}
 	}
-	chosen := p.candidates[choice.Index]
 	// Only a prompt that starts behind another shows how much they delay each other.
+	if request.waitsForPrefill && estimate.MeanDuration > 0 && !estimate.HasMeasuredDelay && !choice.HasAffinity && !request.isUnmovable {
+		choice.Index = p.chooseMeasuredCandidate(choice.Index)
+	}
+	chosen := p.candidates[choice.Index]
 	isMeasurement := !estimate.HasMeasuredDelay && chosen.prefillCount.Load() <= 1
 	if request.waitsForPrefill && !choice.HasAffinity && !isMeasurement && chosen.countPrefillRoom(balance.MaxStartBacklog, estimate, request.now) == 0 {
 		return placement{isBusy: true}
@@ -142,6 +148,23 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 }
 
 // chooseMigrationCandidate packs only during a rollout, in which further drains follow.
+// chooseMeasuredCandidate returns the index of a candidate that has one prompt in prefill, or defaultIndex if few have any.
+// Without affinity a large site always uses an idle engine, and the planner takes every prefill for exclusive until its delay is measured.
+func (p *workerPool) chooseMeasuredCandidate(defaultIndex int) int {
+	index, busyCount := defaultIndex, 0
+	for candidateIndex, candidate := range p.candidates {
+		promptCount, load := candidate.prefillCount.Load(), p.candidateLoads[candidateIndex]
+		busyCount += int(min(promptCount, 1))
+		if promptCount == 1 && load.Load < load.SlotCount && load.Weight >= p.candidateLoads[defaultIndex].Weight {
+			index = candidateIndex
+		}
+	}
+	if busyCount < max(len(p.candidates)/measuredBusyDivisor, minMeasuredBusyCount) {
+		return defaultIndex
+	}
+	return index
+}
+
 func (p *workerPool) chooseMigrationCandidate(pools balance.Pools, maxBacklog time.Duration) placement {
 	index, ok := pools.ChooseForPacking(p.candidateLoads, maxBacklog)
 	if ok && !p.areDrainsAssigned {
@@ -250,8 +273,9 @@ func (p *workerPool) ejectSlowWorkers(now time.Time) (ejected []core.NodeName) {
 
 func (p *workerPool) completeReport(report *controlv1.SiteReport, now time.Time) {
 	report.ReceivedBytes, report.TokenIntervalMicroseconds = maps.Clone(p.receivedBytes), map[string]uint32{}
-	report.UnmovableStreamCounts, report.PrefillBacklog = map[string]uint32{}, p.prefill.GetMeanBacklog(now)
-	report.CachedPromptShare = p.prefill.GetEstimate().CachedShare
+	estimate := p.prefill.GetEstimate()
+	report.UnmovableStreamCounts, report.PrefillBacklog = map[string]uint32{}, p.prefill.GetMeanBacklog(now)*estimate.DelayShare
+	report.CachedPromptShare = estimate.CachedShare
 	for _, listed := range p.members {
 		if listed.status.Status == nil || listed.client.SinceLastReceive() > reportMaxSilence {
 			continue

@@ -36,8 +36,10 @@ type Estimate struct {
 	// Until HasMeasuredDelay is set, MeanDelay equals MeanDuration.
 	HasMeasuredDelay bool
 	// CachedShare is the part of the prompts' tokens that the engines find in their prefix caches.
-	CachedShare                float64
-	secondsPerByte, delayShare float64
+	CachedShare float64
+	// DelayShare is MeanDelay as a share of MeanDuration.
+	DelayShare     float64
+	secondsPerByte float64
 }
 
 // HasPrefixCache reports whether an engine is likely to keep a prompt that it has read.
@@ -50,7 +52,7 @@ func (e Estimate) GetDuration(byteCount int) time.Duration {
 
 // GetDelay returns the part of GetDuration for which those prompts delay others.
 func (e Estimate) GetDelay(byteCount int) time.Duration {
-	return time.Duration(float64(e.GetDuration(byteCount)) * e.delayShare)
+	return time.Duration(float64(e.GetDuration(byteCount)) * e.DelayShare)
 }
 
 // ratio is the quotient of two sums in which older samples count less.
@@ -158,7 +160,7 @@ func (m *Meter) GetEstimate() Estimate {
 		MeanDelay:        time.Duration(delayShare * meanSeconds * float64(time.Second)),
 		HasMeasuredDelay: hasMeasuredDelay,
 		CachedShare:      cachedShare,
-		delayShare:       delayShare,
+		DelayShare:       delayShare,
 		secondsPerByte:   meanSeconds / max(m.promptSize.getValue(), 1),
 	}
 }
