@@ -64,6 +64,16 @@ func (s step) advanceBake() {
 	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_EndBake{EndBake: ending}}})
 }
 
+// proposeCanaryRequirement logs that requests have client IDs. They may pause during a stall, and the next leader must still not skip the canary.
+func (s step) proposeCanaryRequirement() {
+	rollout := s.state.GetStagingRollout()
+	if rollout.GetOptions().GetCanaryShare() == 0 || rollout.GetRequiresCanary() || !s.demand.hasClientIDs() ||
+		s.state.GetClusterVersion() < core.ClusterVersion5 || isPending(s.leader, (*controlv1.Entry).GetRequireCanary) {
+		return
+	}
+	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_RequireCanary{RequireCanary: &controlv1.RequireCanary{RolloutId: rollout.GetId()}}}})
+}
+
 // isBakeOverdue reports whether a bake has no verdict although its time is over.
 func (l *leader) isBakeOverdue(now clock.Instant) bool {
 	return l.state.IsBakePending() && l.getBakeTimeLeft(l.state.GetBakingRollout(), now) == 0

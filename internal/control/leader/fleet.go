@@ -34,7 +34,7 @@ func (a assessment) measureFleet() *measuredFleet {
 	desired := a.state.GetDesiredState()
 	a.sampleDemand(a.now)
 	fleet := &measuredFleet{Fleet: planner.Fleet{Load: a.demand.Load, QueueTimeout: math.MaxInt64}}
-	a.progress.hasClientIDs = a.progress.hasClientIDs || a.demand.hasClientIDs()
+	a.progress.hasClientIDs = a.progress.hasClientIDs || a.rollout.GetRequiresCanary() || a.demand.hasClientIDs()
 	fleet.IdleDuration, fleet.HasClientIDs = a.demand.getIdleDuration(a.now), a.progress.hasClientIDs
 	fleet.assignRoles(desired)
 	for _, site := range a.gate.Sites {

@@ -68,7 +68,7 @@ func TestStalledCanaryOutlastsAChangeOfLeaderBetweenRequestsWithIDs(t *testing.T
 	require.Zero(t, f.countMovedCohorts())
 	f.electLeader()
 	f.runFor(time.Minute)
-	expectedfailure.Run(t, "B20", func(t require.TestingT) { require.LessOrEqual(t, f.countMovedCohorts(), 2) })
+	require.LessOrEqual(t, f.countMovedCohorts(), 2)
 }
 
 func TestSheddingKeepsTheCanary(t *testing.T) {

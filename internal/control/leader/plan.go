@@ -20,7 +20,7 @@ const (
 	minWaveInterval = 2 * time.Second
 	// minAssignmentInterval bounds the renewals that new assignments cause.
 	minAssignmentInterval = 250 * time.Millisecond
-	// minJoinInterval bounds how often joining workers change the registry, which makes all reports stale for the gate.
+	// minJoinInterval bounds how often joining workers change the registry, which makes their sites' reports stale for the gate.
 	minJoinInterval = 2 * time.Second
 )
 

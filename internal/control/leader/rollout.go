@@ -35,6 +35,7 @@ func (s step) advanceRollout() {
 	if isReviewDue {
 		s.reviewedAt = s.now
 		s.sampleDemand(s.now)
+		s.proposeCanaryRequirement()
 		s.proposeJoins()
 		s.proposeSwapUpdate()
 	}

@@ -31,6 +31,18 @@ func (s *State) awaitsVerdict(rollout *controlv1.Rollout) bool {
 	return s.hasBake(rollout) && rollout.GetBakePassed() == nil
 }
 
+func (t transition) requireCanary(require *controlv1.RequireCanary) error {
+	if err := t.RequireClusterVersion(core.ClusterVersion5, "a required canary"); err != nil {
+		return err
+	}
+	rollout := t.GetStagingRollout()
+	if rollout == nil || rollout.GetId() != require.GetRolloutId() {
+		return fmt.Errorf("rollout %d is not staging", require.GetRolloutId())
+	}
+	rollout.RequiresCanary = true
+	return nil
+}
+
 func (t transition) startBake(rollout *controlv1.Rollout) {
 	if rollout.GetRepeatsBake() && !controlapi.AreCohortsSplit(t.desired) {
 		rollout.BakeStarted, rollout.BakePassed, rollout.RepeatsBake = nil, nil, false

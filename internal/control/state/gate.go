@@ -2,9 +2,13 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -45,12 +49,13 @@ func (g Gate) Passes() bool {
 // logged reports. The leader predicts the result from reports that it has
 // received, which saves waiting for them to commit.
 func (s *State) EvaluateGate(oldestFreshIndex uint64, getRenewal func(*controlv1.Holder) *controlv1.Renewal) Gate {
-	// An older report describes an earlier rollout or other registered slots.
-	oldestFreshIndex = max(oldestFreshIndex, s.GetStagingRollout().GetId(), s.desired.GetRegistry().GetLogIndex())
+	// An older report describes an earlier rollout.
+	oldestFreshIndex = max(oldestFreshIndex, s.GetStagingRollout().GetId())
 	var gate Gate
 	for _, site := range s.sites {
 		gate.FleetSlots += site.UndrainedSlots
 		siteGate, isLive := SiteGate{Site: site}, false
+		oldestFreshIndex := max(s.getSiteChangeIndex(site.Name), oldestFreshIndex)
 		for _, holder := range s.ListHolders() {
 			if holder.GetSite() != site.Name || !IsLive(holder) {
 				continue
@@ -69,6 +74,37 @@ func (s *State) EvaluateGate(oldestFreshIndex uint64, getRenewal func(*controlv1
 		}
 	}
 	return gate
+}
+
+// getSiteChangeIndex returns the index before which a report of site may describe other registered slots.
+func (s *State) getSiteChangeIndex(site string) uint64 {
+	return cmp.Or(s.snapshot.GetSiteChangeIndexes()[site], s.desired.GetRegistry().GetLogIndex())
+}
+
+// recordSiteChanges keeps the reports of the sites that edited does not change valid, so that a series
+// of other edits cannot block every commit. It must run before edited replaces the registry.
+func (t transition) recordSiteChanges(edited *controlv1.Registry) {
+	if t.GetClusterVersion() < core.ClusterVersion5 {
+		return
+	}
+	registry, indexes := t.desired.GetRegistry(), map[string]uint64{}
+	members := groupMembersBySite(registry)
+	for site, editedMembers := range groupMembersBySite(edited) {
+		indexes[site] = t.index
+		isDrainUnchanged := slices.Contains(registry.GetDrainedSites(), site) == slices.Contains(edited.GetDrainedSites(), site)
+		if isDrainUnchanged && slices.EqualFunc(members[site], editedMembers, func(first, second *controlv1.Member) bool { return proto.Equal(first, second) }) {
+			indexes[site] = t.getSiteChangeIndex(site)
+		}
+	}
+	t.snapshot.SiteChangeIndexes = indexes
+}
+
+func groupMembersBySite(registry *controlv1.Registry) map[string][]*controlv1.Member {
+	members := map[string][]*controlv1.Member{}
+	for _, member := range registry.GetMembers() {
+		members[member.GetSite()] = append(members[member.GetSite()], member)
+	}
+	return members
 }
 
 func (g Gate) listShares() []*controlv1.SiteShare {

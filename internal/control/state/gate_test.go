@@ -36,6 +36,13 @@ func TestGate(t *testing.T) {
 			m.report("a1", 0)
 		}, false},
 		"report from before a registry change": {func(m *machine) { require.NoError(m.t, m.execute(`drain_node {name: "a-worker" drained: true}`)) }, false},
+		"report from before a new key": {func(m *machine) {
+			require.NoError(m.t, m.execute("import_keys {keys %s}", formatKey("new")))
+		}, true},
+		"report from before a change of another site": {func(m *machine) {
+			require.NoError(m.t, m.execute(`add_nodes {members {name: "a-new" role: "router" site: "a" address: "new:1"}}`))
+			m.report("a1", 100)
+		}, true},
 		"report from before the rollout": {func(m *machine) {
 			require.NoError(m.t, m.execute("abort_rollout {}"))
 			require.NoError(m.t, m.execute(`start_rollout {version: "v1"}`))

@@ -76,6 +76,7 @@ func (t transition) editRegistry(edit func(*controlv1.Registry) error) error {
 	}
 	t.recordRouterRemoval(registry)
 	t.markJoiningWorkers(registry)
+	t.recordSiteChanges(registry)
 	registry.LogIndex = t.index
 	t.recordRemovedNodes(t.desired.GetRegistry(), registry)
 	t.recordFormerKeys(t.desired.GetRegistry(), registry)

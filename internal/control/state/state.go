@@ -153,6 +153,8 @@ func (t transition) applyOperation(entry *controlv1.Entry) (*controlv1.Rollout, 
 		return nil, t.assignWorkers(operation.AssignWorkers)
 	case *controlv1.Entry_EndBake:
 		return t.endBake(operation.EndBake)
+	case *controlv1.Entry_RequireCanary:
+		return nil, t.requireCanary(operation.RequireCanary)
 	case *controlv1.Entry_CompleteJoin:
 		return nil, t.completeJoin(operation.CompleteJoin)
 	case *controlv1.Entry_FinishRecovery:

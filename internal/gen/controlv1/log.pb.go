@@ -48,6 +48,7 @@ type Entry struct {
 	//	*Entry_RaiseClusterVersion
 	//	*Entry_SetTtlLimit
 	//	*Entry_UpdateSwaps
+	//	*Entry_RequireCanary
 	Operation     isEntry_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -246,6 +247,15 @@ func (x *Entry) GetUpdateSwaps() *UpdateSwaps {
 	return nil
 }
 
+func (x *Entry) GetRequireCanary() *RequireCanary {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_RequireCanary); ok {
+			return x.RequireCanary
+		}
+	}
+	return nil
+}
+
 type isEntry_Operation interface {
 	isEntry_Operation()
 }
@@ -310,6 +320,10 @@ type Entry_UpdateSwaps struct {
 	UpdateSwaps *UpdateSwaps `protobuf:"bytes,110,opt,name=update_swaps,json=updateSwaps,proto3,oneof"`
 }
 
+type Entry_RequireCanary struct {
+	RequireCanary *RequireCanary `protobuf:"bytes,160,opt,name=require_canary,json=requireCanary,proto3,oneof"`
+}
+
 func (*Entry_Command) isEntry_Operation() {}
 
 func (*Entry_RenewLeases) isEntry_Operation() {}
@@ -339,6 +353,8 @@ func (*Entry_RaiseClusterVersion) isEntry_Operation() {}
 func (*Entry_SetTtlLimit) isEntry_Operation() {}
 
 func (*Entry_UpdateSwaps) isEntry_Operation() {}
+
+func (*Entry_RequireCanary) isEntry_Operation() {}
 
 type RenewLeases struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -896,6 +912,51 @@ func (x *EndBake) GetInconclusive() bool {
 	return false
 }
 
+// RequireCanary sets Rollout.requires_canary. It needs cluster version 5.
+type RequireCanary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RolloutId     uint64                 `protobuf:"varint,1,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequireCanary) Reset() {
+	*x = RequireCanary{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequireCanary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequireCanary) ProtoMessage() {}
+
+func (x *RequireCanary) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequireCanary.ProtoReflect.Descriptor instead.
+func (*RequireCanary) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RequireCanary) GetRolloutId() uint64 {
+	if x != nil {
+		return x.RolloutId
+	}
+	return 0
+}
+
 // CompleteJoin clears Member.joining.
 type CompleteJoin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -906,7 +967,7 @@ type CompleteJoin struct {
 
 func (x *CompleteJoin) Reset() {
 	*x = CompleteJoin{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +979,7 @@ func (x *CompleteJoin) String() string {
 func (*CompleteJoin) ProtoMessage() {}
 
 func (x *CompleteJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +992,7 @@ func (x *CompleteJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteJoin.ProtoReflect.Descriptor instead.
 func (*CompleteJoin) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CompleteJoin) GetWorkers() []string {
@@ -951,7 +1012,7 @@ type Preload struct {
 
 func (x *Preload) Reset() {
 	*x = Preload{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1024,7 @@ func (x *Preload) String() string {
 func (*Preload) ProtoMessage() {}
 
 func (x *Preload) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1037,7 @@ func (x *Preload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preload.ProtoReflect.Descriptor instead.
 func (*Preload) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Preload) GetRolloutId() uint64 {
@@ -1002,7 +1063,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1075,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1088,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FinishRecovery) GetRecoveryIndex() uint64 {
@@ -1070,7 +1131,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1143,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1156,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaiseClusterVersion) GetVersion() uint32 {
@@ -1144,14 +1205,16 @@ type Snapshot struct {
 	// The last entry of each worker of `departed_keys` that left at cluster version 5 or later. Oldest first.
 	DepartedWorkers []*Member `protobuf:"bytes,101,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
 	// Member.key_sha256 of the latest workers that were replaced or removed at cluster version 5 or later. Oldest first.
-	FormerKeys    [][]byte `protobuf:"bytes,130,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerKeys [][]byte `protobuf:"bytes,130,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	// By site, the last entry that changed its members or its drain. Registry.log_index applies to an absent site, as below cluster version 5.
+	SiteChangeIndexes map[string]uint64 `protobuf:"bytes,160,rep,name=site_change_indexes,json=siteChangeIndexes,proto3" json:"site_change_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1226,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1239,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Snapshot) GetStateMachineVersion() uint32 {
@@ -1284,6 +1347,13 @@ func (x *Snapshot) GetFormerKeys() [][]byte {
 	return nil
 }
 
+func (x *Snapshot) GetSiteChangeIndexes() map[string]uint64 {
+	if x != nil {
+		return x.SiteChangeIndexes
+	}
+	return nil
+}
+
 // Holder is a router incarnation whose expiry is not logged yet.
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1303,7 +1373,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1385,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1398,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Holder) GetRenewal() *Renewal {
@@ -1385,7 +1455,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1467,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1480,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommandResult) GetIdempotencyKey() string {
@@ -1453,7 +1523,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1535,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1548,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Recovery) GetLogIndex() uint64 {
@@ -1527,7 +1597,8 @@ var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xda\t\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xa7\n" +
+	"\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
 	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x12\x1b\n" +
@@ -1547,7 +1618,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\rcomplete_join\x18\x0e \x01(\v2 .gulmora.control.v1.CompleteJoinH\x00R\fcompleteJoin\x12]\n" +
 	"\x15raise_cluster_version\x18\x14 \x01(\v2'.gulmora.control.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersion\x12E\n" +
 	"\rset_ttl_limit\x18\x15 \x01(\v2\x1f.gulmora.control.v1.SetTtlLimitH\x00R\vsetTtlLimit\x12D\n" +
-	"\fupdate_swaps\x18n \x01(\v2\x1f.gulmora.control.v1.UpdateSwapsH\x00R\vupdateSwapsB\v\n" +
+	"\fupdate_swaps\x18n \x01(\v2\x1f.gulmora.control.v1.UpdateSwapsH\x00R\vupdateSwaps\x12K\n" +
+	"\x0erequire_canary\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.RequireCanaryH\x00R\rrequireCanaryB\v\n" +
 	"\toperation\"\xc4\x01\n" +
 	"\vRenewLeases\x127\n" +
 	"\brenewals\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RenewalR\brenewals\x12+\n" +
@@ -1594,7 +1666,10 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12<\n" +
 	"\bevidence\x18\x04 \x01(\v2 .gulmora.control.v1.BakeEvidenceR\bevidence\x12\"\n" +
-	"\finconclusive\x18\x05 \x01(\bR\finconclusive\"(\n" +
+	"\finconclusive\x18\x05 \x01(\bR\finconclusive\".\n" +
+	"\rRequireCanary\x12\x1d\n" +
+	"\n" +
+	"rollout_id\x18\x01 \x01(\x04R\trolloutId\"(\n" +
 	"\fCompleteJoin\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\tR\aworkers\".\n" +
 	"\aPreload\x12\x1d\n" +
@@ -1610,7 +1685,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
-	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xbd\x06\n" +
+	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xe9\a\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1628,7 +1703,11 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x18has_unchecked_key_limits\x18d \x01(\bR\x15hasUncheckedKeyLimits\x12E\n" +
 	"\x10departed_workers\x18e \x03(\v2\x1a.gulmora.control.v1.MemberR\x0fdepartedWorkers\x12 \n" +
 	"\vformer_keys\x18\x82\x01 \x03(\fR\n" +
-	"formerKeys\"\xda\x01\n" +
+	"formerKeys\x12d\n" +
+	"\x13site_change_indexes\x18\xa0\x01 \x03(\v23.gulmora.control.v1.Snapshot.SiteChangeIndexesEntryR\x11siteChangeIndexes\x1aD\n" +
+	"\x16SiteChangeIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xda\x01\n" +
 	"\x06Holder\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1f\n" +
@@ -1662,7 +1741,7 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_log_proto_rawDescData
 }
 
-var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: gulmora.control.v1.Entry
 	(*RenewLeases)(nil),           // 1: gulmora.control.v1.RenewLeases
@@ -1674,71 +1753,75 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Activate)(nil),              // 7: gulmora.control.v1.Activate
 	(*AssignWorkers)(nil),         // 8: gulmora.control.v1.AssignWorkers
 	(*EndBake)(nil),               // 9: gulmora.control.v1.EndBake
-	(*CompleteJoin)(nil),          // 10: gulmora.control.v1.CompleteJoin
-	(*Preload)(nil),               // 11: gulmora.control.v1.Preload
-	(*FinishRecovery)(nil),        // 12: gulmora.control.v1.FinishRecovery
-	(*RaiseClusterVersion)(nil),   // 13: gulmora.control.v1.RaiseClusterVersion
-	(*Snapshot)(nil),              // 14: gulmora.control.v1.Snapshot
-	(*Holder)(nil),                // 15: gulmora.control.v1.Holder
-	(*CommandResult)(nil),         // 16: gulmora.control.v1.CommandResult
-	(*Recovery)(nil),              // 17: gulmora.control.v1.Recovery
-	nil,                           // 18: gulmora.control.v1.AssignWorkers.ChangesEntry
-	nil,                           // 19: gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	(*Action)(nil),                // 20: gulmora.control.v1.Action
-	(*Command)(nil),               // 21: gulmora.control.v1.Command
-	(*UpdateSwaps)(nil),           // 22: gulmora.control.v1.UpdateSwaps
-	(*Renewal)(nil),               // 23: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
-	(*BakeEvidence)(nil),          // 25: gulmora.control.v1.BakeEvidence
-	(*ServingState)(nil),          // 26: gulmora.control.v1.ServingState
-	(*DesiredState)(nil),          // 27: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),               // 28: gulmora.control.v1.Rollout
-	(*Change)(nil),                // 29: gulmora.control.v1.Change
-	(*Member)(nil),                // 30: gulmora.control.v1.Member
-	(*EpochRecord)(nil),           // 31: gulmora.control.v1.EpochRecord
+	(*RequireCanary)(nil),         // 10: gulmora.control.v1.RequireCanary
+	(*CompleteJoin)(nil),          // 11: gulmora.control.v1.CompleteJoin
+	(*Preload)(nil),               // 12: gulmora.control.v1.Preload
+	(*FinishRecovery)(nil),        // 13: gulmora.control.v1.FinishRecovery
+	(*RaiseClusterVersion)(nil),   // 14: gulmora.control.v1.RaiseClusterVersion
+	(*Snapshot)(nil),              // 15: gulmora.control.v1.Snapshot
+	(*Holder)(nil),                // 16: gulmora.control.v1.Holder
+	(*CommandResult)(nil),         // 17: gulmora.control.v1.CommandResult
+	(*Recovery)(nil),              // 18: gulmora.control.v1.Recovery
+	nil,                           // 19: gulmora.control.v1.AssignWorkers.ChangesEntry
+	nil,                           // 20: gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	nil,                           // 21: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	(*Action)(nil),                // 22: gulmora.control.v1.Action
+	(*Command)(nil),               // 23: gulmora.control.v1.Command
+	(*UpdateSwaps)(nil),           // 24: gulmora.control.v1.UpdateSwaps
+	(*Renewal)(nil),               // 25: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(*BakeEvidence)(nil),          // 27: gulmora.control.v1.BakeEvidence
+	(*ServingState)(nil),          // 28: gulmora.control.v1.ServingState
+	(*DesiredState)(nil),          // 29: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),               // 30: gulmora.control.v1.Rollout
+	(*Change)(nil),                // 31: gulmora.control.v1.Change
+	(*Member)(nil),                // 32: gulmora.control.v1.Member
+	(*EpochRecord)(nil),           // 33: gulmora.control.v1.EpochRecord
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
-	20, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
-	21, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
+	22, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
+	23, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
 	3,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
 	4,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
 	5,  // 5: gulmora.control.v1.Entry.begin_early_activation:type_name -> gulmora.control.v1.BeginEarlyActivation
 	6,  // 6: gulmora.control.v1.Entry.cancel_early_activation:type_name -> gulmora.control.v1.CancelEarlyActivation
 	7,  // 7: gulmora.control.v1.Entry.activate:type_name -> gulmora.control.v1.Activate
-	11, // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
-	12, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
+	12, // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
+	13, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
 	8,  // 10: gulmora.control.v1.Entry.assign_workers:type_name -> gulmora.control.v1.AssignWorkers
 	9,  // 11: gulmora.control.v1.Entry.end_bake:type_name -> gulmora.control.v1.EndBake
-	10, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
-	13, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
+	11, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
+	14, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
 	2,  // 14: gulmora.control.v1.Entry.set_ttl_limit:type_name -> gulmora.control.v1.SetTtlLimit
-	22, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
-	23, // 16: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	24, // 17: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	24, // 18: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
-	24, // 19: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
-	18, // 20: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
-	25, // 21: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
-	26, // 22: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
-	19, // 23: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	27, // 24: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	15, // 25: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	28, // 26: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	16, // 27: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	24, // 28: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	17, // 29: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	24, // 30: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
-	29, // 31: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
-	30, // 32: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
-	23, // 33: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	24, // 34: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	31, // 35: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
+	10, // 16: gulmora.control.v1.Entry.require_canary:type_name -> gulmora.control.v1.RequireCanary
+	25, // 17: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	26, // 18: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	26, // 19: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
+	26, // 20: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
+	19, // 21: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
+	27, // 22: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	28, // 23: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
+	20, // 24: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	29, // 25: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	16, // 26: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	30, // 27: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	17, // 28: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	26, // 29: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	18, // 30: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	26, // 31: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
+	31, // 32: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
+	32, // 33: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
+	21, // 34: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	25, // 35: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	26, // 36: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	33, // 37: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -1769,6 +1852,7 @@ func file_gulmora_control_v1_log_proto_init() {
 		(*Entry_RaiseClusterVersion)(nil),
 		(*Entry_SetTtlLimit)(nil),
 		(*Entry_UpdateSwaps)(nil),
+		(*Entry_RequireCanary)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1776,7 +1860,7 @@ func file_gulmora_control_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_log_proto_rawDesc), len(file_gulmora_control_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

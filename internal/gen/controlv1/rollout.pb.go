@@ -186,9 +186,11 @@ type Rollout struct {
 	// An override or a restore recreated this rollout, under its own kind, from epoch records.
 	Recovered bool `protobuf:"varint,54,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// If an override or a restore resumed this rollout: the ID that its command was given. 0 below cluster version 5.
-	OriginalId    uint64 `protobuf:"varint,100,opt,name=original_id,json=originalId,proto3" json:"original_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OriginalId uint64 `protobuf:"varint,100,opt,name=original_id,json=originalId,proto3" json:"original_id,omitempty"`
+	// A request has had a client ID while this rollout was staging, so its canary cannot be skipped. False below cluster version 5.
+	RequiresCanary bool `protobuf:"varint,160,opt,name=requires_canary,json=requiresCanary,proto3" json:"requires_canary,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Rollout) Reset() {
@@ -415,6 +417,13 @@ func (x *Rollout) GetOriginalId() uint64 {
 		return x.OriginalId
 	}
 	return 0
+}
+
+func (x *Rollout) GetRequiresCanary() bool {
+	if x != nil {
+		return x.RequiresCanary
+	}
+	return false
 }
 
 // Wave records which epoch each cohort got from one commit on. Times are the leader's wall clock.
@@ -930,7 +939,7 @@ var File_gulmora_control_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\x8a\n" +
+	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\xb4\n" +
 	"\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
@@ -965,7 +974,8 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\x0ebake_time_left\x185 \x01(\v2\x19.google.protobuf.DurationR\fbakeTimeLeft\x12\x1c\n" +
 	"\trecovered\x186 \x01(\bR\trecovered\x12\x1f\n" +
 	"\voriginal_id\x18d \x01(\x04R\n" +
-	"originalId\"\xc2\x01\n" +
+	"originalId\x12(\n" +
+	"\x0frequires_canary\x18\xa0\x01 \x01(\bR\x0erequiresCanary\"\xc2\x01\n" +
 	"\x04Wave\x12=\n" +
 	"\fcommitted_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vcommittedAt\x12=\n" +
 	"\factivated_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vactivatedAt\x12<\n" +
