@@ -56,7 +56,7 @@ func TestWorkerThatFirstLoadsAVersionAfterItsCommitRunsItsChecks(t *testing.T) {
 }
 
 func TestNewWorkerLoadsTheServingVersionsWithoutChecks(t *testing.T) {
-	runWithFixture(t, limitToOneVersion, func(t *testing.T, f *fixture) {
+	runWithFixture(t, limitToOneVersion, func(_ *testing.T, f *fixture) {
 		pushOutdated := func(name string) *controlv1.Version {
 			return f.pushFiles(name, enginetest.Files{release.FileName: []byte("checks: [{name: " + name + ", request: {prompt: Hi}, expect: xyz}]")})
 		}

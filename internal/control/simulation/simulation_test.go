@@ -17,8 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
-
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -62,17 +60,8 @@ func TestQuorumLossInEveryRolloutPhase(t *testing.T) {
 
 func TestRollbackJustAfterAnElectionWaitsForALoadedWorker(t *testing.T) {
 	t.Parallel()
-	err := runSeedThatMayViolate(t, 1230501, InvariantAvailability)
+	_, err := Run(1230501, nil)
 	require.NoError(t, err)
-}
-
-// runSeedThatMayViolate fails at once if the seed violates another invariant.
-func runSeedThatMayViolate(t *testing.T, seed uint64, invariant Invariant) error {
-	_, err := Run(seed, nil)
-	if violation, _ := errors.AsType[Violation](err); err != nil {
-		require.Equal(t, invariant, violation.Invariant, err)
-	}
-	return err
 }
 
 // runSeeds fails at the first violation, and otherwise returns the sum of the runs' statistics.

@@ -49,13 +49,12 @@ func (g Gate) Passes() bool {
 // logged reports. The leader predicts the result from reports that it has
 // received, which saves waiting for them to commit.
 func (s *State) EvaluateGate(oldestFreshIndex uint64, getRenewal func(*controlv1.Holder) *controlv1.Renewal) Gate {
-	// An older report describes an earlier rollout.
-	oldestFreshIndex = max(oldestFreshIndex, s.GetStagingRollout().GetId())
 	var gate Gate
 	for _, site := range s.sites {
 		gate.FleetSlots += site.UndrainedSlots
 		siteGate, isLive := SiteGate{Site: site}, false
-		oldestFreshIndex := max(s.getSiteChangeIndex(site.Name), oldestFreshIndex)
+		// An older report describes an earlier rollout or other registered slots.
+		oldestFreshIndex := max(oldestFreshIndex, s.GetStagingRollout().GetId(), s.getSiteChangeIndex(site.Name))
 		for _, holder := range s.ListHolders() {
 			if holder.GetSite() != site.Name || !IsLive(holder) {
 				continue
