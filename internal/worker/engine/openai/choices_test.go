@@ -46,3 +46,14 @@ func TestUnstreamedUsageOfLlamaServerCoversEveryChoice(t *testing.T) {
 		require.GreaterOrEqual(t, int(end.Status), http.StatusBadRequest)
 	}
 }
+
+func TestResponseOfLlamaServerIgnoresTheChoiceCount(t *testing.T) {
+	t.Parallel()
+	server := loadRealServer(t, enginetest.GetLlamaServer(t))
+	for _, isStreamed := range []bool{false, true} {
+		body := []byte(`{"input":"a","max_output_tokens":5,"n":2,"n_cmpl":2}`)
+		_, end := runStream(t, server, &workerv1.Request{Endpoint: workerv1.Endpoint_ENDPOINT_RESPONSES, Body: body, IsStreamed: isStreamed, MaxTokens: 5})
+		require.Empty(t, end.ErrorMessage)
+		require.EqualValues(t, 5, end.CompletionTokenCount)
+	}
+}

@@ -74,8 +74,11 @@ func (c *call) listChanges(body clientBody) []openaiwire.Member {
 		changes = append(changes, newCountMember("n_predict", limit))
 	}
 	if c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES {
-		// llama-server converts the body to a chat, whose limits would override max_output_tokens.
-		return append(changes, openaiwire.Member{Name: "store", Value: "false"}, openaiwire.Member{Name: "max_tokens"}, openaiwire.Member{Name: "max_completion_tokens"})
+		// llama-server converts the body to a chat, whose limits would override max_output_tokens, and whose choices fit in no response.
+		for _, name := range []string{"max_tokens", "max_completion_tokens", "n", "n_cmpl"} {
+			changes = append(changes, openaiwire.Member{Name: name})
+		}
+		return append(changes, openaiwire.Member{Name: "store", Value: "false"})
 	}
 	if c.request.MaxTokens > 0 {
 		changes = append(changes, newCountMember("max_tokens", c.request.MaxTokens), openaiwire.Member{Name: "max_completion_tokens"})
