@@ -58,3 +58,17 @@ func TestRolloutOfThePreviousVersionIsNoRollback(t *testing.T) {
 	}
 	m.requireRolledBackDigests()
 }
+
+func TestContentThatServesAgainUnderAnotherNameIsNotRolledBack(t *testing.T) {
+	m := newMachine(t)
+	m.rollOut("v1")
+	m.rollOut("v2")
+	m.rollBackTo("v1")
+	require.NoError(t, m.execute(`register_version {version {name: "retry" digest: %s}}`, formatDigest("v2")))
+	require.NoError(t, m.execute(`start_rollout {version: "retry" options {force: true}}`))
+	for _, site := range siteNames {
+		m.renew(site+"1", "capacity {verified_slots: 100 digest: "+formatDigest("v2")+"}")
+	}
+	m.commitAndActivate()
+	m.requireRolledBackDigests()
+}

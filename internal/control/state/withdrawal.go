@@ -75,20 +75,21 @@ const rollbackSearchDepth = 4
 
 // listRolledBackDigests returns the value of DesiredState.RolledBackDigests.
 func (s *State) listRolledBackDigests() (digests [][]byte) {
-	var laterVersions []string
+	var laterDigests []string
 	successor := s.GetStagingRollout()
 	rollouts := s.ListRollouts()
 	for index, rollout := range slices.Backward(rollouts) {
-		if len(laterVersions) > rollbackSearchDepth {
+		if len(laterDigests) > rollbackSearchDepth {
 			break
 		}
 		if rollout.GetEpoch() == 0 {
 			continue
 		}
-		if isReturn(successor, rollouts[:index]) && !slices.Contains(laterVersions, rollout.GetVersion()) {
-			digests = append(digests, s.findDigest(rollout.GetVersion()))
+		digest := s.findDigest(rollout.GetVersion())
+		if isReturn(successor, rollouts[:index]) && !slices.Contains(laterDigests, string(digest)) {
+			digests = append(digests, digest)
 		}
-		laterVersions, successor = append(laterVersions, rollout.GetVersion()), rollout
+		laterDigests, successor = append(laterDigests, string(digest)), rollout
 	}
 	return digests
 }
