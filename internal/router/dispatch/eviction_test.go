@@ -28,6 +28,22 @@ func TestRequestWithoutATokenLeavesADrainingWorkerEvenWithoutAFreeSlot(t *testin
 	})
 }
 
+func TestLongPrefillOutlastsTheDrainsOfSeveralWorkers(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.addWorker(1, digest1)
+		client := f.startRequest(&workerv1.Request{})
+		current := f.receiveAttempt(0)
+		for range 6 {
+			f.advanceTime(traffic.StallThreshold + time.Second)
+			f.addWorker(1, digest1)
+			current.worker.drainVersion()
+			current = f.receiveAttempt(time.Second)
+		}
+		current.finish()
+		client.requireReceived("epoch1 ok")
+	})
+}
+
 func TestDrainWaitsOnlyForResponsesThatProgress(t *testing.T) {
 	for _, isRolledBack := range []bool{false, true} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {

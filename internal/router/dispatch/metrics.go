@@ -24,10 +24,14 @@ const (
 )
 
 func (r retryReason) getCause() retry.Cause {
-	if r == retryConnectionLost || r == retryPeerSilent || r == retryPeerBacklog || r == retryEngineCrashed || r == retryEvicted {
+	switch r {
+	case retryConnectionLost, retryPeerSilent, retryPeerBacklog, retryEngineCrashed:
 		return retry.CauseLoss
+	case retryEvicted:
+		return retry.CauseEviction
+	default:
+		return retry.CauseRequest
 	}
-	return retry.CauseRequest
 }
 
 type metrics struct {

@@ -20,6 +20,8 @@ const (
 	CauseRequest Cause = iota
 	// CauseLoss is the loss of a connection, a node or an engine.
 	CauseLoss
+	// CauseEviction is the router's own choice to empty a draining worker. It never exhausts a budget.
+	CauseEviction
 )
 
 // Budget is one request's limit on waiting, from its arrival or interruption until
@@ -74,6 +76,8 @@ func (b *Budget) RecordFailure(now time.Time, cause Cause) {
 	switch {
 	case cause == CauseRequest:
 		b.failureCount++
+	case cause == CauseEviction:
+		b.failureCount = max(b.failureCount, 1)
 	case now.Sub(b.countedLossAt) > lossMergePeriod:
 		b.failureCount, b.countedLossAt = b.failureCount+1, now
 	}

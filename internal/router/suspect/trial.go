@@ -11,6 +11,8 @@ import (
 const (
 	// ClearingTokenCount tokens past the position of a crash clear a resumed request.
 	ClearingTokenCount = core.ClearingTokenCount
+	// MaxClearedCrashCount bounds the crashes of one request that progress clears, so that it cannot crash every engine in turn.
+	MaxClearedCrashCount = 5
 	// A suspect of one crash waits for isolation for up to firstIsolationTimeout less twice its age at that crash,
 	// because an old request is an unlikely cause, and would keep an engine from other suspects for long.
 	// A suspect of two waits for up to secondIsolationTimeout. Each then runs beside other suspects.
@@ -44,8 +46,8 @@ type Trial struct {
 	// claimID is 0 unless the request waits until claimEndsAt for other copies' claims to the trial.
 	claimID     uint64
 	claimEndsAt time.Time
-	// hasCrashed means that a crash has interrupted the request, most recently at crashTokenCount.
-	hasCrashed      bool
+	// crashCount crashes have interrupted the request, most recently at crashTokenCount.
+	crashCount      int
 	crashTokenCount uint32
 }
 
@@ -146,7 +148,7 @@ func (t *Trial) RecordCrash(progress Progress, end *workerv1.End, hadTokens bool
 	if end.GetSuspectedCrashId() == 0 || t.table.HasSucceeded(fingerprint) {
 		return Evidence{}
 	}
-	t.hasCrashed, t.crashTokenCount = true, progress.TokenCount
+	t.crashCount, t.crashTokenCount = t.crashCount+1, progress.TokenCount
 	// A copy that was already streaming at the first crash is no evidence for a second.
 	if !hadTokens || t.isRunning || t.table.GetEvidence(fingerprint, progress.Now).CrashCount == 0 {
 		t.applyUpdate(&workerv1.SuspectUpdate{
@@ -159,7 +161,7 @@ func (t *Trial) RecordCrash(progress Progress, end *workerv1.End, hadTokens bool
 
 // RecordAnswer clears a request that an engine has completed or rejected.
 func (t *Trial) RecordAnswer(progress Progress) {
-	if !t.hasCrashed {
+	if t.crashCount == 0 {
 		t.table.RecordSuccess(t.GetFingerprint(progress.Digest))
 	}
 	t.table.countAnswer(t.senders)
@@ -168,7 +170,7 @@ func (t *Trial) RecordAnswer(progress Progress) {
 
 // RecordProgress clears a resumed request that has passed the position of its crash.
 func (t *Trial) RecordProgress(progress Progress) {
-	if t.isRunning && t.crashTokenCount > 0 && progress.TokenCount >= t.crashTokenCount+ClearingTokenCount {
+	if t.isRunning && t.crashCount <= MaxClearedCrashCount && t.crashTokenCount > 0 && progress.TokenCount >= t.crashTokenCount+ClearingTokenCount {
 		t.clearSuspicion(progress)
 	}
 }
