@@ -173,4 +173,9 @@ func listTokenIDs(array gjson.Result) (tokenIDs []string) {
 	return tokenIDs
 }
 
+// splitTokenIDs takes IDs that each end with a comma.
+func splitTokenIDs(encoded []byte) []string {
+	return strings.FieldsFunc(string(encoded), func(character rune) bool { return character == ',' })
+}
+
 func formatTokenIDs(tokenIDs []string) string { return "[" + strings.Join(tokenIDs, ",") + "]" }

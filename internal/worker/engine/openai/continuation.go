@@ -27,12 +27,13 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 	if failure := saved.checkPrompt(computePromptChecksum(prompt)); failure != nil {
 		return failure
 	}
+	clientText := saved.text
 	if failure := c.restoreTokens(ctx, body, promptIDs, &saved); failure != nil {
 		return convertPreparationFailure(failure)
 	}
 	if c.needsRegeneration(body) {
 		// An engine that does not repeat its own text, as in a batch with other requests, has no single uninterrupted response.
-		end, hasRepeated := c.generateRest(ctx, body, engineDialect, promptIDs, newFirstPosition(saved), openaiwire.Member{Name: "cache_prompt", Value: "false"})
+		end, hasRepeated := c.generateRest(ctx, body, engineDialect, promptIDs, clientText, newFirstPosition(saved), openaiwire.Member{Name: "cache_prompt", Value: "false"})
 		if hasRepeated || end.ErrorCode != workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE {
 			return end
 		}
@@ -41,13 +42,13 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 	if failure != nil {
 		return failure
 	}
-	end, _ := c.generateRest(ctx, body, engineDialect, promptIDs, start)
+	end, _ := c.generateRest(ctx, body, engineDialect, promptIDs, clientText, start)
 	return end
 }
 
 // generateRest completes the response from start. Unless hasRepeated, the engine has not reached the end of the client's text, and the sink has no output.
 func (c *call) generateRest(
-	ctx context.Context, body clientBody, engineDialect *dialect, promptIDs []string, start position, extraMembers ...openaiwire.Member,
+	ctx context.Context, body clientBody, engineDialect *dialect, promptIDs []string, clientText string, start position, extraMembers ...openaiwire.Member,
 ) (_ *workerv1.End, hasRepeated bool) {
 	rest := &continuation{
 		sink:         c.sink,
@@ -63,6 +64,12 @@ func (c *call) generateRest(
 
 		skipsLeadingSpace: start.skipsLeadingSpace,
 	}
+	if c.model.Owner == llamaOwner && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS {
+		rest.watcher = &markerWatcher{chatTemplate: c.defaults.chatTemplate}
+		if len(start.tokenIDs) > 0 {
+			rest.watcher.spans = []generatedSpan{{tokenIDs: start.tokenIDs}}
+		}
+	}
 	remainingCount := c.getMaxTokens(body, len(promptIDs)) - len(start.tokenIDs)
 	if remainingCount <= 0 {
 		return rest.finish("length", rest.stops.getFinalText("length")), rest.repeatedText == ""
@@ -72,6 +79,9 @@ func (c *call) generateRest(
 		openaiwire.Member{Name: "prompt", Value: formatTokenIDs(append(promptIDs, start.tokenIDs...))})
 	request := openaiwire.AppendEditedObject(nil, `{"stream":true,"stream_options":{"include_usage":true}}`, changes...)
 	end := c.convertRejection(ctx, c.streamEvents(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), request, rest.handleEvent))
+	if rest.watcher != nil && rest.watcher.needsParser {
+		return c.reparseResponse(ctx, body, engineDialect, rest.watcher.spans, clientText+rest.sentText.String(), rest.sentCount), true
+	}
 	if end != rest.end || rest.stoppingEvent == nil {
 		return end, rest.repeatedText == ""
 	}
@@ -137,6 +147,9 @@ type continuation struct {
 	repeatedText string
 	// skipsLeadingSpace is that of the position, until the engine has generated other text.
 	skipsLeadingSpace bool
+	// watcher is nil unless the client's endpoint has a parser. sentText is then all text that the sink has received.
+	watcher  *markerWatcher
+	sentText strings.Builder
 	// tokenIDs go with the next record.
 	tokenIDs []byte
 	// end counts all tokens of the response. startCount precede the completion, and the sink knows of sentCount.
@@ -161,14 +174,25 @@ func (c *continuation) handleEvent(_ string, data []byte) *workerv1.End {
 	}
 	c.end.FinishReason = cmp.Or(chunk.Get("choices.0.finish_reason").Str, c.end.FinishReason)
 	text, eventTokenIDs := chunk.Get("choices.0.text").Str, c.tokenIDField.AppendFromChunk(nil, chunk)
+	if c.watcher != nil && c.watcher.hasMarker && c.end.FinishReason != "stop" {
+		c.watcher.needsParser = true
+		return c.end
+	}
+	var marked []byte
 	if count := chunk.Get(c.countPath); count.Exists() || text != "" || len(eventTokenIDs) > 0 {
-		marked, isConsistent := c.counter.MarkUnknownTokens(slices.Clip(eventTokenIDs), int(count.Int()), text != "")
+		var isConsistent bool
+		marked, isConsistent = c.counter.MarkUnknownTokens(slices.Clip(eventTokenIDs), int(count.Int()), text != "")
 		c.tokenIDs = append(c.tokenIDs, marked...)
 		c.lacksCounts = c.lacksCounts || !isConsistent
 	}
 	c.end.CompletionTokenCount = c.startCount + uint32(c.counter.GetCount())
 	if count := chunk.Get("usage.completion_tokens"); count.Exists() {
 		c.end.CompletionTokenCount = c.startCount + uint32(count.Uint())
+	}
+	if c.watcher != nil && c.end.FinishReason == "" {
+		if c.watcher.addSpan(generatedSpan{splitTokenIDs(marked), text}, c.repeatedText != ""); c.watcher.hasMarker {
+			return nil
+		}
 	}
 	return c.handleText(text, eventTokenIDs)
 }
@@ -186,8 +210,7 @@ func (c *continuation) handleText(eventText string, eventTokenIDs []byte) *worke
 	previousStops := *c.stops
 	text, isStopped := c.stops.addText(eventText[repeatedSize:])
 	if isStopped {
-		tokenIDs := strings.Split(strings.TrimSuffix(string(eventTokenIDs), ","), ",")
-		c.stoppingEvent = &stoppingEvent{tokenIDs: tokenIDs, text: eventText, repeatedSize: repeatedSize, previousStops: previousStops}
+		c.stoppingEvent = &stoppingEvent{tokenIDs: splitTokenIDs(eventTokenIDs), text: eventText, repeatedSize: repeatedSize, previousStops: previousStops}
 		return c.finish("stop", text)
 	}
 	if text == "" {
@@ -199,6 +222,9 @@ func (c *continuation) handleText(eventText string, eventTokenIDs []byte) *worke
 	}
 	if c.lacksCounts {
 		c.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral})
+	}
+	if c.watcher != nil {
+		c.sentText.WriteString(text)
 	}
 	tokenCount := max(c.end.CompletionTokenCount, c.sentCount) - c.sentCount
 	record := openaiwire.AppendRecord(nil, []byte(openaiwire.EscapeString(text)), c.tokenIDs)

@@ -33,7 +33,8 @@ type serverDefaults struct {
 	forbidsChatContinuation bool
 	// prefillRoundsDifferently means that llama-server's logprobs depend on whether it has prefilled or decoded the earlier tokens.
 	prefillRoundsDifferently bool
-	// hasTimeInTemplate means that llama-server's chat template may render the date or the time.
+	// chatTemplate is llama-server's. hasTimeInTemplate means that it may render the date or the time.
+	chatTemplate      string
 	hasTimeInTemplate bool
 }
 
@@ -98,11 +99,11 @@ func (c *call) fetchLlamaDefaults(ctx context.Context) (serverDefaults, error) {
 // templateTimePattern matches the names through which llama-server gives a template the time.
 var templateTimePattern = regexp.MustCompile(`strftime_now|date_string|datetime`)
 
-// fetchHasTimeInTemplate is also true if the server does not report its template.
-func (s *server) fetchHasTimeInTemplate(ctx context.Context) bool {
+// inspectTemplate assumes that a template which llama-server does not report has the time.
+func (s *server) inspectTemplate(ctx context.Context) {
 	properties, _ := queryPath(ctx, s.endpoint, "/props") // A failure has no template.
 	template := gjson.GetBytes(properties, "chat_template").Str
-	return template == "" || templateTimePattern.MatchString(template)
+	s.defaults.chatTemplate, s.defaults.hasTimeInTemplate = template, template == "" || templateTimePattern.MatchString(template)
 }
 
 // reasoningBudgetPattern matches llama-server's argument, and its variable, with a positive value.
@@ -113,6 +114,9 @@ var reasoningBudgetPattern = regexp.MustCompile(`(?:--reasoning[-_]budget|LLAMA_
 func (c Config) hasReasoningBudget() bool {
 	return reasoningBudgetPattern.MatchString(strings.Join(append(os.Environ(), c.joinTemplates()), " "))
 }
+
+// reasoningParserPattern matches vLLM's argument.
+var reasoningParserPattern = regexp.MustCompile(`reasoning[-_]parser`)
 
 // isGreedy reports whether the engine always selects the most probable token for body.
 func (c *call) isGreedy(body clientBody) bool {

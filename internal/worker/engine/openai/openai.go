@@ -127,7 +127,9 @@ func (e *Engine) loadInstance(ctx context.Context, weights *store.Version, extra
 		return nil, err
 	}
 	server.inspectServer(ctx, server.config, e.logger.With("digest", weights.Manifest().Digest()))
-	server.defaults.hasTimeInTemplate = server.model.Owner == llamaOwner && server.fetchHasTimeInTemplate(ctx)
+	if server.model.Owner == llamaOwner {
+		server.inspectTemplate(ctx)
+	}
 	server.process.output.beginRedaction()
 	return newInstance(server, files), nil
 }

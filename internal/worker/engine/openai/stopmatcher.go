@@ -107,5 +107,5 @@ func (e *stoppingEvent) cutAtStop(decode func(tokenIDs []string) string) (text s
 		return isStopped
 	})
 	text, _ = matchTokens(count)
-	return text, len(e.tokenIDs) - count
+	return text, max(len(e.tokenIDs)-count, 0)
 }

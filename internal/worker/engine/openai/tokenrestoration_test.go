@@ -25,7 +25,7 @@ const thinkingTemplate = `{% for message in messages %}{{ '<|im_start|>' + messa
 const nearlyGreedy = `"temperature":0.00001`
 
 func loadLlamaWithOpening(t *testing.T, opening enginetest.Script, arguments ...string) *instance {
-	server := withArguments(enginetest.GetLlamaServer(t), append(arguments, "--jinja", "--chat-template", thinkingTemplate)...)
+	server := withArguments(enginetest.GetLlamaServer(t), append([]string{"--jinja", "--chat-template", thinkingTemplate}, arguments...)...)
 	server.GenerateModel = func(seed uint64) enginetest.Files { return enginetest.GenerateLlamaModelWithOpening(seed, opening) }
 	return loadRealServer(t, server)
 }

@@ -1,0 +1,74 @@
+package openai
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+)
+
+// gemmaTemplate selects llama-server's parser for Gemma 4 by its two comments. That parser accepts a thought after text.
+const gemmaTemplate = `{# '<|tool_call>call:' #}{# OpenAI Chat Completions: #}{% for message in messages %}{{ message.content + '\n' }}{% endfor %}`
+
+func describeReasonedChat(outputs []openaiwire.Output, end *workerv1.End) string {
+	var reasoning strings.Builder
+	for line := range strings.Lines(expandEvents(outputs, end)) {
+		reasoning.WriteString(gjson.Get(strings.TrimPrefix(line, "data: "), "choices.0.delta.reasoning_content").Str)
+	}
+	return fmt.Sprintf("%s, reasoning %q", describeResponse(outputs, end), reasoning.String())
+}
+
+func TestResumedChatKeepsLlamaServersParser(t *testing.T) {
+	t.Parallel()
+	emoji := enginetest.Script{"\xf0", "\x9f", "\x98", "\x80"}
+	for expected, test := range map[string]struct {
+		template string
+		marked   enginetest.Script
+	}{
+		`reasoning "secret"`: {gemmaTemplate, enginetest.Script{"<|channel>", "thought", "\n\n", "secret", "<channel|>"}},
+		`later<|think|> m1w`: {strings.NewReplacer("<think>", "<|think|>", "</think>", "<|/think|>").Replace(thinkingTemplate), enginetest.Script{"<|think|>"}},
+	} {
+		opening := append(append(append(enginetest.Script{"Hello", "again"}, emoji...), "later"), test.marked...)
+		server := loadLlamaWithOpening(t, opening, "--chat-template", test.template)
+		for _, needsRegeneration := range []bool{false, true} {
+			server.defaults.prefillRoundsDifferently = needsRegeneration
+			for _, temperature := range []string{`"temperature":0`, nearlyGreedy} {
+				for _, tokenCount := range []uint32{20, 8} {
+					request := newPromptRequest(chatEndpoint, "a", temperature, tokenCount)
+					outputs, end := runStream(t, server, request)
+					if tokenCount == 20 {
+						require.Contains(t, describeReasonedChat(outputs, end), expected)
+					}
+					for index := 1; index <= 3; index++ {
+						resumed, resumedEnd := resumeStream(t, server, request, cutOutputs(outputs, index))
+						require.Equal(t, describeReasonedChat(outputs, end), describeReasonedChat(resumed, resumedEnd), "%s, interrupted at %d", temperature, index)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestVLLMWithoutThePluginContinuesNoChatThatHasAReasoningParser(t *testing.T) {
+	t.Parallel()
+	server := withArguments(enginetest.GetVLLMServer(t), "--reasoning-parser", "qwen3")
+	server.Environment = append(server.Environment, "VLLM_PLUGINS=")
+	outputs, end := runStream(t, loadRealServer(t, server), newPromptRequest(chatEndpoint, "m1w1", `"temperature":0`, 4))
+	require.Len(t, strings.Fields(expandText(outputs, end)), 4)
+	require.True(t, hasLiteral(outputs))
+}
+
+func TestResumedChatEndsAtItsStopToken(t *testing.T) {
+	t.Parallel()
+	request := newPromptRequest(chatEndpoint, "a", `"temperature":0,"logit_bias":[[2,1.7]]`, 200)
+	server := loadLlamaWithOpening(t, enginetest.Script{"Hello", "again", "later"})
+	_, end := runStream(t, server, request)
+	require.Equal(t, "stop", end.FinishReason)
+	require.Zero(t, countRefusedResumptions(t, server, request))
+}
