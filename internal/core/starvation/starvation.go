@@ -73,3 +73,15 @@ func (c *Clock) Since(start time.Time) time.Duration {
 	}
 	return running
 }
+
+// FindStallStart returns the start of the earliest stall that overlaps the period from start to end.
+func (c *Clock) FindStallStart(start, end time.Time) (stallStart time.Time, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, past := range c.stalls {
+		if past.end.After(start) && past.start.Before(end) {
+			return past.start, true
+		}
+	}
+	return c.lateAt, c.getOngoingStall(end) > 0
+}

@@ -21,6 +21,8 @@ const (
 	// Heartbeats fall on multiples of heartbeatAlignment, so that those of workers
 	// with synchronized clocks wake a router once.
 	heartbeatAlignment = busyHeartbeatInterval / 5
+	// catchUpDuration is how long after a stall this end may still read what arrived during it.
+	catchUpDuration = 500 * time.Millisecond
 )
 
 // computeHeartbeatDelay returns at most busyHeartbeatInterval, with any wall clock.
@@ -35,10 +37,14 @@ type liveness struct {
 	sendsPings     bool
 }
 
-// SinceLastReceive returns the time since this end last read bytes from the peer, which
-// bounds the age of what it knows. A failure detector uses GetSilence.
+// SinceLastReceive bounds the age of what this end knows of the peer: it is the time since it last read bytes, or since
+// the start of its own stall, if those bytes may have waited through one. A failure detector uses GetSilence.
 func (l *link) SinceLastReceive() time.Duration {
-	return time.Since(l.source.getLastReadTime())
+	readAt := l.source.getLastReadTime()
+	if stallStart, hasStalled := l.clock.FindStallStart(readAt.Add(-catchUpDuration), readAt); hasStalled {
+		return time.Since(stallStart)
+	}
+	return time.Since(readAt)
 }
 
 // GetSilence returns the time for which this end was ready to read and the peer sent nothing.

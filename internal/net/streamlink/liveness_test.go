@@ -47,3 +47,24 @@ func TestOwnPauseIsNotThePeersSilence(t *testing.T) {
 		require.True(t, client.IsSilent(time.Now(), 0))
 	})
 }
+
+func TestBytesThatAreReadAfterOwnPauseAreAsOldAsThePause(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		conn, peer := net.Pipe()
+		defer conn.Close()
+		go func() { _, _ = io.WriteString(peer, "abc") }()
+		client := NewClient(conn, DefaultSilenceTimeout)
+		readByte := func() time.Duration {
+			_, err := client.source.Read(make([]byte, 1))
+			require.NoError(t, err)
+			return client.SinceLastReceive()
+		}
+		client.clock.Tick(busyHeartbeatInterval)
+		time.Sleep(time.Minute)
+		require.Greater(t, readByte(), time.Minute-time.Second, "before the monitor has run")
+		client.clock.Tick(time.Second)
+		require.Greater(t, readByte(), time.Minute-time.Second)
+		time.Sleep(catchUpDuration)
+		require.Zero(t, readByte())
+	})
+}
