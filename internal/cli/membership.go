@@ -116,6 +116,7 @@ func removeNodes(command *cobra.Command, control *client.Client, names []string)
 
 // omitUnregistered returns names without the nodes or sites that only the fleet
 // directory has, because they were removed with another credential or never started.
+// It omits none during a recovery, which may still register them.
 func omitUnregistered(command *cobra.Command, control *client.Client, names []string, getName func(core.Member) string) ([]string, error) {
 	cluster, err := cliutil.LoadCluster(command)
 	if err != nil || cluster.FleetDirectory == "" {
@@ -123,7 +124,7 @@ func omitUnregistered(command *cobra.Command, control *client.Client, names []st
 	}
 	status, err := control.GetStatus(command.Context(), &controlv1.GetStatusRequest{IncludeNodes: true})
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return getName(node.Member) == name }) &&
+		return status.GetRecovery() == "" && slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return getName(node.Member) == name }) &&
 			!slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return getName(controlapi.GetStatusMember(node)) == name })
 	}), err
 }

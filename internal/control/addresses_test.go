@@ -122,6 +122,11 @@ func TestRecoveryReachesAWorkerThatKnowsNoRunningControlNode(t *testing.T) {
 }
 
 func TestRunningOriginRegistersAgainAfterARestore(t *testing.T) {
+	t.Run("connected", func(t *testing.T) { checkOriginRegistersAgain(t, false) })
+	t.Run("cut off during the recovery", func(t *testing.T) { checkOriginRegistersAgain(t, true) })
+}
+
+func checkOriginRegistersAgain(t *testing.T, isCutOff bool) {
 	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
 		router := c.startRouter()
 		c.rollOut("v1")
@@ -137,11 +142,15 @@ func TestRunningOriginRegistersAgainAfterARestore(t *testing.T) {
 		})
 		c.waitUntil("the origin is registered", func() bool { return origin.IsRegisteredAs(member) })
 
+		if isCutOff {
+			c.fleet.Network.Partition(nodetest.GetHost(origin))
+		}
 		c.restartControls(c.eraseDisk)
 		_, err = c.newQuorumClient("operator").Override(t.Context(), backup)
 		require.NoError(t, err)
 		c.waitForAdmission(router, 3, "v1")
-		time.Sleep(10 * time.Second)
+		c.fleet.Network.Heal()
+		time.Sleep(time.Minute)
 		require.True(t, c.nodes["control-0"].IsRegisteredAs(member))
 	})
 }

@@ -90,7 +90,7 @@ func AdvanceRecordedRegistry(record *controlv1.EpochRecord, desired *controlv1.D
 		if record.Serving != nil {
 			record.Serving.Position = getStatePosition(desired)
 		}
-		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(ListRecordHolders(registry))}
+		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(ListRecordHolders(registry)), NameBindings: ListNameBindings(registry)}
 		for _, member := range record.Registry.Members {
 			registered := FindMember(registry, member.GetName())
 			member.KeySha256, member.Ephemeral, member.MinSlots, member.Drained = registered.GetKeySha256(), registered.GetEphemeral(), registered.GetMinSlots(), registered.GetDrained()

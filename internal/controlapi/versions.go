@@ -1,8 +1,11 @@
 package controlapi
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -49,4 +52,24 @@ func CheckUnregistered(registry *controlv1.Registry, digest core.Digest) error {
 		}
 	}
 	return nil
+}
+
+// NewNameBinding returns the entry of version in Registry.NameBindings.
+func NewNameBinding(version *controlv1.Version) (nameHash, digestPrefix uint64) {
+	digest := GetDigest(version)
+	return xxhash.Sum64String(version.GetName()), binary.BigEndian.Uint64(digest[:])
+}
+
+// ListNameBindings returns the bindings of the versions and tombstones of registry.
+func ListNameBindings(registry *controlv1.Registry) map[uint64]uint64 {
+	versions := slices.Clone(registry.GetVersions())
+	for _, removed := range registry.GetRemovedVersions() {
+		versions = append(versions, removed.GetVersion())
+	}
+	bindings := make(map[uint64]uint64, len(versions))
+	for _, version := range versions {
+		nameHash, digestPrefix := NewNameBinding(version)
+		bindings[nameHash] = digestPrefix
+	}
+	return bindings
 }

@@ -20,6 +20,7 @@ func (n *Node) NewControlClient() *client.Client {
 	control := client.New(n.Dialer, n.Config.Controls)
 	control.OnRecovery = func() {
 		n.Revocations.RequestReport() // The leader cannot ask a node that its registry lacks.
+		n.lostRegistry.Store(n.registry.Load())
 		n.Recovering.Notify()
 	}
 	n.control.Store(control)

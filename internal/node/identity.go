@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
@@ -33,6 +34,13 @@ func (n *Node) HasOtherProcess(ctx context.Context, member core.Member, incarnat
 }
 
 // IsRegisteredAs reports whether the latest registry has member unchanged.
-func (n *Node) IsRegisteredAs(member core.Member) bool {
-	return controlapi.DecodeMember(controlapi.FindMember(n.registry.Load(), string(member.Name))) == member
+func (n *Node) IsRegisteredAs(member core.Member) bool { return hasMember(n.registry.Load(), member) }
+
+// WasRegisteredAs is IsRegisteredAs for the last registry before the recovery that notified Recovering.
+func (n *Node) WasRegisteredAs(member core.Member) bool {
+	return hasMember(n.lostRegistry.Load(), member)
+}
+
+func hasMember(registry *controlv1.Registry, member core.Member) bool {
+	return controlapi.DecodeMember(controlapi.FindMember(registry, string(member.Name))) == member
 }

@@ -46,7 +46,7 @@ type Node struct {
 	Dialer      *transport.Dialer
 	Server      *transport.Server
 	Revocations *revocation.Store
-	// Recovering is notified while a client of NewControlClient finds the control group in a recovery.
+	// Recovering is notified when a client of NewControlClient finds the control group in a recovery, or after one.
 	Recovering wakeup.Signal
 	// Process is nil unless the node is a worker that was started from a configuration file.
 	Process *controlv1.Process
@@ -55,8 +55,10 @@ type Node struct {
 	adminListener net.Listener // Nil without Config.AdminListen.
 	readiness     atomic.Pointer[func() error]
 	registry      atomic.Pointer[controlv1.Registry]
-	control       atomic.Pointer[client.Client]
-	grantedAt     atomic.Pointer[clock.Instant]
+	// lostRegistry is registry at the latest notification of Recovering.
+	lostRegistry atomic.Pointer[controlv1.Registry]
+	control      atomic.Pointer[client.Client]
+	grantedAt    atomic.Pointer[clock.Instant]
 }
 
 // New loads the node's credentials, creates its data directory and binds its

@@ -125,3 +125,20 @@ func TestRepeatedAddKeepsTheEarlierFlags(t *testing.T) {
 	require.Equal(t, directory, config.Node.DataDir)
 	require.Equal(t, "127.0.0.1:0", config.Node.AdminListen)
 }
+
+func TestRemovalOfANodeThatARecoveryMayStillRegisterFails(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	backup := filepath.Join(t.TempDir(), "backup")
+	f.run("quorum backup %s", backup)
+	f.run("node add added --role worker --slots 1 --site site1 --address %s", nodetest.ReserveAddresses(t, 1)[0])
+	for _, router := range f.File.NodesWithRole(core.RoleRouter) {
+		f.run("lab fault kill %s", router.Name)
+	}
+	control := f.File.NodesWithRole(core.RoleControl)[0]
+	f.killAndErase(control)
+	f.run("lab fault start %s", control.Name)
+	f.waitUntil(func(collect *assert.CollectT) { assert.Contains(collect, f.run("quorum status"), "joining") })
+	f.run("quorum restore %s", backup)
+	f.requireFailure("is not registered", "node remove added")
+}

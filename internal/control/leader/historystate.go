@@ -173,6 +173,9 @@ func (c *Coordinator) CheckHistory(command *controlv1.Command) error {
 	if err := c.checkRecoveryRequester(); err != nil {
 		return RejectionError{err}
 	}
+	if version := command.GetRegisterVersion().GetVersion(); version != nil {
+		return fmt.Errorf("the name %s may have other content in the lost log, so it waits for the recovery: %s", version.GetName(), l.describeRecovery(now))
+	}
 	// The caller may be revoked, and only a router may know the key that has the command's name.
 	namesKey := command.GetRevokeKey() != nil || command.GetCreateKey() != nil || command.GetImportKeys() != nil
 	if len(l.listPendingSources()) > 0 && now.Sub(l.electedAt) < recordCollectionPeriod || namesKey && len(c.state.ListUnreportedRouters()) > 0 {

@@ -32,6 +32,8 @@ type recordCollection struct {
 	// registry is the newest one on any router's disk. proposedRegistryIndex is that of the last whose members are proposed.
 	registry              *controlv1.Registry
 	proposedRegistryIndex uint64
+	// nameBindings is FinishRecovery.NameBindings.
+	nameBindings map[uint64]uint64
 	// hasRegistered has the nodes that have called Register.
 	hasRegistered map[string]bool
 	// isComplete has the workers and control nodes that have reported, and the
@@ -53,6 +55,7 @@ type recordCollection struct {
 func newRecordCollection() recordCollection {
 	return recordCollection{
 		isComplete: map[string]bool{}, hasKeptRunning: map[string]bool{}, hasRegistered: map[string]bool{}, assignments: map[string]string{},
+		nameBindings:   map[uint64]uint64{},
 		hasRevocations: map[core.NodeName]bool{}, isUnreachable: map[core.NodeName]bool{}, runningRouters: map[core.NodeName]core.Member{},
 		groups: recordGroups{ownNodes: map[string]bool{}, deferred: map[string]deferredRecord{}},
 	}
@@ -83,6 +86,9 @@ func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) (isFleetRec
 	record, isFleetRecord = l.filterRecord(renewal.GetRouter(), core.RoleRouter, record)
 	l.records.addRecord(renewal.GetRouter(), record, request.GetHasHeldLease())
 	delete(l.records.runningRouters, core.NodeName(renewal.GetRouter()))
+	if isFleetRecord {
+		maps.Copy(l.records.nameBindings, request.GetRecordedRegistry().GetNameBindings())
+	}
 	switch registry := request.GetRecordedRegistry(); {
 	case l.records.groups.isDeferred(renewal.GetRouter()):
 		renewal.EpochRecord = nil // The log must not count the router as reported.
@@ -162,7 +168,7 @@ func (l *leader) newFinishRecovery(record *controlv1.EpochRecord) *controlv1.Fin
 	if l.state.IsOnDiscardedBranch(record.GetServing(), l.records.merged.GetServing()) {
 		record = l.records.merged // The override applied entries that never committed.
 	}
-	finish, serving := &controlv1.FinishRecovery{RecoveryIndex: l.state.GetRecoveryIndex()}, record.GetServing()
+	finish, serving := &controlv1.FinishRecovery{RecoveryIndex: l.state.GetRecoveryIndex(), NameBindings: l.records.nameBindings}, record.GetServing()
 	isComplete := serving != nil && max(l.records.servingEpoch, serving.GetPosition().GetEpoch()) >= record.GetEpoch()
 	if isComplete && l.state.GetClusterVersion() >= core.ClusterVersion4 {
 		finish.Serving, finish.Assignments = serving, l.records.assignments
@@ -234,6 +240,11 @@ func (l *leader) listRecordedMembers() (members []*controlv1.Member) {
 	isDecided := l.listNamesInRecovery(func(change *controlv1.Change) bool {
 		return isRegistration(change) && strings.Contains(change.GetArguments(), "join=true") || change.GetOperation() == "remove_node" || change.GetOperation() == "remove_nodes"
 	})
+	// The audit log truncates a long list of names, and a removed site can have nodes that only the lost log had.
+	for _, name := range l.state.GetRecovery().GetRemovedNodes() {
+		isDecided[name] = true
+	}
+	isRemovedSite := l.listNamesInRecovery(func(change *controlv1.Change) bool { return change.GetOperation() == "remove_site" })
 	for _, member := range l.records.registry.GetMembers() {
 		name := member.GetName()
 		existing := controlapi.FindMember(l.getRegistry(), name)
@@ -241,7 +252,7 @@ func (l *leader) listRecordedMembers() (members []*controlv1.Member) {
 			member = proto.CloneOf(member)
 			member.Site, member.Address, member.Slots = existing.GetSite(), existing.GetAddress(), existing.GetSlots()
 		}
-		if !isDecided[name] {
+		if !isDecided[name] && !isRemovedSite[member.GetSite()] {
 			members = append(members, member)
 		}
 	}

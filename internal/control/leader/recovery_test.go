@@ -3,10 +3,12 @@ package leader_test
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
@@ -297,4 +299,71 @@ func TestRecoveryRestoresAddressesAndSlotsUnlessTheNodeHasRegisteredSince(t *tes
 		member := controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), name)
 		require.Equal(t, expected, fmt.Sprintf("%s %d", member.GetAddress(), member.GetSlots()), name)
 	}
+}
+
+func TestLateRegistryRestoresNeitherARemovedSiteNorALongListOfRemovedNodes(t *testing.T) {
+	f := newFleet(t, true)
+	var names []string
+	for index := range 30 {
+		names = append(names, fmt.Sprintf("%q", fmt.Sprintf("w%060d", index)))
+		f.execute(fmt.Sprintf(`add_nodes {members {name: %s role: "worker" site: "s0" address: "host:1" slots: 1}}`, names[index]))
+	}
+	backup := f.takeBackup()
+	f.execute(`add_nodes {members {name: "added" role: "worker" site: "s3" address: "host:2" slots: 1}}`)
+	f.runFor(time.Second)
+	for _, s := range f.sites {
+		s.isPartitioned = true
+	}
+	f.restoreBackup(backup)
+	f.execute(`drain_site {name: "s3" drained: true}`)
+	f.execute(`remove_site {name: "s3"}`)
+	f.execute(`remove_nodes {names: [` + strings.Join(names, ", ") + `]}`)
+	f.electLeader()
+	for _, s := range f.sites[:3] {
+		s.isPartitioned = false
+	}
+	f.runFor(5 * time.Second)
+	require.Len(t, f.GetState().ListSites(), 3)
+	require.Len(t, f.GetState().ListSites()[0].Workers, workersPerSite)
+}
+
+func TestNameThatOnlyTheLostLogHadKeepsItsContent(t *testing.T) {
+	f := newFleet(t, true)
+	backup := f.takeBackup()
+	f.execute(newRegistration("kept", "first"))
+	f.execute(newRegistration("removed", "first"))
+	f.execute(`remove_version {name: "removed"}`)
+	f.runFor(time.Second)
+	f.restoreBackup(backup)
+	newCommand := func(name string) *controlv1.Command {
+		command := &controlv1.Command{}
+		require.NoError(t, prototext.Unmarshal([]byte(`idempotency_key: "`+name+`" `+newRegistration(name, "second")), command))
+		return command
+	}
+	f.runFor(3 * time.Second)
+	require.ErrorContains(t, f.CheckHistory(newCommand("kept")), "waits for the recovery")
+	f.runUntilRecovered()
+	for _, name := range []string{"kept", "removed"} {
+		var rejection error
+		f.Execute(&controlv1.ExecuteRequest{Command: newCommand(name)}, func(_ *controlv1.ExecuteResponse, err error) { rejection = err })
+		f.runStep()
+		require.ErrorContains(t, rejection, "a name never changes its content", name)
+		f.execute(newRegistration(name, "first"))
+	}
+}
+
+func TestOverrideOfACopyThatOutranTheRecordsKeepsAPausedRollback(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(startV2)
+	f.runUntilState("active")
+	olderDisk := f.takeBackup()
+	f.setReadyWorkerCounts(0)
+	f.execute(`undo_rollout {}`)
+	f.execute(`pause_rollout {}`)
+	f.runFor(time.Second)
+	f.replaceControlDisks(olderDisk, newRegistration("v4", "v4"))
+	f.recoverFrom(f.takeBackup(), false)
+	f.runUntilRecovered()
+	require.Equal(t, "v1", f.GetState().GetStagingRollout().GetVersion())
+	require.NotNil(t, f.GetState().GetStagingRollout().GetPaused())
 }

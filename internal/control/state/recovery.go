@@ -114,10 +114,18 @@ func (t transition) excludeFromRecovery(matches func(*controlv1.Member) bool) {
 	}
 }
 
-// recordRouterRemoval must run before edited replaces the registry.
-func (t transition) recordRouterRemoval(edited *controlv1.Registry) {
+// recordRecoveryRemovals must run before edited replaces the registry.
+func (t transition) recordRecoveryRemovals(edited *controlv1.Registry) {
 	recovery := t.GetRecovery()
-	if recovery != nil && len(controlapi.ListMembers(edited, core.RoleRouter)) < len(controlapi.ListMembers(t.desired.GetRegistry(), core.RoleRouter)) {
+	if recovery == nil {
+		return
+	}
+	for _, member := range t.desired.GetRegistry().GetMembers() {
+		if t.GetClusterVersion() >= core.ClusterVersion5 && controlapi.FindMember(edited, member.GetName()) == nil {
+			recovery.RemovedNodes = insertSorted(recovery.RemovedNodes, member.GetName())
+		}
+	}
+	if len(controlapi.ListMembers(edited, core.RoleRouter)) < len(controlapi.ListMembers(t.desired.GetRegistry(), core.RoleRouter)) {
 		recovery.HasRemovedRouter = true
 	}
 }
@@ -137,6 +145,7 @@ func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
 	}
 	t.snapshot.Recovery, t.snapshot.HighestEpoch = nil, record.GetHighestEpoch()
 	t.restartLineage(finish)
+	t.bindNames(finish.GetNameBindings())
 	if err := t.restoreDepartures(finish.GetDepartedWorkers()); err != nil {
 		return err
 	}

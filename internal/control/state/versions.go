@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -11,7 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// maxTombstoneCount is how many removed versions keep their names bound.
+// maxTombstoneCount is how many removed versions the registry lists. Snapshot.NameBindings keeps the earlier names bound.
 const maxTombstoneCount = 8192
 
 func (t transition) registerVersion(version *controlv1.Version) error {
@@ -24,6 +25,10 @@ func (t transition) registerVersion(version *controlv1.Version) error {
 		if bound := cmp.Or(registered, tombstone.GetVersion()); bound != nil && !bytes.Equal(bound.GetDigest(), version.GetDigest()) {
 			return fmt.Errorf("version %s already has digest %s, and a name never changes its content: choose another name",
 				bound.GetName(), controlapi.GetDigest(bound).Short())
+		}
+		nameHash, digestPrefix := controlapi.NewNameBinding(version)
+		if bound, exists := t.snapshot.GetNameBindings()[nameHash]; exists && bound != digestPrefix && registered == nil && tombstone == nil {
+			return fmt.Errorf("version %s had a digest that begins with %016x, and a name never changes its content: choose another name", version.GetName(), bound)
 		}
 		if err := controlapi.CheckVersionLimit(registry, version.GetName()); err != nil {
 			return err
@@ -64,9 +69,23 @@ func (t transition) removeVersion(name string) error {
 	}
 	return t.editRegistry(func(registry *controlv1.Registry) error {
 		registry.Versions = slices.DeleteFunc(registry.Versions, func(version *controlv1.Version) bool { return version.GetName() == name })
+		if tombstones := registry.GetRemovedVersions(); len(tombstones) == maxTombstoneCount {
+			t.bindNames(controlapi.ListNameBindings(&controlv1.Registry{RemovedVersions: tombstones[:1]}))
+		}
 		registry.RemovedVersions = appendBounded(registry.RemovedVersions, &controlv1.RemovedVersion{Version: version, LogIndex: t.index}, maxTombstoneCount)
 		return nil
 	})
+}
+
+// bindNames keeps the names in bindings from other content, although the registry lacks them.
+func (t transition) bindNames(bindings map[uint64]uint64) {
+	if t.GetClusterVersion() < core.ClusterVersion5 {
+		return
+	}
+	if t.snapshot.NameBindings == nil {
+		t.snapshot.NameBindings = map[uint64]uint64{}
+	}
+	maps.Copy(t.snapshot.NameBindings, bindings)
 }
 
 func (s *State) checkUnregistered(rawDigest []byte) error {

@@ -99,6 +99,9 @@ func (c *Client) WatchControls(ctx context.Context, onUpdate func(*controlv1.Wat
 				if registry := desired.GetRegistry(); registry.GetLogIndex() != latest.GetRegistry().GetLogIndex() {
 					c.setControls(controlapi.ListMembers(registry, core.RoleControl), core.NodeName(update.GetLeader()))
 				}
+				if latest != nil && desired.GetLineage().GetRecoveryIndex() > latest.GetLineage().GetRecoveryIndex() && c.OnRecovery != nil {
+					c.OnRecovery()
+				}
 				latest = desired
 			}
 			onUpdate(update)

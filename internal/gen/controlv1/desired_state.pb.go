@@ -510,8 +510,10 @@ type Registry struct {
 	// may have been pushed after the backup from which the group was restored.
 	RemovedVersions []*RemovedVersion `protobuf:"bytes,5,rep,name=removed_versions,json=removedVersions,proto3" json:"removed_versions,omitempty"`
 	Access          *Access           `protobuf:"bytes,40,opt,name=access,proto3" json:"access,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only in an epoch record, in place of the versions and tombstones: the first 8 bytes of each digest, by the XXH64 of its name.
+	NameBindings  map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registry) Reset() {
@@ -582,6 +584,13 @@ func (x *Registry) GetRemovedVersions() []*RemovedVersion {
 func (x *Registry) GetAccess() *Access {
 	if x != nil {
 		return x.Access
+	}
+	return nil
+}
+
+func (x *Registry) GetNameBindings() map[uint64]uint64 {
+	if x != nil {
+		return x.NameBindings
 	}
 	return nil
 }
@@ -864,14 +873,18 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\xbe\x02\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\xd5\x03\n" +
 	"\bRegistry\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.gulmora.control.v1.MemberR\amembers\x12#\n" +
 	"\rdrained_sites\x18\x03 \x03(\tR\fdrainedSites\x127\n" +
 	"\bversions\x18\x04 \x03(\v2\x1b.gulmora.control.v1.VersionR\bversions\x12M\n" +
 	"\x10removed_versions\x18\x05 \x03(\v2\".gulmora.control.v1.RemovedVersionR\x0fremovedVersions\x122\n" +
-	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\x82\x02\n" +
+	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\x12T\n" +
+	"\rname_bindings\x18\x8c\x01 \x03(\v2..gulmora.control.v1.Registry.NameBindingsEntryR\fnameBindings\x1a?\n" +
+	"\x11NameBindingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x82\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -911,7 +924,7 @@ func file_gulmora_control_v1_desired_state_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_desired_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_desired_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_gulmora_control_v1_desired_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_gulmora_control_v1_desired_state_proto_goTypes = []any{
 	(CutoverPhase)(0),           // 0: gulmora.control.v1.CutoverPhase
 	(*DesiredState)(nil),        // 1: gulmora.control.v1.DesiredState
@@ -922,12 +935,13 @@ var file_gulmora_control_v1_desired_state_proto_goTypes = []any{
 	(*RemovedVersion)(nil),      // 6: gulmora.control.v1.RemovedVersion
 	(*TtlLimit)(nil),            // 7: gulmora.control.v1.TtlLimit
 	nil,                         // 8: gulmora.control.v1.DesiredState.AssignmentsEntry
-	(*Lineage)(nil),             // 9: gulmora.control.v1.Lineage
-	(*Rollout)(nil),             // 10: gulmora.control.v1.Rollout
-	(*SwapCheck)(nil),           // 11: gulmora.control.v1.SwapCheck
-	(*SwapVerdict)(nil),         // 12: gulmora.control.v1.SwapVerdict
-	(*Access)(nil),              // 13: gulmora.control.v1.Access
-	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
+	nil,                         // 9: gulmora.control.v1.Registry.NameBindingsEntry
+	(*Lineage)(nil),             // 10: gulmora.control.v1.Lineage
+	(*Rollout)(nil),             // 11: gulmora.control.v1.Rollout
+	(*SwapCheck)(nil),           // 12: gulmora.control.v1.SwapCheck
+	(*SwapVerdict)(nil),         // 13: gulmora.control.v1.SwapVerdict
+	(*Access)(nil),              // 14: gulmora.control.v1.Access
+	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
 }
 var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	3,  // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
@@ -938,23 +952,24 @@ var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	8,  // 5: gulmora.control.v1.DesiredState.assignments:type_name -> gulmora.control.v1.DesiredState.AssignmentsEntry
 	4,  // 6: gulmora.control.v1.DesiredState.registry:type_name -> gulmora.control.v1.Registry
 	7,  // 7: gulmora.control.v1.DesiredState.ttl_limit:type_name -> gulmora.control.v1.TtlLimit
-	9,  // 8: gulmora.control.v1.DesiredState.lineage:type_name -> gulmora.control.v1.Lineage
-	10, // 9: gulmora.control.v1.DesiredState.unfinished_rollout:type_name -> gulmora.control.v1.Rollout
-	10, // 10: gulmora.control.v1.DesiredState.staging_rollback:type_name -> gulmora.control.v1.Rollout
-	11, // 11: gulmora.control.v1.DesiredState.swap_check:type_name -> gulmora.control.v1.SwapCheck
-	12, // 12: gulmora.control.v1.DesiredState.swap_verdicts:type_name -> gulmora.control.v1.SwapVerdict
+	10, // 8: gulmora.control.v1.DesiredState.lineage:type_name -> gulmora.control.v1.Lineage
+	11, // 9: gulmora.control.v1.DesiredState.unfinished_rollout:type_name -> gulmora.control.v1.Rollout
+	11, // 10: gulmora.control.v1.DesiredState.staging_rollback:type_name -> gulmora.control.v1.Rollout
+	12, // 11: gulmora.control.v1.DesiredState.swap_check:type_name -> gulmora.control.v1.SwapCheck
+	13, // 12: gulmora.control.v1.DesiredState.swap_verdicts:type_name -> gulmora.control.v1.SwapVerdict
 	3,  // 13: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
 	5,  // 14: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
 	3,  // 15: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
 	6,  // 16: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
-	13, // 17: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
-	3,  // 18: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
-	14, // 19: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 17: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
+	9,  // 18: gulmora.control.v1.Registry.name_bindings:type_name -> gulmora.control.v1.Registry.NameBindingsEntry
+	3,  // 19: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
+	15, // 20: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_desired_state_proto_init() }
@@ -972,7 +987,7 @@ func file_gulmora_control_v1_desired_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_desired_state_proto_rawDesc), len(file_gulmora_control_v1_desired_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

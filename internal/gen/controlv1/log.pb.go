@@ -1057,8 +1057,10 @@ type FinishRecovery struct {
 	Assignments map[string]string `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The ephemeral workers that left in the lost log. It is ignored below cluster version 5.
 	DepartedWorkers []string `protobuf:"bytes,100,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The union of the routers' Registry.name_bindings. It is ignored below cluster version 5.
+	NameBindings  map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishRecovery) Reset() {
@@ -1115,6 +1117,13 @@ func (x *FinishRecovery) GetAssignments() map[string]string {
 func (x *FinishRecovery) GetDepartedWorkers() []string {
 	if x != nil {
 		return x.DepartedWorkers
+	}
+	return nil
+}
+
+func (x *FinishRecovery) GetNameBindings() map[uint64]uint64 {
+	if x != nil {
+		return x.NameBindings
 	}
 	return nil
 }
@@ -1208,8 +1217,10 @@ type Snapshot struct {
 	FormerKeys [][]byte `protobuf:"bytes,130,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
 	// By site, the last entry that changed its members or its drain. Registry.log_index applies to an absent site, as below cluster version 5.
 	SiteChangeIndexes map[string]uint64 `protobuf:"bytes,160,rep,name=site_change_indexes,json=siteChangeIndexes,proto3" json:"site_change_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As Registry.name_bindings, for the names whose tombstones were dropped or that only a lost log had. Empty below cluster version 5.
+	NameBindings  map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1350,6 +1361,13 @@ func (x *Snapshot) GetFormerKeys() [][]byte {
 func (x *Snapshot) GetSiteChangeIndexes() map[string]uint64 {
 	if x != nil {
 		return x.SiteChangeIndexes
+	}
+	return nil
+}
+
+func (x *Snapshot) GetNameBindings() map[uint64]uint64 {
+	if x != nil {
+		return x.NameBindings
 	}
 	return nil
 }
@@ -1517,8 +1535,10 @@ type Recovery struct {
 	HasRemovedRouter bool `protobuf:"varint,5,opt,name=has_removed_router,json=hasRemovedRouter,proto3" json:"has_removed_router,omitempty"`
 	// A router below cluster version 4 has reported. False below cluster version 5.
 	HasOutdatedRouter bool `protobuf:"varint,6,opt,name=has_outdated_router,json=hasOutdatedRouter,proto3" json:"has_outdated_router,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The nodes that were removed during this recovery. Sorted. Empty below cluster version 5.
+	RemovedNodes  []string `protobuf:"bytes,7,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -1591,6 +1611,13 @@ func (x *Recovery) GetHasOutdatedRouter() bool {
 		return x.HasOutdatedRouter
 	}
 	return false
+}
+
+func (x *Recovery) GetRemovedNodes() []string {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
 }
 
 var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
@@ -1674,18 +1701,22 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\aworkers\x18\x01 \x03(\tR\aworkers\".\n" +
 	"\aPreload\x12\x1d\n" +
 	"\n" +
-	"rollout_id\x18\x01 \x01(\x04R\trolloutIdJ\x04\b\x02\x10\x03\"\xb5\x02\n" +
+	"rollout_id\x18\x01 \x01(\x04R\trolloutIdJ\x04\b\x02\x10\x03\"\xd2\x03\n" +
 	"\x0eFinishRecovery\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12:\n" +
 	"\aserving\x18\x02 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\x12U\n" +
 	"\vassignments\x18\x03 \x03(\v23.gulmora.control.v1.FinishRecovery.AssignmentsEntryR\vassignments\x12)\n" +
-	"\x10departed_workers\x18d \x03(\tR\x0fdepartedWorkers\x1a>\n" +
+	"\x10departed_workers\x18d \x03(\tR\x0fdepartedWorkers\x12Z\n" +
+	"\rname_bindings\x18\x8c\x01 \x03(\v24.gulmora.control.v1.FinishRecovery.NameBindingsEntryR\fnameBindings\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
+	"\x11NameBindingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"R\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
-	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xe9\a\n" +
+	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\x80\t\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1704,10 +1735,14 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x10departed_workers\x18e \x03(\v2\x1a.gulmora.control.v1.MemberR\x0fdepartedWorkers\x12 \n" +
 	"\vformer_keys\x18\x82\x01 \x03(\fR\n" +
 	"formerKeys\x12d\n" +
-	"\x13site_change_indexes\x18\xa0\x01 \x03(\v23.gulmora.control.v1.Snapshot.SiteChangeIndexesEntryR\x11siteChangeIndexes\x1aD\n" +
+	"\x13site_change_indexes\x18\xa0\x01 \x03(\v23.gulmora.control.v1.Snapshot.SiteChangeIndexesEntryR\x11siteChangeIndexes\x12T\n" +
+	"\rname_bindings\x18\x8c\x01 \x03(\v2..gulmora.control.v1.Snapshot.NameBindingsEntryR\fnameBindings\x1aD\n" +
 	"\x16SiteChangeIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xda\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +
+	"\x11NameBindingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xda\x01\n" +
 	"\x06Holder\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1f\n" +
@@ -1720,14 +1755,15 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x02 \x01(\x04R\trolloutId\x12\x1c\n" +
-	"\trejection\x18\x03 \x01(\tR\trejection\"\x95\x02\n" +
+	"\trejection\x18\x03 \x01(\tR\trejection\"\xba\x02\n" +
 	"\bRecovery\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12#\n" +
 	"\rsettled_nodes\x18\x02 \x03(\tR\fsettledNodes\x12B\n" +
 	"\fepoch_record\x18\x03 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12%\n" +
 	"\x0eregistry_index\x18\x04 \x01(\x04R\rregistryIndex\x12,\n" +
 	"\x12has_removed_router\x18\x05 \x01(\bR\x10hasRemovedRouter\x12.\n" +
-	"\x13has_outdated_router\x18\x06 \x01(\bR\x11hasOutdatedRouterB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x13has_outdated_router\x18\x06 \x01(\bR\x11hasOutdatedRouter\x12#\n" +
+	"\rremoved_nodes\x18\a \x03(\tR\fremovedNodesB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_log_proto_rawDescOnce sync.Once
@@ -1741,7 +1777,7 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_log_proto_rawDescData
 }
 
-var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: gulmora.control.v1.Entry
 	(*RenewLeases)(nil),           // 1: gulmora.control.v1.RenewLeases
@@ -1764,23 +1800,25 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Recovery)(nil),              // 18: gulmora.control.v1.Recovery
 	nil,                           // 19: gulmora.control.v1.AssignWorkers.ChangesEntry
 	nil,                           // 20: gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	nil,                           // 21: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	(*Action)(nil),                // 22: gulmora.control.v1.Action
-	(*Command)(nil),               // 23: gulmora.control.v1.Command
-	(*UpdateSwaps)(nil),           // 24: gulmora.control.v1.UpdateSwaps
-	(*Renewal)(nil),               // 25: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
-	(*BakeEvidence)(nil),          // 27: gulmora.control.v1.BakeEvidence
-	(*ServingState)(nil),          // 28: gulmora.control.v1.ServingState
-	(*DesiredState)(nil),          // 29: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),               // 30: gulmora.control.v1.Rollout
-	(*Change)(nil),                // 31: gulmora.control.v1.Change
-	(*Member)(nil),                // 32: gulmora.control.v1.Member
-	(*EpochRecord)(nil),           // 33: gulmora.control.v1.EpochRecord
+	nil,                           // 21: gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	nil,                           // 22: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	nil,                           // 23: gulmora.control.v1.Snapshot.NameBindingsEntry
+	(*Action)(nil),                // 24: gulmora.control.v1.Action
+	(*Command)(nil),               // 25: gulmora.control.v1.Command
+	(*UpdateSwaps)(nil),           // 26: gulmora.control.v1.UpdateSwaps
+	(*Renewal)(nil),               // 27: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
+	(*BakeEvidence)(nil),          // 29: gulmora.control.v1.BakeEvidence
+	(*ServingState)(nil),          // 30: gulmora.control.v1.ServingState
+	(*DesiredState)(nil),          // 31: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),               // 32: gulmora.control.v1.Rollout
+	(*Change)(nil),                // 33: gulmora.control.v1.Change
+	(*Member)(nil),                // 34: gulmora.control.v1.Member
+	(*EpochRecord)(nil),           // 35: gulmora.control.v1.EpochRecord
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
-	22, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
-	23, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
+	24, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
+	25, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
 	3,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
 	4,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
@@ -1794,34 +1832,36 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	11, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
 	14, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
 	2,  // 14: gulmora.control.v1.Entry.set_ttl_limit:type_name -> gulmora.control.v1.SetTtlLimit
-	24, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
+	26, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
 	10, // 16: gulmora.control.v1.Entry.require_canary:type_name -> gulmora.control.v1.RequireCanary
-	25, // 17: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	26, // 18: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	26, // 19: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
-	26, // 20: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
+	27, // 17: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	28, // 18: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	28, // 19: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
+	28, // 20: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
 	19, // 21: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
-	27, // 22: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
-	28, // 23: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
+	29, // 22: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	30, // 23: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
 	20, // 24: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	29, // 25: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	16, // 26: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	30, // 27: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	17, // 28: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	26, // 29: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	18, // 30: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	26, // 31: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
-	31, // 32: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
-	32, // 33: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
-	21, // 34: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	25, // 35: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	26, // 36: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	33, // 37: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	21, // 25: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	31, // 26: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	16, // 27: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	32, // 28: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	17, // 29: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	28, // 30: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	18, // 31: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	28, // 32: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
+	33, // 33: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
+	34, // 34: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
+	22, // 35: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	23, // 36: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
+	27, // 37: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	28, // 38: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	35, // 39: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -1860,7 +1900,7 @@ func file_gulmora_control_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_log_proto_rawDesc), len(file_gulmora_control_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -83,7 +83,7 @@ func (r *registrar) renewPeriodically(ctx context.Context) {
 	}
 }
 
-// waitForRenewal returns early, with true, if a recovery may have lost the node's entry. The node still has its registry from before the loss then.
+// waitForRenewal returns early, with true, if a recovery may have lost the node's entry.
 func (r *registrar) waitForRenewal(ctx context.Context) (mayBeLost bool) {
 	ctx, cancel := context.WithTimeout(ctx, backoff.Jitter(min(renewalInterval, max(time.Until(r.self.Credentials.Expiry())/4, time.Second))))
 	defer cancel()
@@ -92,7 +92,7 @@ func (r *registrar) waitForRenewal(ctx context.Context) (mayBeLost bool) {
 		case <-ctx.Done():
 			return false
 		case <-r.self.Recovering:
-			if r.self.IsRegisteredAs(r.member) {
+			if r.self.WasRegisteredAs(r.member) {
 				_ = backoff.Sleep(ctx, backoff.Jitter(recoveryInterval))
 				return true
 			}
