@@ -18,7 +18,25 @@ The third node cannot tell a reboot from a restored snapshot, which may have for
 
 ## Fix
 
-None. journal/control-recovery.md shows that no rule is safe after a power loss, and that the one safe rule for a clean reboot would make a plain restart need an operator instead. No further attempt was made.
+None is possible while a restored disk must not lose a confirmed change. Call the nodes X, Y and Z, and require both of these:
+
+1. With Y down, X and Z elect a leader after X's machine has restarted. That is this bug.
+2. With Z cut off, the running X and Y confirm changes, also if Y had been silent until then. That is the availability of a majority.
+
+Let Y be silent, copy X's disk, and cut Z off at that instant. Y returns, and by 2 it confirms a change with X. Y then dies before any router learns of the change, and X's machine restarts on the copy. Z reconnects.
+X, Z and every router are now in the same state as if X had lost power at the instant of the copy, with Y dead throughout. By 1 they elect a leader, and the change is lost, although only one disk was restored.
+The same run with a copy of the cleanly stopped X, and a restart of its process, covers a clean reboot: a stopping process cannot know which of the two follows.
+
+So each rule only moves the outage:
+
+| Rule | What then needs an operator |
+| --- | --- |
+| The leader removes the vote of a node that stays down | Z fails or is cut off, and Y returns with its process or its marker. A partition that moves from one site to another does that. |
+| A stopping node hands its marker to Z | The nodes stop cleanly in the order Y, X, Z, and only X and Y start again. The model also shows that it is unsafe with five nodes. |
+| Routers acknowledge each commit | Any change while the routers are down, and they become part of the quorum. |
+| Trust the disk after a reboot | Nothing, but a restored snapshot silently loses confirmed changes. |
+
+The present rule keeps 2, and turns 1 into a visible outage. Five control nodes tolerate one dead node and one reboot. journal/control-recovery.md has the model's results.
 
 ## Verification
 

@@ -51,6 +51,8 @@ type Leadership struct {
 type HistorySummary struct {
 	// GroupID is random for each fleet, or 0.
 	GroupID uint64
+	// PredatesGroupIDs means that the state's format has no group ID.
+	PredatesGroupIDs bool
 	// IsRecovering is true from ApplyRecovery until the application serves again.
 	IsRecovering bool
 	// ChangeIndex and ChangedAt are the log index of the latest confirmed command, and the leader's time then.

@@ -18,7 +18,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 const recoveryValue = "recovery"
 
 // listApplication replicates a list of values. The values "add NAME" and "remove
-// NAME" also edit the registry, and "found LETTER", "command", "earlier-command" and "serve" the history.
+// NAME" also edit the registry, and "found LETTER", "legacy", "command", "earlier-command" and "serve" the history.
 type listApplication struct {
 	Values        []string
 	Controls      []core.Member
@@ -37,7 +37,9 @@ func (a *listApplication) Apply(entry Entry) error {
 	case "add":
 		a.Controls = append(a.Controls, core.Member{Name: core.NodeName(name)})
 	case "found":
-		a.History.GroupID = uint64(name[0])
+		a.History.GroupID, a.History.PredatesGroupIDs = uint64(name[0]), false
+	case "legacy":
+		a.History.PredatesGroupIDs = true
 	case "command":
 		a.History.ChangedAt = time.Unix(1_900_000_000, 0) // This follows every override.
 	case "earlier-command":

@@ -56,6 +56,7 @@ func (r *Replica) sendMessage(recipient core.NodeName, message Message) {
 	if index, exists := searchControls(r.otherControls, recipient); exists {
 		message.From, message.Generation, message.Requester = r.options.Name, r.identity.Generation, r.identity.Requester
 		message.GroupID, message.IsRecovering, message.IsRelay = r.getGroupID(), r.isRecovering(), r.isRelay()
+		message.IsUnidentified = r.isUnidentified()
 		r.options.Send(r.otherControls[index], message)
 	}
 }

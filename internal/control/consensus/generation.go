@@ -154,6 +154,11 @@ func (r *Replica) isRelay() bool {
 	return r.lastPosition.Generation != r.identity.Generation && r.override == nil
 }
 
+// isUnidentified reports whether this member's log could be from any fleet, and has not yet taken part in this one.
+func (r *Replica) isUnidentified() bool {
+	return r.raft == nil && r.options.Application.SummarizeHistory().PredatesGroupIDs && !r.isRecovering()
+}
+
 func (r *Replica) isRecovering() bool {
 	return r.lastPosition.Generation != r.identity.Generation || r.options.Application.SummarizeHistory().IsRecovering
 }
@@ -163,6 +168,8 @@ func (r *Replica) isRecovering() bool {
 func (r *Replica) isForeign(message Message) bool {
 	groupID := r.getGroupID()
 	switch {
+	case groupID != 0 && message.IsUnidentified:
+		return true // Until the sender has rejoined, or has found no majority without it.
 	case groupID == 0 || message.GroupID == 0 || groupID == message.GroupID:
 		return false
 	case message.Generation > r.identity.Generation:
@@ -186,9 +193,18 @@ func (r *Replica) handleForeignMessage(message Message) error {
 	if message.Poll != nil {
 		r.sendMessage(message.From, Message{Report: r.buildReport(message.Poll)})
 	}
-	if message.Report == nil || !r.isCurrentReport(message.Report) {
+	if message.IsUnidentified || !r.isCurrentReport(message.Report) {
 		return nil
 	}
+	hasMajority := r.recordForeignPoll(message)
+	if servedID := r.options.Application.GetServedGroupID(); servedID == r.getGroupID() || servedID != message.GroupID && !hasMajority {
+		return nil
+	}
+	return r.abandonLog(message, fmt.Sprintf("%s comes from control group %016x, and the fleet has group %016x", databaseFileName, r.getGroupID(), message.GroupID))
+}
+
+// recordForeignPoll reports whether most configured control nodes are members of the group that sent the report in message.
+func (r *Replica) recordForeignPoll(message Message) (hasMajority bool) {
 	r.foreignPolls[message.From] = foreignPoll{message.GroupID, message.Report}
 	controlCount, agreeingCount := 1, 0
 	for _, seed := range r.options.Seeds {
@@ -199,13 +215,13 @@ func (r *Replica) handleForeignMessage(message Message) error {
 			agreeingCount++
 		}
 	}
-	if servedID := r.options.Application.GetServedGroupID(); servedID == r.getGroupID() || servedID != message.GroupID && 2*agreeingCount <= controlCount {
-		return nil
-	}
-	return r.abandonLog(message, fmt.Sprintf("%s comes from control group %016x, and the fleet has group %016x", databaseFileName, r.getGroupID(), message.GroupID))
+	return 2*agreeingCount > controlCount
 }
 
 // listForeignControls returns the control nodes that have recently answered with the log of another fleet.
 func (r *Replica) listForeignControls() []core.NodeName {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.foreignPolls)), func(control core.NodeName) bool { return r.isExpired(r.foreignPolls[control].report) })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.foreignPolls)), func(control core.NodeName) bool {
+		poll := r.foreignPolls[control]
+		return r.isExpired(poll.report) || r.getGroupID() == 0 || r.getGroupID() == poll.groupID
+	})
 }

@@ -243,3 +243,49 @@ func TestMemberIgnoresTheRefusalOfAPollFromBeforeItHadALog(t *testing.T) {
 	require.NoError(t, cluster.replicas["e"].Step(refusals[len(refusals)-1].message))
 	require.Equal(t, cluster.getStatus("d").Generation, cluster.getStatus("e").Generation)
 }
+
+func TestLogFromBeforeGroupIDsNeverReplacesThatOfAMajorityWithAnID(t *testing.T) {
+	for _, wasOverridden := range []bool{false, true} {
+		for _, restartsMajority := range []bool{false, true} {
+			foreign := startTestCluster(t, "a", "b", "c")
+			foreign.commitValue("legacy")
+			for range 3 { // Its log has the higher term.
+				foreign.startNodes("a", "b", "c")
+				foreign.waitUntilReady()
+			}
+			if wasOverridden {
+				foreign.killNodes("b", "c")
+				foreign.overrideAlone("a")
+				foreign.commitValue("serve")
+			}
+			foreign.commitValue("foreign")
+			foreign.commitValue("foreign")
+
+			cluster := startTestCluster(t, "a", "b", "c")
+			cluster.commitValue("found p")
+			cluster.commitValue("own")
+			cluster.killNodes("a")
+			cluster.runFor(5 * time.Second)
+			cluster.disks["a"] = foreign.disks["a"]
+			cluster.startNodes("a")
+			if restartsMajority {
+				cluster.startNodes("b", "c")
+			}
+			cluster.runFor(15 * time.Second)
+			cluster.requireValues("found p", "own")
+		}
+	}
+}
+
+func TestNodeThatMissedTheGroupIDStillCompletesAMajority(t *testing.T) {
+	cluster := startTestCluster(t, "a", "b", "c")
+	cluster.commitValue("legacy")
+	cluster.commitValue("x")
+	cluster.waitUntilReady()
+	cluster.killNodes("c")
+	cluster.commitValue("found p")
+	cluster.waitUntilReady()
+	cluster.killNodes("a")
+	cluster.startProcesses("b", "c")
+	cluster.requireValues("legacy", "x", "found p")
+}

@@ -22,15 +22,17 @@ type Message struct {
 	IsRecovering bool
 	// IsRelay means that the sender has only heard of Generation, perhaps from a node of another fleet.
 	IsRelay bool
-	Raft    *raftpb.Message
-	Poll    *consensusv1.Poll
-	Report  *consensusv1.Report
+	// IsUnidentified means that the sender is in its start-up poll, with a log from before group IDs.
+	IsUnidentified bool
+	Raft           *raftpb.Message
+	Poll           *consensusv1.Poll
+	Report         *consensusv1.Report
 }
 
 func encodeMessage(message Message) ([]byte, error) {
 	envelope := &consensusv1.Envelope{
 		FormatVersion: formatVersion, Generation: message.Generation, Requester: encodeRequester(message.Requester),
-		GroupId: message.GroupID, IsRecovering: message.IsRecovering, IsRelay: message.IsRelay,
+		GroupId: message.GroupID, IsRecovering: message.IsRecovering, IsRelay: message.IsRelay, IsUnidentified: message.IsUnidentified,
 	}
 	switch {
 	case message.Poll != nil:
@@ -58,7 +60,7 @@ func decodeMessage(sender core.NodeName, data []byte) (Message, error) {
 	}
 	message := Message{
 		From: sender, Generation: envelope.GetGeneration(), Requester: decodeRequester(envelope.GetRequester()),
-		GroupID: envelope.GetGroupId(), IsRecovering: envelope.GetIsRecovering(), IsRelay: envelope.GetIsRelay(),
+		GroupID: envelope.GetGroupId(), IsRecovering: envelope.GetIsRecovering(), IsRelay: envelope.GetIsRelay(), IsUnidentified: envelope.GetIsUnidentified(),
 		Poll: envelope.GetPoll(), Report: envelope.GetReport(),
 	}
 	if message.Poll != nil || message.Report != nil {

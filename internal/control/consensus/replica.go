@@ -204,6 +204,10 @@ func (r *Replica) Step(message Message) error {
 	if r.isForeign(message) {
 		return r.handleForeignMessage(message)
 	}
+	// The log may also be this fleet's own, but the majority then has each of its committed entries.
+	if message.GroupID != 0 && r.isUnidentified() && r.isCurrentReport(message.Report) && r.recordForeignPoll(message) {
+		return r.abandonLog(message, fmt.Sprintf("%s has no group ID, and most control nodes have group %016x", databaseFileName, message.GroupID))
+	}
 	if message.Generation > r.identity.Generation {
 		if err := r.checkLaterGeneration(message); err != nil {
 			r.refuseGeneration(message, err)

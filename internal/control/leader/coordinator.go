@@ -210,6 +210,7 @@ func (c *Coordinator) ListControlMembers() []core.Member {
 // SummarizeHistory implements consensus.Application.
 func (c *Coordinator) SummarizeHistory() consensus.HistorySummary {
 	summary := consensus.HistorySummary{GroupID: c.state.GetDesiredState().GetLineage().GetGroupId(), IsRecovering: c.state.IsRecovering()}
+	summary.PredatesGroupIDs = c.state.GetClusterVersion() < core.ClusterVersion4
 	if hasProvisionalGroupID(c.state) {
 		summary.GroupID = 0
 	}

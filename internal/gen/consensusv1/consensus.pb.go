@@ -649,9 +649,11 @@ type Envelope struct {
 	// The sender has not seen the end of its generation's recovery.
 	IsRecovering bool `protobuf:"varint,8,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// The sender knows its generation only from another node's message, and has no log of it.
-	IsRelay       bool `protobuf:"varint,9,opt,name=is_relay,json=isRelay,proto3" json:"is_relay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRelay bool `protobuf:"varint,9,opt,name=is_relay,json=isRelay,proto3" json:"is_relay,omitempty"`
+	// The sender is in its start-up poll, with a log from before group IDs.
+	IsUnidentified bool `protobuf:"varint,10,opt,name=is_unidentified,json=isUnidentified,proto3" json:"is_unidentified,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -756,6 +758,13 @@ func (x *Envelope) GetIsRecovering() bool {
 func (x *Envelope) GetIsRelay() bool {
 	if x != nil {
 		return x.IsRelay
+	}
+	return false
+}
+
+func (x *Envelope) GetIsUnidentified() bool {
+	if x != nil {
+		return x.IsUnidentified
 	}
 	return false
 }
@@ -1020,7 +1029,7 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x0frecovery_record\x18\x0e \x01(\fR\x0erecoveryRecord\x12-\n" +
 	"\x12refused_generation\x18\x0f \x01(\x04R\x11refusedGeneration\x12(\n" +
 	"\x10has_later_change\x18\x10 \x01(\bR\x0ehasLaterChange\x12(\n" +
-	"\x10is_refusal_final\x18\x11 \x01(\bR\x0eisRefusalFinal\"\xf6\x02\n" +
+	"\x10is_refusal_final\x18\x11 \x01(\bR\x0eisRefusalFinal\"\x9f\x03\n" +
 	"\bEnvelope\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +
@@ -1032,7 +1041,9 @@ const file_gulmora_consensus_v1_consensus_proto_rawDesc = "" +
 	"\trequester\x18\x06 \x01(\v2\x1f.gulmora.consensus.v1.RequesterR\trequester\x12\x19\n" +
 	"\bgroup_id\x18\a \x01(\x06R\agroupId\x12#\n" +
 	"\ris_recovering\x18\b \x01(\bR\fisRecovering\x12\x19\n" +
-	"\bis_relay\x18\t \x01(\bR\aisRelayB\t\n" +
+	"\bis_relay\x18\t \x01(\bR\aisRelay\x12'\n" +
+	"\x0fis_unidentified\x18\n" +
+	" \x01(\bR\x0eisUnidentifiedB\t\n" +
 	"\apayload\"\xee\x01\n" +
 	"\tRequester\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
