@@ -94,10 +94,16 @@ func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) (isFleetRec
 		renewal.EpochRecord = nil // The log must not count the router as reported.
 	case !isFleetRecord:
 		renewal.EpochRecord = record
-	case registry.GetLogIndex() > max(l.records.registry.GetLogIndex(), l.state.GetRecovery().GetRegistryIndex()):
+	case registry.GetLogIndex() > l.records.registry.GetLogIndex() && l.mayLackRegistry(registry, record.GetServing().GetPosition()):
 		l.records.registry = registry
 	}
 	return isFleetRecord
+}
+
+// mayLackRegistry reports whether registry, from a router at position, can have changes that the surviving state
+// lacks. Its log index alone does not tell, because a reverted group can outrun the history that it has lost.
+func (l *leader) mayLackRegistry(registry *controlv1.Registry, position *controlv1.HistoryPosition) bool {
+	return registry.GetLogIndex() > l.state.GetRecovery().GetRegistryIndex() || !controlapi.IsAncestor(position, l.state.GetDesiredState())
 }
 
 func (l *leader) collectWorkerRecord(worker string, record *controlv1.EpochRecord) {

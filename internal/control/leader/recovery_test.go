@@ -367,3 +367,19 @@ func TestOverrideOfACopyThatOutranTheRecordsKeepsAPausedRollback(t *testing.T) {
 	require.Equal(t, "v1", f.GetState().GetStagingRollout().GetVersion())
 	require.NotNil(t, f.GetState().GetStagingRollout().GetPaused())
 }
+
+func TestOverrideOfACopyThatOutranTheRoutersRegistryRestoresItsMembers(t *testing.T) {
+	for _, isFoundedAgain := range []bool{false, true} {
+		f := newFleet(t, true)
+		disk := map[bool][]byte{false: f.takeBackup(), true: f.foundingSnapshot}[isFoundedAgain]
+		f.sites[0].isPartitioned = true
+		f.execute(`add_nodes {members {name: "added" role: "worker" site: "s0" address: "host:2" slots: 1}}`)
+		f.runFor(time.Second)
+		f.sites[0].isPartitioned = false // This router accepts the copy, whose registry then has the highest index.
+		f.replaceControlDisks(disk, `register_node {member {name: "joined" role: "worker" site: "s0" address: "host:3" slots: 1}}`)
+		f.runFor(time.Second)
+		f.recoverFrom(f.takeBackup(), false)
+		f.runUntilRecovered()
+		require.Subset(t, f.GetState().ListSites()[0].Workers, []string{"added", "joined"}, "founded again: %t", isFoundedAgain)
+	}
+}
