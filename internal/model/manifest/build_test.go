@@ -114,6 +114,19 @@ func TestOverwriteThatKeepsSizeAndModificationTimeIsDetected(t *testing.T) {
 	}, 10*time.Second, 10*time.Millisecond)
 }
 
+func TestParentOfASymbolicLinkIsThatOfItsTarget(t *testing.T) {
+	directory := writeFiles(t, map[string]string{"v2/weights": "unrelated", "runs/v1/weights": "old", "runs/v2/weights": "new"})
+	require.NoError(t, os.Symlink("runs/v1", filepath.Join(directory, "current")))
+	for _, location := range []string{"/current/../v2", "/current/../v2/weights"} {
+		source, err := ScanDirectory(directory + location)
+		require.NoError(t, err)
+		require.Equal(t, []File{{Path: "weights", Size: 3}}, source.Files(), location)
+		content, err := source.ReadExtent(Extent{Length: 3}, make([]byte, 3))
+		require.NoError(t, err)
+		require.Equal(t, "new", string(content), location)
+	}
+}
+
 func TestCountNewBytesIgnoresMovedBlocks(t *testing.T) {
 	first, second := strings.Repeat("1", 1024), strings.Repeat("2", 1024)
 	options := Options{BlockSize: 1024}

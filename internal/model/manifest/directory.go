@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,10 +22,18 @@ const maxDirectoryCount = 10 * MaxFileCount
 // consists of such links. Empty directories and permissions are not recorded.
 // If directory is a regular file, the model is that one file.
 func ScanDirectory(directory string) (*Source, error) {
+	parent, entry := directory, "."
 	if info, err := os.Stat(directory); err == nil && info.Mode().IsRegular() {
-		return Scan(localDirectory{path: filepath.Dir(directory), entry: filepath.Base(directory)})
+		parent, entry = filepath.Split(directory)
 	}
-	return Scan(localDirectory{path: directory, entry: "."})
+	// filepath.Join would remove a ".." together with the symbolic link before it, and so name another directory.
+	if slices.Contains(strings.Split(parent, "/"), "..") {
+		var err error
+		if parent, err = filepath.EvalSymlinks(parent); err != nil {
+			return nil, fmt.Errorf("scan model directory %s: %w", directory, err)
+		}
+	}
+	return Scan(localDirectory{path: parent, entry: entry})
 }
 
 // localDirectory implements Storage.
