@@ -46,6 +46,24 @@ func TestRepeatedUndoKeepsTheVersionThatIsQueuedBehindTheRollback(t *testing.T) 
 	require.Equal(t, "v3", m.GetQueuedRollout().GetVersion())
 }
 
+func TestCommandsForAQueuedRollbackAlsoApplyToTheRunningOne(t *testing.T) {
+	m := newSplitMachine(t, "")
+	m.setClusterVersion(core.ClusterVersion5)
+	require.NoError(t, m.execute("undo_rollout {}"))
+	m.runWave(3)
+	for _, command := range []string{`undo_rollout {version: "v3"}`, "undo_rollout {options {accept_shedding: true}}"} {
+		require.NoError(t, m.execute("pause_rollout {}"))
+		require.ErrorContains(t, m.execute("promote_rollout {urgent: true}"), "is paused")
+		require.NoError(t, m.execute("%s", command))
+		require.Nil(t, m.GetUnfinishedRollout().GetPaused(), command)
+		require.Equal(t, "v3", m.GetQueuedRollout().GetVersion())
+	}
+	require.True(t, m.GetUnfinishedRollout().GetOptions().GetAcceptShedding())
+	require.NoError(t, m.execute("promote_rollout {urgent: true}"))
+	require.True(t, m.GetUnfinishedRollout().GetOptions().GetUrgent())
+	require.True(t, m.GetQueuedRollout().GetOptions().GetUrgent())
+}
+
 func TestPromotionAppliesToTheRunningRolloutIfItHasAnEffectThere(t *testing.T) {
 	m := newQueuedMachine(t, bakeOption, "stage_only: true")
 	require.NoError(t, m.execute("promote_rollout {overdue_bake_rollout_id: %d}", m.GetUnfinishedRollout().GetId()))

@@ -47,6 +47,15 @@ func (s *State) isRolloutQueued() bool {
 	return queued != nil && !IsRollback(queued) && s.GetUnfinishedRollout() != nil && s.GetClusterVersion() >= core.ClusterVersion5
 }
 
+// findAwaitedRollback returns the unfinished rollout if a rollback is queued behind it, and otherwise nil.
+// A command that speeds the queued one up has no effect unless it also applies to that one.
+func (s *State) findAwaitedRollback() *controlv1.Rollout {
+	if !IsRollback(s.GetQueuedRollout()) || s.GetClusterVersion() < core.ClusterVersion5 {
+		return nil
+	}
+	return s.GetUnfinishedRollout()
+}
+
 // FindRollout returns the rollout that has id, or nil.
 func (s *State) FindRollout(id uint64) *controlv1.Rollout {
 	return find(s.ListRollouts(), func(rollout *controlv1.Rollout) bool { return rollout.GetId() == id })
@@ -88,6 +97,10 @@ func (t transition) undoRollout(undo *controlv1.UndoRollout) (*controlv1.Rollout
 	rollout, err := t.stageVersion(controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK, name, undo.GetOptions())
 	if IsRollback(rollout) {
 		t.clearPause(rollout)
+	}
+	if awaited := t.findAwaitedRollback(); awaited != nil && err == nil {
+		t.raiseUrgency(awaited, undo.GetOptions().GetUrgent(), undo.GetOptions().GetAcceptShedding())
+		t.clearPause(awaited)
 	}
 	return rollout, err
 }
@@ -247,8 +260,12 @@ func (t transition) promoteRollout(promote *controlv1.PromoteRollout) (*controlv
 	default:
 		return nil, errors.New("no rollout is staging: `gulmora rollout start VERSION --stage-only` starts one")
 	}
-	if err := checkNotPaused(rollout); err != nil {
+	awaited := t.findAwaitedRollback()
+	if err := cmp.Or(checkNotPaused(rollout), checkNotPaused(awaited)); err != nil {
 		return nil, err
+	}
+	if awaited != nil {
+		t.raiseUrgency(awaited, promote.GetUrgent(), promote.GetAcceptShedding())
 	}
 	if rollout.GetId() == promote.GetOverdueBakeRolloutId() && t.IsBakePending() {
 		rollout.BakePassed, rollout.BakeWaived, rollout.Reason = t.action, true, ""
