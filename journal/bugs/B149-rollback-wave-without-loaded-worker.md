@@ -22,4 +22,4 @@ The leader uses the sum of the router that sent the reports, which is never olde
 
 ## Verification
 
-The first test needs no seed, and fails without the fix. Seed 1230501 passes. The bug was not shown on real processes.
+The first test needs no seed, and fails without the fix. Seeds 1230501, 2069992 and 2084854 fail at dbf114e, and pass there with only this change. The bug was not shown on real processes.

@@ -1,13 +1,23 @@
 package planner
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
+
+// confirmationGracePeriod covers a release's checks, which no forecast includes.
+const confirmationGracePeriod = 30 * time.Second
 
 func matchUnconfirmed(worker *Worker) bool { return worker.UnconfirmedScope != "" }
 
 // IsConfirming reports whether the worker confirms Incoming, or waits for that with an idle engine.
-// One whose drain has lasted longer than a confirmation does not count.
+// One whose drain has lasted longer than a confirmation does not count, nor one whose engine may hang.
 func (w *Worker) IsConfirming() bool {
-	return matchUnconfirmed(w) && w.isPlanned(Incoming) && (!w.IsDraining() || w.PhaseDuration <= max(w.LoadDuration, overdueDrainTime))
+	timeLimit := max(w.LoadDuration, overdueDrainTime)
+	if !w.IsDraining() {
+		timeLimit = slowReloadRatio*w.LoadDuration + confirmationGracePeriod
+	}
+	return matchUnconfirmed(w) && w.isPlanned(Incoming) && (!w.IsSingleResident || w.PhaseDuration <= timeLimit)
 }
 
 // planConfirmation edits plan so that only one worker of each unconfirmed scope reloads, and no wave commits, until the others
@@ -30,6 +40,12 @@ func (a allocator) planConfirmation(plan *Plan) (isFinal bool) {
 	}
 	if plan.StallReason != StallLoad {
 		return false
+	}
+	if a.sumSlots(func(worker *Worker) bool { return matchUnconfirmed(worker) && worker.IsDraining() }) > 0 {
+		// Every spare worker is waiting for streams that cannot migrate. The first to finish confirms Incoming.
+		plan.StallReason = StallNone
+		a.restoreOutgoing(matchSingleResident)
+		return true
 	}
 	plan.StallReason = StallConfirmation
 	// A worker that has loaded Incoming without a confirmation may hold the only spare slots.

@@ -39,6 +39,8 @@ func TestEachScopeHasItsOwnConfirmation(t *testing.T) {
 
 func TestAnotherWorkerReplacesAConfirmationThatCannotEnd(t *testing.T) {
 	require.Len(t, newUnconfirmedFleet(4, 5, 0.5).withIncoming(1, statesDraining, 2*restartTime).listAssigned(), 2)
+	require.Len(t, newUnconfirmedFleet(4, 5, 0.5).withIncoming(1, statesLoading, 2*restartTime).listAssigned(), 1)
+	require.Len(t, newUnconfirmedFleet(4, 5, 0.5).withIncoming(1, statesLoading, 3*restartTime).listAssigned(), 2)
 	restarted := newUnconfirmedFleet(4, 5, 0.5).withIncoming(1, statesReady, 0)
 	restarted.Workers[0].UnconfirmedScope = ""
 	require.Len(t, restarted.listAssigned(), 2)
@@ -52,6 +54,12 @@ func TestConfirmationWithoutASpareWorkerStalls(t *testing.T) {
 		f.AcceptsShedding = true
 		require.Len(t, f.listAssigned(), 1)
 	}
+}
+
+func TestLongDrainOfEverySpareWorkerIsNoStall(t *testing.T) {
+	f := newUnconfirmedFleet(1, 4, 0.65).withIncoming(1, statesDraining, 2*restartTime)
+	require.Equal(t, StallNone, f.computePlan().StallReason)
+	require.Equal(t, []int{0}, f.listAssigned())
 }
 
 func TestWorkerThatStartedWithoutAConfirmationFreesTheSpareSlots(t *testing.T) {
