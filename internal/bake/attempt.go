@@ -71,6 +71,18 @@ func (a *Attempt) recordTokenInterval(now clock.Instant) {
 	}
 }
 
+// ObserveResponse records the arrival of a complete response of tokenCount tokens. It must precede End.
+func (a *Attempt) ObserveResponse(tokenCount int) {
+	if a == nil || a.isStreamed || tokenCount <= intervalTokenCount {
+		return
+	}
+	a.recorder.mutex.Lock()
+	defer a.recorder.mutex.Unlock()
+	if a.bucket != nil {
+		a.bucket.responseToken = a.recorder.readClock().Sub(a.startedAt) / time.Duration(tokenCount)
+	}
+}
+
 // Cancel ends an attempt whose client has left or whose response has timed out.
 func (a *Attempt) Cancel() {
 	if a == nil {

@@ -22,6 +22,8 @@ const (
 	toleratedSlowdown    = 2
 	// latencyLimitRatio relates a latency signal's limit to the baseline's third quartile.
 	latencyLimitRatio = 2.5
+	// minTokenIncrease is signal.minIncrease for the time of one token.
+	minTokenIncrease = 10
 	// minSiteCountToOmit sites must have samples before a regression must hold without any one of them.
 	minSiteCountToOmit = 3
 )
@@ -50,7 +52,7 @@ var signals = []signal{
 	// A new engine's prefix cache is empty, which multiplies a short prefill.
 	{name: controlv1.BakeSignal_BAKE_SIGNAL_FIRST_TOKEN, getLatencies: (*controlv1.SampleTable).GetFirstTokenMilliseconds, minIncrease: 1000},
 	{name: controlv1.BakeSignal_BAKE_SIGNAL_RESPONSE_TIME, getLatencies: (*controlv1.SampleTable).GetResponseMilliseconds, minIncrease: 1000},
-	{name: controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL, getLatencies: (*controlv1.SampleTable).GetTokenIntervalMilliseconds, minIncrease: 10},
+	{name: controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL, getLatencies: (*controlv1.SampleTable).GetTokenIntervalMilliseconds, minIncrease: minTokenIncrease},
 }
 
 // Compare tests each signal of epoch against the highest epoch up to previousEpoch that has samples.

@@ -21,6 +21,9 @@ type Condition struct {
 	HasSlowTokens bool
 }
 
+// responseTokenSignal includes the prefill, so it is no test of a bake. It only tells slow unstreamed responses from long ones.
+var responseTokenSignal = signal{getLatencies: (*controlv1.SampleTable).GetResponseTokenMilliseconds, minIncrease: minTokenIncrease}
+
 // ListReportedSamples returns the samples that the leader needs in desired's state. Those are all of them during a bake. During
 // any other rollout it needs them only from a router on which a version hangs or is slow, so others leave the links to the transfer.
 func (r *Recorder) ListReportedSamples(desired *controlv1.DesiredState) []*controlv1.EpochSamples {
@@ -75,11 +78,18 @@ func AssessCondition(routers []RouterSamples, epoch, previousEpoch core.Epoch) C
 	for _, comparison := range evidence.GetComparisons() {
 		switch comparison.GetSignal() {
 		case controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL, controlv1.BakeSignal_BAKE_SIGNAL_RESPONSE_TIME:
-			if ratio := float64(comparison.GetMedianMilliseconds()) / float64(comparison.GetBaselineMedianMilliseconds()); comparison.GetRegression() {
-				condition.Slowdown = min(cmp.Or(condition.Slowdown, ratio), ratio)
-				condition.HasSlowTokens = condition.HasSlowTokens || comparison.GetSignal() == controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL
-			} else {
+			if !comparison.GetRegression() {
 				isAnyKindFast = isAnyKindFast || comparison.GetShare() <= 0.5 && comparison.GetSampleCount() >= minAnsweredCount
+				continue
+			}
+			condition.limitSlowdown(comparison)
+			tokens := comparison
+			if isAnonymous := comparison.GetAnonymous(); comparison.GetSignal() == controlv1.BakeSignal_BAKE_SIGNAL_RESPONSE_TIME {
+				tokens = responseTokenSignal.compareGroups(selectGroup(routers, epoch, isAnonymous), selectGroup(routers, findBaselineEpoch(routers, previousEpoch), isAnonymous))
+			}
+			if tokens.GetRegression() {
+				condition.limitSlowdown(tokens)
+				condition.HasSlowTokens = true
 			}
 		default:
 		}
@@ -88,4 +98,9 @@ func AssessCondition(routers []RouterSamples, epoch, previousEpoch core.Epoch) C
 		condition.Slowdown, condition.HasSlowTokens = 0, false
 	}
 	return condition
+}
+
+func (c *Condition) limitSlowdown(regression *controlv1.SignalComparison) {
+	ratio := float64(regression.GetMedianMilliseconds()) / float64(regression.GetBaselineMedianMilliseconds())
+	c.Slowdown = min(cmp.Or(c.Slowdown, ratio), ratio)
 }

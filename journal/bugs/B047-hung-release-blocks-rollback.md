@@ -2,11 +2,11 @@
 
 - **Status:** partly fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestHungReleaseDoesNotBlockItsReplacement`, `TestSlowReleaseDoesNotBlockItsRollback` (an expected failure for five fleets) and `TestSlowFirstTokenDoesNotPermitShedding` in `internal/control/leader`; `TestOnlyAnAbnormalVersionIsReportedOutsideABake` in `internal/bake`
+- **Tests:** `TestHungReleaseDoesNotBlockItsReplacement`, `TestSlowReleaseDoesNotBlockItsRollback` (an expected failure for one fleet) and `TestSlowFirstTokenDoesNotPermitShedding` in `internal/control/leader`; `TestOnlyAnAbnormalVersionIsReportedOutsideABake` in `internal/bake`; `TestLengthOfAnUnstreamedResponseReachesTheBakeSample` in `internal/router/dispatch`
 - **Changelog:** A release whose requests hang, or are several times slower, no longer stalls its rollback, and a hanging one does not stall a rollout forward.
 - **Upgrade step:** none
-- **Cost:** Such a rollback refuses requests without `--accept-shedding`, but only while the old version fails them too. A router that sees such a version adds about 4 kB to each renewal during the rollout.
-- **Known issue:** While a slow release leaves slots free, its rollback on restarting workers can stall until `--accept-shedding` if requests are unstreamed and have no client IDs, or take several restarts if they have IDs.
+- **Cost:** Such a rollback refuses requests without `--accept-shedding`, but only while the old version fails them too. A router that sees such a version adds about 5 kB to each renewal during the rollout.
+- **Known issue:** With client IDs and restarting workers, the rollback of a slow release that leaves slots free moves in waves, and can take several restarts; `--accept-shedding` or `--urgent` is faster.
 
 ## Symptom
 
@@ -21,6 +21,9 @@ The planner counted the hung requests as demand for which the old version had to
 The leader runs the bake's comparison on the outgoing version of any rollout (`leader/outgoing.go`). If it hangs, or is slow and fills every slot, half of
 the workers reload. If its tokens are slow and it has slots left (B138), a rollback reloads the workers that the same requests need on the faster version, without a refusal.
 A rollback also stops waiting once 10% of the requests are refused, which needs no baseline and works with older routers. B66 restarts the hung requests.
+
+Unstreamed responses at first could not be told from longer ones, so their rollback stalled while slots were left. Routers now also sample a response's latency divided by its tokens.
+A bake does not test that, because it includes the prefill.
 
 The count of stalled streams was rejected as evidence: it includes a healthy engine's long prefill, and omits unstreamed requests.
 

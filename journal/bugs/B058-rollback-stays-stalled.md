@@ -24,6 +24,9 @@ at a time, at intervals of 30 s to 4 minutes. Letting the failure expire on the 
 A stall now ends only when a worker loads, or plans fit for 5 s without a drain. The full fleet still cannot roll back without refusals: its last worker keeps the longest streams,
 and the other two cannot carry 90% within the queue timeout. It stalls, and names `--accept-shedding`.
 
+A later attempt removed the planner's limit on the predicted delay. In the queueing model, the fleet then refused 178-345 requests at 90% in all 8 seeds, and up to 167 at 85%. Ending the old streams
+would avoid that, but fails those requests instead.
+
 ## Verification
 
 The first test above fails on the code before the fix.

@@ -17,7 +17,7 @@ The fix of B47 took the ratio of the response times for the version's slowdown.
 
 ## Fix
 
-Only slow tokens let a rollback plan for fewer slots, and only if it would otherwise stall: waves need no estimate. Slow unstreamed responses count only once they fill
+Only slow tokens let a rollback plan for fewer slots, and only if it would otherwise stall: waves need no estimate. Unstreamed responses count only if they are slow for their length (B47), or fill
 every slot. A rollout forward sheds for a slow version only at 10% of refusals. Tokens that are over 2.5 times as slow because of the load still count as the version's fault.
 
 ## Verification

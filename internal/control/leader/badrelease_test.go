@@ -108,8 +108,8 @@ func TestHungReleaseDoesNotBlockItsReplacement(t *testing.T) {
 }
 
 func TestSlowReleaseDoesNotBlockItsRollback(t *testing.T) {
-	// These have free slots, and either take waves or have responses that could be slow because they are long.
-	lateShapes := []string{"3x2/15s/unstreamed/12%", "3x1/1m0s/unstreamed/12%", "3x2/15s/unstreamed/15%", "3x1/1m0s/unstreamed/15%", "3x2/1m0s/ids/15%"}
+	// This fleet takes waves, because they need no estimate of the faster version.
+	const lateShape = "3x2/1m0s/ids/15%"
 	runOnFleetShapes(t, []float64{0.12, 0.15, 0.3, 0.7}, func(t *testing.T, options loadOptions) {
 		options.slowVersion = "v2"
 		f := newLoadedFleet(t, options)
@@ -123,7 +123,7 @@ func TestSlowReleaseDoesNotBlockItsRollback(t *testing.T) {
 			require.Zero(t, f.refusalCount, "the slow version had slots for every request")
 		}
 		requireActive := func(t require.TestingT) { require.Equal(t, "active", f.getRolloutState()) }
-		if _, shape, _ := strings.Cut(t.Name(), "/"); slices.Contains(lateShapes, shape) {
+		if _, shape, _ := strings.Cut(t.Name(), "/"); shape == lateShape {
 			expectedfailure.Run(t, "B47", requireActive)
 			f.execute("promote_rollout {accept_shedding: true}")
 			f.waitTimeout = 2 * (options.loadTime + time.Minute)

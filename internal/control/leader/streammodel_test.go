@@ -139,6 +139,7 @@ func (f *loadedFleet) countEnd(stream *modelStream) {
 		f.trafficMeters[stream.siteIndex].CountRequest(traffic.OutcomeFailed, string(dispatch.CodeNoCapacity))
 		return
 	}
+	stream.attempt.ObserveResponse(int(stream.duration / modelInterval))
 	stream.attempt.End(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED)
 	f.trafficMeters[stream.siteIndex].CountRequest(traffic.OutcomeServed, "")
 }

@@ -245,8 +245,10 @@ type SampleTable struct {
 	// The outcomes of each bucket's recent requests. It has one element for SERVED, and one for each other outcome
 	// that has occurred. A router of cluster version 4 omits it, so that only `outcomes` is known.
 	OutcomeShares []*OutcomeShares `protobuf:"bytes,8,rep,name=outcome_shares,json=outcomeShares,proto3" json:"outcome_shares,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The latency of an unstreamed response, divided by its tokens. A router of cluster version 4 omits it.
+	ResponseTokenMilliseconds []uint32 `protobuf:"varint,9,rep,packed,name=response_token_milliseconds,json=responseTokenMilliseconds,proto3" json:"response_token_milliseconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *SampleTable) Reset() {
@@ -331,6 +333,13 @@ func (x *SampleTable) GetAnswered() []bool {
 func (x *SampleTable) GetOutcomeShares() []*OutcomeShares {
 	if x != nil {
 		return x.OutcomeShares
+	}
+	return nil
+}
+
+func (x *SampleTable) GetResponseTokenMilliseconds() []uint32 {
+	if x != nil {
+		return x.ResponseTokenMilliseconds
 	}
 	return nil
 }
@@ -618,7 +627,7 @@ const file_gulmora_control_v1_bake_proto_rawDesc = "" +
 	"identified\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SampleTableR\n" +
 	"identified\x12=\n" +
 	"\tanonymous\x18\x03 \x01(\v2\x1f.gulmora.control.v1.SampleTableR\tanonymous\x126\n" +
-	"\x17anonymous_accepted_rate\x18\x04 \x01(\x01R\x15anonymousAcceptedRate\"\xda\x03\n" +
+	"\x17anonymous_accepted_rate\x18\x04 \x01(\x01R\x15anonymousAcceptedRate\"\x9a\x04\n" +
 	"\vSampleTable\x12>\n" +
 	"\boutcomes\x18\x01 \x03(\x0e2\".gulmora.control.v1.AttemptOutcomeR\boutcomes\x128\n" +
 	"\x18first_token_milliseconds\x18\x02 \x03(\rR\x16firstTokenMilliseconds\x12>\n" +
@@ -627,7 +636,8 @@ const file_gulmora_control_v1_bake_proto_rawDesc = "" +
 	"\x18stream_wait_milliseconds\x18\x05 \x03(\rR\x16streamWaitMilliseconds\x12<\n" +
 	"\x1aresponse_wait_milliseconds\x18\x06 \x03(\rR\x18responseWaitMilliseconds\x12\x1a\n" +
 	"\banswered\x18\a \x03(\bR\banswered\x12H\n" +
-	"\x0eoutcome_shares\x18\b \x03(\v2!.gulmora.control.v1.OutcomeSharesR\routcomeShares\"e\n" +
+	"\x0eoutcome_shares\x18\b \x03(\v2!.gulmora.control.v1.OutcomeSharesR\routcomeShares\x12>\n" +
+	"\x1bresponse_token_milliseconds\x18\t \x03(\rR\x19responseTokenMilliseconds\"e\n" +
 	"\rOutcomeShares\x12<\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\".gulmora.control.v1.AttemptOutcomeR\aoutcome\x12\x16\n" +
 	"\x06shares\x18\x02 \x01(\fR\x06shares\"\xc2\x01\n" +
