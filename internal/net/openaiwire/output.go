@@ -53,6 +53,11 @@ func NewTemplate(prefix, suffix []byte) Output {
 // NewEmptyTemplate returns the template under which the text of each record is one encoded event, a KeepAlive, or nothing.
 func NewEmptyTemplate() Output { return NewTemplate(nil, nil) }
 
+// IsTemplateOfWholeEvents reports whether o has the events of the next record, which then needs no text.
+func (o Output) IsTemplateOfWholeEvents() bool {
+	return o.Kind == OutputTemplate && bytes.HasSuffix(o.Data, []byte{'\n', textPlaceholder})
+}
+
 // CutRecordedEvent returns the data of such a record's event, or false if text can be the inside of a JSON string.
 func CutRecordedEvent(text []byte) (data []byte, isEvent bool) {
 	_, data, _ = bytes.Cut(text, []byte(eventPrefix))

@@ -66,13 +66,17 @@ func (b *Buffer) GetCoverage() time.Duration { return b.coverage }
 func (b *Buffer) Append(output openaiwire.Output) {
 	output.Data = slices.Clone(output.Data)
 	b.outputs = append(b.outputs, output)
-	if isStep(output) {
+	if b.isStep(len(b.outputs) - 1) {
 		b.stepCount++
 	}
 }
 
-// isStep is false for tokens without text, such as those that an engine's parser consumes.
-func isStep(output openaiwire.Output) bool {
+// isStep is false for tokens of which the client sees nothing, such as those that an engine's parser consumes.
+func (b *Buffer) isStep(index int) bool {
+	output := b.outputs[index]
+	if output.Kind == openaiwire.OutputText && index > 0 && b.outputs[index-1].IsTemplateOfWholeEvents() {
+		return true
+	}
 	var text []byte
 	for records := output.Data; output.Kind == openaiwire.OutputText && len(records) > 0 && len(text) == 0; {
 		text, _, records = openaiwire.CutRecord(records)
@@ -137,7 +141,7 @@ func (b *Buffer) TakeDue(now time.Time) []openaiwire.Output {
 // countOutputs returns the length of the shortest prefix that has stepCount steps.
 func (b *Buffer) countOutputs(stepCount int) (outputCount int) {
 	for ; stepCount > 0; outputCount++ {
-		if isStep(b.outputs[outputCount]) {
+		if b.isStep(outputCount) {
 			stepCount--
 		}
 	}

@@ -82,6 +82,21 @@ func TestFullReservePassesTokensAtTheSourcesRate(t *testing.T) {
 	}
 }
 
+func TestEventsThatTravelAsTemplatesArePacedLikeText(t *testing.T) {
+	buffer := NewBuffer(0, startTime, startTime)
+	appendStep := func() {
+		buffer.Append(openaiwire.NewTemplate([]byte("data: {}\n\n"), nil))
+		buffer.Append(newToken(""))
+	}
+	appendStep()
+	buffer.Seal()
+	appendStep()
+	require.Len(t, buffer.TakeDue(startTime.Add(MaxGap)), 2)
+	require.False(t, buffer.IsOverrun())
+	require.Len(t, buffer.TakeDue(startTime.Add(2*MaxGap)), 2)
+	require.True(t, buffer.IsOverrun())
+}
+
 func TestOutputWithoutTextLeavesOnlyWithTheTextThatFollowsIt(t *testing.T) {
 	buffer := NewBuffer(0, startTime, startTime)
 	buffer.Seal()
