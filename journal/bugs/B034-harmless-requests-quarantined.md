@@ -27,8 +27,7 @@ Choosing the cause by the closest age alone was rejected, because a body that cr
 A harmless suspect whose isolated retry meets a second, unrelated death of an engine still cannot be told from a harmful one.
 
 ## Verification
-`TestRequestThatCrashesEnginesCostsTheFleetTwo` again requires that every router has the quarantine when the client gets its refusal, over links of 120 ms. Its
-counterpart on real processes still waits for that, because a busy host can delay the update.
+`TestRequestThatCrashesEnginesCostsTheFleetTwo` again requires that every router has the quarantine when the client gets its refusal, over links of 120 ms.
 The tests use the new fields, so they do not compile without the fix; the replaced `TestStallsQuarantineOnlyUntilAnEngineRecovers` asserted the old behaviour.
 These scripts and their controls exit 0: `api/long_answers_quarantine_their_body`, `engines/healthy_unstreamed_request_is_quarantined`,
 `requests/load_alone_quarantines_identical_requests`, `engines/worker_loss_quarantines_long_prefill`, `requests/worker_shutdown_quarantines_harmless_requests`,

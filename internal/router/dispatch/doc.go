@@ -104,7 +104,7 @@
 //
 // Package suspect has the records, and dispatch applies these rules:
 //
-//   - A crash makes each open request a suspect, unless the same body has recently succeeded.
+//   - A crash makes each open request a suspect, unless its body has had several answers, one of them since its last crash.
 //   - A stall's suspects are the requests that preceded the unanswered probe, including those whose
 //     clients have disconnected. No other copy of them starts for 10 s, nor while two engines are stalled.
 //   - A copy without tokens claims its trial a round trip before it starts, so that concurrent claims choose one.

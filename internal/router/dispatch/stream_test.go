@@ -173,6 +173,44 @@ func TestSuspectRunsOneCopyAtATimeUntilItIsCleared(t *testing.T) {
 	})
 }
 
+func TestOnlyACommonBodyIsExcusedAndOnlyFromOneCrash(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range 3 {
+			f.addWorker(4, digest1)
+		}
+		startCopy := func() *testClient { return f.startRequest(&workerv1.Request{Body: []byte("large")}) }
+		f.startRequest(&workerv1.Request{Body: []byte("rare")})
+		f.receiveAttempt(0).finish()
+		f.startRequest(&workerv1.Request{Body: []byte("rare")})
+		f.receiveAttempt(0).crashEngine(100)
+		trialAttempt := f.receiveAttempt(0)
+		require.True(t, trialAttempt.request.NeedsIsolation)
+		trialAttempt.finish()
+
+		for range suspect.CommonAnswerCount {
+			startCopy()
+			f.receiveAttempt(0).finish()
+		}
+		for crashID := range uint64(3) {
+			startCopy()
+			startCopy()
+			for _, interrupted := range []*testAttempt{f.receiveAttempt(0), f.receiveAttempt(0)} {
+				interrupted.crashEngine(crashID + 1)
+			}
+			for _, retried := range []*testAttempt{f.receiveAttempt(0), f.receiveAttempt(0)} {
+				require.False(t, retried.request.NeedsIsolation)
+				retried.finish()
+			}
+		}
+		client := startCopy()
+		for crashID := range uint64(3) {
+			f.receiveAttempt(time.Second).crashEngine(crashID + 10)
+		}
+		f.requireNoAttempt(time.Second)
+		client.requireReceived("request_quarantined")
+	})
+}
+
 func TestCopyDoesNotJoinALongTrial(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.addWorker(4, digest1)

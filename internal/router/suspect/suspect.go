@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -66,11 +65,10 @@ type tombstone struct {
 
 // Table is safe for concurrent use.
 type Table struct {
+	mutex sync.Mutex
 	// successes is a direct-mapped cache of the requests that engines have completed.
-	successes [successLimit]atomic.Uint64
-
-	mutex   sync.Mutex
-	records *simplelru.LRU[Fingerprint, *record]
+	successes [successLimit]success
+	records   *simplelru.LRU[Fingerprint, *record]
 	// A value of tombstones is true if that crash was part of a quarantine, which other routers may still hold.
 	tombstones *simplelru.LRU[tombstone, bool]
 	// recentQuarantines includes every record that was quarantined within SenderWindow.
@@ -146,17 +144,6 @@ func (t *Table) GetEvidence(request Fingerprint, now time.Time) Evidence {
 	return Evidence{CrashCount: len(found.failures), CrashAge: found.failures[len(found.failures)-1].attemptAge, IsQuarantined: found.isQuarantined()}
 }
 
-// RecordSuccess notes that one engine served all of request.
-func (t *Table) RecordSuccess(request Fingerprint) {
-	t.successes[request%successLimit].Store(uint64(request))
-}
-
-// HasSucceeded reports whether RecordSuccess was recently called for request. A
-// body that many clients send is open during most crashes, and causes none.
-func (t *Table) HasSucceeded(request Fingerprint) bool {
-	return t.successes[request%successLimit].Load() == uint64(request)
-}
-
 // Apply records an observation of any node. A repeated update has no further effect, except that it renews
 // a stall or a trial. If update is a crash that no longer counts, Apply returns the answer for its sender.
 func (t *Table) Apply(update *workerv1.SuspectUpdate, now time.Time) (retraction *workerv1.SuspectUpdate) {
@@ -168,7 +155,11 @@ func (t *Table) Apply(update *workerv1.SuspectUpdate, now time.Time) (retraction
 	switch found := t.findRecordLocked(request, now); {
 	case kind == workerv1.SuspectUpdate_KIND_CRASHED && t.tombstones.Contains(key):
 		return key.encodeRetraction()
-	case kind == workerv1.SuspectUpdate_KIND_CRASHED, isStall && !t.HasSucceeded(request) && !t.tombstones.Contains(key):
+	case isStall && t.tombstones.Contains(key), kind == workerv1.SuspectUpdate_KIND_STALLED && t.isExcusedLocked(request, key.crashID):
+	case kind == workerv1.SuspectUpdate_KIND_HUNG && t.isExcusedLocked(request, key.crashID):
+		t.useExcuseLocked(request, key.crashID)
+	case isStall, kind == workerv1.SuspectUpdate_KIND_CRASHED:
+		t.useExcuseLocked(request, key.crashID)
 		t.recordFailureLocked(found, update, now)
 	case kind == workerv1.SuspectUpdate_KIND_RECOVERED:
 		t.retractLocked(key, found)

@@ -158,3 +158,16 @@ func TestRestartOfAStalledEngineIsNoSecondCrashAndAllowsTheTrial(t *testing.T) {
 	table.Apply(newCrash(1), now)
 	require.Equal(t, TrialPending, table.Admit(testFingerprint, false, now))
 }
+
+func TestAnswerExcusesStallsButOnlyOneHang(t *testing.T) {
+	table, now := NewTable(), time.Now()
+	table.RecordSuccess(testFingerprint)
+	for crashID := range uint64(3) {
+		table.Apply(newStall(workerv1.SuspectUpdate_KIND_STALLED, crashID+10), now)
+	}
+	for index := range 3 {
+		table.Apply(newStall(workerv1.SuspectUpdate_KIND_HUNG, uint64(index+1)), now)
+		table.Apply(newStall(workerv1.SuspectUpdate_KIND_HUNG, uint64(index+1)), now)
+		require.Equal(t, index, table.GetEvidence(testFingerprint, now).CrashCount)
+	}
+}

@@ -95,7 +95,7 @@ func (t *Trial) Admit(progress Progress) Verdict {
 	if fingerprint != t.fingerprint {
 		t.End(progress)
 	}
-	if progress.TokenCount == 0 && !t.table.HasSucceeded(fingerprint) && t.table.isSenderRefused(t.senders, progress.Digest, progress.Now) {
+	if progress.TokenCount == 0 && !t.table.hasSucceeded(fingerprint) && t.table.isSenderRefused(t.senders, progress.Digest, progress.Now) {
 		return SenderRefused
 	}
 	verdict := t.table.Admit(fingerprint, t.isRunning, progress.Now)
@@ -145,7 +145,7 @@ func (t *Trial) Renew(progress Progress) {
 func (t *Trial) RecordCrash(progress Progress, end *workerv1.End, hadTokens bool) Evidence {
 	t.RecordProgress(progress)
 	fingerprint := t.GetFingerprint(progress.Digest)
-	if end.GetSuspectedCrashId() == 0 || t.table.HasSucceeded(fingerprint) {
+	if end.GetSuspectedCrashId() == 0 || t.table.tryExcuse(fingerprint, end.GetSuspectedCrashId()) {
 		return Evidence{}
 	}
 	t.crashCount, t.crashTokenCount = t.crashCount+1, progress.TokenCount
