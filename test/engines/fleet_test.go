@@ -43,8 +43,8 @@ type fleetOptions struct {
 	sites []topology.Site
 	// removedWorker, if set, never loads an engine.
 	removedWorker string
-	// workerSettings and controlSettings override the others.
-	workerSettings, controlSettings yamlfile.Settings
+	// These settings override the others.
+	workerSettings, controlSettings, routerSettings yamlfile.Settings
 }
 
 // fleet is a cluster that serves the version v1, and has v2 on its origins.
@@ -60,6 +60,7 @@ func startFleet(t *testing.T, options fleetOptions) *fleet {
 	layout.SlotCount, layout.Sites = cmp.Or(options.slotCount, enginetest.SlotCount), options.sites
 	layout.Settings = topology.Settings{
 		core.RoleControl: yamlfile.Settings{}.With("stall_timeout", "2s").Merge(options.controlSettings),
+		core.RoleRouter:  options.routerSettings,
 		core.RoleWorker: yamlfile.Settings{}.
 			With("resident_version_limit", cmp.Or(options.residentVersionLimit, 1)).
 			With("engine.type", "openai").

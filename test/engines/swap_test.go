@@ -140,6 +140,29 @@ func TestSwapsOnVLLM(t *testing.T) {
 	}
 }
 
+// With the default settings, a release's first swap is its confirmation, and a rollback swaps without one.
+func TestFaultsOfConfirmedSwapsOnVLLMEndInARestart(t *testing.T) {
+	const workerCount = 2
+	server, faults := enginetest.GetSwappingVLLMServer(t)
+	load, lab := newExactLoad(t, server), startCheckedFleet(t, fleetOptions{server: server, sites: newSites(workerCount)})
+	load.startLoops(t, lab, 1)
+	for _, fault := range []string{"fail-halfway", "skip-k_proj", "hang-halfway"} {
+		lab.waitUntilCurrent(t)
+		startCount := lab.countEngineStarts(t)
+		faults.Inject(t, fault)
+		lab.startOtherVersion(t, "--detach")
+		if worker := findAffectedWorker(t, lab, faults); strings.HasPrefix(fault, "hang") {
+			lab.Run(t, "lab", "fault", "kill", worker)
+			lab.Run(t, "lab", "fault", "start", worker)
+		}
+		lab.waitUntilRolledOut(t)
+		lab.waitUntilCurrent(t)
+		require.Greater(t, lab.countEngineStarts(t), startCount, fault)
+		load.waitForLogprobs(t, lab, workerCount)
+	}
+	require.EqualValues(t, workerCount, lab.getSwapStatus(t).GetSwapWorkerCount(), "no fault is a mismatch")
+}
+
 func (f *fleet) waitUntilRolledOut(t *testing.T) {
 	waitUntil(t, func() error {
 		status, err := f.Operator.GetStatus(t.Context(), &controlv1.GetStatusRequest{})

@@ -55,14 +55,16 @@ func TestSwapSuiteChangedProfilesRestart(t *testing.T) {
 			files[path] = bytes.ReplaceAll(files[path], []byte(edit[0]), []byte(edit[1]))
 		}
 		lab.pushVersion(t, release.name, files)
-		lab.Run(t, "rollout", "start", release.name, "--stage-only")
+		isIncomplete := model.OmittedTensor != ""
+		lab.Run(t, "rollout", "start", release.name, "--stage-only", fmt.Sprint("--detach=", isIncomplete))
 		lab.waitForStatus(t, fmt.Sprintf("will start an engine (%s differs)", release.difference))
-		// Even a fresh start of a model without a tensor has no defined answer.
-		if model.OmittedTensor == "" {
+		if isIncomplete {
+			lab.waitForStatus(t, "the checkpoint lacks a tensor")
+		} else {
 			require.NoError(t, load.prepareVersion(t, release.name, files)())
 			lab.Run(t, "rollout", "promote")
-			load.waitForLogprobs(t, lab, 3)
 		}
+		load.waitForLogprobs(t, lab, 3)
 	}
 }
 
