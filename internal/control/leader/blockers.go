@@ -115,7 +115,7 @@ func (a assessment) newSiteBlocker(site state.SiteGate) blocker {
 	}
 	if site.Capacity == nil {
 		result.reason = fmt.Sprintf("%s holds a lease but has no fresh report", site.Name)
-		result.remedy = fmt.Sprintf("check its routers' links to the control nodes, or run `gulmora site drain %s`", site.Name)
+		result.remedy = fmt.Sprintf("check its routers' links to the control nodes and those nodes' disks, or run `gulmora site drain %s`", site.Name)
 		return result
 	}
 	result.reason = fmt.Sprintf("%s has verified %d of %d slots, below %d%%", site.Name, site.Capacity.GetVerifiedSlots(), site.RegisteredSlots, controlapi.GatePercent)

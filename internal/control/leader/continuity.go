@@ -131,14 +131,14 @@ func (l *leader) checkOtherWitnesses(router string, view *routerView, now clock.
 }
 
 // hasLostWave reports whether clients can have seen a wave that this log lacks. The evidence is a running router of
-// this fleet, or most of its workers, so that one worker with a reused disk cannot stop every site.
+// this fleet, or most of its workers, so that one worker with a reused disk cannot stop every site. A record without a group ID can be any fleet's.
 func (l *leader) hasLostWave(now clock.Instant) bool {
 	desired := l.state.GetDesiredState()
 	for router, view := range l.routers {
 		var witnesses []string
 		for name, found := range view.history.divergentNodes {
 			order := cmp.Or(cmp.Compare(found.position.GetEpoch(), desired.GetEpoch()), cmp.Compare(found.position.GetWaveIndex(), desired.GetWaveIndex()))
-			if order > 0 && !found.isLogIntact {
+			if order > 0 && !found.isLogIntact && found.position.GetGroupId() != 0 {
 				witnesses = append(witnesses, name)
 			}
 		}

@@ -97,3 +97,11 @@ func TestRouterThatMissedALostWaveGetsNoLeaseOnceAnotherSiteReportsIt(t *testing
 		require.Equal(t, isProof, f.getRemainingLease(0) == 0, witness)
 	}
 }
+
+func TestRouterWithAHigherEpochOfAnUnknownFleetStopsNoOtherSite(t *testing.T) {
+	f := newFleet(t, true)
+	f.sites[0].restartRouter(&controlv1.EpochRecord{HighestEpoch: 100})
+	f.runFor(15 * time.Second)
+	require.Zero(t, f.getRemainingLease(0))
+	require.Positive(t, f.getRemainingLease(1))
+}
