@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/health/overview"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
@@ -92,11 +95,13 @@ func newQuorumBackupCommand() *cobra.Command {
 
 // writeBackup replaces an earlier backup at path only if the new one continues its history.
 func writeBackup(path string, backup []byte) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target // A rename would replace the link, and leave the old backup in its target.
-	}
-	// A larger file is not a backup, and reading a pipe would block.
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() <= consensus.MaxSnapshotBytes {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case err == nil && !info.Mode().IsRegular():
+		return fmt.Errorf("%s is not a regular file: write the backup to one, and copy that", path)
+	case err == nil && info.Size() <= consensus.MaxSnapshotBytes: // A larger file is not a backup.
 		existing, err := os.ReadFile(path)
 		if err != nil {
 			return err
@@ -105,7 +110,32 @@ func writeBackup(path string, backup []byte) error {
 			return fmt.Errorf("%s is not replaced, because it %w: keep it for `gulmora quorum restore`, or move it away", path, err)
 		}
 	}
-	return renameio.WriteFile(path, backup, 0o600)
+	// A rename would replace a link, and leave its target as it was.
+	if path, err = resolveLinks(path); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(path, backup, 0o600); err != nil {
+		return err
+	}
+	return disk.SyncPath(disk.System{}, filepath.Dir(path))
+}
+
+// resolveLinks is filepath.EvalSymlinks for a path whose last target need not exist. The links must have no cycle.
+func resolveLinks(path string) (string, error) {
+	directory, name := filepath.Split(path)
+	directory, err := filepath.EvalSymlinks(directory + ".")
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(directory, name)
+	switch target, err := os.Readlink(path); {
+	case err != nil:
+		return path, nil
+	case filepath.IsAbs(target):
+		return resolveLinks(target)
+	default:
+		return resolveLinks(directory + "/" + target)
+	}
 }
 
 func newQuorumOverrideCommand() *cobra.Command {

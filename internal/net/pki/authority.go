@@ -68,7 +68,12 @@ func createAuthorityFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return writeSecret(path, append(encodeCertificate(certificate), keyPEM...))
+	return writeAuthorityFile(path, append(encodeCertificate(certificate), keyPEM...))
+}
+
+// writeAuthorityFile is durable when it returns, because nodes may then get certificates that only its key can renew.
+func writeAuthorityFile(path string, content []byte) error {
+	return cmp.Or(writeSecret(path, content), disk.SyncPath(disk.System{}, filepath.Dir(path)))
 }
 
 func newAuthorityTemplate(subject pkix.Name) *x509.Certificate {

@@ -1,10 +1,13 @@
 package pki
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/gulmora/gulmora/internal/file/disk"
 )
 
 // RotationStep is one of the three steps that replace an authority. Holders
@@ -49,12 +52,12 @@ func RotateAuthority(directory string, step RotationStep) error {
 	case step == RotationPrepare:
 		return createAuthorityFile(next)
 	case step == RotationSwitch:
-		if err := writeSecret(previous, currentContent); err != nil {
+		if err := writeAuthorityFile(previous, currentContent); err != nil {
 			return err
 		}
-		return os.Rename(next, current)
+		return cmp.Or(os.Rename(next, current), disk.SyncPath(disk.System{}, directory))
 	default:
-		return os.Remove(previous)
+		return cmp.Or(os.Remove(previous), disk.SyncPath(disk.System{}, directory))
 	}
 }
 
