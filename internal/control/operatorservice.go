@@ -7,7 +7,10 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 	"github.com/gulmora/gulmora/internal/health"
@@ -26,9 +29,18 @@ func (s *server) Execute(ctx context.Context, call *connect.Request[controlv1.Ex
 		}
 		request.Actor = string(caller.Name)
 	}
+	command, hasProbed := request.GetCommand(), s.group.GetStatus().IsLeader
+	var readyOrigins []core.Member
+	if hasProbed {
+		readyOrigins = s.prober.listReady(ctx, leader.ListRemainingOrigins(s.prober.registry.Load(), command))
+	}
 	return leaderCall[controlv1.ExecuteResponse]{
 		handle: func(reply func(*controlv1.ExecuteResponse, error)) {
-			if err := cmp.Or(s.coordinator.CheckHistory(request.GetCommand()), s.coordinator.CheckOutage(request.GetCommand())); err != nil {
+			originErr := s.coordinator.CheckOriginRemoval(command, readyOrigins)
+			if originErr != nil && !hasProbed {
+				originErr = consensus.ErrNotLeader // The node was elected during this call, which the client repeats.
+			}
+			if err := cmp.Or(s.coordinator.CheckHistory(command), originErr, s.coordinator.CheckOutage(command)); err != nil {
 				reply(nil, err)
 				return
 			}

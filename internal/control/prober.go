@@ -79,6 +79,22 @@ func (p *prober) probeMember(ctx context.Context, member core.Member) probeResul
 	return probeResult{state: controlv1.NodeState_NODE_STATE_RUNNING}
 }
 
+// listReady probes members now, because a periodic result can precede an operator's own check of /readyz.
+func (p *prober) listReady(ctx context.Context, members []core.Member) (ready []core.Member) {
+	results := make([]probeResult, len(members))
+	var probes sync.WaitGroup
+	for index, member := range members {
+		probes.Go(func() { results[index] = p.probeMember(ctx, member) })
+	}
+	probes.Wait()
+	for index, member := range members {
+		if results[index].state == controlv1.NodeState_NODE_STATE_RUNNING {
+			ready = append(ready, member)
+		}
+	}
+	return ready
+}
+
 // setStates sets the state of each of nodes that has been probed.
 func (p *prober) setStates(nodes []*controlv1.NodeStatus) {
 	for _, status := range nodes {

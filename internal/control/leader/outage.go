@@ -12,8 +12,8 @@ import (
 
 var (
 	errLastCapacity = errors.New("this would take the fleet's last serving capacity out of service, and every request would be refused: repeat the command with --accept-outage to confirm")
-	errLastOrigin   = errors.New("this would remove the fleet's last origin, so no push would succeed, and the versions that no worker has would be unavailable: " +
-		"first add an origin and wait until `gulmora model list` shows its copies, or repeat the command with --accept-outage to confirm")
+	errLastOrigin   = errors.New("this would remove the fleet's last origin that is ready, so no push would succeed, and the versions that no worker has would be unavailable: " +
+		"first add or start another origin, and wait until `gulmora model list` shows its copies, or repeat the command with --accept-outage to confirm")
 	errReportsPending = errors.New("the new leader is waiting for the other nodes' reports")
 )
 
@@ -39,7 +39,7 @@ func newWithdrawal(commands ...*controlv1.Command) withdrawal {
 	return withdrawn
 }
 
-// CheckOutage refuses a command after which a serving fleet would serve nothing or have no origin, or the control group would
+// CheckOutage refuses a command after which a serving fleet would serve nothing, or the control group would
 // tolerate no failure, unless it has AcceptOutage. Commands that are not applied yet count too.
 // A fleet in recovery serves nothing, so its commands need no confirmation.
 func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
@@ -47,16 +47,9 @@ func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
 	if l == nil || command.GetAcceptOutage() || c.state.IsRecovering() {
 		return nil
 	}
-	var unapplied []*controlv1.Command
-	for _, proposal := range slices.Concat(l.pending, l.queuedCommands) {
-		unapplied = append(unapplied, proposal.entry.GetCommand())
-	}
+	unapplied := l.listUnappliedCommands()
 	if err := l.checkControlRedundancy(command, unapplied); err != nil {
 		return err
-	}
-	origins := omitRemovedMembers(controlapi.ListMembers(l.getRegistry(), core.RoleOrigin), unapplied...)
-	if len(origins) > 0 && len(omitRemovedMembers(origins, command)) == 0 {
-		return RejectionError{errLastOrigin}
 	}
 	withdrawn := newWithdrawal(command)
 	switch {
@@ -69,6 +62,36 @@ func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
 	default:
 		return nil
 	}
+}
+
+func (l *leader) listUnappliedCommands() (commands []*controlv1.Command) {
+	for _, proposal := range slices.Concat(l.pending, l.queuedCommands) {
+		commands = append(commands, proposal.entry.GetCommand())
+	}
+	return commands
+}
+
+// ListRemainingOrigins returns the origins of registry that command leaves, or nil if it removes none or needs no check.
+func ListRemainingOrigins(registry *controlv1.Registry, command *controlv1.Command) []core.Member {
+	origins := controlapi.ListMembers(registry, core.RoleOrigin)
+	if remaining := omitRemovedMembers(origins, command); len(remaining) < len(origins) && !command.GetAcceptOutage() {
+		return remaining
+	}
+	return nil
+}
+
+// CheckOriginRemoval is CheckOutage for a command that removes an origin, and leaves none of readyOrigins.
+// A registered origin that is not ready may lack a version, and cannot fetch it from a removed one.
+func (c *Coordinator) CheckOriginRemoval(command *controlv1.Command, readyOrigins []core.Member) error {
+	if c.leader == nil || command.GetAcceptOutage() || c.state.IsRecovering() {
+		return nil
+	}
+	origins := omitRemovedMembers(controlapi.ListMembers(c.getRegistry(), core.RoleOrigin), c.leader.listUnappliedCommands()...)
+	remaining := omitRemovedMembers(origins, command)
+	if len(remaining) < len(origins) && !slices.ContainsFunc(remaining, func(origin core.Member) bool { return slices.Contains(readyOrigins, origin) }) {
+		return RejectionError{errLastOrigin}
+	}
+	return nil
 }
 
 // isServingWithout reports whether some site keeps a running router and a worker with a loaded version.

@@ -68,7 +68,9 @@ func TestUnstartedControlNodeDoesNotPermitARemoval(t *testing.T) {
 func TestRemovalOfTheLastOriginNeedsConfirmation(t *testing.T) {
 	f := newFleet(t, true)
 	f.execute(`add_nodes {members {name: "o1" role: "origin" site: "storage" address: "o1:1"} members {name: "o2" role: "origin" site: "storage" address: "o2:1"}}`)
+	ready := []core.Member{{Name: "o2", Role: core.RoleOrigin, Site: "storage", Address: "o2:1"}}
 	for text, isRefused := range map[string]bool{
+		`remove_nodes {names: ["o2"]}`:                           true,
 		`remove_nodes {names: ["o1"]}`:                           false,
 		`remove_nodes {names: ["o1", "o2"]}`:                     true,
 		`remove_site {name: "storage"}`:                          true,
@@ -76,7 +78,7 @@ func TestRemovalOfTheLastOriginNeedsConfirmation(t *testing.T) {
 	} {
 		command := &controlv1.Command{}
 		require.NoError(t, prototext.Unmarshal([]byte(text), command))
-		if err := f.CheckOutage(command); isRefused {
+		if err := f.CheckOriginRemoval(command, ready); isRefused {
 			require.ErrorContains(t, err, "last origin", text)
 		} else {
 			require.NoError(t, err, text)
