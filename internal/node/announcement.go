@@ -17,7 +17,7 @@ const (
 
 // NewControlClient returns a client that also learns of control nodes from AnnounceLeader, until the next call.
 func (n *Node) NewControlClient() *client.Client {
-	control := client.New(n.Dialer, n.Config.Controls)
+	control := client.New(n.Dialer, n.addKnownControls(nil))
 	control.OnRecovery = func() {
 		n.Revocations.RequestReport() // The leader cannot ask a node that its registry lacks.
 		n.lostRegistry.Store(n.registry.Load())

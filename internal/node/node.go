@@ -51,10 +51,13 @@ type Node struct {
 	// Process is nil unless the node is a worker that was started from a configuration file.
 	Process *controlv1.Process
 
-	listener      net.Listener
-	adminListener net.Listener // Nil without Config.AdminListen.
-	readiness     atomic.Pointer[func() error]
-	registry      atomic.Pointer[controlv1.Registry]
+	listener        net.Listener
+	adminListener   net.Listener // Nil without Config.AdminListen.
+	readiness       atomic.Pointer[func() error]
+	registry        atomic.Pointer[controlv1.Registry]
+	registryChanged wakeup.Signal
+	// storedControls is the content of controlsFile at the start.
+	storedControls []core.Member
 	// lostRegistry is registry at the latest notification of Recovering.
 	lostRegistry atomic.Pointer[controlv1.Registry]
 	control      atomic.Pointer[client.Client]
@@ -96,6 +99,11 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 		Dialer:      dialer,
 		Server:      transport.NewServer(credentials, logger),
 		Recovering:  wakeup.NewSignal(),
+
+		registryChanged: wakeup.NewSignal(),
+	}
+	if err := node.loadControls(); err != nil {
+		return nil, err
 	}
 	node.SetReadiness(func() error { return errors.New("the node is starting") })
 	node.registerDiagnostics()
@@ -183,6 +191,7 @@ func (n *Node) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Server.Serve(ctx, n.listener) })
 	group.Go(func() error { return n.Revocations.Run(ctx, n.reportRevocations) })
+	group.Go(func() error { return n.storeControls(ctx) })
 	if n.adminListener != nil {
 		group.Go(func() error { return transport.ServeHTTP(ctx, n.adminListener, n.AdminHandler(), n.Logger) })
 	}

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
@@ -14,18 +12,13 @@ import (
 func (n *Node) ApplyRegistry(registry *controlv1.Registry) {
 	if previous := n.registry.Swap(registry); previous.GetLogIndex() != registry.GetLogIndex() {
 		n.Revocations.ApplyRegistry(registry)
+		n.registryChanged.Notify()
 	}
 }
 
-// ListControls returns the registered control nodes, and then the configured ones that differ. Either address can be out of date.
+// ListControls returns the registered control nodes, and then the stored and configured ones that differ. Each address can be out of date.
 func (n *Node) ListControls() []core.Member {
-	controls := controlapi.ListMembers(n.registry.Load(), core.RoleControl)
-	for _, configured := range n.Config.Controls {
-		if !slices.Contains(controls, configured) {
-			controls = append(controls, configured)
-		}
-	}
-	return controls
+	return n.addKnownControls(controlapi.ListMembers(n.registry.Load(), core.RoleControl))
 }
 
 // CallControl runs call with a client that has its own dialer, so that no idle connection to the control nodes remains.

@@ -142,3 +142,33 @@ func TestRemovalOfANodeThatARecoveryMayStillRegisterFails(t *testing.T) {
 	f.run("quorum restore %s", backup)
 	f.requireFailure("is not registered", "node remove added")
 }
+
+func TestRemovalOfTheLastReadyOriginNeedsConfirmation(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	origins := f.File.NodesWithRole(core.RoleOrigin)
+	f.run("node add unstarted --role origin --site site1 --address %s", nodetest.ReserveAddresses(t, 1)[0])
+	f.run("node wait %s", origins[1].Name)
+	f.run("node remove %s", origins[0].Name)
+	f.requireFailure("last origin that is ready", "node remove %s", origins[1].Name)
+	f.run("node remove %s --accept-outage", origins[1].Name)
+}
+
+func TestEphemeralWorkerReturnsAlthoughItsConfiguredControlNodesAreGone(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	directory, addresses := t.TempDir(), nodetest.ReserveAddresses(t, 2)
+	stop := f.start("join --ephemeral --token-file %s --name spot --address %s --dir %s", f.createToken("1h").path, addresses[0], directory)
+	f.waitForNode(`spot .* ready`)
+	stop()
+	require.NotContains(t, f.run("node list"), "spot")
+
+	path, control := filepath.Join(directory, "config.yaml"), f.File.MembersWithRole(core.RoleControl)[0]
+	config, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(config), control.Address)
+	config = []byte(strings.NewReplacer(control.Address, addresses[1], "name: "+string(control.Name), "name: replaced").Replace(string(config)))
+	require.NoError(t, os.WriteFile(path, config, 0o600))
+	f.start("worker --config %s", path)
+	f.waitForNode(`spot .* ready`)
+}
