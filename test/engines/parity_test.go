@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	chatPath = "chat/completions"
+	chatPath         = "chat/completions"
+	choiceTokenCount = 6
 
 	greeting    = `"messages":[{"role":"user","content":"Hi"}],"max_tokens":12,"temperature":0`
 	weatherTool = `"tools":[{"type":"function","function":{"name":"get_weather","parameters":{"type":"object","properties":{"city":{"type":"string"}}}}}]`
@@ -66,7 +67,7 @@ func TestFleetEqualsTheEngineOnRealServers(t *testing.T) {
 		newCalls("logprobs", chatPath, greeting+`,"logprobs":true,"top_logprobs":2`),
 		newCalls("stop", chatPath, greeting+`,"stop":["w1","w2"]`),
 		newCalls("unknown field", chatPath, greeting+`,"unknown_field":{"a":[1]}`),
-		newCalls("choices", chatPath, `"messages":[{"role":"user","content":"Hi"}],"max_completion_tokens":6,"n":2,"top_k":1`),
+		newCalls("choices", chatPath, fmt.Sprintf(`"messages":[{"role":"user","content":"Hi"}],"max_completion_tokens":%d,"n":2,"top_k":1`, choiceTokenCount)),
 		newCalls("completion", "completions", `"prompt":"Hi","max_tokens":12,"temperature":0`),
 		newCalls("token prompt", "completions", `"prompt":[300,301,302],"max_tokens":12,"temperature":0`),
 		newCalls("responses", "responses", `"input":"Hi","max_output_tokens":12,"temperature":0,"store":false`),
@@ -117,6 +118,11 @@ func compareCalls(t *testing.T, server enginetest.Server, calls []call, isMock b
 	}
 	compareOutcomes := func(t *testing.T, name string, outcomes []outcome) {
 		assert.Equal(t, strings.Contains(name, "/error"), outcomes[0].Error != nil, "%s at the engine: %v", name, outcomes[0].Error)
+		// llama-server itself counts the tokens of only one choice.
+		if strings.HasSuffix(name, "/choices/stream=false") {
+			usage := outcomes[0].Objects[0]["usage"].(jsonObject)
+			usage["completion_tokens"], usage["total_tokens"] = 2*choiceTokenCount, usage["prompt_tokens"].(float64)+2*choiceTokenCount
+		}
 		expected := outcomes[0].formatComparable(isMock)
 		for index := 1; index < len(targets); index++ {
 			assert.Equal(t, expected, outcomes[index].formatComparable(isMock), "%s, %s", name, targets[index].name)
