@@ -282,19 +282,26 @@ func TestStreamThatProgressesBetweenCrashesKeepsResuming(t *testing.T) {
 }
 
 func TestStreamThatCrashesEveryEngineAfterSomeTokensIsQuarantined(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.addWorker(1, digest1)
-		f.addWorker(1, digest1)
-		_, current := f.openStream()
-		for crashID := range uint64(suspect.MaxClearedCrashCount + 1) {
-			current.crashEngine(crashID + 1)
-			current = f.receiveAttempt(0)
-			current.sendTokens(make([]string, 2*suspect.ClearingTokenCount)...)
-		}
-		current.crashEngine(100)
-		f.requireNoAttempt(time.Second)
-		require.Equal(t, 1, f.suspects.CountQuarantined(time.Now()))
-	})
+	for expectedCrashCount, areFirstCrashesAmbiguous := range map[uint64]bool{4: false, 7: true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.addWorker(1, digest1)
+			f.addWorker(1, digest1)
+			_, current := f.openStream()
+			for crashID := uint64(1); ; crashID++ {
+				current.sendEnd(&workerv1.End{
+					ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, HasCrashed: true, SuspectedCrashId: crashID,
+					CrashAgeMilliseconds: 2000, IsCrashAmbiguous: areFirstCrashesAmbiguous && crashID < expectedCrashCount,
+				})
+				if crashID == expectedCrashCount {
+					break
+				}
+				current = f.receiveAttempt(0)
+				current.sendTokens(make([]string, 2*suspect.ClearingTokenCount)...)
+			}
+			f.requireNoAttempt(time.Second)
+			require.Equal(t, 1, f.suspects.CountQuarantined(time.Now()))
+		})
+	}
 }
 
 // The link does not run, so it stays open, as it does right after a pause of the router.

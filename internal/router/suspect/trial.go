@@ -11,8 +11,9 @@ import (
 const (
 	// ClearingTokenCount tokens past the position of a crash clear a resumed request.
 	ClearingTokenCount = core.ClearingTokenCount
-	// MaxClearedCrashCount bounds the crashes of one request that progress clears, so that it cannot crash every engine in turn.
-	MaxClearedCrashCount = 5
+	// Progress clears a request of up to maxClearedCrashCount crashes, in up to maxClearedCauseCount of which
+	// it was the only likely cause. It could otherwise crash every engine in turn.
+	maxClearedCrashCount, maxClearedCauseCount = 5, 2
 	// A suspect of one crash waits for isolation for up to firstIsolationTimeout less twice its age at that crash,
 	// because an old request is an unlikely cause, and would keep an engine from other suspects for long.
 	// A suspect of two waits for up to secondIsolationTimeout. Each then runs beside other suspects.
@@ -49,6 +50,8 @@ type Trial struct {
 	// crashCount crashes have interrupted the request, most recently at crashTokenCount.
 	crashCount      int
 	crashTokenCount uint32
+	// causeCount is those of which it was the only likely cause.
+	causeCount int
 }
 
 // NewTrial returns the Trial of request.
@@ -149,6 +152,10 @@ func (t *Trial) RecordCrash(progress Progress, end *workerv1.End, hadTokens bool
 		return Evidence{}
 	}
 	t.crashCount, t.crashTokenCount = t.crashCount+1, progress.TokenCount
+	// A worker that reports no age does not compare causes either.
+	if !end.GetIsCrashAmbiguous() && end.GetCrashAgeMilliseconds() > 0 {
+		t.causeCount++
+	}
 	// A copy that was already streaming at the first crash is no evidence for a second.
 	if !hadTokens || t.isRunning || t.table.GetEvidence(fingerprint, progress.Now).CrashCount == 0 {
 		t.applyUpdate(&workerv1.SuspectUpdate{
@@ -170,7 +177,8 @@ func (t *Trial) RecordAnswer(progress Progress) {
 
 // RecordProgress clears a resumed request that has passed the position of its crash.
 func (t *Trial) RecordProgress(progress Progress) {
-	if t.isRunning && t.crashCount <= MaxClearedCrashCount && t.crashTokenCount > 0 && progress.TokenCount >= t.crashTokenCount+ClearingTokenCount {
+	mayClear := t.crashCount <= maxClearedCrashCount && t.causeCount <= maxClearedCauseCount
+	if t.isRunning && mayClear && t.crashTokenCount > 0 && progress.TokenCount >= t.crashTokenCount+ClearingTokenCount {
 		t.clearSuspicion(progress)
 	}
 }
