@@ -29,10 +29,6 @@ const (
 func RegisterHandler(server *transport.Server, countTokens func(context.Context, *workerv1.Request) uint32) {
 	concurrency := semaphore.NewWeighted(maxConcurrentCounts)
 	server.HandleHTTP("POST "+path, []core.Role{core.RoleRouter}, http.HandlerFunc(func(writer http.ResponseWriter, httpRequest *http.Request) {
-		if err := concurrency.Acquire(httpRequest.Context(), 1); err != nil {
-			return
-		}
-		defer concurrency.Release(1)
 		request := &workerv1.Request{}
 		encoded, err := io.ReadAll(http.MaxBytesReader(writer, httpRequest.Body, MaxRequestSize))
 		if err == nil {
@@ -42,6 +38,11 @@ func RegisterHandler(server *transport.Server, countTokens func(context.Context,
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
+		// An unread body would fill the connection's flow-control window, and block those of the running calls.
+		if err := concurrency.Acquire(httpRequest.Context(), 1); err != nil {
+			return
+		}
+		defer concurrency.Release(1)
 		fmt.Fprint(writer, countTokens(httpRequest.Context(), request))
 	}))
 }
