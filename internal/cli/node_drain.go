@@ -19,8 +19,12 @@ import (
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
-// drainPropagationDelay is the time within which every connected router applies a drain.
-const drainPropagationDelay = 2 * time.Second
+const (
+	// drainPropagationDelay is the time within which every connected router applies a drain.
+	drainPropagationDelay = 2 * time.Second
+	leaseGauge            = "gulmora_router_lease_remaining_seconds"
+	registryIndexGauge    = "gulmora_node_registry_log_index"
+)
 
 func newNodeDrainCommand() *cobra.Command {
 	var shouldWait bool
@@ -58,10 +62,14 @@ func setNodesDrained(command *cobra.Command, control *client.Client, names []str
 // waitUntilIdle returns once none of the named nodes has an open stream or can start one. It does
 // not wait for a node that neither this command nor the fleet can reach.
 func waitUntilIdle(ctx context.Context, control *client.Client, names []string, timeout time.Duration) error {
+	drainedAt := time.Now()
 	if err := backoff.Sleep(ctx, drainPropagationDelay); err != nil {
 		return err
 	}
-	return waitForNodes(ctx, control, names, timeout-drainPropagationDelay, func(ctx context.Context, node *controlv1.NodeStatus) error {
+	if err := waitForSiteRouters(ctx, control, names, drainedAt, timeout); err != nil {
+		return err
+	}
+	return waitForNodes(ctx, control, names, timeout-time.Since(drainedAt), func(ctx context.Context, node *controlv1.NodeStatus) error {
 		switch streamCount, leaseSeconds, err := fetchActivity(ctx, control.Dialer(), node); {
 		case err != nil && node.GetRunning():
 			return fmt.Errorf("count the streams of %s: %w", node.GetName(), err)
@@ -75,26 +83,61 @@ func waitUntilIdle(ctx context.Context, control *client.Client, names []string, 
 	})
 }
 
+// waitForSiteRouters returns once each router in the site of a named worker has received the drain, or holds no earlier lease.
+func waitForSiteRouters(ctx context.Context, control *client.Client, names []string, drainedAt time.Time, timeout time.Duration) error {
+	desired, err := control.GetLatestDesiredState(ctx)
+	if err != nil {
+		return err
+	}
+	registry, hasDrainedWorker := desired.GetRegistry(), map[core.SiteName]bool{}
+	for _, name := range names {
+		if member := controlapi.DecodeMember(controlapi.FindMember(registry, name)); member.Role == core.RoleWorker {
+			hasDrainedWorker[member.Site] = true
+		}
+	}
+	var routers []string
+	for _, router := range controlapi.ListMembers(registry, core.RoleRouter) {
+		if hasDrainedWorker[router.Site] {
+			routers = append(routers, string(router.Name))
+		}
+	}
+	return waitForNodes(ctx, control, routers, timeout-time.Since(drainedAt), func(ctx context.Context, router *controlv1.NodeStatus) error {
+		if time.Since(drainedAt) > desired.GetTtlLimit().GetTtl().AsDuration() {
+			return nil
+		}
+		gauges, err := fetchGauges(ctx, control.Dialer(), router, leaseGauge, registryIndexGauge)
+		if err == nil && (gauges[leaseGauge] == 0 || gauges[registryIndexGauge] >= float64(registry.GetLogIndex())) {
+			return nil
+		}
+		return errors.Join(fmt.Errorf("router %s has not confirmed the drain, and may hold a lease", router.GetName()), err)
+	})
+}
+
 // fetchActivity returns a node's open streams and, for a router, the rest of its lease.
 func fetchActivity(ctx context.Context, dialer *transport.Dialer, node *controlv1.NodeStatus) (streamCount, leaseSeconds float64, err error) {
+	names := []string{fmt.Sprintf("gulmora_%s_open_streams", node.GetRole())}
+	if core.Role(node.GetRole()) == core.RoleRouter {
+		names = append(names, leaseGauge)
+	}
+	gauges, err := fetchGauges(ctx, dialer, node, names...)
+	return gauges[names[0]], gauges[leaseGauge], err
+}
+
+// fetchGauges returns the sum of the series of each of names, and an error if one is missing.
+func fetchGauges(ctx context.Context, dialer *transport.Dialer, node *controlv1.NodeStatus, names ...string) (map[string]float64, error) {
 	metrics, err := queryNode(ctx, dialer, controlapi.GetStatusMember(node), "/metrics")
 	if err != nil {
-		return 0, 0, err
+		return nil, err
 	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
+	parser, sums := expfmt.NewTextParser(model.UTF8Validation), map[string]float64{}
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(metrics))
-	sumGauge := func(name string) (sum float64) {
+	for _, name := range names {
 		if families[name] == nil {
 			err = errors.Join(err, fmt.Errorf("/metrics has no %s", name))
 		}
 		for _, series := range families[name].GetMetric() {
-			sum += series.GetGauge().GetValue()
+			sums[name] += series.GetGauge().GetValue()
 		}
-		return sum
 	}
-	streamCount = sumGauge(fmt.Sprintf("gulmora_%s_open_streams", node.GetRole()))
-	if core.Role(node.GetRole()) == core.RoleRouter {
-		leaseSeconds = sumGauge("gulmora_router_lease_remaining_seconds")
-	}
-	return streamCount, leaseSeconds, err
+	return sums, err
 }

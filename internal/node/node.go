@@ -138,7 +138,7 @@ func newRegistry(credentials *pki.Credentials) *prometheus.Registry {
 	return registry
 }
 
-// registerDiagnostics adds the readiness metric, and serves the admin endpoints and profiles on the TLS port.
+// registerDiagnostics adds the metrics of readiness and the registry, and serves the admin endpoints and profiles on the TLS port.
 func (n *Node) registerDiagnostics() {
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name:        "gulmora_node_ready",
@@ -150,6 +150,10 @@ func (n *Node) registerDiagnostics() {
 		}
 		return 1
 	}))
+	n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "gulmora_node_registry_log_index",
+		Help: "Index of the control log entry that last changed the node's registry, or 0 before the first one.",
+	}, func() float64 { return float64(n.registry.Load().GetLogIndex()) }))
 	operators := []core.Role{core.RoleOperator}
 	for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
 		n.Server.HandleHTTP(path, core.ListViewerRoles(core.RoleControl), n.AdminHandler())

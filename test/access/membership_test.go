@@ -95,6 +95,16 @@ func TestDrainWaitOutlastsARoutersLease(t *testing.T) {
 	require.ErrorContains(t, err, "status 503")
 }
 
+func TestDrainWaitForAWorkerOutlastsTheLeaseOfACutOffRouter(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, func(layout *topology.Topology) { layout.LeaseTTL = 10 * time.Second })
+	f.waitForKey(f.File.APIKey, true)
+	f.run("lab fault partition site2")
+	f.run("node drain site2-worker1 --wait")
+	_, err := requestCompletion(f.File.NodesWithRole(core.RoleRouter)[1].URL, f.File.APIKey)
+	require.ErrorContains(t, err, "status 503")
+}
+
 func TestWaitFollowsTheRegistry(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1)
