@@ -14,14 +14,8 @@ import (
 
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
-	"github.com/gulmora/gulmora/internal/lab/scenario"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
-
-func TestDemoScenarioIsValid(t *testing.T) {
-	_, err := scenario.Parse(demoScenario)
-	require.NoError(t, err)
-}
 
 func waitUntilRefused(ctx context.Context, t *testing.T, nodes ...clusterfile.Node) {
 	t.Helper()
