@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestPauseThatAnEarlierLeaderRefusedDoesNotBlockItsCommit` and `TestEntriesOfReleasedClusterVersionsKeepTheirResults` in `internal/control/state`; `TestRaiseGivesEveryMemberTheLeadersState` and `TestLeaderThatLacksAnEpochDoesNotRaiseTheClusterVersion` in `internal/control/leader`; `TestEveryCommandHasOneResultInAMixedGroup` and `TestUpgradeUnderLoad` in `test/deployment`
+- **Tests:** `TestPauseThatAnEarlierLeaderRefusedDoesNotBlockItsCommit` and `TestEntriesOfReleasedClusterVersionsKeepTheirResults` in `internal/control/state`; `TestRaiseGivesEveryMemberTheLeadersState` and `TestLeaderThatLacksAnEpochDoesNotRaiseTheClusterVersion` in `internal/control/leader`; `TestEveryCommandHasOneResultInAMixedGroup` in `test/mixedgroup`; `TestUpgradeUnderLoad` in `test/upgrade`
 - **Changelog:** In a control group of mixed releases, a command has the same result on every member, and that is the result which the operator was told.
 - **Upgrade step:** Fleets at d2754fa and 141606f upgrade node by node, to cluster version 5. Go from d2754fa directly to this release, not through 141606f. If `status` reports `control_state_lost` after an upgrade to 141606f, install this release on the control nodes; if the report stays, restart the leader, and then run `gulmora quorum override`.
 - **Cost:** Cluster version 5. The entry that raises it carries the whole control state once, and a raise waits 3 s after an election. Pauses, canaries and keys with limits cost the client one more status call (all from the design).

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestCommandAtClusterVersion2HasTheResultThatItsProposerGave` in `internal/control/state`; `TestRefusedCommandsStayRefusedThroughEveryRelease` in `test/deployment`
+- **Tests:** `TestCommandAtClusterVersion2HasTheResultThatItsProposerGave` in `internal/control/state`; `TestRefusedCommandsStayRefusedThroughEveryRelease` in `test/mixedgroup`
 - **Changelog:** A command that d2754fa refused stays refused when its log is replayed.
 - **Upgrade step:** If commands were refused during the upgrade to d2754fa, and 141606f has run since, compare `node list`, `key list` and `certificate list` with what you expect once the cluster version is 5, and repeat the removals and revocations that you want.
 - **Cost:** At cluster version 2, this release refuses what d2754fa refuses, such as changes of keys, until every control node runs and the version rises.

@@ -34,5 +34,6 @@ and `finish` fails for it. The access page therefore says to remove a worker who
 
 ## Verification
 
+The first test fails if the leader signs the old key, if a new key counts as a replacement, and if the worker does not repeat a call whose reply was lost.
 Without the fix the second test found the old key, and the third exit status 0. `operator/rotate_ca_keeps_joined_worker_key`,
 `operator/rotate_ca_skips_wait_for_joined_workers` and their controls pass.

@@ -22,5 +22,5 @@ many quiet clients that wait that long in vain still outweigh a few busy ones.
 
 ## Verification
 
-The test has the six clients, with and without others, and with a short and a long timeout; it was not run without the fix.
+The test has the six clients, with and without others, and with a short and a long timeout. It fails without either of the two rules.
 `rollouts/client_timeouts_make_rollout_shed` passes: the rollout stalls, and no stream is refused. Its control was not run.

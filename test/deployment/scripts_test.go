@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/test/deployment/deploymenttest"
 )
 
 // faultySSH runs $SSH_FAULT in place of a call that contains $SSH_PATTERN.
@@ -17,39 +19,39 @@ exec ssh "$@"
 `
 
 // newStagingWorkstation has a fleet directory with the nodes control and worker, and runs no node.
-func newStagingWorkstation(t *testing.T, dataRoot string) *workstation {
-	w := newWorkstation(t)
-	w.environment = append(w.environment, "GULMORA_SETTINGS_ONLY=true")
-	require.NoError(t, os.Mkdir(w.getPath("faulty"), 0o700))
-	require.NoError(t, os.WriteFile(w.getPath("faulty/ssh"), []byte(faultySSH), 0o700))
-	w.writeFile("fleet.yaml", []byte(w.localize(`
-data_root: `+strconv.Quote(w.getPath(dataRoot))+`
+func newStagingWorkstation(t *testing.T, dataRoot string) *deploymenttest.Workstation {
+	w := deploymenttest.NewWorkstation(t)
+	w.Environment = append(w.Environment, "GULMORA_SETTINGS_ONLY=true")
+	require.NoError(t, os.Mkdir(w.GetPath("faulty"), 0o700))
+	require.NoError(t, os.WriteFile(w.GetPath("faulty/ssh"), []byte(faultySSH), 0o700))
+	w.WriteFile("fleet.yaml", []byte(w.Localize(`
+data_root: `+strconv.Quote(w.GetPath(dataRoot))+`
 worker: {engine: {type: fake}}
 nodes:
   - {name: control, role: control, site: east, address: "control:7400"}
   - {name: worker, role: worker, site: east, address: "worker:7400", slots: 1}
 `)))
-	w.runScript("gulmora init fleet.yaml --dir fleet")
+	w.RunScript("gulmora init fleet.yaml --dir fleet")
 	return w
 }
 
 func TestStageNodeNeverReplacesTheKeyOfAJoinedWorker(t *testing.T) {
 	w := newStagingWorkstation(t, "data")
-	w.runScript(`mkdir -p machines/worker/etc/gulmora
+	w.RunScript(`mkdir -p machines/worker/etc/gulmora
 		cp -r fleet/nodes/worker machines/worker/etc/gulmora
 		echo worker > machines/worker/etc/gulmora/worker/joined
 		PATH=$PWD/faulty:$PATH SSH_PATTERN=/joined SSH_FAULT=true deploy/stage-node fleet worker && exit 1
 		GULMORA_JOINED=false deploy/stage-node fleet worker && exit 1
 		test ! -e machines/worker/etc/gulmora/worker.staged`)
-	require.Contains(t, w.runScript(`echo former > machines/worker/etc/gulmora/worker/joined
+	require.Contains(t, w.RunScript(`echo former > machines/worker/etc/gulmora/worker/joined
 		! deploy/stage-node fleet worker`), "has the key of the joined worker former")
-	require.Contains(t, w.runScript(`rm machines/worker/etc/gulmora/worker/joined
+	require.Contains(t, w.RunScript(`rm machines/worker/etc/gulmora/worker/joined
 		! deploy/stage-node fleet misspelled worker`), "is that of worker worker, expected misspelled")
 }
 
 func TestStageNodeInstallsOnlyACompleteFoundingState(t *testing.T) {
 	w := newStagingWorkstation(t, "data")
-	require.Contains(t, w.runScript(`cp -r fleet copy
+	require.Contains(t, w.RunScript(`cp -r fleet copy
 		touch fleet/.founding
 		deploy/stage-node fleet control && exit 1
 		rm fleet/.founding
@@ -67,8 +69,8 @@ func TestStageNodeInstallsOnlyACompleteFoundingState(t *testing.T) {
 func TestStageNodeReadsAFoldedOrQuotedDataDirectory(t *testing.T) {
 	for _, dataRoot := range []string{strings.Repeat("long name ", 20) + "end", "it's: #1 " + strings.Repeat("données  à ", 12) + "end"} {
 		w := newStagingWorkstation(t, dataRoot)
-		w.runScript("deploy/stage-node fleet control")
-		require.FileExists(t, w.getPath(dataRoot+"/control/raft.db"))
+		w.RunScript("deploy/stage-node fleet control")
+		require.FileExists(t, w.GetPath(dataRoot+"/control/raft.db"))
 	}
 }
 
@@ -81,8 +83,8 @@ ssh "$@" && echo goodbye
 
 func TestStageNodeIgnoresTheOutputOfALoginShell(t *testing.T) {
 	w := newStagingWorkstation(t, "data")
-	require.NoError(t, os.WriteFile(w.getPath("faulty/ssh"), []byte(noisySSH), 0o700))
-	w.runScript(`PATH=$PWD/faulty:$PATH
+	require.NoError(t, os.WriteFile(w.GetPath("faulty/ssh"), []byte(noisySSH), 0o700))
+	w.RunScript(`PATH=$PWD/faulty:$PATH
 		deploy/stage-node fleet worker
 		deploy/stage-node fleet control
 		test ! -e fleet/removed

@@ -1,4 +1,4 @@
-package deployment_test
+package upgrade_test
 
 import (
 	"bytes"
@@ -18,6 +18,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
+	"github.com/gulmora/gulmora/test/deployment/deploymenttest"
 )
 
 // balancer is a load balancer without retries or health checks, so it hides no failure.
@@ -27,10 +28,10 @@ type balancer struct {
 	admissions map[string]*sync.RWMutex
 }
 
-func startBalancer(w *workstation) *balancer {
-	b, routers := &balancer{admissions: map[string]*sync.RWMutex{}}, w.loadCluster().NodesWithRole(core.RoleRouter)
+func startBalancer(w *deploymenttest.Workstation) *balancer {
+	b, routers := &balancer{admissions: map[string]*sync.RWMutex{}}, w.LoadCluster().NodesWithRole(core.RoleRouter)
 	for _, router := range routers {
-		w.waitUntilServing(string(router.Name), w.loadCluster().APIKey)
+		w.WaitUntilServing(string(router.Name), w.LoadCluster().APIKey)
 		b.admissions[string(router.Name)] = &sync.RWMutex{}
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -42,13 +43,13 @@ func startBalancer(w *workstation) *balancer {
 		defer endAdmission()
 		target, _ := url.Parse(router.URL)
 		proxy := httputil.NewSingleHostReverseProxy(target)
-		proxy.Transport = w.client.Transport
+		proxy.Transport = w.Client.Transport
 		proxy.ModifyResponse = func(*http.Response) error { endAdmission(); return nil }
 		// Otherwise the server closes the request's body at the first response byte, while the transport may still read it.
 		_ = http.NewResponseController(writer).EnableFullDuplex()
 		proxy.ServeHTTP(writer, request)
 	}))
-	w.t.Cleanup(server.Close)
+	w.T.Cleanup(server.Close)
 	b.url = server.URL
 	return b
 }
@@ -73,27 +74,27 @@ mix:
 
 // startCheckedTraffic runs the earlier release's load generator. The returned function
 // stops it, and requires that no request failed and that its checker finds no violation.
-func (f *upgradedFleet) startCheckedTraffic(b *balancer) (check func()) {
+func startCheckedTraffic(f *deploymenttest.UpgradedFleet, b *balancer) (check func()) {
 	var balanced clusterfile.File
-	require.NoError(f.t, json.Unmarshal([]byte(readFile(f.t, f.getPath("fleet/cluster.json"))), &balanced))
+	require.NoError(f.T, json.Unmarshal([]byte(deploymenttest.ReadFile(f.T, f.GetPath("fleet/cluster.json"))), &balanced))
 	for index := range balanced.Nodes {
 		balanced.Nodes[index].URL = b.url
 	}
-	require.NoError(f.t, balanced.Save(f.getPath("balanced.json")))
-	f.writeFile("traffic.yaml", []byte(upgradeTraffic))
+	require.NoError(f.T, balanced.Save(f.GetPath("balanced.json")))
+	f.WriteFile("traffic.yaml", []byte(upgradeTraffic))
 	var output bytes.Buffer
-	generator := exec.CommandContext(f.t.Context(), filepath.Join(f.releaseDirectory, "bin/gulmora"),
+	generator := exec.CommandContext(f.T.Context(), filepath.Join(f.ReleaseDirectory, "bin/gulmora"),
 		"lab", "load", "--cluster", "balanced.json", "--traffic", "traffic.yaml", "--duration", "0")
-	generator.Dir, generator.Stdout, generator.Stderr = f.directory, &output, &output
-	require.NoError(f.t, generator.Start())
+	generator.Dir, generator.Stdout, generator.Stderr = f.Directory, &output, &output
+	require.NoError(f.T, generator.Start())
 	return func() {
-		require.NoError(f.t, generator.Process.Signal(os.Interrupt))
-		require.NoError(f.t, generator.Wait(), "%s", &output)
+		require.NoError(f.T, generator.Process.Signal(os.Interrupt))
+		require.NoError(f.T, generator.Wait(), "%s", &output)
 		script := "gulmora lab check history.jsonl --run run.yaml"
-		for number := 1; number <= f.versionCount; number++ {
+		for number := 1; number <= f.VersionCount; number++ {
 			script += fmt.Sprintf(" --weights v%d=v%[1]d", number)
 		}
-		f.writeFile("run.yaml", []byte("windows: [{name: upgrade, max_failed: 0, max_failed_attempts: 0}]"))
-		f.t.Log(f.runWithRelease(script))
+		f.WriteFile("run.yaml", []byte("windows: [{name: upgrade, max_failed: 0, max_failed_attempts: 0}]"))
+		f.T.Log(f.RunWithRelease(script))
 	}
 }

@@ -1,4 +1,5 @@
-package deployment_test
+// Package mixedgroup_test runs commands in control groups whose members have different releases.
+package mixedgroup_test
 
 import (
 	"cmp"
@@ -25,37 +26,38 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/test/deployment/deploymenttest"
 )
 
 // controlGroup reaches each control node of a fleet directly.
 type controlGroup struct {
-	*upgradedFleet
+	*deploymenttest.UpgradedFleet
 	dialer  *transport.Dialer
 	members []core.Member
 }
 
-func newControlGroup(f *upgradedFleet) *controlGroup {
-	cluster := f.loadCluster()
+func newControlGroup(f *deploymenttest.UpgradedFleet) *controlGroup {
+	cluster := f.LoadCluster()
 	dialer, err := cluster.NewDialer()
-	require.NoError(f.t, err)
-	f.t.Cleanup(dialer.Close)
-	return &controlGroup{upgradedFleet: f, dialer: dialer, members: cluster.MembersWithRole(core.RoleControl)}
+	require.NoError(f.T, err)
+	f.T.Cleanup(dialer.Close)
+	return &controlGroup{UpgradedFleet: f, dialer: dialer, members: cluster.MembersWithRole(core.RoleControl)}
 }
 
 func (g *controlGroup) listFollowers() []core.Member {
-	leader := g.getStatus().Leader
+	leader := g.GetStatus().Leader
 	return slices.DeleteFunc(slices.Clone(g.members), func(member core.Member) bool { return string(member.Name) == leader })
 }
 
 func (g *controlGroup) depose(node string) {
-	for g.getStatus().Leader == node {
-		g.pauseUntilDeposed(node)
+	for g.GetStatus().Leader == node {
+		g.PauseUntilDeposed(node)
 	}
 }
 
 // readState returns member's own state, without the leases, which change all the time.
 func (g *controlGroup) readState(t require.TestingT, member core.Member) *controlv1.Snapshot {
-	encoded, _, err := consensus.Client{Dialer: g.dialer, Controls: []core.Member{member}}.CreateBackup(g.t.Context())
+	encoded, _, err := consensus.Client{Dialer: g.dialer, Controls: []core.Member{member}}.CreateBackup(g.T.Context())
 	require.NoError(t, err)
 	backup := &consensusv1.Backup{}
 	require.NoError(t, proto.Unmarshal(encoded[:len(encoded)-crc32.Size], backup))
@@ -67,7 +69,7 @@ func (g *controlGroup) readState(t require.TestingT, member core.Member) *contro
 
 // waitForEqualStates returns the state once all members have it.
 func (g *controlGroup) waitForEqualStates(description string) (common *controlv1.Snapshot) {
-	require.EventuallyWithT(g.t, func(collect *assert.CollectT) {
+	require.EventuallyWithT(g.T, func(collect *assert.CollectT) {
 		common = g.readState(collect, g.members[0])
 		for _, member := range g.members[1:] {
 			require.Equal(collect, prototext.Format(common), prototext.Format(g.readState(collect, member)), "%s after %s", member.Name, description)
@@ -79,8 +81,8 @@ func (g *controlGroup) waitForEqualStates(description string) (common *controlv1
 // executeThrough sends a command to member alone, which forwards it.
 func (g *controlGroup) executeThrough(member core.Member, text string) error {
 	command := &controlv1.Command{}
-	require.NoError(g.t, prototext.Unmarshal(fmt.Appendf(nil, "idempotency_key: %q %s", rand.Text(), text), command))
-	_, err := controlv1connect.NewOperatorServiceClient(g.dialer.HTTPClient(member)).Execute(g.t.Context(), connect.NewRequest(&controlv1.ExecuteRequest{Command: command}))
+	require.NoError(g.T, prototext.Unmarshal(fmt.Appendf(nil, "idempotency_key: %q %s", rand.Text(), text), command))
+	_, err := controlv1connect.NewOperatorServiceClient(g.dialer.HTTPClient(member)).Execute(g.T.Context(), connect.NewRequest(&controlv1.ExecuteRequest{Command: command}))
 	return err
 }
 
@@ -90,14 +92,14 @@ func (g *controlGroup) updateNodes(releaseDirectory string, members ...core.Memb
 	if releaseDirectory != "" {
 		prefix = fmt.Sprintf("deploy=%s/deploy PATH=%[1]s/bin:$PATH\n", releaseDirectory)
 	}
-	g.runScript(prefix + "gulmora init fleet/provisioned.yaml --dir fleet")
+	g.RunScript(prefix + "gulmora init fleet/provisioned.yaml --dir fleet")
 	for _, member := range members {
-		g.runScript(fmt.Sprintf(`%s"$deploy/update-node" fleet %s`, prefix, member.Name))
+		g.RunScript(fmt.Sprintf(`%s"$deploy/update-node" fleet %s`, prefix, member.Name))
 	}
 }
 
 func (g *controlGroup) waitForClusterVersion(version uint32) {
-	require.EventuallyWithT(g.t, func(collect *assert.CollectT) {
+	require.EventuallyWithT(g.T, func(collect *assert.CollectT) {
 		require.Equal(collect, version, g.readState(collect, g.members[0]).GetStateMachineVersion())
 	}, labtest.Timeout, 100*time.Millisecond)
 }
@@ -154,28 +156,28 @@ func listOperatorCommands(suffix string) (commands []operatorCommand) {
 func (g *controlGroup) runEveryCommand(clusterVersion uint32, suffix string) {
 	before := g.waitForEqualStates("the update")
 	for _, command := range listOperatorCommands(suffix) {
-		output := g.runScript("if " + command.script + "; then echo SUCCEEDED; fi")
+		output := g.RunScript("if " + command.script + "; then echo SUCCEEDED; fi")
 		isConfirmed := strings.Contains(output, "SUCCEEDED")
-		require.Equal(g.t, command.clusterVersion <= clusterVersion, isConfirmed, "%s\n%s", command.script, output)
+		require.Equal(g.T, command.clusterVersion <= clusterVersion, isConfirmed, "%s\n%s", command.script, output)
 		after := g.waitForEqualStates(command.script)
-		require.Equal(g.t, isConfirmed, len(after.GetChanges()) > len(before.GetChanges()), command.script)
+		require.Equal(g.T, isConfirmed, len(after.GetChanges()) > len(before.GetChanges()), command.script)
 		before = after
 	}
 }
 
 func TestEveryCommandHasOneResultInAMixedGroup(t *testing.T) {
 	t.Parallel()
-	for commit, clusterVersion := range map[string]uint32{version3Commit: core.ClusterVersion3, version4Commit: core.ClusterVersion4} {
+	for commit, clusterVersion := range map[string]uint32{deploymenttest.Version3Commit: core.ClusterVersion3, deploymenttest.Version4Commit: core.ClusterVersion4} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
-			g := newControlGroup(installRelease(t, buildRelease(t, commit), 2))
+			g := newControlGroup(deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, commit), 2))
 			// The first voter in name order wins the election after a leader's failure.
 			slices.SortFunc(g.members, func(a, b core.Member) int { return cmp.Compare(a.Name, b.Name) })
 			earlierLeader, followers := string(g.members[0].Name), g.members[1:]
 			g.updateNodes("", followers...)
-			for attempt, leader := 0, g.getStatus().Leader; leader != earlierLeader; attempt++ {
+			for attempt, leader := 0, g.GetStatus().Leader; leader != earlierLeader; attempt++ {
 				require.Less(t, attempt, 10, "elections that %s did not win", earlierLeader)
-				leader = g.pauseUntilDeposed(leader)
+				leader = g.PauseUntilDeposed(leader)
 			}
 			if clusterVersion < core.ClusterVersion4 {
 				require.ErrorContains(t, g.executeThrough(followers[0], `create_key {name: "low" sha256: "0123456789abcdef0123456789abcdef" priority: -1}`), "requires cluster version 4")
@@ -191,7 +193,7 @@ func TestEveryCommandHasOneResultInAMixedGroup(t *testing.T) {
 			after := g.waitForEqualStates("the replay")
 			require.Equal(t, prototext.Format(before.GetDesiredState().GetRegistry()), prototext.Format(after.GetDesiredState().GetRegistry()))
 			require.Equal(t, before.GetDesiredState().GetEpoch(), after.GetDesiredState().GetEpoch())
-			g.waitUntilServing("west-router-2", g.loadCluster().APIKey)
+			g.WaitUntilServing("west-router-2", g.LoadCluster().APIKey)
 		})
 	}
 }
@@ -199,30 +201,30 @@ func TestEveryCommandHasOneResultInAMixedGroup(t *testing.T) {
 // The log has entries of 23dfd9f and d2754fa, and one member's snapshot has them as 141606f misapplies them.
 func TestRefusedCommandsStayRefusedThroughEveryRelease(t *testing.T) {
 	t.Parallel()
-	version3, version4 := buildRelease(t, version3Commit), buildRelease(t, version4Commit)
-	g := newControlGroup(installRelease(t, buildRelease(t, version2Commit), 2))
+	version3, version4 := deploymenttest.BuildRelease(t, deploymenttest.Version3Commit), deploymenttest.BuildRelease(t, deploymenttest.Version4Commit)
+	g := newControlGroup(deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, deploymenttest.Version2Commit), 2))
 	requireRefusal := func(member core.Member, command string) {
 		require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(g.executeThrough(member, command)), command)
 	}
-	earlierLeader, followers := g.getStatus().Leader, g.listFollowers()
+	earlierLeader, followers := g.GetStatus().Leader, g.listFollowers()
 	g.updateNodes(version3, followers...)
 	requireRefusal(followers[0], `remove_nodes {names: "west-origin"}`)
 	g.depose(earlierLeader)
 	requireRefusal(followers[0], `revoke_credential {name: "alice"}`)
 	g.updateNodes(version3, g.members...)
 	g.waitForClusterVersion(core.ClusterVersion3)
-	g.updateNodes(version3, g.loadCluster().MembersWithRole(core.RoleRouter)...)
+	g.updateNodes(version3, g.LoadCluster().MembersWithRole(core.RoleRouter)...)
 
 	followers = g.listFollowers()
 	misapplying, upgraded := followers[0], followers[1]
 	g.updateNodes(version4, misapplying)
-	g.runScript(fmt.Sprintf(`sed -i -E 's/^( +)lease_ttl:.*/&\n\1raft: {snapshot_entry_count: 16}/' machines/%s/etc/gulmora/control/config.yaml
+	g.RunScript(fmt.Sprintf(`sed -i -E 's/^( +)lease_ttl:.*/&\n\1raft: {snapshot_entry_count: 16}/' machines/%s/etc/gulmora/control/config.yaml
 		ssh %[1]s sudo systemctl restart gulmora@control
 		gulmora node wait %[1]s`, misapplying.Name))
 	g.updateNodes("", upgraded)
-	g.runScript("gulmora rollout start v1 --stage-only")
+	g.RunScript("gulmora rollout start v1 --stage-only")
 	requireRefusal(misapplying, "pause_rollout {}")
-	g.runScript("gulmora rollout promote")
+	g.RunScript("gulmora rollout promote")
 	require.NotNil(t, g.readState(t, misapplying).GetDesiredState().GetRegistry().GetAccess(), "141606f has applied the refused commands")
 
 	// The raise follows the last update, so that member does not lead it.
@@ -233,5 +235,5 @@ func TestRefusedCommandsStayRefusedThroughEveryRelease(t *testing.T) {
 	require.EqualValues(t, 3, desired.GetEpoch())
 	require.Nil(t, desired.GetRegistry().GetAccess())
 	require.NotNil(t, controlapi.FindMember(desired.GetRegistry(), "west-origin"))
-	g.waitUntilServing("west-router-2", readFile(t, g.getPath("web.secret")))
+	g.WaitUntilServing("west-router-2", deploymenttest.ReadFile(t, g.GetPath("web.secret")))
 }

@@ -1,0 +1,95 @@
+// Package upgrade_test upgrades the fleets of earlier releases node by node, under load.
+package upgrade_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/test/deployment/deploymenttest"
+)
+
+func rollOutAndBack(f *deploymenttest.UpgradedFleet) {
+	before := f.GetStatus()
+	f.RunScript(f.NewRolloutScript() + "\ngulmora rollout undo")
+	after := f.GetStatus()
+	require.Equal(f.T, before.Epoch+2, after.Epoch)
+	require.Equal(f.T, before.Version, after.Version)
+}
+
+func TestUpgradeUnderLoad(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{deploymenttest.Version3Commit, deploymenttest.Version4Commit} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			release := deploymenttest.BuildRelease(t, commit)
+			for _, residentVersionLimit := range []int{2, 1} {
+				t.Run(fmt.Sprint("resident_version_limit=", residentVersionLimit), func(t *testing.T) {
+					t.Parallel()
+					upgradeUnderLoad(t, release, residentVersionLimit)
+				})
+			}
+		})
+	}
+}
+
+func upgradeUnderLoad(t *testing.T, release string, residentVersionLimit int) {
+	f := deploymenttest.InstallRelease(t, release, residentVersionLimit)
+	balancer := startBalancer(f.Workstation)
+	checkTraffic := startCheckedTraffic(f, balancer)
+	f.RunScript("gulmora quorum backup before-upgrade.backup\ngulmora init fleet/provisioned.yaml --dir fleet")
+
+	upgradeControlNodes(f)
+	for _, role := range []core.Role{core.RoleOrigin, core.RoleWorker, core.RoleRouter} {
+		for index, node := range f.ListNodes(role) {
+			t.Logf("upgrading %s", node)
+			files := f.ListWeightFiles(node)
+			balancer.withdrawDuring(node, func() { f.RunScript("deploy/update-node fleet " + node) })
+			if role == core.RoleOrigin {
+				require.NotEmpty(t, files)
+				require.Equal(t, files, f.ListWeightFiles(node), "weight files of %s", node)
+			}
+			if index == 0 {
+				rollOutAndBack(f)
+			}
+		}
+	}
+	f.RequireUpgraded(0)
+	rollOutAndBack(f)
+	f.RunScript("gulmora rollout undo --to v1\ngulmora key create new > new.secret")
+	for _, apiKey := range []string{deploymenttest.ReadFile(t, f.GetPath("new.secret")), deploymenttest.ReadFile(t, f.GetPath("web.secret")), f.LoadCluster().APIKey} {
+		f.WaitUntilServing("west-router-2", apiKey)
+	}
+	require.Contains(t, f.RunWithRelease("gulmora status"), "Version:  v1")
+	checkTraffic()
+}
+
+// upgradeControlNodes lets the first upgraded node lead a majority that is not upgraded.
+func upgradeControlNodes(f *deploymenttest.UpgradedFleet) {
+	controls := f.ListNodes(core.RoleControl)
+	slices.Sort(controls)
+	// The first voter in name order wins the election after a leader's failure.
+	before := f.GetStatus()
+	leader := before.Leader
+	controls = append(slices.DeleteFunc(controls, func(name string) bool { return name == leader }), leader)
+	f.RunScript("deploy/update-node fleet " + controls[0])
+	for attempt := 0; leader != controls[0]; attempt++ {
+		require.Less(f.T, attempt, 5, "elections that %s did not win", controls[0])
+		leader = f.PauseUntilDeposed(leader)
+	}
+	// A member with an empty disk and the earlier binary must install the leader's snapshot.
+	f.RunScript(fmt.Sprintf(`gulmora node wait %s
+		ssh %s sudo systemctl disable --now gulmora@control
+		rm data/%[2]s/raft.db
+		ssh %[2]s sudo systemctl enable --now gulmora@control
+		gulmora node wait %[2]s`, strings.Join(controls, " "), controls[1]))
+	rollOutAndBack(f)
+	require.Equal(f.T, before.ClusterVersion, f.GetStatus().ClusterVersion)
+	for _, node := range controls[1:] {
+		f.RunScript(fmt.Sprintf("gulmora node wait %s\ndeploy/update-node fleet %s", strings.Join(controls, " "), node))
+	}
+}
