@@ -18,7 +18,8 @@ A revocation's generation was its log index, and the new log starts at 1, below 
 ## Fix
 
 A generation is now at least the leader's time in microseconds, which no log index exceeds, and above the name's previous one. That needs no surviving node.
-The group takes revocations from registered routers, origins and control nodes at any time. Workers still count only after a recovery, because a join token is enough to become one.
+The group takes revocations from registered routers and origins at any time. Workers still count only after a recovery, because a join token is enough to become one.
+Control nodes counted at first. `TestRefusedCommandsStayRefusedThroughEveryRelease` then failed, because a member of 141606f stores the revocation of a command that the group refused.
 
 A recovery had told its requester's revocation in another log from one in its own by the generation. It now reads the audit log.
 

@@ -58,7 +58,7 @@ func TestRouterCountsAsReportedOnlyOnceItsKeysAreLogged(t *testing.T) {
 
 func TestGroupThatWasFoundedAgainTakesRevocationsFromRoutersButNotWorkers(t *testing.T) {
 	f := newFleet(t, true)
-	for node, expected := range map[string]uint64{"s0-router": 7, "s0-w0": 0, "unregistered": 0} {
+	for node, expected := range map[string]uint64{"s0-router": 7, "s0-w0": 0, "control": 0, "unregistered": 0} {
 		admin := "revoked-by-" + node
 		f.ReportRevocations(node, node, &controlv1.Access{Credentials: []*controlv1.Credential{{Name: admin, Generation: 7}}}, func(err error) { require.NoError(t, err) })
 		f.runStep()

@@ -180,10 +180,10 @@ func (s *State) MergeReportedAccess(node string, reported *controlv1.Access) *co
 }
 
 // acceptsRevocations is true for every node after a recovery. A group that was founded again cannot know of its loss, so
-// it trusts the registered nodes too, except workers: a join token is enough to become one.
+// it trusts routers and origins too. A join token is enough to become a worker, and a control node of an earlier release may have stored a refused command's revocation.
 func (s *State) acceptsRevocations(node string) bool {
 	member := controlapi.FindMember(s.desired.GetRegistry(), node)
-	return s.GetClusterVersion() >= core.ClusterVersion5 && member != nil && !hasRole(member, core.RoleWorker) || s.wasOverridden()
+	return s.GetClusterVersion() >= core.ClusterVersion5 && (hasRole(member, core.RoleRouter) || hasRole(member, core.RoleOrigin)) || s.wasOverridden()
 }
 
 // addIssuedCredentials adds the certificates that were issued after the last revocation that access has for their name.
