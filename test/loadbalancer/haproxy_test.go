@@ -189,3 +189,31 @@ func TestRouterCrashIsAnErrorForAClientThatPrefersHTTP2BehindHAProxy(t *testing.
 	_, err = io.Copy(io.Discard, response.Body)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
+
+func TestRequestWithALateBodyIsRetriedAfterARouterCrashBehindHAProxy(t *testing.T) {
+	const body, bodyDelay = `{"max_tokens":100,"messages":[{"role":"user","content":"hi"}]}`, 500 * time.Millisecond
+	fleet := startBalancedFleet(t, "{engine: {fake: {token_interval: 50ms}}}")
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	for range 4 {
+		reader, writer := io.Pipe()
+		request, err := http.NewRequest(http.MethodPost, fleet.url, reader)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+fleet.File.APIKey)
+		request.ContentLength = int64(len(body))
+		clients.Go(func() {
+			time.Sleep(bodyDelay)
+			_, _ = io.WriteString(writer, body)
+			_ = writer.Close()
+		})
+		clients.Go(func() {
+			if response, err := fleet.client.Do(request); assert.NoError(t, err) {
+				defer response.Body.Close()
+				assert.Equal(t, http.StatusOK, response.StatusCode)
+			}
+		})
+	}
+	time.Sleep(3 * bodyDelay)
+	_, err := fleet.InjectFault(fault.Spec{Kind: fault.Crash}, fleet.File.NodesWithRole(core.RoleRouter)[:1])
+	require.NoError(t, err)
+}
