@@ -44,11 +44,11 @@ func (d *desiredVersions) addPush(digest core.Digest) {
 	}
 }
 
-func (d *desiredVersions) setOrphans(recoveryIndex uint64, digests []core.Digest) {
+func (d *desiredVersions) setOrphans(state *controlv1.DesiredState, digests []core.Digest) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous, _ := d.orphans.listDigests(d.state)
-	d.orphans.replaceDigests(recoveryIndex, digests)
+	d.orphans.replaceDigests(state, digests)
 	if current, _ := d.orphans.listDigests(d.state); !slices.Equal(current, previous) {
 		d.directRelayLocked()
 	}

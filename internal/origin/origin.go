@@ -16,6 +16,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/relay"
@@ -35,6 +36,7 @@ type origin struct {
 	collector       *collector
 	pushedBytes     atomic.Int64
 	hasStartedEmpty bool
+	stateReceived   wakeup.Signal
 }
 
 // getRegistry returns nil until a control node has sent one.
@@ -54,6 +56,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	o := &origin{
 		node: n, store: versions, relay: relay.NewService(n, versions, config.Relay),
 		collector: newCollector(versions, pushes, config.IncompletePushTimeout), hasStartedEmpty: len(versions.List()) == 0,
+		stateReceived: wakeup.NewSignal(),
 	}
 	o.desired = &desiredVersions{relay: o.relay, store: versions}
 	o.registerHandlers()
@@ -84,6 +87,7 @@ func (o *origin) applyDesiredState(state *controlv1.DesiredState) {
 	o.collector.setState(state)
 	o.node.ApplyRegistry(state.GetRegistry())
 	o.desired.setState(state)
+	o.stateReceived.Notify()
 }
 
 // checkReadiness fails until the origin has every registered version and every orphan, so that a

@@ -19,25 +19,25 @@ import (
 
 const orphanPollInterval = 2 * time.Second
 
-var errOrphansUnknown = errors.New("the other origins have not been asked for the versions that the last recovery unregistered")
+var errOrphansUnknown = errors.New("the other origins have not been asked for their unregistered versions")
 
-// orphanSet has the confirmed pushes whose registration an override or a restore has lost. Origins
-// replicate them like registered versions, so that replacing each origin in turn loses none.
+// orphanSet has the complete versions that are neither registered nor removed. Each may be a confirmed push whose registration
+// the control group has lost. Origins replicate them like registered versions, so that replacing each origin in turn loses none.
 type orphanSet struct {
 	mutex sync.Mutex
-	// recoveryIndex is that of the state for which digests were collected.
-	recoveryIndex uint64
-	digests       []core.Digest
+	// state is the one for which digests were collected, or nil before that.
+	state   *controlv1.DesiredState
+	digests []core.Digest
 	// refusal is set while an origin of an earlier release does not list its copies.
 	refusal error
 	// discarded keeps another origin's late deletion from bringing a version back.
 	discarded map[core.Digest]bool
 }
 
-func (s *orphanSet) replaceDigests(recoveryIndex uint64, digests []core.Digest) {
+func (s *orphanSet) replaceDigests(state *controlv1.DesiredState, digests []core.Digest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recoveryIndex, s.digests = recoveryIndex, digests
+	s.state, s.digests = state, digests
 }
 
 func (s *orphanSet) setRefusal(refusal error) {
@@ -66,34 +66,35 @@ func (s *orphanSet) listDigests(state *controlv1.DesiredState) (digests []core.D
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	digests = slices.DeleteFunc(slices.Clone(s.digests), func(digest core.Digest) bool { return s.discarded[digest] })
-	return digests, s.recoveryIndex == state.GetLineage().GetRecoveryIndex()
+	return digests, s.state != nil && s.state.GetLineage().GetRecoveryIndex() == state.GetLineage().GetRecoveryIndex()
 }
 
-// runOrphanLoop asks every origin, this one included, for its copies. It sends nothing in a fleet that never recovered.
+// runOrphanLoop asks every origin, this one included, for its copies.
 func (o *origin) runOrphanLoop(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+	case <-o.stateReceived:
+	}
 	// lastReports has each origin's latest answer, which stands while it does not respond.
 	lastReports := map[core.NodeName]push.OriginReport{}
 	for delay := time.Duration(0); backoff.Sleep(ctx, delay) == nil; delay = backoff.Jitter(orphanPollInterval) {
 		state, orphans := o.collector.state.Load(), map[core.Digest]bool{}
-		recoveryIndex := state.GetLineage().GetRecoveryIndex()
 		var refusal error
-		if recoveryIndex != 0 {
-			for _, report := range push.ListOriginCopies(ctx, o.node.Dialer, state.GetRegistry()) {
-				if report.Err == nil {
-					lastReports[report.Origin] = report
-				} else if report.IsRefused {
-					refusal = fmt.Errorf("origin %s does not list the versions that a recovery unregistered: upgrade it, or push again each unregistered copy of `gulmora model list` before you replace it", report.Origin)
-				}
-				o.collectOrphans(lastReports[report.Origin], state, orphans)
+		for _, report := range push.ListOriginCopies(ctx, o.node.Dialer, state.GetRegistry()) {
+			if report.Err == nil {
+				lastReports[report.Origin] = report
+			} else if report.IsRefused && state.GetLineage().GetRecoveryIndex() != 0 {
+				refusal = fmt.Errorf("origin %s does not list the versions that a recovery unregistered: upgrade it, or push again each unregistered copy of `gulmora model list` before you replace it", report.Origin)
 			}
+			o.collectOrphans(lastReports[report.Origin], state, orphans)
 		}
 		o.desired.orphans.setRefusal(refusal)
-		o.desired.setOrphans(recoveryIndex, slices.SortedFunc(maps.Keys(orphans), func(a, b core.Digest) int { return slices.Compare(a[:], b[:]) }))
+		o.desired.setOrphans(state, slices.SortedFunc(maps.Keys(orphans), func(a, b core.Digest) int { return slices.Compare(a[:], b[:]) }))
 	}
 	return nil
 }
 
-// collectOrphans adds each unregistered copy whose last push precedes the recovery, and follows every tombstone.
+// collectOrphans adds each complete, unregistered copy whose last push follows every tombstone.
 // A copy without a position has log index 0.
 func (o *origin) collectOrphans(report push.OriginReport, state *controlv1.DesiredState, orphans map[core.Digest]bool) {
 	recovery := pushPosition{GroupID: state.GetLineage().GetGroupId(), LogIndex: state.GetLineage().GetRecoveryIndex()}
@@ -101,8 +102,9 @@ func (o *origin) collectOrphans(report push.OriginReport, state *controlv1.Desir
 	for _, stored := range report.Copies {
 		digest, err := core.DigestFromBytes(stored.GetDigest())
 		position := pushPosition{GroupID: stored.GetPushGroupId(), LogIndex: stored.GetPushLogIndex()}
-		if err == nil && !isRegistered[digest] && (stored.GetComplete() || stored.GetPendingBlockCount() > 0) && position.precedes(recovery) &&
-			controlapi.FindRemovalIndex(state.GetRegistry(), digest) <= position.LogIndex {
+		// Blocks are pending while a restarted origin hashes them, but also at the start of a push.
+		mayBeComplete := stored.GetComplete() || stored.GetPendingBlockCount() > 0 && position.precedes(recovery)
+		if err == nil && !isRegistered[digest] && mayBeComplete && controlapi.FindRemovalIndex(state.GetRegistry(), digest) <= position.LogIndex {
 			o.collector.pushes.recordPosition(digest, position)
 			orphans[digest] = true
 		}
@@ -121,7 +123,7 @@ func (o *origin) checkOrphans() error {
 	}
 	for _, digest := range digests {
 		if state := o.describeCopy(digest); !state.GetComplete() {
-			problems = errors.Join(problems, fmt.Errorf("version %s, which a recovery unregistered, is incomplete (%s): wait, or delete it with `gulmora model remove %[1]s`",
+			problems = errors.Join(problems, fmt.Errorf("unregistered version %s is incomplete (%s): wait, or delete it with `gulmora model remove %[1]s`",
 				digest, cmp.Or(push.DescribeProblem(state), "in transfer")))
 		}
 	}

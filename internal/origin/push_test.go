@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -49,6 +50,29 @@ func TestPushIsConfirmedOnTwoOrigins(t *testing.T) {
 		}
 		require.Equal(t, digest, f.publishVersion(t, request))
 		f.requireRefusal(t, newRequest(t, "v1", synthetic.Options{Seed: 2}), "a name never changes its content")
+	})
+}
+
+// A write to a mapped page that is already dirty changes none of the file's times.
+func TestWriteThroughAMappingFailsAPushThatUploadsNothing(t *testing.T) {
+	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		request := newRequest(t, "v1", synthetic.Options{})
+		f.publishVersion(t, request)
+		file, err := os.OpenFile(filepath.Join(request.Directory, "weights-00001.bin"), os.O_RDWR, 0)
+		require.NoError(t, err)
+		defer file.Close()
+		mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+		original := mapping[0]
+		copy(mapping, []byte{original})
+
+		request.Name, request.ReportProgress = "v2", func(progress push.Progress) {
+			if progress.Step == push.HashStep && progress.DoneBytes == progress.TotalBytes {
+				mapping[0] = original + 1
+			}
+		}
+		f.requireRefusal(t, request, `"weights-00001.bin" was modified`)
 	})
 }
 

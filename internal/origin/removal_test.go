@@ -249,6 +249,37 @@ func TestOriginsReplicateVersionThatARecoveryUnregistered(t *testing.T) {
 	})
 }
 
+func TestReplacingEachOriginKeepsAnUnregisteredVersion(t *testing.T) {
+	for name, loseRegistration := range map[string]func(*testing.T, *testFleet, *controlv1.Registry, push.Request){
+		"reverted control group": func(_ *testing.T, f *testFleet, backup *controlv1.Registry, _ push.Request) {
+			f.control.replaceState(backup, nil)
+		},
+		"failed push after a restore": func(t *testing.T, f *testFleet, backup *controlv1.Registry, request push.Request) {
+			backup.LogIndex = 1001
+			f.control.replaceState(backup, &controlv1.Lineage{RecoveryIndex: 1000})
+			f.origins[0].stop()
+			f.requireRefusal(t, request, "on 2 of 2 origins")
+			f.origins[0].restart(t)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+				backup, request := f.control.getState().GetRegistry(), newRequest(t, "v1", synthetic.Options{})
+				digest := f.publishVersion(t, request)
+				loseRegistration(t, f, backup, request)
+				for _, origin := range f.origins {
+					origin.stop()
+					require.NoError(t, os.RemoveAll(origin.node.Config.DataDir))
+					origin.restart(t)
+					time.Sleep(time.Millisecond)
+					origin.waitForReadiness(t, "<nil>")
+					require.True(t, origin.hasCopy(digest))
+				}
+			})
+		})
+	}
+}
+
 func TestEmptyOriginIsNotReadyWhileAnotherHidesItsCopies(t *testing.T) {
 	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))

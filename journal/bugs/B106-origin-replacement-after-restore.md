@@ -5,7 +5,7 @@
 - **Tests:** `TestOriginsReplicateVersionThatARecoveryUnregistered` in `internal/origin`
 - **Changelog:** Origins replicate the versions whose registration a recovery lost, and `/readyz` waits for them.
 - **Upgrade step:** none
-- **Cost:** After a recovery, one small call for each pair of origins every 2 s (by design).
+- **Cost:** One small call for each pair of origins every 2 s (by design).
 
 ## Symptom
 
@@ -19,7 +19,7 @@ Origins fetched, and waited for, only registered versions.
 
 In a fleet that has recovered, each origin asks the others for their copies every 2 s. It fetches an unregistered one whose last push precedes the recovery and follows every tombstone.
 The asking origin decides that: a first attempt let the holder decide, and missed the copy if the holder had not seen the recovery yet. An unreachable origin is not waited for, or
-one dead origin would keep all others from being ready.
+one dead origin would keep all others from being ready. B189 and B190 removed the condition of a recovery.
 
 ## Verification
 

@@ -10,8 +10,11 @@ import (
 	"github.com/gulmora/gulmora/internal/model/tensor"
 )
 
-// rowSuffixSize is the number of zero bytes that does not occur by chance at the end of a row of trained weights.
-const rowSuffixSize = 64
+const (
+	// rowSuffixSize is the number of zero bytes that does not occur by chance at the end of a row of trained weights.
+	rowSuffixSize    = 64
+	minJoinedRowSize = 16 * rowSuffixSize
+)
 
 // checkTrailingZeros finds a download that stopped in a preallocated file. Padding and zero-initialized layers consist
 // of whole rows or columns, whereas a download stops at any byte. tensors are sorted by offset.
@@ -32,10 +35,7 @@ func checkTrailingZeros(reader io.ReaderAt, size int64, tensors []tensor.Tensor)
 		return nil
 	}
 	matrix := tensors[index]
-	rowSize := matrix.Length
-	for _, dimension := range matrix.Shape[:len(matrix.Shape)-1] {
-		rowSize /= max(dimension, 1)
-	}
+	rowSize := getRowSize(matrix)
 	if rowSize < rowSuffixSize {
 		return nil
 	}
@@ -46,6 +46,18 @@ func checkTrailingZeros(reader io.ReaderAt, size int64, tensors []tensor.Tensor)
 		return nil
 	}
 	return fmt.Errorf("its last %d bytes are zeros, from the middle of a row of tensor %q, as in an unfinished download", size-zerosOffset, matrix.Name)
+}
+
+// getRowSize joins the inner dimensions of a matrix, such as its blocks of quantized values, until they have minJoinedRowSize bytes.
+func getRowSize(matrix tensor.Tensor) int64 {
+	rowSize := matrix.Length / max(matrix.Shape[0], 1)
+	for _, dimension := range matrix.Shape[1 : len(matrix.Shape)-1] {
+		if rowSize/max(dimension, 1) < minJoinedRowSize {
+			break
+		}
+		rowSize /= max(dimension, 1)
+	}
+	return rowSize
 }
 
 func isMatrix(t tensor.Tensor) bool { return len(t.Shape) > 1 && t.Length > 0 }

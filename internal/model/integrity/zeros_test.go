@@ -30,6 +30,16 @@ func TestDownloadThatStoppedInAPreallocatedFileIsRefused(t *testing.T) {
 	}
 }
 
+func TestStoppedDownloadOfTensorsWithShortRowsIsRefused(t *testing.T) {
+	for _, shape := range [][]int64{{4, 50, 90, 16}, {32, 100, 90}} {
+		const length, byteCount = 288_000, 1 << 17
+		header, err := tensor.EncodeSafetensorsHeader([]tensor.Tensor{{Name: "experts", Type: "U8", Shape: shape, Length: length}})
+		require.NoError(t, err)
+		content := string(header) + strings.Repeat("\x01", byteCount) + strings.Repeat("\x00", length-byteCount)
+		require.ErrorContains(t, checkFiles(t, modelFiles{"model.safetensors": content}), "from the middle of a row", shape)
+	}
+}
+
 func TestPaddingAndZeroInitializedLayersPass(t *testing.T) {
 	row := strings.Repeat("\x01", testRowSize)
 	paddedRow := row[:600] + strings.Repeat("\x00", 400)

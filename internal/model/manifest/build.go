@@ -87,12 +87,17 @@ func (s *Source) BuildManifest(ctx context.Context, options Options, addProgress
 	m := &Manifest{layout: l, encoded: make([]byte, len(header)+l.BlockCount()*core.DigestSize)}
 	m.blockDigests = m.encoded[copy(m.encoded, header):]
 
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(min(runtime.GOMAXPROCS(0), maxHashConcurrency))
-	for chunkIndex := 0; chunkIndex < l.ChunkCount() && groupCtx.Err() == nil; chunkIndex++ {
-		group.Go(func() error { return s.hashChunk(m, chunkIndex, addProgress) })
-	}
-	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+	err = visitBlocks(ctx, m, func(index int, buffer []byte) error {
+		data, err := s.ReadExtent(m.LocateBlock(index), buffer)
+		if err != nil {
+			return err
+		}
+		digest := m.algorithm.Sum(data)
+		copy(m.blockDigests[index*core.DigestSize:], digest[:])
+		addProgress(int64(len(data)))
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	if err := s.CheckUnchanged(); err != nil {
@@ -102,17 +107,40 @@ func (s *Source) BuildManifest(ctx context.Context, options Options, addProgress
 	return m, nil
 }
 
-func (s *Source) hashChunk(m *Manifest, chunkIndex int, addProgress func(int64)) error {
-	blocks := m.BlocksOfChunk(chunkIndex)
-	buffer := make([]byte, m.BlockLength(blocks.Start))
-	for index := blocks.Start; index < blocks.End; index++ {
-		data, err := s.ReadExtent(m.LocateBlock(index), buffer)
-		if err != nil {
-			return err
-		}
-		digest := m.algorithm.Sum(data)
-		copy(m.blockDigests[index*core.DigestSize:], digest[:])
-		addProgress(int64(len(data)))
+// ReadBlock reads a block of m, which is the source's manifest, into buffer. It hashes
+// the block again, because a file can change without a change of its revision.
+func (s *Source) ReadBlock(m *Manifest, index int, buffer []byte) ([]byte, error) {
+	extent := m.LocateBlock(index)
+	data, err := s.ReadExtent(extent, buffer)
+	if err == nil && !m.MatchesBlock(index, data) {
+		err = fmt.Errorf("%w: %q was modified at offset %d", ErrSourceChanged, m.Files()[extent.FileIndex].Path, extent.Offset)
 	}
-	return nil
+	return data, err
+}
+
+// CheckBlocks calls ReadBlock for every block of m.
+func (s *Source) CheckBlocks(ctx context.Context, m *Manifest) error {
+	return visitBlocks(ctx, m, func(index int, buffer []byte) error {
+		_, err := s.ReadBlock(m, index, buffer)
+		return err
+	})
+}
+
+// visitBlocks calls visit with a buffer that fits the block, concurrently for different chunks, until the first error.
+func visitBlocks(ctx context.Context, m *Manifest, visit func(index int, buffer []byte) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxHashConcurrency))
+	for chunkIndex := 0; chunkIndex < m.ChunkCount() && groupCtx.Err() == nil; chunkIndex++ {
+		group.Go(func() error {
+			blocks := m.BlocksOfChunk(chunkIndex)
+			buffer := make([]byte, m.BlockLength(blocks.Start))
+			for index := blocks.Start; index < blocks.End; index++ {
+				if err := visit(index, buffer); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
 }

@@ -140,7 +140,7 @@ func isCopyOfVersion(ctx context.Context, origin originv1connect.OriginServiceCl
 	}
 	candidate, buffer := model{source: source, manifest: m}, make([]byte, m.BlockSize())
 	for position := range comparedBlockCount {
-		if _, err := candidate.readBlock(position*m.BlockCount()/comparedBlockCount, buffer); err != nil {
+		if _, err := candidate.source.ReadBlock(candidate.manifest, position*m.BlockCount()/comparedBlockCount, buffer); err != nil {
 			return false
 		}
 	}

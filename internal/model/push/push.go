@@ -132,8 +132,17 @@ func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifes
 		return nil, fmt.Errorf("version %q has digest %s, and this push has %s: a name never changes its content, chunk size or block size, so choose another name",
 			request.Name, bound.Short(), digest.Short())
 	}
-	holders, err := c.storeCopies(ctx, request, model, nil)
-	if err != nil {
+	var holders []*upload
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		holders, err = c.storeCopies(groupCtx, request, model, nil)
+		return err
+	})
+	// A write through a memory mapping changes no file's times, and the upload skips the blocks that the origins have.
+	if !objectstore.IsURL(request.Directory) {
+		group.Go(func() error { return model.source.CheckBlocks(groupCtx, model.manifest) })
+	}
+	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	if err := model.source.CheckUnchanged(); err != nil {
@@ -289,15 +298,4 @@ func (c Client) hashModel(ctx context.Context, request Request, registry *contro
 		}
 	}
 	return &model{source: source, manifest: m}, err
-}
-
-// readBlock reads a block into buffer. It hashes the block again, because a
-// file can change without a change of its size or modification time.
-func (m *model) readBlock(index int, buffer []byte) ([]byte, error) {
-	extent := m.manifest.LocateBlock(index)
-	data, err := m.source.ReadExtent(extent, buffer)
-	if err == nil && !m.manifest.MatchesBlock(index, data) {
-		err = fmt.Errorf("%w: %q was modified at offset %d", manifest.ErrSourceChanged, m.manifest.Files()[extent.FileIndex].Path, extent.Offset)
-	}
-	return data, err
 }

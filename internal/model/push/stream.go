@@ -143,7 +143,7 @@ func (s blockSender) writeFrames(batches <-chan []int) error {
 			if !hasTaken {
 				continue
 			}
-			data, err := s.model.readBlock(index, buffer)
+			data, err := s.model.source.ReadBlock(s.model.manifest, index, buffer)
 			if err != nil {
 				return err
 			}
