@@ -18,16 +18,15 @@ The quarantine knew only bodies.
 ## Fix
 
 A quarantine now also counts against the key and the client ID that ran its trial. A sender is refused from two bodies on, once its share of the
-lost engines is twice its share of the answers. For a client ID that is nearly always four engines.
+lost engines is twice its share of the recent requests ([B201](B201-rotated-key-refused.md)). For a client ID that is nearly always four engines.
 
 | Considered | Why not |
 | --- | --- |
 | Refuse any key after a few quarantines | Most fleets have one key for all users, so a few bad prompts would become a full outage. |
 | Count crashes instead of quarantines | Harmless requests are open during most crashes. |
-| Measure the share in arrivals | Refusals return at once, so a client in a loop would raise its share and be admitted again. |
 
 Two cases cannot be prevented. Before the first crash, a crashing body looks like any other, and valid traffic must be able to reach every engine.
-And among the requests of a main key without client IDs, nothing tells the sender from the other users.
+And a sender with half of the requests cannot be told from the fleet's main key. `key create --rate` keeps a key below that.
 
 ## Verification
 

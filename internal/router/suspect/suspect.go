@@ -73,7 +73,7 @@ type Table struct {
 	tombstones *simplelru.LRU[tombstone, bool]
 	// recentQuarantines includes every record that was quarantined within SenderWindow.
 	recentQuarantines []*record
-	answers           answerCounts
+	requests          requestCounts
 	workerCount       int
 }
 

@@ -39,6 +39,8 @@ type Trial struct {
 	requestHash core.RequestHash
 	requestID   string
 	senders     senders
+	// isCounted means that the request is part of its senders' shares.
+	isCounted bool
 	// isRunning means that this is the one copy of the suspect with fingerprint that may run.
 	isRunning   bool
 	fingerprint Fingerprint
@@ -97,6 +99,10 @@ func (t *Trial) Admit(progress Progress) Verdict {
 	fingerprint := t.GetFingerprint(progress.Digest)
 	if fingerprint != t.fingerprint {
 		t.End(progress)
+	}
+	if !t.isCounted {
+		t.isCounted = true
+		t.table.countRequest(t.senders, progress.Now)
 	}
 	if progress.TokenCount == 0 && !t.table.hasSucceeded(fingerprint) && t.table.isSenderRefused(t.senders, progress.Digest, progress.Now) {
 		return SenderRefused
@@ -171,7 +177,6 @@ func (t *Trial) RecordAnswer(progress Progress) {
 	if t.crashCount == 0 {
 		t.table.RecordSuccess(t.GetFingerprint(progress.Digest))
 	}
-	t.table.countAnswer(t.senders)
 	t.clearSuspicion(progress)
 }
 
