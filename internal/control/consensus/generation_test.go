@@ -17,11 +17,16 @@ func (c *testCluster) overrideAlone(name core.NodeName) {
 }
 
 func TestNodeWithTheDiskOfAnotherFleetRejoinsTheMajority(t *testing.T) {
+	checkForeignDiskRejoins(t, "found f")
+}
+
+// checkForeignDiskRejoins starts one node on the disks of other fleets, whose logs begin with firstValue.
+func checkForeignDiskRejoins(t *testing.T, firstValue string) {
 	for _, foreignNames := range [][]core.NodeName{{"a"}, {"a", "b", "c"}} {
 		for _, wasOverridden := range []bool{false, true} {
 			for _, restartsMajority := range []bool{false, true} {
 				foreign := startTestCluster(t, foreignNames...)
-				foreign.commitValue("found f")
+				foreign.commitValue(firstValue)
 				for range 3 { // Its log has the higher term.
 					foreign.startNodes(foreignNames...)
 					foreign.waitUntilReady()
@@ -245,36 +250,7 @@ func TestMemberIgnoresTheRefusalOfAPollFromBeforeItHadALog(t *testing.T) {
 }
 
 func TestLogFromBeforeGroupIDsNeverReplacesThatOfAMajorityWithAnID(t *testing.T) {
-	for _, wasOverridden := range []bool{false, true} {
-		for _, restartsMajority := range []bool{false, true} {
-			foreign := startTestCluster(t, "a", "b", "c")
-			foreign.commitValue("legacy")
-			for range 3 { // Its log has the higher term.
-				foreign.startNodes("a", "b", "c")
-				foreign.waitUntilReady()
-			}
-			if wasOverridden {
-				foreign.killNodes("b", "c")
-				foreign.overrideAlone("a")
-				foreign.commitValue("serve")
-			}
-			foreign.commitValue("foreign")
-			foreign.commitValue("foreign")
-
-			cluster := startTestCluster(t, "a", "b", "c")
-			cluster.commitValue("found p")
-			cluster.commitValue("own")
-			cluster.killNodes("a")
-			cluster.runFor(5 * time.Second)
-			cluster.disks["a"] = foreign.disks["a"]
-			cluster.startNodes("a")
-			if restartsMajority {
-				cluster.startNodes("b", "c")
-			}
-			cluster.runFor(15 * time.Second)
-			cluster.requireValues("found p", "own")
-		}
-	}
+	checkForeignDiskRejoins(t, "legacy")
 }
 
 func TestNodeThatMissedTheGroupIDStillCompletesAMajority(t *testing.T) {
