@@ -82,7 +82,7 @@ A model that did not write these changes checked each.
 | The router's test client. | It skips keep-alive comments, and allows a response 90 s, not 30 s. | As strict on content: the comment is valid after 15 s and has its own test. The timeout only ends a hung test. |
 | Two tests of when the HTTP/1.1 server closes. | They expect 500 ms more. | As strict: the server now discards input for that long, and the times are exact. |
 | The upgrade under load. | A probe that has no token after 2 s no longer failed it. | Less strict, because a pause of several seconds would pass. Reverted. |
-| The same. | Its balancer withdraws a router without delaying the requests to the others. | As strict: the limits are the original ones. It still fails on cores that are many times oversubscribed. |
+| The same. | Its balancer withdraws a router without delaying the requests to the others. | As strict: the limits are the original ones. |
 
 An interrupted push from a bucket reported `EOF` in place of the denied object in 4 of 20 runs. That was the product's fault, and the
 test is unchanged: the sender took the origin's reply to its own closure for a rejection.
@@ -120,7 +120,7 @@ A model that did not write the changes under `test/` checked each:
 | Longer timeouts for commands, scripts and a denied push. | As strict: they only end a hung test. |
 | The peak's streams are paced from their arrival. | Justified: the load is lighter on a busy machine, but is now the 65% that the test declares. |
 | The crash test waits until the second router has the quarantine. | The same counts. It no longer showed that the update arrives before a client's retry. The wait was removed again, and 20 of 20 runs passed, some on starved cores. |
-| The demo's timeout is 5 minutes, not 100 s. | It no longer bounds the demo's 2 minutes, which are only measured. |
+| The demo's timeout is 5 minutes, not 100 s. | It no longer bounds the demo's 2 minutes. `TestDemoScheduleFitsInTwoMinutes` bounds the waits that its scenario sets; slower code shows only in a measurement. |
 
 Another checked those under `internal/`:
 
@@ -150,8 +150,10 @@ llama-server generated the 1,500 tokens of the interrupted response in 0.43 s, w
 Their closest tie is 9.5e-6 in log probability, and four resumptions changed no such difference by more than 1.9e-6.
 
 With the race detector on 10 cores that vLLM and the fault suite saturated, the upgrade test failed: first tokens took up to 19 s, and its balancer
-returned 10 responses with status 502. The probable cause is that the balancer lacked CPU. TLS handshakes, the first guess, are only 8% of its time in
-a passing run. The test is unchanged.
+returned 10 responses with status 502. The cause was the test's balancer. It kept two idle connections for each router, so any delay caused more TLS handshakes,
+although those are only 8% of its time in a passing run. It also read a request's body after its handler had returned, which could panic. It now keeps its connections
+and buffers the body, and the limits are unchanged. On 2 cores with 64 busy loops and the race detector, one run each: before, 65 probes timed out and the median first token
+took 2.7 s; after, the test passed with 0.27 s. With 16 loops it had passed before too.
 
 The fifth audit's model read three changes that it had not written. 025d4d9 only adds assertions, and a113fa4 also requires that the descendant ran,
 so both are stricter. 6383b3c keeps every assertion, but is less strict: it restores the declared 65% load on a busy machine, and its crash test

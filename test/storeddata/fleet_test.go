@@ -80,7 +80,7 @@ func (f storedFleet) checkControlState() {
 	}
 	stored := decodeJSON[modelList](f.T, f.RunScript("cat models.json"))
 	require.Len(f.T, stored.Versions, 2)
-	require.ElementsMatch(f.T, stored.Versions, decodeJSON[modelList](f.T, f.RunScript("gulmora model list --json")).Versions)
+	require.ElementsMatch(f.T, stored.Versions, decodeJSON[modelList](f.T, f.RunScript("gulmora model list --json 2>/dev/null")).Versions)
 	type site struct {
 		Name    string
 		Drained bool
@@ -101,7 +101,7 @@ func (f storedFleet) checkHistory() {
 	expected := decodeJSON[result](f.T, f.RunScript("cat checked.json"))
 	require.Positive(f.T, expected.Checked.Tokens)
 	for _, arguments := range []string{"history.jsonl --weights v2=v2", "history.summary"} {
-		require.Equal(f.T, expected, decodeJSON[result](f.T, f.RunScript("gulmora lab check --json "+arguments)), arguments)
+		require.Equal(f.T, expected, decodeJSON[result](f.T, f.RunScript("gulmora lab check --json 2>/dev/null "+arguments)), arguments)
 	}
 }
 

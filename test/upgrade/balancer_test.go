@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -23,18 +24,29 @@ import (
 
 // balancer is a load balancer without retries or health checks, so it hides no failure.
 type balancer struct {
-	url string
+	url       string
+	transport *http.Transport
 	// admissions has a lock for each router. A request holds it for reading until its response begins.
 	admissions map[string]*sync.RWMutex
 }
 
 func startBalancer(w *deploymenttest.Workstation) *balancer {
 	b, routers := &balancer{admissions: map[string]*sync.RWMutex{}}, w.LoadCluster().NodesWithRole(core.RoleRouter)
+	// With the default of 2, each delay causes more TLS handshakes, which then take the CPU that the streams need.
+	b.transport = w.Client.Transport.(*http.Transport).Clone()
+	b.transport.MaxIdleConnsPerHost = 1000
+	w.T.Cleanup(b.transport.CloseIdleConnections)
 	for _, router := range routers {
 		w.WaitUntilServing(string(router.Name), w.LoadCluster().APIKey)
 		b.admissions[string(router.Name)] = &sync.RWMutex{}
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// The transport may read a body after the handler has returned, which the server's own body does not permit.
+		body, err := io.ReadAll(request.Body)
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
 		router := routers[rand.IntN(len(routers))]
 		for !b.admissions[string(router.Name)].TryRLock() {
 			router = routers[rand.IntN(len(routers))]
@@ -43,10 +55,8 @@ func startBalancer(w *deploymenttest.Workstation) *balancer {
 		defer endAdmission()
 		target, _ := url.Parse(router.URL)
 		proxy := httputil.NewSingleHostReverseProxy(target)
-		proxy.Transport = w.Client.Transport
+		proxy.Transport = b.transport
 		proxy.ModifyResponse = func(*http.Response) error { endAdmission(); return nil }
-		// Otherwise the server closes the request's body at the first response byte, while the transport may still read it.
-		_ = http.NewResponseController(writer).EnableFullDuplex()
 		proxy.ServeHTTP(writer, request)
 	}))
 	w.T.Cleanup(server.Close)
@@ -59,6 +69,7 @@ func (b *balancer) withdrawDuring(node string, update func()) {
 	if admissions := b.admissions[node]; admissions != nil {
 		admissions.Lock()
 		defer admissions.Unlock()
+		defer b.transport.CloseIdleConnections() // The transport may not have noticed yet that node has closed them.
 	}
 	update()
 }
