@@ -33,7 +33,7 @@ So the worker measures the third column at each start. Above 1e-5, a greedy stre
 client has. No migration could catch up in that way, so the worker refuses one, and routers treat the stream like others that cannot migrate. A router now passes
 `is_migration` on from another site to its worker.
 
-If the engine does not repeat the client's text, the request has no single uninterrupted response, as in the last column. The stream then continues from a
+If the engine does not repeat the client's tokens, the request has no single uninterrupted response, as in the last column. The stream then continues from a
 prefill of its tokens. An error would cost the client its response and protect nothing.
 
 ## Verification

@@ -110,14 +110,6 @@ type position struct {
 	unsentText string
 	// repeatedText is the client's text after tokenIDs, which the engine must generate again.
 	repeatedText string
-	// skipsLeadingSpace means that repeatedText lacks the response's leading space, which a chat's parser may have removed.
-	skipsLeadingSpace bool
-}
-
-// newFirstPosition returns the position from which the engine generates all of the client's text again.
-func newFirstPosition(saved checkpoint) position {
-	text := trimLeadingSpace(saved.text)
-	return position{repeatedText: cmp.Or(text, saved.text), skipsLeadingSpace: text != ""}
 }
 
 // findPosition returns the end of the checkpoint's last text, if all tokens up to there are known and account for

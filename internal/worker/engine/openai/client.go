@@ -80,6 +80,8 @@ type call struct {
 	idleTimer *time.Timer
 	// pluginMode is the value of vllmplugin.ModeHeader, or empty.
 	pluginMode string
+	// checkOpenedStream, unless nil, can fail a stream between the engine's header and its first event.
+	checkOpenedStream func() *workerv1.End
 	// hasConnected means that the server may have received the request.
 	hasConnected atomic.Bool
 }

@@ -31,25 +31,34 @@ func (c *call) continueResponse(ctx context.Context, body clientBody, engineDial
 	if failure := c.restoreTokens(ctx, body, promptIDs, &saved); failure != nil {
 		return convertPreparationFailure(failure)
 	}
-	if c.needsRegeneration(body) {
-		// An engine that does not repeat its own text, as in a batch with other requests, has no single uninterrupted response.
-		end, hasRepeated := c.generateRest(ctx, body, engineDialect, promptIDs, clientText, newFirstPosition(saved), openaiwire.Member{Name: "cache_prompt", Value: "false"})
-		if hasRepeated || end.ErrorCode != workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE {
-			return end
-		}
-	}
 	start, failure := c.findPosition(ctx, body, engineDialect, saved)
 	if failure != nil {
 		return failure
 	}
-	end, _ := c.generateRest(ctx, body, engineDialect, promptIDs, clientText, start)
+	if c.needsRegeneration(body) {
+		known, failure := c.getVocabulary(ctx)
+		if failure != nil {
+			return convertPreparationFailure(failure)
+		}
+		// An engine that does not repeat its own tokens, as in a batch with other requests, has no single uninterrupted response.
+		end, hasRepeated := c.generateRest(ctx, body, engineDialect, promptIDs, clientText, start, &regeneration{known, start.tokenIDs})
+		if hasRepeated || end.ErrorCode != workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE {
+			return end
+		}
+	}
+	end, _ := c.generateRest(ctx, body, engineDialect, promptIDs, clientText, start, nil)
 	return end
 }
 
-// generateRest completes the response from start. Unless hasRepeated, the engine has not reached the end of the client's text, and the sink has no output.
+// generateRest completes the response from start, whose tokens the engine prefills if decoded is nil.
+// Unless hasRepeated, the engine has not reached the end of the client's text, and the sink has no output.
 func (c *call) generateRest(
-	ctx context.Context, body clientBody, engineDialect *dialect, promptIDs []string, clientText string, start position, extraMembers ...openaiwire.Member,
+	ctx context.Context, body clientBody, engineDialect *dialect, promptIDs []string, clientText string, start position, decoded *regeneration,
 ) (_ *workerv1.End, hasRepeated bool) {
+	changes := slices.Concat(c.listIdentityChanges(), engineDialect.listMembers(), listSamplingMembers(body))
+	if decoded != nil {
+		start.tokenIDs, changes = nil, append(changes, openaiwire.Member{Name: "cache_prompt", Value: "false"})
+	}
 	rest := &continuation{
 		sink:         c.sink,
 		encoder:      openaiwire.NewTextEncoder(c.request),
@@ -61,8 +70,7 @@ func (c *call) generateRest(
 		end:          &workerv1.End{PromptTokenCount: uint32(len(promptIDs)), CompletionTokenCount: uint32(len(start.tokenIDs))},
 		sentCount:    c.request.ResumeTokenCount,
 		startCount:   uint32(len(start.tokenIDs)),
-
-		skipsLeadingSpace: start.skipsLeadingSpace,
+		regeneration: decoded,
 	}
 	if c.model.Owner == llamaOwner && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS {
 		rest.watcher = &markerWatcher{chatTemplate: c.defaults.chatTemplate}
@@ -72,18 +80,17 @@ func (c *call) generateRest(
 	}
 	remainingCount := c.getMaxTokens(body, len(promptIDs)) - len(start.tokenIDs)
 	if remainingCount <= 0 {
-		return rest.finish("length", rest.stops.getFinalText("length")), rest.repeatedText == ""
+		return rest.finish("length", rest.stops.getFinalText("length")), !rest.isRepeating()
 	}
-	changes := slices.Concat(c.listIdentityChanges(), engineDialect.listMembers(), listSamplingMembers(body), extraMembers)
 	changes = append(changes, newCountMember("max_tokens", uint32(remainingCount)),
 		openaiwire.Member{Name: "prompt", Value: formatTokenIDs(append(promptIDs, start.tokenIDs...))})
 	request := openaiwire.AppendEditedObject(nil, `{"stream":true,"stream_options":{"include_usage":true}}`, changes...)
 	end := c.convertRejection(ctx, c.streamEvents(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), request, rest.handleEvent))
 	if rest.watcher != nil && rest.watcher.needsParser {
-		return c.reparseResponse(ctx, body, engineDialect, rest.watcher.spans, clientText+rest.sentText.String(), rest.sentCount), true
+		return c.reparseResponse(ctx, body, engineDialect, promptIDs, rest.watcher.spans, clientText+rest.sentText.String(), rest.sentCount), true
 	}
 	if end != rest.end || rest.stoppingEvent == nil {
-		return end, rest.repeatedText == ""
+		return end, !rest.isRepeating()
 	}
 	text, excessCount := rest.stoppingEvent.cutAtStop(func(tokenIDs []string) string {
 		text, _ := c.fetchText(ctx, engineDialect, tokenIDs) // After a failure the whole event counts.
@@ -145,8 +152,8 @@ type continuation struct {
 	stoppingEvent *stoppingEvent
 	// repeatedText is the client's text that the engine has yet to generate.
 	repeatedText string
-	// skipsLeadingSpace is that of the position, until the engine has generated other text.
-	skipsLeadingSpace bool
+	// regeneration is nil unless the engine decodes the tokens that precede repeatedText.
+	regeneration *regeneration
 	// watcher is nil unless the client's endpoint has a parser. sentText is then all text that the sink has received.
 	watcher  *markerWatcher
 	sentText strings.Builder
@@ -190,18 +197,23 @@ func (c *continuation) handleEvent(_ string, data []byte) *workerv1.End {
 		c.end.CompletionTokenCount = c.startCount + uint32(count.Uint())
 	}
 	if c.watcher != nil && c.end.FinishReason == "" {
-		if c.watcher.addSpan(generatedSpan{splitTokenIDs(marked), text}, c.repeatedText != ""); c.watcher.hasMarker {
+		if c.watcher.addSpan(generatedSpan{splitTokenIDs(marked), text}, c.isRepeating()); c.watcher.hasMarker {
 			return nil
 		}
 	}
-	return c.handleText(text, eventTokenIDs)
+	if !c.regeneration.isPending() || c.end.FinishReason != "" {
+		return c.handleText(text, eventTokenIDs)
+	}
+	if !c.regeneration.matchEvent(text, splitTokenIDs(eventTokenIDs)) {
+		return newResumptionFailure("the engine did not repeat the tokens that the client has")
+	}
+	return nil
 }
 
+// isRepeating reports whether the engine has yet to reach the end of what the client has.
+func (c *continuation) isRepeating() bool { return c.repeatedText != "" || c.regeneration.isPending() }
+
 func (c *continuation) handleText(eventText string, eventTokenIDs []byte) *workerv1.End {
-	if c.skipsLeadingSpace {
-		eventText = trimLeadingSpace(eventText)
-		c.skipsLeadingSpace = eventText == ""
-	}
 	repeatedSize := min(len(eventText), len(c.repeatedText))
 	if eventText[:repeatedSize] != c.repeatedText[:repeatedSize] {
 		return newResumptionFailure("the engine did not repeat the text that the client has")
@@ -238,7 +250,7 @@ func (c *continuation) finish(reason, text string) *workerv1.End {
 	switch {
 	case reason != "stop" && reason != "length":
 		return engine.NewFailure("the engine ended a continuation with finish_reason %.32q", reason)
-	case c.repeatedText != "":
+	case c.isRepeating():
 		return newResumptionFailure("the engine stopped before the end of the text that the client has")
 	}
 	c.end.FinishReason = reason

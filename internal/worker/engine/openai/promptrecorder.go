@@ -28,6 +28,10 @@ func (c *checkpoint) checkPrompt(checksum string) *workerv1.End {
 	if c.promptChecksum == "" || c.promptChecksum == checksum {
 		return nil
 	}
+	return newPromptFailure()
+}
+
+func newPromptFailure() *workerv1.End {
 	return newResumptionFailure("the chat template has rendered another prompt than the response began with")
 }
 

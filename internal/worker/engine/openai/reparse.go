@@ -44,7 +44,9 @@ func (w *markerWatcher) addSpan(span generatedSpan, isRepeated bool) {
 }
 
 // reparseResponse sends the client's chat again, with a grammar that forces the tokens of spans. The client has clientText, and sentCount tokens.
-func (c *call) reparseResponse(ctx context.Context, body clientBody, engineDialect *dialect, spans []generatedSpan, clientText string, sentCount uint32) *workerv1.End {
+func (c *call) reparseResponse(
+	ctx context.Context, body clientBody, engineDialect *dialect, promptIDs []string, spans []generatedSpan, clientText string, sentCount uint32,
+) *workerv1.End {
 	known, failure := c.getVocabulary(ctx)
 	if failure != nil {
 		return convertPreparationFailure(failure)
@@ -57,7 +59,18 @@ func (c *call) reparseResponse(ctx context.Context, body clientBody, engineDiale
 	defer cancel()
 	filter := &repetitionFilter{Sink: c.sink, repeatedText: clientText, sentCount: int(sentCount), tokenIDs: []byte(truncationMark + "0,"), cancel: cancel}
 	c.sink = filter
-	defer func() { c.sink = filter.Sink }()
+	// The engine has rendered the template again. If its date or time still gives promptIDs now, it did so then.
+	c.checkOpenedStream = func() *workerv1.End {
+		prompt, failure := engineDialect.fetchPromptIDs(c, ctx, body)
+		if failure != nil {
+			return convertPreparationFailure(failure)
+		}
+		if !slices.Equal(listTokenIDs(prompt), promptIDs) {
+			return newPromptFailure()
+		}
+		return nil
+	}
+	defer func() { c.sink, c.checkOpenedStream = filter.Sink, nil }()
 	changes := append(engineDialect.listMembers(), openaiwire.Member{Name: "grammar", Value: openaiwire.QuoteString(grammar)})
 	end := c.sendClientRequest(ctx, body, exchange{changes: changes, tokenIDField: engineDialect.tokenIDFields[c.request.Endpoint]})
 	if filter.hasDiverged || filter.repeatedText != "" && end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED {

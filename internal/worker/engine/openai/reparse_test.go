@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -15,6 +16,9 @@ import (
 
 // gemmaTemplate selects llama-server's parser for Gemma 4 by its two comments. That parser accepts a thought after text.
 const gemmaTemplate = `{# '<|tool_call>call:' #}{# OpenAI Chat Completions: #}{% for message in messages %}{{ message.content + '\n' }}{% endfor %}`
+
+// controlThinkingTemplate has control tokens that a chat shows.
+var controlThinkingTemplate = strings.NewReplacer("<think>", "<|think|>", "</think>", "<|/think|>").Replace(thinkingTemplate)
 
 func describeReasonedChat(outputs []openaiwire.Output, end *workerv1.End) string {
 	var reasoning strings.Builder
@@ -32,7 +36,7 @@ func TestResumedChatKeepsLlamaServersParser(t *testing.T) {
 		marked   enginetest.Script
 	}{
 		`reasoning "secret"`: {gemmaTemplate, enginetest.Script{"<|channel>", "thought", "\n\n", "secret", "<channel|>"}},
-		`later<|think|> m1w`: {strings.NewReplacer("<think>", "<|think|>", "</think>", "<|/think|>").Replace(thinkingTemplate), enginetest.Script{"<|think|>"}},
+		`later<|think|> m1w`: {controlThinkingTemplate, enginetest.Script{"<|think|>"}},
 	} {
 		opening := append(append(append(enginetest.Script{"Hello", "again"}, emoji...), "later"), test.marked...)
 		server := loadLlamaWithOpening(t, opening, "--chat-template", test.template)
@@ -71,4 +75,28 @@ func TestResumedChatEndsAtItsStopToken(t *testing.T) {
 	_, end := runStream(t, server, request)
 	require.Equal(t, "stop", end.FinishReason)
 	require.Zero(t, countRefusedResumptions(t, server, request))
+}
+
+// rewritingSink changes its request at the first text, as midnight changes what a template renders.
+type rewritingSink struct {
+	outputSink
+	rewrite func()
+}
+
+func (s *rewritingSink) WriteOutput(output openaiwire.Output) {
+	s.rewrite()
+	s.outputSink.WriteOutput(output)
+}
+
+func TestResumedChatIsNotParsedWithAnotherPrompt(t *testing.T) {
+	t.Parallel()
+	server := loadLlamaWithOpening(t, enginetest.Script{"Hello", "again", "<|marker|>"}, "--chat-template", "{{ day }}"+gemmaTemplate)
+	request := newPromptRequest(chatEndpoint, "a", `"temperature":0,"chat_template_kwargs":{"day":"1"}`, 12)
+	outputs, _ := runStream(t, server, request)
+	resumption := newResumption(request, cutOutputs(outputs, 1))
+	day := resumption.Body[bytes.IndexByte(resumption.Body, '1'):]
+	sink := &rewritingSink{outputSink{end: make(chan *workerv1.End)}, func() { day[0] = '2' }}
+	server.StartStream(t.Context(), resumption, sink)
+	require.Contains(t, (<-sink.end).ErrorMessage, "another prompt")
+	require.Equal(t, "again", expandText(sink.outputs, nil))
 }

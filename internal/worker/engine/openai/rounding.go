@@ -44,3 +44,26 @@ func (c *call) fetchLlamaRoundsEqually(ctx context.Context) bool {
 func (c *call) needsRegeneration(body clientBody) bool {
 	return c.defaults.prefillRoundsDifferently && c.isGreedy(body)
 }
+
+// regeneration has the tokens of a checkpoint that the engine has yet to decode again. The text that the client has
+// cannot replace them: a chat's parser shows, hides and trims other tokens than a completion does.
+type regeneration struct {
+	known    *vocabulary
+	tokenIDs []string
+}
+
+func (r *regeneration) isPending() bool { return r != nil && len(r.tokenIDs) > 0 }
+
+// matchEvent reports whether a completion's event has the next tokens, and then removes them. reportedIDs has at most the event's last token.
+func (r *regeneration) matchEvent(text string, reportedIDs []string) bool {
+	// A control token has an event without text, and the bytes of one character share an event.
+	count := 1
+	for count < len(r.tokenIDs) && len(r.known.joinPieces(r.tokenIDs[:count])) < len(text) {
+		count++
+	}
+	if text != "" && r.known.joinPieces(r.tokenIDs[:count]) != text || len(reportedIDs) > 0 && reportedIDs[len(reportedIDs)-1] != r.tokenIDs[count-1] {
+		return false
+	}
+	r.tokenIDs = r.tokenIDs[count:]
+	return true
+}

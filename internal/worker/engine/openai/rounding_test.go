@@ -103,3 +103,27 @@ func TestRegenerationKeepsStopSequencesAndHiddenTokens(t *testing.T) {
 		}
 	}
 }
+
+func TestRegenerationPassesControlTokens(t *testing.T) {
+	t.Parallel()
+	const tokenCount = 200
+	for _, test := range []struct {
+		template string
+		opening  enginetest.Script
+	}{
+		{gemmaTemplate, enginetest.Script{"<|channel>", "thought", "\n\n", "<channel|>"}},
+		{controlThinkingTemplate, enginetest.Script{"Hello", "<|think|>"}},
+		{thinkingTemplate, enginetest.Script{"Hello", "<|marker|>", "\xf0", "\x9f", "\x98", "\x80"}},
+	} {
+		server := withArguments(enginetest.GetLlamaServer(t), "--jinja", "--chat-template", test.template, "--no-cache-prompt")
+		server.GenerateModel = func(seed uint64) enginetest.Files {
+			return enginetest.GenerateLlamaModelWithOpening(seed, test.opening)
+		}
+		loaded := loadRealServer(t, withQuantizedWeights(t, server))
+		for index := range 3 {
+			request := newPromptRequest(chatEndpoint, fmt.Sprint("m1w", index), `"temperature":0`, tokenCount)
+			outputs, end := runStream(t, loaded, request)
+			require.Equal(t, describeResponse(outputs, end), describeResponse(resumeStream(t, loaded, request, cutOutputs(outputs, 50))), "%q", test.opening)
+		}
+	}
+}

@@ -145,6 +145,12 @@ func (c *call) streamEvents(ctx context.Context, path string, body []byte, handl
 	if failure != nil {
 		return failure
 	}
+	if c.checkOpenedStream != nil {
+		if failure := c.checkOpenedStream(); failure != nil {
+			_ = opened.conn.Close()
+			return failure
+		}
+	}
 	parser := &eventParser{handle: handle, isChunked: len(opened.response.TransferEncoding) > 0, remainingSize: opened.response.ContentLength}
 	if opened.response.ContentLength == 0 {
 		parser.err = errEarlyEnd
