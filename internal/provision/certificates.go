@@ -68,10 +68,13 @@ func getOperatorHolder(directory string) certificateHolder {
 
 // IsOperatorDirectory reports whether path, which need not exist, is where the fleet directory keeps its own credential.
 func IsOperatorDirectory(directory, path string) bool {
-	path, pathErr := filepath.Abs(path)
-	expected, expectedErr := os.Stat(directory)
-	parent, parentErr := os.Stat(filepath.Dir(path))
-	return cmp.Or(pathErr, expectedErr, parentErr) == nil && os.SameFile(expected, parent) && filepath.Base(path) == operatorDirectory
+	isSameFile := func(firstPath, secondPath string) bool {
+		first, firstErr := os.Stat(firstPath)
+		second, secondErr := os.Stat(secondPath)
+		return cmp.Or(firstErr, secondErr) == nil && os.SameFile(first, second)
+	}
+	parent, name := filepath.Split(filepath.Clean(path))
+	return isSameFile(filepath.Join(directory, operatorDirectory), path) || name == operatorDirectory && isSameFile(directory, parent+".")
 }
 
 func (d Description) listHolders(directory string) []certificateHolder {

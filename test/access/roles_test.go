@@ -1,7 +1,9 @@
 package access_test
 
 import (
+	"errors"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -77,6 +79,11 @@ func TestDefaultRoleIsViewerOutsideTheFleetDirectory(t *testing.T) {
 	f.run("certificate operator operator-2 %s/operator/", f.File.FleetDirectory)
 	f.run("certificate revoke operator")
 	require.Regexp(t, `operator-2 +admin`, f.run("certificate list"))
+
+	link, target := filepath.Join(f.File.FleetDirectory, "operator"), filepath.Join(t.TempDir(), "secrets")
+	require.NoError(t, errors.Join(os.Rename(link, target), os.Symlink(target, link)))
+	f.run("certificate operator operator-3 %s", target)
+	require.Regexp(t, `operator-3 +admin`, f.run("certificate list"))
 }
 
 func TestRevokedCredentialIsRefusedByEveryNode(t *testing.T) {
