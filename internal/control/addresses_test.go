@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -118,6 +119,31 @@ func TestRecoveryReachesAWorkerThatKnowsNoRunningControlNode(t *testing.T) {
 		nodetest.Start(t, c.nodes["worker"].Serve)
 		nodetest.Start(t, c.nodes["joined"].Serve)
 		c.requireRevocationsInFirstState()
+	})
+}
+
+func TestNodeThatStartedInAnOutageRegistersAsSoonAsItEnds(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.stops["control-0"]()
+		// The outage ends at another phase of each origin's retries.
+		var origins []core.Member
+		for index := range 8 {
+			member := c.newNode(core.NodeName(fmt.Sprint("origin-", index)), core.RoleOrigin)
+			origin := c.nodes[member.Name]
+			origin.Config.Controls, origins = c.controls, append(origins, member)
+			nodetest.Start(t, func(ctx context.Context) error {
+				return registration.Maintain(ctx, origin, member, func() error { <-ctx.Done(); return nil })
+			})
+			time.Sleep(11 * time.Second)
+		}
+		time.Sleep(4 * time.Minute)
+		c.reopenNode("control-0")
+		c.startControl("control-0")
+		c.getStatus()
+		time.Sleep(3 * time.Second)
+		for _, member := range origins {
+			require.True(t, c.nodes["control-0"].IsRegisteredAs(member), member.Name)
+		}
 	})
 }
 

@@ -75,6 +75,9 @@ func (r *registrar) renewPeriodically(ctx context.Context) {
 		case errors.Is(ctx.Err(), context.Canceled):
 		case err != nil:
 			r.logFailure(err)
+			if !isRegistered && errors.Is(err, client.ErrUnavailable) && !transport.IsCertificateRefusal(err) {
+				retry.Reset() // The registry may lack the node, which must correct that as soon as the group answers.
+			}
 			_ = retry.Wait(ctx)
 		default:
 			retry.Reset()
