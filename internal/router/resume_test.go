@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -185,6 +186,28 @@ func TestStreamSurvivesWorkersThatCrashInQuickSuccession(t *testing.T) {
 			stream.Worker.Stop()
 			stream = fleet.receiveStream()
 		}
+		finishStream(stream, response)
+	})
+}
+
+func TestRequestLeavesAWorkerThatSendsButReceivesNothing(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		cutOff := fleet.addWorker("east", 8)
+		cutOff.SetLoad(1)
+		east := fleet.addRouter("east")
+		stream, response := fleet.openStream(east)
+		time.Sleep(time.Second)
+		cutOff.DiscardsInput.Store(true)
+		undelivered := east.startChat(unstreamedChat)
+		requireNoValue(t, fleet.streams)
+		fleet.addWorker("east", 8)
+		fleet.serveStreams(sendGreeting)
+		startedAt := time.Now()
+		receiveValue(t, undelivered).requireGreeting()
+		for index := range 20 {
+			east.sendChat(strings.Replace(streamedChat, "hi", fmt.Sprint(index), 1)).requireGreeting()
+		}
+		require.Less(t, time.Since(startedAt), 4*time.Second)
 		finishStream(stream, response)
 	})
 }

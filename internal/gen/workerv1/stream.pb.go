@@ -285,7 +285,9 @@ type Request struct {
 	// it may wait briefly in the receiver's queue, ahead of the requests that have waited less.
 	QueuedMilliseconds uint32 `protobuf:"varint,61,opt,name=queued_milliseconds,json=queuedMilliseconds,proto3" json:"queued_milliseconds,omitempty"`
 	// Between routers only: the receiver may pass the request on to a third site.
-	MayRelay      bool `protobuf:"varint,62,opt,name=may_relay,json=mayRelay,proto3" json:"may_relay,omitempty"`
+	MayRelay bool `protobuf:"varint,62,opt,name=may_relay,json=mayRelay,proto3" json:"may_relay,omitempty"`
+	// To a worker only: its next frame confirms that the request has arrived.
+	NeedsReceipt  bool `protobuf:"varint,63,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +521,13 @@ func (x *Request) GetQueuedMilliseconds() uint32 {
 func (x *Request) GetMayRelay() bool {
 	if x != nil {
 		return x.MayRelay
+	}
+	return false
+}
+
+func (x *Request) GetNeedsReceipt() bool {
+	if x != nil {
+		return x.NeedsReceipt
 	}
 	return false
 }
@@ -925,7 +934,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\x82\b\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xa7\b\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -968,7 +977,8 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\bkey_hash\x18[ \x01(\x06R\akeyHash\x12*\n" +
 	"\x11only_if_resumable\x18< \x01(\bR\x0fonlyIfResumable\x12/\n" +
 	"\x13queued_milliseconds\x18= \x01(\rR\x12queuedMilliseconds\x12\x1b\n" +
-	"\tmay_relay\x18> \x01(\bR\bmayRelayJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
+	"\tmay_relay\x18> \x01(\bR\bmayRelay\x12#\n" +
+	"\rneeds_receipt\x18? \x01(\bR\fneedsReceiptJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +

@@ -39,12 +39,15 @@ type Receiver interface {
 }
 
 // Client is the end of a link that starts streams.
-type Client struct{ *link }
+type Client struct {
+	*link
+	receipts receiptTracker
+}
 
 // NewClient wraps conn. Run fails with ErrPeerSilent after silenceTimeout
 // without a byte from the peer, or 750 ms later if the peer's load is 0.
 func NewClient(conn net.Conn, silenceTimeout time.Duration) *Client {
-	return &Client{newLink(conn, liveness{checkInterval: busyHeartbeatInterval, silenceTimeout: silenceTimeout, sendsPings: true})}
+	return &Client{link: newLink(conn, liveness{checkInterval: busyHeartbeatInterval, silenceTimeout: silenceTimeout, sendsPings: true})}
 }
 
 // EnableCompression compresses each later request. The peer must support cluster version 4.
@@ -59,6 +62,7 @@ func (c *Client) EnableCompression() {
 func (c *Client) Start(streamID StreamID, request *workerv1.Request) error {
 	buffer := requestBuffers.Get().(*[]byte)
 	defer requestBuffers.Put(buffer)
+	request.NeedsReceipt = c.receipts.isEnabled
 	start, err := newBodyEvent(eventStart, streamID, (*buffer)[:0], request, requestBodyNumber, &request.Body)
 	if err != nil {
 		return err
@@ -66,8 +70,10 @@ func (c *Client) Start(streamID StreamID, request *workerv1.Request) error {
 	if cap(start.payload) <= retainedBufferLimit {
 		*buffer = start.payload
 	}
+	c.expectReceipt(streamID)
 	// The other half of the queue is reserved for events that cannot be refused.
 	if err := c.tryEnqueue(start, batchLimit/2); err != nil {
+		c.endReceiptWait(streamID, false)
 		return err
 	}
 	c.Flush()
@@ -80,7 +86,9 @@ func (c *Client) Cancel(streamID StreamID) {
 	c.mutex.Lock()
 	isRemoved := c.queue.removeStart(streamID)
 	c.mutex.Unlock()
-	if !isRemoved {
+	if isRemoved {
+		c.endReceiptWait(streamID, false)
+	} else {
 		c.enqueue(event{kind: eventCancel, streamID: streamID})
 		c.Flush()
 	}
@@ -109,11 +117,17 @@ func (c *Client) PeerPreemptibleLoad() int { return int(c.peerLoad.Load() >> loa
 
 // Run serves the link until it fails or ctx ends. The error is never nil.
 func (c *Client) Run(ctx context.Context, receiver Receiver) error {
-	return c.run(ctx, func(e event) error { return deliverToReceiver(e, receiver) }, receiver.HandleBatchEnd)
+	return c.run(ctx, func(e event) error {
+		if e.kind == eventReceipt {
+			c.endReceiptWait(e.streamID, true)
+			return nil
+		}
+		return deliverToReceiver(e, receiver)
+	}, receiver.HandleBatchEnd)
 }
 
 func deliverToReceiver(e event, receiver Receiver) error {
-	if e.kind > eventOutput && e.kind <= lastEventKind {
+	if e.kind > eventOutput && e.kind <= lastOutputKind {
 		receiver.HandleOutput(e.streamID, openaiwire.Output{Kind: openaiwire.OutputKind(e.kind - eventOutput), TokenCount: e.tokenCount, Data: e.payload})
 		return nil
 	}

@@ -288,7 +288,7 @@ func TestTokensAllocateNothing(t *testing.T) {
 }
 
 func FuzzDecodeFrames(f *testing.F) {
-	for kind := eventState; kind <= lastEventKind; kind++ {
+	for kind := eventState; kind <= eventReceipt; kind++ {
 		f.Add(frame.Append(nil, frameBatch, appendEvent(make([]byte, loadSize), event{kind: kind, streamID: 300, tokenCount: 1, payload: []byte{8, 5}})))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {

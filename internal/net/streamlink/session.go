@@ -114,16 +114,19 @@ func (s *Session) Run(ctx context.Context, handler Handler) error {
 		if e.kind == eventStart {
 			s.startCount.Add(1)
 		}
-		return deliverToHandler(e, handler)
+		return s.deliverToHandler(e, handler)
 	}, func() {})
 }
 
-func deliverToHandler(e event, handler Handler) error {
+func (s *Session) deliverToHandler(e event, handler Handler) error {
 	switch e.kind {
 	case eventStart:
 		request := &workerv1.Request{}
 		if err := decodeBodyEvent(e, request, requestBodyNumber, &request.Body); err != nil {
 			return err
+		}
+		if request.GetNeedsReceipt() {
+			s.enqueue(event{kind: eventReceipt, streamID: e.streamID})
 		}
 		handler.HandleStart(e.streamID, request)
 		return nil

@@ -51,7 +51,9 @@ const (
 	eventSuspects                      // either end; payload is a workerv1.SuspectUpdates
 	// eventOutput plus an openaiwire.OutputKind is a Session's Output of that kind.
 	eventOutput
-	lastEventKind = eventOutput + eventKind(openaiwire.OutputLiteral)
+	lastOutputKind = eventOutput + eventKind(openaiwire.OutputLiteral)
+	// eventReceipt is a Session's answer to an eventStart with needs_receipt. It has no payload.
+	eventReceipt = lastOutputKind + 1
 )
 
 var errMalformedBatch = errors.New("malformed batch frame")

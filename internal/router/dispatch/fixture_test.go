@@ -121,6 +121,9 @@ func (*testWorker) GetSilence() time.Duration              { return 0 }
 func (*testWorker) SinceLastReceive() time.Duration        { return 0 }
 func (*testWorker) IsSilent(time.Time, time.Duration) bool { return false }
 
+func (*testWorker) IsReceiptOverdue(time.Time, time.Duration) bool { return false }
+func (*testWorker) AwaitsReceipt(streamlink.StreamID) bool         { return false }
+
 func (w *testWorker) EnableCompression()                    { w.compresses.Store(true) }
 func (w *testWorker) HasBacklog() bool                      { return w.hasBacklog.Load() }
 func (w *testWorker) IsBacklogged(streamlink.StreamID) bool { return w.HasBacklog() }

@@ -24,6 +24,8 @@ const (
 	// backlogTimeout is the time in a link's send queue after which a request waits for any upstream
 	// instead. A burst can queue minutes of prompts before any probe is late.
 	backlogTimeout = 2 * time.Second
+	// receiptTimeout detects a worker that sends heartbeats, but receives nothing.
+	receiptTimeout = 3 * time.Second
 	// answerTimeout detects a peer that sends heartbeats, but receives nothing.
 	answerTimeout = spillTimeout / 2
 )
@@ -120,6 +122,8 @@ func (m *monitor) checkTimeouts(stream *Stream, desired *controlv1.DesiredState,
 		stream.failWithoutSlot()
 	case isDelayed && m.shouldLeavePeer(stream.attempt, idleDuration, now):
 		stream.abandonAttempt(retryPeerBacklog)
+	case stream.state == stateStarting && m.isUndelivered(stream.attempt, now):
+		stream.abandonAttempt(retryConnectionLost)
 	case stream.state == stateStreaming && client.phase == phaseResumable && idleDuration > m.config.TokenTimeout:
 		stream.abandonAttempt(retryTokenTimeout)
 	case idleDuration > traffic.StallThreshold && m.isHungOnReplacedVersion(stream, desired):
@@ -129,6 +133,11 @@ func (m *monitor) checkTimeouts(stream *Stream, desired *controlv1.DesiredState,
 		client.sink.AppendKeepAlive()
 		stream.flush(false)
 	}
+}
+
+func (m *monitor) isUndelivered(started attempt, now time.Time) bool {
+	client := started.upstream.client
+	return client.IsReceiptOverdue(now, receiptTimeout+m.config.SilenceMargin) && client.AwaitsReceipt(started.id)
 }
 
 // shouldLeavePeer requires an attempt that has been in transit for attemptAge, which exceeds backlogTimeout.

@@ -35,6 +35,8 @@ type link interface {
 	SinceLastReceive() time.Duration
 	GetSilence() time.Duration
 	IsSilent(now time.Time, timeout time.Duration) bool
+	IsReceiptOverdue(now time.Time, timeout time.Duration) bool
+	AwaitsReceipt(streamID streamlink.StreamID) bool
 	Run(ctx context.Context, receiver streamlink.Receiver) error
 }
 

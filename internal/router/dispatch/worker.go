@@ -129,5 +129,6 @@ func (w *worker) isDrainingVersion(digest core.Digest) bool {
 func (w *worker) isLeaving(now time.Time) bool { return !w.isAccepting() || w.health.IsEjected(now) }
 
 func (w *worker) isHealthy(now time.Time) bool {
-	return !w.health.IsEjected(now) && !w.status.GetEngineStalled() && !w.client.IsSilent(now, w.silenceTimeout)
+	return !w.health.IsEjected(now) && !w.status.GetEngineStalled() && !w.client.IsSilent(now, w.silenceTimeout) &&
+		!w.client.IsReceiptOverdue(now, 2*w.silenceTimeout)
 }

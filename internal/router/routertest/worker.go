@@ -27,6 +27,8 @@ type Worker struct {
 	Stop func()
 	// IsFrozen discards everything that the worker sends, heartbeats included.
 	IsFrozen atomic.Bool
+	// DiscardsInput makes the worker lose what routers send.
+	DiscardsInput atomic.Bool
 	// LastDesiredState is the latest message from any router.
 	LastDesiredState atomic.Pointer[controlv1.DesiredState]
 	// PromptTokenCount is the answer to a request for the count of a canceled prompt.
@@ -91,7 +93,7 @@ func (w *Worker) PublishLoad(streamCount int) {
 }
 
 func (w *Worker) serveRouter(ctx context.Context, conn *transport.Conn) {
-	session := streamlink.NewSession(freezableConn{conn, &w.IsFrozen})
+	session := streamlink.NewSession(freezableConn{conn, &w.IsFrozen, &w.DiscardsInput})
 	w.UpdateStatus(func(*workerv1.Status) { w.sessions[session] = struct{}{} })
 	_ = session.Run(ctx, &sessionHandler{worker: w, session: session, streams: map[streamlink.StreamID]*Stream{}})
 	w.mutex.Lock()
@@ -101,7 +103,15 @@ func (w *Worker) serveRouter(ctx context.Context, conn *transport.Conn) {
 
 type freezableConn struct {
 	net.Conn
-	isFrozen *atomic.Bool
+	isFrozen, discardsInput *atomic.Bool
+}
+
+func (c freezableConn) Read(buffer []byte) (int, error) {
+	for {
+		if size, err := c.Conn.Read(buffer); err != nil || !c.discardsInput.Load() {
+			return size, err
+		}
+	}
 }
 
 func (c freezableConn) Write(data []byte) (int, error) {

@@ -1,0 +1,64 @@
+package streamlink
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/net/rawsocket"
+)
+
+// receiptTracker detects a Session that keeps sending, but receives nothing. link.mutex guards isSupported and pending.
+type receiptTracker struct {
+	isEnabled bool
+	// isSupported is set by the first receipt. A Session of cluster version 4 sends none.
+	isSupported bool
+	// pending is the started streams without a receipt, in the order of their requests.
+	pending []StreamID
+	// waitOffset is the time after activityReader.createdAt since which pending has had no receipt, or 0 while it is empty.
+	waitOffset atomic.Int64
+}
+
+// EnableReceipts makes the peer confirm each request. It must precede Start, and the peer must
+// be a worker, because a router of cluster version 4 would pass that demand on to its own.
+func (c *Client) EnableReceipts() { c.receipts.isEnabled = true }
+
+// expectReceipt precedes the request of streamID.
+func (c *Client) expectReceipt(streamID StreamID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.receipts.isSupported {
+		c.receipts.pending = append(c.receipts.pending, streamID)
+		c.receipts.waitOffset.CompareAndSwap(0, c.getOffset())
+	}
+}
+
+func (c *Client) getOffset() int64 { return max(int64(time.Since(c.source.createdAt)), 1) }
+
+// endReceiptWait applies a receipt, or else the removal of a request that was not sent.
+func (c *Client) endReceiptWait(streamID StreamID, isReceived bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	tracker := &c.receipts
+	tracker.isSupported = tracker.isSupported || isReceived
+	tracker.pending = slices.DeleteFunc(tracker.pending, func(listed StreamID) bool { return listed == streamID })
+	if len(tracker.pending) == 0 {
+		tracker.waitOffset.Store(0)
+	} else if isReceived {
+		tracker.waitOffset.Store(c.getOffset())
+	}
+}
+
+// IsReceiptOverdue reports whether requests wait, and the peer has confirmed none in the last timeout for which this end has run.
+func (c *Client) IsReceiptOverdue(now time.Time, timeout time.Duration) bool {
+	offset := c.receipts.waitOffset.Load()
+	startedAt := c.source.createdAt.Add(time.Duration(offset))
+	return offset != 0 && now.Sub(startedAt) > timeout && c.clock.Since(startedAt) > timeout && rawsocket.PeekInput(c.conn) != rawsocket.InputUnread
+}
+
+// AwaitsReceipt reports whether the peer has yet to confirm the request of streamID.
+func (c *Client) AwaitsReceipt(streamID StreamID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Contains(c.receipts.pending, streamID)
+}
