@@ -101,7 +101,7 @@ func (c *collector) discardCopy(digest core.Digest) (existed bool, err error) {
 func (c *collector) collectGarbage(now time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	state := c.state.Load()
+	state, unreadable := c.state.Load(), c.store.RetryUnreadable()
 	if state == nil {
 		return nil
 	}
@@ -114,7 +114,7 @@ func (c *collector) collectGarbage(now time.Time) error {
 		}
 		if c.pushes.isRemoved(digest, state) {
 			err = errors.Join(err, c.store.Remove(digest))
-		} else if idleTime := c.trackIdleTime(digest, previous[digest], now); idleTime > c.idleTimeout {
+		} else if !slices.Contains(unreadable, digest) && c.trackIdleTime(digest, previous[digest], now) > c.idleTimeout {
 			err = errors.Join(err, c.store.Remove(digest))
 		}
 	}

@@ -5,12 +5,15 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -76,6 +79,47 @@ func TestCollectorRules(t *testing.T) {
 			require.Equal(t, testCase.expectedKept, isKept)
 		})
 	}
+}
+
+// unreadableDisk fails to open a manifest while isFailing is set.
+type unreadableDisk struct {
+	disk.System
+	isFailing atomic.Bool
+}
+
+func (d *unreadableDisk) OpenFile(path string, flag int) (disk.File, error) {
+	if d.isFailing.Load() && filepath.Base(path) == "manifest" {
+		return nil, &os.PathError{Op: "open", Path: path, Err: syscall.EIO}
+	}
+	return d.System.OpenFile(path, flag)
+}
+
+func TestVersionOutlastsAReadErrorOfItsManifest(t *testing.T) {
+	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		backup, origin := f.control.getState().GetRegistry(), f.origins[0]
+		digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
+		origin.stop()
+		backup.LogIndex = 1001
+		f.control.replaceState(backup, &controlv1.Lineage{RecoveryIndex: 1000})
+
+		failing := &unreadableDisk{}
+		failing.isFailing.Store(true)
+		versions, err := store.Open(origin.node.Config.DataDir, store.Options{FS: failing})
+		require.NoError(t, err)
+		defer versions.Close()
+		pushes, err := loadPushLog(origin.node.Config.DataDir, slog.Default())
+		require.NoError(t, err)
+		c := newCollector(versions, pushes, time.Hour)
+		c.setState(f.control.getState())
+		require.NoError(t, c.collectGarbage(time.Now()))
+		require.NoError(t, c.collectGarbage(time.Now().Add(2*time.Hour)))
+
+		failing.isFailing.Store(false)
+		require.NoError(t, c.collectGarbage(time.Now()))
+		version, isFound := versions.Lookup(digest)
+		require.True(t, isFound)
+		require.NoError(t, version.WaitComplete(t.Context()))
+	})
 }
 
 func TestRemovalOfOtherNameDuringPushLosesNothing(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/model/manifest"
+	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
 	"github.com/gulmora/gulmora/internal/net/memnet"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -30,6 +31,18 @@ func deriveModel(t *testing.T, base testModel, content string) testModel {
 	built, err := manifest.Build(t.Context(), directory, manifest.Options{BlockSize: int64(base.manifest.BlockSize()), ChunkSize: 1 << 20})
 	require.NoError(t, err)
 	return testModel{directory: directory, manifest: built}
+}
+
+func TestOwnerThatReachesOnlyAnEmptyOriginIsReplaced(t *testing.T) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet, origin *testNode) {
+		workers := fleet.addWorkers("b", 8)
+		for _, isolated := range []*testNode{workers[0], fleet.addNode("empty", core.RoleOrigin, "c")} {
+			fleet.factory.Network.Block(nodetest.GetHost(isolated.node), nodetest.GetHost(origin.node))
+			fleet.factory.Network.Block(nodetest.GetHost(origin.node), nodetest.GetHost(isolated.node))
+		}
+		fleet.startRollout()
+		fleet.requireModel(workers...)
+	})
 }
 
 func TestOwnerWithoutWideAreaLinkIsReplaced(t *testing.T) {
@@ -81,6 +94,37 @@ func TestUnreadableBaseFileIsRepaired(t *testing.T) {
 		fleet.startRollout()
 		fleet.requireModel(worker)
 		require.Less(t, worker.countReceivedBytes(), int64(3*modelBytes))
+	})
+}
+
+func TestEmptyOriginSharesFilesAfterACutLink(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
+		for _, content := range []string{"first", "second", "third"} {
+			fleet.bases = append(fleet.bases, deriveModel(t, fleet.model, content))
+		}
+		fleet.storeBases(origin)
+		empty := fleet.addNode("empty", core.RoleOrigin, "b")
+		fleet.bandwidthLimit = modelBytes / 4
+		fleet.startRollout()
+		fleet.waitForProgress(empty, func(progress relay.Progress) bool { return progress.VerifiedBytes > modelBytes/4 })
+		fleet.factory.Network.Partition(nodetest.GetHost(empty.node))
+		time.Sleep(time.Minute)
+		fleet.factory.Network.Heal()
+		for _, fleet.model = range slices.Concat([]testModel{fleet.model}, fleet.bases) {
+			fleet.requireModel(empty)
+		}
+		require.Less(t, empty.store.GetUsedBytes(), int64(2*modelBytes))
+	})
+}
+
+func TestOriginFetchesFromAWorkerWhileAMoreUrgentVersionIsUnavailable(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
+		available := generateModel(t, synthetic.Options{Size: modelBytes, Seed: 2}, 0)
+		fleet.model, fleet.bases = generateModel(t, synthetic.Options{Size: modelBytes, Seed: 3}, 0), []testModel{available}
+		fleet.addWorkers("b", 8)[5].storeModel(available)
+		fleet.startRollout()
+		fleet.model = available
+		fleet.requireModel(origin)
 	})
 }
 

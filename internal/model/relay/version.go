@@ -18,6 +18,9 @@ const (
 	stageRetryDelay = time.Second
 	// stagingOrderTimeout is the time without progress after which more urgent versions no longer defer a version's staging.
 	stagingOrderTimeout = 10 * time.Second
+	// resumptionTimeout is the time that more urgent versions get to progress again after a source has returned.
+	// It is shorter than an origin's visit to a worker, when it searches them for a version.
+	resumptionTimeout = 2 * time.Second
 	// reportedChunkLimit is the length limit of Progress.UnavailableChunks.
 	reportedChunkLimit = 8
 )
@@ -53,6 +56,8 @@ type version struct {
 	progressAt time.Duration
 	// isStagingDeferred is true from the arrival of the manifest until stageInOrder starts the staging.
 	isStagingDeferred bool
+	// sourceMissingAt is the last time at which an origin had no source for the deferred version.
+	sourceMissingAt time.Duration
 	// cancelStaging is nil if this service never had to stage the version.
 	cancelStaging context.CancelFunc
 	stageErr      error
@@ -183,7 +188,11 @@ func (s *Service) stageInOrder(now time.Duration) {
 		if v == nil {
 			continue
 		}
-		if v.isStagingDeferred && (!hasIncomplete || !hasProgress) {
+		// A cut link stalls every version, and an origin must not stage the others before they can share files.
+		if v.isStagingDeferred && s.role == core.RoleOrigin && !s.scheduler.HasSource(scheduler.NewVersionKey(digest)) {
+			v.sourceMissingAt = now
+		}
+		if v.isStagingDeferred && (!hasIncomplete || !hasProgress && now-v.sourceMissingAt > resumptionTimeout) {
 			v.isStagingDeferred, v.progressAt = false, now
 			s.startStaging(v, 0)
 		}

@@ -33,6 +33,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -84,6 +85,7 @@ type Store struct {
 	changeMutex sync.Mutex
 	closed      bool
 	deletions   sync.WaitGroup
+	unreadable  []core.Digest
 	// scratch is nil, or the open file that may grow to scratchBytes.
 	scratch      disk.File
 	scratchBytes int64
@@ -114,17 +116,45 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	}
 	s.resumeDeletions()
 	for _, digest := range digests {
-		m, err := readManifest(options.FS, s.getVersionDirectory(digest), digest)
-		if err != nil {
+		if err := s.openVersion(digest); err != nil {
 			// The files stay: Stage rehashes them when a peer supplies the manifest.
 			options.Logger.Warn("stored manifest is unusable", "digest", digest, "error", err)
-			continue
+			if isReadFailure(err) {
+				s.unreadable = append(s.unreadable, digest)
+			}
 		}
-		version := newVersion(s, m)
-		version.start(true, nil)
-		s.versions[digest] = version
 	}
 	return s, nil
+}
+
+func (s *Store) openVersion(digest core.Digest) error {
+	m, err := readManifest(s.options.FS, s.getVersionDirectory(digest), digest)
+	if err != nil {
+		return err
+	}
+	version := newVersion(s, m)
+	version.start(true, nil)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.versions[digest] = version
+	return nil
+}
+
+// isReadFailure is false for a manifest that is absent or corrupt, which another read does not change.
+func isReadFailure(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && !errors.Is(err, fs.ErrNotExist)
+}
+
+// RetryUnreadable opens the versions whose manifest Open failed to read, and returns those that fail again.
+func (s *Store) RetryUnreadable() []core.Digest {
+	s.changeMutex.Lock()
+	defer s.changeMutex.Unlock()
+	s.unreadable = slices.DeleteFunc(s.unreadable, func(digest core.Digest) bool {
+		_, isStaged := s.Lookup(digest)
+		return isStaged || !s.closed && !isReadFailure(s.openVersion(digest))
+	})
+	return slices.Clone(s.unreadable)
 }
 
 // InspectVersion returns a stored version's manifest and the directory of its

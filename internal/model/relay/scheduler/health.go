@@ -89,15 +89,15 @@ func (m *healthMonitor) observeDownload(d *download) {
 	m.hasYielded = m.hasYielded || m.getHealth(d.now, d) != HealthGood
 }
 
-// observeReachability penalizes an owner that is stalled and reaches neither a local origin nor a site
-// with one. Only another worker's attempt shows whether the fault is this machine's or the site's.
+// observeReachability penalizes an owner that is stalled and reaches no source with more blocks, neither a local origin nor
+// in a site with one. Only another worker's attempt shows whether the fault is this machine's or the site's.
 func (m *healthMonitor) observeReachability(d *download) {
 	switch {
 	case d.plan.ownedStripes == 0 || d.topology.rank < 0 || len(d.topology.origins) == 0 || d.isPaused:
 		m.originReachedAt = d.now
 	case slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool {
 		source := sub.peer
-		return source.isConnected && !source.isSuspected && source.distance != distanceLocalWorker && d.topology.hasOrigin(source.member.Site)
+		return sub.isAhead(d.replica.held.countBlocks()) && source.distance != distanceLocalWorker && d.topology.hasOrigin(source.member.Site)
 	}):
 		m.originReachedAt, m.isolatedUntil = d.now, 0
 	case d.now-m.originReachedAt > stallTimeout && d.replica.isStalled(d.now):

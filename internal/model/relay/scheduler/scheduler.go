@@ -173,6 +173,12 @@ func (s *Scheduler) IterateUnavailableBlocks(key VersionKey) iter.Seq[BlockIndex
 	return unavailable.iterate(0)
 }
 
+// HasSource reports whether a reachable source has a block of an incomplete version.
+func (s *Scheduler) HasSource(key VersionKey) bool {
+	d := s.findDownload(key)
+	return d != nil && slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool { return sub.isAhead(0) })
+}
+
 func (s *Scheduler) findVersion(key VersionKey) *version {
 	for _, v := range s.versions {
 		if v.key == key {

@@ -51,6 +51,11 @@ func (sub *subscription) isResponsive() bool {
 	return sub.peer.isConnected && !sub.peer.isSuspected && sub.status.Health != HealthAbsent
 }
 
+// isAhead reports whether the source is reachable, and has more than heldCount blocks.
+func (sub *subscription) isAhead(heldCount int) bool {
+	return sub.peer.isConnected && !sub.peer.isSuspected && sub.heldCount > heldCount
+}
+
 // isUsable reports whether the source answers in time.
 func (sub *subscription) isUsable() bool { return sub.isResponsive() && sub.lateCount == 0 }
 
