@@ -54,7 +54,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found corrupt blocks or failed to write."
       - alert: GulmoraCertificateExpiring
-        expr: min(gulmora_node_certificate_expiry_timestamp_seconds) - time() < 30 * 24 * 3600
+        # A joined worker renews its certificate every few minutes, and its lifetime may be under 30 days.
+        expr: >
+          min(gulmora_node_certificate_expiry_timestamp_seconds
+            == gulmora_node_certificate_expiry_timestamp_seconds offset 10m) - time() < 30 * 24 * 3600
         labels: {severity: warning}
         annotations:
           summary: A node certificate expires within 30 days.

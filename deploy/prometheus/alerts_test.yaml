@@ -31,6 +31,8 @@ tests:
       - {series: 'gulmora_store_corrupt_blocks_total{instance="b"}', values: 0x10 1x10}
       - {series: 'gulmora_store_write_errors_total{instance="b"}', values: 0x21}
       - {series: gulmora_node_certificate_expiry_timestamp_seconds, values: 2592900x21}
+      # A joined worker renews a certificate that lasts a week.
+      - {series: 'gulmora_node_certificate_expiry_timestamp_seconds{instance="joined"}', values: 604800x4 605100x4 605400x4 605700x6}
     promql_expr_test:
       - expr: ALERTS
         eval_time: 10m
