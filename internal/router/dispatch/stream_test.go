@@ -211,6 +211,30 @@ func TestOnlyACommonBodyIsExcusedAndOnlyFromOneCrash(t *testing.T) {
 	})
 }
 
+func TestEnginesThatDieTogetherQuarantineNoAnsweredBody(t *testing.T) {
+	for _, answerCount := range []int{1, suspect.CommonAnswerCount} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			for range 4 {
+				f.addWorker(4, digest1)
+			}
+			startCopy := func() *testAttempt {
+				f.startRequest(&workerv1.Request{Body: []byte("harmless")})
+				return f.receiveAttempt(0)
+			}
+			for range answerCount {
+				startCopy().finish()
+			}
+			for index, interrupted := range []*testAttempt{startCopy(), startCopy(), startCopy()} {
+				interrupted.crashEngine(uint64(index + 1))
+			}
+			require.Zero(t, f.suspects.CountQuarantined(time.Now()))
+			for range 3 {
+				f.receiveAttempt(time.Second).finish()
+			}
+		})
+	}
+}
+
 func TestCopyDoesNotJoinALongTrial(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		f.addWorker(4, digest1)

@@ -12,6 +12,8 @@ type failure struct {
 	isConfirmed bool
 	// isAmbiguous means that another body is as likely a cause.
 	isAmbiguous bool
+	// precedesTrial means that the request has had an answer, and no trial yet. Engines can fail together for other reasons.
+	precedesTrial bool
 	// attemptAge is that of the request when the engine failed.
 	attemptAge time.Duration
 	expiresAt  time.Time
@@ -25,6 +27,7 @@ type record struct {
 	// lowestClaimID is among the claims to the trial since claimedAt.
 	lowestClaimID uint64
 	claimedAt     time.Time
+	hasHadTrial   bool
 	// isStalled means that the trial is a copy on the engine of the first failure.
 	isStalled    bool
 	requestID    string
@@ -72,7 +75,7 @@ func (r *record) recordClaim(claimID uint64, now time.Time) {
 	if claimID <= r.lowestClaimID || now.Sub(r.claimedAt) >= trialLifetime {
 		r.lowestClaimID, r.claimedAt = claimID, now
 	}
-	r.trialEndsAt, r.isStalled = now.Add(trialLifetime), false
+	r.trialEndsAt, r.isStalled, r.hasHadTrial = now.Add(trialLifetime), false, true
 }
 
 func (r *record) recordSenders(fingerprints []uint64) {

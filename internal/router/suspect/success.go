@@ -30,6 +30,18 @@ func (t *Table) hasSucceeded(request Fingerprint) bool {
 	return t.isExcusedLocked(request, 0)
 }
 
+// hasAnswer reports whether request has recently had an answer.
+func (t *Table) hasAnswer(request Fingerprint) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.hasAnswerLocked(request)
+}
+
+func (t *Table) hasAnswerLocked(request Fingerprint) bool {
+	latest := t.successes[request%successLimit]
+	return latest.request == request && latest.answerCount > 0
+}
+
 // tryExcuse reports whether the crash with crashID does not count against request.
 func (t *Table) tryExcuse(request Fingerprint, crashID uint64) bool {
 	t.mutex.Lock()

@@ -194,8 +194,9 @@ func (t *Table) recordFailureLocked(found *record, update *workerv1.SuspectUpdat
 	if known == nil {
 		found.failures = append(found.failures, failure{crashID: update.GetCrashId(), isAmbiguous: true, attemptAge: time.Duration(update.GetCrashAgeMilliseconds()) * time.Millisecond})
 		known = &found.failures[len(found.failures)-1]
+		known.precedesTrial = !found.hasHadTrial && t.hasAnswerLocked(Fingerprint(update.GetFingerprint()))
 	}
-	known.isAmbiguous = known.isAmbiguous && update.GetIsCrashAmbiguous()
+	known.isAmbiguous = known.isAmbiguous && update.GetIsCrashAmbiguous() || known.precedesTrial
 	switch {
 	case known.isConfirmed:
 	case update.GetKind() == workerv1.SuspectUpdate_KIND_STALLED:

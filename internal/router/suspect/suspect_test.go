@@ -168,6 +168,11 @@ func TestAnswerExcusesStallsButOnlyOneHang(t *testing.T) {
 	for index := range 3 {
 		table.Apply(newStall(workerv1.SuspectUpdate_KIND_HUNG, uint64(index+1)), now)
 		table.Apply(newStall(workerv1.SuspectUpdate_KIND_HUNG, uint64(index+1)), now)
-		require.Equal(t, index, table.GetEvidence(testFingerprint, now).CrashCount)
+		require.Equal(t, Evidence{CrashCount: index}, table.GetEvidence(testFingerprint, now))
 	}
+	table.Apply(newStall(workerv1.SuspectUpdate_KIND_TRIAL_STARTED, 0), now)
+	table.Apply(newStall(workerv1.SuspectUpdate_KIND_HUNG, 3), now)
+	require.Zero(t, table.CountQuarantined(now), "these engines hung before the trial")
+	table.Apply(newStall(workerv1.SuspectUpdate_KIND_HUNG, 4), now)
+	require.Equal(t, 1, table.CountQuarantined(now))
 }

@@ -162,11 +162,13 @@ func (t *Trial) RecordCrash(progress Progress, end *workerv1.End, hadTokens bool
 	if !end.GetIsCrashAmbiguous() && end.GetCrashAgeMilliseconds() > 0 {
 		t.causeCount++
 	}
+	// Other routers may not know of the answer, and only a trial outweighs it.
+	isAmbiguous := end.GetIsCrashAmbiguous() || !t.isRunning && t.table.hasAnswer(fingerprint)
 	// A copy that was already streaming at the first crash is no evidence for a second.
 	if !hadTokens || t.isRunning || t.table.GetEvidence(fingerprint, progress.Now).CrashCount == 0 {
 		t.applyUpdate(&workerv1.SuspectUpdate{
 			Kind: workerv1.SuspectUpdate_KIND_CRASHED, CrashId: end.GetSuspectedCrashId(), Senders: t.senders.listFingerprints(progress.Digest),
-			IsCrashAmbiguous: end.GetIsCrashAmbiguous(), CrashAgeMilliseconds: end.GetCrashAgeMilliseconds(),
+			IsCrashAmbiguous: isAmbiguous, CrashAgeMilliseconds: end.GetCrashAgeMilliseconds(),
 		}, fingerprint, progress.Now)
 	}
 	return t.table.GetEvidence(fingerprint, progress.Now)
