@@ -38,32 +38,48 @@ func (c LogConfig) Validate() error {
 // openFile creates the file and its directory at the first write.
 func (c LogConfig) openFile(dataDirectory string) *rotatingFile {
 	path := cmp.Or(c.File, filepath.Join(dataDirectory, "usage", "usage.jsonl"))
-	return &rotatingFile{writer: timberjack.Logger{Filename: path, MaxSize: fileSizeMiB, MaxBackups: c.FileCount - 1}}
+	return &rotatingFile{path: path, fileCount: c.FileCount}
 }
 
 // rotatingFile is a recordFile.
 type rotatingFile struct {
-	writer timberjack.Logger
-	// isTailChecked means that no earlier process's partial line precedes the next write.
-	isTailChecked bool
+	path      string
+	fileCount int
+	// writer is nil before the first Write. opened is nil unless the file that it has opened existed before.
+	writer *timberjack.Logger
+	opened fs.FileInfo
 	// synced is the file that had the path at the latest Sync. The writer's own Sync would block writes.
 	synced *os.File
 }
 
-// Write first ends a line that an earlier process left incomplete, so that it does not corrupt the next record.
+// Write opens the path again if a collector or a rotation has replaced its file. It then ends a line
+// that an earlier process left incomplete, so that it does not corrupt the next record.
 func (f *rotatingFile) Write(data []byte) (int, error) {
-	if !f.isTailChecked && hasPartialLine(f.writer.Filename) {
+	info, err := os.Stat(f.path)
+	if err == nil && os.SameFile(info, f.opened) {
+		return f.writer.Write(data)
+	}
+	isFirst := f.writer == nil
+	f.closeWriter()
+	f.writer, f.opened = &timberjack.Logger{Filename: f.path, MaxSize: fileSizeMiB, MaxBackups: f.fileCount - 1}, info
+	if isFirst && err == nil && hasPartialLine(f.path, info.Size()) {
 		if _, err := f.writer.Write([]byte{'\n'}); err != nil {
+			f.closeWriter()
 			return 0, err
 		}
 	}
-	f.isTailChecked = true
 	return f.writer.Write(data)
 }
 
-func hasPartialLine(path string) bool {
-	info, err := os.Stat(path)
-	if err != nil || info.Size() == 0 {
+func (f *rotatingFile) closeWriter() {
+	if f.writer != nil {
+		_ = f.writer.Close() // Sync reports a write that has failed late.
+	}
+	f.writer, f.opened = nil, nil
+}
+
+func hasPartialLine(path string, size int64) bool {
+	if size == 0 {
 		return false
 	}
 	file, err := os.Open(path)
@@ -72,13 +88,13 @@ func hasPartialLine(path string) bool {
 	}
 	defer file.Close()
 	var last [1]byte
-	_, err = file.ReadAt(last[:], info.Size()-1)
+	_, err = file.ReadAt(last[:], size-1)
 	return err == nil && last[0] != '\n'
 }
 
 // Sync includes a file that was rotated since the previous call.
 func (f *rotatingFile) Sync() error {
-	info, err := os.Stat(f.writer.Filename)
+	info, err := os.Stat(f.path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {
 		return nil
 	}
@@ -93,15 +109,16 @@ func (f *rotatingFile) Sync() error {
 		_ = f.synced.Close()
 	}
 	var openErr error
-	if f.synced, openErr = os.Open(f.writer.Filename); openErr != nil {
+	if f.synced, openErr = os.Open(f.path); openErr != nil {
 		return openErr
 	}
-	return errors.Join(err, f.synced.Sync(), disk.SyncPath(disk.System{}, filepath.Dir(f.writer.Filename)))
+	return errors.Join(err, f.synced.Sync(), disk.SyncPath(disk.System{}, filepath.Dir(f.path)))
 }
 
 func (f *rotatingFile) Close() error {
 	if f.synced != nil {
 		_ = f.synced.Close()
 	}
-	return f.writer.Close()
+	f.closeWriter()
+	return nil
 }

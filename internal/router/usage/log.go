@@ -3,6 +3,8 @@ package usage
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync"
@@ -20,6 +22,8 @@ const (
 	syncInterval = time.Second
 	// stallThreshold is the time for which records may wait for a write before operators learn of it.
 	stallThreshold = 5 * time.Second
+	// closeTimeout bounds the wait of a shutdown for the disk.
+	closeTimeout = 10 * time.Second
 	// maxUnwrittenSize bounds memory while the disk stalls or fails. That many bytes fit in one file.
 	maxUnwrittenSize = 64 << 20
 	maxReusedSize    = 1 << 20
@@ -176,10 +180,20 @@ func (l *recordLog) countDelayedRecords() int {
 
 func (l *recordLog) close() {
 	l.stop()
-	l.tasks.Wait()
-	defer l.file.Close()
-	defer l.syncFile()
-	if err := l.writeRecords(); err != nil {
+	result := make(chan error, 1)
+	go func() {
+		l.tasks.Wait()
+		err := l.writeRecords()
+		l.syncFile()
+		result <- errors.Join(err, l.file.Close())
+	}()
+	var err error
+	select {
+	case err = <-result:
+	case <-time.After(closeTimeout):
+		err = fmt.Errorf("the disk has not completed the last writes within %v", closeTimeout)
+	}
+	if err != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.onLoss(l.unwrittenCount)

@@ -2,6 +2,7 @@ package usage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -107,7 +108,7 @@ func TestEveryRecordIsWrittenWholeOrCountedAsLost(t *testing.T) {
 
 func TestStalledDiskDelaysOnlyTheFirstResponses(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
-		file, lostCount, startedAt := &faultyFile{capacity: 1 << 20, delay: time.Minute}, 0, time.Now()
+		file, lostCount, startedAt := &faultyFile{capacity: 1 << 20, delay: stallThreshold + time.Second}, 0, time.Now()
 		log := startTestLog(file, &lostCount)
 		<-log.addRequest(&Request{ID: "first"})
 		require.Equal(t, writeTimeout, time.Since(startedAt))
@@ -131,5 +132,40 @@ func TestPartialLineOfAnEarlierProcessCorruptsNoRecord(t *testing.T) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, expected, string(content))
+	}
+}
+
+func TestCloseCountsTheRecordsThatAHungDiskDoesNotTake(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		file, lostCount, startedAt := &faultyFile{capacity: 1 << 20, delay: time.Hour}, 0, time.Now()
+		log := startTestLog(file, &lostCount)
+		log.addRequest(&Request{})
+		log.close()
+		require.Less(t, time.Since(startedAt), time.Minute)
+		require.Equal(t, 1, lostCount)
+		time.Sleep(file.delay)
+	})
+}
+
+func TestRecordsReachThePathAfterACollectorHasTakenTheFile(t *testing.T) {
+	for name, collect := range map[string]func(path string) error{
+		"delete":   os.Remove,
+		"truncate": func(path string) error { return os.Truncate(path, 0) },
+		"replace": func(path string) error {
+			return errors.Join(os.Rename(path, path+".1"), os.WriteFile(path, nil, 0o600))
+		},
+	} {
+		path := filepath.Join(t.TempDir(), "usage.jsonl")
+		file := LogConfig{File: path, FileCount: 2}.openFile("")
+		for index := range 3 {
+			line := fmt.Sprintln(index)
+			_, err := file.Write([]byte(line))
+			require.NoError(t, err, name)
+			content, err := os.ReadFile(path)
+			require.NoError(t, err, name)
+			require.Equal(t, line, string(content), name)
+			require.NoError(t, collect(path))
+		}
+		require.NoError(t, file.Close())
 	}
 }
