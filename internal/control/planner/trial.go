@@ -56,8 +56,14 @@ func matchUntriedWorker(untriedIndexes ...int) func(*Worker) bool {
 // planTrials gives Incoming one worker of each site that must try it. If Outgoing cannot spare one for each, the sites take turns.
 // It returns false if the ordinary plan applies, whose wave waits while plan.UntriedSiteIndexes is not empty.
 func (a allocator) planTrials(plan *Plan, isShedding bool) (isFinal bool) {
-	for _, candidate := range a.listTrialCandidates() {
-		a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, a.getKeptSlots(), matchUntriedWorker(candidate.SiteIndex))
+	candidates := a.listTrialCandidates()
+	keptSlots := a.getKeptSlots()
+	if a.sumSlots(matchPlanned(Outgoing))-sumWorkerSlots(candidates) < keptSlots {
+		// No wave relieves Outgoing after this turn, so its queue cannot cover random arrivals.
+		keptSlots = max(keptSlots, a.newMinimalMargin(routineDelay).getSlots(a.totalStreams))
+	}
+	for _, candidate := range candidates {
+		a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, keptSlots, matchUntriedWorker(candidate.SiteIndex))
 	}
 	plan.UntriedSiteIndexes = a.listRequiredTrials()
 	if isShedding {
@@ -66,7 +72,7 @@ func (a allocator) planTrials(plan *Plan, isShedding bool) (isFinal bool) {
 		plan.UntriedSiteIndexes = slices.DeleteFunc(plan.UntriedSiteIndexes, func(index int) bool { return trialSlots[index] == 0 })
 		return false
 	}
-	if candidates := a.listTrialCandidates(); len(candidates) > 0 && len(a.Workers) > 1 {
+	if candidates = a.listTrialCandidates(); len(candidates) > 0 && len(a.Workers) > 1 {
 		a.startNextTurn(plan, candidates)
 		return true
 	}
@@ -78,6 +84,13 @@ func (a allocator) planTrials(plan *Plan, isShedding bool) (isFinal bool) {
 	// Outgoing's margin covers a shortage only for about one reload.
 	a.restoreOutgoing(matchTriedWorker(plan.UntriedSiteIndexes))
 	return true
+}
+
+func sumWorkerSlots(workers []*Worker) (slots float64) {
+	for _, worker := range workers {
+		slots += worker.Slots
+	}
+	return slots
 }
 
 // estimateTrialTime returns the seconds until each of the sites with siteIndexes has its first result.
@@ -104,10 +117,7 @@ func matchTriedWorker(untriedIndexes []int) func(*Worker) bool {
 // startNextTurn returns the workers of tried sites to Outgoing, so that it can spare candidates.
 // If it has all of its workers and still cannot, it releases one early.
 func (a allocator) startNextTurn(plan *Plan, candidates []*Worker) {
-	var candidateSlots float64
-	for _, candidate := range candidates {
-		candidateSlots += candidate.Slots
-	}
+	candidateSlots := sumWorkerSlots(candidates)
 	// The candidates may wait only for workers that still load Outgoing.
 	a.takeWorkers(a.getPreloadSlotLimit(), a.getKeptSlots()+candidateSlots, matchUntriedWorker(plan.UntriedSiteIndexes...))
 	spareSlots := a.sumSlots(matchPlanned(Outgoing)) - a.getKeptSlots()
