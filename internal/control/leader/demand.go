@@ -117,7 +117,10 @@ func (l *leader) sampleDemand(now clock.Instant) {
 		for _, report := range l.listRouterReports(site, now) {
 			addCounts(sample.CohortCounts[:], report.GetLoad().GetCohortStreamCounts())
 			addCounts(sample.YoungerCounts[:], report.GetLoad().GetYoungerStreamCounts())
-			sample.QueuedCount += float64(report.GetLoad().GetQueuedCount())
+			if queuedCount := report.GetLoad().GetQueuedCount(); queuedCount > 0 {
+				sample.QueuedCount += float64(queuedCount)
+				addCounts(sample.WaitingCounts[:], report.GetLoad().GetCohortWaitingCounts())
+			}
 			addCounts(requestRates, report.GetLoad().GetCohortRequestRates())
 			if len(report.GetLoad().GetCohortStreamCounts()) > 0 {
 				l.demand.busyRouterCount++

@@ -39,6 +39,8 @@ type LoadSample struct {
 	// CohortCounts and YoungerCounts count the open requests, including the queued ones.
 	CohortCounts  [core.CohortCount]float64
 	YoungerCounts [controlapi.AgeLimitCount]float64
+	// WaitingCounts shows which cohorts have the QueuedCount requests, as far as routers report that.
+	WaitingCounts [core.CohortCount]float64
 	QueuedCount   float64
 }
 
@@ -51,6 +53,8 @@ type Load struct {
 	// youngerCounts and openCount are smoothed.
 	youngerCounts [controlapi.AgeLimitCount]float64
 	openCount     float64
+	// recentCohortCounts and recentWaitingCounts follow those of the samples as Backlog follows QueuedCount.
+	recentCohortCounts, recentWaitingCounts [core.CohortCount]float64
 }
 
 // AddSample records sample, elapsed after the previous one.
@@ -63,15 +67,31 @@ func (l *Load) AddSample(sample *LoadSample, elapsed time.Duration) {
 	l.Backlog = min(advanceBacklog(l.Backlog, sample.QueuedCount, elapsed.Seconds(), l.getMeanDuration()), openCount)
 	demandShare := 1 - l.Backlog/max(openCount, 1)
 	weight := -math.Expm1(-elapsed.Seconds() / smoothingTimeConstant.Seconds())
-	for cohort, count := range sample.CohortCounts {
+	for cohort, count := range l.divideDemand(sample, demandShare*openCount, elapsed) {
 		demand := &l.Demands[cohort]
-		demand.Current = demandShare * count
+		demand.Current = count
 		demand.Smoothed += weight * (demand.Current - demand.Smoothed)
 	}
 	for index, count := range sample.YoungerCounts {
 		l.youngerCounts[index] += weight * (min(count, demandShare*openCount) - l.youngerCounts[index])
 	}
 	l.openCount += weight * (demandShare*openCount - l.openCount)
+}
+
+// divideDemand returns each cohort's part of totalDemand. If only one version has a queue, the open requests overstate the demand of its cohorts.
+func (l *Load) divideDemand(sample *LoadSample, totalDemand float64, elapsed time.Duration) (demands [core.CohortCount]float64) {
+	weight := -math.Expm1(-elapsed.Seconds() / l.getMeanDuration())
+	var sum float64
+	for cohort, count := range sample.CohortCounts {
+		l.recentCohortCounts[cohort] += weight * (count - l.recentCohortCounts[cohort])
+		l.recentWaitingCounts[cohort] += weight * (sample.WaitingCounts[cohort] - l.recentWaitingCounts[cohort])
+		demands[cohort] = count * max(1-l.recentWaitingCounts[cohort]/max(l.recentCohortCounts[cohort], minDemand), minDemand)
+		sum += demands[cohort]
+	}
+	for cohort := 0; sum > 0 && cohort < len(demands); cohort++ {
+		demands[cohort] *= totalDemand / sum
+	}
+	return demands
 }
 
 // advanceBacklog returns the backlog after some seconds with queuedCount requests waiting. A request

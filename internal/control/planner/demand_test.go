@@ -2,6 +2,7 @@ package planner
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -13,4 +14,13 @@ func TestDrainTimeIsNotRoundedUpToAnAgeLimit(t *testing.T) {
 		load.youngerCounts[index] = min(limit, 100)
 	}
 	require.InDelta(t, 50, load.getDrainTime(1), 1e-6)
+}
+
+func TestQueueOfOneVersionDoesNotLowerTheDemandOfTheOther(t *testing.T) {
+	// Cohort 1 has 100 streams and no queue. Cohort 2 has 900, and 800 requests that wait.
+	sample := &LoadSample{QueuedCount: 800}
+	sample.CohortCounts[1], sample.CohortCounts[2], sample.WaitingCounts[2] = 100, 1700, 800
+	var load Load
+	load.AddSample(sample, time.Hour)
+	require.InDeltaSlice(t, []float64{100, 900}, []float64{load.Demands[1].Current, load.Demands[2].Current}, 1e-6)
 }

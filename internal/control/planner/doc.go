@@ -16,6 +16,8 @@
 // So swaps of seconds yield one step, and restarts of minutes yield waves. If the fleet is too full
 // for either, one worker reloads at a time, and the version with more slots queues its requests.
 //
+// Such a step waits for a short queue, unless Incoming has no slots to shorten it.
+//
 // A forced step replaces a forecast that does not fit, or that protects the requests of a version that hangs: some
 // workers reload although Outgoing needs them, and one wave follows. No wave commits before a worker has loaded Incoming.
 //

@@ -169,6 +169,9 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 		}
 		plan.Wave = p.selectWave(forecast)
 	}
+	if stallReason != StallFailure && p.hasStandingQueue() {
+		allocator.relieveIncoming(&plan)
+	}
 	if len(plan.UntriedSiteIndexes) > 0 || p.awaitsSiteVerdict(plan.Wave) {
 		plan.Wave = core.CohortSet{}
 	}

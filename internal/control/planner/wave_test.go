@@ -157,3 +157,19 @@ func TestBakeOnAnIdleFleetLeavesHalfOfTheWorkers(t *testing.T) {
 	f.IsHeld = true
 	require.Len(t, f.listAssigned(), 4)
 }
+
+func TestLastCohortsDoNotKeepAWorkerFromAnOverloadedVersion(t *testing.T) {
+	for movedShare, isDue := range map[float64]bool{0.97: true, 0.7: false} {
+		f := newTestFleet(1, 3, 32, 15*time.Second).withClientIDs().withMovedShare(movedShare).withLoad(0.8).withIncoming(2, statesReady, 0)
+		f.QueuedCount, f.Backlog = 150, 150
+		require.Equal(t, isDue, f.computePlan().Wave == f.Cohorts[Outgoing], movedShare)
+	}
+}
+
+func TestOverloadedVersionGetsAWorkerIfTheOthersRequestsCanWait(t *testing.T) {
+	for loadDuration, workerCount := range map[time.Duration]int{15 * time.Second: 3, restartTime: 2} {
+		f := newTestFleet(1, 4, 32, loadDuration).withClientIDs().withMovedShare(0.63).withLoad(0.82).withIncoming(2, statesReady, 0)
+		f.QueuedCount, f.Backlog = 150, 150
+		require.Len(t, f.listAssigned(), workerCount, loadDuration)
+	}
+}

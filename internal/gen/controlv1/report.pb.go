@@ -563,8 +563,10 @@ type LoadReport struct {
 	QueueTimeout *durationpb.Duration `protobuf:"bytes,71,opt,name=queue_timeout,json=queueTimeout,proto3" json:"queue_timeout,omitempty"`
 	// The recent requests a second, indexed by cohort, without trailing zeros. A router of cluster version 4 omits it.
 	CohortRequestRates []float32 `protobuf:"fixed32,140,rep,packed,name=cohort_request_rates,json=cohortRequestRates,proto3" json:"cohort_request_rates,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The part of `cohort_stream_counts` that has no slot. A router of cluster version 4 omits it.
+	CohortWaitingCounts []uint32 `protobuf:"varint,160,rep,packed,name=cohort_waiting_counts,json=cohortWaitingCounts,proto3" json:"cohort_waiting_counts,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LoadReport) Reset() {
@@ -635,6 +637,13 @@ func (x *LoadReport) GetQueueTimeout() *durationpb.Duration {
 func (x *LoadReport) GetCohortRequestRates() []float32 {
 	if x != nil {
 		return x.CohortRequestRates
+	}
+	return nil
+}
+
+func (x *LoadReport) GetCohortWaitingCounts() []uint32 {
+	if x != nil {
+		return x.CohortWaitingCounts
 	}
 	return nil
 }
@@ -943,7 +952,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aH\n" +
 	"\x1aUnmovableStreamCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc5\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xfa\x02\n" +
 	"\n" +
 	"LoadReport\x120\n" +
 	"\x14cohort_stream_counts\x18\x01 \x03(\rR\x12cohortStreamCounts\x122\n" +
@@ -951,7 +960,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\bversions\x18\x03 \x03(\v2\x1f.gulmora.control.v1.VersionLoadR\bversions\x12!\n" +
 	"\fqueued_count\x18F \x01(\rR\vqueuedCount\x12>\n" +
 	"\rqueue_timeout\x18G \x01(\v2\x19.google.protobuf.DurationR\fqueueTimeout\x121\n" +
-	"\x14cohort_request_rates\x18\x8c\x01 \x03(\x02R\x12cohortRequestRates\"H\n" +
+	"\x14cohort_request_rates\x18\x8c\x01 \x03(\x02R\x12cohortRequestRates\x123\n" +
+	"\x15cohort_waiting_counts\x18\xa0\x01 \x03(\rR\x13cohortWaitingCounts\"H\n" +
 	"\vVersionLoad\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12!\n" +
 	"\fstream_count\x18\x02 \x01(\rR\vstreamCount\"\x93\x01\n" +

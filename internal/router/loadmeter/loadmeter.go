@@ -26,8 +26,9 @@ const (
 type Meter struct {
 	mutex sync.Mutex
 	// origin is the time of the first stream, before which the maps are nil.
-	origin       time.Time
-	cohortCounts [core.CohortCount]uint32
+	origin time.Time
+	// waitingCounts is the part of cohortCounts that has no version.
+	cohortCounts, waitingCounts [core.CohortCount]uint32
 	// requestRates has decayed until sampledAt.
 	requestRates [core.CohortCount]float32
 	sampledAt    time.Time
@@ -53,6 +54,7 @@ func (m *Meter) OpenStream(cohort core.Cohort, now time.Time) Entry {
 	}
 	entry := Entry{meter: m, cohort: cohort, start: now.Sub(m.origin).Round(ageResolution)}
 	m.cohortCounts[cohort]++
+	m.waitingCounts[cohort]++
 	m.requestRates[cohort] += float32(1 / rateTimeConstant.Seconds())
 	m.startCounts[entry.start]++
 	return entry
@@ -65,10 +67,19 @@ func (e *Entry) SetVersion(digest core.Digest) {
 	}
 	e.meter.mutex.Lock()
 	defer e.meter.mutex.Unlock()
-	decrementCount(e.meter.versionCounts, e.digest)
-	e.digest = digest
-	if !digest.IsZero() {
+	e.removeFromVersionLocked()
+	if e.digest = digest; digest.IsZero() {
+		e.meter.waitingCounts[e.cohort]++
+	} else {
 		e.meter.versionCounts[digest]++
+	}
+}
+
+func (e *Entry) removeFromVersionLocked() {
+	if e.digest.IsZero() {
+		e.meter.waitingCounts[e.cohort]--
+	} else {
+		decrementCount(e.meter.versionCounts, e.digest)
 	}
 }
 
@@ -82,7 +93,7 @@ func (e *Entry) Close() {
 	defer meter.mutex.Unlock()
 	meter.cohortCounts[e.cohort]--
 	decrementCount(meter.startCounts, e.start)
-	decrementCount(meter.versionCounts, e.digest)
+	e.removeFromVersionLocked()
 	*e = Entry{}
 }
 
@@ -119,7 +130,7 @@ func (m *Meter) SampleReport(now time.Time) *controlv1.LoadReport {
 	m.decayRates(now)
 	report := &controlv1.LoadReport{
 		CohortStreamCounts: cloneWithoutTrailingZeros(m.cohortCounts[:]), CohortRequestRates: cloneWithoutTrailingZeros(m.requestRates[:]),
-		YoungerStreamCounts: make([]uint32, controlapi.AgeLimitCount),
+		CohortWaitingCounts: cloneWithoutTrailingZeros(m.waitingCounts[:]), YoungerStreamCounts: make([]uint32, controlapi.AgeLimitCount),
 	}
 	for index := range report.YoungerStreamCounts {
 		earliestStart := now.Sub(m.origin) - controlapi.GetAgeLimit(index)

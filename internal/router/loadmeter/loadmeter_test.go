@@ -33,3 +33,21 @@ func TestReportCountsOpenStreamsByCohortAgeAndVersion(t *testing.T) {
 	require.Empty(t, report.GetVersions())
 	require.NotContains(t, report.GetYoungerStreamCounts(), uint32(1))
 }
+
+func TestStreamsWithoutAVersionAreReportedAsWaiting(t *testing.T) {
+	var meter loadmeter.Meter
+	now := time.Unix(1e9, 0)
+	first, second := meter.OpenStream(1, now), meter.OpenStream(1, now)
+	requireWaiting := func(expected ...uint32) {
+		t.Helper()
+		require.ElementsMatch(t, expected, meter.SampleReport(now).GetCohortWaitingCounts())
+	}
+	requireWaiting(0, 2)
+	first.SetVersion(core.Digest{1})
+	requireWaiting(0, 1)
+	first.SetVersion(core.Digest{2})
+	second.Close()
+	requireWaiting()
+	first.SetVersion(core.Digest{})
+	requireWaiting(0, 1)
+}

@@ -1,0 +1,26 @@
+# B204: A rollout stalls between two waves while the new version refuses requests
+
+- **Status:** fixed
+- **Found by:** random small fleets in the planner's queueing model
+- **Tests:** `TestOverloadedVersionGetsAWorkerIfTheOthersRequestsCanWait` and `TestLastCohortsDoNotKeepAWorkerFromAnOverloadedVersion` in `internal/control/planner`
+- **Changelog:** A rollout on a small, nearly full fleet no longer stalls between two waves with more clients on the new version than its workers can serve.
+- **Upgrade step:** none
+- **Cost:** The old version's requests can wait for several seconds while that worker reloads.
+
+## Symptom
+
+Of 400 random fleets of three to five workers at 75-85% utilization, 27 refused 9,689 requests together at dbf114e. Most had stalled, and kept refusing, although the old version had idle slots.
+
+## Cause
+
+A step that delays requests waits for a short queue. Once the new version's demand reached its slots, that queue could only grow, and a cohort cannot move back.
+
+## Fix
+
+If the new version has such a queue and no worker is loading, the old version releases a worker although its own requests must then wait. If it has only one left, the remaining cohorts move.
+
+The first attempt only moved the last few cohorts, and left 11 of the 400 fleets with refusals.
+
+## Verification
+
+The tests fail without the fix. One of the 400 fleets, of 64 slots at 80%, still refuses 9 requests. The bug was not shown on real processes.
