@@ -5,7 +5,7 @@
 - **Tests:** `TestUsageRecordIsInTheFileBeforeItsResponseEnds` and `TestUsageRecordsOutlastAFailingDisk` in `internal/router`; `TestRecordsWaitForAFullDiskAndAreSynced`, `TestStalledDiskDelaysOnlyTheFirstResponses` and `TestPartialLineOfAnEarlierProcessCorruptsNoRecord` in `internal/router/usage`
 - **Changelog:** A usage record is written before its response ends, is fsynced within a second, and waits in memory while the disk is full, failing or slow.
 - **Upgrade step:** none
-- **Cost:** A record takes 7.5 µs instead of 2 µs if each has its own write. A disk that stalls delays the ends of the responses of that moment by up to 50 ms, and holds up to 64 MiB of records in memory.
+- **Cost:** A record takes 9 µs instead of 2 µs if each has its own write. A disk that stalls delays the ends of the responses of that moment by up to 50 ms, and holds up to 64 MiB of records in memory.
 
 ## Symptom
 
@@ -35,3 +35,5 @@ A request that is still open at a crash has no outcome and no record.
 ## Verification
 
 The two tests in `internal/router` fail without the fix. With the fix, three kills of a real router under the same load left none of about 1,550 complete responses without a record.
+
+In `overload/tls` `http1/2x` on three shared cores, alternating runs completed 31,200 and 45,600 requests before the fix, and 32,200 and 35,900 with it. That is too noisy to give a cost.
