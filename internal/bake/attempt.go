@@ -71,15 +71,16 @@ func (a *Attempt) recordTokenInterval(now clock.Instant) {
 	}
 }
 
-// ObserveResponse records the arrival of a complete response of tokenCount tokens. It must precede End.
-func (a *Attempt) ObserveResponse(tokenCount int) {
+// ObserveResponse records the arrival of a complete response of tokenCount tokens, after a prefill of prefillCount. It must precede End.
+func (a *Attempt) ObserveResponse(prefillCount, tokenCount int) {
 	if a == nil || a.isStreamed || tokenCount <= intervalTokenCount {
 		return
 	}
 	a.recorder.mutex.Lock()
 	defer a.recorder.mutex.Unlock()
 	if a.bucket != nil {
-		a.bucket.responseToken = a.recorder.readClock().Sub(a.startedAt) / time.Duration(tokenCount)
+		latency := a.recorder.readClock().Sub(a.startedAt)
+		a.bucket.responseToken, a.bucket.promptToken = latency/time.Duration(tokenCount), latency/time.Duration(max(prefillCount, 1))
 	}
 }
 

@@ -228,6 +228,20 @@ func TestEvidenceNeedsCompletedAnswers(t *testing.T) {
 	}
 }
 
+func TestOneFailureInASmallGroupDoesNotHoldABake(t *testing.T) {
+	for clientCount := range uint64(2 * minAnsweredCount) {
+		recorder := NewRecorder(func() clock.Instant { return 0 })
+		for range 100 {
+			recorder.StartAttempt(2, core.Digest{2}, 0, true).End(served)
+		}
+		recorder.StartAttempt(2, core.Digest{2}, 1, true).End(rejected)
+		for index := range clientCount {
+			recorder.StartAttempt(2, core.Digest{2}, 2+index, true).End(served)
+		}
+		assert.Empty(t, Compare([]RouterSamples{{Epochs: recorder.ListSamples()}}, 2, 1).GetDeficiency(), clientCount)
+	}
+}
+
 func TestTheTailBoundCoversTheBinomialDistribution(t *testing.T) {
 	const sampleCount, mean = 40, 0.1
 	tail, probability := 0.0, math.Pow(mean, sampleCount)

@@ -12,9 +12,9 @@ const (
 	significanceLevel = 1e-5
 	// partialSignificanceLevel applies without any one site. Two clients that always fail reach it.
 	partialSignificanceLevel = 1e-3
-	// A result between significanceLevel and one of these neither fails nor passes a bake. That for
-	// failures is just below the result of one client that always fails, among minAnsweredCount.
-	inconclusiveLatencyLevel, inconclusiveFailureLevel = 1e-2, 0.2
+	// A result between significanceLevel and one of these neither fails nor passes a bake. That for failures applies
+	// from minAnsweredCount samples, among which one client that always fails stays just above it.
+	inconclusiveLevel, inconclusiveFailureLevel = 1e-2, 0.2
 	// The null hypothesis allows a signal toleratedOddsRatio times the baseline's
 	// odds, plus toleratedShareMargin, and toleratedSlowdown times its latency.
 	toleratedOddsRatio   = 2
@@ -97,9 +97,8 @@ func (s signal) compareGroups(candidate, baseline group) *controlv1.SignalCompar
 	if s.outcome == controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNANSWERED {
 		observe = observeUnanswered(baseline)
 	}
-	observeSlowed, inconclusiveLevel := observe, inconclusiveFailureLevel
+	observeSlowed := observe
 	if s.getLatencies != nil {
-		inconclusiveLevel = inconclusiveLatencyLevel
 		baselineLatencies := baseline.listBaselineLatencies(s.getLatencies)
 		if len(baselineLatencies) == 0 {
 			return nil
@@ -116,9 +115,13 @@ func (s signal) compareGroups(candidate, baseline group) *controlv1.SignalCompar
 	result.SampleCount, result.Share = candidate.measureShare(observe)
 	result.PValue = boundTailProbability(result.SampleCount, result.Share, result.ToleratedShare)
 
+	suspicionLevel := inconclusiveLevel
+	if s.getLatencies == nil && result.SampleCount >= minAnsweredCount {
+		suspicionLevel = inconclusiveFailureLevel
+	}
 	// Clients of one faulty machine or site fail together, so their samples are not independent.
 	var partialPValue float64
-	if sites := candidate.listSites(); result.PValue < inconclusiveLevel && len(sites) >= minSiteCountToOmit {
+	if sites := candidate.listSites(); result.PValue < suspicionLevel && len(sites) >= minSiteCountToOmit {
 		for _, site := range sites {
 			sampleCount, share := candidate.omitSite(site).measureShare(observe)
 			partialPValue = max(partialPValue, boundTailProbability(sampleCount, share, result.ToleratedShare))
@@ -137,7 +140,7 @@ func (s signal) compareGroups(candidate, baseline group) *controlv1.SignalCompar
 	if !result.Regression {
 		result.PValue = max(result.PValue, partialPValue)
 	}
-	result.Suspected = isAttributable && result.PValue < inconclusiveLevel && !result.Regression
+	result.Suspected = isAttributable && result.PValue < suspicionLevel && !result.Regression
 	return result
 }
 

@@ -21,8 +21,11 @@ type Condition struct {
 	HasSlowTokens bool
 }
 
-// responseTokenSignal includes the prefill, so it is no test of a bake. It only tells slow unstreamed responses from long ones.
-var responseTokenSignal = signal{getLatencies: (*controlv1.SampleTable).GetResponseTokenMilliseconds, minIncrease: minTokenIncrease}
+// responseTokenSignals are no tests of a bake. Longer prompts or longer answers can each raise one of them, but only a slower version raises both.
+var responseTokenSignals = []signal{
+	{getLatencies: (*controlv1.SampleTable).GetResponseTokenMilliseconds, minIncrease: minTokenIncrease},
+	{getLatencies: (*controlv1.SampleTable).GetPromptTokenMicroseconds},
+}
 
 // ListReportedSamples returns the samples that the leader needs in desired's state. Those are all of them during a bake. During
 // any other rollout it needs them only from a router on which a version hangs or is slow, so others leave the links to the transfer.
@@ -83,13 +86,11 @@ func AssessCondition(routers []RouterSamples, epoch, previousEpoch core.Epoch) C
 				continue
 			}
 			condition.limitSlowdown(comparison)
-			tokens := comparison
-			if isAnonymous := comparison.GetAnonymous(); comparison.GetSignal() == controlv1.BakeSignal_BAKE_SIGNAL_RESPONSE_TIME {
-				tokens = responseTokenSignal.compareGroups(selectGroup(routers, epoch, isAnonymous), selectGroup(routers, findBaselineEpoch(routers, previousEpoch), isAnonymous))
-			}
-			if tokens.GetRegression() {
-				condition.limitSlowdown(tokens)
+			if comparison.GetSignal() == controlv1.BakeSignal_BAKE_SIGNAL_TOKEN_INTERVAL {
 				condition.HasSlowTokens = true
+			} else {
+				isAnonymous := comparison.GetAnonymous()
+				condition.assessResponseTokens(selectGroup(routers, epoch, isAnonymous), selectGroup(routers, findBaselineEpoch(routers, previousEpoch), isAnonymous))
 			}
 		default:
 		}
@@ -98,6 +99,18 @@ func AssessCondition(routers []RouterSamples, epoch, previousEpoch core.Epoch) C
 		condition.Slowdown, condition.HasSlowTokens = 0, false
 	}
 	return condition
+}
+
+func (c *Condition) assessResponseTokens(sampled, baseline group) {
+	slow := *c
+	for _, tested := range responseTokenSignals {
+		comparison := tested.compareGroups(sampled, baseline)
+		if !comparison.GetRegression() {
+			return
+		}
+		slow.limitSlowdown(comparison)
+	}
+	c.Slowdown, c.HasSlowTokens = slow.Slowdown, true
 }
 
 func (c *Condition) limitSlowdown(regression *controlv1.SignalComparison) {

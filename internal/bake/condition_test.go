@@ -52,3 +52,23 @@ func TestClientsThatCancelDoNotMakeAVersionHung(t *testing.T) {
 		require.Equal(t, testCase.expected, AssessCondition([]RouterSamples{{Epochs: recorder.ListSamples()}}, 1, 0).IsHung, "%+v", testCase)
 	}
 }
+
+func TestOnlyASlowerVersionHasSlowUnstreamedTokens(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		slowdown, promptCount, tokenCount int
+	}{"slower": {5, 100, 20}, "longer prompts": {1, 7000, 20}, "longer answers": {1, 100, 200}, "both longer": {1, 7000, 60}} {
+		var now clock.Instant
+		recorder := NewRecorder(func() clock.Instant { return now })
+		runRequests := func(epoch core.Epoch, slowdown, promptCount, tokenCount int) {
+			for range anonymousBucketCount {
+				attempt := recorder.StartAttempt(epoch, core.Digest{byte(epoch)}, 0, false)
+				now = now.Add(time.Duration(slowdown*(promptCount+50*tokenCount)) * time.Millisecond)
+				attempt.ObserveResponse(promptCount, tokenCount)
+				attempt.End(served)
+			}
+		}
+		runRequests(1, 1, 100, 20)
+		runRequests(2, testCase.slowdown, testCase.promptCount, testCase.tokenCount)
+		require.Equal(t, testCase.slowdown > 1, AssessCondition([]RouterSamples{{Epochs: recorder.ListSamples()}}, 2, 1).HasSlowTokens, name)
+	}
+}

@@ -69,8 +69,8 @@ type bucket struct {
 	// hasSkipped means that a request has arrived while the bucket followed its latest attempt.
 	hasSkipped                          bool
 	firstToken, response, tokenInterval time.Duration
-	// responseToken is the latency of an unstreamed response, divided by its tokens.
-	responseToken time.Duration
+	// These are the latency of an unstreamed response, divided by its tokens and by the uncached ones of its prompt.
+	responseToken, promptToken time.Duration
 	// isAnswered is set by any completed answer. outcome is SERVED before the first one.
 	isAnswered bool
 }
@@ -178,6 +178,7 @@ func encodeTable(buckets []bucket, isSuperseded bool, now clock.Instant) *contro
 		table.TokenIntervalMilliseconds = append(table.TokenIntervalMilliseconds, roundUpToMilliseconds(sampled.tokenInterval))
 		table.ResponseMilliseconds = append(table.ResponseMilliseconds, roundUpToMilliseconds(sampled.response))
 		table.ResponseTokenMilliseconds = append(table.ResponseTokenMilliseconds, roundUpToMilliseconds(sampled.responseToken))
+		table.PromptTokenMicroseconds = append(table.PromptTokenMicroseconds, uint32(sampled.promptToken.Microseconds()))
 		streamWait, responseWait := sampled.attempt.measureWaits(now)
 		table.StreamWaitMilliseconds = append(table.StreamWaitMilliseconds, roundUpToMilliseconds(streamWait))
 		table.ResponseWaitMilliseconds = append(table.ResponseWaitMilliseconds, roundUpToMilliseconds(responseWait))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,7 @@ type loader struct {
 	desired      *desiredState
 	history      *loadHistory
 	checkResults *checkResults
+	site         core.SiteName
 	metrics      *metrics
 	logger       *slog.Logger
 	changed      wakeup.Signal
@@ -123,10 +125,12 @@ func (l *loader) validateInstance(ctx context.Context, instance *loadedEngine, w
 	return err
 }
 
-// needsChecks is false for a committed version that the worker has accepted, so that
-// a check that fails by chance never takes it away from a worker that has served it.
+// needsChecks is true for a committed version only after a wrong answer, or if no worker of this site had passed
+// them at the commit. They would otherwise lengthen every reload that the clients wait for.
 func (l *loader) needsChecks(digest core.Digest) bool {
-	return l.desired.isCandidate(digest) || l.checkResults.failed.contains(digest) || !l.checkResults.accepted.contains(digest)
+	desired := l.desired.getLatest()
+	isUntried := digest == controlapi.GetDigest(desired.GetCurrent()) && slices.Contains(desired.GetUntriedSites(), string(l.site))
+	return l.desired.isCandidate(digest) || l.checkResults.failed.contains(digest) || isUntried && !l.checkResults.accepted.contains(digest)
 }
 
 // probeInstance needs neither text nor a chat after a swap, which keeps the tokenizer and the template.

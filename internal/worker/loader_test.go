@@ -47,11 +47,19 @@ func TestWorkerThatFirstLoadsAVersionAfterItsCommitRunsItsChecks(t *testing.T) {
 		wrong := f.pushFiles("wrong", enginetest.Files{release.FileName: []byte("checks: [{name: sum, request: {prompt: Hi}, expect: xyz}]")})
 		f.stopWorker()
 		f.startWorker()
-		f.desired.Previous, f.desired.Current, f.desired.Epoch = v1, wrong, 2
+		f.desired.Previous, f.desired.Current, f.desired.Epoch, f.desired.UntriedSites = v1, wrong, 2, []string{"site"}
 		f.setTarget(nil)
 		time.Sleep(time.Minute)
 		require.False(t, controlapi.IsReady(f.getVersionReport(wrong)))
 		require.Contains(t, f.getVersionReport(wrong).GetError(), "check `sum`")
+	})
+}
+
+func TestWorkerOfATriedSiteLoadsTheCommittedVersionWithoutChecks(t *testing.T) {
+	runWithFixture(t, limitToOneVersion, func(_ *testing.T, f *fixture) {
+		f.activateVersion(f.pushVersion("v1"))
+		f.desired.UntriedSites = []string{"other"}
+		f.activateVersion(f.pushFiles("v2", enginetest.Files{release.FileName: []byte("checks: [{name: sum, request: {prompt: Hi}, expect: xyz}]")}))
 	})
 }
 
@@ -61,6 +69,7 @@ func TestNewWorkerLoadsTheServingVersionsWithoutChecks(t *testing.T) {
 			return f.pushFiles(name, enginetest.Files{release.FileName: []byte("checks: [{name: " + name + ", request: {prompt: Hi}, expect: xyz}]")})
 		}
 		v1, v2 := pushOutdated("v1"), pushOutdated("v2")
+		f.desired.UntriedSites = []string{"site"}
 		for _, versions := range [][2]*controlv1.Version{{v1, v2}, {v2, v1}} {
 			f.desired.Current = versions[0]
 			f.activateVersion(versions[1])

@@ -123,8 +123,8 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		runner: &residentRunner{
 			loader: &loader{
 				name: self.Config.Name, config: config, engine: adapter, stager: c.stager, desired: c.desired, history: history,
-				checkResults: newCheckResults(self.Config.DataDir),
-				metrics:      counters, logger: self.Logger, changed: changed,
+				checkResults: newCheckResults(self.Config.DataDir), site: self.Config.Site,
+				metrics: counters, logger: self.Logger, changed: changed,
 			},
 			previews: newPreviewServer(self.Server, c.desired, config.SlotCount),
 			counters: newPromptCounters(self.Server),

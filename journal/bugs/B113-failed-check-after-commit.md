@@ -21,7 +21,7 @@ A wrong answer counted only while the version was a rollout's target.
 The worker records a wrong answer in `failed-checks` in its data directory. That version then needs its checks at every load until they pass, and
 `status` shows the failure. The worker tries again when it next loads the version, as after its restart.
 
-B142 adds the workers that first load a version after the commit.
+B142 adds the workers of a site that was not tried before the commit.
 
 ## Verification
 

@@ -3,9 +3,9 @@
 - **Status:** fixed
 - **Found by:** independent testing of a225160
 - **Tests:** `TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient`, `TestRollbackAndForcedStepWaitForTheSitesThatLoad`, `TestSiteThatRestartsTriesAVersionBeforeTheOthersSwap` and `TestSiteThatCannotBeSparedStallsWithAdvice` in `internal/control/leader`; `TestWorkerThatFirstLoadsAVersionAfterItsCommitRunsItsChecks` and `TestNewWorkerLoadsTheServingVersionsWithoutChecks` in `internal/worker`
-- **Changelog:** No client moves until a worker in every site has loaded the version, and every worker runs a release's checks before it first serves that release.
+- **Changelog:** No client moves until a worker in every site has loaded the version, and the workers of a site that was not tried run the release's checks before they serve it.
 - **Upgrade step:** none
-- **Cost:** With fewer idle workers than sites, a rollout takes two more reloads for each further turn. Each worker's first load of a version includes its checks. A rollback waits for the first worker of each site, if that is about to finish.
+- **Cost:** With fewer idle workers than sites, a rollout takes two more reloads for each further turn. A rollback waits for the first worker of each site, if that is about to finish.
 
 ## Symptom
 
@@ -24,7 +24,7 @@ that many, workers of tried sites return to it, and the other sites follow. A fl
 
 The other design keeps a site's remaining workers on the old version after the commit. It was rejected because their clients have moved, so those workers serve nothing either.
 
-A worker records each version that has passed in `accepted-versions` in its data directory, and runs the checks of any other. At its first load it accepts the current and
+The workers of a site that the commit lists as untried run the checks (B218), until they have passed and are in `accepted-versions` in the data directory. At its first load a worker accepts the current and
 the previous version, so an outdated check stops neither an upgrade nor a new worker.
 
 Three cases take no turns, because turns would prolong failures. A rollback trusts the sites that were live at its version's commit. A fleet that sheds load

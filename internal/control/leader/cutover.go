@@ -34,10 +34,11 @@ func (l *leader) getFence() (fenceTime clock.Instant, isExact bool) {
 
 // proposeCommit fixes the fence from proposedAt. Every renewal that precedes the
 // commit in the log was sent before then, and no member appends it earlier.
-func (s step) proposeCommit(rollout *controlv1.Rollout, deferred core.CohortSet) {
+func (s step) proposeCommit(a assessment, deferred core.CohortSet) {
 	proposedAt := s.options.Clock.Now()
 	commit := s.state.NewCommit()
 	commit.OldestFreshIndex, commit.DeferredCohorts = s.getOldestFreshIndex(s.now), deferred.Encode()
+	commit.UntriedSites = a.listUncheckedSites()
 	isAppended := s.propose(proposal{
 		entry: &controlv1.Entry{Operation: &controlv1.Entry_Commit{Commit: commit}},
 		onApplied: func(outcome outcome) {
@@ -51,7 +52,7 @@ func (s step) proposeCommit(rollout *controlv1.Rollout, deferred core.CohortSet)
 	if !isAppended {
 		return
 	}
-	s.options.Logger.Info("commit proposed", "epoch", commit.GetEpoch(), "version", rollout.GetVersion(), "wave_index", commit.GetWaveIndex(),
+	s.options.Logger.Info("commit proposed", "epoch", commit.GetEpoch(), "version", a.rollout.GetVersion(), "wave_index", commit.GetWaveIndex(),
 		"deferred_cohort_count", deferred.Len(), "unresponsive_routers", s.listRouters(s.isUnresponsive))
 	if s.state.GetDesiredState().GetEpoch() != 0 {
 		s.proposeEarlyActivation(&controlv1.BeginEarlyActivation{Epoch: commit.GetEpoch(), WaveIndex: commit.GetWaveIndex()})

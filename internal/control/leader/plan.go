@@ -20,6 +20,8 @@ const (
 	minWaveInterval = 2 * time.Second
 	// minAssignmentInterval bounds the renewals that new assignments cause.
 	minAssignmentInterval = 250 * time.Millisecond
+	// routineLoadingShare of the slots may be restarting at any time in a large fleet.
+	routineLoadingShare = 0.03
 	// minJoinInterval bounds how often joining workers change the registry, which makes their sites' reports stale for the gate.
 	minJoinInterval = 2 * time.Second
 )
@@ -148,6 +150,7 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 		return
 	}
 	changes, isSettled := fleet.reassignAbsentWorkers(desired), s.state.GetIncomingRollout() == nil
+	isSettled = isSettled && !hasReloadsLeft(plan.Workers)
 	reassignedCount := 0
 	for index, worker := range plan.Workers {
 		name, version := fleet.workerNames[index], fleet.versions[worker.Assignment]
@@ -170,6 +173,18 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 		"round_count", plan.RoundCount, "predicted_delay", plan.Delay.Round(time.Millisecond).String())
 	assign := &controlv1.AssignWorkers{RolloutId: s.state.GetIncomingRollout().GetId(), Changes: changes}
 	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_AssignWorkers{AssignWorkers: assign}}})
+}
+
+// hasReloadsLeft reports whether the assignments must remain, because routers let requests wait for reloads only while there are any.
+func hasReloadsLeft(workers []planner.Worker) bool {
+	var slots, loadingSlots float64
+	for _, worker := range workers {
+		slots += worker.Slots
+		if worker.IsLoading() && worker.IsSingleResident && worker.States[planner.Incoming] == planner.StateVerified {
+			loadingSlots += worker.Slots
+		}
+	}
+	return loadingSlots > routineLoadingShare*slots
 }
 
 // proposeJoins adds the joining workers that have loaded a version to the gate.

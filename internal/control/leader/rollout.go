@@ -50,7 +50,7 @@ func (s step) advanceRollout() {
 	if a.isCommitPermitted() {
 		if deferred, isDue := a.selectWave(); isDue {
 			s.proposeAssignments(a.getPlan(), true)
-			s.proposeCommit(a.rollout, deferred)
+			s.proposeCommit(a, deferred)
 			return
 		}
 	}
@@ -96,8 +96,19 @@ func (s step) reviewRollout(a assessment) {
 	}
 }
 
+// getRolloutCommand returns entry's command if it can end a rollout or change its deadline, and otherwise nil.
+func getRolloutCommand(entry *controlv1.Entry) *controlv1.Command {
+	switch entry.GetCommand().GetOperation().(type) {
+	case *controlv1.Command_StartRollout, *controlv1.Command_UndoRollout, *controlv1.Command_PromoteRollout,
+		*controlv1.Command_AbortRollout, *controlv1.Command_PauseRollout, *controlv1.Command_ResumeRollout:
+		return entry.GetCommand()
+	default:
+		return nil
+	}
+}
+
 func (s step) proposeAbort(rollout *controlv1.Rollout, reason string) {
-	if isPending(s.leader, (*controlv1.Entry).GetCommand) {
+	if isPending(s.leader, getRolloutCommand) {
 		return
 	}
 	command := &controlv1.Command{

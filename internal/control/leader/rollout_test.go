@@ -99,6 +99,16 @@ func TestStallNamesLapsedSitesWhenTooFewAreLive(t *testing.T) {
 	require.Equal(t, []string{"s1", "s2", "s3"}, f.getStatus().GetRollout().GetBlockingSites())
 }
 
+func TestOtherCommandsDoNotDeferTheAbortAtTheDeadline(t *testing.T) {
+	f := newFleet(t, true)
+	f.setReadyWorkerCounts(0)
+	f.execute(`start_rollout {version: "v2" options {deadline {seconds: 1}}}`)
+	for range 2 * time.Second / stepInterval {
+		f.execute(`drain_node {name: "s0-w0" drained: false}`)
+	}
+	require.Equal(t, "aborted", f.getRolloutState())
+}
+
 func TestStagedRolloutOutlivesItsDeadline(t *testing.T) {
 	f := newFleet(t, true)
 	f.execute(`start_rollout {version: "v2" options {stage_only: true deadline {seconds: 5}}}`)

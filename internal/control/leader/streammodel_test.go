@@ -28,6 +28,7 @@ const (
 	maxPrefillBacklog = 500 * time.Millisecond
 	// migrationPrefillRatio adds the generated tokens to the prompt.
 	migrationPrefillRatio = 1.15
+	modelPromptTokenCount = 100
 	backlogTimeConstant   = 15 * time.Second
 )
 
@@ -139,7 +140,7 @@ func (f *loadedFleet) countEnd(stream *modelStream) {
 		f.trafficMeters[stream.siteIndex].CountRequest(traffic.OutcomeFailed, string(dispatch.CodeNoCapacity))
 		return
 	}
-	stream.attempt.ObserveResponse(int(stream.duration / modelInterval))
+	stream.attempt.ObserveResponse(modelPromptTokenCount, int(stream.duration/modelInterval))
 	stream.attempt.End(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_SERVED)
 	f.trafficMeters[stream.siteIndex].CountRequest(traffic.OutcomeServed, "")
 }

@@ -4,12 +4,28 @@ import (
 	"fmt"
 
 	"github.com/gulmora/gulmora/internal/control/planner"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/core"
 )
 
 func (a assessment) listUntriedSites() (names []string) {
 	plan := a.getPlan()
 	for _, index := range plan.UntriedSiteIndexes {
 		names = append(names, plan.liveSites[index].Name)
+	}
+	return names
+}
+
+// listUncheckedSites returns Commit.UntriedSites. It includes the sites that are not live.
+func (a assessment) listUncheckedSites() (names []string) {
+	if a.rollout.GetEpoch() != 0 || a.state.GetClusterVersion() < core.ClusterVersion5 {
+		return nil
+	}
+	for _, site := range a.state.ListSites() {
+		progress := a.progress.sites[site.Name]
+		if len(site.Workers) > 0 && (progress == nil || progress.readySlots == 0) && (!state.IsRollback(a.rollout) || !a.hasSiteServed(site.Name)) {
+			names = append(names, site.Name)
+		}
 	}
 	return names
 }

@@ -88,3 +88,26 @@ func TestSiteThatCannotBeSparedStallsWithAdvice(t *testing.T) {
 	f.utilization = 0.2
 	f.runUntilState("active")
 }
+
+func TestOnlySitesThatWereNotTriedRunChecksAfterTheCommit(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{2, 2, 2}, slotCount: 32, utilization: 0.3, loadTime: 2 * time.Second, meanDuration: time.Second})
+	listUntriedSites := func() []string { return f.sites[0].holder.GetDesiredState().GetUntriedSites() }
+	f.runRollout(startV2)
+	require.Empty(t, listUntriedSites())
+	f.requireSettled("v2")
+	f.workers[4].extraLoadTime, f.workers[5].extraLoadTime = time.Minute, time.Minute
+	f.runRollout(`start_rollout {version: "v3" options {urgent: true}}`)
+	require.Equal(t, []string{"s2"}, listUntriedSites())
+	f.runRollout(`undo_rollout {options {urgent: true}}`)
+	require.Empty(t, listUntriedSites())
+}
+
+func TestAssignmentsOutlastTheLastReloads(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{2, 2, 2}, slotCount: 16, utilization: 0.3, loadTime: time.Minute, meanDuration: time.Second, anonymousShare: 1})
+	f.runRollout(startV2)
+	// Routers use rollout_queue_timeout while there are assignments.
+	f.runUntil(func(*controlv1.Rollout) bool { return len(f.GetState().GetDesiredState().GetAssignments()) == 0 })
+	require.Len(t, f.workers, f.countLoadedWorkers("v2"))
+}

@@ -66,6 +66,9 @@ func (t transition) commit(commit *controlv1.Commit) error {
 		rollout.Shares = gate.listShares()
 		t.desired.PreviousEpoch, t.desired.Previous = t.desired.GetEpoch(), t.desired.GetCurrent()
 		t.commitVersion(rollout, t.desired.GetTarget())
+		if t.GetClusterVersion() >= core.ClusterVersion5 {
+			t.desired.UntriedSites = commit.GetUntriedSites()
+		}
 	}
 	if controlapi.AreCohortsSplit(t.desired) {
 		t.desired.MovingCohorts = controlapi.GetLaggingCohorts(t.desired).Subtract(deferred).Encode()
@@ -86,7 +89,7 @@ func (t transition) commitVersion(rollout *controlv1.Rollout, version *controlv1
 	epoch := t.GetNextEpoch()
 	t.snapshot.HighestEpoch = epoch
 	t.desired.Epoch, t.desired.Current, t.desired.Target = epoch, version, nil
-	t.desired.WaveIndex, t.desired.ReleaseAttempt = 0, 0
+	t.desired.WaveIndex, t.desired.ReleaseAttempt, t.desired.UntriedSites = 0, 0, nil
 	rollout.State, rollout.Epoch, rollout.Committed = controlv1.RolloutState_ROLLOUT_STATE_COMMITTED, epoch, t.action
 }
 

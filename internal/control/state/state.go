@@ -202,6 +202,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		PreviousQueued:     s.desired.GetPreviousQueued(),
 		ClientIdsOnAnyKey:  s.desired.GetClientIdsOnAnyKey(),
 		ClientIdFenceIndex: s.desired.GetClientIdFenceIndex(),
+		UntriedSites:       s.desired.GetUntriedSites(),
 		SwapCheck:          s.desired.GetSwapCheck(),
 		SwapVerdicts:       s.desired.GetSwapVerdicts(),
 		RolledBackDigests:  s.listRolledBackDigests(),

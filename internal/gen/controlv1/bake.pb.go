@@ -247,8 +247,10 @@ type SampleTable struct {
 	OutcomeShares []*OutcomeShares `protobuf:"bytes,8,rep,name=outcome_shares,json=outcomeShares,proto3" json:"outcome_shares,omitempty"`
 	// The latency of an unstreamed response, divided by its tokens. A router of cluster version 4 omits it.
 	ResponseTokenMilliseconds []uint32 `protobuf:"varint,9,rep,packed,name=response_token_milliseconds,json=responseTokenMilliseconds,proto3" json:"response_token_milliseconds,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The same latency, divided by the prompt's uncached tokens.
+	PromptTokenMicroseconds []uint32 `protobuf:"varint,10,rep,packed,name=prompt_token_microseconds,json=promptTokenMicroseconds,proto3" json:"prompt_token_microseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *SampleTable) Reset() {
@@ -340,6 +342,13 @@ func (x *SampleTable) GetOutcomeShares() []*OutcomeShares {
 func (x *SampleTable) GetResponseTokenMilliseconds() []uint32 {
 	if x != nil {
 		return x.ResponseTokenMilliseconds
+	}
+	return nil
+}
+
+func (x *SampleTable) GetPromptTokenMicroseconds() []uint32 {
+	if x != nil {
+		return x.PromptTokenMicroseconds
 	}
 	return nil
 }
@@ -627,7 +636,7 @@ const file_gulmora_control_v1_bake_proto_rawDesc = "" +
 	"identified\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SampleTableR\n" +
 	"identified\x12=\n" +
 	"\tanonymous\x18\x03 \x01(\v2\x1f.gulmora.control.v1.SampleTableR\tanonymous\x126\n" +
-	"\x17anonymous_accepted_rate\x18\x04 \x01(\x01R\x15anonymousAcceptedRate\"\x9a\x04\n" +
+	"\x17anonymous_accepted_rate\x18\x04 \x01(\x01R\x15anonymousAcceptedRate\"\xd6\x04\n" +
 	"\vSampleTable\x12>\n" +
 	"\boutcomes\x18\x01 \x03(\x0e2\".gulmora.control.v1.AttemptOutcomeR\boutcomes\x128\n" +
 	"\x18first_token_milliseconds\x18\x02 \x03(\rR\x16firstTokenMilliseconds\x12>\n" +
@@ -637,7 +646,9 @@ const file_gulmora_control_v1_bake_proto_rawDesc = "" +
 	"\x1aresponse_wait_milliseconds\x18\x06 \x03(\rR\x18responseWaitMilliseconds\x12\x1a\n" +
 	"\banswered\x18\a \x03(\bR\banswered\x12H\n" +
 	"\x0eoutcome_shares\x18\b \x03(\v2!.gulmora.control.v1.OutcomeSharesR\routcomeShares\x12>\n" +
-	"\x1bresponse_token_milliseconds\x18\t \x03(\rR\x19responseTokenMilliseconds\"e\n" +
+	"\x1bresponse_token_milliseconds\x18\t \x03(\rR\x19responseTokenMilliseconds\x12:\n" +
+	"\x19prompt_token_microseconds\x18\n" +
+	" \x03(\rR\x17promptTokenMicroseconds\"e\n" +
 	"\rOutcomeShares\x12<\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\".gulmora.control.v1.AttemptOutcomeR\aoutcome\x12\x16\n" +
 	"\x06shares\x18\x02 \x01(\fR\x06shares\"\xc2\x01\n" +

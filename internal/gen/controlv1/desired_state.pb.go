@@ -148,7 +148,9 @@ type DesiredState struct {
 	// Absent unless a check is in progress.
 	SwapCheck *SwapCheck `protobuf:"bytes,110,opt,name=swap_check,json=swapCheck,proto3" json:"swap_check,omitempty"`
 	// Least recently changed first.
-	SwapVerdicts  []*SwapVerdict `protobuf:"bytes,111,rep,name=swap_verdicts,json=swapVerdicts,proto3" json:"swap_verdicts,omitempty"`
+	SwapVerdicts []*SwapVerdict `protobuf:"bytes,111,rep,name=swap_verdicts,json=swapVerdicts,proto3" json:"swap_verdicts,omitempty"`
+	// The sites in which no worker had loaded `current` at its commit. Their workers must run its checks.
+	UntriedSites  []string `protobuf:"bytes,160,rep,name=untried_sites,json=untriedSites,proto3" json:"untried_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +370,13 @@ func (x *DesiredState) GetSwapCheck() *SwapCheck {
 func (x *DesiredState) GetSwapVerdicts() []*SwapVerdict {
 	if x != nil {
 		return x.SwapVerdicts
+	}
+	return nil
+}
+
+func (x *DesiredState) GetUntriedSites() []string {
+	if x != nil {
+		return x.UntriedSites
 	}
 	return nil
 }
@@ -829,7 +838,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xc8\v\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xee\v\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -860,7 +869,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x15client_id_fence_index\x18= \x01(\x04R\x12clientIdFenceIndex\x12<\n" +
 	"\n" +
 	"swap_check\x18n \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\tswapCheck\x12D\n" +
-	"\rswap_verdicts\x18o \x03(\v2\x1f.gulmora.control.v1.SwapVerdictR\fswapVerdicts\x1a>\n" +
+	"\rswap_verdicts\x18o \x03(\v2\x1f.gulmora.control.v1.SwapVerdictR\fswapVerdicts\x12$\n" +
+	"\runtried_sites\x18\xa0\x01 \x03(\tR\funtriedSites\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\t\x10\n" +

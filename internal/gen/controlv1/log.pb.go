@@ -543,8 +543,10 @@ type Commit struct {
 	WaveIndex        uint32 `protobuf:"varint,4,opt,name=wave_index,json=waveIndex,proto3" json:"wave_index,omitempty"`
 	// The cohorts that keep their epoch, as a bitmap.
 	DeferredCohorts []byte `protobuf:"bytes,5,opt,name=deferred_cohorts,json=deferredCohorts,proto3" json:"deferred_cohorts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For DesiredState.untried_sites, in a first wave from cluster version 5.
+	UntriedSites  []string `protobuf:"bytes,160,rep,name=untried_sites,json=untriedSites,proto3" json:"untried_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -608,6 +610,13 @@ func (x *Commit) GetWaveIndex() uint32 {
 func (x *Commit) GetDeferredCohorts() []byte {
 	if x != nil {
 		return x.DeferredCohorts
+	}
+	return nil
+}
+
+func (x *Commit) GetUntriedSites() []string {
+	if x != nil {
+		return x.UntriedSites
 	}
 	return nil
 }
@@ -1659,7 +1668,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vgrant_index\x18\x03 \x01(\x04R\n" +
-	"grantIndex\"\xb5\x01\n" +
+	"grantIndex\"\xdb\x01\n" +
 	"\x06Commit\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x14\n" +
@@ -1667,7 +1676,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x12oldest_fresh_index\x18\x03 \x01(\x04R\x10oldestFreshIndex\x12\x1d\n" +
 	"\n" +
 	"wave_index\x18\x04 \x01(\rR\twaveIndex\x12)\n" +
-	"\x10deferred_cohorts\x18\x05 \x01(\fR\x0fdeferredCohorts\"e\n" +
+	"\x10deferred_cohorts\x18\x05 \x01(\fR\x0fdeferredCohorts\x12$\n" +
+	"\runtried_sites\x18\xa0\x01 \x03(\tR\funtriedSites\"e\n" +
 	"\x14BeginEarlyActivation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1d\n" +

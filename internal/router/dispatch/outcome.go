@@ -16,7 +16,7 @@ const announcementMargin = 100 * time.Millisecond
 func (s *Stream) handleEnd(end *workerv1.End) {
 	s.migration.cancel()
 	source, hadTokens, onlyIfResumable := s.attempt.upstream, s.state == stateStreaming, s.attempt.onlyIfResumable
-	s.attempt.sample.ObserveResponse(int(end.GetCompletionTokenCount()))
+	s.attempt.sample.ObserveResponse(int(end.GetPromptTokenCount())-int(end.GetCachedTokenCount()), int(end.GetCompletionTokenCount()))
 	s.attempt.sample.End(classifyEnd(end))
 	s.attempt.release()
 	s.state = stateRouting
