@@ -1,11 +1,12 @@
 # B204: A rollout stalls between two waves while the new version refuses requests
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** random small fleets in the planner's queueing model
-- **Tests:** `TestOverloadedVersionGetsAWorkerIfTheOthersRequestsCanWait` and `TestLastCohortsDoNotKeepAWorkerFromAnOverloadedVersion` in `internal/control/planner`
+- **Tests:** `TestOverloadedVersionGetsAWorkerIfTheOthersRequestsCanWait` and `TestLastCohortsDoNotKeepAWorkerFromAnOverloadedVersion` in `internal/control/planner`; `TestWavesOnFourFullWorkersRefuseNothing` in `internal/control/leader` (expected failure)
 - **Changelog:** A rollout on a small, nearly full fleet no longer stalls between two waves with more clients on the new version than its workers can serve.
 - **Upgrade step:** none
 - **Cost:** The old version's requests can wait for several seconds while that worker reloads.
+- **Known issue:** On about four restarting workers at 80% utilization, random arrivals can exceed the prediction, so that a rollout in waves refuses a few requests.
 
 ## Symptom
 

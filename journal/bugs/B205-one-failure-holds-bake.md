@@ -21,4 +21,4 @@ The wider threshold applies only to a test with at least five samples.
 
 ## Verification
 
-The test fails without the fix. SCRIPT205
+The test fails without the fix.

@@ -23,4 +23,4 @@ Skipping the checks after every swap was simpler, but would have let an untried 
 
 ## Verification
 
-Both tests fail without the fix. SCRIPT218
+Both tests fail without the fix.

@@ -170,3 +170,12 @@ func TestRollbackKeepsItsEarlyReleaseThroughALongDrain(t *testing.T) {
 		})
 	}
 }
+
+func TestWavesOnFourFullWorkersRefuseNothing(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{2, 2}, slotCount: 16, utilization: 0.8, loadTime: 20 * time.Second, meanDuration: 4 * time.Second, seed: 61})
+	f.execute(startV2)
+	f.runUntilState("active")
+	f.runFor(40 * time.Second)
+	expectedfailure.Run(t, "B204", func(t require.TestingT) { require.Zero(t, f.refusalCount) })
+}
