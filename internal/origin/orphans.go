@@ -28,7 +28,7 @@ type orphanSet struct {
 	// state is the one for which digests were collected, or nil before that.
 	state   *controlv1.DesiredState
 	digests []core.Digest
-	// refusal is set while an origin of an earlier release does not list its copies.
+	// refusal is set while an origin of a recovered fleet has never listed its copies.
 	refusal error
 	// discarded keeps another origin's late deletion from bringing a version back.
 	discarded map[core.Digest]bool
@@ -83,8 +83,8 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 		for _, report := range push.ListOriginCopies(ctx, o.node.Dialer, state.GetRegistry()) {
 			if report.Err == nil {
 				lastReports[report.Origin] = report
-			} else if report.IsRefused && state.GetLineage().GetRecoveryIndex() != 0 {
-				refusal = fmt.Errorf("origin %s does not list the versions that a recovery unregistered: upgrade it, or push again each unregistered copy of `gulmora model list` before you replace it", report.Origin)
+			} else if _, hasAnswered := lastReports[report.Origin]; !hasAnswered && state.GetLineage().GetRecoveryIndex() != 0 {
+				refusal = errors.Join(refusal, describeMissingReport(report))
 			}
 			o.collectOrphans(lastReports[report.Origin], state, orphans)
 		}
@@ -92,6 +92,13 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 		o.desired.setOrphans(state, slices.SortedFunc(maps.Keys(orphans), func(a, b core.Digest) int { return slices.Compare(a[:], b[:]) }))
 	}
 	return nil
+}
+
+func describeMissingReport(report push.OriginReport) error {
+	if report.IsRefused {
+		return fmt.Errorf("origin %s does not list the versions that a recovery unregistered: upgrade it, or push again each unregistered copy of `gulmora model list` before you replace it", report.Origin)
+	}
+	return fmt.Errorf("origin %s has not answered, and may have the only copy of a version that a recovery unregistered: start it, or run `gulmora node remove %[1]s` if it is lost", report.Origin)
 }
 
 // collectOrphans adds each complete, unregistered copy whose last push follows every tombstone.

@@ -300,7 +300,12 @@ func TestEmptyOriginIsNotReadyWhileAnotherHidesItsCopies(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.ErrorContains(t, f.origins[0].node.CheckReadiness(), "origin earlier does not list")
 		require.NoError(t, f.origins[1].node.CheckReadiness())
+
 		stopEarlier()
+		time.Sleep(time.Minute)
+		require.ErrorContains(t, f.origins[0].node.CheckReadiness(), "origin earlier has not answered")
+		require.NoError(t, f.origins[1].node.CheckReadiness())
+		f.control.updateRegistry(func(registry *controlv1.Registry) { registry.Members = registry.Members[:len(registry.Members)-1] })
 		f.origins[0].waitForReadiness(t, "<nil>")
 	})
 }

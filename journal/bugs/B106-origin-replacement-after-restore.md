@@ -19,7 +19,7 @@ Origins fetched, and waited for, only registered versions.
 
 In a fleet that has recovered, each origin asks the others for their copies every 2 s. It fetches an unregistered one whose last push precedes the recovery and follows every tombstone.
 The asking origin decides that: a first attempt let the holder decide, and missed the copy if the holder had not seen the recovery yet. An unreachable origin is not waited for, or
-one dead origin would keep all others from being ready. B189 and B190 removed the condition of a recovery.
+one dead origin would keep all others from being ready. B189 and B190 removed the condition of a recovery, and B221 added a wait.
 
 ## Verification
 
