@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease/keeper"
+	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/node/registration"
 )
@@ -147,6 +148,49 @@ func TestNodeThatStartedInAnOutageRegistersAsSoonAsItEnds(t *testing.T) {
 	})
 }
 
+// startOrigin returns once the new origin has registered itself.
+func (c *cluster) startOrigin() (*node.Node, core.Member) {
+	member := c.newNode("origin", core.RoleOrigin)
+	origin := c.nodes["origin"]
+	origin.Config.Controls = c.controls
+	nodetest.Start(c.t, func(ctx context.Context) error {
+		return registration.Maintain(ctx, origin, member, func() error {
+			return origin.NewControlClient().WatchDesiredState(ctx, func(desired *controlv1.DesiredState) { origin.ApplyRegistry(desired.GetRegistry()) })
+		})
+	})
+	c.waitUntil("the origin is registered", func() bool { return origin.IsRegisteredAs(member) })
+	return origin, member
+}
+
+func TestRunningOriginRegistersAgainInARevertedGroup(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.getStatus()
+		revert := c.copyControlDisks()
+		_, member := c.startOrigin()
+		revert()
+		_, err := client.New(c.fleet.NewOperatorDialer(), c.controls).Execute(t.Context(), newRevocation("bob"))
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		require.True(t, c.nodes["control-0"].IsRegisteredAs(member))
+	})
+}
+
+func TestNodeRegistersAgainUntilARegistryShowsItsEntry(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.getStatus()
+		revert := c.copyControlDisks()
+		member := c.newNode("added", core.RoleRouter)
+		c.nodes["added"].Config.Controls = c.controls
+		nodetest.Start(t, func(ctx context.Context) error {
+			return registration.Maintain(ctx, c.nodes["added"], member, func() error { <-ctx.Done(); return nil })
+		})
+		isRegistered := func() bool { return c.nodes["control-0"].IsRegisteredAs(member) }
+		c.waitUntil("the node is registered", isRegistered)
+		revert()
+		c.waitUntil("the node is registered again", isRegistered)
+	})
+}
+
 func TestRunningOriginRegistersAgainAfterARestore(t *testing.T) {
 	t.Run("connected", func(t *testing.T) { checkOriginRegistersAgain(t, false) })
 	t.Run("cut off during the recovery", func(t *testing.T) { checkOriginRegistersAgain(t, true) })
@@ -158,15 +202,7 @@ func checkOriginRegistersAgain(t *testing.T, isCutOff bool) {
 		c.rollOut("v1")
 		backup, _, err := c.newQuorumClient("operator").CreateBackup(t.Context())
 		require.NoError(t, err)
-		member := c.newNode("origin", core.RoleOrigin)
-		origin := c.nodes["origin"]
-		origin.Config.Controls = c.controls
-		nodetest.Start(t, func(ctx context.Context) error {
-			return registration.Maintain(ctx, origin, member, func() error {
-				return origin.NewControlClient().WatchDesiredState(ctx, func(desired *controlv1.DesiredState) { origin.ApplyRegistry(desired.GetRegistry()) })
-			})
-		})
-		c.waitUntil("the origin is registered", func() bool { return origin.IsRegisteredAs(member) })
+		origin, member := c.startOrigin()
 
 		if isCutOff {
 			c.fleet.Network.Partition(nodetest.GetHost(origin))
@@ -177,6 +213,20 @@ func checkOriginRegistersAgain(t *testing.T, isCutOff bool) {
 		c.waitForAdmission(router, 3, "v1")
 		c.fleet.Network.Heal()
 		time.Sleep(time.Minute)
+		require.True(t, c.nodes["control-0"].IsRegisteredAs(member))
+	})
+}
+
+func TestRunningNodeKeepsAnOperatorsChangeToItsEntry(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		_, member := c.startOrigin()
+		time.Sleep(time.Second)
+		removal := &controlv1.RemoveNode{Name: string(member.Name)}
+		_, err := c.operator.Execute(t.Context(), &controlv1.Command{AcceptOutage: true, Operation: &controlv1.Command_RemoveNode{RemoveNode: removal}})
+		require.NoError(t, err)
+		member.Address = "other:1"
+		require.NoError(t, c.operator.AddNodes(t.Context(), []core.Member{member}))
+		time.Sleep(6 * time.Minute)
 		require.True(t, c.nodes["control-0"].IsRegisteredAs(member))
 	})
 }

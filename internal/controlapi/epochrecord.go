@@ -2,6 +2,7 @@ package controlapi
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -90,7 +91,10 @@ func AdvanceRecordedRegistry(record *controlv1.EpochRecord, desired *controlv1.D
 		if record.Serving != nil {
 			record.Serving.Position = getStatePosition(desired)
 		}
-		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(ListRecordHolders(registry)), NameBindings: ListNameBindings(registry)}
+		bindings := map[uint64]uint64{} // The registry lacks the names that a recovery has bound.
+		maps.Copy(bindings, record.GetRegistry().GetNameBindings())
+		maps.Copy(bindings, ListNameBindings(registry))
+		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(ListRecordHolders(registry)), NameBindings: bindings}
 		for _, member := range record.Registry.Members {
 			registered := FindMember(registry, member.GetName())
 			member.KeySha256, member.Ephemeral, member.MinSlots, member.Drained = registered.GetKeySha256(), registered.GetEphemeral(), registered.GetMinSlots(), registered.GetDrained()

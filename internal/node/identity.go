@@ -36,7 +36,7 @@ func (n *Node) HasOtherProcess(ctx context.Context, member core.Member, incarnat
 // IsRegisteredAs reports whether the latest registry has member unchanged.
 func (n *Node) IsRegisteredAs(member core.Member) bool { return hasMember(n.registry.Load(), member) }
 
-// WasRegisteredAs is IsRegisteredAs for the last registry before the recovery that notified Recovering.
+// WasRegisteredAs is IsRegisteredAs for the last registry before the loss that notified Recovering.
 func (n *Node) WasRegisteredAs(member core.Member) bool {
 	return hasMember(n.lostRegistry.Load(), member)
 }

@@ -129,7 +129,7 @@ func (c *Coordinator) checkRecoveryRequester() error {
 	if !c.state.IsRecovering() || !c.IsRevoked(requester) {
 		return nil
 	}
-	if !c.listNamesInRecovery(func(change *controlv1.Change) bool { return change.GetOperation() == "revoke_credential" })[string(requester.Name)] {
+	if !c.listNamesAfter(c.state.GetRecoveryIndex(), func(change *controlv1.Change) bool { return change.GetOperation() == "revoke_credential" })[string(requester.Name)] {
 		return fmt.Errorf("the revoked admin %s started this recovery: repair the network to the other control nodes, "+
 			"or run `gulmora quorum restore FILE` or `gulmora quorum override` with a valid credential", requester.Name)
 	}

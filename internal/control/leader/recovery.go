@@ -221,12 +221,12 @@ func (s step) proposeRecordedMembers() {
 // namePattern finds the first node name, or list of names, in the arguments of an audit record.
 var namePattern = regexp.MustCompile(`\bnames?=([^ }]*)`)
 
-// listNamesInRecovery returns the names in the selected commands of this recovery. It reads
+// listNamesAfter returns the names in the selected commands that follow logIndex. It reads
 // the audit log, because an earlier leader may have confirmed them.
-func (c *Coordinator) listNamesInRecovery(isSelected func(*controlv1.Change) bool) map[string]bool {
+func (c *Coordinator) listNamesAfter(logIndex uint64, isSelected func(*controlv1.Change) bool) map[string]bool {
 	isListed := map[string]bool{}
 	for _, change := range slices.Backward(c.state.ListChanges()) {
-		if change.GetLogIndex() <= c.state.GetRecoveryIndex() {
+		if change.GetLogIndex() <= logIndex {
 			break
 		}
 		if match := namePattern.FindStringSubmatch(change.GetArguments()); match != nil && isSelected(change) {
@@ -238,19 +238,20 @@ func (c *Coordinator) listNamesInRecovery(isSelected func(*controlv1.Change) boo
 	return isListed
 }
 
-// listRecordedMembers returns the members of the routers' newest registry. This recovery is later than every record, so it omits
-// the nodes that were removed or have joined in it, and keeps the site, address and slots that a node has registered in it.
+// listRecordedMembers returns the members of the routers' newest registry. A command with a higher log index is later than that registry, also in
+// a reverted group. So it omits the nodes that were removed or have joined since, and keeps the site, address and slots that a node has registered since.
 func (l *leader) listRecordedMembers() (members []*controlv1.Member) {
+	logIndex := min(l.records.registry.GetLogIndex(), l.state.GetRecoveryIndex())
 	isRegistration := func(change *controlv1.Change) bool { return change.GetOperation() == "register_node" }
-	hasRegistered := l.listNamesInRecovery(isRegistration)
-	isDecided := l.listNamesInRecovery(func(change *controlv1.Change) bool {
+	hasRegistered := l.listNamesAfter(logIndex, isRegistration)
+	isDecided := l.listNamesAfter(logIndex, func(change *controlv1.Change) bool {
 		return isRegistration(change) && strings.Contains(change.GetArguments(), "join=true") || change.GetOperation() == "remove_node" || change.GetOperation() == "remove_nodes"
 	})
 	// The audit log truncates a long list of names, and a removed site can have nodes that only the lost log had.
 	for _, name := range l.state.GetRecovery().GetRemovedNodes() {
 		isDecided[name] = true
 	}
-	isRemovedSite := l.listNamesInRecovery(func(change *controlv1.Change) bool { return change.GetOperation() == "remove_site" })
+	isRemovedSite := l.listNamesAfter(logIndex, func(change *controlv1.Change) bool { return change.GetOperation() == "remove_site" })
 	for _, member := range l.records.registry.GetMembers() {
 		name := member.GetName()
 		existing := controlapi.FindMember(l.getRegistry(), name)

@@ -335,6 +335,9 @@ func TestNameThatOnlyTheLostLogHadKeepsItsContent(t *testing.T) {
 	f.execute(`remove_version {name: "removed"}`)
 	f.runFor(time.Second)
 	f.restoreBackup(backup)
+	f.runUntilRecovered()
+	f.runFor(time.Second)
+	f.restoreBackup(backup) // The routers' registry now lacks the names too.
 	newCommand := func(name string) *controlv1.Command {
 		command := &controlv1.Command{}
 		require.NoError(t, prototext.Unmarshal([]byte(`idempotency_key: "`+name+`" `+newRegistration(name, "second")), command))
@@ -382,4 +385,15 @@ func TestOverrideOfACopyThatOutranTheRoutersRegistryRestoresItsMembers(t *testin
 		f.runUntilRecovered()
 		require.Subset(t, f.GetState().ListSites()[0].Workers, []string{"added", "joined"}, "founded again: %t", isFoundedAgain)
 	}
+}
+
+func TestOverrideKeepsTheSlotsThatAWorkerRegisteredInARevertedGroup(t *testing.T) {
+	f := newFleet(t, true)
+	disk := f.takeBackup()
+	f.execute(newRegistration("v4", "v4"))
+	f.runFor(time.Second)
+	f.replaceControlDisks(disk, `register_node {member {name: "s0-w0" role: "worker" site: "s0" address: "host:1" slots: 1024}}`)
+	f.recoverFrom(f.takeBackup(), false)
+	f.runUntilRecovered()
+	require.EqualValues(t, 1024, controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "s0-w0").GetSlots())
 }

@@ -40,7 +40,7 @@ var ErrUnavailable = errors.New("the control group is unavailable")
 type Client struct {
 	// GetEpochRecord, if set before the first call, supplies the record that each watch reports.
 	GetEpochRecord func() *controlv1.EpochRecord
-	// OnRecovery, if set before the first call, is called whenever a watch finds the group in recovery, or that it has missed one. It must not block.
+	// OnRecovery, if set before the first call, is called whenever a watch finds the group in recovery, or with a state that may lack earlier entries. It must not block.
 	OnRecovery func()
 
 	dialer       *transport.Dialer

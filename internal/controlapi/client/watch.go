@@ -36,6 +36,11 @@ func replacesState(desired, latest *controlv1.DesiredState) bool {
 	return desired != nil && !controlapi.IsAncestor(controlapi.GetPosition(nil, desired), latest)
 }
 
+// mayLackEntries reports whether desired follows a later recovery than latest, or comes from a log that lacks latest.
+func mayLackEntries(desired, latest *controlv1.DesiredState) bool {
+	return desired.GetLineage().GetRecoveryIndex() > latest.GetLineage().GetRecoveryIndex() || !controlapi.IsAncestor(controlapi.GetPosition(nil, latest), desired)
+}
+
 // GetLatestDesiredState returns a state that has every change which the group confirmed before the call.
 func (c *Client) GetLatestDesiredState(ctx context.Context) (*controlv1.DesiredState, error) {
 	status, err := c.GetStatus(ctx, &controlv1.GetStatusRequest{})
@@ -99,7 +104,7 @@ func (c *Client) WatchControls(ctx context.Context, onUpdate func(*controlv1.Wat
 				if registry := desired.GetRegistry(); registry.GetLogIndex() != latest.GetRegistry().GetLogIndex() {
 					c.setControls(controlapi.ListMembers(registry, core.RoleControl), core.NodeName(update.GetLeader()))
 				}
-				if latest != nil && desired.GetLineage().GetRecoveryIndex() > latest.GetLineage().GetRecoveryIndex() && c.OnRecovery != nil {
+				if latest != nil && mayLackEntries(desired, latest) && c.OnRecovery != nil {
 					c.OnRecovery()
 				}
 				latest = desired

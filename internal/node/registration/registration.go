@@ -26,7 +26,8 @@ const (
 	// also delivers each step of a rotation of the authority.
 	renewalInterval = 4 * time.Minute
 	// recoveryInterval limits the calls during a recovery, and is shorter than one at the default lease TTL.
-	recoveryInterval = 5 * time.Second
+	recoveryInterval     = 5 * time.Second
+	registryPollInterval = 100 * time.Millisecond
 	// leaveTimeout covers an election.
 	leaveTimeout = 10 * time.Second
 	// ephemeralMarkerFile exists in the data directory of an ephemeral worker. A control group that
@@ -40,6 +41,8 @@ type registrar struct {
 	member core.Member
 	// mayBeEphemeral is true for a joined worker until a response says otherwise.
 	mayBeEphemeral bool
+	// hasSeenEntry is true once a registry has had member.
+	hasSeenEntry bool
 }
 
 // Maintain keeps member registered while serve runs, and returns serve's result.
@@ -86,8 +89,15 @@ func (r *registrar) renewPeriodically(ctx context.Context) {
 	}
 }
 
-// waitForRenewal returns early, with true, if a recovery may have lost the node's entry.
+// waitForRenewal returns early, with true, if the group may have lost the node's entry. That includes an entry
+// that no registry has shown yet, because a node refuses the registries of a group that has lost its history.
 func (r *registrar) waitForRenewal(ctx context.Context) (mayBeLost bool) {
+	for deadline := time.Now().Add(backoff.Jitter(recoveryInterval)); !r.hasSeenEntry && !r.self.IsRegisteredAs(r.member); {
+		if backoff.Sleep(ctx, registryPollInterval) != nil || time.Now().After(deadline) {
+			return true
+		}
+	}
+	r.hasSeenEntry = true
 	ctx, cancel := context.WithTimeout(ctx, backoff.Jitter(min(renewalInterval, max(time.Until(r.self.Credentials.Expiry())/4, time.Second))))
 	defer cancel()
 	for {
