@@ -3,12 +3,14 @@ package control_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -66,6 +68,36 @@ func TestMovedControlNodeVotesAndLeadsBeforeItIsRegistered(t *testing.T) {
 		requireLeaseFor(t, router, 30*time.Second)
 		_, err := client.New(c.operator.Dialer(), staleControls).GetStatus(t.Context(), &controlv1.GetStatusRequest{})
 		require.NoError(t, err)
+	})
+}
+
+func TestControlNodesThatAllHaveNewAddressesRestartOneByOne(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		router := c.startRouter()
+		c.rollOut("v1")
+		oldNodes := maps.Clone(c.nodes)
+		c.controls = slices.Clone(c.controls)
+		for index, control := range c.controls {
+			c.controls[index] = c.newNode(control.Name, core.RoleControl)
+			c.nodes[control.Name].Close()
+		}
+		for _, control := range c.controls {
+			c.stops[control.Name]()
+			oldNodes[control.Name].Close()
+			config := &c.nodes[control.Name].Config
+			config.DataDir, config.Address = oldNodes[control.Name].Config.DataDir, control.Address
+			c.reopenNode(control.Name)
+			c.startControl(control.Name)
+			moved := c.nodes[control.Name]
+			c.waitUntil("the moved node votes", func() bool { return moved.CheckReadiness() == nil })
+			for _, status := range c.newQuorumClient("operator").ListStatuses(t.Context()) {
+				require.Equal(t, consensus.PhaseVoting, status.Phase, status.Node.Name)
+			}
+			nodetest.Start(t, func(ctx context.Context) error {
+				return registration.Maintain(ctx, moved, control, func() error { <-ctx.Done(); return nil })
+			})
+			requireLeaseFor(t, router, 15*time.Second)
+		}
 	})
 }
 

@@ -40,7 +40,9 @@ func searchControls(controls []core.Member, name core.NodeName) (index int, exis
 	})
 }
 
-func (r *Replica) refreshControls() { r.otherControls = r.mergeControls(r.options.Seeds) }
+func (r *Replica) refreshControls() {
+	r.otherControls, r.loggedControls = r.mergeControls(r.options.Seeds), r.mergeControls(nil)
+}
 
 func (r *Replica) setMembership(membership *consensusv1.Membership) {
 	r.membership = membership

@@ -175,6 +175,7 @@ func (g *Group) processBatch(ticks <-chan time.Time) error {
 
 func (g *Group) publishStatus() {
 	g.status.Store(new(g.replica.GetStatus()))
+	g.network.loggedControls.Store(g.replica.loggedControls)
 	g.activeAt.Store(new(time.Now()))
 }
 

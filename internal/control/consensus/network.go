@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,8 @@ type network struct {
 	received chan Message
 	// address is this node's own, or empty.
 	address string
+	// loggedControls has the latest Replica.loggedControls, which is never modified.
+	loggedControls atomic.Value
 	// advertisedAddresses maps a control node's name to the address in its latest keepalive, and
 	// connectedControls to the core.Member of the latest dial that succeeded.
 	advertisedAddresses, connectedControls sync.Map
@@ -91,19 +94,32 @@ func (n *network) maintainLink(ctx context.Context, control core.Member, queue c
 	delete(n.queues, control)
 }
 
-// dialControl also tries the address that control advertises. A node that has moved cannot
-// change this node's configuration, and cannot register its address while the quorum needs it.
-func (n *network) dialControl(ctx context.Context, control core.Member) (connection *transport.Conn, err error) {
+// listCandidates returns control with each address that it may have, the one of the latest connection first. A node that has moved
+// cannot change this node's configuration, and cannot register its address while the quorum needs it, so it advertises
+// that. A node that has yet to move is still at its address in the log, although the configuration has the next one.
+func (n *network) listCandidates(control core.Member) []core.Member {
 	candidates := []core.Member{control}
-	if address, exists := n.advertisedAddresses.Load(control.Name); exists && address != control.Address {
-		moved := control
-		moved.Address = address.(string)
-		candidates = append(candidates, moved)
-		if connected, _ := n.connectedControls.Load(control.Name); connected == moved {
-			slices.Reverse(candidates)
+	addAddress := func(address string) {
+		if control.Address = address; !slices.Contains(candidates, control) {
+			candidates = append(candidates, control)
 		}
 	}
-	for _, candidate := range candidates {
+	if address, exists := n.advertisedAddresses.Load(control.Name); exists {
+		addAddress(address.(string))
+	}
+	logged, _ := n.loggedControls.Load().([]core.Member)
+	if index, exists := searchControls(logged, control.Name); exists {
+		addAddress(logged[index].Address)
+	}
+	connected, _ := n.connectedControls.Load(control.Name)
+	if index := slices.IndexFunc(candidates, func(candidate core.Member) bool { return connected == candidate }); index > 0 {
+		candidates[0], candidates[index] = candidates[index], candidates[0]
+	}
+	return candidates
+}
+
+func (n *network) dialControl(ctx context.Context, control core.Member) (connection *transport.Conn, err error) {
+	for _, candidate := range n.listCandidates(control) {
 		dialContext, cancel := context.WithTimeout(ctx, n.config.getLinkTimeout())
 		connection, err = n.dialer.Dial(dialContext, candidate, protocolName)
 		cancel()

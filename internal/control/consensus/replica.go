@@ -74,8 +74,8 @@ type Replica struct {
 	// membershipChangeIndex is the last change proposed, while leadership.IsLeader.
 	membershipChangeIndex uint64
 
-	// otherControls are sorted by name.
-	otherControls []core.Member
+	// otherControls are sorted by name. loggedControls are those that the log has, with its addresses.
+	otherControls, loggedControls []core.Member
 	// reports has each other control node's latest unexpired report in this generation.
 	reports map[core.NodeName]*consensusv1.Report
 	// controlIncarnations has the process that last answered for each other control node.

@@ -30,9 +30,8 @@ func (s quorumService) GetMemberStatus(context.Context, *connect.Request[consens
 	status := s.group.GetStatus()
 	response := encodeStatus(status)
 	for _, control := range status.otherControls {
-		response.OtherControls = append(response.OtherControls, buildMember(control, 0, false))
-		if connected, exists := s.group.FindControl(control.Name); exists && connected != control {
-			response.OtherControls = append(response.OtherControls, buildMember(connected, 0, false))
+		for _, candidate := range s.group.network.listCandidates(control) {
+			response.OtherControls = append(response.OtherControls, buildMember(candidate, 0, false))
 		}
 	}
 	return connect.NewResponse(response), nil
