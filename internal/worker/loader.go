@@ -7,20 +7,26 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/model/release"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
-// maxCheckConcurrency bounds the checks of a release that run at once.
-const maxCheckConcurrency = 8
+const (
+	// maxCheckConcurrency bounds the checks of a release that run at once.
+	maxCheckConcurrency = 8
+	commitPollInterval  = 100 * time.Millisecond
+)
 
 // loader turns a staged version into an instance that may serve.
 type loader struct {
@@ -37,6 +43,8 @@ type loader struct {
 	changed      wakeup.Signal
 	// lifetime ends when the worker stops.
 	lifetime context.Context
+	// checkedDigests has the versions whose checks are running, as keys.
+	checkedDigests sync.Map
 }
 
 // engineState describes the running engine of a resident.
@@ -50,6 +58,8 @@ type engineState struct {
 type loadedEngine struct {
 	engine.Instance
 	engineState
+	// checkDuration is no part of a forecast, because loads after the commit have no checks.
+	checkDuration time.Duration
 }
 
 // startEngine returns a validated instance of a verified and fsynced version, in a new process.
@@ -72,7 +82,7 @@ func (l *loader) startEngine(ctx context.Context, weights *store.Version) (*load
 		return nil, err
 	}
 	duration := getDuration()
-	l.recordStart(duration)
+	l.recordStart(max(duration-started.checkDuration, time.Millisecond))
 	l.logger.Info("engine started", "digest", digest, "seconds", duration.Seconds())
 	if err := l.describeStart(ctx, started, digest[:]); err != nil && l.probeInstance(ctx, started, false) != nil && ctx.Err() == nil {
 		l.logger.Error("the engine has failed during a call for swaps, so it restarts without them", "digest", digest)
@@ -116,11 +126,41 @@ func (l *loader) validateInstance(ctx context.Context, instance *loadedEngine, w
 	if err := l.probeInstance(ctx, instance, needsChatProbe); err != nil || !needsChecks {
 		return err
 	}
-	err = engine.RunChecks(ctx, instance, settings.Checks, min(l.config.SlotCount, maxCheckConcurrency))
+	startTime := time.Now()
+	err = l.runChecks(ctx, instance, digest, settings.Checks)
+	if instance.checkDuration = time.Since(startTime); errors.Is(err, errChecksNotNeeded) {
+		return nil
+	}
 	if _, isWrongAnswer := errors.AsType[engine.WrongAnswerError](err); isWrongAnswer || err == nil {
 		if err := l.checkResults.recordResult(digest, !isWrongAnswer); err != nil {
 			l.logger.Warn("cannot store the result of the checks", "digest", digest, "error", err)
 		}
+	}
+	return err
+}
+
+var errChecksNotNeeded = errors.New("another worker of the site has passed the checks, and the version is committed")
+
+// runChecks returns errChecksNotNeeded as soon as a commit ends the need for them, because clients then wait for this worker.
+func (l *loader) runChecks(ctx context.Context, instance engine.Instance, digest core.Digest, checks []release.Check) error {
+	if len(checks) == 0 {
+		return nil
+	}
+	l.checkedDigests.Store(digest, true)
+	defer l.checkedDigests.Delete(digest)
+	l.changed.Notify()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for backoff.Sleep(ctx, commitPollInterval) == nil {
+			if digest == controlapi.GetDigest(l.desired.getLatest().GetCurrent()) && !l.needsChecks(digest) {
+				cancel(errChecksNotNeeded)
+			}
+		}
+	}()
+	err := engine.RunChecks(ctx, instance, checks, min(l.config.SlotCount, maxCheckConcurrency))
+	if _, isWrongAnswer := errors.AsType[engine.WrongAnswerError](err); err != nil && !isWrongAnswer && errors.Is(context.Cause(ctx), errChecksNotNeeded) {
+		return errChecksNotNeeded
 	}
 	return err
 }

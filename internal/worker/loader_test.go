@@ -63,6 +63,34 @@ func TestWorkerOfATriedSiteLoadsTheCommittedVersionWithoutChecks(t *testing.T) {
 	})
 }
 
+func TestCommitEndsTheChecksInATriedSite(t *testing.T) {
+	runWithFixture(t, limitToOneVersion, func(t *testing.T, f *fixture) {
+		f.activateVersion(f.pushVersion("v1"))
+		// Each token takes a millisecond.
+		slow := f.pushFiles("v2", enginetest.Files{release.FileName: []byte("checks: [{name: long, request: {prompt: Hi, max_tokens: 4000}, expect: xyz}]")})
+		f.setTarget(slow, workerName)
+		f.waitUntil(func() bool { return f.getVersionReport(slow).GetIsChecking() })
+		startTime := time.Now()
+		f.activateVersion(slow)
+		require.Less(t, time.Since(startTime), 2*time.Second)
+		require.False(t, f.getVersionReport(slow).GetIsChecking())
+	})
+}
+
+func TestCommitDoesNotDiscardAWrongAnswerBesideARunningCheck(t *testing.T) {
+	runWithFixture(t, limitToOneVersion, func(t *testing.T, f *fixture) {
+		v1 := f.activateVersion(f.pushVersion("v1"))
+		wrong := f.pushFiles("v2", enginetest.Files{release.FileName: []byte(
+			"checks: [{name: long, request: {prompt: Hi, max_tokens: 4000}, forbid: xyz}, {name: sum, request: {prompt: Hi}, expect: xyz}]")})
+		f.setTarget(wrong, workerName)
+		f.waitUntil(func() bool { return f.getVersionReport(wrong).GetIsChecking() })
+		time.Sleep(time.Second)
+		f.desired.Previous, f.desired.Current, f.desired.Epoch = v1, wrong, 2
+		f.setTarget(nil)
+		require.Contains(t, f.waitForState(wrong, stateFailed).GetError(), "check `sum`")
+	})
+}
+
 func TestNewWorkerLoadsTheServingVersionsWithoutChecks(t *testing.T) {
 	runWithFixture(t, limitToOneVersion, func(_ *testing.T, f *fixture) {
 		pushOutdated := func(name string) *controlv1.Version {

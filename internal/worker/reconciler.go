@@ -96,7 +96,9 @@ func (r *reconciler) reconcile(ctx context.Context) (isStaging bool) {
 
 	view.isSingleResident, view.idle = current.singleResident, r.idle.listRunning()
 	for digest, version := range r.residents {
-		view.residents[digest] = version.getState()
+		state := version.getState()
+		_, state.isChecking = r.runner.loader.checkedDigests.Load(digest)
+		view.residents[digest] = state
 	}
 	r.retainTargetFailure(controlapi.GetDigest(desired.GetTarget()), view.residents)
 	r.reporter.metrics.residentVersions.Set(float64(len(r.residents)))

@@ -83,7 +83,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		if controlapi.HasCompleteCopy(version) {
 			state, isResident := residents[digest]
 			version.State, problem = describeLoad(state, isResident, slices.Contains(current.resident, digest), prepared[digest])
-			version.Draining = state.loaded && !controlapi.IsReady(version)
+			version.Draining, version.IsChecking = state.loaded && !controlapi.IsReady(version), state.isChecking
 			_, isWrongAnswer := errors.AsType[engine.WrongAnswerError](state.failure)
 			version.AwaitsRetry = state.released && state.failure != nil && !isWrongAnswer
 		}

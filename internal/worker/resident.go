@@ -66,6 +66,8 @@ type residentState struct {
 	restartReason string
 	// failure is the last load, probe or engine error, until a load succeeds.
 	failure error
+	// isChecking means that the release's checks are running. It is set only in an engineView.
+	isChecking bool
 }
 
 func (r *resident) getState() residentState {

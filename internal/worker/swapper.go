@@ -42,7 +42,7 @@ func (l *loader) swapEngine(ctx context.Context, weights *store.Version, prepare
 		return nil, err
 	}
 	duration := time.Since(startTime)
-	l.history.updateRecord(prepared.Inspection, func(record *engineRecord) { record.swapDuration = duration })
+	l.history.updateRecord(prepared.Inspection, func(record *engineRecord) { record.swapDuration = duration - loaded.checkDuration })
 	l.metrics.loads.WithLabelValues("swap").Inc()
 	l.logger.Info("engine swapped", "digest", digest, "seconds", duration.Seconds())
 	return loaded, nil

@@ -35,3 +35,4 @@ The first attempt let a stalled plan take back the worker that had just made roo
 ## Verification
 
 The leader's tests and the worker's first test fail without the fix. They cover swaps and restarts, 0-90% utilization, client IDs and unstreamed requests.
+`rollouts/untried_site_fails_after_commit` makes the version fail in each of three sites in turn on real processes: no client moves, and no request is refused.

@@ -21,4 +21,4 @@ The assignments remain while over 3% of the slots are loading. A lower share wou
 
 ## Verification
 
-The test fails without the fix.
+The test fails without the fix. `rollouts/rollout_queue_ends_before_restarts` passes.

@@ -21,4 +21,4 @@ The wider threshold applies only to a test with at least five samples.
 
 ## Verification
 
-The test fails without the fix.
+The test fails without the fix. `rollouts/one_invalid_request_fails_bake` passes.

@@ -21,4 +21,4 @@ The latency for each uncached prompt token must have risen 2.5 times too. If the
 
 ## Verification
 
-The test's longer prompts fail without the fix.
+The test's longer prompts fail without the fix. `rollouts/longer_prompts_make_rollback_shed` passes.

@@ -52,6 +52,8 @@ type loadOptions struct {
 	zipfExponent float64
 	// delayLimit replaces requireNoQueueing's limit, for a plan that may queue requests.
 	delayLimit time.Duration
+	// checkTime follows each load of a version until its commit.
+	checkTime time.Duration
 	// slowVersion's streams take 5 times as long.
 	slowVersion string
 	// hungVersion answers no request.
@@ -238,7 +240,7 @@ func (f *loadedFleet) reconcileWorker(worker *modelWorker) {
 				instance.fails, instance.readyAt, worker.failedTarget = false, now.Add(worker.loadTime), ""
 			}
 		case !instance.isLoaded && !instance.fails && now >= instance.readyAt:
-			instance.isLoaded = true
+			instance.isLoaded = now.Sub(instance.readyAt) >= f.checkTime || version != f.sites[worker.siteIndex].holder.GetDesiredState().GetTarget().GetName()
 		}
 	}
 }
@@ -294,7 +296,7 @@ func (f *loadedFleet) describeVersion(worker *modelWorker, version *controlv1.Ve
 	case instance.fails && f.now.Boot >= instance.readyAt:
 		described.State, described.Error = failed, "the probe failed"
 	case !instance.isLoaded:
-		described.State = controlv1.VersionState_VERSION_STATE_LOADING
+		described.State, described.IsChecking = controlv1.VersionState_VERSION_STATE_LOADING, f.checkTime > 0 && f.now.Boot >= instance.readyAt
 	case instance.drainStart != 0:
 		described.Draining = true
 	default:

@@ -16,7 +16,8 @@ type reloadTracker struct {
 	// phases has the workers that are draining for the incoming version or loading it, by name.
 	phases map[string]reloadPhase
 	// excesses has the time by which each finished load exceeded its forecast, in ascending order.
-	excesses []time.Duration
+	excesses  []time.Duration
+	updatedAt clock.Instant
 }
 
 type reloadPhase struct {
@@ -34,6 +35,10 @@ func (t *reloadTracker) updateWorkers(fleet *measuredFleet, now clock.Instant) {
 	for index, name := range fleet.workerNames {
 		worker := &fleet.Workers[index]
 		phase, wasReloading := t.phases[name]
+		if fleet.incomingReports[index].GetIsChecking() {
+			// A release's checks delay no load after the commit.
+			phase.startedAt = phase.startedAt.Add(now.Sub(t.updatedAt))
+		}
 		switch {
 		case worker.IsLoading() && worker.States[planner.Incoming] == planner.StateVerified:
 			if isUnconfirmed := worker.UnconfirmedScope != ""; !wasReloading || phase.isDraining != worker.IsDraining() || phase.isUnconfirmed != isUnconfirmed {
@@ -46,7 +51,7 @@ func (t *reloadTracker) updateWorkers(fleet *measuredFleet, now clock.Instant) {
 			t.excesses = slices.Insert(t.excesses, position, excess)
 		}
 	}
-	t.phases = phases
+	t.phases, t.updatedAt = phases, now
 	if len(t.excesses) > 0 {
 		for index := range fleet.Workers {
 			fleet.Workers[index].LoadDuration += max(t.excesses[len(t.excesses)/2], 0)

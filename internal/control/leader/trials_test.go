@@ -111,3 +111,17 @@ func TestAssignmentsOutlastTheLastReloads(t *testing.T) {
 	f.runUntil(func(*controlv1.Rollout) bool { return len(f.GetState().GetDesiredState().GetAssignments()) == 0 })
 	require.Len(t, f.workers, f.countLoadedWorkers("v2"))
 }
+
+func TestSlowChecksAreNotTakenForSlowSwaps(t *testing.T) {
+	for _, workerCounts := range [][]int{{9}, {3, 3, 3}} {
+		t.Run(fmt.Sprint(workerCounts), func(t *testing.T) {
+			t.Parallel()
+			f := newLoadedFleet(t, loadOptions{
+				workerCounts: workerCounts, slotCount: 16, utilization: 0.7, loadTime: time.Second, checkTime: 40 * time.Second, meanDuration: 3 * time.Second, anonymousShare: 1,
+			})
+			f.runRollout(startV2)
+			f.runFor(time.Minute)
+			require.Zero(t, f.refusalCount)
+		})
+	}
+}

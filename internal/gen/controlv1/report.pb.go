@@ -258,7 +258,9 @@ type WorkerVersion struct {
 	Engine       *EngineReport `protobuf:"bytes,111,opt,name=engine,proto3" json:"engine,omitempty"`
 	// The version is FAILED because of an earlier load, and the worker loads it again only if it is assigned again.
 	// It is false after a wrong answer to a check, which must not get another chance.
-	AwaitsRetry   bool `protobuf:"varint,140,opt,name=awaits_retry,json=awaitsRetry,proto3" json:"awaits_retry,omitempty"`
+	AwaitsRetry bool `protobuf:"varint,140,opt,name=awaits_retry,json=awaitsRetry,proto3" json:"awaits_retry,omitempty"`
+	// The load is waiting only for the release's checks, which end at the commit in a site that has passed them.
+	IsChecking    bool `protobuf:"varint,160,opt,name=is_checking,json=isChecking,proto3" json:"is_checking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *WorkerVersion) GetEngine() *EngineReport {
 func (x *WorkerVersion) GetAwaitsRetry() bool {
 	if x != nil {
 		return x.AwaitsRetry
+	}
+	return false
+}
+
+func (x *WorkerVersion) GetIsChecking() bool {
+	if x != nil {
+		return x.IsChecking
 	}
 	return false
 }
@@ -911,7 +920,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"swapSample\x12%\n" +
 	"\x0estored_digests\x18\r \x03(\fR\rstoredDigests\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18d \x01(\x03R\tslotCount\"\x9b\x04\n" +
+	"slot_count\x18d \x01(\x03R\tslotCount\"\xbd\x04\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -925,7 +934,9 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\bdraining\x18\r \x01(\bR\bdraining\x12E\n" +
 	"\rload_forecast\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\floadForecast\x128\n" +
 	"\x06engine\x18o \x01(\v2 .gulmora.control.v1.EngineReportR\x06engine\x12\"\n" +
-	"\fawaits_retry\x18\x8c\x01 \x01(\bR\vawaitsRetry\"\xf0\b\n" +
+	"\fawaits_retry\x18\x8c\x01 \x01(\bR\vawaitsRetry\x12 \n" +
+	"\vis_checking\x18\xa0\x01 \x01(\bR\n" +
+	"isChecking\"\xf0\b\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +

@@ -37,7 +37,9 @@ func RunChecks(ctx context.Context, instance Instance, checks []release.Check, c
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w (%d of %d checks failed)", failures[0], len(failures), len(checks))
+	// A check that timed out or was canceled must not hide a wrong answer.
+	index := slices.IndexFunc(failures, func(err error) bool { return errors.As(err, new(WrongAnswerError)) })
+	return fmt.Errorf("%w (%d of %d checks failed)", failures[max(index, 0)], len(failures), len(checks))
 }
 
 func runCheck(ctx context.Context, instance Instance, check release.Check) error {
