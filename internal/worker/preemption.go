@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"fmt"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/memorybudget"
@@ -12,12 +13,16 @@ import (
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
 
+// cancellationPollInterval is the time without a result of any request after which llama-server notices a cancellation.
+const cancellationPollInterval = time.Second
+
 // hasSlotLocked reports whether a slot is free, or held by a stream that request may preempt.
 func (t *streamTable) hasSlotLocked(request *workerv1.Request) bool {
-	return t.countOccupiedLocked() < t.slotCount || core.Priority(request.Priority) > core.PriorityLow && t.countPreemptibleLocked() > 0
+	canPreempt := t.preemptible.Len() > 0 || t.countPreemptibleLocked() > 0 && time.Since(t.holdEndedAt) >= cancellationPollInterval
+	return t.countOccupiedLocked() < t.slotCount || core.Priority(request.Priority) > core.PriorityLow && canPreempt
 }
 
-// countPreemptibleLocked counts the streams whose preemption would free a slot of their engine. An
+// countPreemptibleLocked counts the streams whose preemption can free a slot of their engine. An
 // engine that holds slots notices a cancellation only while no stream has output.
 func (t *streamTable) countPreemptibleLocked() int {
 	if t.streamedCount > 0 {

@@ -61,3 +61,22 @@ func TestRequestIsPreemptedOnlyIfThatFreesItsEnginesSlot(t *testing.T) {
 		require.Equal(t, workerv1.ErrorCode_ERROR_CODE_PREEMPTED, unstreamed.getErrorCode())
 	})
 }
+
+func TestHeldSlotIsNotPreemptedWhileItsEngineHasResults(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		digest := core.Digest{1}
+		streams, router := connectStreamTable(t, digest, uncancelableInstance{})
+		streams.slotCount = 2
+		sendRequest := func(priority core.Priority, delay time.Duration) *testStream {
+			defer time.Sleep(delay)
+			return router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], Priority: int32(priority)})
+		}
+		sendRequest(core.PriorityNormal, 5*time.Second)
+		// The first request has its result 100 ms before the third.
+		low := sendRequest(core.PriorityLow, 5100*time.Millisecond)
+		require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, sendRequest(core.PriorityNormal, time.Second).getErrorCode())
+		require.False(t, low.hasEnded())
+		sendRequest(core.PriorityNormal, time.Second)
+		require.Equal(t, workerv1.ErrorCode_ERROR_CODE_PREEMPTED, low.getErrorCode())
+	})
+}

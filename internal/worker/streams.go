@@ -53,6 +53,8 @@ type streamTable struct {
 	// preemptible has the open streams of low priority. The last is preempted first.
 	// Those whose engine may ignore a cancellation are in heldPreemptible instead.
 	preemptible, heldPreemptible list.List
+	// holdEndedAt is the latest result of a request that held its slot.
+	holdEndedAt time.Time
 	// streamedCount counts the open streams that are not unstreamed requests.
 	streamedCount int
 	shuttingDown  bool
@@ -282,7 +284,9 @@ func (s *stream) holdSlot() (release func()) {
 		s.table.mutex.Lock()
 		defer s.table.mutex.Unlock()
 		previousCount := s.holdCount
-		s.holdCount += delta
+		if s.holdCount += delta; delta < 0 {
+			s.table.holdEndedAt = time.Now()
+		}
 		if s.table.open[s.streamKey] != s {
 			s.table.heldCount += min(s.holdCount, 1) - min(previousCount, 1)
 		} else if s.preemptibleElement != nil && previousCount == 0 {

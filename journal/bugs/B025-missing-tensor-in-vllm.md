@@ -6,7 +6,7 @@
 - **Changelog:** A push refuses, and no engine starts on, a checkpoint in which a layer lacks a tensor that its otherwise equal layers have, quantized or not. vLLM with the plugin also refuses one that all layers lack.
 - **Upgrade step:** A stored version that lacks such a tensor, or whose loaded files are damaged, no longer starts. If this release's `model push` refuses the current or the previous version's directory, roll out a complete one before you update the workers.
 - **Cost:** Two more passes over the weights in the device's memory at each start of vLLM.
-- **Known issue:** On SGLang, on vLLM without the plugin, or with a quantized model, a checkpoint can still serve wrong answers if it lacks a tensor outside its layers, such as `lm_head`, several modules of one layer, or the same tensor in all layers; give each release a check.
+- **Known issue:** On SGLang, on vLLM without the plugin, or with a quantized model, a checkpoint can still serve wrong answers if it lacks a tensor outside its layers, such as `lm_head`, several modules of one block, or a tensor for which no other layer has an equal block; give each release a check.
 
 ## Symptom
 
@@ -26,7 +26,7 @@ tensors.
 Only the CPU build of vLLM 0.10.2 with float32 weights has run this.
 
 For every other engine and for quantized models, a push and each start compare the checkpoint's layers by the names, types and shapes of their tensors. A layer
-that equals another except for one projection, or one tensor of it, is refused. So is the only inner layer without some other module.
+that, or whose attention or MLP, equals another except for one projection, or one tensor of it, is refused. So is the only inner layer without some other module.
 
 Wider rules would refuse real architectures, and a push has no flag to overrule a refusal. Layers that share a KV cache lack two projections, first layers
 lack a norm or alone have a position bias, pruned layers lack whole blocks, and embedding and draft models lack `lm_head`. Only the engine's code for an architecture says which

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** independent testing of 141606f, as a lead
 - **Tests:** `TestOnlyWhatAnEngineReadsAtItsStartCounts` in `internal/worker/engine/profile`
-- **Changelog:** A release that changes a top-level `adapter_model.safetensors` restarts the engines.
+- **Changelog:** A release that changes a top-level `adapter_model.safetensors` or `new_embeddings.safetensors` restarts the engines.
 - **Upgrade step:** none
 - **Cost:** Versions with such a file get a new profile, and so repeat their first check.
 
@@ -18,8 +18,8 @@ Every top-level `.safetensors` file counted as weights, and so only by its tenso
 
 ## Fix
 
-A file with PEFT's name for an adapter counts with its content, as one in a subdirectory already did.
+A file from which vLLM loads an adapter or its added embeddings counts with its content, as one in a subdirectory already did.
 
 ## Verification
 
-Without the fix, the test's case `top-level adapter` has equal profiles. There is no reproduction script.
+Without the fix, the test's cases `top-level adapter` and `added embeddings` have equal profiles. There is no reproduction script.

@@ -60,6 +60,7 @@ func TestSwapSuiteChangedProfilesRestart(t *testing.T) {
 		lab.waitForStatus(t, fmt.Sprintf("will start an engine (%s differs)", release.difference))
 		if isIncomplete {
 			lab.waitForStatus(t, "the checkpoint lacks a tensor")
+			lab.Run(t, "rollout", "abort")
 		} else {
 			require.NoError(t, load.prepareVersion(t, release.name, files)())
 			lab.Run(t, "rollout", "promote")

@@ -1,12 +1,14 @@
 package integrity
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"maps"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/gulmora/gulmora/internal/model/tensor"
 )
@@ -19,10 +21,10 @@ var (
 	projectionPattern = regexp.MustCompile(`(^|\.)((q|k|v|o|qkv|gate|up|down|gate_up)_proj|w[qkvo123])$`)
 )
 
-// layer is one element of a list such as model.layers.
+// layer is one element of a list such as model.layers, or only its block with blockName, such as self_attn.
 type layer struct {
-	listName string
-	index    int
+	listName, blockName string
+	index               int
 }
 
 // layerPart is one module of a layer, or one tensor of that module.
@@ -33,7 +35,12 @@ type layerPart struct {
 
 // checkLayers reports a layer that equals another in the names, types and shapes of its tensors, except that it lacks one module or one tensor. Engines leave
 // that memory uninitialized. Unless the part is a projection, it may belong to the architecture: if several layers lack it, or the first or the last.
+// A layer that has no equal, such as the only dense one, can still have a block that equals another's except for a projection.
 func checkLayers(tensors []tensor.Tensor) error {
+	return cmp.Or(compareLayers(tensors, false), compareLayers(tensors, true))
+}
+
+func compareLayers(tensors []tensor.Tensor, comparesBlocks bool) error {
 	// A signature is the sum of the tensors' hashes, so subtracting a part's gives that of the layer without it.
 	layerSignatures, partSignatures, lastIndexes := map[layer]uint64{}, map[layerPart]uint64{}, map[string]int{}
 	seed := maphash.MakeSeed()
@@ -43,7 +50,10 @@ func checkLayers(tensors []tensor.Tensor) error {
 			continue
 		}
 		index, _ := strconv.Atoi(match[2])
-		owner, module, tensorName := layer{match[1], index}, match[3], match[4]
+		owner, module, tensorName := layer{listName: match[1], index: index}, match[3], match[4]
+		if comparesBlocks {
+			owner.blockName, _, _ = strings.Cut(module, ".")
+		}
 		hash := maphash.String(seed, fmt.Sprintln(owner.listName, module, tensorName, t.Type, t.Shape))
 		if _, isDuplicate := partSignatures[layerPart{owner, module, tensorName}]; isDuplicate {
 			continue
@@ -60,7 +70,7 @@ func checkLayers(tensors []tensor.Tensor) error {
 	missingNames := map[string]bool{}
 	for part, signature := range partSignatures {
 		indexes := indexesBySignature[layerSignatures[part.layer]-signature]
-		isOnlyInnerLayer := len(indexes) == 1 && indexes[0] > 0 && indexes[0] < lastIndexes[part.listName]
+		isOnlyInnerLayer := !comparesBlocks && len(indexes) == 1 && indexes[0] > 0 && indexes[0] < lastIndexes[part.listName]
 		if isOnlyInnerLayer || len(indexes) > 0 && projectionPattern.MatchString(part.module) {
 			missingNames[part.formatName(slices.Min(indexes))] = true
 		}

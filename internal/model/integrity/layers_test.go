@@ -61,6 +61,7 @@ func TestLayerThatLacksATensorIsRefused(t *testing.T) {
 		"1.self_attn.k_proj.bias": {denseLayer, omitTensors(denseLayer, "bias")},
 		"1.mlp.up_proj":           {denseLayer, omitTensors(denseLayer, "up_proj"), omitTensors(denseLayer, "up_proj")},
 		"2.mlp.experts.1.w2":      {denseLayer, expertLayer, omitTensors(expertLayer, "1.w2")},
+		"0.self_attn.v_proj":      {omitTensors(denseLayer, "v_proj"), expertLayer, expertLayer},
 		"1.norm":                  {denseLayer, omitTensors(denseLayer, "norm"), denseLayer},
 		"1.k_proj.qweight":        {packedLayer, omitTensors(packedLayer, "k_proj.qweight")},
 		"1.q_proj":                {packedLayer, omitTensors(packedLayer, "q_proj")},

@@ -23,8 +23,6 @@ import (
 const (
 	commandPart = "the engine's command"
 	tensorsPart = "a tensor's name, type or shape"
-	// adapterPrefix starts the names under which PEFT saves an adapter. A swap does not reload one.
-	adapterPrefix = "adapter_model"
 	// A file above maxReadSize bytes is identified by its blocks' digests, which also depend on the block size.
 	maxReadSize = 64 << 20
 )
@@ -32,6 +30,9 @@ const (
 // ignoredPattern matches documents, a trainer's state, and the index of the shards, which every load reads again.
 var ignoredPattern = regexp.MustCompile(`(?i)^(.*\.(md|pdf|png|jpe?g|gif|svg)|(readme|licen[cs]e|notice)(\.txt)?|\.git\w+|` +
 	`trainer_state\.json|training_args\.bin|[^/]*\.safetensors\.index\.json)$`)
+
+// adapterPattern matches the files from which vLLM loads an adapter. A swap does not reload one.
+var adapterPattern = regexp.MustCompile(`^(adapter_model|new_embeddings)`)
 
 // Transformers writes provenanceKeys to configFiles. They do not affect a model.
 var (
@@ -93,7 +94,7 @@ func Compute(weights *store.Version, options Options) (Profile, error) {
 // describeTensors returns tensor.ErrFormat for a file that is not weights.
 func describeTensors(weights *store.Version, fileIndex int) (described []string, err error) {
 	file := weights.Files()[fileIndex]
-	if path.Ext(file.Path) != ".safetensors" || path.Dir(file.Path) != "." || strings.HasPrefix(file.Path, adapterPrefix) {
+	if path.Ext(file.Path) != ".safetensors" || path.Dir(file.Path) != "." || adapterPattern.MatchString(file.Path) {
 		return nil, tensor.ErrFormat
 	}
 	tensors, err := tensor.ReadHeader(manifest.FileReader{Model: weights, FileIndex: fileIndex}, file.Size)

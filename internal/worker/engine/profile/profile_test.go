@@ -28,8 +28,9 @@ func TestOnlyWhatAnEngineReadsAtItsStartCounts(t *testing.T) {
 	query, key := newTensor("q", tensor.BF16, 2, 4), newTensor("k", tensor.BF16, 2, 4)
 	base := enginetest.Files{
 		"model.safetensors": encodeShard(t, 1, query, key), "lora/adapter.safetensors": encodeShard(t, 1, query), "pytorch_model.bin": {1},
-		"adapter_model.safetensors": encodeShard(t, 1, newTensor("lora", tensor.BF16, 8)),
-		"config.json":               []byte(`{"rope_theta":10000,"_name_or_path":"a"}`), "chat_template.jinja": []byte("a"), "README.md": []byte("a"), "prompt.md": []byte("a"),
+		"adapter_model.safetensors":  encodeShard(t, 1, newTensor("lora", tensor.BF16, 8)),
+		"new_embeddings.safetensors": encodeShard(t, 1, newTensor("embeddings", tensor.BF16, 8)),
+		"config.json":                []byte(`{"rope_theta":10000,"_name_or_path":"a"}`), "chat_template.jinja": []byte("a"), "README.md": []byte("a"), "prompt.md": []byte("a"),
 	}
 	compute := func(changes enginetest.Files, command ...string) Profile {
 		files := maps.Clone(base)
@@ -59,6 +60,7 @@ func TestOnlyWhatAnEngineReadsAtItsStartCounts(t *testing.T) {
 		"named document":    {enginetest.Files{"prompt.md": []byte("b")}, "prompt.md"},
 		"adapter":           {enginetest.Files{"lora/adapter.safetensors": encodeShard(t, 2, query)}, "lora/adapter.safetensors"},
 		"top-level adapter": {enginetest.Files{"adapter_model.safetensors": encodeShard(t, 2, newTensor("lora", tensor.BF16, 8))}, "adapter_model.safetensors"},
+		"added embeddings":  {enginetest.Files{"new_embeddings.safetensors": encodeShard(t, 2, newTensor("embeddings", tensor.BF16, 8))}, "new_embeddings.safetensors"},
 		"pickled weights":   {enginetest.Files{"pytorch_model.bin": {2}}, "pytorch_model.bin"},
 		"missing tensor":    {enginetest.Files{"model.safetensors": encodeShard(t, 1, query)}, tensorsPart},
 		"added tensor":      {enginetest.Files{"head.safetensors": encodeShard(t, 1, newTensor("head", tensor.BF16, 8))}, tensorsPart},
