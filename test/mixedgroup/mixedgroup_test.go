@@ -17,11 +17,11 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/state/goldenlog"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/consensusv1"
+	"github.com/gulmora/gulmora/internal/gen/consensusv1/consensusv1connect"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
@@ -57,9 +57,10 @@ func (g *controlGroup) depose(node string) {
 
 // readState returns member's own state, without the leases, which change all the time.
 func (g *controlGroup) readState(t require.TestingT, member core.Member) *controlv1.Snapshot {
-	encoded, _, err := consensus.Client{Dialer: g.dialer, Controls: []core.Member{member}}.CreateBackup(g.T.Context())
+	// consensus.Client would find the other members, and read the one that has applied the most.
+	response, err := consensusv1connect.NewQuorumServiceClient(g.dialer.HTTPClient(member)).CreateBackup(g.T.Context(), connect.NewRequest(&consensusv1.CreateBackupRequest{}))
 	require.NoError(t, err)
-	backup := &consensusv1.Backup{}
+	encoded, backup := response.Msg.GetBackup(), &consensusv1.Backup{}
 	require.NoError(t, proto.Unmarshal(encoded[:len(encoded)-crc32.Size], backup))
 	snapshot, err := goldenlog.Release{ClusterVersion: core.ClusterVersion3}.Normalize(backup.GetApplicationState())
 	require.NoError(t, err)
