@@ -58,6 +58,15 @@ func TestQuorumLossInEveryRolloutPhase(t *testing.T) {
 	}
 }
 
+// In these seeds, every control disk returns to an older copy.
+func TestOverrideAfterEveryDiskWasRevertedTakesEffect(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{90596, 240322} {
+		_, err := Run(seed, nil)
+		require.NoError(t, err)
+	}
+}
+
 func TestRollbackJustAfterAnElectionWaitsForALoadedWorker(t *testing.T) {
 	t.Parallel()
 	_, err := Run(1230501, nil)

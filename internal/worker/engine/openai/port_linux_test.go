@@ -25,9 +25,8 @@ func TestListenerThatJoinsThePortBrieflyGetsNoConnection(t *testing.T) {
 			accepted, _ = other.Accept()
 			_ = other.Close()
 		}}))
-		if err == nil {
-			_ = dialed.Close()
-		}
 		require.Nil(t, accepted)
+		require.NoError(t, err)
+		_ = dialed.Close()
 	}
 }
