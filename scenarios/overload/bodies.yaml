@@ -18,9 +18,12 @@ matrix:
       windows: [{name: uploads, group: uploads, max_cut: 0}]
     - name: plain
       traffic:
-        clients: {first_token_timeout: 20s}
-        groups:
+        groups: &plain-groups
           - *monitor
           - {name: uploads, key: {}, rate: 200, start: 8s, duration: 1s,
              mix: [{prompt_tokens: {mean: 20}, output_tokens: {mean: 400}, padding: 31MiB, distinct: 1}]}
+      windows: [{name: uploads, group: uploads, max_cut: 0}]
+    # Most uploads take longer than the other cases' clients wait.
+    - name: plain-long-timeout
+      traffic: {clients: {first_token_timeout: 20s}, groups: *plain-groups}
       windows: [{name: uploads, group: uploads, max_cut: 0}]

@@ -14,3 +14,11 @@ traffic:
     - {name: stalled, key: {}, rate: 400, duration: 3s, behavior: never_read, mix: [{prompt_tokens: {mean: 20}, output_tokens: {mean: 131072}}]}
 timeline: [{name: freed, at: 55s, for: 5s}]
 windows: [{name: freed, from: freed.start, max_failed: 0}]
+matrix:
+  - - {name: 1000-slots}
+    # These streams fill the router's core. Their buffers then fill later, and the case misses its limit.
+    - name: 3000-slots
+      topology: {slots: 750}
+      traffic:
+        groups:
+          - {name: stalled, key: {}, rate: 1000, duration: 3500ms, behavior: never_read, mix: [{prompt_tokens: {mean: 20}, output_tokens: {mean: 131072}}]}
