@@ -288,3 +288,24 @@ The model that made these changes wrote this section.
 | Faults of swaps with the default settings | `TestFaultsOfConfirmedSwapsOnVLLMEndInARestart` is new. The earlier fault tests all set `serve_unconfirmed_swaps`. |
 | Five tests on vLLM | No pattern of `.ci/run` matched them. The job `test_vllm_resumption` runs them. |
 | `TestSwapSuiteChangedProfilesRestart` | It waited for a release without `k_proj` to stage, which [B25](bugs/B025-missing-tensor-in-vllm.md)'s fix prevents. It now also requires that error, and right answers meanwhile. |
+
+## Changes from 141606f to c170c86
+
+A model that wrote none of them read the changes to existing tests since dbf114e, and to scenarios since 141606f. It also checked six earlier changes.
+A row is from reading alone unless it names a run. Each figure is from one run on at most 4 cores of a shared host.
+
+| Change | Evidence | Verdict |
+| --- | --- | --- |
+| The quorum client finds unlisted control nodes (B164). | `test/mixedgroup` read each member through it, so a member that lagged or had stopped returned another's state. | Less strict. It asks the member directly again, and passed. |
+| B110's test has 16 prompts, not 100, and its first server has `--no-cache-prompt`. | Run with the original workload at 5bad80f, 4 of 100 resumed streams differed. Those four were equal without the prompt cache, which is llama-server's default. | Less strict, and it hid that case of [B110](bugs/B110-llama-default-cache.md). |
+| B125's expected failure became a test of ambiguous files. | A fresh start that differs from the reference is reported, but still serves. | Less strict. [B125](bugs/B125-fresh-starts-never-compared.md) gives the reason. |
+| B111's test ignored a failed dial, and B148's two seeds were deleted. | Both pass with those restored, the seeds also without a second override. Seed 90596 no longer has an override. | Less strict. Restored. |
+| The simulated operator repeats an override that an intact group refused, and takes no backup of a group that the routers have not served. | The manual prescribes the first, and `CheckBackupGroup` refuses the second. No safety invariant changed. | Justified, but liveness now allows a second override. |
+| The split of `test/deployment`, the upgrade's balancer, the usage log, the rotation, the last origin, `n=2` and the planner's rollbacks | No limit or load changed. Each removed assertion required a fault, or has a successor. | As strict or stricter |
+| Cutover scenarios set `serve_unconfirmed_swaps`, and `main-job.yaml` may run for 50 minutes. | They run what they ran before, with the same deadlines. | As strict, but most no longer cover the default. |
+| `cutover/faults.yaml` has 25 `confirmed` cases. | Their limits are the others'. `leader/reload` was run, and passed. Their `drain` and `load` faults come during the confirming worker's swap. | Stricter. None hits its fresh start, or the fleet's drain after it. |
+| `never-read` went from 3,000 to 1,000 slots (b1e40c8). | With 1,000, refusals ended after 44 s. With 3,000, three runs missed the limit of 55 s; one recovered after 61 s. The router's core was full, and in the run that was sampled, clients' kernels still accepted bytes after 68 s. | Less strict. Restored as `3000-slots`, which misses. A late cut after a full buffer was not shown. |
+| The clients of `bodies/plain` waited 20 s, not 5 s (b1e40c8). | With 5 s it passed, but no upload completed. | Less strict for other clients. Both are cases now. |
+| Late rollbacks come after 100 s, and cutover engines start in 20 s (6afe991, ab6dbee, 0537208). | The base fleets no longer had a 7 s limit while old workers remain, or the main job's starts. | Less coverage. `cutover/early-rollback.yaml` has 60 s and 180 s again. It was not run. |
+| `long-prompts` prefills 3% faster (5d193a4). | With its stated 38% of cache hits, engines were 31.3-31.5% busy, and are 30.3-30.7% busy. The target is 30%. | Justified |
+| An auditing worker's second deadline, the audit at 30% load, and the priority of staging in `scripts/time-update` | The verdicts above hold. The audit's test now sleeps for `swap_audit_delay` at the peak. | Justified |
