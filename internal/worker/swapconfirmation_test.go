@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/release"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -139,5 +140,15 @@ func TestMismatchOutlastsItsLossByTheControlGroupAndARestart(t *testing.T) {
 		f.sendDesiredState()
 		require.Equal(t, resultMismatched, f.waitForState(v1, stateReady).GetEngine().GetLostMismatch().GetResult())
 		require.False(t, f.stageVersion(f.pushVersion("v2")).GetSwaps())
+	})
+}
+
+func TestFreshStartThatDiffersFromTheReferenceDoesNotServe(t *testing.T) {
+	runWithFixture(t, enableConfirmedSwaps, func(t *testing.T, f *fixture) {
+		v1, v2 := f.activateVersion(f.pushVersion("v1")), f.pushVersion("v2")
+		f.confirmVersion(v1, &controlv1.SwapReference{Digest: v2.Digest, ParameterDigest: []byte("other")})
+		f.setTarget(v2, workerName)
+		time.Sleep(2 * (swapDelay + loadDelay))
+		expectedfailure.Run(t, "B125", func(t require.TestingT) { require.NotEqual(t, stateReady, f.getVersionReport(v2).GetState()) })
 	})
 }

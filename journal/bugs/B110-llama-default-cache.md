@@ -5,7 +5,7 @@
 - **Tests:** `TestResumptionIsExactAlthoughLlamaServersPrefillRoundsDifferently`, `TestStreamThatMustBeDecodedAgainDoesNotMigrate`, `TestStreamResumesFromItsTokensIfTheEngineDoesNotRepeatThem` and `TestRegenerationKeepsStopSequencesAndHiddenTokens` in `internal/worker/engine/openai`, `TestWorkerOfAnotherSiteLearnsThatItsRequestIsAMigration` in `internal/router/dispatch`
 - **Changelog:** A llama-server stream that resumes at temperature 0 equals the uninterrupted one, also with the default cache and with quantized weights.
 - **Upgrade step:** none
-- **Cost:** Unless llama-server has F32 weights and an F32 cache, its streams at temperature 0 do not migrate, and a resumption pauses for as long as the response has taken so far. Each start prefills two short prompts and decodes 16 tokens.
+- **Cost:** Unless llama-server has F32 weights and an F32 cache, its streams at temperature 0 do not migrate and use no prompt cache, and a resumption pauses for as long as the response has taken so far. Each start prefills two short prompts and decodes 16 tokens.
 
 ## Symptom
 
@@ -30,7 +30,8 @@ work only for the tests' F32 weights. The table counts responses of 400 tokens, 
 | Q4_0 | Default | 2e-2 | 16 | 0 | 4 |
 
 So the worker measures the third column at each start. Above 1e-5, a greedy stream resumes by decoding from the prompt, and the worker drops the text that the
-client has. No migration could catch up in that way, so the worker refuses one, and routers treat the stream like others that cannot migrate. A router now passes
+client has. No migration could catch up in that way, so the worker refuses one, and routers treat the stream like others that cannot migrate. The first version let the first attempt use the prompt cache, and its test did not: 4 of the original test's 100 prompts still differed. A cached
+prefix rounds by the requests that computed it, so such streams now always prefill their whole prompt. A router now passes
 `is_migration` on from another site to its worker.
 
 If the engine does not repeat the client's tokens, the request has no single uninterrupted response, as in the last column. The stream then continues from a

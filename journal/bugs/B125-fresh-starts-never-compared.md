@@ -1,11 +1,12 @@
 # B125: Fresh starts of one version with different parameters go unnoticed
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestFreshStartsThatDifferAreAMismatch`, and `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues` in `internal/worker/engine/openai`
+- **Tests:** `TestFreshStartsThatDifferAreAMismatch`, `TestFreshStartThatDiffersFromTheReferenceDoesNotServe` (expected failure), and `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues` in `internal/worker/engine/openai`
 - **Changelog:** No engine starts on a stored version with two values of one tensor, and `status` reports `swap_mismatched` if two fresh starts of one version have different parameters.
 - **Upgrade step:** If this release's `model push` refuses the current or the previous version's directory for two values of one tensor, roll out a repaired one before you update the workers.
 - **Cost:** Each start of an engine that may swap takes a fingerprint: one request of 168 tokens, and one pass over the parameters. Each start also reads both copies of any repeated tensor.
+- **Known issue:** If two engines that may swap load different parameters from the same verified, unambiguous files, as faulty memory could cause, `status` reports it, but both keep serving.
 
 ## Symptom
 
@@ -27,5 +28,5 @@ parameters, so a refusal could keep healthy workers out of service for good.
 
 ## Verification
 
-Without `judgeFreshStarts`, the first test gets no verdict. Without `checkCheckpoints`, the second test's inspection succeeds. It replaces an expected failure
-that gave a fake engine another fingerprint, and so had no ambiguous file.
+Without `judgeFreshStarts`, the first test gets no verdict. Without `checkCheckpoints`, the last test's inspection succeeds. The expected failure gives a fake engine
+another fingerprint than the reference.

@@ -57,7 +57,7 @@ func (c *call) generateRest(
 ) (_ *workerv1.End, hasRepeated bool) {
 	changes := slices.Concat(c.listIdentityChanges(), engineDialect.listMembers(), listSamplingMembers(body))
 	if decoded != nil {
-		start.tokenIDs, changes = nil, append(changes, openaiwire.Member{Name: "cache_prompt", Value: "false"})
+		start.tokenIDs, changes = nil, append(changes, c.listCacheChanges(body)...)
 	}
 	rest := &continuation{
 		sink:         c.sink,

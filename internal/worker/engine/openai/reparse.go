@@ -71,7 +71,7 @@ func (c *call) reparseResponse(
 		return nil
 	}
 	defer func() { c.sink, c.checkOpenedStream = filter.Sink, nil }()
-	changes := append(engineDialect.listMembers(), openaiwire.Member{Name: "grammar", Value: openaiwire.QuoteString(grammar)})
+	changes := slices.Concat(engineDialect.listMembers(), c.listCacheChanges(body), []openaiwire.Member{{Name: "grammar", Value: openaiwire.QuoteString(grammar)}})
 	end := c.sendClientRequest(ctx, body, exchange{changes: changes, tokenIDField: engineDialect.tokenIDFields[c.request.Endpoint]})
 	if filter.hasDiverged || filter.repeatedText != "" && end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
 		return newResumptionFailure("the engine's chat parser did not repeat the text that the client has")

@@ -45,6 +45,15 @@ func (c *call) needsRegeneration(body clientBody) bool {
 	return c.defaults.prefillRoundsDifferently && c.isGreedy(body)
 }
 
+// listCacheChanges keeps the prompt cache from a response that may have to be decoded again. The
+// rounding of a cached prefix depends on the requests that computed it, which no other engine can repeat.
+func (c *call) listCacheChanges(body clientBody) []openaiwire.Member {
+	if !c.needsRegeneration(body) {
+		return nil
+	}
+	return []openaiwire.Member{{Name: "cache_prompt", Value: "false"}}
+}
+
 // regeneration has the tokens of a checkpoint that the engine has yet to decode again. The text that the client has
 // cannot replace them: a chat's parser shows, hides and trims other tokens than a completion does.
 type regeneration struct {

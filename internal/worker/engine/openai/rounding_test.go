@@ -37,17 +37,18 @@ func TestResumptionIsExactAlthoughLlamaServersPrefillRoundsDifferently(t *testin
 	t.Parallel()
 	for name, test := range map[string]struct {
 		server      enginetest.Server
+		endpoint    workerv1.Endpoint
 		promptCount int
 	}{
-		"default cache":     {getLlamaServerWithDefaultCache(t), 16},
-		"quantized weights": {withQuantizedWeights(t, enginetest.GetLlamaServer(t)), 4},
+		"default cache":     {getLlamaServerWithDefaultCache(t), textEndpoint, 100},
+		"quantized weights": {withQuantizedWeights(t, enginetest.GetLlamaServer(t)), chatEndpoint, 8},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const tokenCount = 1000
-			// A prompt that the server has in its cache can have another uninterrupted response.
-			source, target := loadRealServer(t, withArguments(test.server, "--no-cache-prompt")), loadRealServer(t, test.server)
+			// The first server would reuse its cache of the response.
+			source, target := loadRealServer(t, test.server), loadRealServer(t, test.server)
 			for index := range test.promptCount {
-				request := newPromptRequest([]workerv1.Endpoint{textEndpoint, chatEndpoint}[index%2], fmt.Sprint("m1w", index), `"temperature":0`, tokenCount)
+				request := newPromptRequest(test.endpoint, fmt.Sprint("m1w", index), `"temperature":0`, tokenCount)
 				outputs, end := runStream(t, source, request)
 				require.Len(t, strings.Fields(expandText(outputs, end)), tokenCount)
 				resumed, resumedEnd := resumeStream(t, target, request, cutOutputs(outputs, 100))
@@ -115,7 +116,7 @@ func TestRegenerationPassesControlTokens(t *testing.T) {
 		{controlThinkingTemplate, enginetest.Script{"Hello", "<|think|>"}},
 		{thinkingTemplate, enginetest.Script{"Hello", "<|marker|>", "\xf0", "\x9f", "\x98", "\x80"}},
 	} {
-		server := withArguments(enginetest.GetLlamaServer(t), "--jinja", "--chat-template", test.template, "--no-cache-prompt")
+		server := withArguments(enginetest.GetLlamaServer(t), "--jinja", "--chat-template", test.template)
 		server.GenerateModel = func(seed uint64) enginetest.Files {
 			return enginetest.GenerateLlamaModelWithOpening(seed, test.opening)
 		}

@@ -54,7 +54,7 @@ func (c *call) forwardRequest(ctx context.Context) *workerv1.End {
 
 // prepareContinuation returns what makes a new response one that another engine can continue.
 func (c *call) prepareContinuation(ctx context.Context, body clientBody, engineDialect *dialect) exchange {
-	added := exchange{changes: engineDialect.listMembers(), tokenIDField: engineDialect.tokenIDFields[c.request.Endpoint]}
+	added := exchange{changes: append(engineDialect.listMembers(), c.listCacheChanges(body)...), tokenIDField: engineDialect.tokenIDFields[c.request.Endpoint]}
 	switch {
 	case c.model.Owner == vllmOwner:
 		c.recordPrompt(&added, "")
