@@ -284,7 +284,7 @@ The model that made these changes wrote this section.
 | Test | Change |
 | --- | --- |
 | llama-server with its default cache | `TestResumptionIsExactAlthoughLlamaServersPrefillRoundsDifferently` requires equal text with it, and with quantized weights ([B110](bugs/B110-llama-default-cache.md)). |
-| A rollback in waves | A second case of `TestWavesAtPeakOnLlamaServer` requires several waves in both directions, without a canary, at the original load. Its reload takes 10 s and its routers queue for 5 s, so one step does not fit. A first try, with 2 s and no rollout queue, refused requests after the last wave. It also began the rollback while workers were loading, which then took one step. |
+| A rollback in waves | A second case of `TestWavesUnderOpenLoopPeakFailNoRequest` requires several waves in both directions, without a canary, at the original load. Its reload takes 10 s and its routers queue for 8 s, so one step does not fit. It passed five of five runs. With `rollout_queue_timeout: 0s` and the original 3 s reload, 86 of about 6,300 requests failed in three runs; that was not investigated. A closed-loop case was dropped, because its utilization depended on the clients' CPU. |
 | Faults of swaps with the default settings | `TestFaultsOfConfirmedSwapsOnVLLMEndInARestart` is new. The earlier fault tests all set `serve_unconfirmed_swaps`. |
 | Five tests on vLLM | No pattern of `.ci/run` matched them. The job `test_vllm_resumption` runs them. |
 | `TestSwapSuiteChangedProfilesRestart` | It waited for a release without `k_proj` to stage, which [B25](bugs/B025-missing-tensor-in-vllm.md)'s fix prevents. It now also requires that error, and right answers meanwhile. |

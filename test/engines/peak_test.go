@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
 
@@ -24,6 +25,18 @@ func TestWavesUnderOpenLoopPeakFailNoRequest(t *testing.T) {
 	if !*runsPeakLoad {
 		t.Skip("beside other tests the engines lack CPU; run it alone, with -peak-load")
 	}
+	t.Run("canary", func(t *testing.T) {
+		runWavesUnderOpenLoopPeak(t, fleetOptions{server: getPacedLlamaServer(t)}, []string{"--canary", "25%", "--bake", "0"}, 1)
+	})
+	// A rollback takes one step if requests can wait for a reload.
+	t.Run("reload longer than the queue", func(t *testing.T) {
+		server := getPacedLlamaServer(t)
+		server.Command = append([]string{"sh", "-c", `sleep 7; exec "$@"`, "sh"}, server.Command...)
+		runWavesUnderOpenLoopPeak(t, fleetOptions{server: server, routerSettings: yamlfile.Settings{}.With("routing.rollout_queue_timeout", "8s")}, nil, 2)
+	})
+}
+
+func runWavesUnderOpenLoopPeak(t *testing.T, options fleetOptions, startFlags []string, minRollbackWaveCount int) {
 	const (
 		workersPerSite, slotsPerWorker = 4, 32
 		utilization                    = 0.65
@@ -33,18 +46,19 @@ func TestWavesUnderOpenLoopPeakFailNoRequest(t *testing.T) {
 	for index := range sites {
 		sites[index].SlotCount = slotsPerWorker
 	}
-	lab := startFleet(t, fleetOptions{server: getPacedLlamaServer(t), sites: sites})
+	options.sites = sites
+	lab := startFleet(t, options)
 	streamCount := utilization * float64(len(sites)*workersPerSite*slotsPerWorker)
 	observed, stopLoad := startOpenLoopLoad(t, lab, streamCount/streamDuration.Seconds())
 	observed.waitForResponses(t, 1)
-	for index, arguments := range [][]string{{"start", "v2", "--canary", "25%", "--bake", "0"}, {"undo"}} {
+	for index, arguments := range [][]string{append([]string{"start", "v2"}, startFlags...), {"undo"}} {
 		startTime := time.Now()
 		var rollout struct {
 			WaveCount int `json:"wave_count"`
 		}
 		require.NoError(t, json.Unmarshal([]byte(lab.Run(t, slices.Concat([]string{"rollout"}, arguments, []string{"--json"})...)), &rollout))
 		t.Logf("rollout %v took %d waves and %v", arguments, rollout.WaveCount, time.Since(startTime))
-		require.True(t, index > 0 || rollout.WaveCount > 1, "the canary is a wave of its own")
+		require.GreaterOrEqual(t, rollout.WaveCount, []int{2, minRollbackWaveCount}[index])
 		observed.waitForResponses(t, 2+index)
 	}
 	stopLoad()
