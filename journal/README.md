@@ -85,5 +85,6 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [baseline](baseline.md): The baseline commit, and comparisons with it.
 - [peer-comparison](peer-comparison.md): Transfer times compared with aria2.
 - [promise-audit](promise-audit.md): Audits of the promises with a separate client and checker.
+- [verdicts](verdicts.md): The outcome of every recorded fault, caveat and loosened test.
 - [test-review](test-review.md): Whether changed tests are as strict as those that they replaced.
 - [structure-review](structure-review.md): Bugs and structural problems found by reading the code.

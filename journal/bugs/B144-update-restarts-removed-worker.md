@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** independent testing of e3690c9
 - **Tests:** `TestUpdateForgetsAnEphemeralWorkerThatWasRemoved` in `internal/provision/rolling`
-- **Changelog:** none; no release had this bug.
+- **Changelog:** none: it completes the fix of B13.
 - **Upgrade step:** none
 - **Cost:** one new field in the status
 

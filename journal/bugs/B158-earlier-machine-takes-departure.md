@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** a lead from the fix of B145, reproduced at dbf114e
 - **Tests:** `TestRestoredDepartureAdmitsNoEarlierMachine` in `internal/control/leader`
-- **Changelog:** none; no release had this bug.
+- **Changelog:** none: it completes the fix of B13.
 - **Upgrade step:** none
 - **Cost:** 35 bytes of control state for each replaced or removed joined worker, for at most 16,384 (from the design).
 

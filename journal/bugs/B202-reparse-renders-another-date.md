@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** independent testing of 70bb032
 - **Tests:** `TestResumedChatIsNotParsedWithAnotherPrompt` in `internal/worker/engine/openai`
-- **Changelog:** none
+- **Changelog:** none: it completes the fix of B165.
 - **Upgrade step:** none
 - **Cost:** Such a stream ends with `not_resumable`, even after a migration.
 

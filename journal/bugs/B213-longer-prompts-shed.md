@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** independent testing of 4c40007
 - **Tests:** `TestOnlyASlowerVersionHasSlowUnstreamedTokens` in `internal/bake`
-- **Changelog:** none
+- **Changelog:** none: it completes the fix of B47.
 - **Upgrade step:** none
 - **Cost:** A report of samples has one more column.
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** independent testing of 4c40007
 - **Tests:** `TestWorkerOfATriedSiteLoadsTheCommittedVersionWithoutChecks`, `TestCommitEndsTheChecksInATriedSite` and `TestCommitDoesNotDiscardAWrongAnswerBesideARunningCheck` in `internal/worker`; `TestOnlySitesThatWereNotTriedRunChecksAfterTheCommit` and `TestSlowChecksAreNotTakenForSlowSwaps` in `internal/control/leader`
-- **Changelog:** none
+- **Changelog:** none: it completes the fix of B142.
 - **Upgrade step:** none
 - **Cost:** The desired state lists the untried sites, from cluster version 5.
 

@@ -10,7 +10,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | --- | --- | --- |
 | [B1](B001-refused-pause-splits-state.md) | A refused pause splits the control state during an upgrade | fixed |
 | [B2](B002-refused-commands-apply-on-replay.md) | Refused commands take effect when a later release replays the log | fixed |
-| [B30](B030-epoch-falls-between-keys.md) | During an upgrade from d2754fa, a client ID's epoch can fall between keys | open |
+| [B30](B030-epoch-falls-between-keys.md) | During an upgrade from d2754fa, a client ID's epoch can fall between keys | partly fixed |
 | [B51](B051-upgrade-stops-routers.md) | A priority key or a restore during an upgrade stops every router, and an open bake cannot pass | fixed |
 | [B129](B129-large-state-blocks-raise.md) | With a state above 8 MiB, an upgrade never reaches cluster version 5 | fixed |
 
@@ -46,10 +46,23 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B132](B132-last-origin.md) | Removing the last origin needs no confirmation | fixed |
 | [B135](B135-late-revocation-report.md) | Leases resume before a slow node reports its revocations | fixed |
 | [B136](B136-reboot-with-one-node-down.md) | A reboot of one control node while another is down needs an operator | open |
-| [B137](B137-override-behind-partition.md) | An override while the majority runs behind a partition makes two groups | open |
+| [B137](B137-override-behind-partition.md) | An override while the majority runs behind a partition makes two groups | partly fixed |
 | [B145](B145-restore-after-new-key.md) | After `rotate-ca`, a restore locks a stopped ephemeral worker out | fixed |
 | [B147](B147-restore-of-an-earlier-backup-looks-foreign.md) | A restore of d2754fa's backup is abandoned when an old member returns | fixed |
-| [B148](B148-override-abandoned-after-a-reversion.md) | An override is abandoned after every control disk was reverted | open |
+| [B148](B148-override-abandoned-after-a-reversion.md) | An override is abandoned after every control disk was reverted | fixed |
+| [B158](B158-earlier-machine-takes-departure.md) | After a restore, a replaced machine takes a stopped ephemeral worker's name | fixed |
+| [B159](B159-recovery-waits-for-a-worker-with-old-controls.md) | A recovery never ends if a restarted worker's configuration lacks the leading control node | fixed |
+| [B160](B160-restore-reverts-slots-and-addresses.md) | After a restore, running nodes keep the backup's slots and address | fixed |
+| [B164](B164-old-cluster-file-hides-the-majority.md) | A cluster file from before a replacement hides the running majority from `quorum` commands | fixed |
+| [B167](B167-restore-drops-a-running-origin.md) | A restore drops an origin that was added after the backup, and a disk replacement then loses a push | fixed |
+| [B171](B171-recovery-undoes-a-site-removal.md) | A recovery undoes a site removal that it confirmed itself | fixed |
+| [B181](B181-name-takes-other-content.md) | A version name can take other content after a recovery, or after 8,192 removals | fixed |
+| [B182](B182-foreign-disk-without-a-group-id.md) | Another fleet's control disk from before group IDs takes over the fleet | fixed |
+| [B184](B184-override-ignores-an-outrun-registry.md) | After reverted control disks, one registration makes the override ignore the routers' registry | fixed |
+| [B208](B208-reverted-group-drops-a-running-origin.md) | An override of a reverted group drops a running origin | fixed |
+| [B209](B209-override-reverts-slots-of-a-reverted-group.md) | An override reverts the slots that a worker registered in a reverted group | fixed |
+| [B211](B211-second-restore-frees-a-version-name.md) | After a second restore of one backup, a served version's name accepts other content | fixed |
+| [B223](B223-several-moved-control-nodes.md) | If several control nodes get new addresses at once, the first to restart never votes | fixed |
 
 ## Access
 
@@ -69,14 +82,17 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B115](B115-worker-named-operator.md) | A worker named `operator` blocks the revocation of that credential | fixed |
 | [B119](B119-prompts-in-the-debug-log.md) | A worker's debug log can hold prompts | fixed |
 | [B123](B123-foreign-revocations.md) | Another fleet's revocations revoke this fleet's admin in a recovery | fixed |
-| [B146](B146-rotation-and-stopped-ephemeral-worker.md) | `rotate-ca` cuts off a stopped ephemeral worker | partly fixed |
+| [B146](B146-rotation-and-stopped-ephemeral-worker.md) | `rotate-ca` cuts off a stopped ephemeral worker | fixed |
+| [B151](B151-revocation-in-a-new-fleet-has-no-effect.md) | In a new fleet on the same machines, a revocation has no effect, and revoked admins work again | fixed |
+| [B155](B155-default-role.md) | A credential without `--role` is an admin | fixed |
+| [B157](B157-new-fleet-on-earlier-disks.md) | A new fleet on the disks of an earlier release locks its admin out | fixed |
 
 ## Rollouts
 
 | Bug | Title | Status |
 | --- | --- | --- |
 | [B19](B019-rollback-deadline.md) | A rollback aborts at its deadline, and the undone version reaches every client | fixed |
-| [B20](B020-canary-skipped.md) | `--canary` moves every client | partly fixed |
+| [B20](B020-canary-skipped.md) | `--canary` moves every client | fixed |
 | [B21](B021-dropped-release-check.md) | YAML drops a pattern or a document of a release file | fixed |
 | [B21](B021-undo-skips-checks.md) | `undo --to` serves a version that failed its checks | fixed |
 | [B22](B022-bake-fast-failures.md) | A bake rolls a fix back to a version that fails every request | fixed |
@@ -103,8 +119,21 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B113](B113-failed-check-after-commit.md) | A worker serves a release whose check it has failed | fixed |
 | [B138](B138-longer-answers-shed.md) | A rollback refuses requests if answers have become longer | fixed |
 | [B141](B141-client-timeouts-shed.md) | Clients with a short timeout make a rollout shed | fixed |
-| [B142](B142-untried-sites.md) | A version commits although it fails in sites where no worker has tried it | open |
-| [B149](B149-rollback-wave-without-loaded-worker.md) | A rollback's wave commits with no loaded worker | open |
+| [B142](B142-untried-sites.md) | A version commits although it fails in sites where no worker has tried it | fixed |
+| [B149](B149-rollback-wave-without-loaded-worker.md) | A rollback's wave commits with no loaded worker | fixed |
+| [B153](B153-key-changes-block-commits.md) | A job that creates API keys blocks every commit | fixed |
+| [B161](B161-short-bake-passes-failing-version.md) | A short bake passes a version that fails half of its requests | fixed |
+| [B163](B163-concurrent-prefill-stalls-rollouts.md) | A first token of 400 ms stalls rollouts at 15% utilization | fixed |
+| [B170](B170-paused-router-reports-silent-workers.md) | After a router's pause, the gate counts workers that have been silent for over 5 s | fixed |
+| [B177](B177-rolled-back-content-under-another-name.md) | Content that serves again under another name still counts as rolled back | fixed |
+| [B183](B183-queued-rollback-captures-undo.md) | A queued rollback captures `undo` and `promote` | fixed |
+| [B196](B196-queue-ends-before-reloads.md) | The rollout's queue ends while workers still restart | fixed |
+| [B203](B203-queue-hides-demand.md) | A wave overloads the new version while the old one has a queue | fixed |
+| [B204](B204-standing-queue-between-waves.md) | A rollout stalls between two waves while the new version refuses requests | partly fixed |
+| [B205](B205-one-failure-holds-bake.md) | One invalid request holds a bake until its deadline | fixed |
+| [B213](B213-longer-prompts-shed.md) | Longer unstreamed prompts make a rollback refuse requests | fixed |
+| [B218](B218-slow-check-after-commit.md) | A slow check makes a swapping fleet refuse requests | fixed |
+| [B222](B222-commands-defer-deadline.md) | Unrelated commands defer a rollout's abort at its deadline | fixed |
 
 ## Swaps
 
@@ -114,6 +143,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B125](B125-fresh-starts-never-compared.md) | Fresh starts of one version with different parameters go unnoticed | partly fixed |
 | [B126](B126-lost-swap-mismatch.md) | A restore, or 16 later scopes, make the fleet forget a swap mismatch | fixed |
 | [B127](B127-top-level-adapter.md) | A release that changes a top-level adapter swaps, and keeps the old adapter | fixed |
+| [B180](B180-hung-confirmation-blocks-rollout.md) | An engine that hangs while it confirms a swap blocks the rollout | fixed |
 
 ## Requests
 
@@ -141,6 +171,21 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B121](B121-unstreamed-hang-not-reported.md) | `status` shows nothing while only unstreamed requests hang | fixed |
 | [B133](B133-crash-blamed-on-harmless-trial.md) | A crash is blamed on a harmless suspect, which clears the real cause | fixed |
 | [B134](B134-unread-responses-refuse-other-keys.md) | One key's unread responses make a router refuse every key | fixed |
+| [B152](B152-usage-records-lost.md) | A crash, or a disk that is full for a moment, loses usage records | fixed |
+| [B162](B162-crashing-variants.md) | One client stops the fleet with crashing bodies that differ | fixed |
+| [B166](B166-node-ends-cut-stream.md) | On Node 22 and 24, a stream that a withdrawn router's crash cuts ends as if it were complete | fixed |
+| [B172](B172-goaway-cuts-python-streams.md) | A drain or SIGTERM cuts every open HTTP/2 stream of the Python SDK | fixed |
+| [B176](B176-evictions-fail-a-request.md) | A rollout fails a request with a long prefill after four drains | fixed |
+| [B178](B178-answered-body-never-quarantined.md) | A body that was answered once is never quarantined | fixed |
+| [B179](B179-responses-stream-pauses-in-migration.md) | A stream of `/v1/responses` on vLLM is silent for its whole migration | fixed |
+| [B185](B185-stream-crashes-every-engine.md) | A stream that crashes each engine some tokens after it resumes is never quarantined | fixed |
+| [B194](B194-haproxy-skips-retry.md) | `deploy/haproxy.cfg` does not retry a request whose body arrives after its headers | fixed |
+| [B195](B195-prompt-counts-block-each-other.md) | Counts of canceled prompts can block each other until they time out | fixed |
+| [B201](B201-rotated-key-refused.md) | After a key rotation, one user's two crashing bodies make routers refuse the only key | fixed |
+| [B206](B206-one-way-cut-to-worker.md) | Requests wait 40 s on a busy worker that receives nothing from their router | fixed |
+| [B207](B207-engines-that-die-together.md) | Engines that die together quarantine a harmless body that has had answers | fixed |
+| [B215](B215-collected-usage-file.md) | After a collector moves or deletes the usage file, later records are lost | fixed |
+| [B217](B217-blocked-usage-file.md) | A router whose usage file blocks does not exit | fixed |
 
 ## Engines and workers
 
@@ -160,9 +205,16 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B77](B077-port-range.md) | Some SGLang releases refuse every {port} | fixed |
 | [B90](B090-prompt-with-another-date.md) | A resumed chat continues from a prompt with another date | fixed |
 | [B99](B099-canceled-llama-requests.md) | A canceled unstreamed request keeps its llama-server slot | partly fixed |
-| [B110](B110-llama-default-cache.md) | A resumed stream can differ with llama-server's default cache | partly fixed |
-| [B111](B111-transient-listener.md) | A listener that joins an engine's port briefly can get a request | open |
+| [B110](B110-llama-default-cache.md) | A resumed stream can differ with llama-server's default cache | fixed |
+| [B111](B111-transient-listener.md) | A listener that joins an engine's port briefly can get a request | fixed |
 | [B116](B116-fingerprint-crash.md) | An engine that its fingerprint has crashed is reported ready | fixed |
+| [B165](B165-continuation-bypasses-chat-parser.md) | A resumed llama-server chat bypasses the chat parser | fixed |
+| [B168](B168-llama-usage-of-one-choice.md) | An unstreamed llama-server response has the usage of only one choice | fixed |
+| [B169](B169-preemption-frees-no-llama-slot.md) | Preempting an unstreamed llama-server request frees no slot | fixed |
+| [B174](B174-responses-with-several-choices.md) | `/v1/responses` with `n` above 1 fails on llama-server | fixed |
+| [B200](B200-regeneration-stops-at-control-token.md) | A resumed quantized llama-server chat differs after a control token | fixed |
+| [B202](B202-reparse-renders-another-date.md) | A resumed llama-server chat that reaches a marker after midnight gets another prompt | fixed |
+| [B216](B216-preemption-beside-short-requests.md) | Beside short unstreamed requests, a preemption frees no llama-server slot | fixed |
 
 ## Models and storage
 
@@ -186,6 +238,17 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B139](B139-repair-push-refused.md) | The new checks of a push refuse the repair of a registered version | fixed |
 | [B140](B140-earlier-origin-hides-its-copies.md) | Beside an origin of 141606f, replacing the origins after a restore loses a push | fixed |
 | [B143](B143-leftover-named-like-a-rank.md) | A leftover that is named like a rank's file gives two answers at one epoch | fixed |
+| [B150](B150-preallocated-download.md) | A push accepts a download that stopped in a preallocated file | fixed |
+| [B154](B154-overwrite-with-equal-times.md) | A push registers a mix of two checkpoints if a file is overwritten with its size and time | fixed |
+| [B188](B188-parent-of-a-symbolic-link.md) | A push of `LINK/../DIRECTORY` takes another directory | fixed |
+| [B189](B189-failed-push-ends-replication.md) | After a restore, a failed push ends a version's replication | fixed |
+| [B190](B190-origins-of-a-reverted-group.md) | Origins of a reverted control group are ready without the versions that it lost | fixed |
+| [B191](B191-write-through-a-mapping.md) | A push registers a mix of two checkpoints if a file is written through a memory mapping | fixed |
+| [B192](B192-stopped-download-with-short-rows.md) | A push accepts a stopped download of block-quantized weights | fixed |
+| [B197](B197-unreadable-manifest.md) | One failed read of a manifest makes an origin delete an intact version | fixed |
+| [B198](B198-owner-reaches-only-an-empty-origin.md) | A worker that reaches only an empty origin stalls its site's transfer | fixed |
+| [B199](B199-cut-link-loses-sharing.md) | A cut link during an origin's refill loses the sharing of files | fixed |
+| [B221](B221-empty-origin-and-silent-peer.md) | An empty origin is ready while its peer is cut off, and the next replacement loses a push | fixed |
 
 ## Operator tools
 
@@ -211,3 +274,10 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B130](B130-wait-after-join.md) | `node wait` says "not registered" directly after a join | fixed |
 | [B131](B131-repeated-node-add.md) | A repeated `node add` drops `--data-dir` | fixed |
 | [B144](B144-update-restarts-removed-worker.md) | `node update` restarts a removed ephemeral worker | fixed |
+| [B156](B156-login-shell-output.md) | `stage-node` takes a login shell's output for a command's | fixed |
+| [B173](B173-backup-replaces-link.md) | `quorum backup` replaces a dangling link or a named pipe | fixed |
+| [B186](B186-unstarted-origin-disables-guard.md) | An unstarted origin disables the guard of the last origin | fixed |
+| [B187](B187-ephemeral-worker-and-replaced-controls.md) | After every control node was replaced, an ephemeral worker that restarts never returns | fixed |
+| [B193](B193-drain-wait-and-cut-off-router.md) | `node drain --wait` returns while a cut-off router still uses the worker | fixed |
+| [B212](B212-late-registration-after-outage.md) | A node that started during a control outage registers up to a minute after it | fixed |
+| [B214](B214-expiry-alert-for-renewed-certificates.md) | The alert on expiring certificates fires for good if joined workers' lifetime is under 30 days | fixed |

@@ -12,8 +12,7 @@ model: {size: 2MB, chunk_size: 1MB, load_delay: 20s, resident_version_limit: 1}
 traffic:
   rate: 27
   probes: 2
-  # A request that is still queued when the run ends needs the queue's timeout to get its answer.
-  drain_timeout: 25s
+  drain_timeout: 5s
   clients: {retries: 2, retry_only_unreachable: true}
 timeline:
   - {name: upgrade, at: 30s, rollout: {version: v2}, expect: {deadline: 400s}}
