@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of a225160
-- **Tests:** `TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient`, `TestRollbackAndForcedStepWaitForTheSitesThatLoad`, `TestSiteThatRestartsTriesAVersionBeforeTheOthersSwap` and `TestSiteThatCannotBeSparedStallsWithAdvice` in `internal/control/leader`; `TestWorkerThatFirstLoadsAVersionAfterItsCommitRunsItsChecks` and `TestNewWorkerLoadsTheServingVersionsWithoutChecks` in `internal/worker`
+- **Tests:** `TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient`, `TestRollbackAndForcedStepWaitForTheSitesThatLoad`, `TestRollbackTrustsASiteThatServedItsVersionAfterMissingTheCommit`, `TestSiteThatRestartsTriesAVersionBeforeTheOthersSwap` and `TestSiteThatCannotBeSparedStallsWithAdvice` in `internal/control/leader`; `TestWorkerThatFirstLoadsAVersionAfterItsCommitRunsItsChecks` and `TestNewWorkerLoadsTheServingVersionsWithoutChecks` in `internal/worker`
 - **Changelog:** No client moves until a worker in every site has loaded the version, and the workers of a site that was not tried run the release's checks before they serve it.
 - **Upgrade step:** none
 - **Cost:** With fewer idle workers than sites, a rollout takes two more reloads for each further turn. A rollback waits for the first worker of each site, if that is about to finish.
@@ -27,7 +27,7 @@ The other design keeps a site's remaining workers on the old version after the c
 The workers of a site that the commit lists as untried run the checks (B218), until they have passed and are in `accepted-versions` in the data directory. At its first load a worker accepts the current and
 the previous version, so an outdated check stops neither an upgrade nor a new worker.
 
-Three cases take no turns, because turns would prolong failures. A rollback trusts the sites that were live at its version's commit. A fleet that sheds load
+Three cases take no turns, because turns would prolong failures. A rollback trusts the sites that were live at its version's commit or at the next one. A fleet that sheds load
 waits only for the sites in which a worker is loading. `--urgent` waits for one worker. An untried site can then fail to load the version, which costs its capacity, but it serves nothing unchecked.
 
 The first attempt let a stalled plan take back the worker that had just made room, four times a second. The preview worker of such a stall now comes from an untried site.

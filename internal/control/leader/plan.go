@@ -134,11 +134,18 @@ func (a assessment) findEarlierCommit() (_ *controlv1.Rollout, hasServed bool) {
 	return nil, a.rollout.GetVersion() == a.state.GetDesiredState().GetPrevious().GetName()
 }
 
-// hasSiteServed reports whether the incoming version has served before, and site was not absent from its commit.
+// hasSiteServed reports whether the incoming version has served before, and site was live at its commit or at the one that replaced it.
 func (a assessment) hasSiteServed(site string) bool {
 	earlier, hasServed := a.findEarlierCommit()
-	shares := earlier.GetShares() // A recovery records none.
-	return hasServed && (len(shares) == 0 || slices.ContainsFunc(shares, func(share *controlv1.SiteShare) bool { return share.GetSite() == site }))
+	shares := earlier.GetShares()
+	if len(shares) == 0 { // A recovery records none.
+		return hasServed
+	}
+	later := a.state.ListRollouts()[slices.Index(a.state.ListRollouts(), earlier)+1:]
+	if index := slices.IndexFunc(later, func(rollout *controlv1.Rollout) bool { return rollout.GetEpoch() != 0 }); index >= 0 {
+		shares = slices.Concat(shares, later[index].GetShares())
+	}
+	return slices.ContainsFunc(shares, func(share *controlv1.SiteShare) bool { return share.GetSite() == site })
 }
 
 // proposeAssignments logs the plan's changes. It also lists every single-resident

@@ -125,3 +125,17 @@ func TestSlowChecksAreNotTakenForSlowSwaps(t *testing.T) {
 		})
 	}
 }
+
+func TestRollbackTrustsASiteThatServedItsVersionAfterMissingTheCommit(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{1, 1, 1}, slotCount: 32, utilization: 0.1, loadTime: 10 * time.Second, meanDuration: time.Second, anonymousShare: 1})
+	f.sites[0].isPartitioned = true
+	f.runFor(15 * time.Second)
+	f.runRollout(startV2)
+	f.sites[0].isPartitioned = false
+	f.runUntil(func(*controlv1.Rollout) bool { return f.countLoadedWorkers("v2") == len(f.workers) })
+	f.forceVersion("v3")
+	f.utilization, f.workers[0].loadTime = 0.4, time.Minute
+	f.runFor(30 * time.Second)
+	require.Less(t, f.runRollout(undo), 2*f.loadTime)
+}
