@@ -26,4 +26,4 @@ Skipping the checks after every swap was simpler, but would have let an untried 
 
 ## Verification
 
-The tests fail without their parts of the fix. `rollouts/slow_check_refuses_requests_after_swap` passes.
+The tests fail without their parts of the fix. `rollouts/slow_check_refuses_requests_after_swap` passes, also with `--three-sites`.
