@@ -21,4 +21,4 @@ A node also dials the address in its log, and names all of these in its status, 
 
 ## Verification
 
-Without the fix the test's first node never voted.
+Without the fix the test's first node never voted. `recovery/first_of_several_moved_controls_never_votes` passes.
