@@ -22,3 +22,4 @@ Such a request is preempted only after a second without a result. Results that b
 ## Verification
 
 Without the fix, the test's third request preempted the second.
+`engines/llama_preemption_frees_no_slot_beside_short_requests` now stops in its set-up, because it requires the preemption that no longer occurs.

@@ -3,6 +3,7 @@ package openai
 import (
 	"net"
 	"net/http/httptrace"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,6 +24,10 @@ func TestListenerThatJoinsThePortBrieflyGetsNoConnection(t *testing.T) {
 		dialed, err := server.dial(httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{ConnectDone: func(string, string, error) {
 			_ = other.(*net.TCPListener).SetDeadline(time.Now().Add(50 * time.Millisecond))
 			accepted, _ = other.Accept()
+			// A child that a parallel test has forked keeps a closed listener open until its exec.
+			if raw, err := other.(*net.TCPListener).SyscallConn(); err == nil {
+				_ = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+			}
 			_ = other.Close()
 		}}))
 		require.Nil(t, accepted)
