@@ -18,7 +18,7 @@ A worker with open streams sends tokens and heartbeats by itself, so it was neve
 ## Fix
 
 Requests to a worker ask for a receipt. If none arrives for 1.2 s while some are due, the router avoids the worker. After 3 s it restarts the
-unconfirmed requests. Any receipt restarts that time, so a worker that reads large bodies slowly is not affected. The link stays open, because its streams still flow.
+unconfirmed requests. Any receipt restarts that time, and a worker also sends them while it reads a large body ([B224](B224-slow-body-is-restarted.md)). The link stays open, because its streams still flow.
 
 ## Verification
 

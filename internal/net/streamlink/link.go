@@ -49,6 +49,8 @@ type link struct {
 	// startCount is the streams that the peer has started since the last frame to it.
 	startCount atomic.Uint32
 	source     activityReader
+	// sendsReceipts means that the peer has asked for one. The reading goroutine owns it.
+	sendsReceipts bool
 	// monitorPeer ticks clock.
 	clock starvation.Clock
 
@@ -302,6 +304,9 @@ func (l *link) readPayload(reader *frame.Reader, payload []byte) error {
 		}
 		if readAt := l.source.getLastReadTime(); readAt.Sub(answeredAt) >= busyHeartbeatInterval/2 {
 			answeredAt = readAt
+			if l.sendsReceipts {
+				l.enqueue(event{kind: eventReceipt})
+			}
 			l.sendHeartbeat()
 		}
 	}

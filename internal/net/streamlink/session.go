@@ -126,6 +126,7 @@ func (s *Session) deliverToHandler(e event, handler Handler) error {
 			return err
 		}
 		if request.GetNeedsReceipt() {
+			s.sendsReceipts = true
 			s.enqueue(event{kind: eventReceipt, streamID: e.streamID})
 		}
 		handler.HandleStart(e.streamID, request)
