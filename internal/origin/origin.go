@@ -29,14 +29,14 @@ const collectionInterval = time.Second
 var errNoRegistry = errors.New("no control node has sent the registry yet")
 
 type origin struct {
-	node            *node.Node
-	store           *store.Store
-	relay           *relay.Service
-	desired         *desiredVersions
-	collector       *collector
-	pushedBytes     atomic.Int64
-	hasStartedEmpty bool
-	stateReceived   wakeup.Signal
+	node          *node.Node
+	store         *store.Store
+	relay         *relay.Service
+	desired       *desiredVersions
+	collector     *collector
+	pushedBytes   atomic.Int64
+	refill        *refillMarker
+	stateReceived wakeup.Signal
 }
 
 // getRegistry returns nil until a control node has sent one.
@@ -53,9 +53,13 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	if err != nil {
 		return err
 	}
+	refill, err := openRefillMarker(n.Config.DataDir, len(versions.List()) == 0)
+	if err != nil {
+		n.Logger.Warn("cannot record that this origin started empty", "error", err)
+	}
 	o := &origin{
 		node: n, store: versions, relay: relay.NewService(n, versions, config.Relay),
-		collector: newCollector(versions, pushes, config.IncompletePushTimeout), hasStartedEmpty: len(versions.List()) == 0,
+		collector: newCollector(versions, pushes, config.IncompletePushTimeout), refill: refill,
 		stateReceived: wakeup.NewSignal(),
 	}
 	o.desired = &desiredVersions{relay: o.relay, store: versions}

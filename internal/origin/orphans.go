@@ -80,7 +80,8 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 	for delay := time.Duration(0); backoff.Sleep(ctx, delay) == nil; delay = backoff.Jitter(orphanPollInterval) {
 		state, orphans := o.collector.state.Load(), map[core.Digest]bool{}
 		var refusal error
-		for _, report := range push.ListOriginCopies(ctx, o.node.Dialer, state.GetRegistry()) {
+		reports := push.ListOriginCopies(ctx, o.node.Dialer, state.GetRegistry())
+		for _, report := range reports {
 			if report.Err == nil {
 				lastReports[report.Origin] = report
 			} else if _, hasAnswered := lastReports[report.Origin]; !hasAnswered && state.GetLineage().GetRecoveryIndex() != 0 {
@@ -90,6 +91,9 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 		}
 		o.desired.orphans.setRefusal(refusal)
 		o.desired.setOrphans(state, slices.SortedFunc(maps.Keys(orphans), func(a, b core.Digest) int { return slices.Compare(a[:], b[:]) }))
+		if !slices.ContainsFunc(reports, func(report push.OriginReport) bool { return report.Err != nil }) && o.checkOrphans() == nil {
+			o.refill.clear()
+		}
 	}
 	return nil
 }
@@ -125,7 +129,7 @@ func (o *origin) checkOrphans() error {
 	}
 	var problems error
 	// An origin that kept its disk has lost no copy, and its upgrade must not wait for the others'.
-	if o.hasStartedEmpty {
+	if o.refill.isSet.Load() {
 		problems = o.desired.orphans.getRefusal()
 	}
 	for _, digest := range digests {

@@ -283,6 +283,7 @@ func TestReplacingEachOriginKeepsAnUnregisteredVersion(t *testing.T) {
 func TestEmptyOriginIsNotReadyWhileAnotherHidesItsCopies(t *testing.T) {
 	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
+		time.Sleep(10 * time.Second)
 		earlier, member := f.nodes.NewNode("earlier", core.RoleOrigin, "east")
 		path, handler := originv1connect.NewOriginServiceHandler(originv1connect.UnimplementedOriginServiceHandler{})
 		earlier.Server.HandleHTTP(path, core.ListViewerRoles(), handler)
@@ -302,6 +303,8 @@ func TestEmptyOriginIsNotReadyWhileAnotherHidesItsCopies(t *testing.T) {
 		require.NoError(t, f.origins[1].node.CheckReadiness())
 
 		stopEarlier()
+		f.origins[0].stop()
+		f.origins[0].restart(t)
 		time.Sleep(time.Minute)
 		require.ErrorContains(t, f.origins[0].node.CheckReadiness(), "origin earlier has not answered")
 		require.NoError(t, f.origins[1].node.CheckReadiness())

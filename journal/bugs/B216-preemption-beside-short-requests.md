@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** independent testing of 70bb032
 - **Tests:** `TestHeldSlotIsNotPreemptedWhileItsEngineHasResults` in `internal/worker`
-- **Changelog:** none
+- **Changelog:** none: it completes the fix of B169.
 - **Upgrade step:** none
 - **Cost:** For a second after each unstreamed response, a full llama-server worker preempts no unstreamed request.
 
