@@ -181,7 +181,7 @@ func (r *Replica) isForeign(message Message) bool {
 	}
 }
 
-// foreignPoll is the latest answer of a control node whose log is from another fleet.
+// foreignPoll is the latest answer of a control node whose log is from another fleet. groupID is 0 if the log is unidentified.
 type foreignPoll struct {
 	groupID uint64
 	report  *consensusv1.Report
@@ -193,7 +193,11 @@ func (r *Replica) handleForeignMessage(message Message) error {
 	if message.Poll != nil {
 		r.sendMessage(message.From, Message{Report: r.buildReport(message.Poll)})
 	}
-	if message.IsUnidentified || !r.isCurrentReport(message.Report) {
+	if !r.isCurrentReport(message.Report) {
+		return nil
+	}
+	if message.IsUnidentified {
+		r.foreignPolls[message.From] = foreignPoll{report: message.Report}
 		return nil
 	}
 	hasMajority := r.recordForeignPoll(message)
@@ -222,6 +226,17 @@ func (r *Replica) recordForeignPoll(message Message) (hasMajority bool) {
 func (r *Replica) listForeignControls() []core.NodeName {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.foreignPolls)), func(control core.NodeName) bool {
 		poll := r.foreignPolls[control]
-		return r.isExpired(poll.report) || r.getGroupID() == 0 || r.getGroupID() == poll.groupID
+		return r.isExpired(poll.report) || poll.groupID == 0 || r.getGroupID() == 0 || r.getGroupID() == poll.groupID
 	})
+}
+
+// listAnsweringControls returns the control nodes that would follow this member into a new generation. An unidentified one does.
+func (r *Replica) listAnsweringControls() []core.NodeName {
+	controls := slices.Collect(maps.Keys(r.reports))
+	for control, poll := range r.foreignPolls {
+		if poll.groupID == 0 && !r.isExpired(poll.report) {
+			controls = append(controls, control)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(controls)))
 }

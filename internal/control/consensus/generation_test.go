@@ -265,3 +265,19 @@ func TestNodeThatMissedTheGroupIDStillCompletesAMajority(t *testing.T) {
 	cluster.startProcesses("b", "c")
 	cluster.requireValues("legacy", "x", "found p")
 }
+
+func TestOverrideIncludesANodeThatPollsWithALogFromBeforeGroupIDs(t *testing.T) {
+	cluster := startTestCluster(t, "a", "b", "c")
+	cluster.commitValue("legacy")
+	cluster.commitValue("x")
+	cluster.waitUntilReady()
+	olderDisk := *cluster.disks["b"]
+	cluster.commitValue("found p")
+	cluster.waitUntilReady()
+	cluster.killNodes("c")
+	*cluster.disks["b"] = olderDisk
+	cluster.startNodes("b")
+	cluster.runFor(15 * time.Second)
+	require.NoError(t, cluster.replicas["a"].Override(OverrideRequest{ReachableControls: []core.NodeName{"a", "b"}}))
+	cluster.requireValues("legacy", "x", "found p", recoveryValue)
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -55,7 +54,7 @@ type pendingOverride struct {
 // An error means that nothing changed, and the Replica remains usable.
 func (r *Replica) Override(request OverrideRequest) error {
 	r.discountStarvation()
-	override := &pendingOverride{controls: slices.Sorted(maps.Keys(r.reports)), deadline: r.readClock().Add(r.options.Config.getOverrideDelay())}
+	override := &pendingOverride{controls: r.listAnsweringControls(), deadline: r.readClock().Add(r.options.Config.getOverrideDelay())}
 	source := r.getUsablePosition()
 	request.Requester.SourceIndex = r.applied.Index
 	if len(request.Backup) > 0 {
@@ -72,7 +71,7 @@ func (r *Replica) Override(request OverrideRequest) error {
 			return err
 		}
 	}
-	if err := r.checkSilentControls(request.ReachableControls); err != nil {
+	if err := r.checkSilentControls(request.ReachableControls, override.controls); err != nil {
 		return err
 	}
 	request.Requester.Control, request.Requester.ReplacedGroupID = r.options.Name, r.options.Application.SummarizeHistory().GroupID
@@ -117,10 +116,12 @@ func (r *Replica) checkQuorumLost() error {
 	return nil
 }
 
-// checkSilentControls fails if one of reachable does not answer this member, and could elect
+// checkSilentControls fails if one of reachable is not among answering, and could elect
 // a leader of the old generation together with the nodes that are stopped now.
-func (r *Replica) checkSilentControls(reachable []core.NodeName) error {
-	isSilent := func(control core.NodeName) bool { return control != r.options.Name && r.reports[control] == nil }
+func (r *Replica) checkSilentControls(reachable, answering []core.NodeName) error {
+	isSilent := func(control core.NodeName) bool {
+		return control != r.options.Name && !slices.Contains(answering, control)
+	}
 	index := slices.IndexFunc(reachable, isSilent)
 	if index < 0 {
 		return nil
@@ -131,7 +132,7 @@ func (r *Replica) checkSilentControls(reachable []core.NodeName) error {
 		known = append(known, control.Name)
 	}
 	for _, group := range [][]core.NodeName{known, voters} {
-		if answering := slices.DeleteFunc(slices.Clone(group), isSilent); 2*len(answering) < len(group) {
+		if 2*len(slices.DeleteFunc(slices.Clone(group), isSilent)) < len(group) {
 			return fmt.Errorf("control node %s answers the operator but not %s, so it could keep the old generation running: %w", reachable[index], r.options.Name, errControlSilent)
 		}
 	}
