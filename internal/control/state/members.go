@@ -204,10 +204,14 @@ func (t transition) removeSite(name string) error {
 		undrainEmptySites(registry)
 		return nil
 	})
-	if err == nil {
-		t.forgetDepartedWorkers()
+	if err != nil {
+		return err
 	}
-	return err
+	t.forgetDepartedWorkers()
+	if t.IsRecovering() && t.GetClusterVersion() >= core.ClusterVersion5 {
+		t.snapshot.RemovedSites = insertSorted(t.snapshot.GetRemovedSites(), name)
+	}
+	return nil
 }
 
 // undrainEmptySites keeps a later site of the same name from starting drained.

@@ -54,10 +54,16 @@ func (s *State) checkNewMember(register *controlv1.RegisterNode) error {
 	switch {
 	case register.GetJoin() || s.mayReturn(member):
 		return s.checkAddressIsFree(member)
-	case slices.Contains(s.snapshot.GetRemovedNodes(), member.GetName()):
+	case slices.Contains(s.snapshot.GetRemovedNodes(), member.GetName()) || s.isRemovedSite(member.GetSite()):
 		return fmt.Errorf("node %s was removed: it returns only through `gulmora node add` or a new join", member.GetName())
 	}
 	return nil
+}
+
+// isRemovedSite reports whether a recovery removed site, and no node has been added to it since.
+func (s *State) isRemovedSite(site string) bool {
+	return slices.Contains(s.snapshot.GetRemovedSites(), site) &&
+		!slices.ContainsFunc(s.desired.GetRegistry().GetMembers(), func(member *controlv1.Member) bool { return member.GetSite() == site })
 }
 
 func (s *State) checkAddressIsFree(member *controlv1.Member) error {

@@ -138,3 +138,14 @@ func TestReplacementCannotLowerItsSlotsLater(t *testing.T) {
 	require.ErrorContains(t, m.registerWorker("a-worker", `site: "a" slots: 99 key_sha256: "key"`, ""), "set slots to 100 or more")
 	require.EqualValues(t, 100, m.ListSites()[0].RegisteredSlots)
 }
+
+func TestSiteThatWasRemovedDuringARecoveryReturnsOnlyThroughAnOperator(t *testing.T) {
+	m := newMachine(t)
+	m.beginRecovery()
+	require.NoError(t, m.execute(`drain_site {name: "b" drained: true}`))
+	require.NoError(t, m.execute(`remove_site {name: "b"}`))
+	const registration = `register_node {member {name: "unknown" role: "router" site: "b" address: "host:2"}}`
+	require.ErrorContains(t, m.execute(registration), "was removed")
+	require.NoError(t, m.execute(`add_nodes {members {name: "b1" role: "router" site: "b" address: "host:3"}}`))
+	require.NoError(t, m.execute(registration))
+}

@@ -1226,6 +1226,8 @@ type Snapshot struct {
 	FormerKeys [][]byte `protobuf:"bytes,130,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
 	// By site, the last entry that changed its members or its drain. Registry.log_index applies to an absent site, as below cluster version 5.
 	SiteChangeIndexes map[string]uint64 `protobuf:"bytes,160,rep,name=site_change_indexes,json=siteChangeIndexes,proto3" json:"site_change_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The sites that were removed during a recovery, whose nodes removed_nodes may therefore lack. Sorted. Empty below cluster version 5.
+	RemovedSites []string `protobuf:"bytes,141,rep,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
 	// As Registry.name_bindings, for the names whose tombstones were dropped or that only a lost log had. Empty below cluster version 5.
 	NameBindings  map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -1370,6 +1372,13 @@ func (x *Snapshot) GetFormerKeys() [][]byte {
 func (x *Snapshot) GetSiteChangeIndexes() map[string]uint64 {
 	if x != nil {
 		return x.SiteChangeIndexes
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRemovedSites() []string {
+	if x != nil {
+		return x.RemovedSites
 	}
 	return nil
 }
@@ -1726,7 +1735,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"R\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
-	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\x80\t\n" +
+	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xa6\t\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1745,7 +1754,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x10departed_workers\x18e \x03(\v2\x1a.gulmora.control.v1.MemberR\x0fdepartedWorkers\x12 \n" +
 	"\vformer_keys\x18\x82\x01 \x03(\fR\n" +
 	"formerKeys\x12d\n" +
-	"\x13site_change_indexes\x18\xa0\x01 \x03(\v23.gulmora.control.v1.Snapshot.SiteChangeIndexesEntryR\x11siteChangeIndexes\x12T\n" +
+	"\x13site_change_indexes\x18\xa0\x01 \x03(\v23.gulmora.control.v1.Snapshot.SiteChangeIndexesEntryR\x11siteChangeIndexes\x12$\n" +
+	"\rremoved_sites\x18\x8d\x01 \x03(\tR\fremovedSites\x12T\n" +
 	"\rname_bindings\x18\x8c\x01 \x03(\v2..gulmora.control.v1.Snapshot.NameBindingsEntryR\fnameBindings\x1aD\n" +
 	"\x16SiteChangeIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
