@@ -242,7 +242,7 @@ func checkOriginRegistersAgain(t *testing.T, isCutOff bool) {
 		c.restartControls(c.eraseDisk)
 		_, err = c.newQuorumClient("operator").Override(t.Context(), backup)
 		require.NoError(t, err)
-		c.waitForAdmission(router, 3, "v1")
+		c.waitForRecovery(router, 2)
 		c.fleet.Network.Heal()
 		time.Sleep(time.Minute)
 		require.True(t, c.nodes["control-0"].IsRegisteredAs(member))

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease/keeper"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
@@ -107,7 +108,7 @@ func TestRevertedGroupRefusesCommandsAndBackups(t *testing.T) {
 
 		_, err = quorum.Override(t.Context(), nil)
 		require.NoError(t, err)
-		c.waitForAdmission(router, 3, "v1")
+		c.waitForRecovery(router, 2)
 		_, _, err = quorum.CreateBackup(t.Context())
 		require.NoError(t, err)
 	})
@@ -223,7 +224,7 @@ func TestOverrideIsRefusedWhileARouterGetsLeases(t *testing.T) {
 		}
 		_, err = c.newQuorumClient("operator").Override(t.Context(), nil)
 		require.NoError(t, err)
-		c.waitForAdmission(router, 3, "v1")
+		c.waitForRecovery(router, 2)
 	})
 }
 
@@ -248,12 +249,13 @@ func TestRestoreOnAClockBehindAnEarlierRestore(t *testing.T) {
 		backup, _, err := c.newQuorumClient("operator").CreateBackup(t.Context())
 		require.NoError(t, err)
 		correctClock := c.nodes[name].Clock
-		for index, offset := range []time.Duration{24 * time.Hour, 0} {
+		epoch := core.Epoch(2)
+		for _, offset := range []time.Duration{24 * time.Hour, 0} {
 			c.nodes[name].Config.Clock = offsetClock{correctClock, offset}
 			c.restartControls(c.eraseDisk)
 			_, err = c.newQuorumClient("operator").Override(t.Context(), backup)
 			require.NoError(t, err)
-			c.waitForAdmission(router, core.Epoch(3+2*index), "v1")
+			epoch = c.waitForRecovery(router, epoch)
 		}
 	})
 }
@@ -272,4 +274,15 @@ func TestQuorumCommandsAskTheControlNodesThatTheClusterFileLacks(t *testing.T) {
 		_, err = quorum.Override(t.Context(), nil)
 		require.ErrorContains(t, err, "the quorum is not lost")
 	})
+}
+
+// waitForRecovery returns the epoch at which router admits v1, once that exceeds lostEpoch.
+func (c *cluster) waitForRecovery(router *keeper.Keeper, lostEpoch core.Epoch) (epoch core.Epoch) {
+	c.t.Helper()
+	c.waitUntil("the router admits v1 at a higher epoch", func() bool {
+		admission, err := router.Admit(core.DefaultCohort)
+		epoch = admission.Epoch
+		return err == nil && epoch > lostEpoch && admission.Version == "v1" && !admission.IsHeld
+	})
+	return epoch
 }

@@ -153,7 +153,7 @@ func (s step) advanceRecovery() {
 	logged := s.state.GetRecovery().GetEpochRecord()
 	merged := state.MergeEpochRecords(logged, s.records.merged)
 	canFinish := isIdle && s.getLeaseWait(s.now) <= 0 && s.getCollectionWait(s.now) <= 0 && s.describeUnreportedNodes() == ""
-	if canFinish && s.needsWorkerRecords() {
+	if canFinish {
 		merged.HighestEpoch = max(merged.GetHighestEpoch(), s.getLostEpochBound())
 	}
 	if !proto.Equal(merged, logged) {
@@ -165,6 +165,7 @@ func (s step) advanceRecovery() {
 
 // getLostEpochBound returns the Unix time of the override in seconds, from its log index in microseconds. That exceeds the epochs that
 // no node reports, also those that follow an earlier recovery with this bound: a fleet commits far fewer than one epoch a second.
+// No set of reports makes it unnecessary, because the lost log may have added a router after all known ones were cut off.
 func (l *leader) getLostEpochBound() uint64 {
 	return l.state.GetRecoveryIndex() / uint64(time.Second/time.Microsecond)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
 )
 
 // restoreAtWallClock numbers the recovery as package consensus does.
@@ -50,11 +51,24 @@ func TestRecoveryWithoutTheOnlyRecordOfTheLastEpochStillExceedsIt(t *testing.T) 
 	}
 }
 
-func TestRecoveryTakesTheNextEpochsIfEveryRouterKeptRunning(t *testing.T) {
+func TestRecoveryExceedsTheEpochsOfARouterThatNoSurvivorKnows(t *testing.T) {
 	f := newFleet(t, true)
-	f.restoreAtWallClock(f.takeBackup())
+	backup, known := f.takeBackup(), f.sites
+	unknown := &site{name: "s4", holder: lease.NewHolder("s4-router", "s4", 1, nil)}
+	unknown.setReadyWorkerCount(1)
+	unknown.sampleReport = func() *controlv1.SiteReport { return unknown.newStaticReport(1) }
+	f.sites = []*site{unknown}
+	f.execute(`add_nodes {members {name: "s4-router" role: "router" site: "s4" address: "host:2"} members {name: "s4-w0" role: "worker" site: "s4" address: "host:3" slots: 10000}}`)
+	for _, version := range []string{"v2", "v3", "v2"} {
+		f.execute(`start_rollout {version: "` + version + `"}`)
+		f.runUntilState("active")
+	}
+	lastEpoch := f.getStatus().GetEpoch()
+
+	f.sites = known
+	f.restoreAtWallClock(backup)
 	f.runUntilRecovered()
-	require.EqualValues(t, 3, f.getStatus().GetEpoch())
+	require.Greater(t, f.getStatus().GetEpoch(), lastEpoch)
 }
 
 func TestRecoveryWaitsForAnExcludedRouterThatStillAnswers(t *testing.T) {

@@ -543,7 +543,8 @@
       old: "s.getLeaseWait(s.now) <= 0 && "
       new: ""
 - name: epoch-records-ignored
-  rule: The epoch after an override is above every persisted one.
+  rule: The epoch after an override is above every persisted one, also if the clock is behind.
+  unit_test: {package: control/leader, name: TestRecoveryWaitsForWorkersAfterRoutersLoseTheirDisks}
   edits:
     - file: control/state/recovery.go
       old: "max(known.GetHighestEpoch(), reported.GetHighestEpoch())"
