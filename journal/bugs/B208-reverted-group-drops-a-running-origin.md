@@ -21,4 +21,4 @@ A state that does not continue the previous one now counts as a loss too, so the
 
 ## Verification
 
-The test fails without the rule. `recovery/override_of_reverted_group_forgets_origin` passes.
+The test fails without the rule.

@@ -22,4 +22,4 @@ which repeats its registration until a registry shows it. The start of the rever
 
 ## Verification
 
-Each test fails without its rule. `recovery/override_reverts_slots_registered_in_reverted_group` passes.
+Each test fails without its rule.

@@ -21,4 +21,4 @@ The state keeps the names of the sites that a recovery removed, and no node regi
 
 ## Verification
 
-The test fails without the rule. `recovery/removed_site_returns_through_later_nodes` passes.
+The test fails without the rule.

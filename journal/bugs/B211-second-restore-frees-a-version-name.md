@@ -21,4 +21,4 @@ A router adds to its recorded names, and drops none.
 
 ## Verification
 
-The test now restores twice, and fails without the change. `recovery/second_restore_frees_version_name` passes.
+The test now restores twice, and fails without the change.

@@ -21,4 +21,4 @@ Every recovery continues from the Unix time. The age of the last lease is no alt
 
 ## Verification
 
-The test fails with the exception. `recovery/restore_repeats_epoch_of_unknown_router` passes.
+The test fails with the exception.

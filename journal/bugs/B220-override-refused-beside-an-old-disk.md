@@ -21,4 +21,4 @@ The override counts it as answering, and waits for it to leave the old generatio
 
 ## Verification
 
-The test fails without the change. `recovery/override_refused_beside_disk_from_before_upgrade` passes.
+The test fails without the change.
