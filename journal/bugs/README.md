@@ -61,8 +61,12 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B184](B184-override-ignores-an-outrun-registry.md) | After reverted control disks, one registration makes the override ignore the routers' registry | fixed |
 | [B208](B208-reverted-group-drops-a-running-origin.md) | An override of a reverted group drops a running origin | fixed |
 | [B209](B209-override-reverts-slots-of-a-reverted-group.md) | An override reverts the slots that a worker registered in a reverted group | fixed |
+| [B210](B210-removed-site-returns-through-a-later-router.md) | A site that was removed during a recovery returns through a router that only the lost log had | fixed |
 | [B211](B211-second-restore-frees-a-version-name.md) | After a second restore of one backup, a served version's name accepts other content | fixed |
+| [B219](B219-restore-repeats-the-epoch-of-an-unknown-router.md) | After a restore, the epoch falls if every known router was cut off before a new one served | fixed |
+| [B220](B220-override-refused-beside-an-old-disk.md) | An override is refused while a control node polls with a disk from before group IDs | fixed |
 | [B223](B223-several-moved-control-nodes.md) | If several control nodes get new addresses at once, the first to restart never votes | fixed |
+| [B227](B227-override-beside-a-group-without-an-epoch.md) | An override stays undecided beside a group that has no epoch | open |
 
 ## Access
 
@@ -134,6 +138,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B213](B213-longer-prompts-shed.md) | Longer unstreamed prompts make a rollback refuse requests | fixed |
 | [B218](B218-slow-check-after-commit.md) | A slow check makes a swapping fleet refuse requests | fixed |
 | [B222](B222-commands-defer-deadline.md) | Unrelated commands defer a rollout's abort at its deadline | fixed |
+| [B226](B226-undo-directly-after-a-cutover.md) | An undo directly after a cutover moves clients to too few loaded workers | open |
 
 ## Swaps
 
@@ -186,6 +191,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B207](B207-engines-that-die-together.md) | Engines that die together quarantine a harmless body that has had answers | fixed |
 | [B215](B215-collected-usage-file.md) | After a collector moves or deletes the usage file, later records are lost | fixed |
 | [B217](B217-blocked-usage-file.md) | A router whose usage file blocks does not exit | fixed |
+| [B224](B224-slow-body-is-restarted.md) | A request that takes over 3 s to reach its worker always fails | fixed |
 
 ## Engines and workers
 
@@ -249,6 +255,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B198](B198-owner-reaches-only-an-empty-origin.md) | A worker that reaches only an empty origin stalls its site's transfer | fixed |
 | [B199](B199-cut-link-loses-sharing.md) | A cut link during an origin's refill loses the sharing of files | fixed |
 | [B221](B221-empty-origin-and-silent-peer.md) | An empty origin is ready while its peer is cut off, and the next replacement loses a push | fixed |
+| [B225](B225-restart-during-a-refill.md) | One restart makes a refilled origin ready while its peer is cut off | fixed |
 
 ## Operator tools
 
