@@ -5,7 +5,7 @@
 - **Tests:** `TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient`, `TestRollbackAndForcedStepWaitForTheSitesThatLoad`, `TestRollbackTrustsASiteThatServedItsVersionAfterMissingTheCommit`, `TestSiteThatRestartsTriesAVersionBeforeTheOthersSwap` and `TestSiteThatCannotBeSparedStallsWithAdvice` in `internal/control/leader`; `TestWorkerThatFirstLoadsAVersionAfterItsCommitRunsItsChecks` and `TestNewWorkerLoadsTheServingVersionsWithoutChecks` in `internal/worker`
 - **Changelog:** No client moves until a worker in every site has loaded the version, and the workers of a site that was not tried run the release's checks before they serve it.
 - **Upgrade step:** none
-- **Cost:** With fewer idle workers than sites, a rollout takes two more reloads for each further turn. A rollback waits for the first worker of each site, if that is about to finish. In one run of the main job, the release with worker restarts took 422 s, not 254 s.
+- **Cost:** With fewer idle workers than sites, a rollout takes two more reloads for each further turn. A rollback waits for the first worker of each site, if that is about to finish. In one run of the main job, the release with worker restarts took 430 s, not 254 s.
 
 ## Symptom
 
