@@ -4,6 +4,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,11 +18,13 @@ import (
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/node"
+	"github.com/gulmora/gulmora/internal/node/diskmonitor"
 )
 
 const collectionInterval = time.Second
@@ -34,6 +37,7 @@ type origin struct {
 	relay         *relay.Service
 	desired       *desiredVersions
 	collector     *collector
+	disk          *diskmonitor.Monitor
 	pushedBytes   atomic.Int64
 	refill        *refillMarker
 	stateReceived wakeup.Signal
@@ -60,6 +64,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	o := &origin{
 		node: n, store: versions, relay: relay.NewService(n, versions, config.Relay),
 		collector: newCollector(versions, pushes, config.IncompletePushTimeout), refill: refill,
+		disk:          &diskmonitor.Monitor{FS: cmp.Or[disk.FS](dependencies.FS, disk.System{}), Directory: n.Config.DataDir, Logger: n.Logger},
 		stateReceived: wakeup.NewSignal(),
 	}
 	o.desired = &desiredVersions{relay: o.relay, store: versions}
@@ -74,6 +79,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	group.Go(func() error { return versions.RunScrubLoop(ctx, config.ScrubInterval) })
 	group.Go(func() error { return o.runCollectionLoop(ctx) })
 	group.Go(func() error { return o.runOrphanLoop(ctx) })
+	group.Go(func() error { o.disk.Run(ctx); return nil })
 	return group.Wait()
 }
 
@@ -100,7 +106,18 @@ func (o *origin) checkReadiness() error {
 	if o.getRegistry() == nil {
 		return errNoRegistry
 	}
+	if err := o.checkDisk(); err != nil {
+		return err
+	}
 	return errors.Join(append(o.listIncompleteVersions(), o.checkOrphans())...)
+}
+
+// checkDisk fails if the disk hangs or has errors, because its copies may be unreadable. Those of a full disk are intact.
+func (o *origin) checkDisk() error {
+	if err := o.disk.GetFailure(); err != nil && !disk.IsFull(err) {
+		return fmt.Errorf("the data directory accepts no writes: %w", err)
+	}
+	return nil
 }
 
 func (o *origin) listIncompleteVersions() (problems []error) {

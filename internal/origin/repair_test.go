@@ -64,3 +64,18 @@ func TestRepeatedPushRepairsBlockThatEveryOriginLost(t *testing.T) {
 		require.True(t, f.origins[0].hasCopy(digest) && f.origins[1].hasCopy(digest))
 	})
 }
+
+func TestOriginWithAHungDiskIsNotReady(t *testing.T) {
+	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		origin := f.origins[0]
+		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{Seed: 1}))
+		origin.waitForReadiness(t, "<nil>")
+		origin.disk.SetFaults(faultdisk.Faults{Full: true})
+		time.Sleep(30 * time.Second)
+		require.NoError(t, origin.node.CheckReadiness(), "a full disk keeps its copies")
+		origin.disk.SetFaults(faultdisk.Faults{WriteDelay: 30 * time.Second})
+		origin.waitForReadiness(t, "the data directory accepts no writes: .* has taken over 10s")
+		origin.disk.SetFaults(faultdisk.Faults{})
+		origin.waitForReadiness(t, "<nil>")
+	})
+}

@@ -164,7 +164,7 @@ func (o *origin) describeCopy(digest core.Digest) *originv1.Copy {
 		return state
 	}
 	progress := o.relay.GetProgress(digest)
-	if err := cmp.Or(status.Err, progress.Err); err != nil {
+	if err := cmp.Or(status.Err, progress.Err, o.checkDisk()); err != nil {
 		state.Error = err.Error()
 	}
 	for _, chunkIndex := range progress.UnavailableChunks {

@@ -15,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/node"
+	"github.com/gulmora/gulmora/internal/node/diskmonitor"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
@@ -32,7 +33,7 @@ type reporter struct {
 	versions  *store.Store
 	transfers *relay.Service
 	epochs    *epochFile
-	disk      *diskMonitor
+	disk      *diskmonitor.Monitor
 	streams   *streamTable
 	routers   *routerSet
 	gate      *gateRecorder
@@ -55,12 +56,14 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		Binary:          controlapi.EncodeBinary(core.GetBinary()),
 		Process:         r.self.Process,
 		EpochRecord:     r.epochs.GetRecord(),
-		DiskError:       r.disk.getFailure(),
 		SingleResident:  current.singleResident,
 		RetainsPrevious: current.retainsPrevious,
 		HighestEpoch:    uint64(r.epochs.getHighest()),
 		StoredDigests:   r.listStoredDigests(),
 		SlotCount:       int64(r.streams.slotCount),
+	}
+	if err := r.disk.GetFailure(); err != nil {
+		report.DiskError = encodeError(err)
 	}
 	status := &workerv1.Status{
 		Incarnation:    uint64(r.self.Incarnation),

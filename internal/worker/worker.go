@@ -24,6 +24,7 @@ import (
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/node"
+	"github.com/gulmora/gulmora/internal/node/diskmonitor"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/fake"
 	"github.com/gulmora/gulmora/internal/worker/engine/openai"
@@ -66,7 +67,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	group.Go(func() error { return self.Serve(serveCtx) })
 	group.Go(func() error { return parts.transfers.Run(serveCtx) })
 	group.Go(func() error { parts.stager.run(serveCtx); return nil })
-	group.Go(func() error { parts.disk.run(serveCtx); return nil })
+	group.Go(func() error { parts.disk.Run(serveCtx); return nil })
 	group.Go(func() error { return versions.RunScrubLoop(serveCtx, config.ScrubInterval) })
 	group.Go(func() error { parts.reconciler.run(serveCtx); return nil })
 	group.Go(func() error {
@@ -93,7 +94,7 @@ type components struct {
 	streams    *streamTable
 	links      *linkServer
 	stager     *stager
-	disk       *diskMonitor
+	disk       *diskmonitor.Monitor
 	reconciler *reconciler
 }
 
@@ -103,7 +104,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 	c := components{
 		desired:   &desiredState{changed: changed, applyRegistry: self.ApplyRegistry, getRecord: epochs.GetRecord, logger: self.Logger},
 		routers:   newRouterSet(),
-		disk:      &diskMonitor{fileSystem: fileSystem, directory: self.Config.DataDir, changed: changed, logger: self.Logger},
+		disk:      &diskmonitor.Monitor{FS: fileSystem, Directory: self.Config.DataDir, Logger: self.Logger, OnChange: changed.Notify},
 		transfers: relay.NewService(self, versions, config.Relay),
 	}
 	c.streams = newStreamTable(config, c.routers.setLoad, changed, counters, self.Logger)

@@ -175,6 +175,8 @@ func diagnoseWorker(member *controlv1.Member, report *controlv1.WorkerReport, ta
 		return cmp.Or(reportedError, "has not loaded it"), "wait for older streams to end and the engines to load"
 	case reportedError != "":
 		return reportedError, "fix the reported errors, or run `gulmora rollout abort` if the version is at fault"
+	case report.GetDiskError() != "":
+		return fmt.Sprintf("reports %.300q", report.GetDiskError()), "free space on the workers' disks, or repair them"
 	case len(version.GetUnavailableChunks()) > 0:
 		return fmt.Sprintf("has no source for chunks %v", version.GetUnavailableChunks()),
 			fmt.Sprintf("check that an origin is reachable, and repeat `gulmora model push DIR --name %s`", target.GetName())

@@ -9,12 +9,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/dustin/go-humanize"
 )
 
 // ErrNoSpace means that data does not fit on a disk.
 var ErrNoSpace = errors.New("not enough disk space")
+
+// IsFull reports whether err is ErrNoSpace, or one of the operating system's equivalents.
+func IsFull(err error) bool {
+	return errors.Is(err, ErrNoSpace) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
 
 // FS is a file system. Paths are those of the operating system.
 type FS interface {

@@ -17,6 +17,8 @@ type Faults struct {
 	Full bool
 	// BytesPerSecond limits the sum of reads and writes; 0 is no limit.
 	BytesPerSecond int64
+	// WriteDelay is added to every write of a file.
+	WriteDelay time.Duration
 	// SyncDelay is added to every fsync.
 	SyncDelay time.Duration
 	// CorruptWrites inverts one byte of every write, and reports success.
@@ -111,7 +113,7 @@ func (f *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 		data = slices.Clone(data)
 		data[len(data)/2] ^= 0xff
 	}
-	time.Sleep(f.disk.reserveTransfer(len(data)))
+	time.Sleep(faults.WriteDelay + f.disk.reserveTransfer(len(data)))
 	return f.File.WriteAt(data, offset)
 }
 
