@@ -2,7 +2,6 @@ package usage
 
 import (
 	"cmp"
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 	"github.com/DeRuina/timberjack"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/file/disk"
 )
 
 const (
@@ -38,7 +36,7 @@ func (c LogConfig) Validate() error {
 // openFile creates the file and its directory at the first write.
 func (c LogConfig) openFile(dataDirectory string) *rotatingFile {
 	path := cmp.Or(c.File, filepath.Join(dataDirectory, "usage", "usage.jsonl"))
-	return &rotatingFile{path: path, fileCount: c.FileCount}
+	return &rotatingFile{path: path, fileCount: c.FileCount, syncer: syncer{syncFile: (*os.File).Sync}}
 }
 
 // rotatingFile is a recordFile.
@@ -48,13 +46,20 @@ type rotatingFile struct {
 	// writer is nil before the first Write. opened is nil unless the file that it has opened existed before.
 	writer *timberjack.Logger
 	opened fs.FileInfo
-	// synced is the file that had the path at the latest Sync. The writer's own Sync would block writes.
-	synced *os.File
+	syncer
 }
 
-// Write opens the path again if a collector or a rotation has replaced its file. It then ends a line
-// that an earlier process left incomplete, so that it does not corrupt the next record.
 func (f *rotatingFile) Write(data []byte) (int, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	writtenSize, err := f.appendData(data)
+	f.trackWriteLocked(f.path, data[:writtenSize])
+	return writtenSize, err
+}
+
+// appendData opens the path again if a collector or a rotation has replaced its file. It then ends a line
+// that an earlier process left incomplete, so that it does not corrupt the next record.
+func (f *rotatingFile) appendData(data []byte) (int, error) {
 	info, err := os.Stat(f.path)
 	if err == nil && os.SameFile(info, f.opened) {
 		return f.writer.Write(data)
@@ -92,33 +97,8 @@ func hasPartialLine(path string, size int64) bool {
 	return err == nil && last[0] != '\n'
 }
 
-// Sync includes a file that was rotated since the previous call.
-func (f *rotatingFile) Sync() error {
-	info, err := os.Stat(f.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	if f.synced != nil {
-		err = f.synced.Sync()
-		if syncedInfo, statErr := f.synced.Stat(); statErr == nil && os.SameFile(info, syncedInfo) {
-			return err
-		}
-		_ = f.synced.Close()
-	}
-	var openErr error
-	if f.synced, openErr = os.Open(f.path); openErr != nil {
-		return openErr
-	}
-	return errors.Join(err, f.synced.Sync(), disk.SyncPath(disk.System{}, filepath.Dir(f.path)))
-}
-
 func (f *rotatingFile) Close() error {
-	if f.synced != nil {
-		_ = f.synced.Close()
-	}
+	f.closeSegments()
 	f.closeWriter()
 	return nil
 }

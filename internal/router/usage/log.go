@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -22,6 +21,8 @@ const (
 	syncInterval = time.Second
 	// stallThreshold is the time for which records may wait for a write before operators learn of it.
 	stallThreshold = 5 * time.Second
+	// syncStallThreshold is that time for an fsync that has not returned. Other writers of a healthy disk can delay one by many seconds.
+	syncStallThreshold = time.Minute
 	// closeTimeout bounds the wait of a shutdown for the disk.
 	closeTimeout = 10 * time.Second
 	// maxUnwrittenSize bounds memory while the disk stalls or fails. That many bytes fit in one file.
@@ -32,19 +33,19 @@ const (
 // recordFile allows a Sync during a Write.
 type recordFile interface {
 	io.WriteCloser
-	Sync() error
+	// Sync repeats the work of an earlier call that has failed, except for the lostCount records that it cannot write again.
+	Sync() (lostCount int, err error)
 }
 
 // recordLog writes records at once, on its own goroutine, and keeps those that the file refuses.
 type recordLog struct {
-	file    recordFile
-	router  pki.Identity
-	logger  *slog.Logger
-	onLoss  func(recordCount int)
-	added   wakeup.Signal
-	stop    context.CancelFunc
-	tasks   sync.WaitGroup
-	isDirty atomic.Bool
+	file   recordFile
+	router pki.Identity
+	logger *slog.Logger
+	onLoss func(recordCount int)
+	added  wakeup.Signal
+	stop   context.CancelFunc
+	tasks  sync.WaitGroup
 	// isInsideLine means that a failed write left the rest of a line. The writing goroutine owns it.
 	isInsideLine bool
 
@@ -58,6 +59,10 @@ type recordLog struct {
 	nextWrite *pendingWrite
 	// isSlow means that the latest write has failed or exceeded writeTimeout, so that no response waits.
 	isSlow bool
+	// unsyncedCount is the written records that no Sync has confirmed or lost. The first of them was written at about unsyncedAt.
+	unsyncedCount int
+	unsyncedAt    time.Time
+	hasSyncFailed bool
 }
 
 // pendingWrite is what the responses of one write wait for.
@@ -74,9 +79,10 @@ func startLog(file recordFile, router pki.Identity, logger *slog.Logger, onLoss 
 		log.added.Serve(ctx, syncInterval, log.writeRecords, func(err error) { logger.Error("usage records not written", "error", err) })
 	})
 	log.tasks.Go(func() {
-		for ticks := time.Tick(syncInterval); ctx.Err() == nil; log.syncFile() {
+		for ticks := time.Tick(syncInterval); ctx.Err() == nil; {
 			select {
 			case <-ticks:
+				_ = log.syncFile() // It logs the error.
 			case <-ctx.Done():
 			}
 		}
@@ -123,7 +129,6 @@ func (l *recordLog) writeRecords() error {
 
 	startedAt := time.Now()
 	writtenSize, err := l.writeLines(lines)
-	l.isDirty.Store(true)
 	writtenCount := bytes.Count(lines[:writtenSize], []byte{'\n'})
 
 	l.mutex.Lock()
@@ -133,7 +138,10 @@ func (l *recordLog) writeRecords() error {
 	} else if writtenSize > 0 {
 		l.unwritten = bytes.Clone(l.unwritten[writtenSize:])
 	}
-	l.unwrittenCount -= writtenCount
+	if l.unsyncedCount == 0 {
+		l.unsyncedAt = time.Now()
+	}
+	l.unwrittenCount, l.unsyncedCount = l.unwrittenCount-writtenCount, l.unsyncedCount+writtenCount
 	l.isSlow = err != nil || time.Since(startedAt) >= writeTimeout
 	if err == nil {
 		l.progressAt = time.Now()
@@ -159,23 +167,41 @@ func (l *recordLog) writeLines(lines []byte) (writtenSize int, err error) {
 	return writtenSize, err
 }
 
-func (l *recordLog) syncFile() {
-	if wasDirty := l.isDirty.Swap(false); !wasDirty {
-		return
+func (l *recordLog) syncFile() error {
+	l.mutex.Lock()
+	recordCount, startedAt := l.unsyncedCount, time.Now()
+	l.mutex.Unlock()
+	lostCount, err := l.file.Sync()
+	if lostCount > 0 {
+		l.onLoss(lostCount)
+		l.logger.Error("usage records lost", "record_count", lostCount, "cause", "the file was rotated or collected before an fsync succeeded")
 	}
-	if err := l.file.Sync(); err != nil {
-		l.logger.Error("usage records not synced", "error", err)
-	}
-}
 
-// countDelayedRecords returns the records in memory if no write has succeeded for stallThreshold, and otherwise 0.
-func (l *recordLog) countDelayedRecords() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if time.Since(l.progressAt) < stallThreshold {
-		return 0
+	if err == nil {
+		l.unsyncedCount, l.unsyncedAt = l.unsyncedCount-recordCount, startedAt
+	} else {
+		l.unsyncedCount -= min(lostCount, recordCount)
 	}
-	return l.unwrittenCount
+	if err != nil && !l.hasSyncFailed {
+		l.logger.Error("usage records not synced", "error", err)
+	}
+	l.hasSyncFailed = err != nil
+	return err
+}
+
+// countDelayedRecords returns the records that wait for a write or an fsync which has been failing or stalled for its threshold.
+func (l *recordLog) countDelayedRecords() (recordCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.progressAt) >= stallThreshold {
+		recordCount = l.unwrittenCount
+	}
+	if age := time.Since(l.unsyncedAt); age >= syncStallThreshold || l.hasSyncFailed && age >= stallThreshold {
+		recordCount += l.unsyncedCount
+	}
+	return recordCount
 }
 
 func (l *recordLog) close() {
@@ -183,9 +209,7 @@ func (l *recordLog) close() {
 	result := make(chan error, 1)
 	go func() {
 		l.tasks.Wait()
-		err := l.writeRecords()
-		l.syncFile()
-		result <- errors.Join(err, l.file.Close())
+		result <- errors.Join(l.writeRecords(), l.syncFile(), l.file.Close())
 	}()
 	var err error
 	select {
@@ -196,7 +220,7 @@ func (l *recordLog) close() {
 	if err != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.onLoss(l.unwrittenCount)
-		l.logger.Error("usage records lost", "record_count", l.unwrittenCount, "error", err)
+		l.onLoss(l.unwrittenCount + l.unsyncedCount)
+		l.logger.Error("usage records lost", "record_count", l.unwrittenCount+l.unsyncedCount, "error", err)
 	}
 }

@@ -39,11 +39,11 @@ func (f *faultyFile) Write(data []byte) (int, error) {
 	return size, nil
 }
 
-func (f *faultyFile) Sync() error {
+func (f *faultyFile) Sync() (lostCount int, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.syncedSize = f.content.Len()
-	return nil
+	return 0, nil
 }
 
 func (*faultyFile) Close() error { return nil }
@@ -127,7 +127,8 @@ func TestPartialLineOfAnEarlierProcessCorruptsNoRecord(t *testing.T) {
 		file := LogConfig{File: path, FileCount: 2}.openFile("")
 		_, err := file.Write([]byte("{}\n"))
 		require.NoError(t, err)
-		require.NoError(t, file.Sync())
+		_, err = file.Sync()
+		require.NoError(t, err)
 		require.NoError(t, file.Close())
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
