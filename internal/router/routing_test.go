@@ -277,3 +277,22 @@ func TestSlowWorkerIsEjectedButRemainsLastResort(t *testing.T) {
 		require.Same(t, slow, fleet.sendConversation(east, 0, 0))
 	})
 }
+
+func TestOnlyALongWaitBehindARetryingProxyHasAnotherStatus(t *testing.T) {
+	for queueTimeout, expectedStatus := range map[time.Duration]int{9 * time.Second: http.StatusServiceUnavailable, 10 * time.Second: http.StatusGatewayTimeout} {
+		t.Run(queueTimeout.String(), func(t *testing.T) {
+			runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+				fleet.addWorker("east", 1)
+				east := fleet.addRouter("east", func(config *router.Config) { config.Routing.QueueTimeout = queueTimeout })
+				fleet.openStream(east)
+				east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "no_capacity")
+				proxied := east.sendChat(streamedChat, "Gulmora-Proxy-Retries", "503")
+				require.Equal(t, expectedStatus, proxied.StatusCode)
+				if proxied.Header.Get("Gulmora-Status") == "503" {
+					proxied.StatusCode = http.StatusServiceUnavailable
+				}
+				proxied.requireRefusal(http.StatusServiceUnavailable, "no_capacity")
+			})
+		})
+	}
+}

@@ -217,3 +217,27 @@ func TestRequestWithALateBodyIsRetriedAfterARouterCrashBehindHAProxy(t *testing.
 	_, err := fleet.InjectFault(fault.Spec{Kind: fault.Crash}, fleet.File.NodesWithRole(core.RoleRouter)[:1])
 	require.NoError(t, err)
 }
+
+func TestRequestWaitsForOneRolloutQueueTimeoutBehindHAProxy(t *testing.T) {
+	const rolloutQueueTimeout = 20 * time.Second
+	fleet := startBalancedFleet(t, "{engine: {fake: {first_token_delay: 1ms, token_interval: 500ms}}}")
+	// Routers use rollout_queue_timeout while workers restart after a clean shutdown.
+	_, err := fleet.InjectFault(fault.Spec{Kind: fault.Shutdown}, fleet.File.NodesWithRole(core.RoleWorker)[1:])
+	require.NoError(t, err)
+	for range labtest.NewTopology().SlotCount {
+		response, err := fleet.openStream(fleet.client, 100_000, "")
+		require.NoError(t, err)
+		defer response.Body.Close()
+		go func() { _, _ = io.Copy(io.Discard, response.Body) }()
+	}
+
+	startedAt := time.Now()
+	response, err := fleet.openStream(fleet.client, 8, "")
+	require.NoError(t, err)
+	require.Contains(t, describeOutcome(response), "no_capacity")
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	require.NotEmpty(t, response.Header.Get("Retry-After"))
+	require.Empty(t, response.Header.Get("Gulmora-Status"))
+	require.GreaterOrEqual(t, time.Since(startedAt), rolloutQueueTimeout)
+	require.Less(t, time.Since(startedAt), 2*rolloutQueueTimeout)
+}

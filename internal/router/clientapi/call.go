@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	headerRequestID = "X-Request-Id"
-	headerClientID  = "Gulmora-Client-Id"
+	headerRequestID    = "X-Request-Id"
+	headerClientID     = "Gulmora-Client-Id"
+	headerProxyRetries = "Gulmora-Proxy-Retries"
+	headerStatus       = "Gulmora-Status"
 
 	maxRequestIDSize  = 128
 	maxTraceStateSize = 512
@@ -33,6 +35,8 @@ type call struct {
 	// responseID is always generated. requestID is the client's, if it sent one.
 	responseID, requestID string
 	traceParent           string
+	// isRetriedByProxy means that a load balancer sends the request again after a 503.
+	isRetriedByProxy bool
 	// key is the zero value unless the client is authenticated.
 	key    apikey.Key
 	source *socket
@@ -59,6 +63,7 @@ func newCall(request *http.Request) *call {
 	if traceParent := request.Header.Get("Traceparent"); traceParentPattern.MatchString(traceParent) {
 		created.traceParent = traceParent
 	}
+	created.isRetriedByProxy = request.Header.Get(headerProxyRetries) == "503"
 	return created
 }
 

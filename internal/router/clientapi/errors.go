@@ -15,6 +15,9 @@ import (
 // unavailableRetryDelay is the mean delay that a 429 or a 503 asks of a client.
 const unavailableRetryDelay = 500 * time.Millisecond
 
+// maxRetriedWait exceeds the default resume_timeout, after which another router may still reach a worker.
+const maxRetriedWait = 10 * time.Second
+
 const (
 	codeTooManyConnections = "too_many_connections"
 	codeTooManyStreams     = "too_many_streams"
@@ -77,6 +80,18 @@ func (e *apiError) isForLimit() bool {
 	default:
 		return false
 	}
+}
+
+// selectStatus keeps a load balancer from repeating a long wait for a worker at each router. HAProxy
+// retries by the status alone, and afterwards replaces the 504 with the value of headerStatus.
+func (e *apiError) selectStatus(refused *call, header http.Header) int {
+	code := dispatch.FailureCode(e.Code)
+	isTimeout := (code == dispatch.CodeNoCapacity || code == dispatch.CodeWorkerFailed) && time.Since(refused.receivedAt) >= maxRetriedWait
+	if !refused.isRetriedByProxy || !isTimeout || e.status != http.StatusServiceUnavailable {
+		return e.status
+	}
+	header.Set(headerStatus, strconv.Itoa(e.status))
+	return http.StatusGatewayTimeout
 }
 
 // encodeResponse sets the headers of a refusal in header, and returns its body.

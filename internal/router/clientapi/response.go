@@ -207,7 +207,7 @@ func (r *response) End(result dispatch.Result) {
 	default:
 		header := r.newHeader()
 		body := failure.encodeResponse(header)
-		r.writer.WriteHeader(failure.status, header)
+		r.writer.WriteHeader(failure.selectStatus(r.call, header), header)
 		r.endResponse(body, failure)
 	}
 }
