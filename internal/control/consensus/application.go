@@ -89,7 +89,7 @@ type Application interface {
 	// EncodeRecoveryRecord returns the part of the state that a recovery must not
 	// lose. A joining member reports it until a snapshot replaces its old log.
 	EncodeRecoveryRecord() []byte
-	// MergeRecoveryRecord follows each RecordBinary. record is empty unless control is joining.
+	// MergeRecoveryRecord follows each answer to a poll. record is empty unless control is joining, or recovers in a later generation.
 	MergeRecoveryRecord(control core.NodeName, record []byte)
 	// AcceptsOverride reports whether this member leads a log that other nodes refuse,
 	// so that an override or a restore is needed although the group has a quorum.

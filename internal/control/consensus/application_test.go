@@ -28,7 +28,7 @@ type listApplication struct {
 	// isHistoryUnconfirmed and isHistoryLost model the routers' reports.
 	isHistoryUnconfirmed, isHistoryLost bool
 	// recoveryRecords are those that other members have reported.
-	recoveryRecords []string
+	recoveryRecords map[core.NodeName][]string
 }
 
 func (a *listApplication) Apply(entry Entry) error {
@@ -84,8 +84,11 @@ func (a *listApplication) RecordBinary(core.NodeName, core.Binary) {}
 
 func (a *listApplication) EncodeRecoveryRecord() []byte { return []byte(strings.Join(a.Values, ",")) }
 
-func (a *listApplication) MergeRecoveryRecord(_ core.NodeName, record []byte) {
-	a.recoveryRecords = append(a.recoveryRecords, string(record))
+func (a *listApplication) MergeRecoveryRecord(control core.NodeName, record []byte) {
+	if a.recoveryRecords == nil {
+		a.recoveryRecords = map[core.NodeName][]string{}
+	}
+	a.recoveryRecords[control] = append(a.recoveryRecords[control], string(record))
 }
 
 func (a *listApplication) EncodeFailoverEntry() ([]byte, error) { return []byte("failover"), nil }

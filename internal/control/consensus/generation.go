@@ -80,6 +80,10 @@ func (r *Replica) refuseGeneration(message Message, cause error) {
 		r.refusedGeneration = message.Generation
 		r.options.Logger.Error("later generation refused", "control", message.From, "generation", message.Generation, "cause", cause)
 	}
+	// No router confirms a history before its recovery has ended, and that recovery may wait for the sender's record.
+	if errors.Is(cause, errLaterChange) && r.isCurrentReport(message.Report) {
+		r.options.Application.MergeRecoveryRecord(message.From, message.Report.GetRecoveryRecord())
+	}
 	if message.Poll != nil {
 		report := r.buildReport(message.Poll)
 		report.RefusedGeneration, report.HasLaterChange = message.Generation, errors.Is(cause, errLaterChange)

@@ -281,3 +281,30 @@ func TestOverrideIncludesANodeThatPollsWithALogFromBeforeGroupIDs(t *testing.T) 
 	require.NoError(t, cluster.replicas["a"].Override(OverrideRequest{ReachableControls: []core.NodeName{"a", "b"}}))
 	cluster.requireValues("legacy", "x", "found p", recoveryValue)
 }
+
+// The refusing leader is itself in a recovery, which may wait for the records of d and e while they wait for its end.
+func TestLeaderGetsTheRecoveryRecordsOfAGenerationThatItRefuses(t *testing.T) {
+	cluster := startFiveNodes(t)
+	getApplication(cluster.replicas["a"]).isHistoryLost = true
+	require.NoError(t, cluster.replicas["a"].Override(OverrideRequest{}))
+	cluster.runFor(10 * time.Second)
+	cluster.requireValues(recoveryValue)
+
+	cluster.partition("d", "e")
+	cluster.commitValue("command")
+	cluster.runFor(15 * time.Second)
+	require.NoError(t, cluster.replicas["d"].Override(OverrideRequest{}))
+	cluster.runFor(5 * time.Second)
+	refuser := getApplication(cluster.replicas["a"])
+	refuser.isHistoryLost, refuser.isHistoryUnconfirmed, refuser.recoveryRecords = false, true, map[core.NodeName][]string{}
+	cluster.partition()
+	cluster.runFor(10 * time.Second)
+	for _, name := range []core.NodeName{"d", "e"} {
+		require.Equal(t, PhaseVoting, cluster.getStatus(name).Phase)
+		require.Contains(t, refuser.recoveryRecords[name], "recovery,recovery", name)
+	}
+
+	refuser.isHistoryUnconfirmed = false
+	cluster.runFor(15 * time.Second)
+	cluster.requireValues(recoveryValue, "command")
+}

@@ -158,7 +158,7 @@ func TestReturningControlReportsItsLogBeforeLosingIt(t *testing.T) {
 	record := string(getApplication(cluster.replicas["a"]).EncodeRecoveryRecord())
 	require.Contains(t, record, "lost")
 	cluster.requireValues(recoveryValue)
-	require.Contains(t, getApplication(cluster.findLeader()).recoveryRecords, record)
+	require.Contains(t, getApplication(cluster.findLeader()).recoveryRecords["a"], record)
 }
 
 func TestOverrideIsAbandonedWhenControlStops(t *testing.T) {

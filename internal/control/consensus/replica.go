@@ -219,7 +219,11 @@ func (r *Replica) Step(message Message) error {
 	}
 	switch {
 	case message.Poll != nil:
-		r.sendMessage(message.From, Message{Report: r.buildReport(message.Poll)})
+		report := r.buildReport(message.Poll)
+		if message.Generation < r.identity.Generation && r.isRecovering() {
+			report.RecoveryRecord = r.options.Application.EncodeRecoveryRecord()
+		}
+		r.sendMessage(message.From, Message{Report: report})
 		return nil
 	case message.Generation < r.identity.Generation:
 		return r.leaveIfRefused(message)

@@ -80,12 +80,6 @@ func TestUndoDirectlyAfterACutoverWaitsForItsWorkers(t *testing.T) {
 	expectedfailure.Run(t, "B226", func(t require.TestingT) { require.NoError(t, err) })
 }
 
-func TestOverrideBesideAGroupWithoutAnEpochEnds(t *testing.T) {
-	t.Parallel()
-	err := runSeedThatMayViolate(t, 2083794, InvariantLiveness)
-	expectedfailure.Run(t, "B227", func(t require.TestingT) { require.NoError(t, err) })
-}
-
 // runSeedThatMayViolate fails at once if the seed violates another invariant.
 func runSeedThatMayViolate(t *testing.T, seed uint64, invariant Invariant) error {
 	_, err := Run(seed, nil)

@@ -471,7 +471,8 @@ type Report struct {
 	BinaryVersion string `protobuf:"bytes,12,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	// The highest cluster version that the binary supports, or 0 for version 2.
 	ClusterVersion uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// What the application must not lose with this node's log. Present only while joining.
+	// What the application must not lose with this node's log. Present only while joining, and
+	// during a recovery in the answer to an earlier generation.
 	RecoveryRecord []byte `protobuf:"bytes,14,opt,name=recovery_record,json=recoveryRecord,proto3" json:"recovery_record,omitempty"`
 	// The poll's generation, if this node does not join it.
 	RefusedGeneration uint64 `protobuf:"varint,15,opt,name=refused_generation,json=refusedGeneration,proto3" json:"refused_generation,omitempty"`
