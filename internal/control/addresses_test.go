@@ -194,6 +194,18 @@ func (c *cluster) startOrigin() (*node.Node, core.Member) {
 	return origin, member
 }
 
+func TestOriginMayReadOnlyTheStatus(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		origin, _ := c.startOrigin()
+		for _, control := range c.controls {
+			_, err := client.New(origin.Dialer, []core.Member{control}).GetStatus(t.Context(), &controlv1.GetStatusRequest{})
+			require.NoError(t, err)
+		}
+		_, err := client.New(origin.Dialer, c.controls).GetAccess(t.Context())
+		require.ErrorContains(t, err, "not permitted")
+	})
+}
+
 func TestRunningOriginRegistersAgainInARevertedGroup(t *testing.T) {
 	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
 		c.getStatus()

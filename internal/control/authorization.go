@@ -35,7 +35,11 @@ func (s *server) registerHandlers() {
 	methods := controlv1.File_gulmora_control_v1_operator_service_proto.Services().ByName("OperatorService").Methods()
 	for index := range methods.Len() {
 		if name := string(methods.Get(index).Name()); strings.HasPrefix(name, "Get") {
-			handle(operatorPath+name, operatorHandler, core.ListViewerRoles(core.RoleControl)...)
+			roles := core.ListViewerRoles(core.RoleControl)
+			if operatorPath+name == controlv1connect.OperatorServiceGetStatusProcedure {
+				roles = append(roles, core.RoleOrigin) // An origin with a new disk asks whether its registry is complete.
+			}
+			handle(operatorPath+name, operatorHandler, roles...)
 		}
 	}
 }

@@ -1,11 +1,13 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,12 +42,20 @@ var manifestOptions = manifest.Options{ChunkSize: modelSize / 8}
 // fakeControl is a registry that one control node serves.
 type fakeControl struct {
 	controlv1connect.UnimplementedNodeServiceHandler
+	controlv1connect.UnimplementedOperatorServiceHandler
 	beforeRegistration, afterRegistration func()
 
 	mutex            sync.Mutex
 	registry         *controlv1.Registry
 	lineage          *controlv1.Lineage
 	recordedRemovals []core.Digest
+	// leaderStatus, if set, replaces the status of a leader that has this registry and a confirmed history.
+	leaderStatus atomic.Pointer[controlv1.Status]
+}
+
+func (c *fakeControl) GetStatus(context.Context, *connect.Request[controlv1.GetStatusRequest]) (*connect.Response[controlv1.GetStatusResponse], error) {
+	status := &controlv1.Status{ChangeIndex: c.getState().GetLogIndex(), HistoryState: controlv1.HistoryState_HISTORY_STATE_CONFIRMED}
+	return connect.NewResponse(&controlv1.GetStatusResponse{Status: cmp.Or(c.leaderStatus.Load(), status)}), nil
 }
 
 func (c *fakeControl) updateRegistry(change func(*controlv1.Registry)) {
@@ -190,6 +200,8 @@ func startFleet(t *testing.T, nodes *nodetest.Fleet, sites []core.SiteName, conf
 	}
 	f.control.registry = &controlv1.Registry{LogIndex: 1, Members: controlapi.EncodeMembers(append([]core.Member{controlMember}, f.members...))}
 	path, handler := controlv1connect.NewNodeServiceHandler(f.control)
+	controlNode.Server.HandleHTTP(path, []core.Role{core.RoleOrigin}, handler)
+	path, handler = controlv1connect.NewOperatorServiceHandler(f.control)
 	controlNode.Server.HandleHTTP(path, []core.Role{core.RoleOrigin}, handler)
 	nodetest.Start(t, controlNode.Serve)
 	return f

@@ -11,13 +11,17 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/push"
 )
 
-const orphanPollInterval = 2 * time.Second
+const (
+	orphanPollInterval  = 2 * time.Second
+	confirmationTimeout = 5 * time.Second
+)
 
 var errOrphansUnknown = errors.New("the other origins have not been asked for their unregistered versions")
 
@@ -28,7 +32,7 @@ type orphanSet struct {
 	// state is the one for which digests were collected, or nil before that.
 	state   *controlv1.DesiredState
 	digests []core.Digest
-	// refusal is set while an origin of a recovered fleet has never listed its copies.
+	// refusal is set while an origin has never listed its copies, and the registry may lack a confirmed push.
 	refusal error
 	// discarded keeps another origin's late deletion from bringing a version back.
 	discarded map[core.Digest]bool
@@ -77,6 +81,7 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 	}
 	// lastReports has each origin's latest answer, which stands while it does not respond.
 	lastReports := map[core.NodeName]push.OriginReport{}
+	var isRegistryConfirmed bool
 	for delay := time.Duration(0); backoff.Sleep(ctx, delay) == nil; delay = backoff.Jitter(orphanPollInterval) {
 		state, orphans := o.collector.state.Load(), map[core.Digest]bool{}
 		var refusal error
@@ -84,10 +89,15 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 		for _, report := range reports {
 			if report.Err == nil {
 				lastReports[report.Origin] = report
-			} else if _, hasAnswered := lastReports[report.Origin]; !hasAnswered && state.GetLineage().GetRecoveryIndex() != 0 {
+			} else if _, hasAnswered := lastReports[report.Origin]; !hasAnswered {
 				refusal = errors.Join(refusal, describeMissingReport(report))
 			}
 			o.collectOrphans(lastReports[report.Origin], state, orphans)
+		}
+		if refusal != nil && o.refill.isSet.Load() && state.GetLineage().GetRecoveryIndex() == 0 {
+			if isRegistryConfirmed = isRegistryConfirmed || o.confirmRegistry(ctx, state); isRegistryConfirmed {
+				refusal = nil
+			}
 		}
 		o.desired.orphans.setRefusal(refusal)
 		o.desired.setOrphans(state, slices.SortedFunc(maps.Keys(orphans), func(a, b core.Digest) int { return slices.Compare(a[:], b[:]) }))
@@ -98,11 +108,27 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 	return nil
 }
 
+// confirmRegistry reports whether the leader has no later state than state, and no router refuses its history.
+// A leader below cluster version 5 may not answer an origin.
+func (o *origin) confirmRegistry(ctx context.Context, state *controlv1.DesiredState) bool {
+	if state.GetClusterVersion() < core.ClusterVersion5 {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	var status *controlv1.Status
+	err := o.node.CallControl(func(control *client.Client) (err error) {
+		status, err = control.GetStatus(ctx, &controlv1.GetStatusRequest{})
+		return err
+	})
+	return err == nil && status.GetHistoryState() == controlv1.HistoryState_HISTORY_STATE_CONFIRMED && status.GetChangeIndex() <= state.GetLogIndex()
+}
+
 func describeMissingReport(report push.OriginReport) error {
 	if report.IsRefused {
 		return fmt.Errorf("origin %s does not list the versions that a recovery unregistered: upgrade it, or push again each unregistered copy of `gulmora model list` before you replace it", report.Origin)
 	}
-	return fmt.Errorf("origin %s has not answered, and may have the only copy of a version that a recovery unregistered: start it, or run `gulmora node remove %[1]s` if it is lost", report.Origin)
+	return fmt.Errorf("origin %s has not answered, and may have the only copy of a version that the registry lacks: start it, or run `gulmora node remove %[1]s` if it is lost", report.Origin)
 }
 
 // collectOrphans adds each complete, unregistered copy whose last push follows every tombstone.

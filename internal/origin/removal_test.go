@@ -313,6 +313,32 @@ func TestEmptyOriginIsNotReadyWhileAnotherHidesItsCopies(t *testing.T) {
 	})
 }
 
+func TestEmptyOriginWaitsForASilentPeerUnlessTheLeaderConfirmsItsRegistry(t *testing.T) {
+	for name, status := range map[string]*controlv1.Status{
+		"reverted group":     {ChangeIndex: 1, HistoryState: controlv1.HistoryState_HISTORY_STATE_LOST},
+		"stale control node": {ChangeIndex: 2, HistoryState: controlv1.HistoryState_HISTORY_STATE_CONFIRMED},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+				olderRegistry := f.control.getState().GetRegistry()
+				f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
+				for _, origin := range f.origins {
+					origin.stop()
+				}
+				f.control.replaceState(olderRegistry, nil)
+				f.control.leaderStatus.Store(status)
+				require.NoError(t, os.RemoveAll(f.origins[0].node.Config.DataDir))
+				f.origins[0].restart(t)
+				time.Sleep(time.Minute)
+				require.ErrorContains(t, f.origins[0].node.CheckReadiness(), "origin origin2 has not answered")
+
+				f.control.leaderStatus.Store(nil)
+				f.origins[0].waitForReadiness(t, "<nil>")
+			})
+		})
+	}
+}
+
 func TestOrphanWithoutAPositionIsReplicated(t *testing.T) {
 	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		backup := f.control.getState().GetRegistry()

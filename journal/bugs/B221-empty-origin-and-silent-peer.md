@@ -17,7 +17,7 @@ An origin took a peer that had never answered for one without copies.
 
 ## Fix
 
-An origin that started empty waits for one answer of each registered origin, and names the missing one. A fleet that never recovered does not wait: its registry lists every confirmed push, unless all control disks were reverted and the override is still outstanding.
+An origin that started empty waits for one answer of each registered origin, and names the missing one. A fleet that never recovered does not wait once its leader confirms the registry (B243).
 
 ## Verification
 
