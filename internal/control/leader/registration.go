@@ -54,9 +54,6 @@ func (c *Coordinator) Register(request *controlv1.ExecuteRequest, caller Registr
 		return
 	}
 	register := request.GetCommand().GetRegisterNode()
-	if c.state.IsRecovering() {
-		c.leader.records.hasRegistered[register.GetMember().GetName()] = true
-	}
 	findEntry := func() *controlv1.Member {
 		return controlapi.FindMember(c.state.GetDesiredState().GetRegistry(), register.GetMember().GetName())
 	}
@@ -65,6 +62,9 @@ func (c *Coordinator) Register(request *controlv1.ExecuteRequest, caller Registr
 		check = c.leader.checkKeyReplacement
 	}
 	isCurrent, err := check(register, findEntry(), caller)
+	if err == nil && !register.GetLeave() && c.state.IsRecovering() {
+		c.leader.records.hasRegistered[register.GetMember().GetName()] = true
+	}
 	if isCurrent || err != nil {
 		reply(findEntry(), err)
 		return
