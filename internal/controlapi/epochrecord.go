@@ -94,7 +94,8 @@ func AdvanceRecordedRegistry(record *controlv1.EpochRecord, desired *controlv1.D
 		bindings := map[uint64]uint64{} // The registry lacks the names that a recovery has bound.
 		maps.Copy(bindings, record.GetRegistry().GetNameBindings())
 		maps.Copy(bindings, ListNameBindings(registry))
-		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(ListRecordHolders(registry)), NameBindings: bindings}
+		members := ListMembers(registry, core.RoleRouter, core.RoleWorker, core.RoleOrigin)
+		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(members), NameBindings: bindings}
 		for _, member := range record.Registry.Members {
 			registered := FindMember(registry, member.GetName())
 			member.KeySha256, member.Ephemeral, member.MinSlots, member.Drained = registered.GetKeySha256(), registered.GetEphemeral(), registered.GetMinSlots(), registered.GetDrained()

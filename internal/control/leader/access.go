@@ -137,13 +137,14 @@ func (c *Coordinator) checkRecoveryRequester() error {
 }
 
 type overrideRequest struct {
-	operator  core.NodeName
-	isRestore bool
+	operator      core.NodeName
+	isRestore     bool
+	replacedState *controlv1.DesiredState
 }
 
-// RecordOverrideRequest names the operator behind the next ApplyRecovery.
+// RecordOverrideRequest names the operator behind the next ApplyRecovery. It must precede the RestoreSnapshot of a backup.
 func (c *Coordinator) RecordOverrideRequest(operator core.NodeName, isRestore bool) {
-	c.override = overrideRequest{operator, isRestore}
+	c.override = overrideRequest{operator, isRestore, c.state.NewReplacedState()}
 }
 
 func (c *Coordinator) describeOverride(index uint64) *controlv1.Change {

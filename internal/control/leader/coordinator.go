@@ -174,7 +174,11 @@ func (c *Coordinator) logDesiredState(action *controlv1.Action) {
 // ApplyRecovery implements consensus.Application.
 func (c *Coordinator) ApplyRecovery(entry consensus.Entry) error {
 	change := c.describeOverride(entry.Index)
-	c.state.BeginRecovery(entry.Index, change.GetAction())
+	if c.override.isRestore {
+		c.state.BeginRestore(entry.Index, change.GetAction(), c.override.replacedState)
+	} else {
+		c.state.BeginRecovery(entry.Index, change.GetAction())
+	}
 	c.state.RecordChange(change)
 	clear(c.grantAppendedAt)
 	c.fenceAppendedAt = entry.AppendedAt

@@ -254,9 +254,9 @@ func TestRecordsWithoutAnEpochDoNotOutvoteTheFleet(t *testing.T) {
 
 // recoverFrom is restoreBackup in the running process, with an audit record that tells a restore from an override.
 func (f *fleet) recoverFrom(source []byte, isRestore bool) {
+	f.RecordOverrideRequest("operator", isRestore)
 	require.NoError(f.t, f.RestoreSnapshot(consensus.Entry{Position: f.position, Data: source, AppendedAt: f.now.Boot}))
 	f.electLeader()
-	f.RecordOverrideRequest("operator", isRestore)
 	f.position.Index += 1000
 	require.NoError(f.t, f.ApplyRecovery(consensus.Entry{Position: f.position, AppendedAt: f.now.Boot}))
 }

@@ -29,12 +29,12 @@ type recordCollection struct {
 	merged *controlv1.EpochRecord
 	// proposed is the last record that this leader appended to the log.
 	proposed *controlv1.EpochRecord
-	// registry is the newest one on any router's disk. proposedRegistryIndex is that of the last whose members are proposed.
-	registry              *controlv1.Registry
-	proposedRegistryIndex uint64
+	// registry has the highest rank of those on routers' disks. proposedRegistryRank is that of the last whose members are proposed.
+	registry                           *controlv1.Registry
+	registryRank, proposedRegistryRank uint64
 	// nameBindings is FinishRecovery.NameBindings.
 	nameBindings map[uint64]uint64
-	// hasRegistered has the nodes that have called Register.
+	// hasRegistered has the nodes whose registration this leader has accepted.
 	hasRegistered map[string]bool
 	// isComplete has the workers and control nodes that have reported, and the
 	// routers that have held a lease since they started.
@@ -89,21 +89,15 @@ func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) (isFleetRec
 	if isFleetRecord {
 		maps.Copy(l.records.nameBindings, request.GetRecordedRegistry().GetNameBindings())
 	}
-	switch registry := request.GetRecordedRegistry(); {
+	switch rank := l.state.RankRecordedRegistry(request.GetRecordedRegistry(), record.GetServing().GetPosition()); {
 	case l.records.groups.isDeferred(renewal.GetRouter()):
 		renewal.EpochRecord = nil // The log must not count the router as reported.
 	case !isFleetRecord:
 		renewal.EpochRecord = record
-	case registry.GetLogIndex() > l.records.registry.GetLogIndex() && l.mayLackRegistry(registry, record.GetServing().GetPosition()):
-		l.records.registry = registry
+	case rank > l.records.registryRank:
+		l.records.registry, l.records.registryRank = request.GetRecordedRegistry(), rank
 	}
 	return isFleetRecord
-}
-
-// mayLackRegistry reports whether registry, from a router at position, can have changes that the surviving state
-// lacks. Its log index alone does not tell, because a reverted group can outrun the history that it has lost.
-func (l *leader) mayLackRegistry(registry *controlv1.Registry, position *controlv1.HistoryPosition) bool {
-	return registry.GetLogIndex() > l.state.GetRecovery().GetRegistryIndex() || !controlapi.IsAncestor(position, l.state.GetDesiredState())
 }
 
 func (l *leader) collectWorkerRecord(worker string, record *controlv1.EpochRecord) {
@@ -200,14 +194,14 @@ func (s step) proposeRecord(record *controlv1.EpochRecord) {
 	}
 }
 
-// proposeRecordedMembers registers the routers and workers that only the lost log had
+// proposeRecordedMembers registers the routers, workers and origins that only the lost log had
 // or had changed, so that recovery waits for them too. The idempotency key keeps a later
 // leader from adding those that the operator has removed since.
 func (s step) proposeRecordedMembers() {
-	if s.records.registry.GetLogIndex() == s.records.proposedRegistryIndex || isPending(s.leader, (*controlv1.Entry).GetCommand) {
+	if s.records.registryRank == s.records.proposedRegistryRank || isPending(s.leader, (*controlv1.Entry).GetCommand) {
 		return
 	}
-	if restore := s.state.NewMemberRestore(&controlv1.Registry{Members: s.listRecordedMembers()}); restore != nil {
+	if restore := s.state.NewMemberRestore(&controlv1.Registry{Members: s.listRecordedMembers()}, s.records.registryRank); restore != nil {
 		command := &controlv1.Command{
 			IdempotencyKey: fmt.Sprintf("recovery-%d-registry-%d", s.state.GetRecoveryIndex(), s.records.registry.GetLogIndex()),
 			Operation:      &controlv1.Command_AddNodes{AddNodes: restore},
@@ -216,7 +210,7 @@ func (s step) proposeRecordedMembers() {
 			return
 		}
 	}
-	s.records.proposedRegistryIndex = s.records.registry.GetLogIndex()
+	s.records.proposedRegistryRank = s.records.registryRank
 }
 
 // namePattern finds the first node name, or list of names, in the arguments of an audit record.

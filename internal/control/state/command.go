@@ -52,7 +52,7 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 	switch operation := command.GetOperation().(type) {
 	case *controlv1.Command_AddNodes:
 		if operation.AddNodes.GetAreRecorded() && t.GetClusterVersion() >= core.ClusterVersion5 {
-			return nil, t.restoreMembers(operation.AddNodes.GetMembers())
+			return nil, t.restoreMembers(operation.AddNodes)
 		}
 		return nil, t.addNodes(operation.AddNodes.GetMembers())
 	case *controlv1.Command_RemoveNode:

@@ -10,10 +10,49 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
+// lostHistoryRank puts a registry above those from the log that a restore replaced.
+const lostHistoryRank = 1 << 63
+
+// RankRecordedRegistry orders the registries on routers' disks during a recovery. It returns 0 unless registry, from a router at position,
+// can have changes that this state lacks. Its log index alone does not tell, because a reverted group can outrun the history that it has lost.
+func (s *State) RankRecordedRegistry(registry *controlv1.Registry, position *controlv1.HistoryPosition) uint64 {
+	recovery, rank := s.GetRecovery(), registry.GetLogIndex()
+	if rank == 0 || rank <= recovery.GetRegistryIndex() && controlapi.IsAncestor(position, s.desired) {
+		return 0
+	}
+	if replaced := recovery.GetReplacedState(); replaced == nil || position.GetLeaderId() == 0 || !controlapi.IsAncestor(position, replaced) {
+		rank += lostHistoryRank
+	} else if !recovery.GetIsBackupInReplacedLog() {
+		return 0
+	}
+	if rank < recovery.GetRestoredRegistryRank() {
+		return 0
+	}
+	return rank
+}
+
+// NewReplacedState returns Recovery.ReplacedState for a restore over this state, or nil.
+func (s *State) NewReplacedState() *controlv1.DesiredState {
+	switch {
+	case s.IsRecovering():
+		return s.GetRecovery().GetReplacedState() // No router has accepted a later state.
+	case s.desired.GetLineage().GetGroupId() == 0:
+		return nil
+	default:
+		return &controlv1.DesiredState{LogIndex: s.desired.GetLogIndex(), Lineage: s.desired.GetLineage()}
+	}
+}
+
 // NewMemberRestore returns the command that takes what this state lacks from recorded, the registry
-// on a router's disk, or nil. recorded must be newer than the state that survived.
-func (s *State) NewMemberRestore(recorded *controlv1.Registry) *controlv1.AddNodes {
-	restore := &controlv1.AddNodes{AreRecorded: s.GetClusterVersion() >= core.ClusterVersion5}
+// on a router's disk, or nil. rank is its result of RankRecordedRegistry.
+func (s *State) NewMemberRestore(recorded *controlv1.Registry, rank uint64) *controlv1.AddNodes {
+	if rank == s.GetRecovery().GetRestoredRegistryRank() {
+		return nil
+	}
+	restore := &controlv1.AddNodes{}
+	if s.GetClusterVersion() >= core.ClusterVersion5 {
+		restore.AreRecorded, restore.RegistryRank = true, rank
+	}
 	for _, member := range recorded.GetMembers() {
 		existing := controlapi.FindMember(s.desired.GetRegistry(), member.GetName())
 		if existing == nil || restore.GetAreRecorded() && isSupersededBy(existing, member) {
@@ -34,12 +73,14 @@ func isSupersededBy(existing, recorded *controlv1.Member) bool {
 }
 
 // restoreMembers applies a result of NewMemberRestore, which other entries may have preceded.
-func (t transition) restoreMembers(members []*controlv1.Member) error {
+func (t transition) restoreMembers(restore *controlv1.AddNodes) error {
 	if !t.IsRecovering() {
 		return errors.New("recorded members are restored only during recovery")
 	}
+	recovery := t.GetRecovery()
+	recovery.RestoredRegistryRank = max(recovery.GetRestoredRegistryRank(), restore.GetRegistryRank())
 	return t.editRegistry(func(registry *controlv1.Registry) error {
-		for _, member := range members {
+		for _, member := range restore.GetMembers() {
 			if err := ValidateMember(controlapi.DecodeMember(member)); err != nil {
 				return err
 			}

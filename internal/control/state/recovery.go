@@ -51,6 +51,15 @@ func (s *State) BeginRecovery(index uint64, action *controlv1.Action) {
 	t.stampDesiredState()
 }
 
+// BeginRestore is BeginRecovery for a backup. replaced is the result of NewReplacedState before the backup was loaded.
+func (s *State) BeginRestore(index uint64, action *controlv1.Action, replaced *controlv1.DesiredState) {
+	position := controlapi.GetPosition(nil, s.desired)
+	s.BeginRecovery(index, action)
+	if recovery := s.GetRecovery(); replaced != nil && s.GetClusterVersion() >= core.ClusterVersion5 {
+		recovery.ReplacedState, recovery.IsBackupInReplacedLog = replaced, controlapi.IsAncestor(position, replaced)
+	}
+}
+
 // recordEpoch accepts the record of any router, because the registry may be
 // older than the fleet. A router counts as reported only once it has seen the
 // recovery, and so has dropped the lease of the lost log.

@@ -846,7 +846,9 @@ type AddNodes struct {
 	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// Set by the leader during recovery: the members are from a router's record of a newer registry,
 	// and replace the registered workers of their names. It is ignored below cluster version 5.
-	AreRecorded   bool `protobuf:"varint,100,opt,name=are_recorded,json=areRecorded,proto3" json:"are_recorded,omitempty"`
+	AreRecorded bool `protobuf:"varint,100,opt,name=are_recorded,json=areRecorded,proto3" json:"are_recorded,omitempty"`
+	// With are_recorded: that registry's log index, plus 2^63 unless it is from the log that a restore replaced.
+	RegistryRank  uint64 `protobuf:"varint,101,opt,name=registry_rank,json=registryRank,proto3" json:"registry_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +895,13 @@ func (x *AddNodes) GetAreRecorded() bool {
 		return x.AreRecorded
 	}
 	return false
+}
+
+func (x *AddNodes) GetRegistryRank() uint64 {
+	if x != nil {
+		return x.RegistryRank
+	}
+	return 0
 }
 
 type RemoveNode struct {
@@ -1534,10 +1543,11 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\fAbortRollout\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"c\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x88\x01\n" +
 	"\bAddNodes\x124\n" +
 	"\amembers\x18\x01 \x03(\v2\x1a.gulmora.control.v1.MemberR\amembers\x12!\n" +
-	"\fare_recorded\x18d \x01(\bR\vareRecorded\" \n" +
+	"\fare_recorded\x18d \x01(\bR\vareRecorded\x12#\n" +
+	"\rregistry_rank\x18e \x01(\x04R\fregistryRank\" \n" +
 	"\n" +
 	"RemoveNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +

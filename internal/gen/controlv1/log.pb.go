@@ -1554,9 +1554,15 @@ type Recovery struct {
 	// A router below cluster version 4 has reported. False below cluster version 5.
 	HasOutdatedRouter bool `protobuf:"varint,6,opt,name=has_outdated_router,json=hasOutdatedRouter,proto3" json:"has_outdated_router,omitempty"`
 	// The nodes that were removed during this recovery. Sorted. Empty below cluster version 5.
-	RemovedNodes  []string `protobuf:"bytes,7,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovedNodes []string `protobuf:"bytes,7,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	// The highest AddNodes.registry_rank of this recovery.
+	RestoredRegistryRank uint64 `protobuf:"varint,8,opt,name=restored_registry_rank,json=restoredRegistryRank,proto3" json:"restored_registry_rank,omitempty"`
+	// The log index and lineage of the log that a restore replaced, if it had a group ID. Absent below cluster version 5.
+	ReplacedState *DesiredState `protobuf:"bytes,9,opt,name=replaced_state,json=replacedState,proto3" json:"replaced_state,omitempty"`
+	// The replaced log had every entry of the backup.
+	IsBackupInReplacedLog bool `protobuf:"varint,10,opt,name=is_backup_in_replaced_log,json=isBackupInReplacedLog,proto3" json:"is_backup_in_replaced_log,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -1636,6 +1642,27 @@ func (x *Recovery) GetRemovedNodes() []string {
 		return x.RemovedNodes
 	}
 	return nil
+}
+
+func (x *Recovery) GetRestoredRegistryRank() uint64 {
+	if x != nil {
+		return x.RestoredRegistryRank
+	}
+	return 0
+}
+
+func (x *Recovery) GetReplacedState() *DesiredState {
+	if x != nil {
+		return x.ReplacedState
+	}
+	return nil
+}
+
+func (x *Recovery) GetIsBackupInReplacedLog() bool {
+	if x != nil {
+		return x.IsBackupInReplacedLog
+	}
+	return false
 }
 
 var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
@@ -1775,7 +1802,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x02 \x01(\x04R\trolloutId\x12\x1c\n" +
-	"\trejection\x18\x03 \x01(\tR\trejection\"\xba\x02\n" +
+	"\trejection\x18\x03 \x01(\tR\trejection\"\xf3\x03\n" +
 	"\bRecovery\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12#\n" +
 	"\rsettled_nodes\x18\x02 \x03(\tR\fsettledNodes\x12B\n" +
@@ -1783,7 +1810,11 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x0eregistry_index\x18\x04 \x01(\x04R\rregistryIndex\x12,\n" +
 	"\x12has_removed_router\x18\x05 \x01(\bR\x10hasRemovedRouter\x12.\n" +
 	"\x13has_outdated_router\x18\x06 \x01(\bR\x11hasOutdatedRouter\x12#\n" +
-	"\rremoved_nodes\x18\a \x03(\tR\fremovedNodesB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\rremoved_nodes\x18\a \x03(\tR\fremovedNodes\x124\n" +
+	"\x16restored_registry_rank\x18\b \x01(\x04R\x14restoredRegistryRank\x12G\n" +
+	"\x0ereplaced_state\x18\t \x01(\v2 .gulmora.control.v1.DesiredStateR\rreplacedState\x128\n" +
+	"\x19is_backup_in_replaced_log\x18\n" +
+	" \x01(\bR\x15isBackupInReplacedLogB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_log_proto_rawDescOnce sync.Once
@@ -1877,11 +1908,12 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	27, // 37: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
 	28, // 38: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
 	35, // 39: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	31, // 40: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }

@@ -1,0 +1,135 @@
+package leader_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const joinedWorkerRegistration = `register_node {member {name: "joined" role: "worker" site: "s0" address: "host:3" slots: 1}}`
+
+// registerSlots changes the slots of s0-w0, and lets the routers record that.
+func (f *fleet) registerSlots(slotCount int) {
+	f.execute(fmt.Sprintf(`register_node {member {name: "s0-w0" role: "worker" site: "s0" address: "host:1" slots: %d}}`, slotCount))
+	f.runFor(time.Second)
+}
+
+// getRegisteredSlots returns the slots of s0-w0.
+func (f *fleet) getRegisteredSlots() int {
+	return int(controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "s0-w0").GetSlots())
+}
+
+func setPartitioned(sites []*site, isPartitioned bool) {
+	for _, s := range sites {
+		s.isPartitioned = isPartitioned
+	}
+}
+
+func TestRestorePrefersTheLostHistoryToTheRegistryOfARevertedGroup(t *testing.T) {
+	for _, backupTime := range []string{"before the copy", "before the registration", "after the registration"} {
+		for _, restoreCount := range []int{1, 2} {
+			f := newFleet(t, true)
+			backups := map[string][]byte{"before the copy": f.takeBackup()}
+			f.registerSlots(200)
+			disk := f.takeBackup()
+			f.sites[0].isPartitioned = true
+			f.execute(newRegistration("v4", "v4"))
+			backups["before the registration"] = f.takeBackup()
+			f.registerSlots(1024)
+			backups["after the registration"] = f.takeBackup()
+			f.sites[0].isPartitioned = false // This router accepts the copy, whose registry then has the highest index.
+			f.replaceControlDisks(disk, joinedWorkerRegistration)
+			f.runFor(time.Second)
+
+			setPartitioned(f.sites[1:], true)
+			for range restoreCount {
+				f.recoverFrom(backups[backupTime], true)
+				f.runFor(3 * time.Second)
+			}
+			setPartitioned(f.sites, false)
+			f.runUntilRecovered()
+			require.Equal(t, 1024, f.getRegisteredSlots(), "%d restores of a backup from %s", restoreCount, backupTime)
+		}
+	}
+}
+
+func TestRestoreUsesTheRegistryOfTheReplacedLogIfNoRouterHasAnother(t *testing.T) {
+	f := newFleet(t, true)
+	backup := f.takeBackup()
+	f.registerSlots(1024)
+	f.replaceControlDisks(f.takeBackup(), joinedWorkerRegistration)
+	f.runFor(time.Second)
+	f.recoverFrom(backup, true)
+	f.runUntilRecovered()
+	require.Equal(t, 1024, f.getRegisteredSlots())
+}
+
+func TestOlderRegistryDoesNotReplaceOneThatTheRecoveryHasRestored(t *testing.T) {
+	for name, interruptRecovery := range map[string]func(*fleet){
+		"election": (*fleet).electLeader,
+		"override": func(f *fleet) { f.recoverFrom(f.takeBackup(), false) },
+	} {
+		f := newFleet(t, true)
+		backup := f.takeBackup()
+		f.registerSlots(200)
+		f.sites[0].isPartitioned = true
+		f.registerSlots(1024)
+		f.recoverFrom(backup, true)
+		f.runFor(3 * time.Second)
+		require.Equal(t, 1024, f.getRegisteredSlots())
+
+		setPartitioned(f.sites, true)
+		interruptRecovery(f)
+		f.sites[0].isPartitioned = false
+		f.runFor(3 * time.Second)
+		require.Equal(t, 1024, f.getRegisteredSlots(), name)
+		setPartitioned(f.sites, false)
+		f.runUntilRecovered()
+		require.Equal(t, 1024, f.getRegisteredSlots(), name)
+	}
+}
+
+func TestOnlyAnAcceptedRegistrationKeepsTheSurvivingSlots(t *testing.T) {
+	const member = `name: "s0-w0" role: "worker" site: "s0" address: "host:1" slots: 100`
+	for name, test := range map[string]struct {
+		registration      string
+		caller            leader.Registrant
+		isRefused         bool
+		expectedSlotCount int
+	}{
+		"accepted":       {registration: `member {` + member + `}`, expectedSlotCount: 100},
+		"second process": {registration: `member {` + member + `}`, caller: leader.Registrant{HasOtherProcess: true}, isRefused: true, expectedSlotCount: 1024},
+		"join":           {registration: `member {` + member + ` key_sha256: "00000000000000000000000000000000"} join: true`, isRefused: true, expectedSlotCount: 1024},
+		"leave":          {registration: `member {` + member + `} leave: true`, expectedSlotCount: 1024},
+	} {
+		f := newFleet(t, true)
+		backup := f.takeBackup()
+		f.registerSlots(1024)
+		f.restoreBackup(backup)
+		request := &controlv1.ExecuteRequest{}
+		require.NoError(t, prototext.Unmarshal([]byte(`command {register_node {`+test.registration+`}}`), request))
+		f.Register(request, test.caller, func(_ *controlv1.Member, err error) { require.Equal(t, test.isRefused, err != nil, name) })
+		f.runUntilRecovered()
+		require.Equal(t, test.expectedSlotCount, f.getRegisteredSlots(), name)
+	}
+}
+
+func TestRestoreKeepsAnOriginThatWasAddedAgainAfterItsRemoval(t *testing.T) {
+	const addition = `add_nodes {members {name: "origin" role: "origin" site: "s0" address: "host:2"}}`
+	f := newFleet(t, true)
+	f.execute(addition)
+	f.execute(`remove_node {name: "origin"}`)
+	backup := f.takeBackup()
+	f.execute(addition)
+	f.runFor(time.Second)
+	f.restoreBackup(backup)
+	f.runUntilRecovered()
+	require.Equal(t, "origin", controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "origin").GetRole())
+}
