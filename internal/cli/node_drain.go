@@ -95,9 +95,18 @@ func waitForSiteRouters(ctx context.Context, control *client.Client, names []str
 			hasDrainedWorker[member.Site] = true
 		}
 	}
+	status, err := control.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true})
+	if err != nil {
+		return err
+	}
+	// If the leader has applied the drain, any later lease comes with it.
+	needsDrainForLease := map[core.NodeName]bool{}
+	for _, node := range status.GetNodes() {
+		needsDrainForLease[core.NodeName(node.GetName())] = node.HasLease != nil && !node.GetHasLease() && status.GetChangeIndex() >= registry.GetLogIndex()
+	}
 	var routers []string
 	for _, router := range controlapi.ListMembers(registry, core.RoleRouter) {
-		if hasDrainedWorker[router.Site] {
+		if hasDrainedWorker[router.Site] && !needsDrainForLease[router.Name] {
 			routers = append(routers, string(router.Name))
 		}
 	}

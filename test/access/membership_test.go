@@ -105,6 +105,15 @@ func TestDrainWaitForAWorkerOutlastsTheLeaseOfACutOffRouter(t *testing.T) {
 	require.ErrorContains(t, err, "status 503")
 }
 
+func TestDrainWaitForAWorkerSkipsADeadRouterWithoutALease(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, func(layout *topology.Topology) { layout.LeaseTTL = 10 * time.Second })
+	f.waitForKey(f.File.APIKey, true)
+	f.run("lab fault kill site2-router1")
+	f.waitUntil(func(collect *assert.CollectT) { assert.Contains(collect, f.run("status --json"), `"live": false`) })
+	f.run("node drain site2-worker1 --timeout 5s")
+}
+
 func TestWaitFollowsTheRegistry(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1)

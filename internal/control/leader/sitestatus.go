@@ -166,6 +166,11 @@ func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []s
 		if view := l.findRunningView(member.GetName(), now); view != nil {
 			status.DiskError = view.diskError
 		}
+		if core.Role(member.GetRole()) == core.RoleRouter && !l.state.IsRecovering() {
+			status.HasLease = new(slices.ContainsFunc(l.state.ListHolders(), func(holder *controlv1.Holder) bool {
+				return holder.GetRenewal().GetRouter() == member.GetName() && state.IsLive(holder)
+			}))
+		}
 		nodeState, reason := l.getNodeState(member, report, sites[member.GetSite()], now)
 		controlapi.SetNodeState(status, nodeState, reason)
 		statuses = append(statuses, status)
