@@ -114,3 +114,10 @@ func TestMetrics(t *testing.T) {
 		waitForResult(t, address, `ALERTS{alertname="GulmoraSiteCapacityLow",site="site2"}`)
 	})
 }
+
+// After a recovery an epoch is about 1.8e9, so an axis from 0 shows neither a cutover nor a router that lags.
+func TestGrafanaEpochAxisFollowsItsValues(t *testing.T) {
+	defaults := gjson.Get(readText(t, grafanaPath), `panels.#(title=="Epoch").fieldConfig.defaults`)
+	require.Equal(t, "none", defaults.Get("unit").String())
+	require.False(t, defaults.Get("min").Exists())
+}
