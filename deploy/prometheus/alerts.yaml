@@ -60,4 +60,4 @@ groups:
             == gulmora_node_certificate_expiry_timestamp_seconds offset 10m) - time() < 30 * 24 * 3600
         labels: {severity: warning}
         annotations:
-          summary: A node certificate expires within 30 days.
+          summary: A node certificate or its authority expires within 30 days.

@@ -132,7 +132,7 @@ func newRegistry(credentials *pki.Credentials) *prometheus.Registry {
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "gulmora_node_certificate_expiry_timestamp_seconds",
-			Help: "Unix time at which the node's certificate expires.",
+			Help: "Unix time at which the node's certificate, or an authority in its chain, expires.",
 		}, func() float64 { return float64(credentials.Expiry().Unix()) }),
 	)
 	return registry

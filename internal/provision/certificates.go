@@ -111,7 +111,13 @@ func loadAuthority(directory string) (*pki.Authority, error) {
 // RenewCertificates issues a new key and certificate for the operator and for every node.
 func RenewCertificates(directory string) error {
 	return WithLock(directory, func() error {
-		return renewCertificates(directory, func() (*pki.Authority, error) { return loadAuthority(directory) })
+		return renewCertificates(directory, func() (*pki.Authority, error) {
+			authority, err := loadAuthority(directory)
+			if err == nil && time.Now().After(authority.GetExpiry()) {
+				return nil, fmt.Errorf("the certificate authority expired at %s: replace it with `gulmora certificate rotate-ca`", authority.GetExpiry().Format(time.RFC3339))
+			}
+			return authority, err
+		})
 	})
 }
 

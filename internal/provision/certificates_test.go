@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/net/pki"
 )
 
@@ -28,6 +29,7 @@ func newExternalCertificate(t *testing.T, subject pkix.Name, issuer *externalCer
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	template := &x509.Certificate{Subject: subject, NotAfter: time.Now().Add(lifetime), BasicConstraintsValid: true, IsCA: subject.OrganizationalUnit == nil}
+	template.DNSNames = []string{"node.gulmora.internal"}
 	if issuer == nil {
 		issuer = &externalCertificate{template, key}
 	}
@@ -136,4 +138,28 @@ func TestFinishSucceedsOnlyAsTheEndOfARotation(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, string(authority.GetBundle()), readFiles(t, fleet.directory)["nodes/west-worker-1/tls/ca.crt"])
 	require.ErrorContains(t, RotateAuthority(fleet.directory, pki.RotationFinish), `the next step is "prepare"`)
+}
+
+func TestExpiryIsThatOfTheFirstCertificateOfTheChainToExpire(t *testing.T) {
+	for _, holder := range newExampleFleet(t).useExternalAuthority(t, "", pki.CertificateLifetime) {
+		credentials, err := pki.Load(pki.FilesIn(holder.directory))
+		require.NoError(t, err)
+		require.LessOrEqual(t, time.Until(credentials.Expiry()), time.Hour)
+		require.Positive(t, time.Until(credentials.Expiry()))
+	}
+}
+
+func TestExpiredAuthorityRenewsNothingButCanBeReplaced(t *testing.T) {
+	fleet, afterExpiry := newExampleFleet(t), time.Now().AddDate(21, 0, 0).Round(0)
+	expected := readFiles(t, fleet.directory)
+	bubble.Run(t, func(t *testing.T) {
+		time.Sleep(time.Until(afterExpiry))
+		require.ErrorContains(t, RenewCertificates(fleet.directory), "rotate-ca")
+		require.Equal(t, expected, readFiles(t, fleet.directory))
+		for _, step := range []pki.RotationStep{pki.RotationPrepare, pki.RotationSwitch, pki.RotationFinish} {
+			require.NoError(t, RotateAuthority(fleet.directory, step))
+		}
+		require.NoError(t, RenewCertificates(fleet.directory))
+		require.True(t, getOperatorHolder(fleet.directory).hasCertificate())
+	})
 }

@@ -17,6 +17,9 @@ import (
 // CheckInterval is the longest time for which Get ignores a changed file.
 const CheckInterval = time.Second
 
+// retryInterval is the time after which content that did not parse is parsed again. A certificate can become valid meanwhile.
+const retryInterval = 10 * time.Second
+
 // Value is the parsed content of some files. It is safe for concurrent use.
 type Value[T any] struct {
 	paths     []string
@@ -26,7 +29,8 @@ type Value[T any] struct {
 	nextCheck atomic.Int64 // Nanoseconds after createdAt.
 
 	mutex    sync.Mutex
-	contents [][]byte // The last contents read, whether or not they parsed.
+	contents [][]byte  // The last contents read, whether or not they parsed.
+	failedAt time.Time // Zero if contents parsed.
 }
 
 // Open reads the files at paths and passes their contents to parse, in order.
@@ -59,12 +63,13 @@ func (v *Value[T]) refresh() error {
 			return err
 		}
 	}
-	if slices.EqualFunc(contents, v.contents, bytes.Equal) {
+	if slices.EqualFunc(contents, v.contents, bytes.Equal) && (v.failedAt.IsZero() || time.Since(v.failedAt) < retryInterval) {
 		return nil
 	}
-	v.contents = contents
+	v.contents, v.failedAt = contents, time.Time{}
 	parsed, err := v.parse(contents)
 	if err != nil {
+		v.failedAt = time.Now()
 		return fmt.Errorf("%s: %w", strings.Join(v.paths, ", "), err)
 	}
 	v.current.Store(&parsed)

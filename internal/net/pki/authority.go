@@ -119,6 +119,9 @@ func loadAuthorityFiles(directory string, names ...string) (*Authority, error) {
 // GetBundle returns the PEM certificates that the fleet trusts.
 func (a *Authority) GetBundle() []byte { return a.bundle }
 
+// GetExpiry returns the time after which no certificate that the authority has signed is valid.
+func (a *Authority) GetExpiry() time.Time { return a.signer.Leaf.NotAfter }
+
 // Issue writes a new key and certificate for identity to FilesIn(directory), with the trusted authorities.
 // It changes nothing if CheckReplaceable fails.
 func (a *Authority) Issue(directory string, identity Identity) (Files, error) {

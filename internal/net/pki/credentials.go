@@ -78,6 +78,7 @@ type material struct {
 	keyPair     tls.Certificate
 	authorities *x509.CertPool
 	roots       []*x509.Certificate // The content of authorities.
+	expiry      time.Time
 }
 
 // Load reads files and checks that the certificate is trusted and current.
@@ -116,26 +117,44 @@ func (c *Credentials) parseMaterial(contents [][]byte) (material, error) {
 	for _, intermediate := range keyPair.Certificate[1:] {
 		options.Intermediates.AppendCertsFromPEM(encodeCertificate(intermediate))
 	}
-	if _, err := keyPair.Leaf.Verify(options); err != nil {
+	chains, err := keyPair.Leaf.Verify(options)
+	if err != nil {
 		return material{}, err
 	}
 	identity, err := ParseIdentity(keyPair.Leaf)
 	if err != nil {
 		return material{}, err
 	}
+	if identity.Role.IsNode() {
+		options.DNSName, options.KeyUsages = serverName, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+		if _, err := keyPair.Leaf.Verify(options); err != nil {
+			return material{}, fmt.Errorf("the certificate of %s is not valid for a server: %w", identity, err)
+		}
+	}
 	if c.identity == (Identity{}) {
 		c.identity = identity
 	} else if identity != c.identity {
 		return material{}, fmt.Errorf("the new certificate is for %s, expected %s", identity, c.identity)
 	}
-	return material{keyPair: keyPair, authorities: authorities, roots: parseRoots(contents[0])}, nil
+	return material{keyPair: keyPair, authorities: authorities, roots: parseRoots(contents[0]), expiry: computeExpiry(chains)}, nil
+}
+
+// computeExpiry returns the time after which each of chains has an expired certificate.
+func computeExpiry(chains [][]*x509.Certificate) (expiry time.Time) {
+	for _, chain := range chains {
+		earliest := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if earliest.NotAfter.After(expiry) {
+			expiry = earliest.NotAfter
+		}
+	}
+	return expiry
 }
 
 // Identity returns the holder's Identity.
 func (c *Credentials) Identity() Identity { return c.identity }
 
-// Expiry returns the time at which the current certificate expires.
-func (c *Credentials) Expiry() time.Time { return c.getMaterial().keyPair.Leaf.NotAfter }
+// Expiry returns the time at which the current certificate, or an authority in its chain, expires.
+func (c *Credentials) Expiry() time.Time { return c.getMaterial().expiry }
 
 // ListAuthorityIDs identifies the trusted authorities by their public keys.
 func (c *Credentials) ListAuthorityIDs() (ids []string) {

@@ -1,7 +1,9 @@
 package pki
 
 import (
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"os"
@@ -169,6 +171,56 @@ func TestCredentialsFollowRenewalsOfTheSameIdentity(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, controlIdentity, identity)
 	})
+}
+
+// replaceCertificate signs the certificate in files again after edit, and returns its expiry.
+func replaceCertificate(t *testing.T, authority *Authority, files Files, edit func(*x509.Certificate)) time.Time {
+	chain, err := readCertificates(files.Certificate)
+	require.NoError(t, err)
+	template := chain[0]
+	template.NotAfter = template.NotAfter.Add(time.Hour)
+	edit(template)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.signer.Leaf, template.PublicKey, authority.signer.PrivateKey)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(files.Certificate, encodeCertificate(certificate), 0o600))
+	return template.NotAfter
+}
+
+func TestCertificateThatIsNotYetValidIsUsedOnceItIs(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		authority := createAuthority(t, t.TempDir())
+		files := issueFiles(t, authority, workerIdentity)
+		credentials, err := Load(files)
+		require.NoError(t, err)
+		oldExpiry := credentials.Expiry()
+		newExpiry := replaceCertificate(t, authority, files, func(template *x509.Certificate) { template.NotBefore = time.Now().Add(time.Minute) })
+		time.Sleep(time.Minute - time.Second)
+		require.Equal(t, oldExpiry, credentials.Expiry())
+		time.Sleep(10 * time.Second)
+		require.Equal(t, newExpiry, credentials.Expiry())
+	})
+}
+
+func TestNodeRefusesACertificateThatNoDialerAccepts(t *testing.T) {
+	for expectedError, edit := range map[string]func(*x509.Certificate){
+		serverName: func(template *x509.Certificate) { template.DNSNames = nil },
+		"key usage": func(template *x509.Certificate) {
+			template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+		},
+	} {
+		bubble.Run(t, func(t *testing.T) {
+			authority := createAuthority(t, t.TempDir())
+			files := issueFiles(t, authority, workerIdentity)
+			credentials, err := Load(files)
+			require.NoError(t, err)
+			oldExpiry := credentials.Expiry()
+			replaceCertificate(t, authority, files, edit)
+			time.Sleep(reload.CheckInterval)
+			require.Equal(t, oldExpiry, credentials.Expiry())
+			_, err = Load(files)
+			require.ErrorContains(t, err, expectedError)
+		})
+	}
 }
 
 func TestRevocationCoversEarlierGenerationsOfOneOperatorName(t *testing.T) {
