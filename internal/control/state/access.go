@@ -167,6 +167,9 @@ func (s *State) MergeReportedAccess(node string, reported *controlv1.Access) *co
 		mergeRevocations = controlapi.MergeRevocations
 	}
 	merged := mergeRevocations(s.GetAccess(), reported)
+	if acceptsKeys && isVersion5 {
+		renameConflictingKeys(merged.GetApiKeys(), reported.GetApiKeys().GetKeys())
+	}
 	if acceptsKeys {
 		controlapi.AddKeys(merged.GetApiKeys(), reported.GetApiKeys().GetKeys())
 	}
@@ -177,6 +180,27 @@ func (s *State) MergeReportedAccess(node string, reported *controlv1.Access) *co
 		return nil
 	}
 	return merged
+}
+
+// renameConflictingKeys frees the name of each reported key that keySet neither has nor has revoked. A group
+// that lost its history can have given that name to another key, which stays valid with a suffix from its digest.
+func renameConflictingKeys(keySet *controlv1.ApiKeySet, reported []*controlv1.ApiKey) {
+	isKnown, isMissing := map[string]bool{}, map[string]bool{}
+	for _, key := range keySet.GetKeys() {
+		isKnown[string(key.GetSha256())] = true
+	}
+	for _, digest := range keySet.GetRevokedSha256() {
+		isKnown[string(digest)] = true
+	}
+	for _, key := range reported {
+		isMissing[key.GetName()] = !isKnown[string(key.GetSha256())]
+	}
+	for index, key := range keySet.GetKeys() {
+		if isMissing[key.GetName()] {
+			keySet.Keys[index] = proto.CloneOf(key)
+			keySet.Keys[index].Name = fmt.Sprintf("%.54s-%.4x", key.GetName(), key.GetSha256()) // A name has at most 63 bytes.
+		}
+	}
 }
 
 // acceptsRevocations is true for every node after a recovery. A group that was founded again cannot know of its loss, so

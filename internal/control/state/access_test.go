@@ -48,6 +48,26 @@ func TestRoutersRestoreAccessOnlyDuringRecovery(t *testing.T) {
 	require.EqualValues(t, 99, controlapi.FindCredential(m.GetAccess(), "bob").GetGeneration())
 }
 
+func TestRecoveryKeepsBothKeysOfOneName(t *testing.T) {
+	m := newMachine(t)
+	founded := fmt.Sprintf(`{name: "default" sha256: %s}`, formatDigest("founded"))
+	served := fmt.Sprintf(`{name: "default" sha256: %s}`, formatDigest("served"))
+	require.NoError(t, m.execute("import_keys {keys %s}", founded))
+	foundedDigest := m.GetAccess().GetApiKeys().GetKeys()[0].GetSha256()
+	m.index += 100
+	m.BeginRecovery(m.index, nil)
+	require.NoError(t, m.execute("restore_access {api_keys {keys %s}}", served))
+	for _, key := range []string{founded, served} {
+		require.ErrorContains(t, m.execute("restore_access {api_keys {keys %s}}", key), "add nothing")
+	}
+	require.Equal(t, []string{fmt.Sprintf("default-%.4x", foundedDigest), "default"}, m.listKeyNames())
+	require.Equal(t, foundedDigest, m.GetAccess().GetApiKeys().GetKeys()[0].GetSha256())
+
+	require.NoError(t, m.execute(`revoke_key {name: "default"}`))
+	require.NoError(t, m.execute(`create_key {name: "default" sha256: %s}`, formatDigest("later")))
+	require.ErrorContains(t, m.execute("restore_access {api_keys {keys %s}}", served), "add nothing", "a revoked key takes no name")
+}
+
 func TestRemovedNodeReturnsOnlyThroughAnOperator(t *testing.T) {
 	const member = `{name: "b1" role: "router" site: "b" address: "%s"}`
 	for _, removal := range []string{`remove_node {name: "b1"}`, `remove_nodes {names: ["b1", "b2"]}`, `remove_site {name: "b"}`} {
