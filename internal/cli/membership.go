@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
@@ -101,30 +103,61 @@ func newNodeRemoveCommand() *cobra.Command {
 }
 
 func removeNodes(command *cobra.Command, control *client.Client, names []string) error {
-	pending, err := omitUnregistered(command, control, names, func(member core.Member) string { return string(member.Name) })
-	if err == nil && len(pending) > 0 {
-		err = executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveNodes{RemoveNodes: &controlv1.RemoveNodes{Names: pending}}})
-	}
+	err := removeMembers(command, control, names, func(member core.Member) string { return string(member.Name) }, func(pending []string) *controlv1.Command {
+		return &controlv1.Command{Operation: &controlv1.Command_RemoveNodes{RemoveNodes: &controlv1.RemoveNodes{Names: pending}}}
+	})
 	if err != nil {
-		return err
-	}
-	if err := dropFleetNodes(command, func(entry provision.Node) bool { return slices.Contains(names, string(entry.Name)) }); err != nil {
 		return err
 	}
 	return printNodesResult(command, names, "removed", "removed", true)
 }
 
-// omitUnregistered returns names without the nodes or sites that only the fleet
-// directory has, because they were removed with another credential or never started.
-// It omits none during a recovery, which may still register them.
-func omitUnregistered(command *cobra.Command, control *client.Client, names []string, getName func(core.Member) string) ([]string, error) {
+// removeMembers unregisters the nodes or sites called names, and returns once their control nodes can be stopped. newRemoval does not get
+// those that only the fleet directory has, because they were removed with another credential or never started, unless a recovery may still register them.
+func removeMembers(command *cobra.Command, control *client.Client, names []string, getName func(core.Member) string, newRemoval func(pending []string) *controlv1.Command) error {
 	cluster, err := cliutil.LoadCluster(command)
-	if err != nil || cluster.FleetDirectory == "" {
-		return names, err
+	if err != nil {
+		return err
 	}
 	status, err := control.GetStatus(command.Context(), &controlv1.GetStatusRequest{IncludeNodes: true})
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return status.GetRecovery() == "" && slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return getName(node.Member) == name }) &&
+	if err != nil {
+		return err
+	}
+	pending := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return cluster.FleetDirectory != "" && status.GetRecovery() == "" &&
+			slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return getName(node.Member) == name }) &&
 			!slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return getName(controlapi.GetStatusMember(node)) == name })
-	}), err
+	})
+	if len(pending) > 0 {
+		if err := executeChange(command, control, newRemoval(pending)); err != nil {
+			return err
+		}
+	}
+	isRemoved := func(member core.Member) bool { return slices.Contains(names, getName(member)) }
+	quorum := consensus.Client{Dialer: control.Dialer(), Controls: cluster.MembersWithRole(core.RoleControl)}
+	for _, node := range status.GetNodes() {
+		if member := controlapi.GetStatusMember(node); member.Role == core.RoleControl && !slices.Contains(quorum.Controls, member) {
+			quorum.Controls = append(quorum.Controls, member)
+		}
+	}
+	if err := waitForVoterRemoval(command.Context(), quorum, isRemoved); err != nil {
+		return err
+	}
+	return dropFleetNodes(command, func(entry provision.Node) bool { return isRemoved(entry.Member) })
+}
+
+// waitForVoterRemoval returns once the matching control nodes have left the Raft membership, which follows the registry one node at a time.
+func waitForVoterRemoval(ctx context.Context, quorum consensus.Client, isRemoved func(core.Member) bool) error {
+	var names []core.NodeName
+	for _, control := range quorum.Controls {
+		if isRemoved(control) && !slices.Contains(names, control.Name) {
+			names = append(names, control.Name)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumCommandTimeout)
+	defer cancel()
+	if len(names) > 0 && quorum.WaitForRemoval(ctx, names) != nil {
+		return fmt.Errorf("control nodes %v are unregistered, but may still vote: start a majority of the others, and stop these only once `gulmora quorum status` shows them as joining", names)
+	}
+	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/provision"
 )
 
 func newSiteCommand() *cobra.Command {
@@ -44,14 +43,10 @@ func newSiteDrainCommand(verb string, isDrained bool, short string) *cobra.Comma
 }
 
 func removeSite(command *cobra.Command, control *client.Client, site string) error {
-	pending, err := omitUnregistered(command, control, []string{site}, func(member core.Member) string { return string(member.Site) })
-	if err == nil && len(pending) > 0 {
-		err = executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveSite{RemoveSite: &controlv1.RemoveSite{Name: site}}})
-	}
+	err := removeMembers(command, control, []string{site}, func(member core.Member) string { return string(member.Site) }, func([]string) *controlv1.Command {
+		return &controlv1.Command{Operation: &controlv1.Command_RemoveSite{RemoveSite: &controlv1.RemoveSite{Name: site}}}
+	})
 	if err != nil {
-		return err
-	}
-	if err := dropFleetNodes(command, func(entry provision.Node) bool { return string(entry.Site) == site }); err != nil {
 		return err
 	}
 	return printMessage(command, map[string]any{"site": site, "removed": true}, "%s is removed.", site)

@@ -1,6 +1,7 @@
 package access_test
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/topology"
@@ -190,4 +192,29 @@ func TestEphemeralWorkerReturnsAlthoughItsConfiguredControlNodesAreGone(t *testi
 	require.NoError(t, os.WriteFile(path, config, 0o600))
 	f.start("worker --config %s", path)
 	f.waitForNode(`spot .* ready`)
+}
+
+func TestRemovalOfAControlNodeReturnsOnlyOnceItHasNoVote(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 3)
+	controls := f.File.NodesWithRole(core.RoleControl)
+	// The two remaining voters have no majority until the killed one starts.
+	f.run("lab fault kill %s", controls[0].Name)
+	removal := f.NewCommand(t.Context(), "node", "remove", string(controls[1].Name), "--accept-outage")
+	require.NoError(t, removal.Start())
+	ended := make(chan error, 1)
+	go func() { ended <- removal.Wait() }()
+	f.waitUntil(func(collect *assert.CollectT) { assert.NotContains(collect, f.run("node list"), controls[1].Name) })
+	time.Sleep(2 * time.Second)
+	require.Empty(t, ended)
+
+	f.run("lab fault start %s", controls[0].Name)
+	require.NoError(t, <-ended)
+	var statuses []consensus.NodeStatus
+	require.NoError(t, json.Unmarshal([]byte(f.run("quorum status --json")), &statuses))
+	for _, status := range statuses {
+		if status.IsLeader {
+			require.Len(t, status.Members, 2)
+		}
+	}
 }

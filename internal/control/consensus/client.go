@@ -22,6 +22,7 @@ const (
 	// backupLeaderTimeout covers a start-up poll, an election and the routers' first reports.
 	backupLeaderTimeout = 15 * time.Second
 	backupRetryInterval = 250 * time.Millisecond
+	removalPollInterval = 250 * time.Millisecond
 )
 
 // PhaseUnreachable is the phase that a Client reports for a node that did not answer, and that a blocked node reports.
@@ -73,6 +74,19 @@ func (c Client) ListStatuses(ctx context.Context) []NodeStatus {
 		askControls(answer.otherControls)
 	}
 	return statuses
+}
+
+// WaitForRemoval returns once a leader's membership has none of names, which the registry must already lack.
+func (c Client) WaitForRemoval(ctx context.Context, names []core.NodeName) error {
+	isRemoved := func(status NodeStatus) bool {
+		return status.IsLeader && !slices.ContainsFunc(status.Members, func(member Member) bool { return slices.Contains(names, member.Name) })
+	}
+	for !slices.ContainsFunc(c.ListStatuses(ctx), isRemoved) {
+		if err := backoff.Sleep(ctx, removalPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s NodeStatus) hasAnswered() bool {
