@@ -31,7 +31,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | W6 | A llama-server stream that resumes or migrates at temperature 0 differs from an uninterrupted one. | Fixed | The worker measures whether prefill and decoding round equally, and otherwise gives such a stream no prompt cache, decodes it again and refuses its migration (B110, B200). That also covers F16 and quantized weights, for which the formerly documented options did nothing. |
 | W7 | After every control disk is reverted, a router with an empty or older disk can get a lease and serve an older epoch. | Fixed | A restarted router waits for its workers and the other routers (`TestRestartedRouterNeverGetsALeaseFromARevertedGroup`), and no router gets a lease once a site reports the lost wave (B137). While no node that knows the wave is running and reachable, the fleet is identical to one that never had it, so nothing can detect the loss. |
 | W8 | If every router and worker is restored from an older snapshot, and no control node has the last epoch, an override can repeat or lower an epoch. | Fixed | After every recovery, epochs continue from the Unix time in seconds (B137, B219, `TestRecoveryWithoutTheOnlyRecordOfTheLastEpochStillExceedsIt`). The version of an epoch that no node has cannot be known. |
-| W9 | An override while the majority runs behind a partition, a drain of the only node with the last epoch, or an override on a slow clock can break the epoch order. | No fix possible | B137 fixes the drain, the clock whenever a running node knows the earlier override, and the partition whenever the overriding node reaches a router of the other side. A complete partition followed by drains still makes two groups; B137 has the proof and the expected failure. |
+| W9 | An override while the majority runs behind a partition, a drain of the only node with the last epoch, or an override on a slow clock can break the epoch order. | No fix possible | B137 fixes the drain, the clock whenever a running node knows the earlier override, and the partition whenever the operator or the overriding node reaches a router of the other side. A complete partition followed by drains still makes two groups; B137 has the proof and the expected failure. |
 | W10 | A clock whose rate is off by more than `max_clock_rate_error`, or a freeze that neither clock counts, lets a router serve a stale epoch for the rest of its lease. | No fix possible | A cut-off router learns that its lease has ended only from its clocks, and the brief prescribes time-limited leases. The router expires by the earlier of its boot and wall clocks (`TestWallClockStepNeverExtendsLease`), and the simulation runs rates at the limit and hypervisor pauses. |
 | W11 | During an upgrade from d2754fa, a client ID's epoch can fall between a `--client-ids` key and a plain one. | Open | B30 is now fixed from the moment that every node is upgraded, unless requests without an ID have moved first. While a router of d2754fa serves, it causes the fall by itself. |
 | W12 | A push accepts a GGUF file that is truncated in a last tensor of unknown type, or a broken file of another format. | Fixed | B25 compares that tensor with others of its type, and checks more formats; B150 finds a tail of zeros. Without any tensor of that type nothing in the file gives the length, and the engine checks it at the load. A format that the push does not know is opaque by design. |

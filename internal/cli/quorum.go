@@ -174,6 +174,11 @@ func newQuorumRestoreCommand() *cobra.Command {
 }
 
 func overrideQuorum(command *cobra.Command, client consensus.Client, backup []byte) error {
+	cluster, err := cliutil.LoadCluster(command)
+	if err != nil {
+		return err
+	}
+	client.Routers = cluster.MembersWithRole(core.RoleRouter)
 	leader, err := client.Override(command.Context(), backup)
 	if err != nil {
 		return err

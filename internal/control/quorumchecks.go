@@ -16,18 +16,13 @@ import (
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/node"
 )
 
-const (
-	// callerCheckTimeout covers a TLS handshake and a request between any two sites.
-	callerCheckTimeout = 2 * time.Second
-	// recentGrantAge is the time without a grant after which a router no longer proves that a control group runs.
-	recentGrantAge = 3 * lease.RenewalInterval
-)
+// callerCheckTimeout covers a TLS handshake and a request between any two sites.
+const callerCheckTimeout = 2 * time.Second
 
 // checkOverride refuses a caller whose revocation any reachable node knows. This node's own log and
 // disk are no evidence, because an override follows their loss. It also applies checkGrantsEnded. backup may be empty.
@@ -48,28 +43,23 @@ func (s *server) checkOverride(ctx context.Context, backup []byte) error {
 	checks.Go(func() error { return s.checkCaller(ctx, registries...) })
 	if s.group.GetStatus().Leader == "" {
 		for _, registry := range registries {
-			for _, router := range controlapi.ListMembers(registry, core.RoleRouter) {
-				checks.Go(func() error { return s.checkGrantsEnded(ctx, router) })
-			}
+			checks.Go(func() error { return s.checkGrantsEnded(ctx, registry) })
 		}
 	}
 	return checks.Wait()
 }
 
-// checkGrantsEnded fails if router keeps getting leases, from control nodes that neither this one nor the operator reaches.
-// It asks twice, because the majority may have been lost only just now.
-func (s *server) checkGrantsEnded(ctx context.Context, router core.Member) error {
-	hasRecentGrant := func() bool {
-		ctx, cancel := context.WithTimeout(ctx, callerCheckTimeout)
-		defer cancel()
-		age, err := s.node.FetchGrantAge(ctx, router)
-		return err == nil && age < recentGrantAge
+// checkGrantsEnded fails if a router of registry keeps getting leases, from control nodes that neither this one nor the operator reaches.
+func (s *server) checkGrantsEnded(ctx context.Context, registry *controlv1.Registry) error {
+	dialer, err := transport.NewDialer(s.node.Credentials, s.node.Config.Network)
+	if err != nil {
+		return toConnectError(err)
 	}
-	if !hasRecentGrant() || backoff.Sleep(ctx, recentGrantAge+lease.RenewalInterval) != nil || !hasRecentGrant() {
-		return nil
+	defer dialer.Close()
+	if err := node.CheckGrantsEnded(ctx, dialer, controlapi.ListMembers(registry, core.RoleRouter)); err != nil {
+		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	return connect.NewError(connect.CodeFailedPrecondition,
-		fmt.Errorf("router %s still gets leases, so the quorum is not lost: repair the network between the control nodes", router.Name))
+	return nil
 }
 
 // checkBackup refuses the backup of a log that has lost its history, or may have. Without a leader nobody can tell.

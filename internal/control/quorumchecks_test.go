@@ -228,6 +228,28 @@ func TestOverrideIsRefusedWhileARouterGetsLeases(t *testing.T) {
 	})
 }
 
+func TestOverrideIsRefusedWhileARouterThatOnlyTheOperatorReachesGetsLeases(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.startRouter()
+		nodetest.Start(t, c.nodes["router"].Serve)
+		c.rollOut("v1")
+		desired, err := c.operator.GetDesiredState(t.Context())
+		require.NoError(t, err)
+		c.isolateControl(c.controls[2].Name)
+		time.Sleep(15 * time.Second)
+		operator := c.newCutOffClient("alice", c.controls[:2])
+		operator.Routers = controlapi.ListMembers(desired.GetRegistry(), core.RoleRouter)
+		_, err = operator.Override(t.Context(), nil)
+		require.ErrorContains(t, err, "router router still gets leases")
+
+		for _, member := range c.controls[:2] {
+			c.stops[member.Name]()
+		}
+		_, err = operator.Override(t.Context(), nil)
+		require.NoError(t, err)
+	})
+}
+
 // offsetClock has a wall clock that is ahead by offset.
 type offsetClock struct {
 	clock.Clock

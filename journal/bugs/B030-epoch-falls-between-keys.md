@@ -28,10 +28,13 @@ These were worked through for the rest, and not built:
 | --- | --- |
 | Upgraded routers always use the ID | A user on one plain key gets the new epoch from an upgraded router, and then the old one from a router of d2754fa. That breaks an order which d2754fa keeps. |
 | Change the rule although requests without an ID have moved first | Any user may have seen the new epoch on a plain key, so every cohort would have to move at once. |
+| In that case, first give the lagging cohorts a higher epoch with their old version | It is correct, and a recovery does it behind a full stop of admission. Without that stop it needs a new kind of wave: the state, the leases and the planner all require the lagging cohorts to have the lower epoch. It was judged more likely to break the order for every fleet than to help the few that upgrade in that phase, whose users have had this fall since the wave. |
+| Switch once every router is upgraded, although a control node is not | Routers must change at one instant, which only the log can order. A control node of d2754fa can lead at any time, and would drop the rule again. |
 | Refuse requests on which the two rules differ | They fail for the whole bake, although they worked before the upgrade, and old routers still serve them. |
 | Refuse waves until the upgrade ends | It does not cover an open canary, and can block a rollback. |
 
-While a router of d2754fa serves, no fix is possible, because that router causes the fall by itself.
+While a router of d2754fa serves split cohorts, no fix is possible, because that router causes the fall by itself. Denying it a lease would stop every site
+at the first step of an upgrade, since routers are upgraded last.
 New canaries are now refused under an old leader too, which narrows the trigger.
 
 ## Verification

@@ -2,10 +2,10 @@
 
 - **Status:** partly fixed
 - **Found by:** the design of the override (docs/recovery.md)
-- **Tests:** `TestOverrideIsRefusedWhileARouterGetsLeases`, `TestRestoreOnAClockBehindAnEarlierRestore` in `internal/control`; `TestRecoveryWithoutTheOnlyRecordOfTheLastEpochStillExceedsIt`, `TestRecoveryWaitsForAnExcludedRouterThatStillAnswers`, `TestRouterThatMissedALostWaveGetsNoLeaseOnceAnotherSiteReportsIt` in `internal/control/leader`; `TestOverrideBehindAPartitionLeavesOneLeader` in `internal/control/consensus` (expected to fail)
+- **Tests:** `TestOverrideIsRefusedWhileARouterGetsLeases`, `TestOverrideIsRefusedWhileARouterThatOnlyTheOperatorReachesGetsLeases`, `TestRestoreOnAClockBehindAnEarlierRestore` in `internal/control`; `TestRecoveryWithoutTheOnlyRecordOfTheLastEpochStillExceedsIt`, `TestRecoveryWaitsForAnExcludedRouterThatStillAnswers`, `TestRouterThatMissedALostWaveGetsNoLeaseOnceAnotherSiteReportsIt` in `internal/control/leader`; `TestOverrideBehindAPartitionLeavesOneLeader` in `internal/control/consensus` (expected to fail)
 - **Changelog:** An override is refused while a reachable router gets leases, and works on a clock that is behind an earlier one. No epoch repeats or falls if the only node with the last epoch is drained or reverted. A group grants no lease while a site reports a wave that it has lost.
 - **Upgrade step:** Store epochs as 64-bit integers: after an override or a restore, they continue from the Unix time in seconds.
-- **Cost:** Such epochs have ten digits. An override within 3 s of the loss waits 4 s for the routers, which overlaps its 6 s delay. One running router with a later wave of the same group stops every site, until an override or until it is stopped.
+- **Cost:** Such epochs have ten digits. An override within 3 s of the loss waits 4 s for the routers, which overlaps its 6 s delay, and a silent router adds up to 4 s. One running router with a later wave of the same group stops every site, until an override or until it is stopped.
 - **Known issue:** If a partition hides a running control majority and its sites from both the operator and the overriding node, `quorum override` followed by a drain of those sites makes two groups, and clients that reach both see epochs out of order.
 
 ## Symptom
@@ -22,7 +22,7 @@
 
 ## Fix
 
-1. The overriding node asks every router for the age of its last grant, and refuses if one keeps getting them. No drain or removal ends the wait for a router that answers the leader and has not
+1. The command and the overriding node each ask every router for the age of its last grant, and refuse if one keeps getting them. No drain or removal ends the wait for a router that answers the leader and has not
    seen the recovery. A leader grants nothing while a router of its fleet, or most workers of a site, report a wave that its log lacks. That also stops a running router that missed the last wave from serving a reverted group's epoch.
 2. The new epoch exceeds the override's Unix time in seconds; B219 removed an exception. journal/epoch-recovery.md rejected that as a replacement for reading the
    records, because it would serve an old version. As an addition it costs only the digits. Skipping a fixed number fails if the lost log had such a recovery too. Seconds keep epochs within 32 bits until 2038.

@@ -15,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 	"github.com/gulmora/gulmora/internal/gen/consensusv1/consensusv1connect"
 	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/node"
 )
 
 const (
@@ -32,6 +33,8 @@ const PhaseUnreachable Phase = "unreachable"
 type Client struct {
 	Dialer   *transport.Dialer
 	Controls []core.Member
+	// Routers are asked before an override without a leader. The overriding node may reach or know fewer of them.
+	Routers []core.Member
 }
 
 // NodeStatus is the answer of one control node.
@@ -151,6 +154,11 @@ func (c Client) Override(ctx context.Context, backup []byte) (leader core.NodeNa
 		request.ReachableControls = append(request.ReachableControls, string(status.Node.Name))
 		if status.Leader != "" && status.Leader != newest.Name {
 			return "", fmt.Errorf("control node %s reports leader %s, so the quorum is not lost", status.Node.Name, status.Leader)
+		}
+	}
+	if !slices.ContainsFunc(reachable, func(status NodeStatus) bool { return status.Leader != "" }) {
+		if err := node.CheckGrantsEnded(ctx, c.Dialer, c.Routers); err != nil {
+			return "", err
 		}
 	}
 	if _, err := c.connectTo(newest).Override(ctx, connect.NewRequest(request)); err != nil {
