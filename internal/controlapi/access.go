@@ -3,6 +3,7 @@ package controlapi
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,6 +35,13 @@ func PutCredential(access *controlv1.Access, credential *controlv1.Credential) {
 	} else {
 		access.Credentials = slices.Insert(access.Credentials, index, credential)
 	}
+}
+
+// OmitExpiredTokens returns a shallow copy of access without the join tokens that expired before now.
+func OmitExpiredTokens(access *controlv1.Access, now time.Time) *controlv1.Access {
+	return &controlv1.Access{ApiKeys: access.GetApiKeys(), Credentials: slices.DeleteFunc(slices.Clone(access.GetCredentials()), func(credential *controlv1.Credential) bool {
+		return credential.GetExpiry() != nil && credential.GetExpiry().AsTime().Before(now)
+	})}
 }
 
 // MergeRevocations returns a copy of access in which every revocation of other applies too. Either may be
@@ -71,7 +79,7 @@ func mergeInOrder(access, other *controlv1.Access, revoked [][]byte) *controlv1.
 	return merged
 }
 
-// ExtractRevocations returns only the revoked keys' digests and the revoked credentials' generations.
+// ExtractRevocations returns only the revoked keys' digests and the revoked credentials' generations and expiries.
 func ExtractRevocations(access *controlv1.Access) *controlv1.Access {
 	return SubtractRevocations(access, nil)
 }
@@ -81,7 +89,7 @@ func SubtractRevocations(access, other *controlv1.Access) *controlv1.Access {
 	missing := &controlv1.Access{}
 	for _, credential := range access.GetCredentials() {
 		if name, generation := credential.GetName(), credential.GetGeneration(); generation > FindCredential(other, name).GetGeneration() {
-			missing.Credentials = append(missing.Credentials, &controlv1.Credential{Name: name, Generation: generation})
+			missing.Credentials = append(missing.Credentials, &controlv1.Credential{Name: name, Generation: generation, Expiry: credential.GetExpiry()})
 		}
 	}
 	isKnown := indexDigests(other.GetApiKeys().GetRevokedSha256())

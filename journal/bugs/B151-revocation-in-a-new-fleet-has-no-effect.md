@@ -5,7 +5,7 @@
 - **Tests:** `TestRevocationCoversACertificateFromAnEarlierLog`, `TestGroupThatWasFoundedAgainTakesRevocationsFromRoutersButNotWorkers`, `TestOnlyARevocationFromAnotherLogStopsTheRecoveryOfThatAdmin` in `internal/control/leader`
 - **Changelog:** In a fleet that is founded again under the same authority, `certificate revoke` covers certificates of the earlier fleet, and its revocations return from the routers and origins.
 - **Upgrade step:** none
-- **Cost:** It needs cluster version 5. A revoked join token stays in `certificate list` after its expiry, as it already did after a recovery. A router or origin on another fleet's disk from 141606f or earlier passes on that fleet's revocations, also without a recovery.
+- **Cost:** It needs cluster version 5. A router or origin on another fleet's disk from 141606f or earlier passes on that fleet's revocations, also without a recovery.
 
 ## Symptom
 

@@ -123,15 +123,23 @@ func (t transition) issueCredential(credential *controlv1.Credential) error {
 		if generation := controlapi.FindCredential(access, credential.GetName()).GetGeneration(); generation != credential.GetGeneration() {
 			return fmt.Errorf("credential %s has generation %d, not %d: it was revoked during the command", credential.GetName(), generation, credential.GetGeneration())
 		}
-		access.Credentials = slices.DeleteFunc(access.Credentials, func(other *controlv1.Credential) bool {
-			return other.GetExpiry() != nil && other.GetExpiry().AsTime().Before(t.action.GetTime().AsTime())
-		})
+		access.Credentials = controlapi.OmitExpiredTokens(access, t.action.GetTime().AsTime()).GetCredentials()
 		controlapi.PutCredential(access, credential)
-		if len(access.Credentials) > maxCredentialCount {
+		if t.countLimitedCredentials(access) > maxCredentialCount {
 			return fmt.Errorf("the fleet has reached its limit of %d credential names", maxCredentialCount)
 		}
 		return nil
 	})
+}
+
+// countLimitedCredentials omits revoked names from cluster version 5 on, because no command deletes them.
+func (s *State) countLimitedCredentials(access *controlv1.Access) (credentialCount int) {
+	for _, credential := range access.GetCredentials() {
+		if credential.GetRole() != "" || s.GetClusterVersion() < core.ClusterVersion5 {
+			credentialCount++
+		}
+	}
+	return credentialCount
 }
 
 // revokeCredential accepts an unknown name, because a certificate can be issued without a record.

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -231,5 +232,23 @@ func TestRecoveryListsCredentialsThatWereIssuedAfterTheBackup(t *testing.T) {
 		credentials {name: "carol" role: "viewer"} credentials {name: "dave" role: "operator" generation: 98}}`))
 	for name, expected := range map[string]string{"bob": "operator", "carol": "viewer", "dave": ""} {
 		require.Equal(t, expected, controlapi.FindCredential(m.GetAccess(), name).GetRole(), name)
+	}
+}
+
+func TestRevokedNamesDoNotCountTowardTheCredentialLimit(t *testing.T) {
+	const maxCredentialCount = 4096
+	for _, role := range []string{"", "viewer"} {
+		m := newMachine(t)
+		m.beginRecovery()
+		var credentials strings.Builder
+		for index := range maxCredentialCount {
+			fmt.Fprintf(&credentials, `credentials {name: "name-%d" role: %q generation: 7} `, index, role)
+		}
+		require.NoError(t, m.execute("restore_access {%s}", credentials.String()))
+		if err := m.execute(`issue_credential {name: "alice" role: "viewer"}`); role == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "limit of 4096")
+		}
 	}
 }

@@ -1,4 +1,5 @@
 // Package revocation keeps every revocation of a credential or an API key that a node has seen.
+// That of a join token ends once the token has expired and the registry lacks it.
 //
 // The node refuses those credentials, also after a restart or an older registry. It
 // returns to the control group whatever an override or a restore has lost.
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -28,6 +30,8 @@ import (
 const (
 	credentialsFile = "revocations.json"
 	keysFile        = "revoked-keys.json"
+	// expiriesFile has the expiry of each join token in credentialsFile.
+	expiriesFile = "revocation-expiries.json"
 	// authoritiesFile has the authorities that the node trusted when it wrote credentialsFile.
 	authoritiesFile = "revocation-authorities.json"
 	formatVersion   = 1
@@ -54,7 +58,8 @@ func Open(directory string, credentials *pki.Credentials, logger *slog.Logger) (
 	generations, credentialsErr := statefile.Read[pki.Revocations](filepath.Join(directory, credentialsFile), formatVersion)
 	digests, keysErr := statefile.Read[[][]byte](filepath.Join(directory, keysFile), formatVersion)
 	authorityIDs, authoritiesErr := statefile.Read[[]string](filepath.Join(directory, authoritiesFile), formatVersion)
-	for _, err := range []error{credentialsErr, keysErr, authoritiesErr} {
+	expiries, expiriesErr := statefile.Read[map[core.NodeName]time.Time](filepath.Join(directory, expiriesFile), formatVersion)
+	for _, err := range []error{credentialsErr, keysErr, authoritiesErr, expiriesErr} {
 		if errors.Is(err, statefile.ErrCorrupt) {
 			logger.Error("stored revocations ignored", "error", err)
 		} else if err != nil {
@@ -69,7 +74,11 @@ func Open(directory string, credentials *pki.Credentials, logger *slog.Logger) (
 	}
 	stored := &controlv1.Access{ApiKeys: &controlv1.ApiKeySet{RevokedSha256: digests}}
 	for _, name := range slices.Sorted(maps.Keys(generations)) {
-		stored.Credentials = append(stored.Credentials, &controlv1.Credential{Name: string(name), Generation: generations[name]})
+		credential := &controlv1.Credential{Name: string(name), Generation: generations[name]}
+		if expiry, exists := expiries[name]; exists {
+			credential.Expiry = timestamppb.New(expiry)
+		}
+		stored.Credentials = append(stored.Credentials, credential)
 	}
 	credentials.SetRevocations(generations)
 	store := &Store{
@@ -99,8 +108,9 @@ func (s *Store) HasOtherAuthority() bool { return s.hasOtherAuthority }
 func (s *Store) Add(access *controlv1.Access) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	merged := controlapi.MergeRevocations(controlapi.ExtractRevocations(access), s.known)
-	if proto.Size(controlapi.SubtractRevocations(merged, s.known)) == 0 {
+	merged := controlapi.MergeRevocations(controlapi.ExtractRevocations(access), controlapi.OmitExpiredTokens(s.known, time.Now()))
+	hasSameCredentials := slices.EqualFunc(merged.GetCredentials(), s.known.GetCredentials(), func(a, b *controlv1.Credential) bool { return proto.Equal(a, b) })
+	if hasSameCredentials && proto.Size(controlapi.SubtractRevocations(merged, s.known)) == 0 {
 		return
 	}
 	s.known = merged
@@ -118,7 +128,7 @@ func (s *Store) ApplyRegistry(registry *controlv1.Registry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	missing := controlapi.SubtractRevocations(s.known, registry.GetAccess())
-	// A registry drops expired join tokens for good, which must not cause a report at each change.
+	// The control group can ignore a report, which must not be repeated at each change.
 	if proto.Size(missing) > 0 && !proto.Equal(missing, s.missing) {
 		s.RequestReport()
 	}
@@ -152,9 +162,16 @@ func (s *Store) Run(ctx context.Context, report func(context.Context, *controlv1
 }
 
 func (s *Store) writeFiles() error {
+	expiries := map[string]time.Time{}
+	for _, credential := range s.GetKnown().GetCredentials() {
+		if credential.GetExpiry() != nil {
+			expiries[credential.GetName()] = credential.GetExpiry().AsTime()
+		}
+	}
 	err := errors.Join(
 		statefile.Write(filepath.Join(s.directory, credentialsFile), formatVersion, s.credentials.GetRevocations()),
-		statefile.Write(filepath.Join(s.directory, keysFile), formatVersion, s.GetKnown().GetApiKeys().GetRevokedSha256()))
+		statefile.Write(filepath.Join(s.directory, keysFile), formatVersion, s.GetKnown().GetApiKeys().GetRevokedSha256()),
+		statefile.Write(filepath.Join(s.directory, expiriesFile), formatVersion, expiries))
 	if err != nil {
 		return err
 	}

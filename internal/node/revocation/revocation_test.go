@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/bubble"
@@ -114,5 +115,28 @@ func TestCredentialRevocationsHoldOnlyUnderTheirAuthority(t *testing.T) {
 			require.Len(t, known.GetApiKeys().GetRevokedSha256(), 1)
 			time.Sleep(time.Second)
 		}
+	})
+}
+
+func TestRevocationOfAJoinTokenEndsWithTheTokenAlsoAfterARestart(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		token := &controlv1.Access{Credentials: []*controlv1.Credential{{Name: "token", Generation: 7, Expiry: timestamppb.New(time.Now().Add(time.Hour))}}}
+		directory := t.TempDir()
+		store, _ := startStore(t, directory, &pki.Credentials{})
+		store.ApplyRegistry(&controlv1.Registry{Access: token})
+		time.Sleep(time.Minute)
+
+		store, reports := startStore(t, directory, &pki.Credentials{})
+		store.ApplyRegistry(&controlv1.Registry{})
+		require.True(t, proto.Equal(token, <-reports), "a restore before the expiry")
+
+		time.Sleep(time.Hour)
+		store, reports = startStore(t, directory, &pki.Credentials{})
+		store.ApplyRegistry(&controlv1.Registry{Access: revoked})
+		time.Sleep(time.Minute)
+		require.Empty(t, reports)
+		store, _ = startStore(t, directory, &pki.Credentials{})
+		time.Sleep(time.Minute)
+		require.True(t, proto.Equal(revoked, store.GetKnown()))
 	})
 }

@@ -70,7 +70,7 @@ func Open(dataDirectory, keyFilePath string, logger *slog.Logger) (*Keyring, err
 // ApplyRegistry makes registry's keys the valid ones, except those known to be revoked.
 func (k *Keyring) ApplyRegistry(registry *controlv1.Registry) {
 	k.registry = registry
-	access := controlapi.MergeRevocations(registry.GetAccess(), k.access.Load())
+	access := controlapi.MergeRevocations(registry.GetAccess(), controlapi.OmitExpiredTokens(k.access.Load(), time.Now()))
 	if access.GetApiKeys() != nil {
 		keys := apikey.NewSet(apikey.DecodeKeys(access.GetApiKeys().GetKeys()))
 		k.getKeys.Store(new(func() apikey.Set { return keys }))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -73,4 +74,16 @@ func TestFailedWriteIsRepeated(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, reopened.GetReport(true).GetApiKeys().GetRevokedSha256(), 1)
 	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestRevokedJoinTokenIsKeptOnlyUntilItsExpiry(t *testing.T) {
+	keyring, err := Open(t.TempDir(), filepath.Join(t.TempDir(), apikey.FileName), slog.Default())
+	require.NoError(t, err)
+	credentials := []*controlv1.Credential{
+		{Name: "expired", Generation: 7, Expiry: timestamppb.New(time.Now().Add(-time.Hour))},
+		{Name: "unexpired", Generation: 7, Expiry: timestamppb.New(time.Now().Add(time.Hour))},
+	}
+	keyring.ApplyRegistry(&controlv1.Registry{Access: &controlv1.Access{Credentials: credentials}})
+	keyring.ApplyRegistry(&controlv1.Registry{})
+	require.Equal(t, credentials[1:], keyring.GetReport(true).GetCredentials())
 }
