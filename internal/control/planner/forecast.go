@@ -14,6 +14,8 @@ const (
 	negligibleDelay = 0.1
 	// A plan may use a share of the routers' queue timeout within these bounds. The rest covers errors of the prediction.
 	minQueueLimitShare, maxQueueLimitShare = 0.6, 0.85
+	// timingError is how much later than predicted a worker of a healthy fleet can be ready.
+	timingError = 2500 * time.Millisecond
 	// delayNoiseFactor / sqrt(streams) mean streams is two standard deviations of the delay in a shortage of settlingStreamCount mean streams.
 	delayNoiseFactor = 6
 	// briefReloadTime is the seconds of the longest reload with which a delay of the last wave affects few requests.
@@ -46,6 +48,14 @@ func (p *planner) getQueueLimit() time.Duration {
 	noiseShare := delayNoiseFactor * p.meanDuration / math.Sqrt(max(p.totalStreams, 1)) / p.QueueTimeout.Seconds()
 	limitShare := min(max(1-noiseShare, minQueueLimitShare), maxQueueLimitShare)
 	return max(time.Duration(limitShare*float64(p.QueueTimeout))-p.getCurrentDelay(), 0)
+}
+
+// getUncoveredTimingError returns the part of timingError for which requests cannot wait. It is 0 if a router reports no QueueTimeout.
+func (p *planner) getUncoveredTimingError() time.Duration {
+	if p.QueueTimeout == 0 {
+		return 0
+	}
+	return max(timingError-time.Duration((1-minQueueLimitShare)*float64(p.QueueTimeout)), 0)
 }
 
 // getCurrentDelay returns how long the fleet's requests already wait.

@@ -181,6 +181,9 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 func newPlanner(fleet *Fleet, policy Policy) *planner {
 	p := &planner{Fleet: *fleet, Policy: policy, remaining: fleet.Cohorts[Outgoing].Subtract(fleet.Cohorts[Incoming])}
 	p.Workers = slices.Clone(fleet.Workers)
+	for index := range p.Workers {
+		p.Workers[index].LoadDuration += p.getUncoveredTimingError()
+	}
 	maxPrefillSlots := maxMeasuredPrefillShare * p.sumSlots(matchAll)
 	p.PrefillSlots, p.ColdPrefillSlots = min(p.PrefillSlots, maxPrefillSlots), min(p.ColdPrefillSlots, maxPrefillSlots)
 	p.totalStreams = p.SumDemand(core.GetAllCohorts()).GetStreamCount()

@@ -15,7 +15,7 @@ type Limits struct {
 	// Length applies to each version.
 	Length  int
 	Timeout time.Duration
-	// RolloutTimeout raises Timeout while a rollout limits the capacity, and Length by the same factor.
+	// RolloutTimeout raises Timeout while a rollout limits the capacity, and Length by the same factor. New raises it to Timeout.
 	RolloutTimeout time.Duration
 }
 
@@ -60,7 +60,7 @@ func (q *Queue[Item]) IsRolloutLimitingCapacity(now time.Time) bool {
 // GetTimeout returns how long a new request may wait for a slot.
 func (q *Queue[Item]) GetTimeout(now time.Time) time.Duration {
 	if q.IsRolloutLimitingCapacity(now) {
-		return max(q.limits.Timeout, q.limits.RolloutTimeout)
+		return q.limits.RolloutTimeout
 	}
 	return q.limits.Timeout
 }
@@ -68,7 +68,7 @@ func (q *Queue[Item]) GetTimeout(now time.Time) time.Duration {
 // IsShortagePlanned reports whether a lack of slots for digest is expected to end within the timeout.
 // That is so during a rollout, until a request has waited in vain.
 func (q *Queue[Item]) IsShortagePlanned(digest core.Digest, now time.Time) bool {
-	return q.IsRolloutLimitingCapacity(now) && q.limits.RolloutTimeout > q.limits.Timeout && now.Sub(q.rollout.expiredAt[digest]) > q.limits.RolloutTimeout
+	return q.IsRolloutLimitingCapacity(now) && now.Sub(q.rollout.expiredAt[digest]) > q.limits.RolloutTimeout
 }
 
 // recordDeparture notes whether entry, which is leaving the queue, has waited in vain.

@@ -97,6 +97,7 @@ type Queue[Item any] struct {
 
 // New returns an empty Queue.
 func New[Item any](limits Limits) *Queue[Item] {
+	limits.RolloutTimeout = max(limits.RolloutTimeout, limits.Timeout)
 	return &Queue[Item]{limits: limits, lists: map[Key]*list.List{}}
 }
 

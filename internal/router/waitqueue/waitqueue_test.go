@@ -78,3 +78,14 @@ func TestHighPriorityIsRefusedOnlyByLength(t *testing.T) {
 		require.Equal(t, index < testLimits.Length, isQueued)
 	}
 }
+
+// The leader plans delays of up to 85% of the longer timeout.
+func TestRolloutMayUseAllOfATimeoutThatItDoesNotRaise(t *testing.T) {
+	for _, rolloutTimeout := range []time.Duration{0, testLimits.Timeout} {
+		queue := New[int](Limits{Length: 3, Timeout: testLimits.Timeout, RolloutTimeout: rolloutTimeout})
+		queue.SetRolloutActive(true, startTime)
+		for _, offset := range []time.Duration{0, testLimits.Timeout * 85 / 100} {
+			require.True(t, queue.Put(&Entry[int]{}, 0, newPosition(capacityKey, offset), startTime.Add(offset)), "RolloutTimeout %v", rolloutTimeout)
+		}
+	}
+}
