@@ -56,7 +56,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | H3 | Three workers above about 75% utilization stall rollouts and rollbacks. | Open | B58, `TestFullSmallFleetRollsBack`. The stall is visible. Without the planner's limit, the model refused 178-345 requests at 90%, because one worker must keep the longest old streams. |
 | H4 | Without client IDs, a rollout stalls with long restarts above about 45% utilization, or if no stream can migrate. | No promise broken | All clients must then move at once to keep their epochs in order, and the workers that can reload first cannot carry them. The brief permits a visible stall. With unstreamed requests of 20 s at 60%, 141606f did not commit either, in 2 of 2 runs on real processes. |
 | H5 | A rollout on four vLLM workers took 76 s after one was killed, once, and the logs were lost. | No promise broken | The killed worker needs an engine start, and no refusal or wrong answer was recorded. It was not run again. |
-| H6 | After the loss of the largest site in a cutover, requests queue for up to 13 s, and waves take minutes. | No promise broken | The delay is within `rollout_queue_timeout`, and `TestFaultDuringACutoverRefusesNothing` has no refusal after that loss. |
+| H6 | After the loss of the largest site in a cutover, requests queue for up to 13 s, and waves take minutes. | Open | B250. The delay is within `rollout_queue_timeout`, and `TestFaultDuringACutoverRefusesNothing` has no refusal after that loss. |
 | H7 | Rollouts and rollbacks stall while a majority of the control disks takes over a second for each write. | No promise broken | The gate needs reports of at most 3 s, and the brief allows a visible stall. In virtual time with one site, a rollout finished with writes of 1.2 s. With 1.6 s and 2 s it showed `stalled`, the router kept its lease, and it finished once the disks recovered. |
 | H8 | If one of three control nodes is down and a second reboots, the group needs the third node or an operator. | No fix possible | B136 proves that any rule which elects a leader there either loses a confirmed change after one restored disk, or stops another running majority. The outage is visible, and five nodes tolerate it. |
 | H9 | Each repetition of `node update` with a setting that makes the worker exit stops one more worker, and a setting that fails late can break a quarter of the workers. | Fixed | A repetition tries the stopped worker first, and ends there (B57, `TestRepetitionsOfAnUpdateWhoseProcessExitsStopOneWorker`). A late failure breaks at most the first batch, which the rest of the fleet can spare, and the update stops there (`TestLateFailureBreaksAtMostAQuarterAndLeavesHeadroom`). |
@@ -83,6 +83,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | R10 | At 1% packet loss without BBR, spill served 66% of the requests. | No promise broken | TCP's throughput is the limit, and the others are refused explicitly. Not measured again. |
 | R11 | Bursty arrivals on small sites give 0.22% refusals and 55% local service. | No promise broken | The bursts exceed the site's slots, refusals are explicit, and the local share is a speed target. |
 | R12 | Some streams end with `not_resumable` when their worker is lost. | No promise broken | The brief allows an explicit error, and no engine can continue those streams exactly. docs/routing.md lists them. |
+| - | A link between sites closes once 64 MiB of its streams' output waits, although congestion was said to end no stream. | No fix possible | An engine cannot pause one stream, so output that lastingly exceeds the link's rate must end streams or fill the router's memory. Those streams resume or get an explicit error (read, not run on real processes). docs/routing.md now states the limit. |
 
 ## Misleading output
 
@@ -122,10 +123,10 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 
 | ID | Subject | Verdict | Reason |
 | --- | --- | --- | --- |
-| T1 | The cutover fault scenarios gave queued requests 25 s after the run, not 5 s, which hid a standing queue. | No promise broken | The 5 s are restored, and 5 of the 10 largest-site cases with swaps miss that limit; the other cases were not run again. No request was refused, and the longest first token took 13 s of the permitted 20. The survivors run at 86%, and one keeps the old version's streams, so the cutover's backlog drains slowly (row H6). |
+| T1 | The cutover fault scenarios gave queued requests 25 s after the run, not 5 s, which hid a standing queue. | Open | The 5 s are restored, and 5 of the 10 largest-site cases with swaps miss that limit; the other cases were not run again. The system is the cause, not the host (B250). |
 | T2 | Late rollbacks in the main job and the cutover scenarios moved from 60 s to 100 s, so none with a 7 s limit ran while old workers remain. | No promise broken | The limits are unchanged, and an earlier run at 60 s took 6.0 s. The move lost coverage, which `cutover/early-rollback.yaml` restores; that file was validated, but not run. Nothing asserts that no old worker remains at 100 s, which follows from the 90 s limit of a stream. |
 | T3 | A catch-up gives a worker that audits a swap a second deadline. | No promise broken | The old test counted a planned restart as a failure to recover. Only one worker gets it, only during an audit, and its site must still serve within the first deadline (`internal/lab/runner/catchup.go`; read, not run). |
-| T4 | `bodies/plain` got a 20 s client timeout in place of 5 s, and `never-read` 1,000 slots in place of 3,000. | No promise broken | Both were less strict, and the originals are cases again: `bodies/plain` passed, and `never-read/3000-slots` misses its 55 s in three of three runs (one recovered after 61 s). The router's core was full, and in the one sampled run the clients' kernels still accepted bytes after 68 s. The promised 30 s begin once a buffer is full, and a later cut was not shown. |
+| T4 | `bodies/plain` got a 20 s client timeout in place of 5 s, and `never-read` 1,000 slots in place of 3,000. | No promise broken | Both were less strict, and the originals are cases again. `bodies/plain` passed. `never-read/3000-slots` depends on the speed of the router's one core, which its 120,000 tokens a second fill: it missed its 55 s in three of three runs, and later in three of five on a busy host. A saturated router joins chunks, so clients had 128 KiB after 21-22 s in two runs that missed, and after 13 s in a run with two cores, which passed. The promised 30 s begin once a client's kernel accepts no more, and a later cut was not shown. |
 | T5 | Cutover scenarios start engines in 20 s, not 180 s, and `long-prompts` prefills 3% faster. | No promise broken | No limit changed, docs/performance.md now states the 20 s, and `cutover/early-rollback.yaml` (not run) has 180 s. By calculation from the stated cache hits, the new prefill rate keeps engines 30.3-30.7% busy, nearer to the specified 30% than the old 31.3-31.5%. |
 | T6 | No test ran a rollback in waves on a real engine. | Fixed | A case of `TestWavesUnderOpenLoopPeakFailNoRequest` requires several waves for a rollout and for its rollback at 65% utilization, and no failed request. Its reload is longer than its routers' queue timeout, because a rollback otherwise takes one step by design. |
 | T7 | After 41 refusals during an audit at 65% load, the six-worker test audits at 30%, and the product postpones audits. | No promise broken | The product was fixed, and `TestSwapSuitePeakRolloutRestartsOnlyToCheck` keeps 65% beyond `swap_audit_delay` with no refusal or restart (read, not run). Since B26 the default confirms each release before swapped engines serve it, so a postponed audit matters only with `serve_unconfirmed_swaps`, which that test sets. |
