@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -65,4 +67,28 @@ func ContradictsSwap(verdict *controlv1.SwapVerdict, digest, parameterDigest []b
 		return !bytes.Equal(reference, parameterDigest)
 	}
 	return verdict.GetResult() == controlv1.SwapVerdict_RESULT_MISMATCHED
+}
+
+// IsParameterOutlier reports whether an engine of scope must not serve the version with digest, because other loads of
+// it agree on other parameters than parameterDigest. Two workers take precedence over the two loads of a passed check.
+func IsParameterOutlier(desired *controlv1.DesiredState, scope *controlv1.SwapScope, digest, parameterDigest []byte) bool {
+	verdict := FindSwapVerdict(desired, scope)
+	if parameterDigest == nil || !proto.Equal(verdict.GetScope(), scope) {
+		return false
+	}
+	expected := ListAgreedParameters(verdict, digest)
+	if reference := FindSwapReference(verdict, digest); len(expected) == 0 && reference != nil && PermitsSwaps(verdict) {
+		expected = []string{string(reference)}
+	}
+	return len(expected) > 0 && !slices.Contains(expected, string(parameterDigest))
+}
+
+// ListAgreedParameters returns the parameter digests of verdict's agreements on the version with digest.
+func ListAgreedParameters(verdict *controlv1.SwapVerdict, digest []byte) (parameterDigests []string) {
+	for _, agreement := range verdict.GetAgreements() {
+		if bytes.Equal(agreement.GetDigest(), digest) {
+			parameterDigests = append(parameterDigests, string(agreement.GetParameterDigest()))
+		}
+	}
+	return parameterDigests
 }

@@ -117,6 +117,7 @@ func (v engineView) describeEngine(digest core.Digest) *controlv1.EngineReport {
 // addToReport completes the versions of report.
 func (v engineView) addToReport(report *controlv1.WorkerReport) {
 	for _, version := range report.GetVersions() {
+		version.RejectedLoad = v.history.getRejectedLoad(core.Digest(version.GetDigest()))
 		if controlapi.HasCompleteCopy(version) {
 			version.Engine = v.describeEngine(core.Digest(version.GetDigest()))
 		}

@@ -84,7 +84,7 @@ func (l *loader) startEngine(ctx context.Context, weights *store.Version) (*load
 	duration := getDuration()
 	l.recordStart(max(duration-started.checkDuration, time.Millisecond))
 	l.logger.Info("engine started", "digest", digest, "seconds", duration.Seconds())
-	if err := l.describeStart(ctx, started, digest[:]); err != nil && l.probeInstance(ctx, started, false) != nil && ctx.Err() == nil {
+	if err := l.describeStart(ctx, started); err != nil && l.probeInstance(ctx, started, false) != nil && ctx.Err() == nil {
 		l.logger.Error("the engine has failed during a call for swaps, so it restarts without them", "digest", digest)
 		l.history.updateRecord(started.inspection, func(record *engineRecord) { record.crashReason = encodeError(err) })
 		instance.Close()

@@ -28,6 +28,8 @@ type loadHistory struct {
 	// sample is the result of the check with completedCheckID. It is nil if that had none, or has its verdict.
 	sample           *controlv1.SwapSample
 	completedCheckID uint64
+	// rejectedLoads has the rejected_load of controlv1.WorkerVersion, by the version's digest.
+	rejectedLoads map[core.Digest]*controlv1.EngineReport
 }
 
 type engineRecord struct {

@@ -137,12 +137,15 @@ func (r *reconciler) removeReleased() {
 	r.idle.removeStopped()
 }
 
-// directResident drains a version that is unplanned or due for a check, and stops a swapped engine that a verdict contradicts.
+// directResident drains a version that is unplanned or due for a check, and stops an engine that a verdict contradicts.
 func (r *reconciler) directResident(version *resident, isPlanned bool, view engineView) {
 	state := version.getState()
 	if state.loaded && state.isSwapped &&
 		controlapi.ContradictsSwap(r.history.findVerdict(view.desired, state.inspection), version.digest[:], state.fingerprint.GetParameterDigest()) {
 		r.runner.logger.Error("engine stopped", "digest", version.digest, "error", errSwapContradicted)
+		version.cancel()
+	} else if state.loaded && r.history.isOutlier(view.desired, state.engineState, version.digest) {
+		r.runner.logger.Error("engine stopped", "digest", version.digest, "error", errParameterOutlier)
 		version.cancel()
 	}
 	switch check := view.findCheck(version.digest); {

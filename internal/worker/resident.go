@@ -179,7 +179,7 @@ func (r *residentRunner) loadEngine(ctx context.Context, version *resident, prep
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	started, err := r.loader.startEngine(ctx, weights)
+	started, err := r.loader.startComparedEngine(ctx, weights)
 	if err == nil && ctx.Err() == nil {
 		r.loader.endIncomparableConfirmation(started, version.digest)
 	}

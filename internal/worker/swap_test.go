@@ -229,10 +229,12 @@ func TestSwapThatDiffersFromTheReferenceNeverServesAgain(t *testing.T) {
 	for _, isKnownBefore := range []bool{false, true} {
 		t.Run(fmt.Sprint("known_before=", isKnownBefore), func(t *testing.T) {
 			runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
-				v1, v2 := f.startSwappableVersion(), f.pushVersion("v2")
+				v2 := f.activateVersion(f.pushVersion("v2"))
+				agreement, v1 := f.getReference(v2), f.startSwappableVersion()
 				reference := &controlv1.SwapReference{Digest: v2.Digest, ParameterDigest: []byte("other")}
 				if isKnownBefore {
 					f.setVerdict(v1, resultPassed, reference)
+					f.setAgreements(agreement)
 					f.stageVersion(v2)
 					f.requireLoadTime(v2, swapDelay+loadDelay)
 				} else {

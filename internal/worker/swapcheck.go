@@ -106,15 +106,14 @@ func (l *loader) auditSwap(ctx context.Context, loaded *loadedEngine, check *con
 	l.history.completeCheck(check, &controlv1.SwapSample{Check: check, Scope: l.history.getScope(loaded.inspection), Fingerprint: fingerprint})
 }
 
-// describeStart records what a freshly started engine can tell about swaps, and its fingerprint unless a verdict forbids them.
+// describeStart records what a freshly started engine can tell about swaps, and its fingerprint.
 // After an error the engine may have crashed.
-func (l *loader) describeStart(ctx context.Context, started *loadedEngine, digest []byte) error {
+func (l *loader) describeStart(ctx context.Context, started *loadedEngine) error {
 	if started.inspection.NoSwapReason != "" || l.history.getRecord(started.inspection).crashReason != "" {
 		return nil
 	}
 	err := l.recordPlatform(ctx, started)
-	verdict := l.history.findVerdict(l.desired.getLatest(), started.inspection)
-	if err == nil && (l.history.getSample() != nil || controlapi.NeedsSwapCheck(verdict, digest) || controlapi.PermitsSwaps(verdict)) {
+	if err == nil {
 		started.fingerprint, err = l.takeFingerprint(ctx, started)
 	}
 	if err != nil && ctx.Err() == nil {

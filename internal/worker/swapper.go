@@ -23,8 +23,11 @@ var (
 func (l *loader) swapEngine(ctx context.Context, weights *store.Version, prepared *preparation, process engine.Process) (*loadedEngine, error) {
 	startTime, digest := time.Now(), weights.Manifest().Digest()
 	swapped, parameterDigest, err := l.swapVerifiedFiles(weights, prepared.locked, process)
-	if err == nil && controlapi.ContradictsSwap(l.history.findVerdict(l.desired.getLatest(), prepared.Inspection), digest[:], parameterDigest) {
-		err = errSwapContradicted
+	if verdict := l.history.findVerdict(l.desired.getLatest(), prepared.Inspection); err == nil && controlapi.ContradictsSwap(verdict, digest[:], parameterDigest) {
+		if err = errSwapContradicted; controlapi.PermitsSwaps(verdict) {
+			// A swap to this version has equaled a start, so the fault may be that of the machine that confirmed it.
+			l.history.recordRejectedLoad(digest, prepared.Inspection, parameterDigest)
+		}
 	}
 	if err != nil {
 		process.Close()
@@ -33,6 +36,10 @@ func (l *loader) swapEngine(ctx context.Context, weights *store.Version, prepare
 	loaded := &loadedEngine{Instance: swapped, engineState: engineState{
 		inspection: prepared.Inspection, isSwapped: true, fingerprint: &controlv1.Fingerprint{ParameterDigest: parameterDigest},
 	}}
+	if l.history.isOutlier(l.desired.getLatest(), loaded.engineState, digest) {
+		loaded.Close()
+		return nil, fmt.Errorf("swap: %w", errParameterOutlier)
+	}
 	if err := l.validateInstance(ctx, loaded, weights); err != nil {
 		// A release that fails its own checks casts no doubt on the engine, which can swap back.
 		if _, isWrongAnswer := errors.AsType[engine.WrongAnswerError](err); ctx.Err() != nil || isWrongAnswer && l.needsChecks(digest) {

@@ -235,3 +235,29 @@ func TestConfirmationOnVLLMKeepsAStaleSwapFromClients(t *testing.T) {
 	lab.waitForStatus(t, "differed from a fresh start in its logprobs")
 	require.Zero(t, lab.countWorkerLogLines(t, "engine stopped"))
 }
+
+// The load compares every response with that of a bare engine.
+func TestFreshVLLMWithACorruptParameterNeverServes(t *testing.T) {
+	const workerCount = 2
+	server, faults := enginetest.GetSwappingVLLMServer(t)
+	load, lab := newExactLoad(t, server), startCheckedFleet(t, fleetOptions{server: server, sites: newSites(workerCount)})
+	load.startLoops(t, lab, 1)
+
+	lab.waitUntilCurrent(t)
+	worker, startCount := lab.File.NodesWithRole(core.RoleWorker)[0].Name, lab.countEngineStarts(t)
+	faults.Inject(t, "corrupt-start")
+	lab.Run(t, "lab", "fault", "kill", string(worker))
+	lab.Run(t, "lab", "fault", "start", string(worker))
+	lab.waitForEngineStarts(t, startCount+1)
+	load.waitForLogprobs(t, lab, workerCount)
+	failures := lab.listLogLines(t, worker, "engine failed")
+	require.Len(t, failures, 1)
+	require.Contains(t, string(failures[0]), "parameters differ")
+
+	// The next start is that of the confirmation.
+	faults.Inject(t, "corrupt-start")
+	lab.Run(t, "rollout", "start", "v2")
+	load.waitForLogprobs(t, lab, workerCount)
+	require.Equal(t, 1, lab.countWorkerLogLines(t, "the engine's parameters differ from those of its swap, so it starts again"))
+	require.Empty(t, lab.getSwapStatus(t).GetMismatch())
+}

@@ -14,7 +14,7 @@ const (
 	confirmation = `{id: 7 worker: "w0" digest: "v" is_audit: true is_confirmation: true}`
 	// oldConfirmed has confirmed only the version "old".
 	oldConfirmed = `swap_verdicts {` + scope + ` result: RESULT_PASSED references {digest: "old" parameter_digest: "o"}}`
-	confirmed    = `swap_verdicts {` + scope + ` result: RESULT_PASSED references {digest: "v" parameter_digest: "a"}}`
+	confirmed    = `swap_verdicts {` + scope + ` result: RESULT_PASSED references {digest: "v" parameter_digest: "a"} ` + agreement + `}`
 	target       = `target {digest: "v"} `
 	waiting      = `versions {digest: "v" state: VERSION_STATE_LOADING engine {` + scope + `} load_forecast {swaps: true unconfirmed_` + scope + `}}`
 )

@@ -17,6 +17,7 @@ const (
 	scope       = `scope {profile: "p" platform: "gpu"}`
 	fingerprint = `fingerprint {parameter_digest: "a" derived_digest: "d" logprobs: [-1, -2]}`
 	passed      = `swap_verdicts {` + scope + ` result: RESULT_PASSED}`
+	agreement   = `agreements {digest: "v" parameter_digest: "a"}`
 	firstCheck  = `{id: 7 worker: "w0" digest: "v"}`
 	audit       = `{id: 7 worker: "w0" digest: "v" is_audit: true}`
 )
@@ -79,7 +80,7 @@ func describeUpdate(update *controlv1.UpdateSwaps) string {
 }
 
 func TestOneWorkerChecksWhenClientsCanSpareIt(t *testing.T) {
-	audited := `swap_verdicts {` + scope + ` result: RESULT_PASSED references {digest: "v" parameter_digest: "a"}}`
+	audited := `swap_verdicts {` + scope + ` result: RESULT_PASSED references {digest: "v" parameter_digest: "a"} ` + agreement + `}`
 	otherPlatform := strings.Replace(unchecked, "gpu", "cpu", 1)
 	for name, test := range map[string]struct {
 		situation

@@ -28,7 +28,10 @@ func (f Fleet) findNextVerdict() (next *controlv1.SwapVerdict) {
 			next = verdict
 		}
 	}
-	return cmp.Or(f.findLostMismatch(), next, f.judgeFreshStarts())
+	if next = cmp.Or(f.findLostMismatch(), next, f.judgeFreshStarts(), f.findOutdatedAgreements()); next != nil {
+		next.Agreements = f.computeAgreements(next.GetScope())
+	}
+	return next
 }
 
 // findLostMismatch returns a mismatched verdict that only workers still have, or nil.

@@ -260,7 +260,10 @@ type WorkerVersion struct {
 	// It is false after a wrong answer to a check, which must not get another chance.
 	AwaitsRetry bool `protobuf:"varint,140,opt,name=awaits_retry,json=awaitsRetry,proto3" json:"awaits_retry,omitempty"`
 	// The load is waiting only for the release's checks, which end at the commit in a site that has passed them.
-	IsChecking    bool `protobuf:"varint,160,opt,name=is_checking,json=isChecking,proto3" json:"is_checking,omitempty"`
+	IsChecking bool `protobuf:"varint,160,opt,name=is_checking,json=isChecking,proto3" json:"is_checking,omitempty"`
+	// The scope and the parameter digest of the latest start or confirmed swap that the worker stopped because of those parameters.
+	// It is absent once a start may serve.
+	RejectedLoad  *EngineReport `protobuf:"bytes,161,opt,name=rejected_load,json=rejectedLoad,proto3" json:"rejected_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +387,13 @@ func (x *WorkerVersion) GetIsChecking() bool {
 		return x.IsChecking
 	}
 	return false
+}
+
+func (x *WorkerVersion) GetRejectedLoad() *EngineReport {
+	if x != nil {
+		return x.RejectedLoad
+	}
+	return nil
 }
 
 // SiteReport is one router's view of its site.
@@ -920,7 +930,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"swapSample\x12%\n" +
 	"\x0estored_digests\x18\r \x03(\fR\rstoredDigests\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18d \x01(\x03R\tslotCount\"\xbd\x04\n" +
+	"slot_count\x18d \x01(\x03R\tslotCount\"\x85\x05\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -936,7 +946,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x06engine\x18o \x01(\v2 .gulmora.control.v1.EngineReportR\x06engine\x12\"\n" +
 	"\fawaits_retry\x18\x8c\x01 \x01(\bR\vawaitsRetry\x12 \n" +
 	"\vis_checking\x18\xa0\x01 \x01(\bR\n" +
-	"isChecking\"\xf0\b\n" +
+	"isChecking\x12F\n" +
+	"\rrejected_load\x18\xa1\x01 \x01(\v2 .gulmora.control.v1.EngineReportR\frejectedLoad\"\xf0\b\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
@@ -1044,20 +1055,21 @@ var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	15, // 7: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
 	13, // 8: gulmora.control.v1.WorkerVersion.load_forecast:type_name -> gulmora.control.v1.LoadForecast
 	16, // 9: gulmora.control.v1.WorkerVersion.engine:type_name -> gulmora.control.v1.EngineReport
-	1,  // 10: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
-	9,  // 11: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	4,  // 12: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
-	17, // 13: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	18, // 14: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
-	10, // 15: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
-	11, // 16: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
-	5,  // 17: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
-	15, // 18: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 10: gulmora.control.v1.WorkerVersion.rejected_load:type_name -> gulmora.control.v1.EngineReport
+	1,  // 11: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
+	9,  // 12: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	4,  // 13: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
+	17, // 14: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	18, // 15: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
+	10, // 16: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
+	11, // 17: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
+	5,  // 18: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	15, // 19: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }

@@ -285,7 +285,7 @@ type EngineReport struct {
 	Scope *SwapScope             `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	// The version came by a swap, and not with the engine's start.
 	Swapped bool `protobuf:"varint,2,opt,name=swapped,proto3" json:"swapped,omitempty"`
-	// After a swap, only the parameter digest. After a start, absent if a verdict forbids swaps.
+	// After a swap, only the parameter digest. After a start, absent if the request for it failed.
 	Fingerprint *Fingerprint `protobuf:"bytes,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// No verdict permits or forbids the engine's swaps.
 	NeedsCheck bool `protobuf:"varint,4,opt,name=needs_check,json=needsCheck,proto3" json:"needs_check,omitempty"`
@@ -567,7 +567,9 @@ type SwapVerdict struct {
 	Check        *SwapCheck           `protobuf:"bytes,4,opt,name=check,proto3" json:"check,omitempty"`
 	SwapDuration *durationpb.Duration `protobuf:"bytes,5,opt,name=swap_duration,json=swapDuration,proto3" json:"swap_duration,omitempty"`
 	// What fresh starts of the latest checked versions held. Oldest first. With RESULT_PASSED, these are the confirmed versions.
-	References    []*SwapReference `protobuf:"bytes,6,rep,name=references,proto3" json:"references,omitempty"`
+	References []*SwapReference `protobuf:"bytes,6,rep,name=references,proto3" json:"references,omitempty"`
+	// The parameters that at least two workers have loaded, with any result. If a version has some, no engine serves it with others.
+	Agreements    []*SwapReference `protobuf:"bytes,7,rep,name=agreements,proto3" json:"agreements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +642,13 @@ func (x *SwapVerdict) GetSwapDuration() *durationpb.Duration {
 func (x *SwapVerdict) GetReferences() []*SwapReference {
 	if x != nil {
 		return x.References
+	}
+	return nil
+}
+
+func (x *SwapVerdict) GetAgreements() []*SwapReference {
+	if x != nil {
+		return x.Agreements
 	}
 	return nil
 }
@@ -937,7 +946,7 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\vfingerprint\x18\x03 \x01(\v2\x1f.gulmora.control.v1.FingerprintR\vfingerprint\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12>\n" +
 	"\rswap_duration\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fswapDuration\x12$\n" +
-	"\x0eis_first_error\x18\x06 \x01(\bR\fisFirstError\"\xb5\x03\n" +
+	"\x0eis_first_error\x18\x06 \x01(\bR\fisFirstError\"\xf8\x03\n" +
 	"\vSwapVerdict\x123\n" +
 	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12>\n" +
 	"\x06result\x18\x02 \x01(\x0e2&.gulmora.control.v1.SwapVerdict.ResultR\x06result\x12\x16\n" +
@@ -946,7 +955,10 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\rswap_duration\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fswapDuration\x12A\n" +
 	"\n" +
 	"references\x18\x06 \x03(\v2!.gulmora.control.v1.SwapReferenceR\n" +
-	"references\"a\n" +
+	"references\x12A\n" +
+	"\n" +
+	"agreements\x18\a \x03(\v2!.gulmora.control.v1.SwapReferenceR\n" +
+	"agreements\"a\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x15\n" +
@@ -1018,13 +1030,14 @@ var file_gulmora_control_v1_swap_proto_depIdxs = []int32{
 	5,  // 12: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
 	11, // 13: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
 	8,  // 14: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
-	5,  // 15: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
-	7,  // 16: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 15: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
+	5,  // 16: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
+	7,  // 17: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_swap_proto_init() }

@@ -66,9 +66,19 @@ def get_compile_cache_key(worker):
     return {"environment": envs.compute_hash(), "config": worker.vllm_config.compute_hash()}
 
 
+def count_cached_nans(worker):
+    return {"count": sum(int(cache.isnan().sum()) for cache in worker.model_runner.kv_caches)}
+
+
 def copy_one_weight(original, model, *arguments):
     original(model, *arguments)
     install_weight_copy(model)
+
+
+def corrupt_parameter(original, model, model_config, *arguments):
+    original(model, model_config, *arguments)
+    if claim_fault("corrupt-start", model_config.model):
+        model.model.layers[0].self_attn.o_proj.weight.data.neg_()
 
 
 def install_weight_copy(model):
@@ -92,11 +102,12 @@ def register():
     from vllm.v1.engine.core import EngineCore
     from vllm.v1.worker.cpu_model_runner import CPUModelRunner
     from vllm.v1.worker.cpu_worker import CPUWorker
-    CPUWorker.get_compile_cache_key = get_compile_cache_key
+    CPUWorker.get_compile_cache_key, CPUWorker.count_cached_nans = get_compile_cache_key, count_cached_nans
     wrap_method(CPUModelRunner, "reload_weights", reload_weights)
     wrap_method(default_loader.DefaultModelLoader, "get_all_weights", get_all_weights)
     wrap_method(EngineCore, "reset_prefix_cache", reset_prefix_cache)
     wrap_method(EngineCore, "add_request", add_request)
+    wrap_method(base_loader, "process_weights_after_loading", corrupt_parameter)
     if "DERIVED_TENSOR" in os.environ:
         wrap_method(base_loader, "process_weights_after_loading", copy_one_weight)
     if "STEP_SECONDS" in os.environ:
