@@ -24,7 +24,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | ID | Subject | Verdict | Reason |
 | --- | --- | --- | --- |
 | W1 | A swapped vLLM that keeps a stale derived tensor served wrong tokens until an audit found it. | Fixed | By default a fresh start confirms each version before any swapped engine serves it (B26, `TestConfirmationOnVLLMKeepsAStaleSwapFromClients`). The earlier behaviour needs `serve_unconfirmed_swaps`. |
-| W2 | A fresh engine starts on a checkpoint that lacks a tensor, and answers wrongly. | Open | A push and every start refuse a layer that lacks what its equals have, on any engine, and vLLM's plugin refuses any missing float tensor of a linear layer (B25). On SGLang, on vLLM without the plugin and with quantized models, a tensor outside the layers, or one for which no other layer has an equal block, is still not found (`TestVLLMWithoutThePluginDoesNotStartWithoutATensor`). |
+| W2 | A fresh engine starts on a checkpoint that lacks a tensor, and answers wrongly. | Open | A push and every start refuse a layer that lacks what its equals have, on any engine, and vLLM's plugin refuses any missing float tensor of a linear layer (B25). A table covers the other tensors of 16 architectures. In any other, on SGLang, on vLLM without the plugin or with a quantized model, a tensor outside the layers, or one for which no other layer has an equal block, may still not be found (`TestVLLMWithoutThePluginDoesNotStartWithoutATensor`). |
 | W3 | A short bake with a thin canary passes a version that fails half of its requests. | Fixed | B161: in a bake of 25 s, 0 of 100 seeds pass, where 4 did. A bake of 10 s sees about ten clients, and still passes in 8 of 100, when its failures could be those of one client and one site. |
 | W4 | Without client IDs, one client that starts to cause 5xx responses during a bake can roll a good release back. | No fix possible | Without IDs all clients have moved, so the samples equal those of a version that fails these requests. Ignoring them would pass bad releases, and the error is a visible rollback. |
 | W5 | With few client IDs, `--canary 20%` reached up to 41 of 60 IDs. | Fixed | B20, `TestCanaryHasItsShareOfFewClients`: it takes its share of the cohorts that have traffic, or 8. |

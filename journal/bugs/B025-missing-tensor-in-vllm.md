@@ -2,11 +2,11 @@
 
 - **Status:** partly fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestLayerThatLacksATensorIsRefused` and `TestLayersThatDifferByDesignPass` in `internal/model/integrity`; `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues`, `TestHeaderThatTheDiskHasDamagedIsRepaired`, `TestVLLMDoesNotStartWithoutATensor`, and the expected failure `TestVLLMWithoutThePluginDoesNotStartWithoutATensor`, in `internal/worker/engine/openai`
-- **Changelog:** A push refuses, and no engine starts on, a checkpoint in which a layer lacks a tensor that its otherwise equal layers have, quantized or not. vLLM with the plugin also refuses one that all layers lack.
+- **Tests:** `TestLayerThatLacksATensorIsRefused`, `TestLayersThatDifferByDesignPass`, `TestCheckpointThatLacksAModuleOfItsArchitectureIsRefused` and `TestOtherLayoutsOfAnArchitecturePass` in `internal/model/integrity`; `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues`, `TestHeaderThatTheDiskHasDamagedIsRepaired`, `TestVLLMDoesNotStartWithoutATensor`, `TestQuantizedVLLMDoesNotStartWithoutItsOutputLayer`, and the expected failure `TestVLLMWithoutThePluginDoesNotStartWithoutATensor`, in `internal/worker/engine/openai`
+- **Changelog:** A push refuses, and no engine starts on, a checkpoint in which a layer lacks a tensor that its otherwise equal layers have, quantized or not. For 16 common architectures they also refuse one that lacks `lm_head`, a layer, an expert or a module of every layer. vLLM with the plugin refuses a tensor that all layers lack, and a quantized model without its embeddings or output layer, in any architecture.
 - **Upgrade step:** A stored version that lacks such a tensor, or whose loaded files are damaged, no longer starts. If this release's `model push` refuses the current or the previous version's directory, roll out a complete one before you update the workers.
 - **Cost:** Two more passes over the weights in the device's memory at each start of vLLM.
-- **Known issue:** On SGLang, on vLLM without the plugin, or with a quantized model, a checkpoint can still serve wrong answers if it lacks a tensor outside its layers, such as `lm_head`, several modules of one block, or a tensor for which no other layer has an equal block; give each release a check.
+- **Known issue:** On SGLang, on vLLM without the plugin, or with a quantized model, a checkpoint that lacks a tensor in all of its layers, several in one block, or one outside them can still serve wrong answers, unless the push knows that its architecture needs it; give each release a check.
 
 ## Symptom
 
@@ -28,12 +28,28 @@ Only the CPU build of vLLM 0.10.2 with float32 weights has run this.
 For every other engine and for quantized models, a push and each start compare the checkpoint's layers by the names, types and shapes of their tensors. A layer
 that, or whose attention or MLP, equals another except for one projection, or one tensor of it, is refused. So is the only inner layer without some other module.
 
-Wider rules would refuse real architectures, and a push has no flag to overrule a refusal. Layers that share a KV cache lack two projections, first layers
-lack a norm or alone have a position bias, pruned layers lack whole blocks, and embedding and draft models lack `lm_head`. Only the engine's code for an architecture says which
-tensors it needs, so the remaining cases need a hook in each engine. SGLang and quantized vLLM kernels do not run without a GPU, so no such hook could be tested.
+For 16 architectures, they also compare safetensors files with a table of modules, and with `num_hidden_layers`, `tie_word_embeddings` and the number of experts. A checkpoint with a module
+that the table lacks, such as a draft model or one with fused projections, is not judged. The table omits what depends on further settings, such as optional biases and shared experts.
+
+vLLM skips its own check for a quantized model. The plugin applies it to the embeddings and the output layer, which quantization rarely changes.
+
+No rule can cover every architecture, and a push has no flag to overrule a refusal:
+
+| Evidence | Why it fails |
+| --- | --- |
+| Wider comparisons of layers | Layers that share a KV cache lack two projections, first layers lack a norm, and pruned layers lack whole blocks. |
+| `config.json` alone | It names no tensors. Embedding and draft models are untied and lack `lm_head`. |
+| The safetensors index | It is already checked, but an export writes it from the tensors that it has. |
+| The running version's names | A valid release can drop a tied copy of `lm_head`, stored rotary tables or a layer that predicts further tokens. A first release has no predecessor. |
+| The engine's log | vLLM logs nothing about a part of a joined parameter, or about a quantized model. |
+
+Only the engine's code for an architecture says which tensors it needs, so the remaining cases need a hook in each engine. SGLang and quantized vLLM kernels do not run without a GPU, so no such hook could be tested.
 
 ## Verification
 
 Without the plugin's check, the engine of `TestVLLMDoesNotStartWithoutATensor` started. Without `checkLayers`, the push's test and the worker's accept their checkpoints.
 
 The comparison refused none of the 348 architectures that Transformers 4.57.6 could build from their default configurations. It found a removed `k_proj` of layer 1 in all 150 that have one.
+
+The table refused none of 48 models that Transformers built, three for each of its architectures. In the default configurations of the nine dense ones, of Mixtral and of Qwen3-MoE, it found each tensor that was removed from all layers.
+The quantized test runs a configuration that quantizes no layer. The expected failure uses a name for Llama that only vLLM knows.

@@ -13,7 +13,8 @@ import (
 // CheckCheckpoint is the part of CheckModel for the files that an engine loads from directory. It
 // is for versions that were pushed before a check existed, and passes a directory without such files.
 func CheckCheckpoint(model manifest.ModelReader, directory string) error {
-	fileIndexes, err := listLoadedFiles(model, groupByDirectory(model)[directory])
+	files := groupByDirectory(model)[directory]
+	fileIndexes, err := listLoadedFiles(model, files)
 	if err != nil {
 		return err
 	}
@@ -24,19 +25,19 @@ func CheckCheckpoint(model manifest.ModelReader, directory string) error {
 			return fmt.Errorf("%q: %w", file.Path, err)
 		}
 	}
-	return checkLoadedFiles(model, fileIndexes, tensors)
+	return checkLoadedFiles(model, files, fileIndexes, tensors)
 }
 
 // findDefectiveCheckpoints checks the top level and each directory with a config.json. tensors has the result of checkFile for each file.
 func findDefectiveCheckpoints(model manifest.ModelReader, tensors [][]tensor.Tensor) (problems []error) {
 	directories := groupByDirectory(model)
 	for _, directory := range slices.Sorted(maps.Keys(directories)) {
-		if _, hasConfig := directories[directory]["config.json"]; !hasConfig && directory != "." {
+		if _, hasConfig := directories[directory][configFileName]; !hasConfig && directory != "." {
 			continue
 		}
 		fileIndexes, err := listLoadedFiles(model, directories[directory])
 		if err == nil {
-			err = checkLoadedFiles(model, fileIndexes, tensors)
+			err = checkLoadedFiles(model, directories[directory], fileIndexes, tensors)
 		}
 		if err != nil {
 			problems = append(problems, err)
@@ -58,7 +59,7 @@ func groupByDirectory(model manifest.ModelReader) map[string]map[string]int {
 	return directories
 }
 
-func checkLoadedFiles(model manifest.ModelReader, fileIndexes []int, tensors [][]tensor.Tensor) error {
+func checkLoadedFiles(model manifest.ModelReader, directory map[string]int, fileIndexes []int, tensors [][]tensor.Tensor) error {
 	if err := checkDuplicates(model, fileIndexes, tensors); err != nil {
 		return err
 	}
@@ -66,8 +67,20 @@ func checkLoadedFiles(model manifest.ModelReader, fileIndexes []int, tensors [][
 	for _, index := range fileIndexes {
 		loaded = append(loaded, tensors[index]...)
 	}
-	if err := checkLayers(loaded); err != nil {
+	err := checkLayers(loaded)
+	if err == nil && listsEveryTensor(model, fileIndexes, tensors) {
+		err = checkArchitecture(model, directory, loaded)
+	}
+	if err != nil {
 		return fmt.Errorf("%q: %w", model.Files()[fileIndexes[0]].Path, err)
 	}
 	return nil
+}
+
+// listsEveryTensor is false for PyTorch files, whose names may be incomplete, and for the files of one rank.
+func listsEveryTensor(model manifest.ModelReader, fileIndexes []int, tensors [][]tensor.Tensor) bool {
+	return len(fileIndexes) > 0 && !slices.ContainsFunc(fileIndexes, func(index int) bool {
+		name := path.Base(model.Files()[index].Path)
+		return tensors[index] == nil || path.Ext(name) != ".safetensors" || rankPattern.MatchString(name)
+	})
 }

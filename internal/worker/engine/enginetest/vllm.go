@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -58,6 +59,8 @@ type TransformersModel struct {
 	IsTied bool
 	// OmittedTensor is the end of the omitted tensors' names without ".weight", or "".
 	OmittedTensor string
+	// Settings override those of config.json.
+	Settings map[string]any
 }
 
 // Generate returns the model's files.
@@ -72,12 +75,14 @@ func (m TransformersModel) Generate() Files {
 			vocabulary[fmt.Sprintf("m%dw%d", getWordGroup(index), (index-len(specialWords))/wordGroupCount)] = index
 		}
 	}
+	config := jsonObject{
+		"architectures": []string{"LlamaForCausalLM"}, "model_type": "llama", "dtype": "float32", "tie_word_embeddings": m.IsTied,
+		"vocab_size": vocabularySize, "hidden_size": m.HiddenSize, "intermediate_size": m.FeedForwardSize,
+		"num_hidden_layers": m.LayerCount, "num_attention_heads": max(headCount, m.HiddenSize/128), "max_position_embeddings": contextLength,
+	}
+	maps.Copy(config, m.Settings)
 	return Files{
-		"config.json": encodeJSON(jsonObject{
-			"architectures": []string{"LlamaForCausalLM"}, "model_type": "llama", "dtype": "float32", "tie_word_embeddings": m.IsTied,
-			"vocab_size": vocabularySize, "hidden_size": m.HiddenSize, "intermediate_size": m.FeedForwardSize,
-			"num_hidden_layers": m.LayerCount, "num_attention_heads": max(headCount, m.HiddenSize/128), "max_position_embeddings": contextLength,
-		}),
+		"config.json": encodeJSON(config),
 		"tokenizer.json": encodeJSON(jsonObject{
 			"version": "1.0", "added_tokens": []any{}, "pre_tokenizer": jsonObject{"type": "WhitespaceSplit"},
 			"model": jsonObject{"type": "WordLevel", "vocab": vocabulary, "unk_token": "<unk>"},

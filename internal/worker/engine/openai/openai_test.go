@@ -3,6 +3,7 @@ package openai
 import (
 	"bytes"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -119,33 +120,49 @@ func TestBytesThatChangeDuringAStartAreNeverServed(t *testing.T) {
 	}
 }
 
-// loadIncompleteModel returns the error of vLLM's start on a checkpoint in which no layer has a k_proj, so that no comparison of layers finds it.
-func loadIncompleteModel(t *testing.T, environment ...string) error {
+// loadUnlistedArchitecture returns the error of vLLM's start on model, under a name for Llama that only vLLM knows.
+func loadUnlistedArchitecture(t *testing.T, model enginetest.TransformersModel, environment ...string) error {
 	server := enginetest.GetVLLMServer(t)
 	adapter := newTestEngine(t, server.Command...)
 	adapter.config.Environment = append(server.Environment, environment...)
-	files := enginetest.TransformersModel{Seed: 1, OmittedTensor: "self_attn.k_proj"}.Generate()
-	loaded, err := adapter.Load(t.Context(), files.StageComplete(t, enginetest.OpenStore(t)))
+	settings := map[string]any{"architectures": []string{"AquilaForCausalLM"}}
+	maps.Copy(settings, model.Settings)
+	model.Settings = settings
+	loaded, err := adapter.Load(t.Context(), model.Generate().StageComplete(t, enginetest.OpenStore(t)))
 	if err == nil {
 		loaded.Close()
 	}
 	return err
 }
 
+// No comparison of layers finds the defect of modelWithoutKeys.
+var modelWithoutKeys = enginetest.TransformersModel{Seed: 1, OmittedTensor: "self_attn.k_proj"}
+
 func TestVLLMDoesNotStartWithoutATensor(t *testing.T) {
-	require.ErrorContains(t, loadIncompleteModel(t), "the checkpoint lacks a tensor of model.layers.0.self_attn.qkv_proj.weight")
+	require.ErrorContains(t, loadUnlistedArchitecture(t, modelWithoutKeys), "the checkpoint lacks a tensor of model.layers.0.self_attn.qkv_proj.weight")
 }
 
 func TestVLLMWithoutThePluginDoesNotStartWithoutATensor(t *testing.T) {
-	err := loadIncompleteModel(t, "VLLM_PLUGINS=")
+	err := loadUnlistedArchitecture(t, modelWithoutKeys, "VLLM_PLUGINS=")
 	expectedfailure.Run(t, "B25", func(t require.TestingT) { require.Error(t, err) })
+}
+
+func TestQuantizedVLLMDoesNotStartWithoutItsOutputLayer(t *testing.T) {
+	// Quantized kernels need a GPU, so the quantization applies to no layer.
+	settings := map[string]any{"quantization_config": map[string]any{"quant_method": "compressed-tensors", "format": "dense", "config_groups": map[string]any{}}}
+	require.ErrorContains(t, loadUnlistedArchitecture(t, enginetest.TransformersModel{Seed: 1, OmittedTensor: "lm_head", Settings: settings}), "the checkpoint lacks lm_head.weight")
+	require.NoError(t, loadUnlistedArchitecture(t, enginetest.TransformersModel{Seed: 1, IsTied: true, Settings: settings}))
 }
 
 func TestNoServerStartsOnAStoredCheckpointWithUndefinedValues(t *testing.T) {
 	incomplete := enginetest.TransformersModel{Seed: 1, OmittedTensor: "model.layers.1.self_attn.k_proj"}.Generate()
 	ambiguous := enginetest.TransformersModel{Seed: 1}.Generate()
 	ambiguous["old.safetensors"] = enginetest.TransformersModel{Seed: 2}.Generate()[enginetest.VLLMWeightsFile]
-	for expected, files := range map[string]enginetest.Files{`lacks "model.layers.1.self_attn.k_proj"`: incomplete, "both have tensor": ambiguous} {
+	for expected, files := range map[string]enginetest.Files{
+		`lacks "model.layers.1.self_attn.k_proj"`: incomplete, "both have tensor": ambiguous,
+		`lacks "model.layers.0.self_attn.k_proj"`: modelWithoutKeys.Generate(),
+		`lacks "lm_head"`:                         enginetest.TransformersModel{Seed: 1, OmittedTensor: "lm_head"}.Generate(),
+	} {
 		files[mockserver.TokenFile] = []byte("a")
 		adapter, weights := newTestEngine(t, mockserver.GetCommand()...), files.StageComplete(t, enginetest.OpenStore(t))
 		_, err := adapter.Inspect(weights)

@@ -15,6 +15,7 @@ def register():
 def register_loading():
     from . import completeness
     completeness.wrap_loading()
+    completeness.wrap_quantized_loading()
 
 
 def register_serving():

@@ -33,6 +33,41 @@ def has_nan(tensor):
     return bool(tensor.view(torch.uint8).max() == NAN_BYTE if tensor.element_size() == 1 else tensor.max().isnan())
 
 
+def check_embeddings(model, loaded_names):
+    for prefix, module in model.named_modules():
+        if any(base.__name__ == "VocabParallelEmbedding" for base in type(module).__mro__):
+            # A tied parameter has several names.
+            names = {name for name, parameter in model.named_parameters(remove_duplicate=False) if parameter is getattr(module, "weight", None)}
+            if names and names.isdisjoint(loaded_names):
+                raise ValueError(f"the checkpoint lacks {prefix}.weight")
+
+
+def wrap_quantized_loading():
+    """Applies vLLM's own check to the embeddings and the output layer of a quantized model. A draft model may take those of its target."""
+    from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
+    load_weights = DefaultModelLoader.load_weights
+
+    @functools.wraps(load_weights)
+    def load_complete_weights(loader, model, model_config, *arguments, **options):
+        if model_config.quantization is None or getattr(model_config, "runner_type", None) != "generate":
+            return load_weights(loader, model, model_config, *arguments, **options)
+        load_model_weights = model.load_weights
+
+        def load_and_check(*model_arguments, **model_options):
+            loaded_names = load_model_weights(*model_arguments, **model_options)
+            if loaded_names is not None:
+                check_embeddings(model, loaded_names)
+            return loaded_names
+
+        model.load_weights = load_and_check
+        try:
+            return load_weights(loader, model, model_config, *arguments, **options)
+        finally:
+            model.load_weights = load_model_weights
+
+    DefaultModelLoader.load_weights = load_complete_weights
+
+
 def wrap_loading():
     from vllm.model_executor.model_loader import base_loader
     initialize_model, process_weights = base_loader.initialize_model, base_loader.process_weights_after_loading
