@@ -2,8 +2,10 @@ package openai
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -72,6 +74,32 @@ func TestVLLMHasOneCompileCacheKeyForVersionsOfOneProfile(t *testing.T) {
 		return response
 	}
 	require.Equal(t, getCacheKey(1), getCacheKey(2))
+}
+
+func TestVLLMKeepsNoNaNOfTheEarlierVersionInItsKVCache(t *testing.T) {
+	server, _ := enginetest.GetSwappingVLLMServer(t)
+	adapter, versions := newTestEngine(t, server.Command...), enginetest.OpenStore(t)
+	adapter.config.Environment = server.Environment
+	// One infinite weight of the first layer makes the second layer's keys NaN.
+	files := enginetest.TransformersModel{Seed: 2}.Generate()
+	weights := files[enginetest.VLLMWeightsFile]
+	dataOffset := 8 + binary.LittleEndian.Uint64(weights)
+	dataOffset += gjson.GetBytes(weights[8:], `model\.layers\.0\.mlp\.down_proj\.weight.data_offsets.0`).Uint()
+	binary.LittleEndian.PutUint32(weights[dataOffset:], math.Float32bits(float32(math.Inf(1))))
+	f := &swapFixture{versions: [2]*store.Version{server.GenerateModel(1).StageComplete(t, versions), files.StageComplete(t, versions)}}
+	started := loadInstance(t, adapter, f.versions[0])
+	countNaNs := func() int64 {
+		response, err := started.postJSON(t.Context(), "/collective_rpc", []byte(`{"method":"count_cached_nans"}`))
+		require.NoError(t, err)
+		return gjson.Get(response, "results.0.count").Int()
+	}
+	f.expected[0] = describeAnswers(t, started)
+	t.Cleanup(started.server.Close)
+	require.NoError(t, f.swapProcess(t, started.Detach(), 1))
+	require.NoError(t, engine.ProbeOneStep(t.Context(), f.loaded))
+	require.Positive(t, countNaNs())
+	f.requireExactSwap(t, 0)
+	require.Zero(t, countNaNs())
 }
 
 // swapFixture is one vLLM with two ranks, and the answers of fresh starts.

@@ -72,6 +72,10 @@ class SwapExtension:
             if parameter.is_floating_point():
                 parameter.fill_(math.nan)
         self.reload_weights()
+        # A start has a cache of zeros. A kernel that masks the unused part of a block by multiplication would keep a NaN of the earlier version.
+        for cache in self.model_runner.kv_caches:
+            for tensor in cache if isinstance(cache, (list, tuple)) else [cache]:
+                tensor.zero_()
         parameters = list_parameters(self.model_runner)
         return {"nonce": nonce, "parameters": compute_digest(parameters), "directory_inode": os.stat(self.model_config.model).st_ino,
                 "unwritten": [name for name, parameter in parameters.items() if parameter.sum(dtype=torch.float32).isnan()],
