@@ -59,6 +59,9 @@ func (c *call) generateRest(
 	if decoded != nil {
 		start.tokenIDs, changes = nil, append(changes, c.listCacheChanges(body)...)
 	}
+	if c.defaults.keepsPromptAtShift {
+		changes = append(changes, newCountMember("n_keep", uint32(len(promptIDs))))
+	}
 	rest := &continuation{
 		sink:         c.sink,
 		encoder:      openaiwire.NewTextEncoder(c.request),
@@ -73,7 +76,7 @@ func (c *call) generateRest(
 		regeneration: decoded,
 	}
 	if c.model.Owner == llamaOwner && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS {
-		rest.watcher = &markerWatcher{chatTemplate: c.defaults.chatTemplate}
+		rest.watcher = &markerWatcher{chatTemplate: c.defaults.chatTemplate, textMarkers: c.defaults.textMarkers}
 		if len(start.tokenIDs) > 0 {
 			rest.watcher.spans = []generatedSpan{{tokenIDs: start.tokenIDs}}
 		}
@@ -225,6 +228,11 @@ func (c *continuation) handleText(eventText string, eventTokenIDs []byte) *worke
 		c.stoppingEvent = &stoppingEvent{tokenIDs: splitTokenIDs(eventTokenIDs), text: eventText, repeatedSize: repeatedSize, previousStops: previousStops}
 		return c.finish("stop", text)
 	}
+	if c.watcher != nil {
+		if text = c.watcher.releaseText(text); c.watcher.needsParser {
+			return c.end
+		}
+	}
 	if text == "" {
 		return nil
 	}
@@ -252,6 +260,11 @@ func (c *continuation) finish(reason, text string) *workerv1.End {
 		return engine.NewFailure("the engine ended a continuation with finish_reason %.32q", reason)
 	case c.isRepeating():
 		return newResumptionFailure("the engine stopped before the end of the text that the client has")
+	}
+	if c.watcher != nil {
+		if text = c.watcher.releaseFinalText(text); c.watcher.needsParser {
+			return c.end
+		}
 	}
 	c.end.FinishReason = reason
 	c.end.Body = c.encoder.EncodeEnd(text, c.end)

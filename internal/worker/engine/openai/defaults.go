@@ -33,9 +33,13 @@ type serverDefaults struct {
 	forbidsChatContinuation bool
 	// prefillRoundsDifferently means that llama-server's logprobs depend on whether it has prefilled or decoded the earlier tokens.
 	prefillRoundsDifferently bool
+	// keepsPromptAtShift means that llama-server's n_keep is the length of the prompt, of which a continuation's has the response too.
+	keepsPromptAtShift bool
 	// chatTemplate is llama-server's. hasTimeInTemplate means that it may render the date or the time.
 	chatTemplate      string
 	hasTimeInTemplate bool
+	// textMarkers are the texts that llama-server's chat parser may act on, whichever tokens spell them.
+	textMarkers []string
 }
 
 // vllmLimitPattern matches vLLM's rejection of a min_tokens above the request's effective limit.
@@ -92,6 +96,7 @@ func (c *call) fetchLlamaDefaults(ctx context.Context) (serverDefaults, error) {
 	return serverDefaults{
 		chatMaxTokens: getLimit(settings[1]), maxTokens: getLimit(settings[1]), maxTokensCap: getLimit(settings[2]),
 		isGreedy:           sampling.Get("temperature").Num <= 0,
+		keepsPromptAtShift: sampling.Get("n_keep").Int() < 0,
 		allowsContinuation: sampling.Get("grammar").Str == "" && sampling.Get("mirostat").Int() == 0 && sampling.Get("stop.#").Int() == 0,
 	}, nil
 }
@@ -104,6 +109,25 @@ func (s *server) inspectTemplate(ctx context.Context) {
 	properties, _ := queryPath(ctx, s.endpoint, "/props") // A failure has no template.
 	template := gjson.GetBytes(properties, "chat_template").Str
 	s.defaults.chatTemplate, s.defaults.hasTimeInTemplate = template, template == "" || templateTimePattern.MatchString(template)
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	inspection := &call{client: &s.client, request: &workerv1.Request{ResponseId: "inspection"}}
+	s.defaults.textMarkers = inspection.fetchTextMarkers(ctx)
+	if inspection.fetchShowsEndToken(ctx, gjson.GetBytes(properties, "eos_token").Str) {
+		s.defaults.allowsContinuation = false
+		s.logger.Warn("the engine has --special, so its streams cannot resume or migrate")
+	}
+}
+
+// fetchShowsEndToken reports whether llama-server sends the text of endToken. A checkpoint could then have that token, and a continuation would go past it.
+func (c *call) fetchShowsEndToken(ctx context.Context, endToken string) bool {
+	tokenized, _ := c.fetchObject(ctx, "/tokenize", `{"parse_special":true}`, openaiwire.Member{Name: "content", Value: openaiwire.QuoteString(endToken)})
+	tokenID := tokenized.Get("tokens.@reverse.0")
+	if !tokenID.Exists() {
+		return false
+	}
+	response, _ := c.fetchObject(ctx, "/completion", fmt.Sprintf(`{"prompt":"a","n_predict":1,"temperature":0,"logit_bias":[[%d,1e6]]}`, tokenID.Int()))
+	return response.Get("stop_type").Str == "eos" && response.Get("content").Str != ""
 }
 
 // reasoningBudgetPattern matches llama-server's argument, and its variable, with a positive value.
@@ -117,6 +141,13 @@ func (c Config) hasReasoningBudget() bool {
 
 // reasoningParserPattern matches vLLM's argument.
 var reasoningParserPattern = regexp.MustCompile(`reasoning[-_]parser`)
+
+// inspectReasoningParser keeps vLLM from continuing a chat as a completion, which would put a later thought into the content.
+func (s *server) inspectReasoningParser() {
+	if !s.plugin.replays && (reasoningParserPattern.MatchString(s.config.joinTemplates()) || s.process.output.hasLoggedReasoningParser()) {
+		s.defaults.forbidsChatContinuation = true
+	}
+}
 
 // isGreedy reports whether the engine always selects the most probable token for body.
 func (c *call) isGreedy(body clientBody) bool {

@@ -47,6 +47,17 @@ func withFiles(server enginetest.Server, added enginetest.Files) enginetest.Serv
 	return server
 }
 
+func TestContinuationKeepsOnlyThePromptAtAContextShift(t *testing.T) {
+	t.Parallel()
+	// Each slot has 256 tokens.
+	server := loadLlamaWithOpening(t, nil, "--ctx-size", "1024", "--context-shift", "--keep", "-1")
+	server.defaults.prefillRoundsDifferently = false
+	request := newPromptRequest(chatEndpoint, "a", `"temperature":0`, 400)
+	outputs, end := runStream(t, server, request)
+	require.EqualValues(t, 400, end.CompletionTokenCount)
+	require.Equal(t, describeResponse(outputs, end), describeResponse(resumeStream(t, server, request, cutOutputs(outputs, 100))))
+}
+
 func TestContinuationKeepsTheServersTokenLimitAndTemperature(t *testing.T) {
 	t.Parallel()
 	// expectedCounts is keyed by the request's max_tokens.

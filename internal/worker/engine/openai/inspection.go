@@ -42,10 +42,6 @@ func (c *client) inspectServer(ctx context.Context, config Config, logger *slog.
 		defaults.forbidsChatContinuation = true
 		logger.Warn("the engine has a reasoning budget, so its chats cannot resume or migrate")
 	}
-	// A completion has no parser, so it would put a later thought into the content.
-	if c.model.Owner == vllmOwner && !c.plugin.replays && reasoningParserPattern.MatchString(config.joinTemplates()) {
-		defaults.forbidsChatContinuation = true
-	}
 	if c.model.Owner == llamaOwner && !inspection.fetchLlamaRoundsEqually(ctx) {
 		defaults.prefillRoundsDifferently = true
 		logger.Info("the engine rounds differently in prefill and in decoding, so its streams at temperature 0 do not migrate, and resume from their first token")

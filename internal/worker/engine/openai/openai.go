@@ -127,8 +127,11 @@ func (e *Engine) loadInstance(ctx context.Context, weights *store.Version, extra
 		return nil, err
 	}
 	server.inspectServer(ctx, server.config, e.logger.With("digest", weights.Manifest().Digest()))
-	if server.model.Owner == llamaOwner {
+	switch server.model.Owner {
+	case llamaOwner:
 		server.inspectTemplate(ctx)
+	case vllmOwner:
+		server.inspectReasoningParser()
 	}
 	server.process.output.beginRedaction()
 	return newInstance(server, files), nil

@@ -16,6 +16,8 @@ const (
 	maxOutputLineSize = 600
 	// quotedLineCount is the number of lines in an error.
 	quotedLineCount = 3
+	// outputTailSize bytes of a write are searched again with the next.
+	outputTailSize = 64
 )
 
 var (
@@ -25,6 +27,8 @@ var (
 	// errorLinePattern matches the errors of llama.cpp, of argument parsers and of Pydantic.
 	errorLinePattern = regexp.MustCompile(`(?:^[\d.]+ E |\berror: | Value error, )(.+)|(\berror loading model.*)`)
 	warningPattern   = regexp.MustCompile(`\b(WARNING|INFO|DEBUG)\b`)
+	// parserSettingPattern matches a reasoning parser in the arguments and in the configuration that vLLM logs.
+	parserSettingPattern = regexp.MustCompile(`reasoning_(parser|backend)(=|': )'\w`)
 )
 
 // outputRecorder finds the cause of a failure in a server's output. The cause is
@@ -39,6 +43,9 @@ type outputRecorder struct {
 	errorLines, lastLines []string
 	// isRedacting means that only the types of exceptions are kept.
 	isRedacting bool
+	// hasParserSetting means that parserSettingPattern has matched the output of the start. outputTail is its end.
+	hasParserSetting bool
+	outputTail       []byte
 }
 
 func (o *outputRecorder) Write(data []byte) (int, error) {
@@ -46,6 +53,8 @@ func (o *outputRecorder) Write(data []byte) (int, error) {
 	defer o.mutex.Unlock()
 	if !o.isRedacting {
 		o.logger.Debug("engine output", "text", string(data))
+		recent := slices.Concat(o.outputTail, data)
+		o.hasParserSetting, o.outputTail = o.hasParserSetting || parserSettingPattern.Match(recent), recent[max(len(recent)-outputTailSize, 0):]
 	}
 	// A progress bar ends each of its states with a carriage return.
 	for part := range bytes.Lines(bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))) {
@@ -90,6 +99,13 @@ func appendRecent(lines []string, line string) []string {
 		return lines
 	}
 	return append(lines[max(0, len(lines)+1-quotedLineCount):], line)
+}
+
+// hasLoggedReasoningParser also knows a parser that a configuration file, a wrapper script or the model has selected.
+func (o *outputRecorder) hasLoggedReasoningParser() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.hasParserSetting
 }
 
 // beginRedaction must precede the first request of a client.

@@ -18,7 +18,27 @@ var (
 	markerPattern = regexp.MustCompile(`^(<\S*\|\S*>|\[/?[A-Z_]{3,}\])$`)
 	// tagPattern matches tokens such as <think>, but also the HTML tags of some vocabularies.
 	tagPattern = regexp.MustCompile(`^<\S{3,}>$`)
+	// templateTagPattern finds the markers of either form in a chat template.
+	templateTagPattern = regexp.MustCompile(`<[^\s<>]{3,}>|\[/?[A-Z_]{3,}\]`)
 )
+
+// closingMarkerLength characters identify the text that follows an assistant's content.
+const closingMarkerLength = 8
+
+// fetchTextMarkers returns the tags of llama-server's template, and the start of what it renders after an assistant's content, which its parser removes.
+func (c *call) fetchTextMarkers(ctx context.Context) []string {
+	const content = "GULMORA_CONTENT"
+	markers := templateTagPattern.FindAllString(c.defaults.chatTemplate, -1)
+	// A failure has no prompt.
+	response, _ := c.fetchObject(ctx, "/apply-template",
+		`{"messages":[{"role":"user","content":"a"},{"role":"assistant","content":"`+content+`"},{"role":"user","content":"`+content+`"}]}`)
+	_, closing, _ := strings.Cut(response.Get("prompt").Str, content)
+	if closing = strings.TrimSpace(strings.Split(closing, content)[0]); closing != "" {
+		markers = append(markers, fmt.Sprintf("%.*s", closingMarkerLength, closing))
+	}
+	slices.Sort(markers)
+	return slices.Compact(markers)
+}
 
 // generatedSpan is the tokens of one event of a completion. Some of tokenIDs can be engine.UnknownTokenID.
 type generatedSpan struct {
@@ -30,7 +50,10 @@ type generatedSpan struct {
 // it is right only up to a marker: a token that a parser may act on, such as the start of a thought.
 type markerWatcher struct {
 	chatTemplate string
+	textMarkers  []string
 	spans        []generatedSpan
+	// withheldText ends with the start of one of textMarkers.
+	withheldText string
 	// hasMarker means that the last of spans is one. It may yet be the token that ends the response.
 	hasMarker, needsParser bool
 }
@@ -43,6 +66,33 @@ func (w *markerWatcher) addSpan(span generatedSpan, isRepeated bool) {
 		(span.text == "" || markerPattern.MatchString(span.text) || tagPattern.MatchString(span.text) && strings.Contains(w.chatTemplate, span.text))
 }
 
+// releaseText takes the next text for the client. It withholds all unsent text while its end could begin one of textMarkers, and sets needsParser at a whole one.
+func (w *markerWatcher) releaseText(text string) string {
+	w.withheldText += text
+	isIncomplete := false
+	for _, marker := range w.textMarkers {
+		w.needsParser = w.needsParser || strings.Contains(w.withheldText, marker)
+		for size := 1; size < len(marker) && !isIncomplete; size++ {
+			isIncomplete = strings.HasSuffix(w.withheldText, marker[:size])
+		}
+	}
+	if isIncomplete || w.needsParser {
+		return ""
+	}
+	text, w.withheldText = w.withheldText, ""
+	return text
+}
+
+// releaseFinalText is releaseText for the end of the response, where only the parser knows what becomes of an incomplete marker.
+func (w *markerWatcher) releaseFinalText(text string) string {
+	final := *w // The end at a stop sequence is encoded twice.
+	text = final.releaseText(text)
+	if w.needsParser = final.withheldText != ""; w.needsParser && w.hasMarker {
+		w.spans, w.hasMarker = w.spans[:len(w.spans)-1], false // A grammar cannot force the token that ends the response.
+	}
+	return text
+}
+
 // reparseResponse sends the client's chat again, with a grammar that forces the tokens of spans. The client has clientText, and sentCount tokens.
 func (c *call) reparseResponse(
 	ctx context.Context, body clientBody, engineDialect *dialect, promptIDs []string, spans []generatedSpan, clientText string, sentCount uint32,
@@ -50,6 +100,10 @@ func (c *call) reparseResponse(
 	known, failure := c.getVocabulary(ctx)
 	if failure != nil {
 		return convertPreparationFailure(failure)
+	}
+	// A speculative step reports no IDs. The client has nothing of a final token without text, so the engine can select it again.
+	if last := len(spans) - 1; last >= 0 && spans[last].text == "" && slices.Contains(spans[last].tokenIDs, engine.UnknownTokenID) {
+		spans = spans[:last]
 	}
 	grammar, isComplete := formatPrefixGrammar(known, spans)
 	if !isComplete {

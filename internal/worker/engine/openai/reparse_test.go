@@ -68,6 +68,67 @@ func TestVLLMWithoutThePluginContinuesNoChatThatHasAReasoningParser(t *testing.T
 	require.True(t, hasLiteral(outputs))
 }
 
+func TestVLLMWithoutThePluginContinuesNoChatWhoseParserIsInAFile(t *testing.T) {
+	t.Parallel()
+	server := withArguments(withFiles(enginetest.GetVLLMServer(t), enginetest.Files{"vllm.yaml": []byte("reasoning-parser: qwen3")}), "--config", "{directory}/vllm.yaml")
+	server.Environment = append(server.Environment, "VLLM_PLUGINS=")
+	outputs, end := runStream(t, loadRealServer(t, server), newPromptRequest(chatEndpoint, "m1w1", `"temperature":0`, 4))
+	require.Len(t, strings.Fields(expandText(outputs, end)), 4)
+	require.True(t, hasLiteral(outputs))
+}
+
+func TestResumedChatHidesAClosingTagOfSeveralTokens(t *testing.T) {
+	t.Parallel()
+	const template = `{% for message in messages %}{% if message.role == 'assistant' and message.content %}{{ 'OPENING' + message.content + 'CLOSING' }}` +
+		`{% else %}{{ message.content }}{% endif %}{{ '\n' }}{% endfor %}`
+	for _, test := range []struct {
+		opening, closing string
+		script           enginetest.Script
+	}{
+		{"<response>", "</response>", enginetest.NewScript("<resp|onse>|Hello|a</|b><|again|.</res|ponse>")},
+		{"[BEGIN ANSWER]", "[END ANSWER]", enginetest.NewScript("[BEGIN |ANSWER]|Hello|a[|b]|again| [END| ANSWER]")},
+	} {
+		server := loadLlamaWithOpening(t, test.script, "--chat-template", strings.NewReplacer("OPENING", test.opening, "CLOSING", test.closing).Replace(template))
+		for _, needsRegeneration := range []bool{false, true} {
+			server.defaults.prefillRoundsDifferently = needsRegeneration
+			for _, members := range []string{`"temperature":0`, `"temperature":0,"stop":["b>","b]"]`, `"temperature":0,"stop":["gain"]`} {
+				for tokenCount := uint32(4); tokenCount <= uint32(len(test.script)); tokenCount++ {
+					request := newPromptRequest(chatEndpoint, "a", members, tokenCount)
+					outputs, end := runStream(t, server, request)
+					require.NotContains(t, describeResponse(outputs, end), test.closing)
+					require.Equal(t, describeResponse(outputs, end), describeResponse(resumeStream(t, server, request, cutOutputs(outputs, 1))))
+					// A later resumption is refused while the parser withholds a part of the last token.
+					countRefusedResumptions(t, server, request)
+				}
+			}
+		}
+	}
+}
+
+// llama-server reports no ID for the tokens of a speculative step.
+func TestResumedChatPassesAControlTokenOfASpeculativeStep(t *testing.T) {
+	t.Parallel()
+	server := loadLlamaWithOpening(t, enginetest.Script{"Hello", "again", "later", "<|channel>", "thought", "\n\n", "secret", "<channel|>"}, "--chat-template", gemmaTemplate,
+		"--spec-type", "draft-simple", "--spec-draft-model", "{directory}/"+enginetest.LlamaModelFile, "--spec-draft-p-min", "0", "--threads-draft", "1")
+	server.defaults.prefillRoundsDifferently = false
+	for _, temperature := range []string{`"temperature":0`, nearlyGreedy} {
+		request := newPromptRequest(chatEndpoint, "a", temperature, 20)
+		expected := describeReasonedChat(runStream(t, server, request))
+		require.Contains(t, expected, `reasoning "secret"`)
+		outputs, _ := runStream(t, server, request)
+		require.Equal(t, expected, describeReasonedChat(resumeStream(t, server, request, cutOutputs(outputs, 1))))
+	}
+}
+
+func TestLlamaServerThatShowsItsEndTokenContinuesNoStream(t *testing.T) {
+	t.Parallel()
+	server := loadLlamaWithOpening(t, enginetest.Script{"Hello", "again", "<|im_end|>"}, "--special")
+	request := newPromptRequest(chatEndpoint, "a", `"temperature":0`, 20)
+	outputs, end := runStream(t, server, request)
+	require.Contains(t, expandText(outputs, end), "again<|im_end|>")
+	require.True(t, hasLiteral(outputs))
+}
+
 func TestResumedChatEndsAtItsStopToken(t *testing.T) {
 	t.Parallel()
 	request := newPromptRequest(chatEndpoint, "a", `"temperature":0,"logit_bias":[[2,1.7]]`, 200)
