@@ -296,3 +296,18 @@ func TestOnlyALongWaitBehindARetryingProxyHasAnotherStatus(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestWaitsLongerWhileOnlyOtherSitesReload(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("east", 1)
+		east := fleet.addRouter("east", func(config *router.Config) { config.Routing.QueueTimeout = quietPeriod })
+		open, _ := fleet.openStream(east)
+		fleet.updateControl(func(state routertest.ControlState) { state.Desired.FleetHasAssignments = true }, east)
+		queued := east.startChat(streamedChat)
+		time.Sleep(3 * quietPeriod)
+		require.Empty(t, queued)
+		open.Finish()
+		fleet.serveStreams(sendGreeting)
+		receiveValue(t, queued).requireGreeting()
+	})
+}

@@ -208,6 +208,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		RolledBackDigests:  s.listRolledBackDigests(),
 	}
 	desired.WithdrawnDigestPrefixes = s.desired.GetWithdrawnDigestPrefixes()
+	desired.FleetHasAssignments = len(s.desired.GetAssignments()) > 0
 	s.copyAssignments(desired, site)
 	s.copyOpenRollouts(desired)
 	if registry.GetLogIndex() != registryIndex {

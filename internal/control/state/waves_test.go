@@ -147,6 +147,16 @@ func TestAssignmentsOfAnAbortedRolloutDoNotApplyToTheNext(t *testing.T) {
 	require.Equal(t, "v1", controlapi.GetResidentVersion(m.GetDesiredState(), "a-worker").GetName())
 }
 
+func TestSiteWithoutAssignmentsLearnsThatTheFleetHasSome(t *testing.T) {
+	m := newMachine(t)
+	m.rollOut("v1")
+	m.stage("v2")
+	require.False(t, m.NewDesiredState("b", 0).GetFleetHasAssignments())
+	require.NoError(t, m.apply(`assign_workers {rollout_id: %d changes {key: "a-worker" value: "v2"}}`, m.GetLatestRollout().GetId()))
+	require.Empty(t, m.NewDesiredState("b", 0).GetAssignments())
+	require.True(t, m.NewDesiredState("b", 0).GetFleetHasAssignments())
+}
+
 // newRollbackMachine has cohort 3 at v2, and the others back at v1.
 func newRollbackMachine(t *testing.T) *machine {
 	m := newSplitMachine(t, "")

@@ -127,6 +127,8 @@ type DesiredState struct {
 	SiteBandwidthLimit int64 `protobuf:"varint,8,opt,name=site_bandwidth_limit,json=siteBandwidthLimit,proto3" json:"site_bandwidth_limit,omitempty"`
 	// Names of the versions that workers of the receiver's site must have in memory, by worker name.
 	Assignments map[string]string `protobuf:"bytes,16,rep,name=assignments,proto3" json:"assignments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A worker of any site has an assignment. It is derived for each receiver, and false from a leader of cluster version 4.
+	FleetHasAssignments bool `protobuf:"varint,170,opt,name=fleet_has_assignments,json=fleetHasAssignments,proto3" json:"fleet_has_assignments,omitempty"`
 	// Omitted if the receiver's request named the same Registry.log_index.
 	Registry *Registry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
 	// The rules that every control node applies.
@@ -302,6 +304,13 @@ func (x *DesiredState) GetAssignments() map[string]string {
 		return x.Assignments
 	}
 	return nil
+}
+
+func (x *DesiredState) GetFleetHasAssignments() bool {
+	if x != nil {
+		return x.FleetHasAssignments
+	}
+	return false
 }
 
 func (x *DesiredState) GetRegistry() *Registry {
@@ -838,7 +847,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xee\v\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xa3\f\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -857,7 +866,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x19withdrawn_digest_prefixes\x18d \x03(\x06R\x17withdrawnDigestPrefixes\x12'\n" +
 	"\x0frelease_attempt\x18\v \x01(\rR\x0ereleaseAttempt\x120\n" +
 	"\x14site_bandwidth_limit\x18\b \x01(\x03R\x12siteBandwidthLimit\x12S\n" +
-	"\vassignments\x18\x10 \x03(\v21.gulmora.control.v1.DesiredState.AssignmentsEntryR\vassignments\x128\n" +
+	"\vassignments\x18\x10 \x03(\v21.gulmora.control.v1.DesiredState.AssignmentsEntryR\vassignments\x123\n" +
+	"\x15fleet_has_assignments\x18\xaa\x01 \x01(\bR\x13fleetHasAssignments\x128\n" +
 	"\bregistry\x18\n" +
 	" \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12'\n" +
 	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x129\n" +

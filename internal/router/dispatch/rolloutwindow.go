@@ -45,7 +45,7 @@ func isRolloutLimitingCapacity(desired *controlv1.DesiredState, workers *workerP
 	isUpdating := restartingCount > 0 && float64(restartingCount) >= minRestartingShare*float64(len(workers.members))
 	// The first rollout takes no capacity away.
 	isReplacing := desired.GetTarget() != nil && desired.GetCurrent() != nil || desired.GetPrevious() != nil && controlapi.IsWavePending(desired)
-	return isUpdating || isReplacing || len(desired.GetAssignments()) > 0
+	return isUpdating || isReplacing || desired.GetFleetHasAssignments() || len(desired.GetAssignments()) > 0
 }
 
 // isPeerRetryDelayed requires a planned shortage. All sites then compete for the few offered slots, so most attempts are
