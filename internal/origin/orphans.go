@@ -15,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/originv1"
 	"github.com/gulmora/gulmora/internal/model/push"
 )
 
@@ -140,12 +141,17 @@ func (o *origin) collectOrphans(report push.OriginReport, state *controlv1.Desir
 		digest, err := core.DigestFromBytes(stored.GetDigest())
 		position := pushPosition{GroupID: stored.GetPushGroupId(), LogIndex: stored.GetPushLogIndex()}
 		// Blocks are pending while a restarted origin hashes them, but also at the start of a push.
-		mayBeComplete := stored.GetComplete() || stored.GetPendingBlockCount() > 0 && position.precedes(recovery)
+		mayBeComplete := stored.GetComplete() || isBeingVerified(stored) && (position.precedes(recovery) || o.refill.isSet.Load())
 		if err == nil && !isRegistered[digest] && mayBeComplete && controlapi.FindRemovalIndex(state.GetRegistry(), digest) <= position.LogIndex {
 			o.collector.pushes.recordPosition(digest, position)
 			orphans[digest] = true
 		}
 	}
+}
+
+// isBeingVerified reports whether a copy has blocks to hash, or lacks only its fsync.
+func isBeingVerified(stored *originv1.Copy) bool {
+	return stored.GetPendingBlockCount() > 0 || stored.GetTotalBytes() > 0 && stored.GetVerifiedBytes() == stored.GetTotalBytes()
 }
 
 func (o *origin) checkOrphans() error {

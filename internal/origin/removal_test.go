@@ -18,6 +18,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
+	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -355,4 +356,33 @@ func TestOrphanWithoutAPositionIsReplicated(t *testing.T) {
 		}
 		f.origins[0].waitForCopy(t, digest, true)
 	})
+}
+
+func TestEmptyOriginWaitsForAnUnregisteredVersionThatItsPeerIsVerifying(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		lineage *controlv1.Lineage
+		faults  faultdisk.Faults
+	}{
+		"fsync after a restore": {&controlv1.Lineage{RecoveryIndex: 1000}, faultdisk.Faults{SyncDelay: 2 * time.Second}},
+		"rehash after a revert": {nil, faultdisk.Faults{BytesPerSecond: modelSize / 10}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+				backup, empty, holder := f.control.getState().GetRegistry(), f.origins[0], f.origins[1]
+				digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
+				backup.LogIndex += scenario.lineage.GetRecoveryIndex()
+				f.control.replaceState(backup, scenario.lineage)
+				empty.stop()
+				holder.stop()
+				require.NoError(t, os.RemoveAll(empty.node.Config.DataDir))
+				holder.disk.SetFaults(scenario.faults)
+				holder.restart(t)
+				time.Sleep(time.Second)
+				empty.restart(t)
+				time.Sleep(time.Millisecond)
+				empty.waitForReadiness(t, "<nil>")
+				require.True(t, empty.hasCopy(digest))
+			})
+		})
+	}
 }

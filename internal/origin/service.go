@@ -126,7 +126,7 @@ func (o *origin) ListCopies(context.Context, *connect.Request[originv1.ListCopie
 	response := &originv1.ListCopiesResponse{}
 	for digest := range digests {
 		stored := o.describeCopy(digest)
-		if stored.GetComplete() || stored.GetPendingBlockCount() > 0 {
+		if stored.GetComplete() || isBeingVerified(stored) {
 			position := o.collector.pushes.getPosition(digest)
 			stored.PushGroupId, stored.PushLogIndex = position.GroupID, position.LogIndex
 		}
