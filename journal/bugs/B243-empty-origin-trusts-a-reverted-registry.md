@@ -24,4 +24,5 @@ Waiting in every fleet was rejected: after the loss of a site, an added origin w
 
 ## Verification
 
-The first test fails without the fix in both cases, and the second without the permission. The bug was not shown on real processes.
+The first test fails without the fix in both cases, and the second without the permission. On real processes, after reverted control disks, the empty origin was ready at ecccb42 and is not with the fix.
+In an intact group it still becomes ready beside a stopped peer.
