@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -258,6 +259,35 @@ func checkOriginRegistersAgain(t *testing.T, isCutOff bool) {
 		c.fleet.Network.Heal()
 		time.Sleep(time.Minute)
 		require.True(t, c.nodes["control-0"].IsRegisteredAs(member))
+	})
+}
+
+func TestControlNodeThatRestoresABackupWithoutItsEntryRegistersAgain(t *testing.T) {
+	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
+		c.startRouter()
+		c.rollOut("v1")
+		backup, _, err := c.newQuorumClient("operator").CreateBackup(t.Context())
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		c.replaceOnlyControl()
+		desired, err := c.operator.GetDesiredState(t.Context())
+		require.NoError(t, err)
+		c.stops["control-0"]()
+		c.controls = controlapi.ListMembers(desired.GetRegistry(), core.RoleControl)
+		member := c.controls[0]
+		c.nodes[member.Name].Config.Controls = c.controls
+		revert := c.copyControlDisks()
+		c.rollOut("v2")
+		revert()
+		nodetest.Start(t, func(ctx context.Context) error {
+			return registration.Maintain(ctx, c.nodes[member.Name], member, func() error { <-ctx.Done(); return nil })
+		})
+		time.Sleep(15 * time.Second)
+
+		_, err = c.newQuorumClient("operator").Override(t.Context(), backup)
+		require.NoError(t, err)
+		time.Sleep(10 * time.Minute)
+		require.True(t, c.nodes[member.Name].IsRegisteredAs(member))
 	})
 }
 

@@ -20,11 +20,16 @@ func (n *Node) NewControlClient() *client.Client {
 	control := client.New(n.Dialer, n.addKnownControls(nil))
 	control.OnRecovery = func() {
 		n.Revocations.RequestReport() // The leader cannot ask a node that its registry lacks.
-		n.lostRegistry.Store(n.registry.Load())
-		n.Recovering.Notify()
+		n.NotifyRecovery()
 	}
 	n.control.Store(control)
 	return control
+}
+
+// NotifyRecovery makes this node register again if the latest registry has its entry, which the control group may have lost. It does not block.
+func (n *Node) NotifyRecovery() {
+	n.lostRegistry.Store(n.registry.Load())
+	n.Recovering.Notify()
 }
 
 func (n *Node) serveAnnouncement(_ http.ResponseWriter, request *http.Request) {

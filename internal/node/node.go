@@ -46,7 +46,7 @@ type Node struct {
 	Dialer      *transport.Dialer
 	Server      *transport.Server
 	Revocations *revocation.Store
-	// Recovering is notified when a client of NewControlClient finds that the control group may have lost entries.
+	// Recovering is notified when this node finds that the control group may have lost entries.
 	Recovering wakeup.Signal
 	// Process is nil unless the node is a worker that was started from a configuration file.
 	Process *controlv1.Process

@@ -90,6 +90,8 @@ func Open(host *node.Node, config Config, application Application, wrapStorage f
 		Logger:         host.Logger,
 		Send:           func(recipient core.Member, message Message) { group.network.send(linkContext, recipient, message) },
 		GenerateRandom: rand.Uint64,
+
+		OnGenerationChange: host.NotifyRecovery,
 	})
 	if err != nil {
 		return nil, errors.Join(addCorruptionAdvice(err), group.close())

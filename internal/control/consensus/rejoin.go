@@ -20,6 +20,9 @@ func (r *Replica) joinGeneration(generation uint64, requester Requester, cause s
 	if generation != r.identity.Generation {
 		clear(r.reports)
 		r.conflict = generationConflict{}
+		if r.options.OnGenerationChange != nil {
+			r.options.OnGenerationChange()
+		}
 	}
 	if identity := (Identity{Generation: generation, Requester: requester}); identity != r.identity {
 		if err := r.saveUpdate(Update{Identity: identity}); err != nil {

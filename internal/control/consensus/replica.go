@@ -35,6 +35,8 @@ type ReplicaOptions struct {
 	Send func(recipient core.Member, message Message)
 	// GenerateRandom returns 64 random bits.
 	GenerateRandom func() uint64
+	// OnGenerationChange, unless nil, is called before the log of another generation replaces the application's state. It must not block.
+	OnGenerationChange func()
 }
 
 // Replica is one member's protocol state. It is not safe for concurrent use.
