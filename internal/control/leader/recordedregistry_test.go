@@ -133,3 +133,20 @@ func TestRestoreKeepsAnOriginThatWasAddedAgainAfterItsRemoval(t *testing.T) {
 	f.runUntilRecovered()
 	require.Equal(t, "origin", controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "origin").GetRole())
 }
+
+func TestRecoveryDoesNotWaitForAWorkerThatHasDepartedSinceTheBackup(t *testing.T) {
+	const member = `name: "spot" role: "worker" site: "s0" address: "spot:1" slots: 1 key_sha256: "spot"`
+	f := newFleet(t, true)
+	f.execute(`register_node {join: true member {ephemeral: true ` + member + `}}`)
+	backup := f.takeBackup()
+	f.execute(`register_node {leave: true member {` + member + `}}`)
+	f.runFor(2 * time.Second)
+	record := f.sites[0].holder.GetEpochRecord()
+	f.sites[0].restartRouter(record)
+	f.restoreBackup(backup)
+	for _, s := range f.sites {
+		f.reportWorkerRecords(s, record)
+	}
+	f.runUntilRecovered()
+	require.Equal(t, []string{"spot"}, f.GetState().ListDepartedWorkers())
+}

@@ -274,7 +274,8 @@ func (l *leader) listUnreportedWorkers() []string {
 	if !l.needsWorkerRecords() {
 		return nil
 	}
-	return l.listUnreportedMembers(core.RoleWorker)
+	departed := l.state.ListLostDepartures(l.records.registry)
+	return slices.DeleteFunc(l.listUnreportedMembers(core.RoleWorker), func(worker string) bool { return slices.Contains(departed, worker) })
 }
 
 // ListAwaitedWorkers returns the workers that the current recovery waits for.

@@ -564,8 +564,8 @@
   faults: [quorum loss with a stale survivor, quorum loss]
   edits:
     - file: control/leader/recovery.go
-      old: "return l.listUnreportedMembers(core.RoleWorker)"
-      new: "return nil"
+      old: "l.listUnreportedMembers(core.RoleWorker)"
+      new: "[]string(nil)"
 - name: stopped-controls-not-awaited
   rule: If no router or worker of a site has kept running, recovery waits for every control node.
   unit_test: {package: control/leader, name: TestRecoveryFindsEpochThatOnlyAStoppedControlNodeKnows}
