@@ -19,7 +19,7 @@ A router learns its workers from the first state, so its first renewal had no re
 
 Each renewal says whether the router has held a lease. If not, the leader grants at once only when most other routers hold one. Otherwise it waits for most of the site's workers and for every router, 3 s at most.
 It grants no first lease while any node proves a loss. This also covers a router with an older copy of its disk, and a site that has lost all its records.
-A router of an earlier release does not send the flag. If no running router or worker that it reaches knows the lost entries, nothing can detect the loss.
+For a router of an earlier release the leader infers the flag (B263). If no running router or worker that it reaches knows the lost entries, nothing can detect the loss.
 
 ## Verification
 

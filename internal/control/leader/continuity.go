@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -48,9 +49,11 @@ type historyCheck struct {
 func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 	router, now := request.GetRenewal().GetRouter(), l.readClock()
 	view := cmp.Or(l.routers[router], &routerView{})
+	// A router below cluster version 5 does not say whether it has held a lease.
+	needsFirstLease := request.GetNeedsFirstLease() || view.isNewIncarnation && request.GetRenewal().GetClusterVersion() < core.ClusterVersion5
 	view.history = historyCheck{
 		isDone: !l.state.IsRecovering(), hasRecord: l.isOwnVote(request.GetPosition()),
-		needsFirstLease: request.GetNeedsFirstLease(), divergentNodes: map[string]divergence{},
+		needsFirstLease: needsFirstLease, divergentNodes: map[string]divergence{},
 	}
 	if view.history.isDone {
 		for _, worker := range view.workers {

@@ -133,6 +133,9 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.D
 		response.Refusal = err.Error()
 	} else {
 		response.Grant = l.newGrant(queued.receivedAt, ttl)
+		if view := l.routers[renewal.GetRouter()]; view != nil && view.renewal.GetIncarnation() == renewal.GetIncarnation() {
+			view.isNewIncarnation = false
+		}
 	}
 	return response
 }
