@@ -37,6 +37,9 @@ type Relay struct {
 	// counter is nil unless the engine can omit tokens from its events. generatedCount is its count at the current event.
 	counter        *TokenCounter
 	generatedCount int
+	// joinedCount tokens go with the next output that has one. choiceCounts has the latest SetChoiceCount of each index.
+	joinedCount  int
+	choiceCounts map[int64]int
 	// consumedCount counts the calls of WriteConsumedTokens.
 	consumedCount int
 	// tail is the events from a finish_reason onward. They go with the End, so that
@@ -78,6 +81,30 @@ func (r *Relay) RequireTokenCounts() { r.counter = &TokenCounter{} }
 
 // SetGeneratedCount takes the engine's count of the generated tokens, including those of the next event.
 func (r *Relay) SetGeneratedCount(count int) { r.generatedCount = count }
+
+// SetChoiceCount is SetGeneratedCount for the choice with index of an engine that can join tokens into one event.
+func (r *Relay) SetChoiceCount(index int64, count int) {
+	if r.choiceCounts == nil {
+		r.choiceCounts = map[int64]int{}
+	}
+	r.AddJoinedTokens(count - r.choiceCounts[index] - 1)
+	r.choiceCounts[index], r.generatedCount = count, count
+}
+
+// AddJoinedTokens takes the number of tokens that the next event has besides its first. Token IDs already count them.
+func (r *Relay) AddJoinedTokens(count int) {
+	if r.tokenIDField == nil {
+		r.joinedCount += max(count, 0)
+	}
+}
+
+// takeJoinedTokens returns the tokenCount of an output, with the joined tokens unless it is 0.
+func (r *Relay) takeJoinedTokens(tokenCount int) int {
+	if tokenCount > 0 {
+		tokenCount, r.joinedCount = tokenCount+r.joinedCount, 0
+	}
+	return tokenCount
+}
 
 // HasOutput reports whether the sink has an output.
 func (r *Relay) HasOutput() bool { return r.hasOutput }
@@ -259,7 +286,7 @@ func (r *Relay) writeRecord(text []byte) {
 		}
 	}
 	r.record = openaiwire.AppendRecord(r.record[:0], text, r.tokenIDs)
-	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: max(bytes.Count(r.tokenIDs, []byte(",")), 1), Data: r.record})
+	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: r.takeJoinedTokens(max(bytes.Count(r.tokenIDs, []byte(",")), 1)), Data: r.record})
 }
 
 func (r *Relay) writePrelude(events []byte) {
@@ -282,7 +309,7 @@ func (r *Relay) beginOutput() {
 func (r *Relay) writeLiteral(events []byte, tokenCount int) {
 	r.isResumable = false
 	r.beginOutput()
-	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral, TokenCount: tokenCount, Data: events})
+	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral, TokenCount: r.takeJoinedTokens(tokenCount), Data: events})
 }
 
 func (r *Relay) takeTail() (events []byte) {

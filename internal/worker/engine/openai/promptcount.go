@@ -17,7 +17,9 @@ var _ engine.PromptCounter = (*instance)(nil)
 // CountPromptTokens implements engine.PromptCounter.
 func (c *client) CountPromptTokens(ctx context.Context, request *workerv1.Request) uint32 {
 	counting, body := &call{client: c, request: request}, parseClientBody(request.Body)
-	switch {
+	switch prompts := listPrompts(request.Endpoint, body); {
+	case c.model.Owner == llamaOwner && len(prompts) > 1 && len(prompts) <= maxSplitCount:
+		return counting.fetchLlamaBatchCount(ctx, prompts)
 	case request.Endpoint == workerv1.Endpoint_ENDPOINT_EMBEDDINGS || body.hasExcessMembers || !hasOneTextPrompt(body):
 		return 0
 	case c.plugin.reportsUsage:
@@ -32,6 +34,19 @@ func (c *client) CountPromptTokens(ctx context.Context, request *workerv1.Reques
 		tokenIDs, _ := counting.fetchLlamaPromptIDs(ctx, body) // A failure has no tokens.
 		return uint32(tokenIDs.Get("#").Uint())
 	}
+}
+
+// fetchLlamaBatchCount takes the result of listPrompts. It returns 0 unless each prompt has a count.
+func (c *call) fetchLlamaBatchCount(ctx context.Context, prompts []string) (sum uint32) {
+	for _, prompt := range prompts {
+		tokenIDs, _ := c.fetchLlamaPromptIDs(ctx, parseClientBody([]byte(`{"prompt":`+prompt+`}`))) // A failure has no tokens.
+		count := uint32(tokenIDs.Get("#").Uint())
+		if count == 0 {
+			return 0
+		}
+		sum += count
+	}
+	return sum
 }
 
 // fetchPluginCount sends the request to its own endpoint, because /tokenize lacks options of the chat template, and /v1/responses.

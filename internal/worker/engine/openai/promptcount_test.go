@@ -47,7 +47,7 @@ func TestPromptCountIsExactOrUnknown(t *testing.T) {
 	}{
 		{llamaOwner, `{"input":"a"}`, responsesEndpoint, "/v1/responses/input_tokens", 5},
 		{llamaOwner, `{"prompt":"a"}`, textEndpoint, "/tokenize", 3},
-		{llamaOwner, `{"prompt":["a","b"]}`, textEndpoint, "", 0},
+		{llamaOwner, `{"prompt":["a","b"]}`, textEndpoint, "/tokenize", 6},
 		{llamaOwner, image, chatEndpoint, "", 0},
 		{sglangOwner, `{"input":"a"}`, responsesEndpoint, "", 0},
 		{vllmOwner, `{"prompt":"a"}`, textEndpoint, "", 0},

@@ -37,6 +37,8 @@ func (c *call) requestPromptUsage(body clientBody, changes []openaiwire.Member, 
 		return changes, nil
 	case owner == llamaOwner && needsTokenCounts:
 		return setMember(changes, returnProgress), extractLlamaTimings
+	case owner == llamaOwner && len(listPrompts(c.request.Endpoint, body)) > 1:
+		return changes, nil // Each prompt reports its own progress, some after the first output.
 	case owner == llamaOwner && !body.members["return_progress"].Bool():
 		return setMember(changes, returnProgress), extractLlamaProgress
 	case (owner == vllmOwner || owner == sglangOwner) && !body.members["stream_options"].Get("continuous_usage_stats").Bool():
@@ -61,6 +63,8 @@ func extractPluginEvents(relay *engine.Relay, name string, data []byte) []byte {
 		}
 	case vllmplugin.TokensEvent:
 		relay.WriteConsumedTokens(data)
+	case vllmplugin.JoinedEvent:
+		relay.AddJoinedTokens(int(gjson.ParseBytes(data).Int()))
 	default:
 		return data
 	}
@@ -96,6 +100,6 @@ func extractContinuousUsage(relay *engine.Relay, _ string, data []byte) []byte {
 	if !relay.HasPromptUsage() {
 		relay.SetPromptUsage(uint32(usage.Get("prompt_tokens").Uint()), 0)
 	}
-	relay.SetGeneratedCount(int(usage.Get("completion_tokens").Int()))
+	relay.SetChoiceCount(gjson.GetBytes(data, "choices.0.index").Int(), int(usage.Get("completion_tokens").Int()))
 	return slices.Concat(data[:usage.Index], []byte("null"), data[usage.Index+len(usage.Raw):])
 }

@@ -33,6 +33,9 @@ const StartEvent = "gulmora.start"
 // token_ids has had. It follows their events, if any. Its data is null if a replay has become impossible.
 const TokensEvent = "gulmora.tokens"
 
+// JoinedEvent is the name of an event whose data is the number of tokens that the next event has besides its first. A replayable stream has none.
+const JoinedEvent = "gulmora.joined"
+
 // Start is the data of a StartEvent.
 type Start struct {
 	PromptTokenCount uint32 `json:"prompt_tokens"`

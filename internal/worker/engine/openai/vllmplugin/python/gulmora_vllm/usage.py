@@ -34,6 +34,9 @@ class UsageClient:
                 self.prompt_token_counts[prompt_index] = len(output.prompt_token_ids or ())
                 if self.cached_token_count is None:
                     self.cached_token_count = output.num_cached_tokens or 0
+                # vLLM joins tokens whenever a stream lags.
+                if joined_count := sum(max(len(choice.token_ids) - 1, 0) for choice in output.outputs):
+                    self.queue_event(format_event("gulmora.joined", joined_count))
                 yield output
 
     def describe_stream(self):
