@@ -134,6 +134,9 @@ func removeMembers(command *cobra.Command, control *client.Client, names []strin
 		}
 	}
 	isRemoved := func(member core.Member) bool { return slices.Contains(names, getName(member)) }
+	if err := removeUnregisteredNodes(command, control, cluster, status, isRemoved); err != nil {
+		return err
+	}
 	quorum := consensus.Client{Dialer: control.Dialer(), Controls: cluster.MembersWithRole(core.RoleControl)}
 	for _, node := range status.GetNodes() {
 		if member := controlapi.GetStatusMember(node); member.Role == core.RoleControl && !slices.Contains(quorum.Controls, member) {
@@ -144,6 +147,25 @@ func removeMembers(command *cobra.Command, control *client.Client, names []strin
 		return err
 	}
 	return dropFleetNodes(command, func(entry provision.Node) bool { return isRemoved(entry.Member) })
+}
+
+// removeUnregisteredNodes keeps the matching nodes that only cluster lists from registering themselves when they start.
+func removeUnregisteredNodes(command *cobra.Command, control *client.Client, cluster *clusterfile.File, status *controlv1.Status, isRemoved func(core.Member) bool) error {
+	var names []string
+	for _, entry := range cluster.Nodes {
+		if isRemoved(entry.Member) && !slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return node.GetName() == string(entry.Name) }) {
+			names = append(names, string(entry.Name))
+		}
+	}
+	if len(names) == 0 || cluster.FleetDirectory == "" || status.GetRecovery() != "" {
+		return nil
+	}
+	if status.GetClusterVersion() < core.ClusterVersion5 {
+		command.PrintErrf("The nodes %v are not registered, and below cluster version %d they can still register themselves: keep them stopped.\n", names, core.ClusterVersion5)
+		return nil
+	}
+	removal := &controlv1.RemoveNodes{Names: names, UnregisteredNames: names}
+	return executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveNodes{RemoveNodes: removal}})
 }
 
 // waitForVoterRemoval returns once the matching control nodes have left the Raft membership, which follows the registry one node at a time.

@@ -23,6 +23,8 @@ func GetRequirement(command *controlv1.Command) Requirement {
 	switch {
 	case command.GetAddNodes().GetAreRecorded():
 		return Requirement{ClusterVersion: core.ClusterVersion5, Feature: "the restore of recorded workers"}
+	case len(command.GetRemoveNodes().GetUnregisteredNames()) > 0:
+		return Requirement{ClusterVersion: core.ClusterVersion5, Feature: "the removal of an unregistered node"}
 	case command.GetRemoveVersion().GetDigest() != nil:
 		return Requirement{ClusterVersion: core.ClusterVersion5, Feature: "a removal by digest"}
 	case command.GetPauseRollout() != nil || command.GetResumeRollout() != nil:

@@ -19,6 +19,7 @@ import (
 	"github.com/gulmora/gulmora/internal/node/launch"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/provision"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 func TestRegistryFollowsAnEditedDescription(t *testing.T) {
@@ -162,6 +163,35 @@ func TestRemovalOfANodeThatARecoveryMayStillRegisterFails(t *testing.T) {
 	f.waitUntil(func(collect *assert.CollectT) { assert.Contains(collect, f.run("quorum status"), "joining") })
 	f.run("quorum restore %s", backup)
 	f.requireFailure("is not registered", "node remove added")
+}
+
+func TestRemovedNodeStaysOutAlthoughItWasNeverRegistered(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	f.run("site drain site2")
+	for site, removal := range map[core.SiteName]string{"site1": "node remove unstarted-site1", "site2": "site remove site2", "site3": "site remove site3"} {
+		entry := provision.Node{DataDir: t.TempDir()}
+		entry.Member = core.Member{Name: core.NodeName("unstarted-" + site), Role: core.RoleOrigin, Site: site, Address: nodetest.ReserveAddresses(t, 1)[0]}
+		clusterPath := filepath.Join(filepath.Dir(f.File.FleetDirectory), clusterfile.Name)
+		require.NoError(t, provision.UpdateNodes(f.File.FleetDirectory, clusterPath, func(nodes []provision.Node) []provision.Node { return append(nodes, entry) }))
+		machineDirectory := t.TempDir()
+		require.NoError(t, os.CopyFS(machineDirectory, os.DirFS(provision.GetNodeDirectory(f.File.FleetDirectory, entry.Name))))
+		f.run("%s", removal)
+
+		origin := f.NewCommand(t.Context(), "origin", "--config", filepath.Join(machineDirectory, provision.ConfigFile))
+		logFile, err := os.Create(filepath.Join(machineDirectory, "log"))
+		require.NoError(t, err)
+		origin.Stderr = logFile
+		require.NoError(t, origin.Start())
+		f.waitUntil(func(collect *assert.CollectT) {
+			log, _ := os.ReadFile(logFile.Name())
+			assert.Contains(collect, string(log), "was removed", removal)
+		})
+		require.NoError(t, origin.Process.Kill())
+		require.Error(t, origin.Wait())
+		require.NoError(t, logFile.Close())
+		require.NotContains(t, f.run("node list"), entry.Name)
+	}
 }
 
 func TestRemovalOfTheLastReadyOriginNeedsConfirmation(t *testing.T) {

@@ -58,7 +58,7 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 	case *controlv1.Command_RemoveNode:
 		return nil, t.removeNodes(operation.RemoveNode.GetName())
 	case *controlv1.Command_RemoveNodes:
-		return nil, t.removeNodes(operation.RemoveNodes.GetNames()...)
+		return nil, t.applyNodeRemoval(operation.RemoveNodes)
 	case *controlv1.Command_DrainNode:
 		return nil, t.drainNodes(operation.DrainNode.GetDrained(), operation.DrainNode.GetName())
 	case *controlv1.Command_DrainNodes:

@@ -142,3 +142,25 @@ func (t transition) recordRemovedNodes(previous, registry *controlv1.Registry) {
 	}
 	t.snapshot.RemovedNodes = removed
 }
+
+// applyNodeRemoval also keeps the unregistered nodes of removal from registering themselves.
+func (t transition) applyNodeRemoval(removal *controlv1.RemoveNodes) error {
+	var known, unknown []string
+	for _, name := range removal.GetNames() {
+		isKnown := controlapi.FindMember(t.desired.GetRegistry(), name) != nil || slices.Contains(t.ListDepartedWorkers(), name)
+		if !isKnown && t.GetClusterVersion() >= core.ClusterVersion5 && slices.Contains(removal.GetUnregisteredNames(), name) && core.ValidateName(name) == nil {
+			unknown = append(unknown, name)
+		} else {
+			known = append(known, name)
+		}
+	}
+	if err := t.removeNodes(known...); err != nil {
+		return err
+	}
+	for _, name := range unknown {
+		if !slices.Contains(t.snapshot.GetRemovedNodes(), name) {
+			t.snapshot.RemovedNodes = appendBounded(t.snapshot.GetRemovedNodes(), name, MaxMemberCount)
+		}
+	}
+	return nil
+}

@@ -1182,10 +1182,12 @@ func (x *RegisterNode) GetKeepsMachine() bool {
 
 // RemoveNodes unregisters all of the nodes or none.
 type RemoveNodes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// Those of `names` that need not be registered. They too may no longer register themselves. Ignored below cluster version 5.
+	UnregisteredNames []string `protobuf:"bytes,2,rep,name=unregistered_names,json=unregisteredNames,proto3" json:"unregistered_names,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RemoveNodes) Reset() {
@@ -1221,6 +1223,13 @@ func (*RemoveNodes) Descriptor() ([]byte, []int) {
 func (x *RemoveNodes) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *RemoveNodes) GetUnregisteredNames() []string {
+	if x != nil {
+		return x.UnregisteredNames
 	}
 	return nil
 }
@@ -1565,9 +1574,10 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\x04join\x18\x02 \x01(\bR\x04join\x126\n" +
 	"\breplaced\x18Z \x01(\v2\x1a.gulmora.control.v1.MemberR\breplaced\x12\x14\n" +
 	"\x05leave\x18[ \x01(\bR\x05leave\x12#\n" +
-	"\rkeeps_machine\x18\\ \x01(\bR\fkeepsMachine\"#\n" +
+	"\rkeeps_machine\x18\\ \x01(\bR\fkeepsMachine\"R\n" +
 	"\vRemoveNodes\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"<\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12-\n" +
+	"\x12unregistered_names\x18\x02 \x03(\tR\x11unregisteredNames\"<\n" +
 	"\n" +
 	"DrainNodes\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x18\n" +
