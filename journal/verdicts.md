@@ -15,7 +15,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 
 | ID | Subject | Verdict | Reason |
 | --- | --- | --- | --- |
-| L1 | An override after a lost majority, or the restore of an older backup, loses the changes that only the missing nodes had. | No promise broken | Durability is promised for the loss of a minority. Epochs, versions in use, keys, revocations, routers, workers, their addresses and slots (B160), running origins (B167) and the content of version names (B181) return from the nodes. Audit records and the registration of unused versions are lost. |
+| L1 | An override after a lost majority, or the restore of an older backup, loses the changes that only the missing nodes had. | No promise broken | Durability is promised for the loss of a minority. Epochs, versions in use, keys, revocations, routers, workers, their addresses and slots (B160), running origins (B167) and the content of version names (B181) return from the nodes. Audit records, the registration of unused versions, and later drains and removals are lost, so such a node serves again (shown on real processes). |
 | L2 | A router's crash, or a slow or full disk, loses usage records. | Fixed | B152 and B215: a response's end waits for its record, the file is fsynced each second, and 64 MiB of records wait for a failing disk. Past that no fix is possible, because refusals have records too. A power loss can take the last second, and a request that is still ending at a crash has no record. |
 | L3 | The drain of an ephemeral worker is lost at its clean restart or at `node update`. | Fixed | The control state keeps the drain while the worker is away (B13, `TestEphemeralWorkerKeepsItsDrainAcrossRestarts`). |
 
@@ -26,7 +26,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | W1 | A swapped vLLM that keeps a stale derived tensor served wrong tokens until an audit found it. | Fixed | By default a fresh start confirms each version before any swapped engine serves it (B26, `TestConfirmationOnVLLMKeepsAStaleSwapFromClients`). The earlier behaviour needs `serve_unconfirmed_swaps`. |
 | W2 | A fresh engine starts on a checkpoint that lacks a tensor, and answers wrongly. | Open | A push and every start refuse a layer that lacks what its equals have, on any engine, and vLLM's plugin refuses any missing float tensor of a linear layer (B25). A table covers the other tensors of 16 architectures. In any other, on SGLang, on vLLM without the plugin or with a quantized model, a tensor outside the layers, or one for which no other layer has an equal block, may still not be found (`TestVLLMWithoutThePluginDoesNotStartWithoutATensor`). |
 | W3 | A short bake with a thin canary passes a version that fails half of its requests. | Fixed | B161: in a bake of 25 s, 0 of 100 seeds pass, where 4 did. A bake of 10 s sees about ten clients, and still passes in 8 of 100, when its failures could be those of one client and one site. |
-| W4 | Without client IDs, one client that starts to cause 5xx responses during a bake can roll a good release back. | No fix possible | Without IDs all clients have moved, so the samples equal those of a version that fails these requests. Ignoring them would pass bad releases, and the error is a visible rollback. |
+| W4 | Without client IDs, one client that starts to cause 5xx responses during a bake can roll a good release back. | No fix possible | Without IDs all clients have moved, and the samples name no key, so they equal those of a version that fails these requests. Separating keys would not help clients that share one. Ignoring them would pass bad releases, and the error is a visible rollback. |
 | W5 | With few client IDs, `--canary 20%` reached up to 41 of 60 IDs. | Fixed | B20, `TestCanaryHasItsShareOfFewClients`: it takes its share of the cohorts that have traffic, or 8. |
 | W6 | A llama-server stream that resumes or migrates at temperature 0 differs from an uninterrupted one. | Fixed | The worker measures whether prefill and decoding round equally, and otherwise gives such a stream no prompt cache, decodes it again and refuses its migration (B110, B200). That also covers F16 and quantized weights, for which the formerly documented options did nothing. |
 | W7 | After every control disk is reverted, a router with an empty or older disk can get a lease and serve an older epoch. | Fixed | A restarted router waits for its workers and the other routers (`TestRestartedRouterNeverGetsALeaseFromARevertedGroup`), and no router gets a lease once a site reports the lost wave (B137). While no node that knows the wave is running and reachable, the fleet is identical to one that never had it, so nothing can detect the loss. |
@@ -79,7 +79,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | R6 | When control nodes and routers get too little processor time, leaders are lost, leases lapse and requests are refused. | No promise broken | A site that cannot renew its lease must refuse, and each such request gets an explicit error. No node counts its own starvation as a peer's silence (`TestStarvedRouterKeepsItsQueueButNotItsLease`), but no rule can extend a lease without a commit. |
 | R7 | In the model, a rollout refused requests at 90% with restarts of 180 s, and on 32 slots at 80%. | Open | The first was a wrong estimate, and is fixed (B203). B204 reduced the small full fleets that refuse requests from 27 of 400 to one, which refuses 9 (`TestWavesOnFourFullWorkersRefuseNothing`). |
 | R8 | After a site's loss, up to 0.9% of the surviving site's short TLS requests fail if all come from one address. | No promise broken | The router's core is full with RSA handshakes, and it cannot tell clients behind one address apart. The failures are explicit, and 0.1% is a speed target. Not measured again. |
-| R9 | Bursts of large prompts over thin links give 503s, and errors in streams. | No promise broken | The links are full, and each failure is explicit. docs/deployment.md no longer says that spill never affects clients. Not measured again. |
+| R9 | Bursts of large prompts over thin links give 503s, and errors in streams. | No promise broken | The links are full, and each failure is explicit. No code can serve more than they carry, and docs/deployment.md says so. At twice their rate, a run of `traffic/spill-overload` refused 438 of 5,495 requests and cut no stream. `overloaded-spill` was not run again. |
 | R10 | At 1% packet loss without BBR, spill served 66% of the requests. | No promise broken | TCP's throughput is the limit, and the others are refused explicitly. Not measured again. |
 | R11 | Bursty arrivals on small sites give 0.22% refusals and 55% local service. | No promise broken | The bursts exceed the site's slots, refusals are explicit, and the local share is a speed target. |
 | R12 | Some streams end with `not_resumable` when their worker is lost. | No promise broken | The brief allows an explicit error, and no engine can continue those streams exactly. docs/routing.md lists them. |
@@ -158,21 +158,21 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | P-D11 | Without `--role`, an operator credential is an admin. | Fixed | It is now a viewer, unless it replaces the fleet directory's own credential (B155, `TestDefaultRoleIsViewerOutsideTheFleetDirectory`). |
 | P-D11 | Usage records are lost under default settings. | Fixed | B152, as in row L2. |
 | P-D11 | With llama-server's default settings, a resumed stream could choose the other of two nearly tied tokens, and only three options prevented it. | Fixed | No option is needed any more (B110). |
-| P-D12 | The README says that no client sees an older epoch after a newer one, but an open stream keeps its epoch. | No promise broken | The brief orders only requests that start afterward, and requires one epoch for each response. The README's sentence was too strong. |
+| P-D12 | The README says that no client sees an older epoch after a newer one, but an open stream keeps its epoch. | No promise broken | The brief orders only requests that start afterward, and requires one epoch for each response. To keep the README's sentence, a cutover would have to end the open streams, or hold new requests until they end. |
 | P-D13 | One page said that prompts are never logged, and another that the debug level logs all engine output. | Fixed | Once an engine serves, only the types of its exceptions are logged, at any level (B119), and both pages say so. |
 | P-D14 | The runbook said that a rollback refuses no request, and another page that a burst can be refused. | Fixed | Both now say that the plan refuses none at the present load. B196, B203 and B204 removed refusals at constant load; the rest is R7. |
 | P-D15 | One page said that a rollout does not abort after a wave, and another that a bake rolls back at the deadline. | Fixed | Both hold, since a rollback is a new epoch, and docs/promises.md now says so (`TestABakeWithoutEvidenceRollsBackAtTheDeadline`). |
 | P-D16 | The gate's reports are 3 s old on one page, and 5 s on two others. | Fixed | A report is at most 3 s old, and lists workers heard in the 2 s before, which the simulation does not model. docs/simulation.md now says so. |
 | P-D17 | The 3 s after which a router refuses the requests queued for an early activation has no bound if a control disk is slow. | No promise broken | The queue ends at the wave's fence or with the lease, at most one TTL later (`Lease.Admit`, `TestRunningControlGroupRestartsThePauseTimeout`). docs/promises.md now states that bound. |
 | P-D18 | A version name could take other content after 8,192 later removals, or after a recovery that lost it. | Fixed | B181 keeps every name bound in both cases. |
-| P-D19 | One page says that a push is confirmed on two origins, another "or on the only origin". | No promise broken | A push needs two copies whenever two origins are registered, running or not. A fleet with one cannot have two, and each page now says so. |
+| P-D19 | One page says that a push is confirmed on two origins, another "or on the only origin". | No promise broken | A push needs two copies whenever two origins are registered, running or not. On real processes, a push beside a dead second origin failed and registered nothing. A fleet with one cannot have two, and each page now says so. |
 | P-D20 | The deployment page said that full workers and a stopping router have no effect on clients. | No promise broken | Streams that cannot resume, or outlast `shutdown_timeout`, get an explicit error; the page now says so. B172 fixed the case in which a stop cut streams early. |
 | P-D21 | An open stream is said to finish at its epoch, but a drain ends low-priority and silent ones. | No promise broken | They resume at the same epoch or get an explicit error, and docs/promises.md now names both. |
 | P-D22 | The changelog says that a request without an answer restarts only after a rollback, and the routing page has more cases. | No promise broken | A request without output has shown its client nothing, so a restart mixes no epochs. The routing page describes the code, and the changelog's line was too strong. |
-| P-D23 | The routing page limited each body to two engines, and also said that early copies cost more. | No fix possible | Copies that run before the first crash look like valid traffic. The page now says that a body is refused once it has cost two engines. |
+| P-D23 | The routing page limited each body to two engines, and also said that early copies cost more. | No fix possible | Copies that run before the first crash look like valid traffic. Only a fleet-wide lock on each new body would stop them, and no site could then start a request by itself. The page says that a body is refused once it has cost two engines in isolation, and gives the cases that cost more. |
 | P-D24 | One page said that an engine starts only on verified files, and another that it loads during the rehash after a restart. | No promise broken | The engine may start during the rehash, but the worker hashes all files after the load and before it serves (`TestBytesThatChangeDuringAStartAreNeverServed`). docs/engines.md now says so. |
 | P-D25 | The overload page said that the metric and the usage records have every refusal by key. | Fixed | B152 keeps the records, and the page now says that the metric names 100 keys. |
-| P-D26 | The runbook promised a rollback within one `lease_ttl` when a site is unreachable, but it can take longer. | No promise broken | The site's lease lapses within one TTL. A leader that has just been elected or paused waits up to 2 s more, so that it expires no healthy site (`TestNewLeaderExpiresNobodyForTwoRenewalPeriods`), and the runbook now says so. |
-| P-D27 | The changelog says that streams migrate without a gap, and the routing page allows pauses of 300 ms. | No promise broken | The routing page describes the code. B179 fixed the longer pauses of `/v1/responses`. |
+| P-D26 | The runbook promised a rollback within one `lease_ttl` when a site is unreachable, but it can take longer. | No promise broken | The site's lease lapses within one TTL. A leader that has just been elected or paused waits up to 2 s more, so that it expires no healthy site (`TestNewLeaderExpiresNobodyForTwoRenewalPeriods`), and the runbook now says so. Without that wait the gate would omit healthy sites. On real processes, rollbacks that began 0, 2 and 4 s after a partition returned 10.3-10.7 s after it. |
+| P-D27 | The changelog says that streams migrate without a gap, and the routing page allows pauses of 300 ms. | No promise broken | The routing page has always allowed 300 ms, and B179 fixed the longer pauses of `/v1/responses`. One longer pause is newer: B165 makes a migrated llama-server chat decode again at a marker token, in place of a wrong answer. |
 | P-D28 | An S3 push "writes nothing to the local disk", but records its location in the user's cache. | No promise broken | No object is written. The record is what lets the next push code against this one, and the sentence now says "no object". |
 | P-D29 | The changelog listed the released 141606f as unreleased. | Fixed | It has its own section. |
