@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -35,8 +36,9 @@ import (
 // balancedFleet has HAProxy in front of site1, with the routers of site2 as backups.
 type balancedFleet struct {
 	*labtest.Lab
-	client *http.Client
-	url    string
+	client   *http.Client
+	url      string
+	proxyPID int
 }
 
 // saveTestCertificate writes the certificate and key of package httptest into one file, and returns a client that trusts it.
@@ -86,7 +88,7 @@ func startBalancedFleet(t *testing.T, workerSettings string, extraReplacements .
 		log, _ := os.ReadFile(filepath.Join(directory, "log"))
 		t.Logf("HAProxy's log:\n%s", log)
 	})
-	fleet := balancedFleet{Lab: lab, client: client, url: "https://" + address + "/v1/chat/completions"}
+	fleet := balancedFleet{Lab: lab, client: client, url: "https://" + address + "/v1/chat/completions", proxyPID: child.PID()}
 	require.Eventually(t, func() bool { return fleet.sendChat("") == "served by site1" }, time.Minute, 100*time.Millisecond)
 	return fleet
 }
@@ -240,4 +242,36 @@ func TestRequestWaitsForOneRolloutQueueTimeoutBehindHAProxy(t *testing.T) {
 	require.Empty(t, response.Header.Get("Gulmora-Status"))
 	require.GreaterOrEqual(t, time.Since(startedAt), rolloutQueueTimeout)
 	require.Less(t, time.Since(startedAt), 2*rolloutQueueTimeout)
+}
+
+// Only a probe ends a connection to a machine that has lost power.
+func TestHAProxyProbesSilentConnectionsToRouters(t *testing.T) {
+	const keepAliveTimer, maxIdleTicks = 2, 10 * 100
+	if runtime.GOOS != "linux" {
+		t.Skip("the test reads /proc/net/tcp")
+	}
+	fleet := startBalancedFleet(t, "{engine: {fake: {token_interval: 200ms}}}")
+	response, err := fleet.openStream(fleet.client, 100_000, "")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	// The test's own clients also probe their connections.
+	descriptors, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", fleet.proxyPID))
+	require.NoError(t, err)
+	isProxySocket := map[string]bool{}
+	for _, descriptor := range descriptors {
+		target, _ := os.Readlink(descriptor)
+		isProxySocket[target] = true
+	}
+	require.Eventually(t, func() bool {
+		table, _ := os.ReadFile("/proc/net/tcp")
+		for line := range strings.Lines(string(table)) {
+			fields := strings.Fields(line)
+			var timer, ticks int
+			_, _ = fmt.Sscanf(fields[5], "%x:%x", &timer, &ticks)
+			if isProxySocket["socket:["+fields[9]+"]"] && timer == keepAliveTimer && ticks <= maxIdleTicks {
+				return true
+			}
+		}
+		return false
+	}, 30*time.Second, 200*time.Millisecond)
 }
