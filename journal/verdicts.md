@@ -75,7 +75,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | R2 | One machine's mismatched audit stops every swapped engine of the fleet. | Fixed | By default the comparison precedes the other swaps, and a mismatch stops no engine that serves (B26). `TestConfirmationOnVLLMKeepsAStaleSwapFromClients` requires that none is stopped. |
 | R3 | If the last worker with a retired version is killed, its streams end with an error. | No promise broken | The brief permits an explicit error, and other weights must not continue the stream. The planner keeps a second worker wherever the new version does not need its slots. |
 | R4 | After the loss of a site, a wave overloaded the new version while the old one's queue was short. | Fixed | B203 removes the suspected cause, one queue for both versions, which the model showed at constant load. The lab run itself was not repeated. |
-| R5 | Streams that had spilled end with an error when their site is cut off. | No promise broken | Their worker is unreachable, so they resume on the site's own workers or get the explicit error that the brief allows. docs/promises.md now says so. |
+| R5 | Streams that had spilled end with an error when their site is cut off. | Fixed | They now wait for up to 1 min for a slot of their own site (B267). One that cannot resume still gets the explicit error, because its worker is unreachable. |
 | R6 | When control nodes and routers get too little processor time, leaders are lost, leases lapse and requests are refused. | No promise broken | A site that cannot renew its lease must refuse, and each such request gets an explicit error. No node counts its own starvation as a peer's silence (`TestStarvedRouterKeepsItsQueueButNotItsLease`), but no rule can extend a lease without a commit. |
 | R7 | In the model, a rollout refused requests at 90% with restarts of 180 s, and on 32 slots at 80%. | Open | The first was a wrong estimate, and is fixed (B203). B204 reduced the small full fleets that refuse requests from 27 of 400 to one, which refuses 9 (`TestWavesOnFourFullWorkersRefuseNothing`). |
 | R8 | After a site's loss, up to 0.9% of the surviving site's short TLS requests fail if all come from one address. | No promise broken | The router's core is full with RSA handshakes, and it cannot tell clients behind one address apart. The failures are explicit, and 0.1% is a speed target. Not measured again. |

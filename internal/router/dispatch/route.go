@@ -92,6 +92,9 @@ func (s *Stream) getSlotTimeout(now time.Time) time.Duration {
 		return resumeTimeout
 	case isLowPriority(s.request):
 		return s.services.config.QueueTimeout
+	case s.response.isPinned() && s.retry.hasFailedAtPeer && s.services.scheduler.hasLocalVersion(s.getDigest()):
+		// The stream spilled because this site is full, and gets its next free slot.
+		return max(s.services.scheduler.getQueueTimeout(now), resumeTimeout, s.services.config.TokenTimeout)
 	case s.response.isPinned():
 		return max(s.services.scheduler.getResumptionTimeout(s.getDigest(), now), resumeTimeout)
 	case s.retry.budget.HasFailed():

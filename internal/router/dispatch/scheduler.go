@@ -257,6 +257,12 @@ func (s *scheduler) getResumptionTimeout(digest core.Digest, now time.Time) time
 	return s.queue.GetTimeout(now)
 }
 
+func (s *scheduler) hasLocalVersion(digest core.Digest) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.workers.hasVersion(digest)
+}
+
 func (s *scheduler) hasUpstreamLocked(digest core.Digest, now time.Time) bool {
 	return s.workers.hasVersion(digest) || s.peers.hasVersion(digest, now)
 }

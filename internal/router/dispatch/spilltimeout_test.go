@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
@@ -160,5 +161,23 @@ func TestRequestOnASlowLinkOfAResponsivePeerFailsAtSpillTimeout(t *testing.T) {
 		client.requireReceived("")
 		f.advanceTime(sweepInterval)
 		client.requireReceived("no_capacity")
+	})
+}
+
+func TestStreamOfALostPeerWaitsForASlotOfItsOwnSite(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.addWorker(1, digest1)
+		_, local := f.openStream()
+		peer := f.addPeerLink("west", 0, 1)
+		client := f.startRequest(&workerv1.Request{})
+		spilled := f.receiveAttempt(0)
+		peer.receiver.HandleAccept(spilled.id, encodeLabel(Label{Epoch: 1, Digest: digest1}))
+		spilled.sendOutput(openaiwire.OutputPrelude, nil)
+		spilled.sendTokens("a")
+		peer.disconnect()
+		f.requireNoAttempt(f.config.TokenTimeout - time.Second)
+		local.finish()
+		f.receiveAttempt(2 * queuePollInterval).sendTokens("b")
+		client.requireReceived("epoch1 a b")
 	})
 }
