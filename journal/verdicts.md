@@ -79,7 +79,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | R6 | When control nodes and routers get too little processor time, leaders are lost, leases lapse and requests are refused. | No promise broken | A site that cannot renew its lease must refuse, and each such request gets an explicit error. No node counts its own starvation as a peer's silence (`TestStarvedRouterKeepsItsQueueButNotItsLease`), but no rule can extend a lease without a commit. |
 | R7 | In the model, a rollout refused requests at 90% with restarts of 180 s, and on 32 slots at 80%. | Open | The first was a wrong estimate, and is fixed (B203). B204 reduced the small full fleets that refuse requests from 27 of 400 to one, which refuses 9 (`TestWavesOnFourFullWorkersRefuseNothing`). |
 | R8 | After a site's loss, up to 0.9% of the surviving site's short TLS requests fail if all come from one address. | No promise broken | The router's core is full with RSA handshakes, and it cannot tell clients behind one address apart. The failures are explicit, and 0.1% is a speed target. Not measured again. |
-| R9 | Bursts of large prompts over thin links give 503s, and errors in streams. | No promise broken | The links are full, and each failure is explicit. No code can serve more than they carry, and docs/deployment.md says so. At twice their rate, a run of `traffic/spill-overload` refused 438 of 5,495 requests and cut no stream. `overloaded-spill` was not run again. |
+| R9 | Bursts of large prompts over thin links give 503s, and errors in streams. | No promise broken | The links are full, and each failure is explicit. No code can serve more than they carry, and docs/deployment.md says so. At twice their rate, a run of `traffic/spill-overload` refused 438 of 5,495 requests and cut no stream. In `overloaded-spill`, 607 streams of crashed workers ended with the error event, because their prompts need minutes to cross. |
 | R10 | At 1% packet loss without BBR, spill served 66% of the requests. | No promise broken | TCP's throughput is the limit, and the others are refused explicitly. Not measured again. |
 | R11 | Bursty arrivals on small sites give 0.22% refusals and 55% local service. | No promise broken | The bursts exceed the site's slots, refusals are explicit, and the local share is a speed target. |
 | R12 | Some streams end with `not_resumable` when their worker is lost. | No promise broken | The brief allows an explicit error, and no engine can continue those streams exactly. docs/routing.md lists them. |
