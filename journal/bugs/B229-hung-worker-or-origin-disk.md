@@ -5,7 +5,7 @@
 - **Tests:** `TestDiskMonitorReportsAHungWriteUntilItEnds` in `internal/node/diskmonitor`; `TestOriginWithAHungDiskIsNotReady` in `internal/origin`; `TestStalledTransferIsAttributedToTheWorkersDisk` in `internal/control/leader`
 - **Changelog:** `status` names a worker or an origin whose disk hangs. Such an origin is not ready, nor is one whose disk has errors.
 - **Upgrade step:** none
-- **Cost:** An origin writes one byte every 5 s.
+- **Cost:** Every origin writes one byte every 5 s, and every worker and origin fsyncs it every 20 s.
 
 ## Symptom
 

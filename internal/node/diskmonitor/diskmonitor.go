@@ -15,6 +15,8 @@ import (
 
 const (
 	diskProbeInterval = 5 * time.Second
+	// syncInterval is longer, because an fsync delays those of other nodes on the same disk.
+	syncInterval      = 20 * time.Second
 	diskProbeTimeout  = 10 * time.Second
 	diskProbeFileName = "write-probe"
 	// minFreeBytes is the free space below which a disk counts as full.
@@ -34,26 +36,40 @@ type Monitor struct {
 
 // Run probes until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
+	lastSyncTime := time.Now()
 	for ; ctx.Err() == nil; _ = backoff.Sleep(ctx, diskProbeInterval) {
+		mustSync := m.GetFailure() != nil || time.Since(lastSyncTime) >= syncInterval
+		if mustSync {
+			lastSyncTime = time.Now()
+		}
 		result := make(chan error, 1)
-		go func() { result <- m.probeDisk() }()
+		go func() { result <- m.probeDisk(mustSync) }()
 		select {
 		case err := <-result:
 			m.setFailure(err)
 		case <-time.After(diskProbeTimeout):
 			m.setFailure(fmt.Errorf("a write to %s has taken over %s", m.Directory, diskProbeTimeout))
-			m.setFailure(<-result)
+			// Only a probe that ends in time clears the failure.
+			if err := <-result; err != nil {
+				m.setFailure(err)
+			}
 		}
 	}
 }
 
-func (m *Monitor) probeDisk() error {
+// probeDisk reaches the device only with mustSync, because the page cache accepts a write.
+func (m *Monitor) probeDisk(mustSync bool) error {
 	if err := disk.CheckFreeSpace(m.FS, m.Directory, minFreeBytes); err != nil {
 		return err
 	}
 	path := filepath.Join(m.Directory, diskProbeFileName)
 	if err := disk.WriteFile(m.FS, path, []byte{0}); err != nil {
 		return err
+	}
+	if mustSync {
+		if err := disk.SyncPath(m.FS, path); err != nil {
+			return err
+		}
 	}
 	return m.FS.RemoveAll(path)
 }

@@ -43,7 +43,29 @@ func TestDiskMonitorReportsAHungWriteUntilItEnds(t *testing.T) {
 		time.Sleep(diskProbeInterval + diskProbeTimeout)
 		require.ErrorContains(t, monitor.GetFailure(), "has taken over 10s")
 		fileSystem.SetFaults(faultdisk.Faults{})
-		time.Sleep(time.Hour)
+		time.Sleep(time.Hour + diskProbeInterval)
 		require.NoError(t, monitor.GetFailure())
 	})
+}
+
+func TestDiskMonitorReportsAHungOrFailedFsyncUntilItIsRepaired(t *testing.T) {
+	for expected, faults := range map[string]faultdisk.Faults{"has taken over 10s": {SyncDelay: time.Minute}, "input/output error": {FailSync: true}} {
+		t.Run(expected, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
+				fileSystem := faultdisk.New()
+				monitor := &Monitor{FS: fileSystem, Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+				go monitor.Run(t.Context())
+				time.Sleep(time.Second)
+				fileSystem.SetFaults(faults)
+				time.Sleep(35 * time.Second)
+				for range 180 {
+					require.ErrorContains(t, monitor.GetFailure(), expected)
+					time.Sleep(time.Second)
+				}
+				fileSystem.SetFaults(faultdisk.Faults{})
+				time.Sleep(2 * time.Minute)
+				require.NoError(t, monitor.GetFailure())
+			})
+		})
+	}
 }
