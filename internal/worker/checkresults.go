@@ -9,9 +9,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 // These are in the data directory, and have an empty file for each digest.
@@ -21,7 +19,7 @@ const failedChecksDirectoryName, acceptedVersionsDirectoryName = "failed-checks"
 type checkResults struct {
 	// failed has the versions for which this worker's engine has given a wrong answer, and has not passed since.
 	failed digestSet
-	// accepted has the versions that have passed here, and those that the fleet served at the worker's first load.
+	// accepted has the versions that have passed here.
 	accepted digestSet
 }
 
@@ -30,20 +28,6 @@ func newCheckResults(dataDirectory string) *checkResults {
 		failed:   digestSet{directory: filepath.Join(dataDirectory, failedChecksDirectoryName)},
 		accepted: digestSet{directory: filepath.Join(dataDirectory, acceptedVersionsDirectoryName)},
 	}
-}
-
-// acceptServingVersions does nothing after the worker's first load. A check that has become
-// outdated must not keep new workers from the current version, or from a rollback.
-func (r *checkResults) acceptServingVersions(desired *controlv1.DesiredState) (err error) {
-	if !r.accepted.isEmpty() {
-		return nil
-	}
-	for _, version := range []*controlv1.Version{desired.GetCurrent(), desired.GetPrevious()} {
-		if version != nil {
-			err = errors.Join(err, r.accepted.setMember(controlapi.GetDigest(version), true))
-		}
-	}
-	return err
 }
 
 func (r *checkResults) recordResult(digest core.Digest, hasPassed bool) error {
@@ -67,16 +51,6 @@ func (s *digestSet) contains(digest core.Digest) bool {
 	}
 	_, err := os.Stat(filepath.Join(s.directory, digest.String()))
 	return err == nil
-}
-
-func (s *digestSet) isEmpty() bool {
-	for _, isMember := range s.latest.Range {
-		if isMember.(bool) {
-			return false
-		}
-	}
-	entries, _ := os.ReadDir(s.directory)
-	return len(entries) == 0
 }
 
 func (s *digestSet) setMember(digest core.Digest, isMember bool) error {

@@ -117,9 +117,6 @@ func (l *loader) validateInstance(ctx context.Context, instance *loadedEngine, w
 		return err
 	}
 	digest := weights.Manifest().Digest()
-	if err := l.checkResults.acceptServingVersions(l.desired.getLatest()); err != nil {
-		l.logger.Warn("cannot store the versions that need no checks", "error", err)
-	}
 	needsChecks := l.needsChecks(digest)
 	// A base model may have been committed before release files existed.
 	needsChatProbe := !settings.IsBaseModel && (l.desired.isCandidate(digest) || settings.HasFile())
@@ -166,7 +163,7 @@ func (l *loader) runChecks(ctx context.Context, instance engine.Instance, digest
 }
 
 // needsChecks is true for a committed version only after a wrong answer, or if no worker of this site had passed
-// them at the commit. They would otherwise lengthen every reload that the clients wait for.
+// them at the commit, as in a site that was added later. They would otherwise lengthen every reload that the clients wait for.
 func (l *loader) needsChecks(digest core.Digest) bool {
 	desired := l.desired.getLatest()
 	isUntried := digest == controlapi.GetDigest(desired.GetCurrent()) && slices.Contains(desired.GetUntriedSites(), string(l.site))

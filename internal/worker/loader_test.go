@@ -91,17 +91,28 @@ func TestCommitDoesNotDiscardAWrongAnswerBesideARunningCheck(t *testing.T) {
 	})
 }
 
-func TestNewWorkerLoadsTheServingVersionsWithoutChecks(t *testing.T) {
+func TestNewWorkerOfATriedSiteLoadsTheServingVersionsWithoutChecks(t *testing.T) {
 	runWithFixture(t, limitToOneVersion, func(_ *testing.T, f *fixture) {
 		pushOutdated := func(name string) *controlv1.Version {
 			return f.pushFiles(name, enginetest.Files{release.FileName: []byte("checks: [{name: " + name + ", request: {prompt: Hi}, expect: xyz}]")})
 		}
 		v1, v2 := pushOutdated("v1"), pushOutdated("v2")
-		f.desired.UntriedSites = []string{"site"}
+		f.desired.UntriedSites = []string{"other"}
 		for _, versions := range [][2]*controlv1.Version{{v1, v2}, {v2, v1}} {
 			f.desired.Current = versions[0]
 			f.activateVersion(versions[1])
 		}
+	})
+}
+
+func TestNewWorkerOfAnUntriedSiteRunsTheChecks(t *testing.T) {
+	runWithFixture(t, limitToOneVersion, func(t *testing.T, f *fixture) {
+		wrong := f.pushFiles("wrong", enginetest.Files{release.FileName: []byte("checks: [{name: sum, request: {prompt: Hi}, expect: xyz}]")})
+		f.desired.Current, f.desired.Epoch, f.desired.UntriedSites = wrong, 1, []string{"site"}
+		f.setTarget(nil)
+		time.Sleep(time.Minute)
+		require.False(t, controlapi.IsReady(f.getVersionReport(wrong)))
+		require.Contains(t, f.getVersionReport(wrong).GetError(), "check `sum`")
 	})
 }
 

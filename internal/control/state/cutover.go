@@ -68,6 +68,7 @@ func (t transition) commit(commit *controlv1.Commit) error {
 		t.commitVersion(rollout, t.desired.GetTarget())
 		if t.GetClusterVersion() >= core.ClusterVersion5 {
 			t.desired.UntriedSites = commit.GetUntriedSites()
+			t.markNewSitesUntried()
 		}
 	}
 	if controlapi.AreCohortsSplit(t.desired) {
@@ -88,8 +89,11 @@ func (t transition) commitVersion(rollout *controlv1.Rollout, version *controlv1
 	t.supersedeUnfinishedRollout(rollout)
 	epoch := t.GetNextEpoch()
 	t.snapshot.HighestEpoch = epoch
+	if version.GetName() != t.desired.GetCurrent().GetName() { // A recovery can commit the same version.
+		t.desired.UntriedSites = nil
+	}
 	t.desired.Epoch, t.desired.Current, t.desired.Target = epoch, version, nil
-	t.desired.WaveIndex, t.desired.ReleaseAttempt, t.desired.UntriedSites = 0, 0, nil
+	t.desired.WaveIndex, t.desired.ReleaseAttempt = 0, 0
 	rollout.State, rollout.Epoch, rollout.Committed = controlv1.RolloutState_ROLLOUT_STATE_COMMITTED, epoch, t.action
 }
 

@@ -81,6 +81,7 @@ func (t transition) editRegistry(edit func(*controlv1.Registry) error) error {
 	t.recordRemovedNodes(t.desired.GetRegistry(), registry)
 	t.recordFormerKeys(t.desired.GetRegistry(), registry)
 	t.desired.Registry, t.sites = registry, listSites(registry)
+	t.markNewSitesUntried()
 	t.stampDesiredState()
 	return nil
 }

@@ -151,7 +151,7 @@ type DesiredState struct {
 	SwapCheck *SwapCheck `protobuf:"bytes,110,opt,name=swap_check,json=swapCheck,proto3" json:"swap_check,omitempty"`
 	// Least recently changed first.
 	SwapVerdicts []*SwapVerdict `protobuf:"bytes,111,rep,name=swap_verdicts,json=swapVerdicts,proto3" json:"swap_verdicts,omitempty"`
-	// The sites in which no worker had loaded `current` at its commit. Their workers must run its checks.
+	// The sites in which no worker had loaded `current` at its commit, and those added since. Their workers must run its checks.
 	UntriedSites  []string `protobuf:"bytes,160,rep,name=untried_sites,json=untriedSites,proto3" json:"untried_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
