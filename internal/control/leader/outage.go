@@ -1,7 +1,10 @@
 package leader
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/control/state"
@@ -39,7 +42,7 @@ func newWithdrawal(commands ...*controlv1.Command) withdrawal {
 	return withdrawn
 }
 
-// CheckOutage refuses a command after which a serving fleet would serve nothing, or the control group would
+// CheckOutage refuses a command after which a serving fleet, or one of two serving versions, would serve nothing, or the control group would
 // tolerate no failure, unless it has AcceptOutage. Commands that are not applied yet count too.
 // A fleet in recovery serves nothing, so its commands need no confirmation.
 func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
@@ -51,16 +54,34 @@ func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
 	if err := l.checkControlRedundancy(command, unapplied); err != nil {
 		return err
 	}
-	withdrawn := newWithdrawal(command)
-	switch {
-	case len(withdrawn.nodes)+len(withdrawn.sites) == 0, l.isServingWithout(newWithdrawal(append(unapplied, command)...)):
+	if withdrawn := newWithdrawal(command); len(withdrawn.nodes)+len(withdrawn.sites) == 0 {
 		return nil
-	case len(c.state.ListHolders()) > 0 && l.awaitsFirstReports(l.readClock()):
+	}
+	withdrawn, desired := newWithdrawal(append(unapplied, command)...), c.state.GetDesiredState()
+	if err := l.checkLastWorker(withdrawn, nil); err != nil || !controlapi.IsCutoverPending(desired) {
+		return err
+	}
+	err := l.checkLastWorker(withdrawn, desired.GetCurrent())
+	for _, group := range controlapi.ListLaggingGroups(desired) {
+		err = cmp.Or(err, l.checkLastWorker(withdrawn, group.GetVersion()))
+	}
+	return err
+}
+
+// checkLastWorker returns an error if withdrawn has the last workers that serve version, or any version if that is nil.
+func (l *leader) checkLastWorker(withdrawn withdrawal, version *controlv1.Version) error {
+	switch {
+	case l.isServingWithout(withdrawn, version):
+		return nil
+	case len(l.state.ListHolders()) > 0 && l.awaitsFirstReports(l.readClock()):
 		return errReportsPending
-	case l.isServingWithout(withdrawal{}):
+	case !l.isServingWithout(withdrawal{}, version):
+		return nil
+	case version == nil:
 		return RejectionError{errLastCapacity}
 	default:
-		return nil
+		return RejectionError{fmt.Errorf("this would take the last worker that serves %s out of service, and that version's clients would be refused until another has loaded it: "+
+			"wait until the rollout has ended, or repeat the command with --accept-outage to confirm", version.GetName())}
 	}
 }
 
@@ -94,15 +115,17 @@ func (c *Coordinator) CheckOriginRemoval(command *controlv1.Command, readyOrigin
 	return nil
 }
 
-// isServingWithout reports whether some site keeps a running router and a worker with a loaded version.
-func (l *leader) isServingWithout(withdrawn withdrawal) bool {
+// isServingWithout reports whether some site keeps a running router and a worker that has version loaded, or any version if that is nil.
+func (l *leader) isServingWithout(withdrawn withdrawal, version *controlv1.Version) bool {
 	now := l.readClock()
 	isInService := func(member *controlv1.Member) bool { return !member.GetDrained() && !withdrawn.nodes[member.GetName()] }
 	isServingRouter := func(router string) bool {
 		return isInService(controlapi.FindMember(l.getRegistry(), router)) && l.findRunningView(router, now) != nil
 	}
 	isServingWorker := func(worker siteWorker) bool {
-		return isInService(worker.member) && slices.ContainsFunc(worker.report.GetVersions(), controlapi.IsReady)
+		return isInService(worker.member) && slices.ContainsFunc(worker.report.GetVersions(), func(loaded *controlv1.WorkerVersion) bool {
+			return controlapi.IsReady(loaded) && (version == nil || bytes.Equal(loaded.GetDigest(), version.GetDigest()))
+		})
 	}
 	return slices.ContainsFunc(l.state.ListSites(), func(site state.Site) bool {
 		return !site.IsDrained && !withdrawn.sites[site.Name] &&
