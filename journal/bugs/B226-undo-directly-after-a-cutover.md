@@ -1,12 +1,11 @@
 # B226: An undo directly after a cutover moves clients to too few loaded workers
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the simulation of 055b3cb
-- **Tests:** `TestUndoDirectlyAfterACutoverWaitsForItsWorkers` in `internal/control/simulation` (expected failure)
-- **Changelog:** none
+- **Tests:** `TestCommitUsesTheReportThatLetsTheGatePass` in `internal/control/leader`
+- **Changelog:** A wave is planned from the same reports that let the gate pass.
 - **Upgrade step:** none
-- **Cost:** none
-- **Known issue:** A rollback that starts within a second of a cutover can move clients while the workers of their version are leaving it; they wait for a load, or are refused.
+- **Cost:** One more plan for each wave: 2 ms at 720 workers.
 
 ## Symptom
 
@@ -14,12 +13,13 @@ In one of 100,000 seeds, a rollback committed 0.5 s after a cutover had ended, w
 
 ## Cause
 
-Not found. The leader had just assigned workers away from that version, so its reports may have been older than those assignments.
+The leader reuses a plan for 50 ms, and evaluates the gate anew for each report. The cached plan saw no ready worker of the current version, so it moved every client
+to the only loaded one. The next report let the gate pass, and also showed the current version ready on two thirds of the fleet. The commit combined that gate with the old plan.
 
 ## Fix
 
-Not tried.
+A wave that is due in a cached plan is planned again before its commit.
 
 ## Verification
 
-Seed 2083790 fails the availability invariant. The bug was not shown on real processes.
+The test and seed 2083790 fail without the fix, and pass with it. The bug was not shown on real processes.

@@ -83,6 +83,16 @@ func (a assessment) isGateExpected() bool {
 	return a.gate.Passes() || isReturn && !a.progress.isStalled && !a.progress.hasFailure
 }
 
+// selectCurrentWave is selectWave with a plan of the same reports as the gate. A cached plan
+// can predate the report that lets the gate pass, and with it every change of that site's workers.
+func (a assessment) selectCurrentWave() (deferred core.CohortSet, isDue bool) {
+	if deferred, isDue = a.selectWave(); isDue && a.plan != nil && a.plan.computedAt != a.now {
+		a.plan = nil
+		return a.selectWave()
+	}
+	return deferred, isDue
+}
+
 // selectWave returns the cohorts that the next wave leaves behind. It requires that a commit is permitted.
 func (a assessment) selectWave() (deferred core.CohortSet, isDue bool) {
 	if a.rollout.GetOptions().GetUrgent() {

@@ -55,3 +55,35 @@ func TestOutdatedSumOfAnotherRouterMakesNoWorkerReady(t *testing.T) {
 	require.Equal(t, "v1", f.getStatus().GetVersion(), "no worker has loaded v2")
 	f.runUntilState("active")
 }
+
+// The report that lets the gate pass also shows that the current version's workers have loaded it.
+func TestCommitUsesTheReportThatLetsTheGatePass(t *testing.T) {
+	// That report arrives at each step of a plan's lifetime.
+	for stepCount := range time.Duration(5) {
+		f := newFleetWithLayout(t, true, []int{workersPerSite}, []int{slotsPerWorker})
+		f.execute(startV2)
+		f.runUntilState("active")
+		desired, s := f.GetState().GetDesiredState(), f.sites[0]
+		currentState, previousState := verified, fetching
+		s.streamCount = 3 * slotsPerWorker / 2
+		s.sampleReport = func() *controlv1.SiteReport {
+			report := s.newStaticReport(workersPerSite)
+			for index, worker := range report.GetWorkers() {
+				worker.SingleResident = index > 0
+				worker.Versions = []*controlv1.WorkerVersion{
+					{Digest: desired.GetCurrent().GetDigest(), State: currentState}, {Digest: desired.GetPrevious().GetDigest(), State: previousState},
+				}
+				if index == 0 {
+					worker.Versions[0].State, worker.Versions[1].State = verified, ready
+				}
+			}
+			return report
+		}
+		f.runFor(time.Second)
+		f.execute(undo)
+		f.runFor(2*time.Second + stepCount*stepInterval)
+		currentState, previousState = ready, verified
+		f.runFor(time.Second)
+		require.Equal(t, "v2", f.getStatus().GetVersion(), "v1 has one of the two workers that the load needs")
+	}
+}

@@ -48,7 +48,7 @@ func (s step) advanceRollout() {
 	a := s.assessRollout(s.now)
 	a.recordCapacity()
 	if a.isCommitPermitted() {
-		if deferred, isDue := a.selectWave(); isDue {
+		if deferred, isDue := a.selectCurrentWave(); isDue {
 			s.proposeAssignments(a.getPlan(), true)
 			s.proposeCommit(a, deferred)
 			return

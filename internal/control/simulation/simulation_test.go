@@ -19,7 +19,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/lease"
 )
 
@@ -72,21 +71,6 @@ func TestRollbackJustAfterAnElectionWaitsForALoadedWorker(t *testing.T) {
 	t.Parallel()
 	_, err := Run(1230501, nil)
 	require.NoError(t, err)
-}
-
-func TestUndoDirectlyAfterACutoverWaitsForItsWorkers(t *testing.T) {
-	t.Parallel()
-	err := runSeedThatMayViolate(t, 2083790, InvariantAvailability)
-	expectedfailure.Run(t, "B226", func(t require.TestingT) { require.NoError(t, err) })
-}
-
-// runSeedThatMayViolate fails at once if the seed violates another invariant.
-func runSeedThatMayViolate(t *testing.T, seed uint64, invariant Invariant) error {
-	_, err := Run(seed, nil)
-	if violation, _ := errors.AsType[Violation](err); err != nil {
-		require.Equal(t, invariant, violation.Invariant, err)
-	}
-	return err
 }
 
 // runSeeds fails at the first violation, and otherwise returns the sum of the runs' statistics.
