@@ -193,11 +193,13 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 }
 
 // hasReloadsLeft reports whether the assignments must remain, because routers let requests wait for reloads only while there are any.
+// It omits a worker whose reload is overdue by reloadStallTimeout, which may never end.
 func hasReloadsLeft(workers []planner.Worker) bool {
 	var slots, loadingSlots float64
 	for _, worker := range workers {
 		slots += worker.Slots
-		if worker.IsLoading() && worker.IsSingleResident && worker.States[planner.Incoming] == planner.StateVerified {
+		isOverdue := worker.PhaseDuration > worker.LoadDuration+reloadStallTimeout
+		if worker.IsLoading() && worker.IsSingleResident && worker.States[planner.Incoming] == planner.StateVerified && !isOverdue {
 			loadingSlots += worker.Slots
 		}
 	}
