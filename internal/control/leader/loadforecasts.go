@@ -22,6 +22,8 @@ type loadForecast struct {
 	otherVersion time.Duration
 	// unconfirmedScope is that of the forecast for the incoming version or, without one, for the next release. It may be nil.
 	unconfirmedScope *controlv1.SwapScope
+	// next is the report's forecast for the incoming version or, if the worker has that loaded, for another one. It may be nil.
+	next *controlv1.LoadForecast
 }
 
 func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount]*controlv1.WorkerVersion) loadForecast {
@@ -30,12 +32,41 @@ func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount
 		forecast = cmp.Or(forecast, version.GetLoadForecast().GetDuration().AsDuration())
 		reload = cmp.Or(reload, version.GetReloadDuration().AsDuration())
 	}
+	next := cmp.Or(versions[planner.Incoming].GetLoadForecast(), versions[planner.Outgoing].GetLoadForecast())
+	if next == nil || next.GetUnconfirmedScope() != nil {
+		next = report.GetNextLoad() // Its duration omits the start that confirms a swap.
+	}
 	return loadForecast{
 		incoming:         versions[planner.Incoming].GetLoadForecast().GetDuration().AsDuration(),
 		sameProfile:      report.GetNextLoad().GetDuration().AsDuration(),
 		otherVersion:     cmp.Or(forecast, reload),
 		unconfirmedScope: cmp.Or(versions[planner.Incoming].GetLoadForecast(), report.GetNextLoad()).GetUnconfirmedScope(),
+		next:             next,
 	}
+}
+
+// listReportedExcesses returns, in ascending order, the time by which the forecast of each worker that is ready for the incoming version
+// exceeds the median of the others that also swap, or also restart. A forecast is the duration of the worker's latest load.
+func (f *measuredFleet) listReportedExcesses() (excesses []time.Duration) {
+	for _, swaps := range []bool{false, true} {
+		var loadedDurations, otherDurations []time.Duration
+		for index, forecast := range f.loadForecasts {
+			switch duration := forecast.next.GetDuration().AsDuration(); {
+			case duration == 0 || forecast.next.GetSwaps() != swaps:
+			case f.Workers[index].States[planner.Incoming] == planner.StateReady:
+				loadedDurations = append(loadedDurations, duration)
+			default:
+				otherDurations = append(otherDurations, duration)
+			}
+		}
+		if slices.Sort(otherDurations); len(otherDurations) > 0 {
+			for _, duration := range loadedDurations {
+				excesses = append(excesses, duration-otherDurations[len(otherDurations)/2])
+			}
+		}
+	}
+	slices.Sort(excesses)
+	return excesses
 }
 
 // setLoadDurations sets each worker's LoadDuration from the forecast with its index. For a worker that has not

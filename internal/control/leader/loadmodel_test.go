@@ -66,7 +66,9 @@ type loadOptions struct {
 	clientTimeout time.Duration
 	// samplesAttempts makes the routers report the samples of a bake, which slows the model.
 	samplesAttempts bool
-	seed            uint64
+	// measuresLoads makes a worker forecast the duration of its latest load, extraLoadTime included.
+	measuresLoads bool
+	seed          uint64
 }
 
 // loadedFleet adds a queueing model to a fleet: Poisson arrivals from Zipf-distributed
@@ -112,8 +114,10 @@ type modelWorker struct {
 	holdsTwoVersions bool
 	// loadTime is what the worker forecasts, and extraLoadTime what it then takes in addition.
 	loadTime, extraLoadTime time.Duration
-	prefillEndsAt           clock.Instant
-	pinnedCount             int
+	// startTime, unless it is 0, replaces loadTime until a load has ended.
+	startTime     time.Duration
+	prefillEndsAt clock.Instant
+	pinnedCount   int
 	// failingVersion never loads.
 	failingVersion string
 	// failedTarget is the target whose last load failed, until the next one starts. loadCount counts all loads.
@@ -228,7 +232,7 @@ func (f *loadedFleet) reconcileWorker(worker *modelWorker) {
 		switch instance := worker.findInstance(version); {
 		case instance == nil:
 			if len(worker.instances) < len(planned) {
-				instance = &modelInstance{worker: worker, version: version, readyAt: now.Add(worker.loadTime + worker.extraLoadTime), fails: version == worker.failingVersion}
+				instance = &modelInstance{worker: worker, version: version, readyAt: now.Add(worker.getLoadTime() + worker.extraLoadTime), fails: version == worker.failingVersion}
 				worker.instances, worker.loadCount = append(worker.instances, instance), worker.loadCount+1
 				if version == worker.failedTarget {
 					worker.failedTarget = ""
@@ -241,9 +245,15 @@ func (f *loadedFleet) reconcileWorker(worker *modelWorker) {
 			}
 		case !instance.isLoaded && !instance.fails && now >= instance.readyAt:
 			instance.isLoaded = now.Sub(instance.readyAt) >= f.checkTime || version != f.sites[worker.siteIndex].holder.GetDesiredState().GetTarget().GetName()
+			worker.startTime = 0
+			if f.measuresLoads {
+				worker.loadTime, worker.extraLoadTime = worker.loadTime+worker.extraLoadTime, 0
+			}
 		}
 	}
 }
+
+func (w *modelWorker) getLoadTime() time.Duration { return cmp.Or(w.startTime, w.loadTime) }
 
 // crashWorker leaves the worker's streams to resume elsewhere.
 func (f *loadedFleet) crashWorker(worker *modelWorker, downtime time.Duration) {
@@ -265,7 +275,7 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 			continue
 		}
 		reported := &controlv1.WorkerReport{Name: worker.name, SingleResident: !worker.holdsTwoVersions, Binary: &controlv1.Binary{ClusterVersion: core.LatestClusterVersion}}
-		reported.NextLoad = &controlv1.LoadForecast{Duration: durationpb.New(worker.loadTime)}
+		reported.NextLoad = &controlv1.LoadForecast{Duration: durationpb.New(worker.getLoadTime())}
 		reported.RetainsPrevious = worker.holdsTwoVersions && controlapi.FindAssignment(desired, worker.name) != nil
 		for _, version := range []*controlv1.Version{desired.GetCurrent(), desired.GetPrevious(), desired.GetTarget()} {
 			if version != nil {
@@ -280,7 +290,7 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 }
 
 func (f *loadedFleet) describeVersion(worker *modelWorker, version *controlv1.Version) *controlv1.WorkerVersion {
-	described := &controlv1.WorkerVersion{Digest: version.GetDigest(), State: verified, StagedBytes: version.GetSizeBytes(), LoadForecast: &controlv1.LoadForecast{Duration: durationpb.New(worker.loadTime)}}
+	described := &controlv1.WorkerVersion{Digest: version.GetDigest(), State: verified, StagedBytes: version.GetSizeBytes(), LoadForecast: &controlv1.LoadForecast{Duration: durationpb.New(worker.getLoadTime())}}
 	switch instance := worker.findInstance(version.GetName()); {
 	case worker.hasFullDisk && version.GetName() != "v1":
 		described.State, described.StagedBytes, described.Error = failed, 0, "the disk is full"

@@ -58,6 +58,7 @@ func newRolloutProgress(rolloutID uint64, now clock.Instant) *rolloutProgress {
 	return &rolloutProgress{
 		rolloutID: rolloutID, sites: map[string]*siteProgress{}, workers: map[string]workerProgress{},
 		coveredAt: now, grownAt: now, capacityAdvancedAt: now, feasibleAt: now,
+		reloads: reloadTracker{observedWorkers: map[string]bool{}},
 		retries: retryTracker{workers: map[string]*failedWorker{}},
 	}
 }

@@ -18,14 +18,20 @@ type reloadTracker struct {
 	// excesses has the time by which each finished load exceeded its forecast, in ascending order.
 	excesses  []time.Duration
 	updatedAt clock.Instant
+	// isInherited means that the rollout began under an earlier leader, which has timed its first loads.
+	isInherited bool
+	// observedWorkers has the names of the workers that have had a report.
+	observedWorkers map[string]bool
 }
 
 type reloadPhase struct {
 	isDraining bool
 	// isUnconfirmed means that the load includes a start, whose error says nothing about later swaps.
 	isUnconfirmed bool
-	startedAt     clock.Instant
-	forecast      time.Duration
+	// isPartial means that the phase began before startedAt, under an earlier leader.
+	isPartial bool
+	startedAt clock.Instant
+	forecast  time.Duration
 }
 
 // updateWorkers sets each worker's PhaseDuration. It also corrects the workers' own forecasts
@@ -42,19 +48,24 @@ func (t *reloadTracker) updateWorkers(fleet *measuredFleet, now clock.Instant) {
 		switch {
 		case worker.IsLoading() && worker.States[planner.Incoming] == planner.StateVerified:
 			if isUnconfirmed := worker.UnconfirmedScope != ""; !wasReloading || phase.isDraining != worker.IsDraining() || phase.isUnconfirmed != isUnconfirmed {
-				phase = reloadPhase{worker.IsDraining(), isUnconfirmed, now, worker.LoadDuration}
+				phase = reloadPhase{worker.IsDraining(), isUnconfirmed, t.isInherited && !t.observedWorkers[name], now, worker.LoadDuration}
 			}
 			phases[name], worker.PhaseDuration = phase, now.Sub(phase.startedAt)+reportDelay
-		case wasReloading && !phase.isDraining && !phase.isUnconfirmed && worker.States[planner.Incoming] == planner.StateReady:
+		case wasReloading && !phase.isDraining && !phase.isUnconfirmed && !phase.isPartial && worker.States[planner.Incoming] == planner.StateReady:
 			excess := now.Sub(phase.startedAt) - phase.forecast
 			position, _ := slices.BinarySearch(t.excesses, excess)
 			t.excesses = slices.Insert(t.excesses, position, excess)
 		}
+		t.observedWorkers[name] = true
 	}
 	t.phases, t.updatedAt = phases, now
-	if len(t.excesses) > 0 {
+	excesses := t.excesses
+	if len(excesses) == 0 && t.isInherited {
+		excesses = fleet.listReportedExcesses()
+	}
+	if len(excesses) > 0 {
 		for index := range fleet.Workers {
-			fleet.Workers[index].LoadDuration += max(t.excesses[len(t.excesses)/2], 0)
+			fleet.Workers[index].LoadDuration += max(excesses[len(excesses)/2], 0)
 		}
 	}
 }

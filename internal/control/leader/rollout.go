@@ -26,6 +26,7 @@ func (l *leader) assessRollout(now clock.Instant) assessment {
 	rollout := l.state.GetIncomingRollout()
 	if l.progress == nil || l.progress.rolloutID != rollout.GetId() {
 		l.progress = newRolloutProgress(rollout.GetId(), now)
+		l.progress.reloads.isInherited = rollout != nil && l.rolloutAppendedAt < l.electedAt
 	}
 	return assessment{leader: l, now: now, rollout: rollout, gate: l.state.EvaluateGate(l.getOldestFreshIndex(now), l.getLatestRenewal)}
 }
