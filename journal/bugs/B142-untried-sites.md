@@ -2,10 +2,10 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of a225160
-- **Tests:** `TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient`, `TestRollbackAndForcedStepWaitForTheSitesThatLoad`, `TestRollbackTrustsASiteThatServedItsVersionAfterMissingTheCommit`, `TestSiteThatRestartsTriesAVersionBeforeTheOthersSwap` and `TestSiteThatCannotBeSparedStallsWithAdvice` in `internal/control/leader`; `TestWorkerThatFirstLoadsAVersionAfterItsCommitRunsItsChecks` and `TestNewWorkerLoadsTheServingVersionsWithoutChecks` in `internal/worker`
+- **Tests:** `TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient`, `TestRollbackAndForcedStepWaitForTheSitesThatLoad`, `TestRollbackTrustsASiteThatServedItsVersionAfterMissingTheCommit`, `TestSiteThatRestartsTriesAVersionBeforeTheOthersSwap` and `TestSiteThatCannotBeSparedStallsWithAdvice` in `internal/control/leader`; `TestWorkerThatFirstLoadsAVersionAfterItsCommitRunsItsChecks` and `TestNewWorkerOfATriedSiteLoadsTheServingVersionsWithoutChecks` in `internal/worker`
 - **Changelog:** No client moves until a worker in every site has loaded the version, and the workers of a site that was not tried run the release's checks before they serve it.
 - **Upgrade step:** none
-- **Cost:** With fewer idle workers than sites, a rollout takes two more reloads for each further turn. A rollback waits for the first worker of each site, if that is about to finish. In one run of the main job, the release with worker restarts took 430 s, not 254 s.
+- **Cost:** With fewer idle workers than sites, a rollout takes two more reloads for each further turn. A rollback waits for the first worker of each site, if that is about to finish. A site whose workers are all restarting delays the first wave until one has started (B260).
 
 ## Symptom
 
@@ -24,8 +24,8 @@ that many, workers of tried sites return to it, and the other sites follow. A fl
 
 The other design keeps a site's remaining workers on the old version after the commit. It was rejected because their clients have moved, so those workers serve nothing either.
 
-The workers of a site that the commit lists as untried run the checks (B218), until they have passed and are in `accepted-versions` in the data directory. At its first load a worker accepts the current and
-the previous version, so an outdated check stops neither an upgrade nor a new worker.
+The workers of a site that the commit lists as untried run the checks (B218), until they have passed and are in `accepted-versions` in the data directory. The other sites run none, so an outdated
+check stops neither an upgrade nor their new workers (B257).
 
 Three cases take no turns, because turns would prolong failures. A rollback trusts the sites that were live at its version's commit or at the next one. A fleet that sheds load
 waits only for the sites in which a worker is loading. `--urgent` waits for one worker. An untried site can then fail to load the version, which costs its capacity, but it serves nothing unchecked.

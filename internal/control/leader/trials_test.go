@@ -2,6 +2,7 @@ package leader_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -138,4 +139,39 @@ func TestRollbackTrustsASiteThatServedItsVersionAfterMissingTheCommit(t *testing
 	f.utilization, f.workers[0].loadTime = 0.4, time.Minute
 	f.runFor(30 * time.Second)
 	require.Less(t, f.runRollout(undo), 2*f.loadTime)
+}
+
+func TestRestartingWorkerDoesNotDelayTheTrialOfItsSite(t *testing.T) {
+	for name, options := range map[string]loadOptions{
+		"low load":   {workerCounts: []int{3, 3, 3}, utilization: 0.2, anonymousShare: 1},
+		"high load":  {workerCounts: []int{3, 3, 3}, utilization: 0.62, anonymousShare: 1},
+		"client IDs": {workerCounts: []int{3, 3, 3}, utilization: 0.6},
+		"unstreamed": {workerCounts: []int{3, 3, 3}, utilization: 0.5, anonymousShare: 1, isUnstreamed: true},
+		"two sites":  {workerCounts: []int{2, 2}, utilization: 0.35, anonymousShare: 1},
+		"main job":   {workerCounts: slices.Repeat([]int{5}, 11), utilization: 0.71, anonymousShare: 1, prefillShare: 0.3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options.slotCount, options.loadTime, options.meanDuration = 32, 4*time.Second, 3*time.Second
+			f := newLoadedFleet(t, options)
+			for index := 0; index < len(f.workers); index += 11 {
+				f.crashWorker(f.workers[index], time.Second)
+				f.workers[index].startTime = restartTime
+			}
+			f.runFor(5 * time.Second)
+			require.Less(t, f.runRollout(startV2), restartTime/3)
+			require.Empty(t, f.GetState().GetDesiredState().GetUntriedSites())
+			f.runFor(time.Minute)
+			require.Zero(t, f.refusalCount)
+		})
+	}
+}
+
+func TestStuckLoadDoesNotKeepTheAssignments(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{3, 3}, slotCount: 16, utilization: 0.1, loadTime: 20 * time.Second, meanDuration: time.Second, anonymousShare: 1})
+	f.workers[0].extraLoadTime = 24 * time.Hour
+	f.runRollout(startV2)
+	f.runUntil(func(*controlv1.Rollout) bool { return len(f.GetState().GetDesiredState().GetAssignments()) == 0 })
+	require.Equal(t, len(f.workers)-1, f.countLoadedWorkers("v2"))
 }

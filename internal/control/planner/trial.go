@@ -34,16 +34,34 @@ func (p *planner) isOnTrial(worker *Worker) bool {
 		(worker.PhaseDuration-overdueDrainTime).Seconds() <= slowReloadRatio*max(p.reloadTime, p.newReload(worker).getDuration())
 }
 
-// listTrialCandidates returns the smallest worker of each site whose required trial has not started.
+// listTrialCandidates returns the smallest fast worker of each site whose required trial has not started.
+// A trial that ends much later than such a worker's would, as that of a restarting worker, does not count.
 func (a allocator) listTrialCandidates() (candidates []*Worker) {
-	trialSlots := a.sumSlotsBySite(a.isOnTrial)
 	for _, index := range a.listRequiredTrials() {
-		workers := a.listWorkers(matchUntriedWorker(index))
-		if trialSlots[index] == 0 && len(workers) > 0 {
+		timeLimit := a.getTrialTimeLimit(index)
+		trialSlots := a.sumSlots(func(worker *Worker) bool {
+			return worker.SiteIndex == index && a.isOnTrial(worker) && (worker.LoadDuration-worker.PhaseDuration).Seconds() <= timeLimit
+		})
+		if workers := a.listWorkers(a.matchFastUntriedWorker(index)); trialSlots == 0 && len(workers) > 0 {
 			candidates = append(candidates, slices.MinFunc(workers, func(first, second *Worker) int { return cmp.Compare(first.Slots, second.Slots) }))
 		}
 	}
 	return candidates
+}
+
+// getTrialTimeLimit returns slowReloadRatio times the seconds that the fastest untried worker of a site takes to reload, or the fleet's reload if that is longer.
+func (a allocator) getTrialTimeLimit(siteIndex int) float64 {
+	seconds := math.Inf(1)
+	for _, worker := range a.listWorkers(matchUntriedWorker(siteIndex)) {
+		seconds = min(seconds, a.newReload(worker).getDuration())
+	}
+	return slowReloadRatio * max(seconds, a.reloadTime)
+}
+
+// matchFastUntriedWorker matches the untried workers of a site that load within getTrialTimeLimit.
+func (a allocator) matchFastUntriedWorker(siteIndex int) func(*Worker) bool {
+	isUntried, timeLimit := matchUntriedWorker(siteIndex), a.getTrialTimeLimit(siteIndex)
+	return func(worker *Worker) bool { return isUntried(worker) && worker.LoadDuration.Seconds() <= timeLimit }
 }
 
 // matchUntriedWorker matches the workers that can try Incoming for the sites with untriedIndexes.
@@ -63,7 +81,7 @@ func (a allocator) planTrials(plan *Plan, isShedding bool) (isFinal bool) {
 		keptSlots = max(keptSlots, a.newMinimalMargin(routineDelay).getSlots(a.totalStreams))
 	}
 	for _, candidate := range candidates {
-		a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, keptSlots, matchUntriedWorker(candidate.SiteIndex))
+		a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, keptSlots, a.matchFastUntriedWorker(candidate.SiteIndex))
 	}
 	plan.UntriedSiteIndexes = a.listRequiredTrials()
 	if isShedding {
@@ -120,10 +138,15 @@ func (a allocator) startNextTurn(plan *Plan, candidates []*Worker) {
 	candidateSlots := sumWorkerSlots(candidates)
 	// The candidates may wait only for workers that still load Outgoing.
 	a.takeWorkers(a.getPreloadSlotLimit(), a.getKeptSlots()+candidateSlots, matchUntriedWorker(plan.UntriedSiteIndexes...))
-	spareSlots := a.sumSlots(matchPlanned(Outgoing)) - a.getKeptSlots()
+	// A worker that is restarting would make room only long after the others.
+	isSlow := func(worker *Worker) bool {
+		return !worker.isReady(Outgoing) && worker.States[Incoming] < StateDraining && worker.LoadDuration.Seconds() > slowReloadRatio*a.reloadTime
+	}
+	spareSlots := a.sumSlots(func(worker *Worker) bool { return worker.isPlanned(Outgoing) && !isSlow(worker) }) - a.getKeptSlots()
+	isTried := matchTriedWorker(plan.UntriedSiteIndexes)
 	turnCount := math.Ceil(candidateSlots / max(spareSlots+a.sumSlots(matchAssignedIncoming), a.getLargestWorkerSlots(matchAll)))
 	plan.TimeLeft += toDuration(2 * turnCount * a.reloadTime)
-	for worker := range a.newPool(Incoming, 0, matchTriedWorker(plan.UntriedSiteIndexes)).releaseWorkers {
+	for worker := range a.newPool(Incoming, 0, func(worker *Worker) bool { return isTried(worker) && (!isSlow(worker) || matchFailedLoad(worker)) }).releaseWorkers {
 		if spareSlots >= candidateSlots {
 			break
 		}
