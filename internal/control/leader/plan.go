@@ -72,6 +72,7 @@ func (a assessment) newPolicy() planner.Policy {
 	}
 	if !policy.IsRollback && !options.GetUrgent() {
 		policy.CanaryShare = options.GetCanaryShare()
+		policy.IsBackingOff = a.rollout.GetEpoch() == 0 && a.now < a.progress.backoff.endsAt
 	}
 	a.reviewOutgoing().applyToPolicy(&policy)
 	return policy
@@ -186,6 +187,7 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 		return
 	}
 	s.lastAssignmentAt = s.now
+	s.progress.backoff.recordPlan(plan, s.config.StallTimeout, s.now)
 	s.options.Logger.Info("assignments proposed", "version", fleet.versions[planner.Incoming].GetName(), "worker_count", reassignedCount,
 		"round_count", plan.RoundCount, "predicted_delay", plan.Delay.Round(time.Millisecond).String())
 	assign := &controlv1.AssignWorkers{RolloutId: s.state.GetIncomingRollout().GetId(), Changes: changes}

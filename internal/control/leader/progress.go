@@ -39,6 +39,7 @@ type rolloutProgress struct {
 	hold         holdEstimate
 	outgoing     outgoingReview
 	retries      retryTracker
+	backoff      preloadBackoff
 }
 
 type siteProgress struct {

@@ -139,7 +139,15 @@ func (a allocator) restoreOutgoing(isEligible func(*Worker) bool) {
 	if a.Cohorts[Outgoing].IsEmpty() {
 		return
 	}
-	streamCount := a.SumDemand(a.Cohorts[Outgoing]).GetStreamCount()
+	demand := a.SumDemand(a.Cohorts[Outgoing])
+	a.restoreOutgoingSlots(demand.GetStreamCount(), func(worker *Worker) bool {
+		return isEligible(worker) && (worker.States[Outgoing] >= StateDraining || !worker.isPlanned(Incoming) || !a.isQueueShort())
+	})
+	// A peak that has built no queue probably ends before a worker has loaded Outgoing again, and would only cancel its load of Incoming.
+	a.restoreOutgoingSlots(demand.Smoothed, isEligible)
+}
+
+func (a allocator) restoreOutgoingSlots(streamCount float64, isEligible func(*Worker) bool) {
 	deficit := max(streamCount*(1+minSlackShare)*getSufficientShare(a.getDividedDuration(), routineDelay), 1) - a.sumSlots(matchPlanned(Outgoing))
 	for worker := range a.newPool(Incoming, a.getNeededSlots(Incoming), isEligible).releaseWorkers {
 		if deficit <= 0 {

@@ -45,6 +45,8 @@ type Policy struct {
 	HasSlowTokens bool
 	// IsCapacityGrowing means that a worker has recently become ready for Incoming.
 	IsCapacityGrowing bool
+	// IsBackingOff means that plans with the fallback margin have repeatedly stalled after their first reloads, so that none may start.
+	IsBackingOff bool
 }
 
 // StallReason is why no sequence of waves moves all cohorts.
@@ -236,7 +238,7 @@ func (p *planner) chooseMargin() (forecast, StallReason) {
 	switch {
 	case result.lacksCanaryWorker:
 		return forecast{}, StallCanary
-	case math.IsInf(result.delay, 1):
+	case math.IsInf(result.delay, 1) || p.IsBackingOff:
 		return forecast{}, StallLoad
 	}
 	p.margin = fallbackMargin

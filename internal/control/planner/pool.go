@@ -84,11 +84,13 @@ func (p *pool) releaseWorkers(yield func(*Worker) bool) {
 	// While no worker loads, the next wave may depend on any worker that the version can spare.
 	isBalanceRequired := p.sumSlots((*Worker).IsLoading) > 0
 	successor := p.newSuccessor()
+	// No wave is about to relieve such a queue, so it waits for the workers that are loading Outgoing.
+	hasQueue := p.role == Outgoing && p.isFirstWave() && !p.isQueueShort() && !p.IsRollback && !p.mayForceStep()
 	for worker := p.takeCandidate(); worker != nil; worker = p.takeCandidate() {
 		isReady, isPlanned := worker.isReady(p.role), worker.isPlanned(p.role)
 		// A version without cohorts has no use for a worker that must load it first.
 		isUseful := isPlanned && (!p.Cohorts[p.role].IsEmpty() || worker.States[p.role] >= StateDraining)
-		if isReady && worker.Slots > p.spareReadySlots || isUseful && worker.Slots > p.sparePlannedSlots {
+		if isReady && worker.Slots > p.spareReadySlots || isUseful && (worker.Slots > p.sparePlannedSlots || hasQueue) {
 			continue
 		}
 		if isReady && successor.canWaitFor(worker) {
