@@ -51,6 +51,8 @@ type link struct {
 	source     activityReader
 	// sendsReceipts means that the peer has asked for one. The reading goroutine owns it.
 	sendsReceipts bool
+	// onLargeFrameRead, unless it is nil, follows each piece of a frame of minAttachmentSize or more.
+	onLargeFrameRead func()
 	// monitorPeer ticks clock.
 	clock starvation.Clock
 
@@ -301,6 +303,9 @@ func (l *link) readPayload(reader *frame.Reader, payload []byte) error {
 	for piece := range slices.Chunk(payload, readBufferSize) {
 		if err := reader.ReadPayload(piece); err != nil {
 			return err
+		}
+		if len(payload) >= minAttachmentSize && l.onLargeFrameRead != nil {
+			l.onLargeFrameRead()
 		}
 		if readAt := l.source.getLastReadTime(); readAt.Sub(answeredAt) >= busyHeartbeatInterval/2 {
 			answeredAt = readAt

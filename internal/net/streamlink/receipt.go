@@ -15,13 +15,22 @@ type receiptTracker struct {
 	isSupported bool
 	// pending is the started streams without a receipt, in the order of their requests.
 	pending []StreamID
-	// waitOffset is the time after activityReader.createdAt since which pending has had no receipt, or 0 while it is empty.
+	// waitOffset is the time after activityReader.createdAt since which neither a receipt nor a large frame has arrived, or 0 while it is empty.
 	waitOffset atomic.Int64
 }
 
-// EnableReceipts makes the peer confirm each request. It must precede Start, and the peer must
+// EnableReceipts makes the peer confirm each request. It must precede Run and Start, and the peer must
 // be a worker, because a router of cluster version 4 would pass that demand on to its own.
-func (c *Client) EnableReceipts() { c.receipts.isEnabled = true }
+func (c *Client) EnableReceipts() {
+	c.receipts.isEnabled, c.onLargeFrameRead = true, c.restartReceiptWait
+}
+
+// restartReceiptWait allows for receipts that are behind a large response, or behind the backlog that has made a frame large.
+func (c *Client) restartReceiptWait() {
+	if offset := c.receipts.waitOffset.Load(); offset != 0 {
+		c.receipts.waitOffset.CompareAndSwap(offset, c.getOffset())
+	}
+}
 
 // expectReceipt precedes the request of streamID.
 func (c *Client) expectReceipt(streamID StreamID) {

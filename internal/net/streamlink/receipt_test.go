@@ -39,3 +39,29 @@ func TestNoReceiptIsOverdueWhileALargeRequestArrives(t *testing.T) {
 		require.False(t, client.AwaitsReceipt(2))
 	})
 }
+
+func TestNoReceiptIsOverdueWhileLargeResponsesArrive(t *testing.T) {
+	for _, bodySize := range []int{8 << 20, 64 << 10, 1 << 10} {
+		bubble.Run(t, func(t *testing.T) {
+			clientConn, sessionConn := net.Pipe()
+			client, session := NewClient(throttledConn{clientConn}, DefaultSilenceTimeout), NewSession(sessionConn)
+			client.EnableReceipts()
+			go func() { _ = client.Run(t.Context(), &recorder{}) }()
+			go func() { _ = session.Run(t.Context(), &recorder{}) }()
+			require.NoError(t, client.Start(1, &workerv1.Request{}))
+			time.Sleep(time.Second)
+			for range 8 << 20 / bodySize {
+				session.SendEnd(1, &workerv1.End{Body: make([]byte, bodySize)})
+			}
+			session.Flush()
+			require.NoError(t, client.Start(2, &workerv1.Request{}))
+			for range 7 {
+				time.Sleep(time.Second)
+				require.True(t, client.AwaitsReceipt(2))
+				require.False(t, client.IsReceiptOverdue(time.Now(), time.Second), "bodies of %d bytes", bodySize)
+			}
+			time.Sleep(5 * time.Second)
+			require.False(t, client.AwaitsReceipt(2))
+		})
+	}
+}
