@@ -22,4 +22,4 @@ The command sends those nodes as `unregistered_names` of a removal, and the grou
 ## Verification
 
 The test fails without the fix. `B262_removal_of_unregistered_node_is_not_recorded.py` passes. With `--restore`, B228 now registers the dead origin again,
-and its removal needs `--accept-outage`; a copy of the script with that flag passes. A control node that a restore had dropped gets no vote after `site remove`.
+and in three of four runs the removal was refused, because the other origins were not ready directly after the recovery. The fourth passed, and so did a copy of the script with `--accept-outage`. A control node that a restore had dropped gets no vote after `site remove`.
