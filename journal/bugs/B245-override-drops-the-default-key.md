@@ -17,7 +17,7 @@ The founding state had its own key called `default`, and the recovery skipped a 
 
 ## Fix
 
-Both keys stay valid, because each was confirmed. The reported one keeps the name, so that usage records and `key revoke` still mean the key that clients have.
+Both keys stay valid, because each was confirmed. In an override the reported one keeps the name (B272), so that usage records and `key revoke` still mean the key that clients have.
 
 ## Verification
 

@@ -2,7 +2,6 @@ package leader
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -89,15 +88,11 @@ func (l *leader) checkRecoverySource() error {
 	if err := l.checkRecoveryRequester(); err != nil || !l.state.IsRecovering() || len(l.records.groups.deferred) == 0 {
 		return err
 	}
-	recoveryIndex, lineage := l.state.GetRecoveryIndex(), l.state.GetDesiredState().GetLineage()
-	isRestore := slices.ContainsFunc(l.state.ListChanges(), func(change *controlv1.Change) bool {
-		return change.GetLogIndex() == recoveryIndex && change.GetOperation() == state.OperationRestore
-	})
-	if hasProvisionalGroupID(l.state) || !isRestore {
+	if hasProvisionalGroupID(l.state) || !l.state.IsRestoring() {
 		return nil
 	}
 	if groupID, isOther := l.selectRecordedGroup(); isOther {
-		return newForeignBackupError(lineage.GetGroupId(), groupID)
+		return newForeignBackupError(l.state.GetDesiredState().GetLineage().GetGroupId(), groupID)
 	}
 	return nil
 }

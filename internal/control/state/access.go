@@ -93,16 +93,20 @@ func (t transition) revokeKey(name string) error {
 		return errKeysNotImported
 	}
 	return t.editKeys(func(keySet *controlv1.ApiKeySet) error {
-		index := slices.IndexFunc(keySet.Keys, func(key *controlv1.ApiKey) bool { return key.GetName() == name })
-		if index < 0 && slices.Contains(keySet.GetRevokedNames(), name) {
-			return nil
+		// A recovery may have renamed the key that clients know by this name.
+		hasName := func(key *controlv1.ApiKey) bool {
+			return key.GetName() == name || t.GetClusterVersion() >= core.ClusterVersion5 && key.GetName() == formatRenamedKey(name, key.GetSha256())
 		}
-		if index < 0 {
+		if !slices.ContainsFunc(keySet.Keys, hasName) && !slices.Contains(keySet.GetRevokedNames(), name) {
 			return fmt.Errorf("no API key is named %q: `gulmora key list` shows the names", name)
 		}
-		keySet.RevokedSha256 = appendBounded(keySet.RevokedSha256, keySet.Keys[index].GetSha256(), controlapi.MaxKeyCount)
-		keySet.Keys = slices.Delete(keySet.Keys, index, index+1)
-		t.recordRevokedName(keySet, name)
+		for _, key := range keySet.Keys {
+			if hasName(key) {
+				keySet.RevokedSha256 = appendBounded(keySet.RevokedSha256, key.GetSha256(), controlapi.MaxKeyCount)
+				t.recordRevokedName(keySet, key.GetName())
+			}
+		}
+		keySet.Keys = slices.DeleteFunc(keySet.Keys, hasName)
 		return nil
 	})
 }
@@ -175,11 +179,11 @@ func (s *State) MergeReportedAccess(node string, reported *controlv1.Access) *co
 		mergeRevocations = controlapi.MergeRevocations
 	}
 	merged := mergeRevocations(s.GetAccess(), reported)
-	if acceptsKeys && isVersion5 {
-		renameConflictingKeys(merged.GetApiKeys(), reported.GetApiKeys().GetKeys())
-	}
 	if acceptsKeys {
-		controlapi.AddKeys(merged.GetApiKeys(), reported.GetApiKeys().GetKeys())
+		conflicts := controlapi.AddKeys(merged.GetApiKeys(), reported.GetApiKeys().GetKeys())
+		if isVersion5 && len(conflicts) > 0 {
+			addConflictingKeys(merged.GetApiKeys(), conflicts, s.IsRestoring())
+		}
 	}
 	if acceptsKeys && isVersion5 {
 		addIssuedCredentials(merged, reported)
@@ -190,25 +194,31 @@ func (s *State) MergeReportedAccess(node string, reported *controlv1.Access) *co
 	return merged
 }
 
-// renameConflictingKeys frees the name of each reported key that keySet neither has nor has revoked. A group
-// that lost its history can have given that name to another key, which stays valid with a suffix from its digest.
-func renameConflictingKeys(keySet *controlv1.ApiKeySet, reported []*controlv1.ApiKey) {
-	isKnown, isMissing := map[string]bool{}, map[string]bool{}
-	for _, key := range keySet.GetKeys() {
-		isKnown[string(key.GetSha256())] = true
-	}
-	for _, digest := range keySet.GetRevokedSha256() {
-		isKnown[string(digest)] = true
-	}
-	for _, key := range reported {
-		isMissing[key.GetName()] = !isKnown[string(key.GetSha256())]
-	}
+// addConflictingKeys adds each of conflicts that keySet lacks. A group that lost its history can have given its name to another
+// key, so one of the two gets a suffix. The backup's key keeps the name if isRestore, and otherwise the reported one does.
+func addConflictingKeys(keySet *controlv1.ApiKeySet, conflicts []*controlv1.ApiKey, isRestore bool) {
+	isKnown, indexByName := map[string]bool{}, map[string]int{}
 	for index, key := range keySet.GetKeys() {
-		if isMissing[key.GetName()] {
-			keySet.Keys[index] = proto.CloneOf(key)
-			keySet.Keys[index].Name = fmt.Sprintf("%.54s-%.4x", key.GetName(), key.GetSha256()) // A name has at most 63 bytes.
-		}
+		isKnown[string(key.GetSha256())], indexByName[key.GetName()] = true, index
 	}
+	for _, key := range conflicts {
+		if isKnown[string(key.GetSha256())] {
+			continue
+		}
+		index := indexByName[key.GetName()]
+		if isRestore {
+			index = len(keySet.Keys)
+		}
+		keySet.Keys = append(keySet.Keys, key)
+		renamed := proto.CloneOf(keySet.Keys[index])
+		renamed.Name = formatRenamedKey(key.GetName(), renamed.GetSha256())
+		keySet.Keys[index] = renamed
+	}
+}
+
+// formatRenamedKey keeps the result within the 63 bytes of a name.
+func formatRenamedKey(name string, digest []byte) string {
+	return fmt.Sprintf("%.54s-%.4x", name, digest)
 }
 
 // acceptsRevocations is true for every node after a recovery. A group that was founded again cannot know of its loss, so
@@ -245,6 +255,13 @@ const (
 	OperationOverride = "override_quorum"
 	OperationRestore  = "restore_backup"
 )
+
+// IsRestoring reports whether the current recovery began from a backup.
+func (s *State) IsRestoring() bool {
+	return s.IsRecovering() && slices.ContainsFunc(s.ListChanges(), func(change *controlv1.Change) bool {
+		return change.GetLogIndex() == s.GetRecoveryIndex() && change.GetOperation() == OperationRestore
+	})
+}
 
 // wasOverridden reads both histories: the audit log starts at cluster version 3, and a fleet without a version has no rollouts.
 func (s *State) wasOverridden() bool {

@@ -65,8 +65,27 @@ func TestRecoveryKeepsBothKeysOfOneName(t *testing.T) {
 	require.Equal(t, foundedDigest, m.GetAccess().GetApiKeys().GetKeys()[0].GetSha256())
 
 	require.NoError(t, m.execute(`revoke_key {name: "default"}`))
+	require.Empty(t, m.listKeyNames())
 	require.NoError(t, m.execute(`create_key {name: "default" sha256: %s}`, formatDigest("later")))
 	require.ErrorContains(t, m.execute("restore_access {api_keys {keys %s}}", served), "add nothing", "a revoked key takes no name")
+}
+
+func TestRestoreKeepsTheNameOfTheBackupsKey(t *testing.T) {
+	m := newMachine(t)
+	require.NoError(t, m.execute("import_keys {keys %s}", formatKey("web")))
+	backupDigest := m.GetAccess().GetApiKeys().GetKeys()[0].GetSha256()
+	m.index += 100
+	m.BeginRestore(m.index, nil, nil)
+	m.RecordChange(&controlv1.Change{LogIndex: m.index, Operation: state.OperationRestore})
+	report := fmt.Sprintf(`restore_access {api_keys {keys {name: "web" sha256: %s}}}`, formatDigest("reverted"))
+	require.NoError(t, m.execute("%s", report))
+	require.ErrorContains(t, m.execute("%s", report), "add nothing")
+	keys := m.GetAccess().GetApiKeys().GetKeys()
+	require.Equal(t, backupDigest, keys[0].GetSha256())
+	require.Equal(t, []string{"web", fmt.Sprintf("web-%.4x", keys[1].GetSha256())}, m.listKeyNames())
+
+	require.NoError(t, m.execute(`revoke_key {name: %q}`, keys[1].GetName()))
+	require.Equal(t, []string{"web"}, m.listKeyNames())
 }
 
 func TestRemovedNodeReturnsOnlyThroughAnOperator(t *testing.T) {
