@@ -88,21 +88,22 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 		var refusal error
 		reports := push.ListOriginCopies(ctx, o.node.Dialer, state.GetRegistry())
 		for _, report := range reports {
-			if report.Err == nil {
+			// The upgrade of an origin that kept its disk must not wait for those of the others, which refuse the call.
+			if report.Err == nil || report.IsRefused && !o.refill.isSet.Load() {
 				lastReports[report.Origin] = report
 			} else if _, hasAnswered := lastReports[report.Origin]; !hasAnswered {
 				refusal = errors.Join(refusal, describeMissingReport(report))
 			}
 			o.collectOrphans(lastReports[report.Origin], state, orphans)
 		}
-		if refusal != nil && o.refill.isSet.Load() && state.GetLineage().GetRecoveryIndex() == 0 {
-			if isRegistryConfirmed = isRegistryConfirmed || o.confirmRegistry(ctx, state); isRegistryConfirmed {
+		if refusal != nil && state.GetLineage().GetRecoveryIndex() == 0 {
+			if isRegistryConfirmed = isRegistryConfirmed || !o.refill.isSet.Load() || o.confirmRegistry(ctx, state); isRegistryConfirmed {
 				refusal = nil
 			}
 		}
 		o.desired.orphans.setRefusal(refusal)
 		o.desired.setOrphans(state, slices.SortedFunc(maps.Keys(orphans), func(a, b core.Digest) int { return slices.Compare(a[:], b[:]) }))
-		if !slices.ContainsFunc(reports, func(report push.OriginReport) bool { return report.Err != nil }) && o.checkOrphans() == nil {
+		if !slices.ContainsFunc(reports, func(report push.OriginReport) bool { return report.Err != nil }) && o.checkReadiness() == nil {
 			o.refill.clear()
 		}
 	}
@@ -159,11 +160,7 @@ func (o *origin) checkOrphans() error {
 	if !isCurrent {
 		return errOrphansUnknown
 	}
-	var problems error
-	// An origin that kept its disk has lost no copy, and its upgrade must not wait for the others'.
-	if o.refill.isSet.Load() {
-		problems = o.desired.orphans.getRefusal()
-	}
+	problems := o.desired.orphans.getRefusal()
 	for _, digest := range digests {
 		if state := o.describeCopy(digest); !state.GetComplete() {
 			problems = errors.Join(problems, fmt.Errorf("unregistered version %s is incomplete (%s): wait, or delete it with `gulmora model remove %[1]s`",

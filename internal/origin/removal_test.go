@@ -386,3 +386,44 @@ func TestEmptyOriginWaitsForAnUnregisteredVersionThatItsPeerIsVerifying(t *testi
 		})
 	}
 }
+
+func TestRestartedOriginOfARecoveredFleetWaitsForASilentPeer(t *testing.T) {
+	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		stale, holder := f.origins[0], f.origins[1]
+		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{Seed: 1}))
+		time.Sleep(10 * time.Second)
+		backup := f.control.getState().GetRegistry()
+		digest := f.publishVersion(t, newRequest(t, "v2", synthetic.Options{Seed: 2}))
+		stale.stop()
+		holder.stop()
+		require.NoError(t, os.RemoveAll(filepath.Join(stale.node.Config.DataDir, "versions", digest.String())))
+		backup.LogIndex = 1001
+		f.control.replaceState(backup, &controlv1.Lineage{RecoveryIndex: 1000})
+		stale.restart(t)
+		time.Sleep(time.Minute)
+		require.False(t, stale.hasCopy(digest))
+		require.ErrorContains(t, stale.node.CheckReadiness(), "origin origin2 has not answered")
+
+		holder.restart(t)
+		stale.waitForReadiness(t, "<nil>")
+		require.True(t, stale.hasCopy(digest))
+	})
+}
+
+func TestRefillMarkerRemainsUntilTheRegisteredVersionsAreComplete(t *testing.T) {
+	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		empty := f.origins[0]
+		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
+		empty.stop()
+		require.NoError(t, os.RemoveAll(empty.node.Config.DataDir))
+		empty.disk.SetFaults(faultdisk.Faults{BytesPerSecond: modelSize / 20})
+		empty.restart(t)
+		markerPath := filepath.Join(empty.node.Config.DataDir, refillMarkerFileName)
+		time.Sleep(10 * time.Second)
+		require.FileExists(t, markerPath)
+
+		empty.waitForReadiness(t, "<nil>")
+		time.Sleep(2 * orphanPollInterval)
+		require.NoFileExists(t, markerPath)
+	})
+}
