@@ -82,7 +82,6 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 	}
 	// lastReports has each origin's latest answer, which stands while it does not respond.
 	lastReports := map[core.NodeName]push.OriginReport{}
-	var isRegistryConfirmed bool
 	for delay := time.Duration(0); backoff.Sleep(ctx, delay) == nil; delay = backoff.Jitter(orphanPollInterval) {
 		state, orphans := o.collector.state.Load(), map[core.Digest]bool{}
 		var refusal error
@@ -96,10 +95,8 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 			}
 			o.collectOrphans(lastReports[report.Origin], state, orphans)
 		}
-		if refusal != nil && state.GetLineage().GetRecoveryIndex() == 0 {
-			if isRegistryConfirmed = isRegistryConfirmed || !o.refill.isSet.Load() || o.confirmRegistry(ctx, state); isRegistryConfirmed {
-				refusal = nil
-			}
+		if refusal != nil && state.GetLineage().GetRecoveryIndex() == 0 && (!o.refill.isSet.Load() || o.confirmRegistry(ctx)) {
+			refusal = nil
 		}
 		o.desired.orphans.setRefusal(refusal)
 		o.desired.setOrphans(state, slices.SortedFunc(maps.Keys(orphans), func(a, b core.Digest) int { return slices.Compare(a[:], b[:]) }))
@@ -110,12 +107,9 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 	return nil
 }
 
-// confirmRegistry reports whether the leader has no later state than state, and no router refuses its history.
+// confirmRegistry reports whether the leader has no later state than this origin, and no router refuses its history.
 // A leader below cluster version 5 may not answer an origin.
-func (o *origin) confirmRegistry(ctx context.Context, state *controlv1.DesiredState) bool {
-	if state.GetClusterVersion() < core.ClusterVersion5 {
-		return true
-	}
+func (o *origin) confirmRegistry(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	var status *controlv1.Status
@@ -123,7 +117,11 @@ func (o *origin) confirmRegistry(ctx context.Context, state *controlv1.DesiredSt
 		status, err = control.GetStatus(ctx, &controlv1.GetStatusRequest{})
 		return err
 	})
-	return err == nil && status.GetHistoryState() == controlv1.HistoryState_HISTORY_STATE_CONFIRMED && status.GetChangeIndex() <= state.GetLogIndex()
+	state := o.collector.state.Load()
+	if err != nil {
+		return state.GetClusterVersion() < core.ClusterVersion5
+	}
+	return status.GetHistoryState() == controlv1.HistoryState_HISTORY_STATE_CONFIRMED && status.GetChangeIndex() <= state.GetLogIndex()
 }
 
 func describeMissingReport(report push.OriginReport) error {
