@@ -13,6 +13,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B30](B030-epoch-falls-between-keys.md) | During an upgrade from d2754fa, a client ID's epoch can fall between keys | partly fixed |
 | [B51](B051-upgrade-stops-routers.md) | A priority key or a restore during an upgrade stops every router, and an open bake cannot pass | fixed |
 | [B129](B129-large-state-blocks-raise.md) | With a state above 8 MiB, an upgrade never reaches cluster version 5 | fixed |
+| [B263](B263-earlier-router-serves-a-reverted-group.md) | A restarted router of an earlier release serves a reverted group's epoch | fixed |
 
 ## Control group and recovery
 
@@ -66,7 +67,16 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B219](B219-restore-repeats-the-epoch-of-an-unknown-router.md) | After a restore, the epoch falls if every known router was cut off before a new one served | fixed |
 | [B220](B220-override-refused-beside-an-old-disk.md) | An override is refused while a control node polls with a disk from before group IDs | fixed |
 | [B223](B223-several-moved-control-nodes.md) | If several control nodes get new addresses at once, the first to restart never votes | fixed |
-| [B227](B227-override-beside-a-group-without-an-epoch.md) | An override stays undecided beside a group that has no epoch | open |
+| [B227](B227-override-beside-a-group-without-an-epoch.md) | An override stays undecided beside a group that is still recovering | fixed |
+| [B228](B228-restore-drops-an-origin-added-again.md) | A restore drops an origin that was added again under its name | fixed |
+| [B240](B240-restore-takes-the-reverted-registry.md) | A restore takes the registry of the reverted group that it replaces | fixed |
+| [B241](B241-older-registry-after-an-election.md) | After an election or a second override, a recovery applies an older registry | fixed |
+| [B242](B242-refused-registration-keeps-old-slots.md) | A refused registration keeps the backup's slots and address | fixed |
+| [B245](B245-override-drops-the-default-key.md) | An override after a new `init` drops the clients' `default` key | fixed |
+| [B248](B248-removed-control-still-votes.md) | Stopping removed control nodes as documented loses the quorum | fixed |
+| [B264](B264-restore-waits-for-a-departed-worker.md) | A restore waits for an ephemeral worker that has left since the backup | fixed |
+| [B265](B265-restoring-control-node-stays-unregistered.md) | A control node that restores a backup from before its addition stays unregistered | fixed |
+| [B272](B272-restore-renames-the-backups-key.md) | A restore renames the backup's key, and its revocation leaves it valid | fixed |
 
 ## Access
 
@@ -90,6 +100,11 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B151](B151-revocation-in-a-new-fleet-has-no-effect.md) | In a new fleet on the same machines, a revocation has no effect, and revoked admins work again | fixed |
 | [B155](B155-default-role.md) | A credential without `--role` is an admin | fixed |
 | [B157](B157-new-fleet-on-earlier-disks.md) | A new fleet on the disks of an earlier release locks its admin out | fixed |
+| [B231](B231-expiry-ignores-the-authority.md) | No alert precedes the expiry of an authority or an intermediate | fixed |
+| [B232](B232-certificate-not-yet-valid.md) | A node never uses a certificate that was installed before its validity began | fixed |
+| [B233](B233-certificate-unusable-for-a-server.md) | A node replaces a good certificate with one that no peer accepts | fixed |
+| [B239](B239-revoked-tokens-fill-the-limit.md) | Revoked join tokens fill the credential limit, and `node token` fails for good | fixed |
+| [B262](B262-removal-of-an-unregistered-node.md) | `node remove` confirms the removal of an unregistered node, which then registers and gets weights | fixed |
 
 ## Rollouts
 
@@ -138,7 +153,15 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B213](B213-longer-prompts-shed.md) | Longer unstreamed prompts make a rollback refuse requests | fixed |
 | [B218](B218-slow-check-after-commit.md) | A slow check makes a swapping fleet refuse requests | fixed |
 | [B222](B222-commands-defer-deadline.md) | Unrelated commands defer a rollout's abort at its deadline | fixed |
-| [B226](B226-undo-directly-after-a-cutover.md) | An undo directly after a cutover moves clients to too few loaded workers | open |
+| [B226](B226-undo-directly-after-a-cutover.md) | An undo directly after a cutover moves clients to too few loaded workers | fixed |
+| [B244](B244-canary-cancels-its-loads.md) | At high utilization a canary cancels its own loads, and neither commits nor stalls | fixed |
+| [B250](B250-standing-queue-after-a-site-loss.md) | After the loss of a large site in a cutover, a queue stands for over a minute | open |
+| [B256](B256-drain-of-the-last-worker-of-a-version.md) | A drain of a version's only worker refuses that version's clients | fixed |
+| [B257](B257-new-site-skips-checks.md) | A site that is added after a commit serves the version without its checks | fixed |
+| [B258](B258-next-leader-forgets-reload-times.md) | A new leader forgets that a version loads more slowly than forecast | fixed |
+| [B259](B259-stuck-load-keeps-assignments.md) | One stuck load keeps a small fleet in its rollout's mode | fixed |
+| [B260](B260-trial-waits-for-a-restarting-worker.md) | A site's trial waits for a restarting worker although the others swap | fixed |
+| [B261](B261-rollout-at-its-limit-reloads-back-and-forth.md) | A rollout at the limit of its load reloads workers back and forth | fixed |
 
 ## Swaps
 
@@ -149,6 +172,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B126](B126-lost-swap-mismatch.md) | A restore, or 16 later scopes, make the fleet forget a swap mismatch | fixed |
 | [B127](B127-top-level-adapter.md) | A release that changes a top-level adapter swaps, and keeps the old adapter | fixed |
 | [B180](B180-hung-confirmation-blocks-rollout.md) | An engine that hangs while it confirms a swap blocks the rollout | fixed |
+| [B251](B251-nan-in-the-kv-cache.md) | A swap leaves the earlier version's NaN in the KV cache | fixed |
 
 ## Requests
 
@@ -192,6 +216,15 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B215](B215-collected-usage-file.md) | After a collector moves or deletes the usage file, later records are lost | fixed |
 | [B217](B217-blocked-usage-file.md) | A router whose usage file blocks does not exit | fixed |
 | [B224](B224-slow-body-is-restarted.md) | A request that takes over 3 s to reach its worker always fails | fixed |
+| [B237](B237-failed-usage-fsync.md) | A failed fsync of usage records is only logged | fixed |
+| [B238](B238-haproxy-repeats-the-wait.md) | Behind HAProxy, a request waits three times `rollout_queue_timeout` | fixed |
+| [B249](B249-queue-timeout-that-a-rollout-does-not-raise.md) | A rollout refuses requests unless `rollout_queue_timeout` exceeds `queue_timeout` | fixed |
+| [B253](B253-canceled-batch-counts-one-prompt.md) | The usage record of a canceled llama-server batch counts one prompt | fixed |
+| [B254](B254-canceled-stream-counts-events.md) | The usage record of a canceled vLLM stream counts events | fixed |
+| [B255](B255-site-without-assignments-does-not-wait.md) | In mid-rollout, a site whose workers do not reload refuses requests after `queue_timeout` | fixed |
+| [B267](B267-cut-off-site-ends-spilled-streams.md) | A site that is cut off ends its spilled streams, although its own workers could finish them | fixed |
+| [B268](B268-haproxy-waits-for-a-dead-machine.md) | Behind HAProxy, the requests of a router that loses power wait for 61 minutes | fixed |
+| [B270](B270-large-response-delays-receipts.md) | While a large response crosses a slow worker link, other requests restart and get 503 | fixed |
 
 ## Engines and workers
 
@@ -221,6 +254,11 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B200](B200-regeneration-stops-at-control-token.md) | A resumed quantized llama-server chat differs after a control token | fixed |
 | [B202](B202-reparse-renders-another-date.md) | A resumed llama-server chat that reaches a marker after midnight gets another prompt | fixed |
 | [B216](B216-preemption-beside-short-requests.md) | Beside short unstreamed requests, a preemption frees no llama-server slot | fixed |
+| [B235](B235-closing-tag-of-several-tokens.md) | A resumed llama-server chat shows a closing tag of several tokens | fixed |
+| [B236](B236-context-shift-keeps-the-response.md) | A resumed llama-server stream keeps its response at a context shift | fixed |
+| [B246](B246-control-token-of-a-speculative-step.md) | With a draft model, a migrated llama-server chat fails at a control token | fixed |
+| [B247](B247-end-token-with-special.md) | With `--special`, a resumed llama-server chat lacks its end token | fixed |
+| [B252](B252-parser-outside-the-command.md) | vLLM without the plugin continues chats whose reasoning parser is not in the command | fixed |
 
 ## Models and storage
 
@@ -256,6 +294,12 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B199](B199-cut-link-loses-sharing.md) | A cut link during an origin's refill loses the sharing of files | fixed |
 | [B221](B221-empty-origin-and-silent-peer.md) | An empty origin is ready while its peer is cut off, and the next replacement loses a push | fixed |
 | [B225](B225-restart-during-a-refill.md) | One restart makes a refilled origin ready while its peer is cut off | fixed |
+| [B229](B229-hung-worker-or-origin-disk.md) | A hung disk of a worker or an origin is not reported | fixed |
+| [B243](B243-empty-origin-trusts-a-reverted-registry.md) | An empty origin trusts a reverted or stale registry while its peer is silent | fixed |
+| [B266](B266-origin-ready-while-peer-verifies.md) | An empty origin is ready while its peer verifies the only copy of an unregistered version | fixed |
+| [B269](B269-hung-block-device.md) | A hung block device of a worker or an origin is not reported | fixed |
+| [B271](B271-refill-marker-cleared-early.md) | A restarted origin that lacks an unregistered version is ready while its peer is silent | fixed |
+| [B273](B273-empty-origin-ready-under-lost-history.md) | An empty origin stays ready beside a silent peer although the history is lost | fixed |
 
 ## Operator tools
 
@@ -288,3 +332,5 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B193](B193-drain-wait-and-cut-off-router.md) | `node drain --wait` returns while a cut-off router still uses the worker | fixed |
 | [B212](B212-late-registration-after-outage.md) | A node that started during a control outage registers up to a minute after it | fixed |
 | [B214](B214-expiry-alert-for-renewed-certificates.md) | The alert on expiring certificates fires for good if joined workers' lifetime is under 30 days | fixed |
+| [B230](B230-drain-waits-for-a-dead-router.md) | `node drain --timeout` fails beside a router that has long been dead | fixed |
+| [B234](B234-grafana-epoch-axis.md) | Grafana's epoch panel is one flat line after a recovery | fixed |
