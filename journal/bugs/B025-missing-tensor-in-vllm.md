@@ -52,4 +52,5 @@ Without the plugin's check, the engine of `TestVLLMDoesNotStartWithoutATensor` s
 The comparison refused none of the 348 architectures that Transformers 4.57.6 could build from their default configurations. It found a removed `k_proj` of layer 1 in all 150 that have one.
 
 The table refused none of 48 models that Transformers built, three for each of its architectures. In the default configurations of the nine dense ones, of Mixtral and of Qwen3-MoE, it found each tensor that was removed from all layers.
+The table's first form accepted any child of an MoE layer's `mlp`. It missed absent experts, and refused a layout that gives them another name. The present one passes 30 small checkpoints that Transformers saved.
 The quantized test runs a configuration that quantizes no layer, and its engine starts without the plugin's check. The expected failure uses a name for Llama that only vLLM knows.

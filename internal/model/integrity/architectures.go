@@ -19,12 +19,13 @@ const (
 	poolingFileName = "modules.json"
 	outputModule    = "lm_head"
 
-	attentionModules = "self_attn.q_proj self_attn.k_proj self_attn.v_proj self_attn.o_proj "
-	attentionBiases  = "self_attn.q_proj.bias self_attn.k_proj.bias self_attn.v_proj.bias "
-	attentionNorms   = "self_attn.q_norm self_attn.k_norm "
-	// The modules of the query depend on q_lora_rank.
-	latentAttentionModules = "self_attn self_attn.kv_a_proj_with_mqa self_attn.kv_a_layernorm self_attn.kv_b_proj self_attn.o_proj "
+	attentionModules       = "self_attn.q_proj self_attn.k_proj self_attn.v_proj self_attn.o_proj "
+	attentionBiases        = "self_attn.q_proj.bias self_attn.k_proj.bias self_attn.v_proj.bias "
+	attentionNorms         = "self_attn.q_norm self_attn.k_norm "
+	latentAttentionModules = "self_attn.q_proj|self_attn.q_b_proj self_attn.kv_a_proj_with_mqa self_attn.kv_a_layernorm self_attn.kv_b_proj self_attn.o_proj "
 	mlpModules             = "mlp.gate_proj mlp.up_proj mlp.down_proj "
+	sparseMLPModules       = "mlp.down_proj|mlp.experts mlp.gate_proj|mlp.experts mlp.up_proj|mlp.experts "
+	sparseOptionalModules  = "mlp.gate mlp.shared_expert mlp.shared_expert_gate mlp.shared_experts self_attn.q_a_proj self_attn.q_a_layernorm " + attentionNorms
 	layerNorms             = "input_layernorm post_attention_layernorm "
 	mlpNorms               = "pre_feedforward_layernorm post_feedforward_layernorm "
 	llamaLayer             = attentionModules + mlpModules + layerNorms
@@ -32,8 +33,10 @@ const (
 
 // architecture is what the checkpoint of one class of Transformers has, whatever its other settings.
 type architecture struct {
-	// layerModules are separated by spaces. One that contains others, such as mlp, may contain any.
+	// layerModules are separated by spaces. A layer needs one of those that | joins. One that contains others, such as mlp.experts, may contain any.
 	layerModules string
+	// optionalModules depend on further settings.
+	optionalModules string
 	// isTied means that the embeddings are always the output layer.
 	isTied bool
 	// expertCountKey is in config.json, or "".
@@ -51,12 +54,12 @@ var (
 		"Gemma2ForCausalLM":     {layerModules: llamaLayer + mlpNorms, isTied: true},
 		"Gemma3ForCausalLM":     {layerModules: llamaLayer + mlpNorms + attentionNorms, isTied: true},
 		"Phi3ForCausalLM":       {layerModules: layerNorms + "self_attn.qkv_proj self_attn.o_proj mlp.gate_up_proj mlp.down_proj"},
-		"MixtralForCausalLM":    {layerModules: attentionModules + layerNorms + "block_sparse_moe block_sparse_moe.experts", expertCountKey: "num_local_experts"},
-		"Qwen2MoeForCausalLM":   {layerModules: attentionModules + layerNorms + "mlp", expertCountKey: "num_experts"},
-		"Qwen3MoeForCausalLM":   {layerModules: attentionModules + attentionNorms + layerNorms + "mlp", expertCountKey: "num_experts"},
-		"DeepseekV2ForCausalLM": {layerModules: latentAttentionModules + layerNorms + "mlp", expertCountKey: "n_routed_experts"},
-		"DeepseekV3ForCausalLM": {layerModules: latentAttentionModules + layerNorms + "mlp", expertCountKey: "n_routed_experts"},
-		"Glm4MoeForCausalLM":    {layerModules: attentionModules + layerNorms + "self_attn mlp", expertCountKey: "n_routed_experts"},
+		"MixtralForCausalLM":    {layerModules: attentionModules + layerNorms + "block_sparse_moe.gate block_sparse_moe.experts", expertCountKey: "num_local_experts"},
+		"Qwen2MoeForCausalLM":   {layerModules: attentionModules + layerNorms + sparseMLPModules, optionalModules: sparseOptionalModules, expertCountKey: "num_experts"},
+		"Qwen3MoeForCausalLM":   {layerModules: attentionModules + attentionNorms + layerNorms + sparseMLPModules, optionalModules: sparseOptionalModules, expertCountKey: "num_experts"},
+		"DeepseekV2ForCausalLM": {layerModules: latentAttentionModules + layerNorms + sparseMLPModules, optionalModules: sparseOptionalModules, expertCountKey: "n_routed_experts"},
+		"DeepseekV3ForCausalLM": {layerModules: latentAttentionModules + layerNorms + sparseMLPModules, optionalModules: sparseOptionalModules, expertCountKey: "n_routed_experts"},
+		"Glm4MoeForCausalLM":    {layerModules: attentionModules + layerNorms + sparseMLPModules, optionalModules: sparseOptionalModules, expertCountKey: "n_routed_experts"},
 		"GptOssForCausalLM":     {layerModules: attentionModules + layerNorms + "self_attn.sinks mlp.router mlp.experts"},
 	}
 	// outerModules are outside the layers of every architecture.
@@ -122,7 +125,7 @@ type storedModules struct {
 // listStoredModules reports whether tensors have a layer, and no module that a lacks. Layers from layerCount on, which predict further tokens, do not count.
 func (a architecture) listStoredModules(tensors []tensor.Tensor, layerCount int) (stored storedModules, isStandard bool) {
 	stored = storedModules{isStored: map[string]bool{}, expertBlocks: map[int]string{}}
-	allOuterModules, layerModules := slices.Concat(outerModules, []string{outputModule}), strings.Fields(a.layerModules)
+	allOuterModules, layerModules := slices.Concat(outerModules, []string{outputModule}), strings.Fields(strings.ReplaceAll(a.layerModules, "|", " ")+" "+a.optionalModules)
 	for _, t := range tensors {
 		if stored.isStored[t.Name] = true; auxiliaryTensorPattern.MatchString(t.Name) {
 			continue
@@ -152,8 +155,10 @@ func (a architecture) listStoredModules(tensors []tensor.Tensor, layerCount int)
 
 // findMissing returns the full name of the first of modules that is not stored under prefix, or "".
 func (s storedModules) findMissing(prefix string, modules []string) string {
-	if index := slices.IndexFunc(modules, func(module string) bool { return !s.isStored[prefix+module] }); index >= 0 {
-		return prefix + modules[index]
+	for _, module := range modules {
+		if names := strings.Split(module, "|"); !slices.ContainsFunc(names, func(name string) bool { return s.isStored[prefix+name] }) {
+			return prefix + names[0]
+		}
 	}
 	return ""
 }
