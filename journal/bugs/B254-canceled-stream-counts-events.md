@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** independent testing of ecccb426
 - **Tests:** `TestVLLMStreamThatCannotResumeCountsJoinedTokens` in `internal/worker/engine/openai`
-- **Changelog:** The usage record of a canceled or failed vLLM stream counts every streamed token, also if the stream cannot resume.
+- **Changelog:** The usage record of a canceled or failed vLLM chat or completion counts every streamed token, also if the stream cannot resume.
 - **Upgrade step:** none
 - **Cost:** none
 

@@ -40,6 +40,9 @@ type Relay struct {
 	// joinedCount tokens go with the next output that has one. choiceCounts has the latest SetChoiceCount of each index.
 	joinedCount  int
 	choiceCounts map[int64]int
+	// openingPromptCount is that of SetPromptUsage. hasSeveralPrompts is nil until it is needed.
+	openingPromptCount uint32
+	hasSeveralPrompts  *bool
 	// consumedCount counts the calls of WriteConsumedTokens.
 	consumedCount int
 	// tail is the events from a finish_reason onward. They go with the End, so that
@@ -64,7 +67,27 @@ func NewRelay(request *workerv1.Request, sink Sink, tokenIDField *TokenIDField) 
 // SetPromptUsage takes the counts that an engine reports before a stream's first event.
 // Routers record tokenCount even if the stream is canceled.
 func (r *Relay) SetPromptUsage(tokenCount, cachedTokenCount uint32) {
-	r.end.PromptTokenCount, r.end.CachedTokenCount = tokenCount, cachedTokenCount
+	r.end.PromptTokenCount, r.end.CachedTokenCount, r.openingPromptCount = tokenCount, cachedTokenCount, tokenCount
+}
+
+// HasSeveralPrompts reports whether the request is a batch. The usage of each choice then has only its own prompt.
+func (r *Relay) HasSeveralPrompts() bool {
+	if r.hasSeveralPrompts == nil {
+		var second gjson.Result
+		if r.request.GetEndpoint() == workerv1.Endpoint_ENDPOINT_COMPLETIONS {
+			second = gjson.GetBytes(r.request.GetBody(), "prompt.1")
+		}
+		r.hasSeveralPrompts = new(second.Exists() && second.Type != gjson.Number)
+	}
+	return *r.hasSeveralPrompts
+}
+
+// getPreludeCount returns the tokens of all prompts, or 0 if they are unknown.
+func (r *Relay) getPreludeCount() uint32 {
+	if r.end.PromptTokenCount != r.openingPromptCount && r.HasSeveralPrompts() {
+		return r.openingPromptCount
+	}
+	return r.end.PromptTokenCount
 }
 
 // EnableReplay declares that VLLMTokenIDs and WriteConsumedTokens together have all tokens, and
@@ -188,6 +211,7 @@ func (r *Relay) readObject(object gjson.Result) (summary objectSummary, failure 
 }
 
 func (r *Relay) writeChunk(name string, chunk gjson.Result) *workerv1.End {
+	previousCount := r.choiceSum.completion
 	summary, failure := r.readObject(chunk)
 	if failure != nil {
 		return failure
@@ -203,7 +227,12 @@ func (r *Relay) writeChunk(name string, chunk gjson.Result) *workerv1.End {
 		// Without a pattern, no event of another choice can overtake the tail.
 		r.tail, r.pattern = append(r.tail, restored), eventPattern{}
 	case len(r.tail) > 0 || len(summary.choices) != 1 || summary.hasUsage:
-		r.writeLiteral(r.labels.AppendEvent(r.takeTail(), name, restored), len(summary.choices))
+		tokenCount := len(summary.choices)
+		if summary.hasUsage && r.choiceSum.completion > previousCount {
+			// The running usage includes any joined tokens.
+			tokenCount, r.joinedCount = int(r.choiceSum.completion-previousCount), 0
+		}
+		r.writeLiteral(r.labels.AppendEvent(r.takeTail(), name, restored), tokenCount)
 	default:
 		r.writeDelta(chunk, summary.choices[0], r.labels.AppendEvent(nil, name, restored))
 	}
@@ -291,13 +320,13 @@ func (r *Relay) writeRecord(text []byte) {
 
 func (r *Relay) writePrelude(events []byte) {
 	r.hasOutput = true
-	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputPrelude, TokenCount: int(r.end.PromptTokenCount), Data: events})
+	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputPrelude, TokenCount: int(r.getPreludeCount()), Data: events})
 }
 
 // beginOutput precedes each output that can be the first. A response that cannot resume
 // has a prelude only for the prompt's token count, and a literal then revokes it.
 func (r *Relay) beginOutput() {
-	if !r.hasOutput && (r.isResumable || r.HasPromptUsage()) {
+	if !r.hasOutput && (r.isResumable || r.getPreludeCount() > 0) {
 		r.writePrelude(nil)
 		if !r.isResumable {
 			r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral})

@@ -97,7 +97,7 @@ func extractContinuousUsage(relay *engine.Relay, _ string, data []byte) []byte {
 	if !usage.IsObject() || !gjson.GetBytes(data, "choices.0").Exists() {
 		return data
 	}
-	if !relay.HasPromptUsage() {
+	if !relay.HasPromptUsage() && !relay.HasSeveralPrompts() {
 		relay.SetPromptUsage(uint32(usage.Get("prompt_tokens").Uint()), 0)
 	}
 	relay.SetChoiceCount(gjson.GetBytes(data, "choices.0.index").Int(), int(usage.Get("completion_tokens").Int()))

@@ -2,12 +2,14 @@ package openai
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -45,4 +47,27 @@ func TestVLLMStreamThatCannotResumeCountsJoinedTokens(t *testing.T) {
 		}
 		require.NoError(t, streams.Wait())
 	}
+}
+
+func TestRunningUsageCountsEveryTokenAndNoPartOfABatch(t *testing.T) {
+	const chunk = `data: {"choices":[{"index":%d,"text":"a","finish_reason":null}],"usage":{"prompt_tokens":%d,"completion_tokens":%d}}` + "\n\n"
+	mock := newMockClient(t, newFixedResponse(http.StatusOK, fmt.Sprintf(chunk+chunk+chunk, 0, 10, 3, 1, 500, 1, 0, 10, 7)))
+	mock.model.Owner = vllmOwner
+	for _, options := range []string{`{}`, `{"include_usage":true,"continuous_usage_stats":true}`} {
+		outputs, _ := runStream(t, mock, &workerv1.Request{Endpoint: textEndpoint, Body: []byte(`{"prompt":["a","b"],"stream_options":` + options + `}`), IsStreamed: true})
+		tokenCount := 0
+		for _, output := range outputs {
+			require.NotEqual(t, openaiwire.OutputPrelude, output.Kind, options)
+			tokenCount += output.TokenCount
+		}
+		require.Equal(t, 8, tokenCount, options)
+	}
+}
+
+func TestResponseWithoutThePluginCountsJoinedTokens(t *testing.T) {
+	mock := newMockClient(t, newFixedResponse(http.StatusOK, formatResponseEvent("response.output_text.delta", 0, `"delta":" m1w1 m1w2 m1w3"`)))
+	mock.model.Owner = vllmOwner
+	outputs, _ := runStream(t, mock, &workerv1.Request{Endpoint: responsesEndpoint, Body: []byte(`{"input":"a"}`), IsStreamed: true})
+	require.Len(t, outputs, 1)
+	expectedfailure.Run(t, "B275", func(t require.TestingT) { require.Equal(t, 3, outputs[0].TokenCount) })
 }
