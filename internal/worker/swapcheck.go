@@ -138,12 +138,13 @@ func (l *loader) recordPlatform(ctx context.Context, started *loadedEngine) erro
 	return err
 }
 
+// takeFingerprint may return the digests with an error.
 func (l *loader) takeFingerprint(ctx context.Context, loaded *loadedEngine) (*controlv1.Fingerprint, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.SwapTimeout)
 	defer cancel()
 	fingerprint, err := loaded.getSwappable().TakeFingerprint(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("take the engine's fingerprint: %w", err)
+		return fingerprint, fmt.Errorf("take the engine's fingerprint: %w", err)
 	}
 	return fingerprint, nil
 }

@@ -97,7 +97,7 @@ func (l *loader) endIncomparableConfirmation(started *loadedEngine, digest core.
 	}
 	failed := &controlv1.SwapSample{Check: sample.GetCheck(), Scope: sample.GetScope()}
 	switch {
-	case started.fingerprint == nil:
+	case len(started.fingerprint.GetLogprobs()) == 0:
 		failed.Error = "the restarted engine has no fingerprint"
 	case !proto.Equal(l.history.getScope(started.inspection), sample.GetScope()):
 		failed.Error = "the restarted engine has another build or device"

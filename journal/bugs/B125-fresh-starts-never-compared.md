@@ -39,7 +39,7 @@ each in turn. That was not built: it halves such a fleet twice, and cannot be to
 ## Verification
 
 Without `judgeFreshStarts`, the first test gets no verdict. Without `checkCheckpoints`, the inspection of a stored version succeeds. `TestFreshStartThatDiffersFromTheReferenceDoesNotServe`
-was the expected failure. The test on vLLM negates a parameter at a restart and at a confirmation's start, and compares every response with a bare engine's.
+was the expected failure. The test on vLLM corrupts a parameter at a restart and at a confirmation's start, and compares every response with a bare engine's.
 It gets wrong answers if no engine counts as an outlier, and both tests of `internal/worker` then fail too.
 
 On four vLLM workers, the one that confirmed a release corrupted every load from then on. It gave 5 of 383 answers of that version, and was then stopped. Two requests were refused, and the

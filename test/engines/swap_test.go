@@ -245,7 +245,8 @@ func TestFreshVLLMWithACorruptParameterNeverServes(t *testing.T) {
 
 	lab.waitUntilCurrent(t)
 	worker, startCount := lab.File.NodesWithRole(core.RoleWorker)[0].Name, lab.countEngineStarts(t)
-	faults.Inject(t, "corrupt-start")
+	// That engine has no logprobs, because they are NaN.
+	faults.Inject(t, "infinite-start")
 	lab.Run(t, "lab", "fault", "kill", string(worker))
 	lab.Run(t, "lab", "fault", "start", string(worker))
 	lab.waitForEngineStarts(t, startCount+1)

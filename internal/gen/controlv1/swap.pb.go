@@ -285,7 +285,7 @@ type EngineReport struct {
 	Scope *SwapScope             `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	// The version came by a swap, and not with the engine's start.
 	Swapped bool `protobuf:"varint,2,opt,name=swapped,proto3" json:"swapped,omitempty"`
-	// After a swap, only the parameter digest. After a start, absent if the request for it failed.
+	// After a swap, only the parameter digest. After a start, without the parts whose requests failed.
 	Fingerprint *Fingerprint `protobuf:"bytes,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// No verdict permits or forbids the engine's swaps.
 	NeedsCheck bool `protobuf:"varint,4,opt,name=needs_check,json=needsCheck,proto3" json:"needs_check,omitempty"`

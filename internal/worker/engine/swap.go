@@ -22,6 +22,7 @@ type Swappable interface {
 	// GetPlatform describes the engine's build and device. An error means that this process cannot swap safely.
 	GetPlatform(ctx context.Context) (string, error)
 	// TakeFingerprint needs an instance without requests.
+	// If only the logprobs fail, it returns the digests with the error.
 	TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, error)
 	// Detach ends the instance and its requests, none of which has output after it
 	// returns. The caller then owns the process, which Close no longer stops.

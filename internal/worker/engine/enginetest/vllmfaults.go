@@ -39,7 +39,7 @@ func GetSwappingVLLMServer(test testing.TB, environment ...string) (Server, VLLM
 
 // Inject applies a fault to the next swap of one process. name is "skip-k_proj", or "fail-" or
 // "hang-" followed by a step: "before-reload", "halfway", "after-reload", "reset" or "probe".
-// "corrupt-start" applies to the next start instead, and negates one parameter.
+// "corrupt-start" applies to the next start instead, and negates one parameter. "infinite-start" makes one value infinite.
 func (f VLLMFaults) Inject(test testing.TB, name string) {
 	require.NoError(test, os.RemoveAll(filepath.Join(f.directory, "claimed")))
 	require.NoError(test, os.WriteFile(filepath.Join(f.directory, name), nil, 0o600))

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -180,18 +181,16 @@ func (s *server) invalidatePrefixCache(ctx context.Context) error {
 
 // TakeFingerprint implements engine.Swappable.
 func (s *server) TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, error) {
-	logprobs, err := s.computeLogprobs(ctx)
-	if err != nil {
-		return nil, err
-	}
+	// vLLM fails the request if a corrupt parameter makes a logprob NaN.
+	logprobs, logprobsError := s.computeLogprobs(ctx)
 	replies, err := s.callExtension(ctx, "gulmora_get_digests")
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(logprobsError, err)
 	}
 	return &controlv1.Fingerprint{
 		ParameterDigest: combineDigests(replies, getParameters), Logprobs: logprobs,
 		DerivedDigest: combineDigests(replies, func(reply rankReply) string { return reply.Derived }),
-	}, nil
+	}, logprobsError
 }
 
 // computeLogprobs forces every token, so that a rounding error changes only its own logprob.

@@ -79,6 +79,8 @@ def corrupt_parameter(original, model, model_config, *arguments):
     original(model, model_config, *arguments)
     if claim_fault("corrupt-start", model_config.model):
         model.model.layers[0].self_attn.o_proj.weight.data.neg_()
+    if claim_fault("infinite-start", model_config.model):
+        model.model.layers[0].input_layernorm.weight.data[0] = float("inf")
 
 
 def install_weight_copy(model):
