@@ -2,10 +2,10 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of ecccb42
-- **Tests:** `TestPeaksOfAConstantLoadCancelNoLoadsOfACanary` in `internal/control/leader`
+- **Tests:** `TestPeaksOfAConstantLoadCancelNoLoadsOfACanary` in `internal/control/leader`; `TestLoadingWorkersReturnForARiseOfTheLoadButNotForAPeak` in `internal/control/planner`
 - **Changelog:** A brief peak of the load no longer cancels the loads of a rollout or a canary.
 - **Upgrade step:** none
-- **Cost:** After a real rise of the load, workers return to the old version only once requests wait 1.5 s, or the 15 s average has risen too.
+- **Cost:** After a small rise of the load, workers return to the old version only once requests wait 1.5 s, or the 15 s average has risen too. A step from 55% to 75% in a bake with 180 s starts, which exceeds the margin, refused 3,880 requests in 8 seeds of the model, and 2,506 before.
 
 ## Symptom
 
@@ -19,10 +19,12 @@ A worker that was loading the old version also counted as spare while that versi
 
 ## Fix
 
-Unless a queue has built up, a worker that must reload returns only for the smoothed demand. A drain is still revoked at a peak, because that costs nothing.
+Unless a queue has built up, or the peak exceeds three standard deviations, a worker that must reload returns only for the smoothed demand. A drain is still revoked at a peak, because that costs nothing.
 Before a rollout's first wave, no worker is taken from an old version that has a queue. B261 limits the attempts that remain.
+
+The first attempt ignored peaks of any size, which delayed the response to that step and refused 5,247 requests.
 
 ## Verification
 
 The test fails without either part. On real processes, the case that showed the bug had its first wave after 93 s, with no canceled load.
-At 87% with 180 s starts, the model's 30 workers can still take over 1,100 s and 70-120 loads for their turns.
+At 87% with 180 s starts, the model's canary still has no wave after 1,100 s, and is `stalled` for a part of that time.

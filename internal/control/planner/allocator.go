@@ -140,10 +140,11 @@ func (a allocator) restoreOutgoing(isEligible func(*Worker) bool) {
 		return
 	}
 	demand := a.SumDemand(a.Cohorts[Outgoing])
+	hasRisen := demand.Current > demand.Smoothed+deviationCount*math.Sqrt(demand.Smoothed) || !a.isQueueShort()
 	a.restoreOutgoingSlots(demand.GetStreamCount(), func(worker *Worker) bool {
-		return isEligible(worker) && (worker.States[Outgoing] >= StateDraining || !worker.isPlanned(Incoming) || !a.isQueueShort())
+		return isEligible(worker) && (worker.States[Outgoing] >= StateDraining || !worker.isPlanned(Incoming) || hasRisen)
 	})
-	// A peak that has built no queue probably ends before a worker has loaded Outgoing again, and would only cancel its load of Incoming.
+	// A peak that random arrivals explain, and that has built no queue, probably ends before a worker has loaded Outgoing again.
 	a.restoreOutgoingSlots(demand.Smoothed, isEligible)
 }
 

@@ -111,3 +111,13 @@ func TestSiteWhoseReportIsLateStillGetsAWorker(t *testing.T) {
 	}
 	require.Less(t, f.listAssigned()[0], 10)
 }
+
+func TestLoadingWorkersReturnForARiseOfTheLoadButNotForAPeak(t *testing.T) {
+	// The smoothed demand is 400 streams, with a standard deviation of 20. Outgoing has 416 slots.
+	for streamCount, expectedCount := range map[float64]int{450: 7, 480: 4} {
+		f := newTestFleet(4, 5, 32, restartTime).withClientIDs().withLoad(0.625).withIncoming(7, statesLoading, time.Second)
+		f.IsHeld = true
+		f.AddSample(newLoadSample(streamCount, true), time.Millisecond)
+		require.Len(t, f.listAssigned(), expectedCount, streamCount)
+	}
+}
