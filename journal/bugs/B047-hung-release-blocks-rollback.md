@@ -30,6 +30,9 @@ The count of stalled streams was rejected as evidence: it includes a healthy eng
 The first attempt passed in the model, but took 58 s on real processes, because routers sent their samples only during a bake. They now also send them
 during a rollout if they see such a version, and the model uses the same function.
 
+Taking that single step even where waves fit shortened such rollbacks from 2-9 minutes to one restart. It was rejected: if first tokens take 3 s on both versions,
+the token interval overstates the slowdown, and 18 workers in the model then refused 2,363 requests where waves refused none.
+
 A slowdown below 2.5 still counts as load, and can stall a rollback visibly. In a rollout forward, hung unstreamed requests hold a draining worker for up to `token_timeout`.
 
 ## Verification
