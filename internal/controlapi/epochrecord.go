@@ -86,7 +86,10 @@ func isSameServingState(serving, recorded *controlv1.ServingState) bool {
 // AdvanceRecordedRegistry is AdvanceEpochRecord for the part that only routers keep, and must follow it with the same
 // desired. It also advances the position, so that a restarted router refuses a group that has lost the registry's change.
 func AdvanceRecordedRegistry(record *controlv1.EpochRecord, desired *controlv1.DesiredState) *controlv1.EpochRecord {
-	if registry := desired.GetRegistry(); registry.GetLogIndex() > record.GetRegistry().GetLogIndex() {
+	registry, recorded := desired.GetRegistry(), record.GetRegistry()
+	// Earlier releases recorded no origins.
+	lacksOrigins := registry.GetLogIndex() == recorded.GetLogIndex() && hasOrigin(registry) && !hasOrigin(recorded)
+	if registry.GetLogIndex() > recorded.GetLogIndex() || lacksOrigins {
 		record = CopyEpochRecord(record)
 		if record.Serving != nil {
 			record.Serving.Position = getStatePosition(desired)
@@ -102,6 +105,10 @@ func AdvanceRecordedRegistry(record *controlv1.EpochRecord, desired *controlv1.D
 		}
 	}
 	return record
+}
+
+func hasOrigin(registry *controlv1.Registry) bool {
+	return slices.ContainsFunc(registry.GetMembers(), func(member *controlv1.Member) bool { return member.GetRole() == string(core.RoleOrigin) })
 }
 
 // ListRecordHolders returns the members that keep an epoch record, sorted by name.

@@ -2,10 +2,10 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of ecccb42
-- **Tests:** `TestRestoreKeepsAnOriginThatWasAddedAgainAfterItsRemoval` in `internal/control/leader`
+- **Tests:** `TestRestoreKeepsAnOriginThatWasAddedAgainAfterItsRemoval`, `TestUpgradedRouterAddsTheOriginsToItsRecord` in `internal/control/leader`
 - **Changelog:** An override or a restore keeps every origin that a router has recorded, also a stopped one, or one that was removed and added again.
 - **Upgrade step:** none
-- **Cost:** A router's epoch record lists the origins, from its next registry change.
+- **Cost:** A router's epoch record lists the origins. As with workers, a router that missed an origin's removal can make a recovery register it again, and it then needs another `node remove`.
 
 ## Symptom
 
@@ -17,10 +17,10 @@ Origins returned only through their own registration, which the backup's record 
 
 ## Fix
 
-Routers record the origins too, and a recovery restores them as it does workers.
+Routers record the origins too, and a recovery restores them as it does workers. An upgraded router adds them to its record with the first state that it receives.
 
 Control nodes are not recorded, because a recovery would then register lost ones. One that was added again is unready, and its status names `gulmora node add`.
 
 ## Verification
 
-The test fails without the fix. `B228_restore_drops_origin_added_again` and its control pass.
+Each test fails without its part of the fix. `B228_restore_drops_origin_added_again` and its control pass.

@@ -2,6 +2,7 @@ package leader_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -149,4 +150,16 @@ func TestRecoveryDoesNotWaitForAWorkerThatHasDepartedSinceTheBackup(t *testing.T
 	}
 	f.runUntilRecovered()
 	require.Equal(t, []string{"spot"}, f.GetState().ListDepartedWorkers())
+}
+
+func TestUpgradedRouterAddsTheOriginsToItsRecord(t *testing.T) {
+	f := newFleet(t, true)
+	f.execute(`add_nodes {members {name: "origin" role: "origin" site: "s0" address: "host:2"}}`)
+	f.runFor(time.Second)
+	s := f.sites[0]
+	record := controlapi.CopyEpochRecord(s.holder.GetEpochRecord())
+	record.Registry.Members = slices.DeleteFunc(record.Registry.Members, func(member *controlv1.Member) bool { return member.GetRole() == "origin" })
+	s.restartRouter(record)
+	f.runFor(time.Second)
+	require.NotNil(t, controlapi.FindMember(s.holder.GetEpochRecord().GetRegistry(), "origin"))
 }
