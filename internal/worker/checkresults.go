@@ -19,7 +19,7 @@ const failedChecksDirectoryName, acceptedVersionsDirectoryName = "failed-checks"
 type checkResults struct {
 	// failed has the versions for which this worker's engine has given a wrong answer, and has not passed since.
 	failed digestSet
-	// accepted has the versions that have passed here.
+	// accepted has the versions that have passed here, or have loaded without needing checks.
 	accepted digestSet
 }
 

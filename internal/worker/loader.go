@@ -120,12 +120,17 @@ func (l *loader) validateInstance(ctx context.Context, instance *loadedEngine, w
 	needsChecks := l.needsChecks(digest)
 	// A base model may have been committed before release files existed.
 	needsChatProbe := !settings.IsBaseModel && (l.desired.isCandidate(digest) || settings.HasFile())
-	if err := l.probeInstance(ctx, instance, needsChatProbe); err != nil || !needsChecks {
+	if err := l.probeInstance(ctx, instance, needsChatProbe); err != nil {
 		return err
+	}
+	if !needsChecks {
+		l.acceptVersion(digest)
+		return nil
 	}
 	startTime := time.Now()
 	err = l.runChecks(ctx, instance, digest, settings.Checks)
 	if instance.checkDuration = time.Since(startTime); errors.Is(err, errChecksNotNeeded) {
+		l.acceptVersion(digest)
 		return nil
 	}
 	if _, isWrongAnswer := errors.AsType[engine.WrongAnswerError](err); isWrongAnswer || err == nil {
@@ -134,6 +139,16 @@ func (l *loader) validateInstance(ctx context.Context, instance *loadedEngine, w
 		}
 	}
 	return err
+}
+
+// acceptVersion records a load that needed no checks, so that the version needs none once a later commit lists this site as untried.
+func (l *loader) acceptVersion(digest core.Digest) {
+	if l.checkResults.accepted.contains(digest) {
+		return
+	}
+	if err := l.checkResults.accepted.setMember(digest, true); err != nil {
+		l.logger.Warn("cannot store that the version needs no checks", "digest", digest, "error", err)
+	}
 }
 
 var errChecksNotNeeded = errors.New("another worker of the site has passed the checks, and the version is committed")
@@ -166,8 +181,11 @@ func (l *loader) runChecks(ctx context.Context, instance engine.Instance, digest
 // them at the commit, as in a site that was added later. They would otherwise lengthen every reload that the clients wait for.
 func (l *loader) needsChecks(digest core.Digest) bool {
 	desired := l.desired.getLatest()
-	isUntried := digest == controlapi.GetDigest(desired.GetCurrent()) && slices.Contains(desired.GetUntriedSites(), string(l.site))
-	return l.desired.isCandidate(digest) || l.checkResults.failed.contains(digest) || isUntried && !l.checkResults.accepted.contains(digest)
+	accepted, current := &l.checkResults.accepted, controlapi.GetDigest(desired.GetCurrent())
+	// A worker that has accepted the current version loads the previous one without checks, so that an outdated one cannot stop a rollback.
+	isUntried := slices.Contains(desired.GetUntriedSites(), string(l.site)) && !accepted.contains(current) &&
+		(digest == current || digest == controlapi.GetDigest(desired.GetPrevious()))
+	return l.desired.isCandidate(digest) || l.checkResults.failed.contains(digest) || isUntried && !accepted.contains(digest)
 }
 
 // probeInstance needs neither text nor a chat after a swap, which keeps the tokenizer and the template.

@@ -164,3 +164,25 @@ func TestEngineThatItsFingerprintCrashesRestartsWithoutSwaps(t *testing.T) {
 	require.NoError(t, engine.Probe(t.Context(), started, "Hi"))
 	require.Contains(t, starter.history.getNoSwapReason(started.inspection), "EngineDeadError")
 }
+
+func TestUntriedSiteChecksThePreviousVersionOnlyOnAWorkerWithoutAnAcceptedVersion(t *testing.T) {
+	for _, acceptedVersion := range []string{"none", "previous", "current"} {
+		t.Run(acceptedVersion, func(t *testing.T) {
+			runWithFixture(t, limitToOneVersion, func(t *testing.T, f *fixture) {
+				previous := f.pushFiles("v1", enginetest.Files{release.FileName: []byte("checks: [{name: sum, request: {prompt: Hi}, expect: xyz}]")})
+				current := f.pushVersion("v2")
+				if loaded := map[string]*controlv1.Version{"previous": previous, "current": current}[acceptedVersion]; loaded != nil {
+					f.activateVersion(loaded)
+					f.stopWorker()
+				}
+				f.desired.Previous, f.desired.Current, f.desired.Epoch, f.desired.UntriedSites = previous, current, 2, []string{"site"}
+				if acceptedVersion != "none" {
+					f.startWorker()
+				}
+				f.setTarget(previous, workerName)
+				time.Sleep(time.Minute)
+				require.Equal(t, acceptedVersion != "none", controlapi.IsReady(f.getVersionReport(previous)), f.getVersionReport(previous))
+			})
+		})
+	}
+}
