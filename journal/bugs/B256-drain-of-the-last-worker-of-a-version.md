@@ -3,9 +3,9 @@
 - **Status:** fixed
 - **Found by:** independent testing of ecccb42
 - **Tests:** `TestWithdrawalOfTheLastWorkerOfAServingVersionNeedsConfirmation` in `internal/control/leader`
-- **Changelog:** Between waves, a drain or removal of the last worker of either version needs `--accept-outage`.
+- **Changelog:** A drain or removal of the last worker of any version that clients get needs `--accept-outage`.
 - **Upgrade step:** none
-- **Cost:** A canary's only worker cannot be drained without that flag until the rollout has ended.
+- **Cost:** A canary's only worker cannot be drained without that flag until another worker has that version.
 
 ## Symptom
 

@@ -58,7 +58,7 @@ func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
 		return nil
 	}
 	withdrawn, desired := newWithdrawal(append(unapplied, command)...), c.state.GetDesiredState()
-	if err := l.checkLastWorker(withdrawn, nil); err != nil || !controlapi.IsCutoverPending(desired) {
+	if err := l.checkLastWorker(withdrawn, nil); err != nil || desired.GetCurrent() == nil {
 		return err
 	}
 	err := l.checkLastWorker(withdrawn, desired.GetCurrent())
@@ -81,7 +81,7 @@ func (l *leader) checkLastWorker(withdrawn withdrawal, version *controlv1.Versio
 		return RejectionError{errLastCapacity}
 	default:
 		return RejectionError{fmt.Errorf("this would take the last worker that serves %s out of service, and that version's clients would be refused until another has loaded it: "+
-			"wait until the rollout has ended, or repeat the command with --accept-outage to confirm", version.GetName())}
+			"wait until `gulmora node list` shows another worker with it, or repeat the command with --accept-outage to confirm", version.GetName())}
 	}
 }
 

@@ -34,3 +34,15 @@ func TestWithdrawalOfTheLastWorkerOfAServingVersionNeedsConfirmation(t *testing.
 		}
 	}
 }
+
+func TestDrainOfTheCurrentVersionsLastWorkerInABakeNeedsConfirmation(t *testing.T) {
+	t.Parallel()
+	f := newLoadedFleet(t, loadOptions{workerCounts: []int{2}, slotCount: 64, utilization: 0.25, loadTime: 30 * time.Second, meanDuration: time.Second, anonymousShare: 1})
+	f.execute(`start_rollout {version: "v2" options {bake {seconds: 600}}}`)
+	f.runFor(time.Minute)
+	require.Equal(t, 1, f.countLoadedWorkers("v1"))
+	for _, worker := range f.workers {
+		err := f.CheckOutage(&controlv1.Command{Operation: &controlv1.Command_DrainNodes{DrainNodes: &controlv1.DrainNodes{Names: []string{worker.name}, Drained: true}}})
+		require.Equal(t, worker.findReadyInstance("v2") != nil, err != nil, "%s: %v", worker.name, err)
+	}
+}
