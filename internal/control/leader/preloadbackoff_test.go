@@ -21,7 +21,10 @@ func TestPeaksOfAConstantLoadCancelNoLoadsOfACanary(t *testing.T) {
 			options.slotCount, options.meanDuration = 16, 3*time.Second
 			f := newLoadedFleet(t, options)
 			f.execute(fmt.Sprintf(startV2WithCanary, ""))
-			f.runFor(7 * f.loadTime)
+			for deadline := f.now.Boot.Add(7 * f.loadTime); f.now.Boot < deadline && f.countMovedCohorts() == 0; {
+				f.runStep()
+			}
+			f.runFor(modelQueueTimeout)
 			require.Positive(t, f.countMovedCohorts())
 			require.Less(t, f.countLoads(), 3*len(f.workers))
 			require.Zero(t, f.refusalCount)
