@@ -162,6 +162,8 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B259](B259-stuck-load-keeps-assignments.md) | One stuck load keeps a small fleet in its rollout's mode | fixed |
 | [B260](B260-trial-waits-for-a-restarting-worker.md) | A site's trial waits for a restarting worker although the others swap | fixed |
 | [B261](B261-rollout-at-its-limit-reloads-back-and-forth.md) | A rollout at the limit of its load reloads workers back and forth | fixed |
+| [B276](B276-new-site-serves-the-previous-version-unchecked.md) | A site that is added later serves the previous version without its checks | fixed |
+| [B277](B277-drain-of-the-last-worker-in-a-bake.md) | A drain of the current version's only worker during a bake refuses every request | fixed |
 
 ## Swaps
 
@@ -173,6 +175,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B127](B127-top-level-adapter.md) | A release that changes a top-level adapter swaps, and keeps the old adapter | fixed |
 | [B180](B180-hung-confirmation-blocks-rollout.md) | An engine that hangs while it confirms a swap blocks the rollout | fixed |
 | [B251](B251-nan-in-the-kv-cache.md) | A swap leaves the earlier version's NaN in the KV cache | fixed |
+| [B274](B274-nan-logprobs-skip-the-comparison.md) | An engine whose corrupt parameter gives NaN logprobs is never compared | fixed |
 
 ## Requests
 
@@ -225,6 +228,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B267](B267-cut-off-site-ends-spilled-streams.md) | A site that is cut off ends its spilled streams, although its own workers could finish them | fixed |
 | [B268](B268-haproxy-waits-for-a-dead-machine.md) | Behind HAProxy, the requests of a router that loses power wait for 61 minutes | fixed |
 | [B270](B270-large-response-delays-receipts.md) | While a large response crosses a slow worker link, other requests restart and get 503 | fixed |
+| [B275](B275-canceled-vllm-streams-miscount.md) | Some canceled vLLM streams still count events, or one prompt of a batch | partly fixed |
 
 ## Engines and workers
 
