@@ -21,4 +21,4 @@ As in B160, a node whose entry was current registers again when it finds the gro
 
 ## Verification
 
-The test fails without either trigger. `recovery/restore_forgets_origin_and_loses_push` passes.
+The test fails without either trigger. `recovery/restore_forgets_origin_and_loses_push` passed. Since B221 it stops at that wait, and a copy that first removes the replaced origin passes.

@@ -22,4 +22,4 @@ A state that does not continue the previous one now counts as a loss too, so the
 ## Verification
 
 The test fails without the rule. `recovery/override_of_reverted_group_forgets_origin` now stops before its check, because the erased origin is not ready.
-That is probably B221's wait for the replaced origin, which the reverted registry lists again. No adapted copy has run.
+That is B221's wait for the replaced origin, which the reverted registry lists again. A copy that first removes that origin passes.
