@@ -95,7 +95,7 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 			}
 			o.collectOrphans(lastReports[report.Origin], state, orphans)
 		}
-		if refusal != nil && state.GetLineage().GetRecoveryIndex() == 0 && (!o.refill.isSet.Load() || o.confirmRegistry(ctx)) {
+		if refusal != nil && state.GetLineage().GetRecoveryIndex() == 0 && o.confirmRegistry(ctx) {
 			refusal = nil
 		}
 		o.desired.orphans.setRefusal(refusal)
@@ -108,7 +108,7 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 }
 
 // confirmRegistry reports whether the leader has no later state than this origin, and no router refuses its history.
-// A leader below cluster version 5 may not answer an origin.
+// Without an answer, it is true for an origin that kept its disk, and below cluster version 5, whose leader may refuse origins.
 func (o *origin) confirmRegistry(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
@@ -119,7 +119,7 @@ func (o *origin) confirmRegistry(ctx context.Context) bool {
 	})
 	state := o.collector.state.Load()
 	if err != nil {
-		return state.GetClusterVersion() < core.ClusterVersion5
+		return !o.refill.isSet.Load() || state.GetClusterVersion() < core.ClusterVersion5
 	}
 	return status.GetHistoryState() == controlv1.HistoryState_HISTORY_STATE_CONFIRMED && status.GetChangeIndex() <= state.GetLogIndex()
 }
@@ -128,7 +128,7 @@ func describeMissingReport(report push.OriginReport) error {
 	if report.IsRefused {
 		return fmt.Errorf("origin %s does not list the versions that a recovery unregistered: upgrade it, or push again each unregistered copy of `gulmora model list` before you replace it", report.Origin)
 	}
-	return fmt.Errorf("origin %s has not answered, and may have the only copy of a version that the registry lacks: start it, or run `gulmora node remove %[1]s` if it is lost", report.Origin)
+	return fmt.Errorf("origin %s has not answered, and may have the only copy of a version that the registry lacks: start it, or run `gulmora node remove %[1]s --accept-outage` if it is lost", report.Origin)
 }
 
 // collectOrphans adds each complete, unregistered copy whose last push follows every tombstone.

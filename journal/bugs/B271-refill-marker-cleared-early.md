@@ -5,7 +5,7 @@
 - **Tests:** `TestRestartedOriginOfARecoveredFleetWaitsForASilentPeer` and `TestRefillMarkerRemainsUntilTheRegisteredVersionsAreComplete` in `internal/origin`
 - **Changelog:** In a fleet that has had an override or a restore, a restarted origin is not ready until every other origin has answered, whatever its disk holds.
 - **Upgrade step:** none
-- **Cost:** In such a fleet, an origin that restarts while another is down stays unready until that one returns or is removed. It still accepts pushes and seeds rollouts.
+- **Cost:** In such a fleet, an origin that restarts while another is down stays unready until that one returns or is removed, which needs `--accept-outage` if no origin is ready. It still accepts pushes and seeds rollouts.
 
 ## Symptom
 
@@ -21,4 +21,4 @@ After a recovery, every start waits for silent peers. Only a peer of an earlier 
 
 ## Verification
 
-Both tests fail without the fix.
+Both tests fail without the fix. The first script waits for the marker to vanish, and now stops in its set-up. An adapted copy, `B271_cut_during_refill`, fails at 7b112ea and passes with the fix.

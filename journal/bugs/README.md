@@ -304,6 +304,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B269](B269-hung-block-device.md) | A hung block device of a worker or an origin is not reported | fixed |
 | [B271](B271-refill-marker-cleared-early.md) | A restarted origin that lacks an unregistered version is ready while its peer is silent | fixed |
 | [B273](B273-empty-origin-ready-under-lost-history.md) | An empty origin stays ready beside a silent peer although the history is lost | fixed |
+| [B278](B278-advised-origin-removal-is-refused.md) | An unready origin advises a removal that is refused | fixed |
+| [B279](B279-older-origin-disk-under-lost-history.md) | An origin with an older disk is ready beside a silent peer although the history is lost | fixed |
+| [B280](B280-origin-trusts-answers-from-before-a-restore.md) | An origin that missed a push is ready after a restore, from its peers' earlier answers | open |
 
 ## Operator tools
 
