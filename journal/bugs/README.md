@@ -105,6 +105,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B233](B233-certificate-unusable-for-a-server.md) | A node replaces a good certificate with one that no peer accepts | fixed |
 | [B239](B239-revoked-tokens-fill-the-limit.md) | Revoked join tokens fill the credential limit, and `node token` fails for good | fixed |
 | [B262](B262-removal-of-an-unregistered-node.md) | `node remove` confirms the removal of an unregistered node, which then registers and gets weights | fixed |
+| [B281](B281-stale-authority-during-a-reload.md) | A node accepts a dropped authority while another connection reloads its files | fixed |
 
 ## Rollouts
 

@@ -4,12 +4,12 @@ package reload
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -28,9 +28,10 @@ type Value[T any] struct {
 	current   atomic.Pointer[T]
 	nextCheck atomic.Int64 // Nanoseconds after createdAt.
 
-	mutex    sync.Mutex
-	contents [][]byte  // The last contents read, whether or not they parsed.
-	failedAt time.Time // Zero if contents parsed.
+	// refreshing is set by the one call that reloads, which owns the fields below. Its context ends with the reload, or after CheckInterval.
+	refreshing atomic.Pointer[context.Context]
+	contents   [][]byte  // The last contents read, whether or not they parsed.
+	failedAt   time.Time // Zero if contents parsed.
 }
 
 // Open reads the files at paths and passes their contents to parse, in order.
@@ -45,17 +46,31 @@ func Open[T any](parse func(contents [][]byte) (T, error), paths ...string) (*Va
 // Get returns the latest value that parsed. A missing or invalid file is
 // logged and leaves the previous value in force.
 func (v *Value[T]) Get() T {
-	if int64(time.Since(v.createdAt)) >= v.nextCheck.Load() && v.mutex.TryLock() {
-		if err := v.refresh(); err != nil {
-			slog.Warn("reload failed; keeping the previous content", "error", err)
-		}
-		v.mutex.Unlock()
+	if int64(time.Since(v.createdAt)) >= v.nextCheck.Load() {
+		v.refreshOrWait()
 	}
 	return *v.current.Load()
 }
 
+// refreshOrWait limits its wait for a concurrent reload, so that a hung disk blocks only one call.
+func (v *Value[T]) refreshOrWait() {
+	ctx, cancel := context.WithTimeout(context.Background(), CheckInterval)
+	defer cancel()
+	if !v.refreshing.CompareAndSwap(nil, &ctx) {
+		if concurrent := v.refreshing.Load(); concurrent != nil {
+			<-(*concurrent).Done()
+		}
+		return
+	}
+	defer v.refreshing.Store(nil)
+	if err := v.refresh(); err != nil {
+		slog.Warn("reload failed; keeping the previous content", "error", err)
+	}
+}
+
 func (v *Value[T]) refresh() error {
-	v.nextCheck.Store(int64(time.Since(v.createdAt) + CheckInterval))
+	nextCheck := time.Since(v.createdAt) + CheckInterval
+	defer v.nextCheck.Store(int64(nextCheck)) // Until then, concurrent calls of Get wait.
 	contents := make([][]byte, len(v.paths))
 	for index, path := range v.paths {
 		var err error
