@@ -211,3 +211,19 @@ func TestRequestLeavesAWorkerThatSendsButReceivesNothing(t *testing.T) {
 		finishStream(stream, response)
 	})
 }
+
+func TestFirstRequestOfALinkLeavesAWorkerThatReceivesNothing(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		cutOff := fleet.addWorker("east", 8)
+		cutOff.SetLoad(1)
+		east := fleet.addRouter("east")
+		cutOff.DiscardsInput.Store(true)
+		startedAt := time.Now()
+		undelivered := east.startChat(unstreamedChat)
+		requireNoValue(t, fleet.streams)
+		fleet.addWorker("east", 8)
+		fleet.serveStreams(sendGreeting)
+		receiveValue(t, undelivered).requireGreeting()
+		require.Less(t, time.Since(startedAt), 6*time.Second)
+	})
+}

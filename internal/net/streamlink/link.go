@@ -49,7 +49,7 @@ type link struct {
 	// startCount is the streams that the peer has started since the last frame to it.
 	startCount atomic.Uint32
 	source     activityReader
-	// sendsReceipts means that the peer has asked for one. The reading goroutine owns it.
+	// sendsReceipts means that the peer has enabled receipts. The reading goroutine owns it.
 	sendsReceipts bool
 	// onLargeFrameRead, unless it is nil, follows each piece of a frame of minAttachmentSize or more.
 	onLargeFrameRead func()

@@ -8,21 +8,24 @@ import (
 	"github.com/gulmora/gulmora/internal/net/rawsocket"
 )
 
-// receiptTracker detects a Session that keeps sending, but receives nothing. link.mutex guards isSupported and pending.
+// receiptTracker detects a Session that keeps sending, but receives nothing. link.mutex guards pending.
 type receiptTracker struct {
 	isEnabled bool
-	// isSupported is set by the first receipt. A Session of cluster version 4 sends none.
-	isSupported bool
 	// pending is the started streams without a receipt, in the order of their requests.
 	pending []StreamID
 	// waitOffset is the time after activityReader.createdAt since which neither a receipt nor a large frame has arrived, or 0 while it is empty.
 	waitOffset atomic.Int64
 }
 
-// EnableReceipts makes the peer confirm each request. It must precede Run and Start, and the peer must
-// be a worker, because a router of cluster version 4 would pass that demand on to its own.
+// EnableReceipts makes the peer confirm each request. The peer must be a worker that supports cluster version 5.
+// The first call must precede Start, and must either precede Run or come from one of its callbacks.
 func (c *Client) EnableReceipts() {
+	if c.receipts.isEnabled {
+		return
+	}
 	c.receipts.isEnabled, c.onLargeFrameRead = true, c.restartReceiptWait
+	c.enqueue(event{kind: eventReceipt})
+	c.Flush()
 }
 
 // restartReceiptWait allows for receipts that are behind a large response, or behind the backlog that has made a frame large.
@@ -36,7 +39,7 @@ func (c *Client) restartReceiptWait() {
 func (c *Client) expectReceipt(streamID StreamID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.receipts.isSupported {
+	if c.receipts.isEnabled {
 		c.receipts.pending = append(c.receipts.pending, streamID)
 		c.receipts.waitOffset.CompareAndSwap(0, c.getOffset())
 	}
@@ -49,7 +52,6 @@ func (c *Client) endReceiptWait(streamID StreamID, isReceived bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	tracker := &c.receipts
-	tracker.isSupported = tracker.isSupported || isReceived
 	tracker.pending = slices.DeleteFunc(tracker.pending, func(listed StreamID) bool { return listed == streamID })
 	if len(tracker.pending) == 0 {
 		tracker.waitOffset.Store(0)

@@ -40,6 +40,25 @@ func TestNoReceiptIsOverdueWhileALargeRequestArrives(t *testing.T) {
 	})
 }
 
+func TestFirstRequestAwaitsAReceiptThatIsNotOverdueWhileItArrives(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		clientConn, sessionConn := net.Pipe()
+		client, session := NewClient(clientConn, DefaultSilenceTimeout), NewSession(throttledConn{sessionConn})
+		client.EnableReceipts()
+		go func() { _ = client.Run(t.Context(), &recorder{}) }()
+		go func() { _ = session.Run(t.Context(), &recorder{}) }()
+		time.Sleep(time.Second)
+		require.NoError(t, client.Start(1, &workerv1.Request{Body: make([]byte, 8<<20)}))
+		for range 7 {
+			time.Sleep(time.Second)
+			require.True(t, client.AwaitsReceipt(1))
+			require.False(t, client.IsReceiptOverdue(time.Now(), time.Second))
+		}
+		time.Sleep(2 * time.Second)
+		require.False(t, client.AwaitsReceipt(1))
+	})
+}
+
 func TestNoReceiptIsOverdueWhileLargeResponsesArrive(t *testing.T) {
 	for _, bodySize := range []int{8 << 20, 64 << 10, 1 << 10} {
 		bubble.Run(t, func(t *testing.T) {

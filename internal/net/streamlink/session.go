@@ -126,10 +126,12 @@ func (s *Session) deliverToHandler(e event, handler Handler) error {
 			return err
 		}
 		if request.GetNeedsReceipt() {
-			s.sendsReceipts = true
 			s.enqueue(event{kind: eventReceipt, streamID: e.streamID})
 		}
 		handler.HandleStart(e.streamID, request)
+		return nil
+	case eventReceipt:
+		s.sendsReceipts = true
 		return nil
 	case eventCancel:
 		handler.HandleCancel(e.streamID)

@@ -53,7 +53,7 @@ const (
 	eventOutput
 	lastOutputKind = eventOutput + eventKind(openaiwire.OutputLiteral)
 	// eventReceipt is a Session's answer to an eventStart with needs_receipt. It has no payload.
-	// With stream ID 0, it says only that a large frame is arriving.
+	// With stream ID 0, it says only that a large frame is arriving. From a Client, it asks for those.
 	eventReceipt = lastOutputKind + 1
 )
 

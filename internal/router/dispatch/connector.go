@@ -101,9 +101,7 @@ func (c *connector) runLink(ctx context.Context, key linkKey, conn net.Conn) err
 	if key.member.Role == core.RoleRouter {
 		return c.runPeerLink(ctx, key, streamlink.NewClient(conn, peerSilenceTimeout+c.config.SilenceMargin))
 	}
-	client := streamlink.NewClient(conn, streamlink.DefaultSilenceTimeout+c.config.SilenceMargin)
-	client.EnableReceipts()
-	return c.runWorkerLink(ctx, key.member, client)
+	return c.runWorkerLink(ctx, key.member, streamlink.NewClient(conn, streamlink.DefaultSilenceTimeout+c.config.SilenceMargin))
 }
 
 // newReceiver also sends the link's first update of suspects, which informs a

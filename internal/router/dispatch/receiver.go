@@ -225,6 +225,9 @@ func (r *workerReceiver) HandleState(encoded []byte) error {
 	if err != nil {
 		return err
 	}
+	if status.GetClusterVersion() >= core.ClusterVersion5 {
+		r.upstream.client.EnableReceipts()
+	}
 	r.worker.sampleLoad() // Before the status makes the worker eligible.
 	r.services.scheduler.applyWorkerStatus(r.worker, status)
 	r.services.lease.NotifyReportChanged()

@@ -28,6 +28,7 @@ type link interface {
 	IsBacklogged(streamID streamlink.StreamID) bool
 	HasBacklog() bool
 	EnableCompression()
+	EnableReceipts()
 	SendState(message proto.Message)
 	SendSuspects(updates *workerv1.SuspectUpdates)
 	PeerLoad() int
