@@ -51,11 +51,16 @@ type fakeControl struct {
 	recordedRemovals []core.Digest
 	// leaderStatus, if set, replaces the status of a leader that has this registry and a confirmed history.
 	leaderStatus atomic.Pointer[controlv1.Status]
+	// statusError, if set, is the answer to GetStatus.
+	statusError atomic.Pointer[connect.Error]
 	// clusterVersion, if set, replaces 5.
 	clusterVersion atomic.Uint32
 }
 
 func (c *fakeControl) GetStatus(context.Context, *connect.Request[controlv1.GetStatusRequest]) (*connect.Response[controlv1.GetStatusResponse], error) {
+	if err := c.statusError.Load(); err != nil {
+		return nil, err
+	}
 	status := &controlv1.Status{ChangeIndex: c.getState().GetLogIndex(), HistoryState: controlv1.HistoryState_HISTORY_STATE_CONFIRMED}
 	return connect.NewResponse(&controlv1.GetStatusResponse{Status: cmp.Or(c.leaderStatus.Load(), status)}), nil
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
@@ -80,25 +82,22 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 	case <-ctx.Done():
 	case <-o.stateReceived:
 	}
-	// lastReports has each origin's latest answer, which stands while it does not respond.
-	lastReports := map[core.NodeName]push.OriginReport{}
+	cache := reportCache{reports: map[core.NodeName]push.OriginReport{}}
 	for delay := time.Duration(0); backoff.Sleep(ctx, delay) == nil; delay = backoff.Jitter(orphanPollInterval) {
 		state, orphans := o.collector.state.Load(), map[core.Digest]bool{}
-		var refusal error
-		reports := push.ListOriginCopies(ctx, o.node.Dialer, state.GetRegistry())
+		reports := o.listOriginCopies(ctx, state.GetRegistry())
+		// The upgrade of an origin that kept its disk must not wait for those of the others, which refuse the call.
+		missing, stale := cache.update(reports, state.GetLineage().GetRecoveryIndex(), !o.refill.isSet.Load())
 		for _, report := range reports {
-			// The upgrade of an origin that kept its disk must not wait for those of the others, which refuse the call.
-			if report.Err == nil || report.IsRefused && !o.refill.isSet.Load() {
-				lastReports[report.Origin] = report
-			} else if _, hasAnswered := lastReports[report.Origin]; !hasAnswered {
-				refusal = errors.Join(refusal, describeMissingReport(report))
-			}
-			o.collectOrphans(lastReports[report.Origin], state, orphans)
+			o.collectOrphans(cache.reports[report.Origin], state, orphans)
 		}
-		if refusal != nil && state.GetLineage().GetRecoveryIndex() == 0 && o.confirmRegistry(ctx) {
-			refusal = nil
+		mustConfirm := len(stale) > 0 || len(missing) > 0 && cache.recoveryIndex == 0
+		if mustConfirm && !o.confirmRegistry(ctx) {
+			missing = append(missing, stale...)
+		} else if cache.recoveryIndex == 0 {
+			missing = nil
 		}
-		o.desired.orphans.setRefusal(refusal)
+		o.desired.orphans.setRefusal(describeMissingReports(missing))
 		o.desired.setOrphans(state, slices.SortedFunc(maps.Keys(orphans), func(a, b core.Digest) int { return slices.Compare(a[:], b[:]) }))
 		if !slices.ContainsFunc(reports, func(report push.OriginReport) bool { return report.Err != nil }) && o.checkReadiness() == nil {
 			o.refill.clear()
@@ -107,8 +106,14 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 	return nil
 }
 
+// listOriginCopies reads this origin's own copies directly, because behind NAT it may not reach its registered address.
+func (o *origin) listOriginCopies(ctx context.Context, registry *controlv1.Registry) []push.OriginReport {
+	peers := slices.DeleteFunc(controlapi.ListMembers(registry, core.RoleOrigin), func(member core.Member) bool { return member.Name == o.node.Config.Name })
+	return append(push.ListOriginCopies(ctx, o.node.Dialer, peers), push.OriginReport{Origin: o.node.Config.Name, Copies: o.listCopies()})
+}
+
 // confirmRegistry reports whether the leader has no later state than this origin, and no router refuses its history.
-// Without an answer, it is true for an origin that kept its disk, and below cluster version 5, whose leader may refuse origins.
+// Without an answer, it is true for an origin that kept its disk, and if a leader below cluster version 5 refuses origins the call.
 func (o *origin) confirmRegistry(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
@@ -119,9 +124,16 @@ func (o *origin) confirmRegistry(ctx context.Context) bool {
 	})
 	state := o.collector.state.Load()
 	if err != nil {
-		return !o.refill.isSet.Load() || state.GetClusterVersion() < core.ClusterVersion5
+		return !o.refill.isSet.Load() || state.GetClusterVersion() < core.ClusterVersion5 && connect.CodeOf(err) == connect.CodePermissionDenied
 	}
 	return status.GetHistoryState() == controlv1.HistoryState_HISTORY_STATE_CONFIRMED && status.GetChangeIndex() <= state.GetLogIndex()
+}
+
+func describeMissingReports(reports []push.OriginReport) (refusal error) {
+	for _, report := range reports {
+		refusal = errors.Join(refusal, describeMissingReport(report))
+	}
+	return refusal
 }
 
 func describeMissingReport(report push.OriginReport) error {

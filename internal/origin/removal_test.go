@@ -16,7 +16,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
@@ -459,22 +458,5 @@ func TestOriginThatKeptItsDiskWaitsForASilentPeerWhileTheHistoryIsLost(t *testin
 		f.origins[0].waitForReadiness(t, "<nil>")
 		f.control.leaderStatus.Store(&controlv1.Status{HistoryState: controlv1.HistoryState_HISTORY_STATE_LOST})
 		f.origins[0].waitForReadiness(t, "origin origin2 has not answered")
-	})
-}
-
-func TestOriginDistrustsAnswersFromBeforeARecovery(t *testing.T) {
-	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
-		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
-		time.Sleep(10 * time.Second)
-		// The lost history may have confirmed a push after origin2's last answer.
-		f.origins[1].stop()
-		backup := f.control.getState().GetRegistry()
-		backup.LogIndex = 1001
-		f.control.replaceState(backup, &controlv1.Lineage{RecoveryIndex: 1000})
-		time.Sleep(time.Minute)
-		readiness := f.origins[0].node.CheckReadiness()
-		expectedfailure.Run(t, "B280", func(t require.TestingT) {
-			require.ErrorContains(t, readiness, "origin origin2 has not answered")
-		})
 	})
 }

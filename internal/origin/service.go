@@ -119,20 +119,24 @@ func (o *origin) GetManifest(_ context.Context, request *connect.Request[originv
 
 // ListCopies implements originv1connect.OriginServiceHandler.
 func (o *origin) ListCopies(context.Context, *connect.Request[originv1.ListCopiesRequest]) (*connect.Response[originv1.ListCopiesResponse], error) {
+	return connect.NewResponse(&originv1.ListCopiesResponse{Copies: o.listCopies()}), nil
+}
+
+// listCopies describes every version that is stored or registered.
+func (o *origin) listCopies() (copies []*originv1.Copy) {
 	digests := collectRegisteredDigests(o.getRegistry())
 	for _, version := range o.store.List() {
 		digests[version.Manifest().Digest()] = true
 	}
-	response := &originv1.ListCopiesResponse{}
 	for digest := range digests {
 		stored := o.describeCopy(digest)
 		if stored.GetComplete() || isBeingVerified(stored) {
 			position := o.collector.pushes.getPosition(digest)
 			stored.PushGroupId, stored.PushLogIndex = position.GroupID, position.LogIndex
 		}
-		response.Copies = append(response.Copies, stored)
+		copies = append(copies, stored)
 	}
-	return connect.NewResponse(response), nil
+	return copies
 }
 
 // DiscardCopy implements originv1connect.OriginServiceHandler.

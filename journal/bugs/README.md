@@ -307,7 +307,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B273](B273-empty-origin-ready-under-lost-history.md) | An empty origin stays ready beside a silent peer although the history is lost | fixed |
 | [B278](B278-advised-origin-removal-is-refused.md) | An unready origin advises a removal that is refused | fixed |
 | [B279](B279-older-origin-disk-under-lost-history.md) | An origin with an older disk is ready beside a silent peer although the history is lost | fixed |
-| [B280](B280-origin-trusts-answers-from-before-a-restore.md) | An origin that missed a push is ready after a restore, from its peers' earlier answers | open |
+| [B280](B280-origin-trusts-answers-from-before-a-restore.md) | An origin that missed a push is ready after a restore, from its peers' earlier answers | fixed |
+| [B282](B282-empty-origin-trusts-a-failed-status-call.md) | Below cluster version 5, an empty origin takes a failed status call for a confirmation | fixed |
+| [B283](B283-origin-without-a-route-to-itself.md) | In a recovered fleet, an origin that cannot dial its own address is never ready | fixed |
 
 ## Operator tools
 

@@ -13,7 +13,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -60,12 +59,12 @@ func (c Client) ListCopies(ctx context.Context) ([]OriginReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ListOriginCopies(ctx, c.Dialer, state.GetRegistry()), nil
+	return ListOriginCopies(ctx, c.Dialer, controlapi.ListMembers(state.GetRegistry(), core.RoleOrigin)), nil
 }
 
-// ListOriginCopies asks every origin of registry which versions it stores.
-func ListOriginCopies(ctx context.Context, dialer *transport.Dialer, registry *controlv1.Registry) []OriginReport {
-	return callOrigins(ctx, dialer, registry, listTimeout, func(ctx context.Context, client originv1connect.OriginServiceClient) ([]*originv1.Copy, error) {
+// ListOriginCopies asks each of origins which versions it stores.
+func ListOriginCopies(ctx context.Context, dialer *transport.Dialer, origins []core.Member) []OriginReport {
+	return callOrigins(ctx, dialer, origins, listTimeout, func(ctx context.Context, client originv1connect.OriginServiceClient) ([]*originv1.Copy, error) {
 		response, err := client.ListCopies(ctx, connect.NewRequest(&originv1.ListCopiesRequest{}))
 		if err != nil {
 			return nil, err
@@ -87,7 +86,7 @@ func (c Client) DiscardCopies(ctx context.Context, digest core.Digest) error {
 		}
 	}
 	var existed atomic.Bool
-	reports := callOrigins(ctx, c.Dialer, state.GetRegistry(), discardTimeout, func(ctx context.Context, client originv1connect.OriginServiceClient) ([]*originv1.Copy, error) {
+	reports := callOrigins(ctx, c.Dialer, controlapi.ListMembers(state.GetRegistry(), core.RoleOrigin), discardTimeout, func(ctx context.Context, client originv1connect.OriginServiceClient) ([]*originv1.Copy, error) {
 		response, err := client.DiscardCopy(ctx, connect.NewRequest(&originv1.DiscardCopyRequest{Digest: digest[:]}))
 		if err == nil && response.Msg.GetExisted() {
 			existed.Store(true)
@@ -103,13 +102,12 @@ func (c Client) DiscardCopies(ctx context.Context, digest core.Digest) error {
 	return err
 }
 
-// callOrigins runs call concurrently for every registered origin.
-func callOrigins(ctx context.Context, dialer *transport.Dialer, registry *controlv1.Registry, timeout time.Duration,
+// callOrigins runs call concurrently for each of origins.
+func callOrigins(ctx context.Context, dialer *transport.Dialer, origins []core.Member, timeout time.Duration,
 	call func(context.Context, originv1connect.OriginServiceClient) ([]*originv1.Copy, error),
 ) []OriginReport {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	origins := controlapi.ListMembers(registry, core.RoleOrigin)
 	reports := make([]OriginReport, len(origins))
 	var calls sync.WaitGroup
 	for i, origin := range origins {

@@ -253,7 +253,7 @@ func (c Client) listKnownDigests(ctx context.Context, registry *controlv1.Regist
 	if digest, isRegistered := findVersion(registry.GetVersions(), name); isRegistered {
 		return []core.Digest{digest}
 	}
-	for _, report := range ListOriginCopies(ctx, c.Dialer, registry) {
+	for _, report := range ListOriginCopies(ctx, c.Dialer, controlapi.ListMembers(registry, core.RoleOrigin)) {
 		for _, stored := range report.Copies {
 			digest, err := core.DigestFromBytes(stored.GetDigest())
 			if err == nil && stored.GetComplete() && stored.GetTotalBytes() == sizeBytes && controlapi.CheckUnregistered(registry, digest) == nil {
