@@ -253,9 +253,7 @@ func checkOriginRegistersAgain(t *testing.T, isCutOff bool) {
 			c.fleet.Network.Partition(nodetest.GetHost(origin))
 		}
 		c.restartControls(c.eraseDisk)
-		_, err = c.newQuorumClient("operator").Override(t.Context(), backup)
-		require.NoError(t, err)
-		c.waitForRecovery(router, 2)
+		c.runRecovery(router, backup, 1)
 		c.fleet.Network.Heal()
 		time.Sleep(time.Minute)
 		require.True(t, c.nodes["control-0"].IsRegisteredAs(member))

@@ -106,9 +106,7 @@ func TestRevertedGroupRefusesCommandsAndBackups(t *testing.T) {
 		_, err = c.newQuorumClient("bob").Override(t.Context(), nil)
 		require.ErrorContains(t, err, "revoked")
 
-		_, err = quorum.Override(t.Context(), nil)
-		require.NoError(t, err)
-		c.waitForRecovery(router, 2)
+		c.runRecovery(router, nil, 1)
 		_, _, err = quorum.CreateBackup(t.Context())
 		require.NoError(t, err)
 	})
@@ -222,9 +220,7 @@ func TestOverrideIsRefusedWhileARouterGetsLeases(t *testing.T) {
 		for _, member := range majority {
 			c.stops[member.Name]()
 		}
-		_, err = c.newQuorumClient("operator").Override(t.Context(), nil)
-		require.NoError(t, err)
-		c.waitForRecovery(router, 2)
+		c.runRecovery(router, nil, 1)
 	})
 }
 
@@ -271,13 +267,11 @@ func TestRestoreOnAClockBehindAnEarlierRestore(t *testing.T) {
 		backup, _, err := c.newQuorumClient("operator").CreateBackup(t.Context())
 		require.NoError(t, err)
 		correctClock := c.nodes[name].Clock
-		epoch := core.Epoch(2)
+		epoch := core.Epoch(1)
 		for _, offset := range []time.Duration{24 * time.Hour, 0} {
 			c.nodes[name].Config.Clock = offsetClock{correctClock, offset}
 			c.restartControls(c.eraseDisk)
-			_, err = c.newQuorumClient("operator").Override(t.Context(), backup)
-			require.NoError(t, err)
-			epoch = c.waitForRecovery(router, epoch)
+			epoch = c.runRecovery(router, backup, epoch)
 		}
 	})
 }
@@ -298,13 +292,23 @@ func TestQuorumCommandsAskTheControlNodesThatTheClusterFileLacks(t *testing.T) {
 	})
 }
 
-// waitForRecovery returns the epoch at which router admits v1, once that exceeds lostEpoch.
-func (c *cluster) waitForRecovery(router *keeper.Keeper, lostEpoch core.Epoch) (epoch core.Epoch) {
+// runRecovery overrides, or restores backup, and returns the epoch at which router then admits v1. That must
+// directly follow the Unix time of the command, or the epoch that router has reserved after lostEpoch if that is higher.
+func (c *cluster) runRecovery(router *keeper.Keeper, backup []byte, lostEpoch core.Epoch) (epoch core.Epoch) {
 	c.t.Helper()
+	computeNextEpoch := func() core.Epoch {
+		return max(lostEpoch+1, core.Epoch(c.nodes[c.controls[0].Name].Clock.Now().Wall.Unix())) + 1
+	}
+	lowestEpoch := computeNextEpoch()
+	_, err := c.newQuorumClient("operator").Override(c.t.Context(), backup)
+	require.NoError(c.t, err)
+	highestEpoch := computeNextEpoch()
 	c.waitUntil("the router admits v1 at a higher epoch", func() bool {
 		admission, err := router.Admit(core.DefaultCohort)
 		epoch = admission.Epoch
 		return err == nil && epoch > lostEpoch && admission.Version == "v1" && !admission.IsHeld
 	})
+	require.GreaterOrEqual(c.t, epoch, lowestEpoch)
+	require.LessOrEqual(c.t, epoch, highestEpoch)
 	return epoch
 }

@@ -240,11 +240,16 @@ func TestRemovalOfAControlNodeReturnsOnlyOnceItHasNoVote(t *testing.T) {
 
 	f.run("lab fault start %s", controls[0].Name)
 	require.NoError(t, <-ended)
-	var statuses []consensus.NodeStatus
-	require.NoError(t, json.Unmarshal([]byte(f.run("quorum status --json")), &statuses))
-	for _, status := range statuses {
-		if status.IsLeader {
-			require.Len(t, status.Members, 2)
+	// Only the absence of a leader is retried, and not a wrong count of members.
+	for hasLeader, deadline := false, time.Now().Add(time.Minute); !hasLeader; {
+		require.True(t, time.Now().Before(deadline), "no control node leads")
+		var statuses []consensus.NodeStatus
+		require.NoError(t, json.Unmarshal([]byte(f.run("quorum status --json")), &statuses))
+		for _, status := range statuses {
+			if status.IsLeader {
+				require.Len(t, status.Members, 2)
+				hasLeader = true
+			}
 		}
 	}
 }

@@ -73,6 +73,12 @@ func TestRollbackJustAfterAnElectionWaitsForALoadedWorker(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestUndoDirectlyAfterACutoverWaitsForItsWorkers(t *testing.T) {
+	t.Parallel()
+	_, err := Run(2083790, nil)
+	require.NoError(t, err)
+}
+
 // runSeeds fails at the first violation, and otherwise returns the sum of the runs' statistics.
 func runSeeds(t *testing.T, count uint64, faults []string) Statistics {
 	var mutex sync.Mutex

@@ -549,6 +549,15 @@
     - file: control/state/recovery.go
       old: "max(known.GetHighestEpoch(), reported.GetHighestEpoch())"
       new: "known.GetHighestEpoch()"
+- name: epoch-records-and-clock-ignored
+  rule: The epoch after an override is above every persisted one.
+  edits:
+    - file: control/state/recovery.go
+      old: "max(known.GetHighestEpoch(), reported.GetHighestEpoch())"
+      new: "known.GetHighestEpoch()"
+    - file: control/leader/recovery.go
+      old: "max(merged.GetHighestEpoch(), s.getLostEpochBound())"
+      new: "merged.GetHighestEpoch()"
 - name: polling-workers-ignored
   rule: Recovery reads the record of a worker that no router reports, and waits for it.
   faults: [quorum loss with a stale survivor, quorum loss]
