@@ -1,6 +1,8 @@
 package controlapi
 
 import (
+	"slices"
+
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -13,6 +15,32 @@ func IsAncestor(position *controlv1.HistoryPosition, desired *controlv1.DesiredS
 		return false
 	}
 	return logIndex < lineage.GetRecoveryIndex() || !areDifferentIDs(position.GetLeaderId(), FindBranch(lineage, logIndex).GetLeaderId())
+}
+
+// HasLostEntries reports whether the log of recorded, a registry with a lineage, returned to a copy from before an entry in the log of other.
+// It is false if the lineages have no branch in common.
+func HasLostEntries(recorded, other *controlv1.Registry) bool {
+	branches, otherBranches := recorded.GetLineage().GetBranches(), other.GetLineage().GetBranches()
+	for index, branch := range slices.Backward(branches) {
+		otherIndex := slices.IndexFunc(otherBranches, func(candidate *controlv1.Branch) bool {
+			return candidate.GetLeaderId() == branch.GetLeaderId() && candidate.GetFirstIndex() == branch.GetFirstIndex()
+		})
+		switch {
+		case otherIndex < 0:
+			continue
+		case index == len(branches)-1:
+			return false
+		case otherIndex == len(otherBranches)-1:
+			return other.GetLogIndex() >= branches[index+1].GetFirstIndex()
+		}
+		next, otherNext := branches[index+1], otherBranches[otherIndex+1]
+		if next.GetFirstIndex() != otherNext.GetFirstIndex() {
+			return next.GetFirstIndex() < otherNext.GetFirstIndex()
+		}
+		// Both logs changed their leader directly after the copy, so only the clocks tell which ran first.
+		return otherNext.GetStartTimeMicros() != 0 && otherNext.GetStartTimeMicros() < next.GetStartTimeMicros()
+	}
+	return false
 }
 
 // IsRemovedAfter reports whether desired has a tombstone of digest that provably follows position.

@@ -87,9 +87,9 @@ func isSameServingState(serving, recorded *controlv1.ServingState) bool {
 // desired. It also advances the position, so that a restarted router refuses a group that has lost the registry's change.
 func AdvanceRecordedRegistry(record *controlv1.EpochRecord, desired *controlv1.DesiredState) *controlv1.EpochRecord {
 	registry, recorded := desired.GetRegistry(), record.GetRegistry()
-	// Earlier releases recorded no origins.
-	lacksOrigins := registry.GetLogIndex() == recorded.GetLogIndex() && hasOrigin(registry) && !hasOrigin(recorded)
-	if registry.GetLogIndex() > recorded.GetLogIndex() || lacksOrigins {
+	// Earlier releases recorded no origins and no lineage.
+	isIncomplete := hasOrigin(registry) && !hasOrigin(recorded) || recorded != nil && recorded.GetLineage() == nil && desired.GetLineage() != nil
+	if registry.GetLogIndex() > recorded.GetLogIndex() || registry.GetLogIndex() == recorded.GetLogIndex() && isIncomplete {
 		record = CopyEpochRecord(record)
 		if record.Serving != nil {
 			record.Serving.Position = getStatePosition(desired)
@@ -98,7 +98,7 @@ func AdvanceRecordedRegistry(record *controlv1.EpochRecord, desired *controlv1.D
 		maps.Copy(bindings, record.GetRegistry().GetNameBindings())
 		maps.Copy(bindings, ListNameBindings(registry))
 		members := ListMembers(registry, core.RoleRouter, core.RoleWorker, core.RoleOrigin)
-		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(members), NameBindings: bindings}
+		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(members), NameBindings: bindings, Lineage: desired.GetLineage()}
 		for _, member := range record.Registry.Members {
 			registered := FindMember(registry, member.GetName())
 			member.KeySha256, member.Ephemeral, member.MinSlots, member.Drained = registered.GetKeySha256(), registered.GetEphemeral(), registered.GetMinSlots(), registered.GetDrained()

@@ -5,7 +5,7 @@
 - **Tests:** `TestRestoreKeepsAnOriginThatWasAddedAgainAfterItsRemoval`, `TestUpgradedRouterAddsTheOriginsToItsRecord` in `internal/control/leader`
 - **Changelog:** An override or a restore keeps every origin that a router has recorded, also a stopped one, or one that was removed and added again.
 - **Upgrade step:** none
-- **Cost:** A router's epoch record lists the origins. As with workers, a router that missed an origin's removal can make a recovery register it again, and it then needs another `node remove`.
+- **Cost:** A router's epoch record lists the origins.
 
 ## Symptom
 

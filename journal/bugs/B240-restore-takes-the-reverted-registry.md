@@ -20,8 +20,7 @@ The recovery took the recorded registry with the highest log index. A reverted g
 
 The node that accepts a restore stores the lineage of the log that it gives up. A registry from that log ranks below every other one, and counts only if that log contained the whole backup.
 
-Ordering by epoch was rejected, because the lost history need not have a wave. If the reverted disks are erased before the restore, nothing tells the two branches apart, and the higher index still wins.
-A running node then corrects its own entry.
+Ordering by epoch was rejected, because the lost history need not have a wave. B287 covers reverted disks that are erased before the restore.
 
 ## Verification
 

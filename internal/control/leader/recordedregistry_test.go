@@ -163,3 +163,160 @@ func TestUpgradedRouterAddsTheOriginsToItsRecord(t *testing.T) {
 	f.runFor(time.Second)
 	require.NotNil(t, controlapi.FindMember(s.holder.GetEpochRecord().GetRegistry(), "origin"))
 }
+
+func (f *fleet) findMember(name string) *controlv1.Member {
+	return controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), name)
+}
+
+// recoverInOrder lets firstSites report to a recovery before the other sites do, with an election in between if hasElection.
+func (f *fleet) recoverInOrder(firstSites []*site, hasElection bool) {
+	setPartitioned(f.sites, true)
+	setPartitioned(firstSites, false)
+	f.runFor(2 * time.Second)
+	if hasElection {
+		f.electLeader()
+		setPartitioned(f.sites, false)
+		setPartitioned(firstSites, true)
+		f.runFor(2 * time.Second)
+	}
+	setPartitioned(f.sites, false)
+	f.runUntilRecovered()
+}
+
+func TestRestorePrefersTheLostHistoryAlthoughTheRevertedDisksWereErased(t *testing.T) {
+	for _, backupTime := range []string{"before the copy", "before the registration", "after the registration"} {
+		// Each bit of variant selects one of two cases.
+		for variant := range 8 {
+			restartsAfterCopy, isRevertedFirst, hasElection := variant&1 != 0, variant&2 != 0, variant&4 != 0
+			f := newFleet(t, true)
+			f.stepInterval = 200 * time.Millisecond
+			backups := map[string][]byte{"before the copy": f.takeBackup()}
+			f.registerSlots(200)
+			disk := f.takeBackup()
+			if f.sites[0].isPartitioned = true; restartsAfterCopy {
+				f.restartControl(10*time.Second, disk)
+			}
+			f.execute(newRegistration("v4", "v4"))
+			backups["before the registration"] = f.takeBackup()
+			f.registerSlots(1024)
+			backups["after the registration"] = f.takeBackup()
+			f.sites[0].isPartitioned = false // This router accepts the copy, whose registry then has the highest index.
+			f.replaceControlDisks(disk, joinedWorkerRegistration)
+			f.runFor(time.Second)
+
+			f.restartControl(10*time.Second, f.foundingSnapshot)
+			f.recoverFrom(backups[backupTime], true)
+			firstSites := f.sites[1:]
+			if isRevertedFirst {
+				firstSites = f.sites[:1]
+			}
+			f.recoverInOrder(firstSites, hasElection)
+			require.Equal(t, 1024, f.getRegisteredSlots(), "variant %03b with a backup from %s", variant, backupTime)
+		}
+	}
+}
+
+func TestStaleRouterRestoresNoNodeThatANewerRegistryLacks(t *testing.T) {
+	for _, entry := range []string{`role: "origin" site: "s0"`, `role: "router" site: "other"`, `role: "worker" site: "s0" slots: 100`} {
+		for _, hasElection := range []bool{false, true} {
+			f := newFleet(t, true)
+			f.stepInterval = 200 * time.Millisecond
+			backup := f.takeBackup()
+			f.execute(`add_nodes {members {name: "removed" address: "removed:1" ` + entry + `} members {name: "kept" role: "origin" site: "s0" address: "kept:1"}}`)
+			f.runFor(time.Second)
+			f.sites[0].isPartitioned = true
+			f.execute(`remove_node {name: "removed"}`)
+			f.runFor(time.Second)
+			f.restoreBackup(backup)
+			f.recoverInOrder(f.sites[:1], hasElection)
+			require.Nil(t, f.findMember("removed"), entry)
+			require.NotNil(t, f.findMember("kept"), entry)
+		}
+	}
+}
+
+func TestNewerRegistryDropsNoOriginThatItCannotKnow(t *testing.T) {
+	const addition = `add_nodes {members {name: "origin" role: "origin" site: "s0" address: "host:2"}}`
+	for _, isAddedAgain := range []bool{true, false} {
+		f := newFleet(t, true)
+		f.stepInterval = 200 * time.Millisecond
+		backup := f.takeBackup()
+		f.execute(addition)
+		f.runFor(time.Second)
+		f.sites[0].isPartitioned = true
+		f.execute(`remove_node {name: "origin"}`)
+		f.runFor(time.Second)
+		f.restoreBackup(backup)
+		setPartitioned(f.sites, true)
+		f.sites[0].isPartitioned = false
+		f.runFor(2 * time.Second)
+		if isAddedAgain {
+			f.execute(addition)
+		} else {
+			for _, s := range f.sites[1:] {
+				s.holder.GetEpochRecord().Registry.Lineage = nil // A router of an earlier release records no lineage and no origins.
+			}
+		}
+		setPartitioned(f.sites, false)
+		f.runUntilRecovered()
+		require.NotNil(t, f.findMember("origin"), "isAddedAgain: %t", isAddedAgain)
+	}
+}
+
+func TestWorkerThatWasStoppedAtTheBackupReturnsWithItsNewKey(t *testing.T) {
+	formatMember := func(name, key string) string {
+		return fmt.Sprintf(`member {name: %q role: "worker" site: "s0" address: "%[1]s:1" slots: 1 ephemeral: true key_sha256: %q}`, name, name+key)
+	}
+	f := newFleet(t, true)
+	f.stepInterval = 200 * time.Millisecond
+	f.execute(`register_node {join: true ` + formatMember("spot", "removed") + `}`)
+	f.execute(`remove_node {name: "spot"}`)
+	for _, name := range []string{"spot", "other", "running"} {
+		f.execute(`register_node {join: true ` + formatMember(name, "old") + `}`)
+		f.execute(fmt.Sprintf(`drain_node {name: %q drained: true}`, name))
+		f.execute(`register_node {leave: true ` + formatMember(name, "old") + `}`)
+	}
+	backup := f.takeBackup()
+	f.execute(`register_node {` + formatMember("running", "old") + `}`)
+	f.execute(`register_node {` + formatMember("spot", "old") + `}`)
+	request := &controlv1.ExecuteRequest{}
+	require.NoError(t, prototext.Unmarshal([]byte(`command {idempotency_key: "rotation" register_node {`+formatMember("spot", "old")+`}}`), request))
+	f.Register(request, leader.Registrant{NewKeySha256: []byte("spotnew")}, func(_ *controlv1.Member, err error) { require.NoError(t, err) })
+	f.runStep()
+	f.execute(`register_node {leave: true ` + formatMember("spot", "new") + `}`)
+	f.runFor(time.Second)
+	f.restoreBackup(backup)
+	f.runUntilRecovered()
+
+	checkReturn := func(name, key string) error {
+		register := &controlv1.RegisterNode{}
+		require.NoError(t, prototext.Unmarshal([]byte(formatMember(name, key)), register))
+		_, err := f.GetState().CheckRegistration(register)
+		return err
+	}
+	require.NotNil(t, f.findMember("running"))
+	require.ErrorContains(t, checkReturn("spot", "removed"), "was removed")
+	require.NoError(t, checkReturn("other", "old"))
+	f.execute(`remove_node {name: "other"}`)
+	require.ErrorContains(t, checkReturn("other", "old"), "was removed")
+	require.ErrorContains(t, checkReturn("other", "new"), "was removed")
+	f.execute(`register_node {` + formatMember("spot", "new") + `}`)
+	require.True(t, f.findMember("spot").GetEphemeral())
+	require.True(t, f.findMember("spot").GetDrained())
+}
+
+func TestSiteThatWasRemovedAfterARestoreAdmitsNoControlNodeOfTheLostLog(t *testing.T) {
+	const member = `{name: "later" role: "control" site: "s3" address: "later:1"}`
+	f := newFleet(t, true)
+	f.stepInterval = 200 * time.Millisecond
+	backup := f.takeBackup()
+	f.execute(`add_nodes {members ` + member + `}`)
+	f.restoreBackup(backup)
+	f.runUntilRecovered()
+	f.execute(`drain_site {name: "s3" drained: true}`)
+	f.execute(`remove_site {name: "s3"}`)
+	register := &controlv1.RegisterNode{}
+	require.NoError(t, prototext.Unmarshal([]byte(`member `+member), register))
+	_, err := f.GetState().CheckRegistration(register)
+	require.ErrorContains(t, err, "was removed")
+}

@@ -32,6 +32,8 @@ type recordCollection struct {
 	// registry has the highest rank of those on routers' disks. proposedRegistryRank is that of the last whose members are proposed.
 	registry                           *controlv1.Registry
 	registryRank, proposedRegistryRank uint64
+	// routerRegistries has the log index and lineage of each router's registry.
+	routerRegistries map[string]*controlv1.Registry
 	// nameBindings is FinishRecovery.NameBindings.
 	nameBindings map[uint64]uint64
 	// hasRegistered has the nodes whose registration this leader has accepted.
@@ -55,7 +57,7 @@ type recordCollection struct {
 func newRecordCollection() recordCollection {
 	return recordCollection{
 		isComplete: map[string]bool{}, hasKeptRunning: map[string]bool{}, hasRegistered: map[string]bool{}, assignments: map[string]string{},
-		nameBindings:   map[uint64]uint64{},
+		nameBindings: map[uint64]uint64{}, routerRegistries: map[string]*controlv1.Registry{},
 		hasRevocations: map[core.NodeName]bool{}, isUnreachable: map[core.NodeName]bool{}, runningRouters: map[core.NodeName]core.Member{},
 		groups: recordGroups{ownNodes: map[string]bool{}, deferred: map[string]deferredRecord{}},
 	}
@@ -89,15 +91,33 @@ func (l *leader) collectSiteRecords(request *controlv1.RenewRequest) (isFleetRec
 	if isFleetRecord {
 		maps.Copy(l.records.nameBindings, request.GetRecordedRegistry().GetNameBindings())
 	}
-	switch rank := l.state.RankRecordedRegistry(request.GetRecordedRegistry(), record.GetServing().GetPosition()); {
+	switch {
 	case l.records.groups.isDeferred(renewal.GetRouter()):
 		renewal.EpochRecord = nil // The log must not count the router as reported.
 	case !isFleetRecord:
 		renewal.EpochRecord = record
-	case rank > l.records.registryRank:
-		l.records.registry, l.records.registryRank = request.GetRecordedRegistry(), rank
+	default:
+		registry := request.GetRecordedRegistry()
+		l.records.addRegistry(renewal.GetRouter(), registry, l.state.RankRecordedRegistry(registry, record.GetServing().GetPosition()))
 	}
 	return isFleetRecord
+}
+
+// addRegistry selects the registry with the highest rank, among those whose log has lost no entry of another router's.
+func (c *recordCollection) addRegistry(router string, registry *controlv1.Registry, rank uint64) {
+	c.routerRegistries[router] = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Lineage: registry.GetLineage()}
+	if controlapi.HasLostEntries(c.registry, registry) {
+		c.registry, c.registryRank, c.proposedRegistryRank = nil, 0, 0
+	}
+	if rank <= c.registryRank {
+		return
+	}
+	for _, other := range c.routerRegistries {
+		if controlapi.HasLostEntries(registry, other) {
+			return
+		}
+	}
+	c.registry, c.registryRank = registry, rank
 }
 
 func (l *leader) collectWorkerRecord(worker string, record *controlv1.EpochRecord) {
@@ -177,6 +197,11 @@ func (l *leader) newFinishRecovery(record *controlv1.EpochRecord) *controlv1.Fin
 	finish.DepartedWorkers = slices.DeleteFunc(l.state.ListLostDepartures(l.records.registry), func(worker string) bool {
 		return l.records.isComplete[worker] || l.records.hasRegistered[worker]
 	})
+	for _, worker := range l.state.ListDepartedWorkers() {
+		if l.records.registry != nil && controlapi.FindMember(l.getRegistry(), worker) == nil {
+			finish.DepartedWorkers = append(finish.DepartedWorkers, worker)
+		}
+	}
 	return finish
 }
 
@@ -201,7 +226,8 @@ func (s step) proposeRecordedMembers() {
 	if s.records.registryRank == s.records.proposedRegistryRank || isPending(s.leader, (*controlv1.Entry).GetCommand) {
 		return
 	}
-	if restore := s.state.NewMemberRestore(&controlv1.Registry{Members: s.listRecordedMembers()}, s.records.registryRank); restore != nil {
+	recorded := &controlv1.Registry{LogIndex: s.records.registry.GetLogIndex(), Lineage: s.records.registry.GetLineage(), Members: s.listRecordedMembers()}
+	if restore := s.state.NewMemberRestore(recorded, s.records.registryRank, s.listDroppedNodes()); restore != nil {
 		command := &controlv1.Command{
 			IdempotencyKey: fmt.Sprintf("recovery-%d-registry-%d", s.state.GetRecoveryIndex(), s.records.registry.GetLogIndex()),
 			Operation:      &controlv1.Command_AddNodes{AddNodes: restore},
@@ -211,6 +237,15 @@ func (s step) proposeRecordedMembers() {
 		}
 	}
 	s.records.proposedRegistryRank = s.records.registryRank
+}
+
+// listDroppedNodes returns the nodes that an older record has restored, and that the routers' newest registry lacks. A registry without a
+// lineage can lack every origin. FinishRecovery records the departure of an ephemeral worker.
+func (l *leader) listDroppedNodes() []string {
+	return slices.DeleteFunc(slices.Clone(l.state.GetRecovery().GetRestoredNodes()), func(name string) bool {
+		return l.records.registry.GetLineage() == nil || controlapi.FindMember(l.records.registry, name) != nil ||
+			l.records.hasRegistered[name] || controlapi.FindMember(l.getRegistry(), name).GetEphemeral()
+	})
 }
 
 // namePattern finds the first node name, or list of names, in the arguments of an audit record.

@@ -22,6 +22,9 @@ func (t transition) extendLineage() {
 		return
 	}
 	branch := &controlv1.Branch{LeaderId: t.leaderID, FirstIndex: min(t.desired.GetLogIndex()+1, t.index)}
+	if t.GetClusterVersion() >= core.ClusterVersion5 {
+		branch.StartTimeMicros = t.action.GetTime().AsTime().UnixMicro()
+	}
 	t.desired.Lineage = &controlv1.Lineage{
 		GroupId:       cmp.Or(lineage.GetGroupId(), t.leaderID),
 		RecoveryIndex: lineage.GetRecoveryIndex(),

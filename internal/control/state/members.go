@@ -93,6 +93,9 @@ func (t transition) addNodes(members []*controlv1.Member) error {
 				return err
 			}
 		}
+		for _, member := range members {
+			t.unmarkRestoredNodes(member.GetName())
+		}
 		return nil
 	})
 }
@@ -209,7 +212,8 @@ func (t transition) removeSite(name string) error {
 		return err
 	}
 	t.forgetDepartedWorkers()
-	if t.IsRecovering() && t.GetClusterVersion() >= core.ClusterVersion5 {
+	mayLackNodes := t.IsRecovering() || t.desired.GetLineage().GetRecoveryIndex() != 0
+	if mayLackNodes && t.GetClusterVersion() >= core.ClusterVersion5 {
 		t.snapshot.RemovedSites = insertSorted(t.snapshot.GetRemovedSites(), name)
 	}
 	return nil

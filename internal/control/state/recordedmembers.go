@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -20,15 +22,27 @@ func (s *State) RankRecordedRegistry(registry *controlv1.Registry, position *con
 	if rank == 0 || rank <= recovery.GetRegistryIndex() && controlapi.IsAncestor(position, s.desired) {
 		return 0
 	}
+	restored := recovery.GetRestoredRegistry()
+	// The state of an override is no evidence, because it can have entries that never committed.
+	if controlapi.HasLostEntries(registry, restored) || controlapi.HasLostEntries(registry, s.getSurvivingRegistry()) && s.IsRestoring() {
+		return 0
+	}
 	if replaced := recovery.GetReplacedState(); replaced == nil || position.GetLeaderId() == 0 || !controlapi.IsAncestor(position, replaced) {
 		rank += lostHistoryRank
 	} else if !recovery.GetIsBackupInReplacedLog() {
 		return 0
 	}
-	if rank < recovery.GetRestoredRegistryRank() {
+	if rank < recovery.GetRestoredRegistryRank() && !controlapi.HasLostEntries(restored, registry) {
 		return 0
 	}
 	return rank
+}
+
+// getSurvivingRegistry returns the log index and lineage of the registry from which the current recovery began.
+func (s *State) getSurvivingRegistry() *controlv1.Registry {
+	logIndex := s.GetRecovery().GetRegistryIndex()
+	branches := slices.DeleteFunc(slices.Clone(s.desired.GetLineage().GetBranches()), func(branch *controlv1.Branch) bool { return branch.GetFirstIndex() > logIndex })
+	return &controlv1.Registry{LogIndex: logIndex, Lineage: &controlv1.Lineage{Branches: branches}}
 }
 
 // NewReplacedState returns Recovery.ReplacedState for a restore over this state, or nil.
@@ -44,14 +58,15 @@ func (s *State) NewReplacedState() *controlv1.DesiredState {
 }
 
 // NewMemberRestore returns the command that takes what this state lacks from recorded, the registry
-// on a router's disk, or nil. rank is its result of RankRecordedRegistry.
-func (s *State) NewMemberRestore(recorded *controlv1.Registry, rank uint64) *controlv1.AddNodes {
+// on a router's disk, or nil. rank is its result of RankRecordedRegistry, and droppedNodes is AddNodes.DroppedNodes.
+func (s *State) NewMemberRestore(recorded *controlv1.Registry, rank uint64, droppedNodes []string) *controlv1.AddNodes {
 	if rank == s.GetRecovery().GetRestoredRegistryRank() {
 		return nil
 	}
 	restore := &controlv1.AddNodes{}
 	if s.GetClusterVersion() >= core.ClusterVersion5 {
-		restore.AreRecorded, restore.RegistryRank = true, rank
+		restore.AreRecorded, restore.RegistryRank, restore.DroppedNodes = true, rank, droppedNodes
+		restore.Source = &controlv1.Registry{LogIndex: recorded.GetLogIndex(), Lineage: recorded.GetLineage()}
 	}
 	for _, member := range recorded.GetMembers() {
 		existing := controlapi.FindMember(s.desired.GetRegistry(), member.GetName())
@@ -59,7 +74,7 @@ func (s *State) NewMemberRestore(recorded *controlv1.Registry, rank uint64) *con
 			restore.Members = append(restore.Members, member)
 		}
 	}
-	if len(restore.GetMembers()) == 0 {
+	if len(restore.GetMembers()) == 0 && len(restore.GetDroppedNodes()) == 0 {
 		return nil
 	}
 	return restore
@@ -78,8 +93,11 @@ func (t transition) restoreMembers(restore *controlv1.AddNodes) error {
 		return errors.New("recorded members are restored only during recovery")
 	}
 	recovery := t.GetRecovery()
-	recovery.RestoredRegistryRank = max(recovery.GetRestoredRegistryRank(), restore.GetRegistryRank())
-	return t.editRegistry(func(registry *controlv1.Registry) error {
+	if restore.GetRegistryRank() > recovery.GetRestoredRegistryRank() || controlapi.HasLostEntries(recovery.GetRestoredRegistry(), restore.GetSource()) {
+		recovery.RestoredRegistryRank, recovery.RestoredRegistry = restore.GetRegistryRank(), restore.GetSource()
+	}
+	var insertedNodes []string
+	err := t.editRegistry(func(registry *controlv1.Registry) error {
 		for _, member := range restore.GetMembers() {
 			if err := ValidateMember(controlapi.DecodeMember(member)); err != nil {
 				return err
@@ -89,6 +107,7 @@ func (t transition) restoreMembers(restore *controlv1.AddNodes) error {
 				if err := insertMember(registry, member); err != nil {
 					return err
 				}
+				insertedNodes = append(insertedNodes, member.GetName())
 			case isSupersededBy(registry.GetMembers()[index], member):
 				// An operator may have drained the worker during this recovery.
 				member.Drained = member.GetDrained() || registry.GetMembers()[index].GetDrained()
@@ -98,6 +117,35 @@ func (t transition) restoreMembers(restore *controlv1.AddNodes) error {
 		undrainEmptySites(registry)
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	for _, name := range insertedNodes {
+		recovery.RestoredNodes = insertSorted(recovery.RestoredNodes, name)
+	}
+	t.dropRestoredNodes(restore.GetDroppedNodes())
+	return nil
+}
+
+// dropRestoredNodes follows editRegistry in one entry, and undoes the insertion of names from an older record. It records
+// no removal, so that the result does not depend on the order in which the routers report.
+func (t transition) dropRestoredNodes(names []string) {
+	registry := proto.CloneOf(t.desired.GetRegistry())
+	registry.Members = slices.DeleteFunc(registry.Members, func(member *controlv1.Member) bool {
+		_, isRestored := slices.BinarySearch(t.GetRecovery().GetRestoredNodes(), member.GetName())
+		return isRestored && slices.Contains(names, member.GetName())
+	})
+	undrainEmptySites(registry)
+	t.recordSiteChanges(registry)
+	t.desired.Registry, t.sites = registry, listSites(registry)
+	t.unmarkRestoredNodes(names...)
+}
+
+// unmarkRestoredNodes keeps any later record from dropping names.
+func (t transition) unmarkRestoredNodes(names ...string) {
+	if recovery := t.GetRecovery(); recovery != nil {
+		recovery.RestoredNodes = slices.DeleteFunc(recovery.RestoredNodes, func(name string) bool { return slices.Contains(names, name) })
+	}
 }
 
 // ListLostDepartures returns the ephemeral workers that recorded, which NewMemberRestore describes, no longer has.
@@ -110,8 +158,24 @@ func (s *State) ListLostDepartures(recorded *controlv1.Registry) (names []string
 	return names
 }
 
+// admitReplacedKeys adds a departure without a key for each of names that had left before the loss, and is not registered.
+// Such a worker may have returned in the lost log, replaced its key and left again.
+func (t transition) admitReplacedKeys(names []string) {
+	latestDepartures := map[string]*controlv1.Member{}
+	for _, departed := range t.snapshot.GetDepartedWorkers() {
+		latestDepartures[departed.GetName()] = departed
+	}
+	for _, name := range names {
+		if departed := latestDepartures[name]; len(departed.GetKeySha256()) > 0 && controlapi.FindMember(t.desired.GetRegistry(), name) == nil {
+			latestDepartures[name] = &controlv1.Member{Name: name, Site: departed.GetSite(), Drained: departed.GetDrained()}
+			t.snapshot.DepartedWorkers = appendBounded(t.snapshot.GetDepartedWorkers(), latestDepartures[name], MaxMemberCount)
+		}
+	}
+}
+
 // restoreDepartures skips any of names that is no longer an ephemeral worker.
 func (t transition) restoreDepartures(names []string) error {
+	t.admitReplacedKeys(names)
 	var departed []string
 	isDepartedKey := map[string]bool{}
 	for _, name := range names {

@@ -60,7 +60,7 @@ func (s *State) checkNewMember(register *controlv1.RegisterNode) error {
 	return nil
 }
 
-// isRemovedSite reports whether a recovery removed site, and no node has been added to it since.
+// isRemovedSite reports whether site was removed during or after a recovery, and no node has been added to it since.
 func (s *State) isRemovedSite(site string) bool {
 	return slices.Contains(s.snapshot.GetRemovedSites(), site) &&
 		!slices.ContainsFunc(s.desired.GetRegistry().GetMembers(), func(member *controlv1.Member) bool { return member.GetSite() == site })
@@ -124,6 +124,7 @@ func (t transition) registerNode(register *controlv1.RegisterNode) error {
 	})
 	if err == nil {
 		t.clearDeparture(member)
+		t.unmarkRestoredNodes(member.GetName())
 	}
 	return err
 }

@@ -848,7 +848,11 @@ type AddNodes struct {
 	// and replace the registered workers of their names. It is ignored below cluster version 5.
 	AreRecorded bool `protobuf:"varint,100,opt,name=are_recorded,json=areRecorded,proto3" json:"are_recorded,omitempty"`
 	// With are_recorded: that registry's log index, plus 2^63 unless it is from the log that a restore replaced.
-	RegistryRank  uint64 `protobuf:"varint,101,opt,name=registry_rank,json=registryRank,proto3" json:"registry_rank,omitempty"`
+	RegistryRank uint64 `protobuf:"varint,101,opt,name=registry_rank,json=registryRank,proto3" json:"registry_rank,omitempty"`
+	// With are_recorded: that registry's log index and lineage.
+	Source *Registry `protobuf:"bytes,102,opt,name=source,proto3" json:"source,omitempty"`
+	// With are_recorded: the names in Recovery.restored_nodes that this registry no longer has.
+	DroppedNodes  []string `protobuf:"bytes,103,rep,name=dropped_nodes,json=droppedNodes,proto3" json:"dropped_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +906,20 @@ func (x *AddNodes) GetRegistryRank() uint64 {
 		return x.RegistryRank
 	}
 	return 0
+}
+
+func (x *AddNodes) GetSource() *Registry {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *AddNodes) GetDroppedNodes() []string {
+	if x != nil {
+		return x.DroppedNodes
+	}
+	return nil
 }
 
 type RemoveNode struct {
@@ -1552,11 +1570,13 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\fAbortRollout\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x88\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xe3\x01\n" +
 	"\bAddNodes\x124\n" +
 	"\amembers\x18\x01 \x03(\v2\x1a.gulmora.control.v1.MemberR\amembers\x12!\n" +
 	"\fare_recorded\x18d \x01(\bR\vareRecorded\x12#\n" +
-	"\rregistry_rank\x18e \x01(\x04R\fregistryRank\" \n" +
+	"\rregistry_rank\x18e \x01(\x04R\fregistryRank\x124\n" +
+	"\x06source\x18f \x01(\v2\x1c.gulmora.control.v1.RegistryR\x06source\x12#\n" +
+	"\rdropped_nodes\x18g \x03(\tR\fdroppedNodes\" \n" +
 	"\n" +
 	"RemoveNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
@@ -1636,7 +1656,8 @@ var file_gulmora_control_v1_command_proto_goTypes = []any{
 	(*Version)(nil),          // 24: gulmora.control.v1.Version
 	(*RolloutOptions)(nil),   // 25: gulmora.control.v1.RolloutOptions
 	(*Member)(nil),           // 26: gulmora.control.v1.Member
-	(*Action)(nil),           // 27: gulmora.control.v1.Action
+	(*Registry)(nil),         // 27: gulmora.control.v1.Registry
+	(*Action)(nil),           // 28: gulmora.control.v1.Action
 }
 var file_gulmora_control_v1_command_proto_depIdxs = []int32{
 	1,  // 0: gulmora.control.v1.Command.register_version:type_name -> gulmora.control.v1.RegisterVersion
@@ -1665,15 +1686,16 @@ var file_gulmora_control_v1_command_proto_depIdxs = []int32{
 	25, // 23: gulmora.control.v1.StartRollout.options:type_name -> gulmora.control.v1.RolloutOptions
 	25, // 24: gulmora.control.v1.UndoRollout.options:type_name -> gulmora.control.v1.RolloutOptions
 	26, // 25: gulmora.control.v1.AddNodes.members:type_name -> gulmora.control.v1.Member
-	26, // 26: gulmora.control.v1.RegisterNode.member:type_name -> gulmora.control.v1.Member
-	26, // 27: gulmora.control.v1.RegisterNode.replaced:type_name -> gulmora.control.v1.Member
-	21, // 28: gulmora.control.v1.ImportKeys.keys:type_name -> gulmora.control.v1.ApiKey
-	27, // 29: gulmora.control.v1.Change.action:type_name -> gulmora.control.v1.Action
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	27, // 26: gulmora.control.v1.AddNodes.source:type_name -> gulmora.control.v1.Registry
+	26, // 27: gulmora.control.v1.RegisterNode.member:type_name -> gulmora.control.v1.Member
+	26, // 28: gulmora.control.v1.RegisterNode.replaced:type_name -> gulmora.control.v1.Member
+	21, // 29: gulmora.control.v1.ImportKeys.keys:type_name -> gulmora.control.v1.ApiKey
+	28, // 30: gulmora.control.v1.Change.action:type_name -> gulmora.control.v1.Action
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_command_proto_init() }

@@ -529,7 +529,9 @@ type Registry struct {
 	RemovedVersions []*RemovedVersion `protobuf:"bytes,5,rep,name=removed_versions,json=removedVersions,proto3" json:"removed_versions,omitempty"`
 	Access          *Access           `protobuf:"bytes,40,opt,name=access,proto3" json:"access,omitempty"`
 	// Only in an epoch record, in place of the versions and tombstones: the first 8 bytes of each digest, by the XXH64 of its name.
-	NameBindings  map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	NameBindings map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Only in an epoch record: the lineage of the desired state that had this registry. Absent if a binary below cluster version 5 wrote it.
+	Lineage       *Lineage `protobuf:"bytes,141,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +611,13 @@ func (x *Registry) GetAccess() *Access {
 func (x *Registry) GetNameBindings() map[uint64]uint64 {
 	if x != nil {
 		return x.NameBindings
+	}
+	return nil
+}
+
+func (x *Registry) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -893,7 +902,7 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\xd5\x03\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\x8d\x04\n" +
 	"\bRegistry\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.gulmora.control.v1.MemberR\amembers\x12#\n" +
@@ -901,7 +910,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\bversions\x18\x04 \x03(\v2\x1b.gulmora.control.v1.VersionR\bversions\x12M\n" +
 	"\x10removed_versions\x18\x05 \x03(\v2\".gulmora.control.v1.RemovedVersionR\x0fremovedVersions\x122\n" +
 	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\x12T\n" +
-	"\rname_bindings\x18\x8c\x01 \x03(\v2..gulmora.control.v1.Registry.NameBindingsEntryR\fnameBindings\x1a?\n" +
+	"\rname_bindings\x18\x8c\x01 \x03(\v2..gulmora.control.v1.Registry.NameBindingsEntryR\fnameBindings\x126\n" +
+	"\alineage\x18\x8d\x01 \x01(\v2\x1b.gulmora.control.v1.LineageR\alineage\x1a?\n" +
 	"\x11NameBindingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x82\x02\n" +
@@ -983,13 +993,14 @@ var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	6,  // 16: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
 	14, // 17: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
 	9,  // 18: gulmora.control.v1.Registry.name_bindings:type_name -> gulmora.control.v1.Registry.NameBindingsEntry
-	3,  // 19: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
-	15, // 20: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	10, // 19: gulmora.control.v1.Registry.lineage:type_name -> gulmora.control.v1.Lineage
+	3,  // 20: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
+	15, // 21: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_desired_state_proto_init() }

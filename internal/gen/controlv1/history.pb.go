@@ -92,9 +92,11 @@ type Branch struct {
 	// Random, and new in each process.
 	LeaderId uint64 `protobuf:"fixed64,1,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	// The index after the previous branch's last change.
-	FirstIndex    uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The leader's wall clock at its first change, in Unix microseconds. 0 below cluster version 5.
+	StartTimeMicros int64 `protobuf:"varint,3,opt,name=start_time_micros,json=startTimeMicros,proto3" json:"start_time_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Branch) Reset() {
@@ -137,6 +139,13 @@ func (x *Branch) GetLeaderId() uint64 {
 func (x *Branch) GetFirstIndex() uint64 {
 	if x != nil {
 		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *Branch) GetStartTimeMicros() int64 {
+	if x != nil {
+		return x.StartTimeMicros
 	}
 	return 0
 }
@@ -244,11 +253,12 @@ const file_gulmora_control_v1_history_proto_rawDesc = "" +
 	"\aLineage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12%\n" +
 	"\x0erecovery_index\x18\x02 \x01(\x04R\rrecoveryIndex\x126\n" +
-	"\bbranches\x18\x03 \x03(\v2\x1a.gulmora.control.v1.BranchR\bbranches\"F\n" +
+	"\bbranches\x18\x03 \x03(\v2\x1a.gulmora.control.v1.BranchR\bbranches\"r\n" +
 	"\x06Branch\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex\"\xda\x01\n" +
+	"firstIndex\x12*\n" +
+	"\x11start_time_micros\x18\x03 \x01(\x03R\x0fstartTimeMicros\"\xda\x01\n" +
 	"\x0fHistoryPosition\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12%\n" +
 	"\x0erecovery_index\x18\x02 \x01(\x04R\rrecoveryIndex\x12\x1b\n" +

@@ -1064,7 +1064,7 @@ type FinishRecovery struct {
 	Serving *ServingState `protobuf:"bytes,2,opt,name=serving,proto3" json:"serving,omitempty"`
 	// ServingState.assigned_version of each worker that has reported one. An empty name removes an assignment.
 	Assignments map[string]string `protobuf:"bytes,3,rep,name=assignments,proto3" json:"assignments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The ephemeral workers that left in the lost log. It is ignored below cluster version 5.
+	// The ephemeral workers that left in the lost log, or that had left before and may have returned in it. It is ignored below cluster version 5.
 	DepartedWorkers []string `protobuf:"bytes,100,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
 	// The union of the routers' Registry.name_bindings. It is ignored below cluster version 5.
 	NameBindings  map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
@@ -1226,7 +1226,7 @@ type Snapshot struct {
 	FormerKeys [][]byte `protobuf:"bytes,130,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
 	// By site, the last entry that changed its members or its drain. Registry.log_index applies to an absent site, as below cluster version 5.
 	SiteChangeIndexes map[string]uint64 `protobuf:"bytes,160,rep,name=site_change_indexes,json=siteChangeIndexes,proto3" json:"site_change_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The sites that were removed during a recovery, whose nodes removed_nodes may therefore lack. Sorted. Empty below cluster version 5.
+	// The sites that were removed during or after a recovery, whose nodes removed_nodes may therefore lack. Sorted. Empty below cluster version 5.
 	RemovedSites []string `protobuf:"bytes,141,rep,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
 	// As Registry.name_bindings, for the names whose tombstones were dropped or that only a lost log had. Empty below cluster version 5.
 	NameBindings  map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
@@ -1555,14 +1555,18 @@ type Recovery struct {
 	HasOutdatedRouter bool `protobuf:"varint,6,opt,name=has_outdated_router,json=hasOutdatedRouter,proto3" json:"has_outdated_router,omitempty"`
 	// The nodes that were removed during this recovery. Sorted. Empty below cluster version 5.
 	RemovedNodes []string `protobuf:"bytes,7,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	// The highest AddNodes.registry_rank of this recovery.
+	// The AddNodes.registry_rank of `restored_registry`.
 	RestoredRegistryRank uint64 `protobuf:"varint,8,opt,name=restored_registry_rank,json=restoredRegistryRank,proto3" json:"restored_registry_rank,omitempty"`
 	// The log index and lineage of the log that a restore replaced, if it had a group ID. Absent below cluster version 5.
 	ReplacedState *DesiredState `protobuf:"bytes,9,opt,name=replaced_state,json=replacedState,proto3" json:"replaced_state,omitempty"`
 	// The replaced log had every entry of the backup.
 	IsBackupInReplacedLog bool `protobuf:"varint,10,opt,name=is_backup_in_replaced_log,json=isBackupInReplacedLog,proto3" json:"is_backup_in_replaced_log,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The latest AddNodes.source of this recovery.
+	RestoredRegistry *Registry `protobuf:"bytes,11,opt,name=restored_registry,json=restoredRegistry,proto3" json:"restored_registry,omitempty"`
+	// The nodes that are registered only because a router's record has them. Sorted.
+	RestoredNodes []string `protobuf:"bytes,12,rep,name=restored_nodes,json=restoredNodes,proto3" json:"restored_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -1663,6 +1667,20 @@ func (x *Recovery) GetIsBackupInReplacedLog() bool {
 		return x.IsBackupInReplacedLog
 	}
 	return false
+}
+
+func (x *Recovery) GetRestoredRegistry() *Registry {
+	if x != nil {
+		return x.RestoredRegistry
+	}
+	return nil
+}
+
+func (x *Recovery) GetRestoredNodes() []string {
+	if x != nil {
+		return x.RestoredNodes
+	}
+	return nil
 }
 
 var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
@@ -1802,7 +1820,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x02 \x01(\x04R\trolloutId\x12\x1c\n" +
-	"\trejection\x18\x03 \x01(\tR\trejection\"\xf3\x03\n" +
+	"\trejection\x18\x03 \x01(\tR\trejection\"\xe5\x04\n" +
 	"\bRecovery\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12#\n" +
 	"\rsettled_nodes\x18\x02 \x03(\tR\fsettledNodes\x12B\n" +
@@ -1814,7 +1832,9 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x16restored_registry_rank\x18\b \x01(\x04R\x14restoredRegistryRank\x12G\n" +
 	"\x0ereplaced_state\x18\t \x01(\v2 .gulmora.control.v1.DesiredStateR\rreplacedState\x128\n" +
 	"\x19is_backup_in_replaced_log\x18\n" +
-	" \x01(\bR\x15isBackupInReplacedLogB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	" \x01(\bR\x15isBackupInReplacedLog\x12I\n" +
+	"\x11restored_registry\x18\v \x01(\v2\x1c.gulmora.control.v1.RegistryR\x10restoredRegistry\x12%\n" +
+	"\x0erestored_nodes\x18\f \x03(\tR\rrestoredNodesB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_log_proto_rawDescOnce sync.Once
@@ -1866,6 +1886,7 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Change)(nil),                // 33: gulmora.control.v1.Change
 	(*Member)(nil),                // 34: gulmora.control.v1.Member
 	(*EpochRecord)(nil),           // 35: gulmora.control.v1.EpochRecord
+	(*Registry)(nil),              // 36: gulmora.control.v1.Registry
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	24, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
@@ -1909,11 +1930,12 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	28, // 38: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
 	35, // 39: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
 	31, // 40: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	36, // 41: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
