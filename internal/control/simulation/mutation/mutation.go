@@ -1,7 +1,6 @@
-// The mutants run in other processes, so the race detector would add nothing.
-//go:build !race
-
-package simulation
+// Package mutation checks that the simulation or a unit test detects the removal of each safety rule.
+// Two packages below it each run one Shard, because the timeout of `go test` applies to a whole package.
+package mutation
 
 import (
 	"context"
@@ -11,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,9 +21,22 @@ import (
 )
 
 const (
-	sourceRoot        = "../.."
+	// sourceRoot is internal/, relative to the package of a Shard.
+	sourceRoot        = "../../../.."
 	simulationPackage = "control/simulation"
 )
+
+// Shard is a part of the mutations. Each mutation belongs to exactly one.
+type Shard int
+
+const (
+	// ShardCoordinator has the mutations whose first edit is in one of coordinatorPackages.
+	ShardCoordinator Shard = iota
+	// ShardProtocol has all others.
+	ShardProtocol
+)
+
+var coordinatorPackages = []string{"control/leader", "control/planner", "control/state"}
 
 var (
 	mutationSeedCount     = flag.Uint64("mutation-seeds", 5000, "number of seeds within which TestMutations must detect each mutation")
@@ -56,15 +69,27 @@ type sourceEdit struct {
 	New  string `yaml:"new"`
 }
 
-func TestMutations(t *testing.T) {
+func (m mutation) getShard() Shard {
+	if slices.Contains(coordinatorPackages, filepath.Dir(m.Edits[0].File)) {
+		return ShardCoordinator
+	}
+	return ShardProtocol
+}
+
+// RunShard runs a subtest for each mutation of shard, which fails unless that mutation is detected.
+func RunShard(t *testing.T, shard Shard) {
 	var mutations []mutation
-	require.NoError(t, yamlfile.Load("testdata/mutations.yaml", &mutations))
+	require.NoError(t, yamlfile.Load(filepath.Join(sourceRoot, simulationPackage, "testdata/mutations.yaml"), &mutations))
+	// The overlay has the mutations of every shard, so that the shards share the build cache.
 	overlayPath := writeOverlay(t, mutations)
 	if testing.Short() {
 		t.Skip("every edit applies, and -short runs no mutant")
 	}
 	binaries := newTestBinaries(t, overlayPath)
 	for _, mutated := range mutations {
+		if mutated.getShard() != shard {
+			continue
+		}
 		t.Run(mutated.Name, func(t *testing.T) {
 			t.Parallel()
 			if test := mutated.UnitTest; test != nil && (!mutated.IsRare || !*searchesRareMutations) {

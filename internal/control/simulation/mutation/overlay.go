@@ -1,7 +1,4 @@
-// The mutants run in other processes, so the race detector would add nothing.
-//go:build !race
-
-package simulation
+package mutation
 
 import (
 	"encoding/json"

@@ -1,0 +1,12 @@
+// The mutants run in other processes, so the race detector would add nothing.
+//go:build !race
+
+package protocol_test
+
+import (
+	"testing"
+
+	"github.com/gulmora/gulmora/internal/control/simulation/mutation"
+)
+
+func TestMutations(t *testing.T) { mutation.RunShard(t, mutation.ShardProtocol) }
