@@ -80,7 +80,9 @@ func (t transition) editRegistry(edit func(*controlv1.Registry) error) error {
 	registry.LogIndex = t.index
 	t.recordRemovedNodes(t.desired.GetRegistry(), registry)
 	t.recordFormerKeys(t.desired.GetRegistry(), registry)
+	earlierSites := t.sites
 	t.desired.Registry, t.sites = registry, listSites(registry)
+	t.markRemovedSitesUntried(earlierSites)
 	t.markNewSitesUntried()
 	t.stampDesiredState()
 	return nil

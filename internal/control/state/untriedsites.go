@@ -23,3 +23,16 @@ func (t transition) markNewSitesUntried() {
 		}
 	}
 }
+
+// markRemovedSitesUntried adds to DesiredState.UntriedSites those of earlierSites that have no member left.
+// A later site of the same name may have other machines, although that name is in the gate of the committed epoch.
+func (t transition) markRemovedSitesUntried(earlierSites []Site) {
+	if t.desired.GetEpoch() == 0 || t.GetClusterVersion() < core.ClusterVersion5 {
+		return
+	}
+	for _, site := range earlierSites {
+		if _, isRegistered := searchSites(t.sites, site.Name); !isRegistered && !slices.Contains(t.desired.GetUntriedSites(), site.Name) {
+			t.desired.UntriedSites = append(slices.Clone(t.desired.GetUntriedSites()), site.Name)
+		}
+	}
+}

@@ -48,3 +48,15 @@ func TestRecoveryKeepsTheUntriedSites(t *testing.T) {
 	require.Greater(t, m.GetDesiredState().GetEpoch(), uint64(1))
 	require.Equal(t, []string{"c"}, m.GetDesiredState().GetUntriedSites())
 }
+
+func TestSiteThatIsRemovedAndAddedAgainIsUntried(t *testing.T) {
+	for clusterVersion, expectedSites := range map[uint32][]string{core.ClusterVersion4: nil, core.ClusterVersion5: {"b"}} {
+		m := newMachine(t)
+		m.setClusterVersion(clusterVersion)
+		m.rollOut("v1")
+		require.NoError(t, m.execute(`drain_site {name: "b" drained: true}`))
+		require.NoError(t, m.execute(`remove_site {name: "b"}`))
+		m.joinWorker("b-first", "b")
+		require.Equal(t, expectedSites, m.GetDesiredState().GetUntriedSites())
+	}
+}
