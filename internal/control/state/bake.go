@@ -72,5 +72,8 @@ func (t transition) endBake(verdict *controlv1.EndBake) (rollback *controlv1.Rol
 	rollout.BakePassed, rollout.BakeWaived, rollout.Reason = nil, false, truncateText(verdict.GetReason())
 	// A slow version inflates the open streams, and no operator is present to end a stall.
 	options := &controlv1.RolloutOptions{AcceptShedding: true}
+	if t.GetClusterVersion() >= core.ClusterVersion5 {
+		t.clearPause(t.GetQueuedRollout()) // A queued rollout of the previous version becomes the rollback.
+	}
 	return t.stageVersion(controlv1.RolloutKind_ROLLOUT_KIND_ROLLBACK, t.desired.GetPrevious().GetName(), options)
 }

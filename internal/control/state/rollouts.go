@@ -169,6 +169,12 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 		name != current && name != previous && !IsRollback(t.GetUnfinishedRollout()) {
 		return nil, fmt.Errorf("%s and %s both admit requests, and a third version cannot: run `gulmora rollout undo --to %[1]s`, and then repeat this command", previous, current)
 	}
+	if unfinished := t.GetUnfinishedRollout(); name == current && options.GetUrgent() && t.hasBake(unfinished) && t.GetClusterVersion() >= core.ClusterVersion5 {
+		// The flag would end the bake, and with it the pause of a rollout that has no wave left.
+		if err := checkNotPaused(unfinished); err != nil {
+			return nil, err
+		}
+	}
 	if staging := t.GetStagingRollout(); staging != nil && staging.GetVersion() != name {
 		reason := describeSupersession(name)
 		if t.isRolloutQueued() && name != current {
