@@ -52,6 +52,8 @@ type crashCandidate struct {
 	earlierCrashCount uint32
 	earlierCrashAge   time.Duration
 	tokenCount        atomic.Int64
+	// awaitsHealthCheck means that the engine has not received the request, which is then no suspect.
+	awaitsHealthCheck bool
 	// These describe the instance's latest crash or stall.
 	isSuspected, isAmbiguous bool
 	crashAge                 time.Duration
@@ -162,7 +164,8 @@ func (t *streamTable) attributeCrashLocked(crashed *stream, end *workerv1.End) (
 		if state.reviewTimer != nil { // The engine hung while its slots explained the stall.
 			failedAt = state.monitor.GetSilence().LastOutputAt
 		}
-		state.selectSuspects(t.listCandidatesLocked(crashed.instance), failedAt)
+		isSent := func(listed *crashCandidate) bool { return !listed.awaitsHealthCheck }
+		state.selectSuspects(filterCandidates(t.listCandidatesLocked(crashed.instance), isSent), failedAt)
 	}
 	if !candidate.isSuspected {
 		return 0

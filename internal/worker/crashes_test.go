@@ -1,16 +1,21 @@
 package worker
 
 import (
+	"cmp"
 	"context"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/health"
 )
 
 // silentInstance never answers.
@@ -95,6 +100,51 @@ func TestIsolationLastsBeyondTheAgeOfTheEarlierCrash(t *testing.T) {
 		require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, sendSuspect().getErrorCode())
 		require.Nil(t, sendSuspect().end.Load())
 	})
+}
+
+// checkedInstance answers each health check with result after delay, and counts its streams.
+type checkedInstance struct {
+	silentInstance
+	delay       time.Duration
+	result      error
+	streamCount atomic.Int64
+}
+
+func (i *checkedInstance) CheckHealth(ctx context.Context) error {
+	return cmp.Or(backoff.Sleep(ctx, i.delay), i.result)
+}
+
+func (i *checkedInstance) StartStream(context.Context, *workerv1.Request, engine.Sink) {
+	i.streamCount.Add(1)
+}
+
+func TestTrialIsNotBlamedForAnEngineThatDiedBeforeIt(t *testing.T) {
+	var _ healthChecker = (*health.Monitor)(nil)
+	for name, test := range map[string]struct {
+		instance     *checkedInstance
+		expectedCode workerv1.ErrorCode
+		isSent       bool
+	}{
+		"failed check":         {&checkedInstance{result: syscall.ECONNRESET}, workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE, false},
+		"exit during a check":  {&checkedInstance{delay: time.Minute}, workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, false},
+		"passed check":         {&checkedInstance{}, workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, true},
+		"check that times out": {&checkedInstance{delay: 5 * time.Second, result: context.DeadlineExceeded}, workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, true},
+	} {
+		bubble.Run(t, func(t *testing.T) {
+			digest := core.Digest{1}
+			streams, router := connectStreamTable(t, digest, test.instance)
+			trial := router.sendRequest(t, &workerv1.Request{Epoch: 1, Digest: digest[:], IsResumption: true, CrashCount: 1})
+			time.Sleep(10 * time.Second)
+			streams.abortInstance(digest)
+			time.Sleep(time.Second)
+			require.Equal(t, test.expectedCode, trial.getErrorCode(), name)
+			require.Equal(t, test.isSent, test.instance.streamCount.Load() == 1, name)
+			require.Equal(t, test.isSent, trial.end.Load().GetSuspectedCrashId() != 0, name)
+			if test.isSent {
+				require.InDelta(t, (10*time.Second - test.instance.delay).Milliseconds(), trial.end.Load().GetCrashAgeMilliseconds(), 500, name)
+			}
+		})
+	}
 }
 
 func TestStoppingWorkerSuspectsNoRequest(t *testing.T) {

@@ -62,7 +62,9 @@ func (t *streamTable) selectStallSuspectsLocked(instance *loadedInstance) {
 
 func (c *crashState) listBeforeProbe(candidates []*crashCandidate) []*crashCandidate {
 	probeStartedAt := c.monitor.GetSilence().ProbeStartedAt
-	return filterCandidates(candidates, func(candidate *crashCandidate) bool { return !candidate.startedAt.After(probeStartedAt) })
+	return filterCandidates(candidates, func(candidate *crashCandidate) bool {
+		return !candidate.awaitsHealthCheck && !candidate.startedAt.After(probeStartedAt)
+	})
 }
 
 // reviewStallLocked returns the updates that renew or confirm the stall of instance.

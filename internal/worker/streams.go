@@ -146,7 +146,13 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 		t.streamedCount++
 	}
 	t.publishLoadLocked()
-	instance.StartStream(engine.WithSlotHolder(ctx, started.holdSlot), request, started)
+	ctx = engine.WithSlotHolder(ctx, started.holdSlot)
+	if checker, hasHealthCheck := instance.Instance.(healthChecker); hasHealthCheck && candidate.isTrial() {
+		candidate.awaitsHealthCheck = true
+		go t.startTrialIfHealthy(ctx, checker, started, request)
+	} else {
+		instance.StartStream(ctx, request, started)
+	}
 }
 
 // selectInstanceLocked returns the instance for request, or the refusal.

@@ -1,10 +1,14 @@
 package worker
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
 
 // A trial is the attempt of a body that routers suspect. Its risk period is the time in which it would
@@ -75,6 +79,31 @@ func (c *crashState) isTrialConclusive(trial *crashCandidate, candidates []*cras
 func (c *crashState) addTrial(started *crashCandidate) {
 	if started.isTrial() {
 		c.trials = append(slices.DeleteFunc(c.trials, c.hasRiskEnded), started)
+	}
+}
+
+// healthChecker is an instance whose engine can die before the worker learns of it.
+type healthChecker interface {
+	CheckHealth(ctx context.Context) error
+}
+
+// startTrialIfHealthy refuses trial if its engine has already failed. A body is otherwise blamed for a second
+// crash whenever engines die together. A check that times out proves nothing, because the engine may be busy.
+func (t *streamTable) startTrialIfHealthy(ctx context.Context, checker healthChecker, trial *stream, request *workerv1.Request) {
+	err := checker.CheckHealth(ctx)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch instance, candidate := trial.instance, trial.candidate; {
+	case t.open[trial.streamKey] != trial:
+	case err != nil && !errors.Is(err, context.DeadlineExceeded):
+		t.releaseLocked(trial, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the engine failed a health check: "+err.Error()))
+		trial.Flush()
+	default:
+		candidate.awaitsHealthCheck, candidate.startedAt = false, time.Now()
+		if !slices.Contains(instance.trials, candidate) { // The check has outlasted the risk period.
+			instance.addTrial(candidate)
+		}
+		instance.StartStream(ctx, request, trial)
 	}
 }
 

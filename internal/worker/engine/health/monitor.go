@@ -83,6 +83,9 @@ func StartMonitor(server Server, options Options) *Monitor {
 // Failed implements engine.Instance.
 func (m *Monitor) Failed() <-chan error { return m.failed }
 
+// CheckHealth calls the server's own health check.
+func (m *Monitor) CheckHealth(ctx context.Context) error { return m.server.CheckHealth(ctx) }
+
 // Close implements engine.Instance.
 func (m *Monitor) Close() {
 	m.cancel()
