@@ -18,7 +18,7 @@ B245's fix gave the name to any reported key, also to one from the log that the 
 ## Fix
 
 In a restore the backup's key keeps its name. No rule can always tell which of the two keys clients use, so the revocation of a name also ends each key that a recovery renamed from it.
-Such a key is recognized by its suffix, which comes from its own digest.
+Such a key is recognized by its suffix, which comes from its own digest (B284 covers long names).
 
 ## Verification
 

@@ -216,9 +216,14 @@ func addConflictingKeys(keySet *controlv1.ApiKeySet, conflicts []*controlv1.ApiK
 	}
 }
 
-// formatRenamedKey keeps the result within the 63 bytes of a name.
+// formatRenamedKey keeps the result within the 63 bytes of a name. If it truncates name, the
+// suffix depends on all of name, so that two names with one prefix give different results.
 func formatRenamedKey(name string, digest []byte) string {
-	return fmt.Sprintf("%.54s-%.4x", name, digest)
+	const maxPrefixLength = 54
+	if len(name) > maxPrefixLength {
+		return fmt.Sprintf("%s-%.4x", name[:maxPrefixLength], sha256.Sum256(slices.Concat(digest, []byte(name))))
+	}
+	return fmt.Sprintf("%s-%.4x", name, digest)
 }
 
 // acceptsRevocations is true for every node after a recovery. A group that was founded again cannot know of its loss, so

@@ -88,6 +88,26 @@ func TestRestoreKeepsTheNameOfTheBackupsKey(t *testing.T) {
 	require.Equal(t, []string{"web"}, m.listKeyNames())
 }
 
+func TestRevocationSparesARenamedKeyThatOnlySharesAPrefix(t *testing.T) {
+	prefix := strings.Repeat("k", 54)
+	name, sibling := prefix+"-east", prefix+"-west"
+	m := newMachine(t)
+	require.NoError(t, m.execute("import_keys {keys %s keys %s}", formatKey(name), formatKey(sibling)))
+	m.index += 100
+	m.BeginRecovery(m.index, nil)
+	require.NoError(t, m.execute("restore_access {api_keys {keys {name: %q sha256: %s}}}", name, formatDigest("served")))
+	renamed := m.listKeyNames()[0]
+	require.NoError(t, core.ValidateName(renamed))
+
+	for _, unknown := range []string{prefix, prefix + "-north"} {
+		require.ErrorContains(t, m.execute("revoke_key {name: %q}", unknown), "no API key is named")
+	}
+	require.NoError(t, m.execute("revoke_key {name: %q}", sibling))
+	require.Equal(t, []string{renamed, name}, m.listKeyNames())
+	require.NoError(t, m.execute("revoke_key {name: %q}", name))
+	require.Empty(t, m.listKeyNames())
+}
+
 func TestRemovedNodeReturnsOnlyThroughAnOperator(t *testing.T) {
 	const member = `{name: "b1" role: "router" site: "b" address: "%s"}`
 	for _, removal := range []string{`remove_node {name: "b1"}`, `remove_nodes {names: ["b1", "b2"]}`, `remove_site {name: "b"}`} {
