@@ -22,4 +22,4 @@ The field is absent during a recovery and from an older leader, and the command 
 
 ## Verification
 
-The test fails without the change to the command. B193's test still passes.
+The test raises the TTL to 10 min once the router's lease has lapsed, so it does not depend on the machine's speed. It fails without the change to the command. B193's test still passes.

@@ -114,7 +114,19 @@ func TestDrainWaitForAWorkerSkipsADeadRouterWithoutALease(t *testing.T) {
 	f.waitForKey(f.File.APIKey, true)
 	f.run("lab fault kill site2-router1")
 	f.waitUntil(func(collect *assert.CollectT) { assert.Contains(collect, f.run("status --json"), `"live": false`) })
-	f.run("node drain site2-worker1 --timeout 5s")
+	// The command now either skips the router, or waits for a TTL that exceeds its timeout.
+	control := f.File.NodesWithRole(core.RoleControl)[0]
+	configPath := provision.GetConfigPath(f.File.FleetDirectory, control.Name)
+	config, err := os.ReadFile(configPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(configPath, []byte(strings.Replace(string(config), "lease_ttl: 10s", "lease_ttl: 10m", 1)), 0o600))
+	f.run("lab fault kill %s", control.Name)
+	f.run("lab fault start %s", control.Name)
+	f.waitUntil(func(collect *assert.CollectT) {
+		output, _ := f.NewCommand(t.Context(), "status").Output() // It fails until there is a leader.
+		assert.Contains(collect, string(output), "nodes site2-router1 have stored lease_ttl 10m")
+	})
+	f.run("node drain site2-worker1 --timeout 3m")
 }
 
 func TestWaitFollowsTheRegistry(t *testing.T) {
