@@ -25,3 +25,4 @@ the same offsets, which duplicates no record. If their file is rotated, collecte
 
 With `strace` failing a real router's fsyncs for 10 s, ecccb42 reported nothing. The fix reported `usage_records_lost`, rewrote the records nine times,
 and ended with one line for each request. No real disk failed: the tests zero the unsynced bytes instead. They need the new `syncer`, so they do not compile without the fix.
+All four fail against a mutation that restores the old behavior: `Sync` fsyncs whichever file has the path and drops the error, and unsynced records are not reported.
