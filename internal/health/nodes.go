@@ -87,6 +87,18 @@ func DiagnoseMissingLeader(controls []*controlv1.NodeStatus, needsEveryNode bool
 	}
 }
 
+// DiagnoseLostLogs returns the problem of a group that can elect no leader, because most of its nodes have no log.
+func DiagnoseLostLogs(emptyCount, controlCount int) *controlv1.Problem {
+	problem := noLeader.newProblem("Every site refuses requests once its lease lapses. The control group has no log on %d of %s, so it cannot elect a leader.",
+		emptyCount, english.Plural(controlCount, "node", ""))
+	command := "`gulmora quorum override`"
+	if emptyCount == controlCount {
+		command = "`gulmora quorum restore FILE` with the latest backup"
+	}
+	problem.Advice = "Check that their data directories are mounted. If the data is lost, run " + command + "."
+	return problem
+}
+
 // DiagnoseOldLeader returns the problem of a leader whose binary computes no health.
 func DiagnoseOldLeader(leader string) *controlv1.Problem {
 	return healthUnknown.newProblem("The leader %s runs an older binary, which reports no health problems and no rates.", leader)

@@ -79,15 +79,23 @@ func (r *Reader) waitForDiagnosis(ctx context.Context) error {
 
 // DiagnoseMembers returns why the control group has no leader and what to do, or nil if a member knows one.
 func DiagnoseMembers(members []consensus.NodeStatus) *controlv1.Problem {
-	votingCount := 0
+	votingCount, emptyCount, isInconclusive := 0, 0, false
 	for _, member := range members {
 		// The cluster file can list replaced nodes, so a minority of them can know a leader.
 		if member.Leader != "" {
 			return nil
 		}
-		if member.Phase == consensus.PhaseVoting {
+		switch {
+		case member.Phase == consensus.PhaseVoting:
 			votingCount++
+		case member.Phase == consensus.PhaseJoining && member.LastPosition.Index == 0:
+			emptyCount++
+		case member.Phase == consensus.PhaseUnreachable || member.Phase == consensus.PhaseOverriding:
+			isInconclusive = true
 		}
+	}
+	if !isInconclusive && 2*emptyCount > len(members) {
+		return health.DiagnoseLostLogs(emptyCount, len(members))
 	}
 	return health.DiagnoseMissingLeader(convertMembers(members), 2*votingCount <= len(members))
 }

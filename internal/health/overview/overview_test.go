@@ -26,3 +26,22 @@ func TestOverrideIsAdvisedOnlyIfTheRunningMembersCannotVote(t *testing.T) {
 		require.Equal(t, test.expectedCode, DiagnoseMembers(test.members).GetCode(), name)
 	}
 }
+
+func TestRecoveryIsAdvisedIfMostControlNodesHaveNoLog(t *testing.T) {
+	var empty, voting, overriding consensus.NodeStatus
+	empty.Phase, voting.Phase, overriding.Phase = consensus.PhaseJoining, consensus.PhaseVoting, consensus.PhaseOverriding
+	voting.LastPosition.Index, overriding.LastPosition.Index = 7, 7
+	for name, test := range map[string]struct {
+		members        []consensus.NodeStatus
+		expectedAdvice string
+	}{
+		"no log":           {[]consensus.NodeStatus{empty, empty, empty}, "run `gulmora quorum restore FILE`"},
+		"one log":          {[]consensus.NodeStatus{empty, voting, empty}, "run `gulmora quorum override`"},
+		"two logs":         {[]consensus.NodeStatus{empty, voting, voting}, "Do not override"},
+		"an open override": {[]consensus.NodeStatus{empty, overriding, empty}, "Do not override"},
+	} {
+		problem := DiagnoseMembers(test.members)
+		require.Equal(t, "no_leader", problem.GetCode(), name)
+		require.Contains(t, problem.GetAdvice(), test.expectedAdvice, name)
+	}
+}
