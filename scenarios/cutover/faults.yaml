@@ -24,6 +24,11 @@ matrix:
   - - {name: one-step, model: {swap_delay: 4s}}
     - {name: confirmed, model: {swap_delay: 4s}, topology: {settings: {worker: {engine: {serve_unconfirmed_swaps: false}}}}}
     - {name: waves, traffic: {client_ids: {fraction: 1}}}
+    - name: confirmed-waves
+      model: {swap_delay: 4s}
+      topology: {settings: {worker: {engine: {serve_unconfirmed_swaps: false}}}}
+      traffic: {client_ids: {fraction: 1}}
+      timeline: [{name: upgrade, rollout: {max_delay: 0s}}]
   - - {name: leader, timeline: [{name: fault, targets: [leader], fault: {kind: silent_crash}}]}
     - name: router
       timeline: [{name: fault, targets: [site5-router1], fault: {kind: crash}}]
