@@ -6,7 +6,7 @@
 - **Changelog:** A rollout on a small, nearly full fleet no longer stalls between two waves with more clients on the new version than its workers can serve.
 - **Upgrade step:** none
 - **Cost:** The old version's requests can wait for several seconds while that worker reloads.
-- **Known issue:** On about four restarting workers at 80% utilization, random arrivals can exceed the prediction, so that a rollout in waves refuses a few requests.
+- **Known issue:** On about four restarting workers at 80% utilization, random arrivals can exceed the prediction, so that a rollout in waves refuses a few requests. With `rollout_queue_timeout: 0s`, that can happen at lower loads, most often on three workers from about 55%.
 
 ## Symptom
 
@@ -22,6 +22,9 @@ If the new version has such a queue and no worker is loading, the old version re
 
 The first attempt only moved the last few cohorts, and left 11 of the 400 fleets with refusals. Lowering the least share of the queue timeout that a plan may use from 60% to 50% lets the test's
 seed pass, but changed no total over 240 other such fleets, of which 3 refused 72 requests.
+
+With a queue timeout of 750 ms, three workers at 55% refused 58 requests in 16 runs of the model, and eight workers at 65% refused 5. Letting the margin for random arrivals take all
+idle slots, instead of half, left 56 and 2, and raised the refusals of three workers at 65% from 36 to 118.
 
 ## Verification
 

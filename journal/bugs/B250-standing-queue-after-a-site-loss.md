@@ -19,9 +19,20 @@ The old version's longest stream then keeps one worker for up to 90 s. The other
 
 ## Fix
 
-None was built. That worker's slots become free only by cutting its streams, and the queue would otherwise shrink only by refusing requests. A leader that stalled the rollout
-after the loss would avoid the queue, but not once the wave has committed, and it would leave a degraded fleet unable to change its version.
+Five changes were built in the queueing model, and none ended the queue. Each ran 30 cases: the test's six seeds, with the loss 1, 4, 7, 9 and 19 s after the start.
+
+| Change | Cases with a delay of 5 s or more, 65-75 s after the loss | Cost |
+| --- | --- | --- |
+| None | 5 | |
+| Drains start 2.4 s before there is room for their streams, instead of 0.8 s | 5 | The mean of the longest delays rose from 4.8 to 5.5 s. |
+| Drains start 0.2 s before | 8 | |
+| The old version keeps no reserve | 5 | Its streams may have no worker to resume on. |
+| A plan may use only 25% of the queue timeout | 4 | Three rollouts had not completed. |
+| The old version's streams are cut while over 40 requests wait and it has at most half of the workers | 2 | 1,135 streams were cut. |
+
+Most of the queue is the reloads themselves. Each of the 14 workers serves nothing for at least 4.6 s, which is the work of about 147 requests, or 5.4 s of arrivals, and only 14% of the slots are idle.
+Without client IDs, all clients move at once, so the reloads cannot be spread over a longer time. A stall avoids the queue only before the wave has committed, and leaves a degraded fleet unable to change its version.
 
 ## Verification
 
-The five cases failed on ecccb42, and the histories of three were read for their open streams and queues.
+The five cases failed on ecccb42, and the histories of three were read for their open streams and queues. The five changes ran only in the model, and none refused a request.
