@@ -36,6 +36,9 @@ So each rule only moves the outage:
 | Routers acknowledge each commit | Any change while the routers are down, and they become part of the quorum. |
 | Trust the disk after a reboot | Nothing, but a restored snapshot silently loses confirmed changes. |
 
+A narrower form of the last rule was built: after 6 s, X trusts its disk if a running voter answers and reports no newer log. It makes this bug's test pass, but
+`TestRestoredDiskCannotElectStaleLeader` then elects a leader without a confirmed entry, and seed 8 of the simulation violates log agreement. A voter that was cut off has no newer log either. It was not kept.
+
 The present rule keeps 2, and turns 1 into a visible outage. Five control nodes tolerate one dead node and one reboot. journal/control-recovery.md has the model's results.
 
 ## Verification

@@ -26,4 +26,4 @@ between the copy and its return chooses the other. Without a lineage on both sid
 
 ## Verification
 
-The test fails without the fix. It has three times of the backup, both orders of the reports, an election between them, and a restart after the copy. With real processes the worker had 64 slots before the fix and 1,024 after it.
+The test fails without the fix. It has three times of the backup, both orders of the reports, an election between them, and a restart after the copy. With real processes the worker had 64 slots before the fix and 1,024 after it. The run without the trigger passes on the earlier build.

@@ -24,4 +24,4 @@ Waiting for every router before restoring anything was rejected: the routers tha
 
 ## Verification
 
-The first test fails without the fix, and the second guards the two exceptions. With real processes the recovery had not ended after 45 s before the fix, and every site served after 5 s with it.
+The first test fails without the fix, and the second guards the two exceptions. With real processes the recovery had not ended after 45 s before the fix, and every site served after 5 s with it. The run without the trigger passes on the earlier build.

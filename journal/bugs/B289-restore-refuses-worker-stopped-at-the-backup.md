@@ -23,4 +23,4 @@ A backup from below cluster version 5 has only the keys of stopped workers, and 
 
 ## Verification
 
-The test fails without the fix. With real processes the worker was refused before the fix, and returned after it.
+The test fails without the fix. With real processes the worker was refused before the fix, and returned after it. The run without the trigger passes on the earlier build.

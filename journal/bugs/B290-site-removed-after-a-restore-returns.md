@@ -21,4 +21,4 @@ The state remembers every site that is removed once the fleet has had a recovery
 
 ## Verification
 
-The test fails without the fix. With real processes and a fleet directory from before the node was added, the node was registered before the fix, and stayed out after it.
+The test fails without the fix. With real processes and a fleet directory from before the node was added, the node was registered before the fix, and stayed out after it. The run without the trigger passes on the earlier build.
