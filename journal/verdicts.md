@@ -83,7 +83,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | R10 | At 1% packet loss without BBR, spill served 66% of the requests. | No promise broken | TCP's throughput is the limit, and the others are refused explicitly. Not measured again. |
 | R11 | Bursty arrivals on small sites give 0.22% refusals and 55% local service. | No promise broken | The bursts exceed the site's slots, refusals are explicit, and the local share is a speed target. |
 | R12 | Some streams end with `not_resumable` when their worker is lost. | No promise broken | The brief allows an explicit error, and no engine can continue those streams exactly. docs/routing.md lists them. |
-| - | A link between sites closes once 64 MiB of its streams' output waits, although congestion was said to end no stream. | No fix possible | An engine cannot pause one stream, so output that lastingly exceeds the link's rate must end streams or fill the router's memory. Those streams resume or get an explicit error (read, not run on real processes). docs/routing.md now states the limit. |
+| - | A link between sites closes once 64 MiB of its streams' output waits, although congestion was said to end no stream. | Open | B301, `TestBacklogOfASpillLinkEndsNoStream`. It shows on real processes. Those streams resume or get an explicit error. |
 
 ## Misleading output
 
@@ -173,6 +173,6 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | P-D24 | One page said that an engine starts only on verified files, and another that it loads during the rehash after a restart. | No promise broken | The engine may start during the rehash, but the worker hashes all files after the load and before it serves (`TestBytesThatChangeDuringAStartAreNeverServed`). docs/engines.md now says so. |
 | P-D25 | The overload page said that the metric and the usage records have every refusal by key. | Fixed | B152 keeps the records, and the page now says that the metric names 100 keys. |
 | P-D26 | The runbook promised a rollback within one `lease_ttl` when a site is unreachable, but it can take longer. | No promise broken | The site's lease lapses within one TTL. A leader that has just been elected or paused waits up to 2 s more, so that it expires no healthy site (`TestNewLeaderExpiresNobodyForTwoRenewalPeriods`), and the runbook now says so. Without that wait the gate would omit healthy sites. On real processes, rollbacks that began 0, 2 and 4 s after a partition returned 10.3-10.7 s after it. |
-| P-D27 | The changelog says that streams migrate without a gap, and the routing page allows pauses of 300 ms. | No promise broken | The routing page has always allowed 300 ms, and B179 fixed the longer pauses of `/v1/responses`. One longer pause is newer: B165 makes a migrated llama-server chat decode again at a marker token, in place of a wrong answer. |
+| P-D27 | The changelog says that streams migrate without a gap, and the routing page allows pauses of 300 ms. | Open | The routing page has always allowed 300 ms, and B179 fixed the longer pauses of `/v1/responses`. One longer pause is newer, and is B302: a migrated llama-server chat decodes again at a marker token, in place of the wrong answer of B165. |
 | P-D28 | An S3 push "writes nothing to the local disk", but records its location in the user's cache. | No promise broken | No object is written. The record is what lets the next push code against this one, and the sentence now says "no object". |
 | P-D29 | The changelog listed the released 141606f as unreleased. | Fixed | It has its own section. |

@@ -42,6 +42,9 @@ type Receiver interface {
 type Client struct {
 	*link
 	receipts receiptTracker
+	// The reading goroutine owns acceptsEndParts and partialEnd, the End whose parts are arriving.
+	acceptsEndParts bool
+	partialEnd      event
 }
 
 // NewClient wraps conn. Run fails with ErrPeerSilent after silenceTimeout
@@ -118,11 +121,15 @@ func (c *Client) PeerPreemptibleLoad() int { return int(c.peerLoad.Load() >> loa
 // Run serves the link until it fails or ctx ends. The error is never nil.
 func (c *Client) Run(ctx context.Context, receiver Receiver) error {
 	return c.run(ctx, func(e event) error {
-		if e.kind == eventReceipt {
+		switch e.kind {
+		case eventReceipt:
 			c.endReceiptWait(e.streamID, true)
 			return nil
+		case eventEndPart:
+			return c.joinEndPart(e, receiver)
+		default:
+			return deliverToReceiver(e, receiver)
 		}
-		return deliverToReceiver(e, receiver)
 	}, receiver.HandleBatchEnd)
 }
 

@@ -185,25 +185,10 @@ func (l *link) writeFrames() {
 	heartbeatTimer := time.NewTimer(busyHeartbeatInterval)
 	heartbeatTimer.Stop()
 	var writtenAt time.Time
-	for {
-		select {
-		case <-l.closed:
-			return
-		case <-heartbeatTimer.C:
-			l.heartbeatDue.Store(true)
-		case <-l.flushSignal:
-		case <-l.flushRequests:
-		}
-		if delay := l.frameInterval - time.Since(writtenAt); delay > 0 {
-			select {
-			case <-l.closed:
-				return
-			case <-time.After(delay):
-			}
-		}
+	var hasWrittenSealed, hasEndParts bool
+	for hasEndParts || l.waitForFlush(heartbeatTimer, writtenAt) {
 		l.startCount.Store(0)
-		var hasWrittenSealed bool
-		batch, hasWrittenSealed = l.writeSealedFrames(batch)
+		batch, hasWrittenSealed, hasEndParts = l.writeSealedFrames(batch)
 		load := l.localLoad.Load()
 		loadChanged := l.sentLoad.Swap(load) != load
 		isHeartbeatDue := l.heartbeatDue.Swap(false)
@@ -221,9 +206,30 @@ func (l *link) writeFrames() {
 	}
 }
 
+// waitForFlush returns when the frame after that of writtenAt is due.
+func (l *link) waitForFlush(heartbeatTimer *time.Timer, writtenAt time.Time) (isOpen bool) {
+	select {
+	case <-l.closed:
+		return false
+	case <-heartbeatTimer.C:
+		l.heartbeatDue.Store(true)
+	case <-l.flushSignal:
+	case <-l.flushRequests:
+	}
+	if delay := l.frameInterval - time.Since(writtenAt); delay > 0 {
+		select {
+		case <-l.closed:
+			return false
+		case <-time.After(delay):
+		}
+	}
+	return true
+}
+
 // writeSealedFrames dequeues one frame at a time, so that Cancel can still remove the
 // others. It returns the frame that follows them, in exchange for spareBuffer.
-func (l *link) writeSealedFrames(spareBuffer []byte) (lastBatch []byte, hasWritten bool) {
+// hasEndParts means that the next frame must follow without a flush.
+func (l *link) writeSealedFrames(spareBuffer []byte) (lastBatch []byte, hasWritten, hasEndParts bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for next := l.queue.popSealedFrame(); next != nil; next = l.queue.popSealedFrame() {
@@ -232,7 +238,8 @@ func (l *link) writeSealedFrames(spareBuffer []byte) (lastBatch []byte, hasWritt
 		hasWritten = true
 		l.mutex.Lock()
 	}
-	return l.queue.swapPendingFrame(spareBuffer), hasWritten
+	l.queue.pushNextEndPart()
+	return l.queue.swapPendingFrame(spareBuffer), hasWritten, len(l.queue.splitEnds) > 0 && l.closeCause == nil
 }
 
 func (l *link) writeSealedFrame(sealed *sealedFrame) {

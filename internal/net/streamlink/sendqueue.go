@@ -7,7 +7,7 @@ import (
 
 // sendQueue is the events that a link has not begun to write, in order.
 type sendQueue struct {
-	// sealed is the frames that precede pending, and sealedSize is their size in bytes.
+	// sealed is the frames that precede pending. sealedSize is their size in bytes, and that of the bodies of splitEnds.
 	sealed     []*sealedFrame
 	sealedSize int64
 	// starts has each frame of sealed whose last event is an eventStart that is large or follows a backlog.
@@ -17,6 +17,9 @@ type sendQueue struct {
 	// compressesStarts seals a frame after each eventStart. No two requests then share a
 	// dictionary, through which a frame's size would reveal one's text to the other's client.
 	compressesStarts bool
+	// splitsEnds means that the peer accepts eventEndPart. splitEnds is the unsent rest of each such End.
+	splitsEnds bool
+	splitEnds  []event
 }
 
 // sealedFrame is a frame whose last event begins at lastEventOffset of batch, and ends with attachment.
@@ -36,6 +39,9 @@ func newSendQueue() sendQueue {
 // pushEvent fails if the copied bytes of the last frame would exceed byteLimit.
 func (q *sendQueue) pushEvent(e event, byteLimit int) error {
 	const eventHeaderLimit = 1 + 3*binary.MaxVarintLen64
+	if e.kind == eventEnd && q.splitsEnds && len(e.body) > maxUnsplitBodySize {
+		return q.pushSplitEnd(e)
+	}
 	offset := len(q.pending)
 	if size := offset + eventHeaderLimit + len(e.payload); size > byteLimit {
 		return fmt.Errorf("%w: %d bytes of events, limit %d", ErrQueueFull, size, byteLimit)
@@ -48,14 +54,22 @@ func (q *sendQueue) pushEvent(e event, byteLimit int) error {
 		q.pending = append(appendEvent(q.pending, e), e.body...)
 		return nil
 	}
-	if size := q.sealedSize + int64(len(e.body)); size > attachmentLimit {
-		return fmt.Errorf("%w: %d bytes of bodies, limit %d", ErrQueueFull, size, int64(attachmentLimit))
+	if err := q.checkAttachment(e.body); err != nil {
+		return err
 	}
 	sealed := &sealedFrame{batch: appendEvent(q.pending, e), attachment: e.body, lastEventOffset: offset, lastStreamID: e.streamID, shouldCompress: shouldCompress}
 	q.sealed, q.pending = append(q.sealed, sealed), make([]byte, batchHeaderSize)
 	q.sealedSize += sealed.getSize()
 	if isBacklogged {
 		q.starts[e.streamID] = sealed
+	}
+	return nil
+}
+
+// checkAttachment fails if body would exceed attachmentLimit.
+func (q *sendQueue) checkAttachment(body []byte) error {
+	if size := q.sealedSize + int64(len(body)); size > attachmentLimit {
+		return fmt.Errorf("%w: %d bytes of bodies, limit %d", ErrQueueFull, size, int64(attachmentLimit))
 	}
 	return nil
 }

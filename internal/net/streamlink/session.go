@@ -133,6 +133,11 @@ func (s *Session) deliverToHandler(e event, handler Handler) error {
 	case eventReceipt:
 		s.sendsReceipts = true
 		return nil
+	case eventEndPart:
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.queue.splitsEnds = true
+		return nil
 	case eventCancel:
 		handler.HandleCancel(e.streamID)
 		return nil

@@ -55,6 +55,9 @@ const (
 	// eventReceipt is a Session's answer to an eventStart with needs_receipt. It has no payload.
 	// With stream ID 0, it says only that a large frame is arriving. From a Client, it asks for those.
 	eventReceipt = lastOutputKind + 1
+	// eventEndPart is the next bytes of an eventEnd's payload, whose whole size is its tokenCount. The parts
+	// of two streams do not interleave. From a Client it is empty, and permits such events.
+	eventEndPart = lastOutputKind + 2
 )
 
 var errMalformedBatch = errors.New("malformed batch frame")

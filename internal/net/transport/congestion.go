@@ -25,6 +25,9 @@ func limitUnsentBytes(socket net.Conn) {
 	})
 }
 
+// LimitUnsentBytes makes a write wait while maxUnsentBytes are unsent, so that the caller decides what is sent next.
+func (c *Conn) LimitUnsentBytes() { limitUnsentBytes(c.NetConn()) }
+
 // selectCongestionControl makes a connection to another site use BBR, if the
 // kernel permits that. Inside a site, the system's default stays.
 func selectCongestionControl(socket net.Conn, self, peer pki.Identity) {

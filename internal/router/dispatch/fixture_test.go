@@ -122,6 +122,7 @@ func (*testWorker) SinceLastReceive() time.Duration        { return 0 }
 func (*testWorker) IsSilent(time.Time, time.Duration) bool { return false }
 
 func (*testWorker) EnableReceipts()                                {}
+func (*testWorker) EnableEndParts()                                {}
 func (*testWorker) IsReceiptOverdue(time.Time, time.Duration) bool { return false }
 func (*testWorker) AwaitsReceipt(streamlink.StreamID) bool         { return false }
 

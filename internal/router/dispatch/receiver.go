@@ -266,6 +266,9 @@ func (r *peerReceiver) HandleState(encoded []byte) error {
 	if capacity.GetClusterVersion() >= core.ClusterVersion4 {
 		r.upstream.client.EnableCompression()
 	}
+	if capacity.GetClusterVersion() >= core.ClusterVersion5 {
+		r.upstream.client.EnableEndParts()
+	}
 	r.services.scheduler.applyPeerCapacity(r.upstream, capacity)
 	return nil
 }

@@ -41,6 +41,7 @@ type spillServer struct {
 }
 
 func (s *spillServer) serveConnection(ctx context.Context, conn *transport.Conn) {
+	conn.LimitUnsentBytes()
 	err := s.runSession(ctx, s.newSession(conn))
 	s.logger.Debug("spill connection closed", "peer", conn.Peer.Name, "error", err)
 }

@@ -29,6 +29,7 @@ type link interface {
 	HasBacklog() bool
 	EnableCompression()
 	EnableReceipts()
+	EnableEndParts()
 	SendState(message proto.Message)
 	SendSuspects(updates *workerv1.SuspectUpdates)
 	PeerLoad() int

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -57,6 +58,33 @@ func TestResumedChatKeepsLlamaServersParser(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The client receives nothing while the engine decodes tokens again, so their count stands for its pause.
+func TestMigratedChatDecodesNoTokenAgainAtAMarker(t *testing.T) {
+	t.Parallel()
+	const receivedCount, remainingCount = 30, 10
+	var opening enginetest.Script
+	for index := range receivedCount + 2 {
+		opening = append(opening, fmt.Sprintf("word%02d", index))
+	}
+	server := loadLlamaWithOpening(t, append(opening, "<|think|>"), "--chat-template", controlThinkingTemplate, "--metrics")
+	countDecodedTokens := func() (count int) {
+		metrics, err := queryPath(t.Context(), server.endpoint, "/metrics")
+		require.NoError(t, err)
+		_, value, _ := strings.Cut(string(metrics), "\nllamacpp:tokens_predicted_total")
+		_, err = fmt.Sscan(value, &count)
+		require.NoError(t, err)
+		return count
+	}
+	request := newPromptRequest(chatEndpoint, "a", `"temperature":0`, receivedCount+remainingCount)
+	outputs, end := runStream(t, server, request)
+	require.Contains(t, expandText(outputs, end), "word31<|think|>")
+	received, previousCount := cutOutputs(outputs, receivedCount), countDecodedTokens()
+	request.IsMigration = true
+	require.Equal(t, describeResponse(outputs, end), describeResponse(resumeStream(t, server, request, received)))
+	decodedCount := countDecodedTokens() - previousCount
+	expectedfailure.Run(t, "B302", func(t require.TestingT) { require.LessOrEqual(t, decodedCount, 2*remainingCount) })
 }
 
 func TestVLLMWithoutThePluginContinuesNoChatThatHasAReasoningParser(t *testing.T) {

@@ -1,0 +1,66 @@
+package router_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/net/memnet"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+)
+
+// addSpillingRouter returns a router without workers, whose link to the other site carries bytesPerSecond.
+func (f *testFleet) addSpillingRouter(bytesPerSecond int64) *testRouter {
+	f.addWorker("west", 8)
+	f.addRouter("west")
+	f.nodes.Network.SetLink("east", "west", memnet.Link{Latency: 20 * time.Millisecond, BytesPerSecond: bytesPerSecond})
+	return f.addRouter("east")
+}
+
+func TestShortRequestsPassALargeResponseOnASpillLink(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		const bytesPerSecond = 8 << 20
+		east, text := fleet.addSpillingRouter(bytesPerSecond), strings.Repeat("x", 3*bytesPerSecond)
+		pending := east.startChat(unstreamedChat)
+		large := fleet.receiveStream()
+		large.SendTokens(text)
+		large.Finish()
+		fleet.serveStreams(sendGreeting)
+		for range 4 {
+			time.Sleep(200 * time.Millisecond)
+			startedAt := time.Now()
+			east.sendChat(streamedChat).requireGreeting()
+			require.Less(t, time.Since(startedAt), 500*time.Millisecond)
+		}
+		require.Empty(t, pending)
+		response := receiveValue(t, pending)
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.Equal(t, len(text), strings.Count(response.readBody(), "xxxxxxxx")*8)
+	})
+}
+
+func TestBacklogOfASpillLinkEndsNoStream(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		east := fleet.addSpillingRouter(8 << 20)
+		unresumable, response := fleet.openStream(east)
+		unresumable.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral})
+		fast, fastResponse := fleet.openStream(east)
+		go func() { _, _ = io.Copy(io.Discard, fastResponse.reader) }()
+		comment := []byte(": " + strings.Repeat("x", 1<<20) + "\n\n")
+		for range 80 {
+			fast.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputLiteral, Data: comment})
+			fast.Flush()
+			time.Sleep(2 * time.Millisecond)
+		}
+		fast.Finish()
+		unresumable.Finish()
+		_, ending := response.readStream()
+		require.Contains(t, []string{"[DONE]", "not_resumable"}, ending)
+		expectedfailure.Run(t, "B301", func(t require.TestingT) { require.Equal(t, "[DONE]", ending) })
+	})
+}
