@@ -243,17 +243,19 @@ func TestFreshVLLMWithACorruptParameterNeverServes(t *testing.T) {
 	load, lab := newExactLoad(t, server), startCheckedFleet(t, fleetOptions{server: server, sites: newSites(workerCount)})
 	load.startLoops(t, lab, 1)
 
-	lab.waitUntilCurrent(t)
-	worker, startCount := lab.File.NodesWithRole(core.RoleWorker)[0].Name, lab.countEngineStarts(t)
-	// That engine has no logprobs, because they are NaN.
-	faults.Inject(t, "infinite-start")
-	lab.Run(t, "lab", "fault", "kill", string(worker))
-	lab.Run(t, "lab", "fault", "start", string(worker))
-	lab.waitForEngineStarts(t, startCount+1)
-	load.waitForLogprobs(t, lab, workerCount)
-	failures := lab.listLogLines(t, worker, "engine failed")
-	require.Len(t, failures, 1)
-	require.Contains(t, string(failures[0]), "parameters differ")
+	// The second engine has no logprobs, because they are NaN.
+	for index, fault := range []string{"corrupt-start", "infinite-start"} {
+		lab.waitUntilCurrent(t)
+		worker, startCount := lab.File.NodesWithRole(core.RoleWorker)[0].Name, lab.countEngineStarts(t)
+		faults.Inject(t, fault)
+		lab.Run(t, "lab", "fault", "kill", string(worker))
+		lab.Run(t, "lab", "fault", "start", string(worker))
+		lab.waitForEngineStarts(t, startCount+1)
+		load.waitForLogprobs(t, lab, workerCount)
+		failures := lab.listLogLines(t, worker, "engine failed")
+		require.Len(t, failures, index+1, fault)
+		require.Contains(t, string(failures[index]), "parameters differ", fault)
+	}
 
 	// The next start is that of the confirmation.
 	faults.Inject(t, "corrupt-start")

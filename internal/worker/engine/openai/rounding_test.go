@@ -36,23 +36,24 @@ func newPromptRequest(endpoint workerv1.Endpoint, prompt, members string, tokenC
 func TestResumptionIsExactAlthoughLlamaServersPrefillRoundsDifferently(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		server      enginetest.Server
-		endpoint    workerv1.Endpoint
-		promptCount int
+		server                           enginetest.Server
+		textPromptCount, chatPromptCount int
 	}{
-		"default cache":     {getLlamaServerWithDefaultCache(t), textEndpoint, 100},
-		"quantized weights": {withQuantizedWeights(t, enginetest.GetLlamaServer(t)), chatEndpoint, 8},
+		"default cache":     {getLlamaServerWithDefaultCache(t), 100, 16},
+		"quantized weights": {withQuantizedWeights(t, enginetest.GetLlamaServer(t)), 4, 8},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const tokenCount = 1000
 			// The first server would reuse its cache of the response.
 			source, target := loadRealServer(t, test.server), loadRealServer(t, test.server)
-			for index := range test.promptCount {
-				request := newPromptRequest(test.endpoint, fmt.Sprint("m1w", index), `"temperature":0`, tokenCount)
-				outputs, end := runStream(t, source, request)
-				require.Len(t, strings.Fields(expandText(outputs, end)), tokenCount)
-				resumed, resumedEnd := resumeStream(t, target, request, cutOutputs(outputs, 100))
-				require.Equal(t, describeResponse(outputs, end), describeResponse(resumed, resumedEnd), "%s", request.Body)
+			for endpoint, promptCount := range map[workerv1.Endpoint]int{textEndpoint: test.textPromptCount, chatEndpoint: test.chatPromptCount} {
+				for index := range promptCount {
+					request := newPromptRequest(endpoint, fmt.Sprint("m1w", index), `"temperature":0`, tokenCount)
+					outputs, end := runStream(t, source, request)
+					require.Len(t, strings.Fields(expandText(outputs, end)), tokenCount)
+					resumed, resumedEnd := resumeStream(t, target, request, cutOutputs(outputs, 100))
+					require.Equal(t, describeResponse(outputs, end), describeResponse(resumed, resumedEnd), "%s", request.Body)
+				}
 			}
 		})
 	}
