@@ -35,6 +35,9 @@ func newCheckpointFiles(t *testing.T, architectureName, settings, tensorNames st
 	}
 }
 
+// deepSeekLayer lacks the modules of the query.
+const deepSeekLayer = layerNorms + mlpModules + "self_attn.kv_a_proj_with_mqa self_attn.kv_a_layernorm self_attn.kv_b_proj self_attn.o_proj "
+
 var (
 	llamaCheckpoint  = formatCheckpoint(llamaLayer)
 	expertCheckpoint = formatCheckpoint(attentionModules + attentionNorms + layerNorms + "mlp.gate mlp.experts.0.gate_proj mlp.experts.0.up_proj mlp.experts.0.down_proj")
@@ -52,7 +55,7 @@ func TestCheckpointThatLacksAModuleOfItsArchitectureIsRefused(t *testing.T) {
 		"model.layers.0.self_attn.q_proj.bias":   {"Qwen2", "", llamaCheckpoint},
 		"model.layers.0.mlp.experts.1.gate_proj": {"Qwen3Moe", `"num_experts": 2,`, expertCheckpoint},
 		"model.layers.0.mlp.down_proj":           {"Qwen3Moe", `"num_experts": 1,`, omitTensors(expertCheckpoint, "experts")},
-		"model.layers.0.self_attn.q_proj":        {"DeepseekV3", "", formatCheckpoint(layerNorms + mlpModules + "self_attn.kv_a_proj_with_mqa self_attn.kv_a_layernorm self_attn.kv_b_proj self_attn.o_proj")},
+		"model.layers.0.self_attn.q_proj":        {"DeepseekV3", "", formatCheckpoint(deepSeekLayer)},
 		"model.layers.0.mlp.gate":                {"Qwen3Moe", `"num_experts": 1,`, omitTensors(expertCheckpoint, "mlp.gate.")},
 	} {
 		require.ErrorContains(t, checkFiles(t, newCheckpointFiles(t, test.architectureName, test.settings, test.tensorNames)), fmt.Sprintf("lacks %q", expected))
@@ -67,19 +70,22 @@ func TestOtherLayoutsOfAnArchitecturePass(t *testing.T) {
 	ranks["model-rank0.safetensors"], ranks["model-rank1.safetensors"] = ranks["model.safetensors"], newCheckpointFiles(t, "Llama", "", "lm_head.weight")["model.safetensors"]
 	delete(ranks, "model.safetensors")
 	for name, files := range map[string]modelFiles{
-		"complete":                newCheckpointFiles(t, "Llama", "", llamaCheckpoint),
-		"experts":                 newCheckpointFiles(t, "Qwen3Moe", `"num_experts": 1,`, expertCheckpoint),
-		"fused experts":           newCheckpointFiles(t, "Qwen3Moe", `"num_experts": 2,`, strings.ReplaceAll(expertCheckpoint, "experts.0.", "experts.")),
-		"experts by another name": newCheckpointFiles(t, "Mixtral", "", formatCheckpoint(attentionModules+layerNorms+"block_sparse_moe.gate block_sparse_moe.switch_mlp.up_proj")),
-		"tied":                    newCheckpointFiles(t, "Llama", `"tie_word_embeddings": true,`, withoutOutput),
-		"always tied":             newCheckpointFiles(t, "Gemma", "", withoutOutput),
-		"embedding model":         pooling,
-		"base model":              newCheckpointFiles(t, "Llama", "", strings.ReplaceAll(withoutOutput, "model.", "")),
-		"draft model":             newCheckpointFiles(t, "Llama", "", omitTensors(withoutOutput, "norm")+" fc.weight"),
-		"fused projections":       newCheckpointFiles(t, "Llama", "", strings.ReplaceAll(omitTensors(llamaCheckpoint, "k_proj", "v_proj"), "q_proj", "qkv_proj")),
-		"another quantizer":       newCheckpointFiles(t, "Llama", "", strings.ReplaceAll(llamaCheckpoint, "_proj.weight", "_proj.W_q")),
-		"only a further head":     newCheckpointFiles(t, "Llama", "", "model.embed_tokens.weight model.layers.2.eh_proj.weight"),
-		"split between ranks":     ranks,
+		"complete":                      newCheckpointFiles(t, "Llama", "", llamaCheckpoint),
+		"experts":                       newCheckpointFiles(t, "Qwen3Moe", `"num_experts": 1,`, expertCheckpoint),
+		"fused experts":                 newCheckpointFiles(t, "Qwen3Moe", `"num_experts": 2,`, strings.ReplaceAll(expertCheckpoint, "experts.0.", "experts.")),
+		"experts by another name":       newCheckpointFiles(t, "Mixtral", "", formatCheckpoint(attentionModules+layerNorms+"block_sparse_moe.gate block_sparse_moe.switch_mlp.up_proj")),
+		"DeepSeek with plain attention": newCheckpointFiles(t, "DeepseekV2", "", llamaCheckpoint),
+		"DeepSeek without a query rank": newCheckpointFiles(t, "DeepseekV2", "", formatCheckpoint(deepSeekLayer+"self_attn.q_proj")),
+		"DeepSeek with a query rank":    newCheckpointFiles(t, "DeepseekV3", "", formatCheckpoint(deepSeekLayer+"self_attn.q_a_proj self_attn.q_a_layernorm self_attn.q_b_proj")),
+		"tied":                          newCheckpointFiles(t, "Llama", `"tie_word_embeddings": true,`, withoutOutput),
+		"always tied":                   newCheckpointFiles(t, "Gemma", "", withoutOutput),
+		"embedding model":               pooling,
+		"base model":                    newCheckpointFiles(t, "Llama", "", strings.ReplaceAll(withoutOutput, "model.", "")),
+		"draft model":                   newCheckpointFiles(t, "Llama", "", omitTensors(withoutOutput, "norm")+" fc.weight"),
+		"fused projections":             newCheckpointFiles(t, "Llama", "", strings.ReplaceAll(omitTensors(llamaCheckpoint, "k_proj", "v_proj"), "q_proj", "qkv_proj")),
+		"another quantizer":             newCheckpointFiles(t, "Llama", "", strings.ReplaceAll(llamaCheckpoint, "_proj.weight", "_proj.W_q")),
+		"only a further head":           newCheckpointFiles(t, "Llama", "", "model.embed_tokens.weight model.layers.2.eh_proj.weight"),
+		"split between ranks":           ranks,
 	} {
 		require.NoError(t, checkFiles(t, files), name)
 	}
