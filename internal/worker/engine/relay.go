@@ -48,6 +48,9 @@ type Relay struct {
 	// tail is the events from a finish_reason onward. They go with the End, so that
 	// a client never gets the finish_reason of a response that then fails.
 	tail []string
+	// tailTokenCount is the number of choices in tail that have output. sentCompletionCount is choiceSum.completion before tail.
+	tailTokenCount      int
+	sentCompletionCount int
 	// choiceUsages has the latest usage of each choice index, and usageOnlySum those of all chunks without a choice.
 	choiceUsages            map[int64]usageCounts
 	choiceSum, usageOnlySum usageCounts
@@ -211,7 +214,6 @@ func (r *Relay) readObject(object gjson.Result) (summary objectSummary, failure 
 }
 
 func (r *Relay) writeChunk(name string, chunk gjson.Result) *workerv1.End {
-	previousCount := r.choiceSum.completion
 	summary, failure := r.readObject(chunk)
 	if failure != nil {
 		return failure
@@ -226,17 +228,33 @@ func (r *Relay) writeChunk(name string, chunk gjson.Result) *workerv1.End {
 	case isUsageOnly || summary.hasFinishReason:
 		// Without a pattern, no event of another choice can overtake the tail.
 		r.tail, r.pattern = append(r.tail, restored), eventPattern{}
-	case len(r.tail) > 0 || len(summary.choices) != 1 || summary.hasUsage:
-		tokenCount := len(summary.choices)
-		if summary.hasUsage && r.choiceSum.completion > previousCount {
-			// The running usage includes any joined tokens.
-			tokenCount, r.joinedCount = int(r.choiceSum.completion-previousCount), 0
+		for _, choice := range summary.choices {
+			if hasChoiceOutput(choice) {
+				r.tailTokenCount++
+			}
 		}
+	case len(r.tail) > 0 || len(summary.choices) != 1 || summary.hasUsage:
+		tokenCount, completionCount := r.tailTokenCount+len(summary.choices), int(r.choiceSum.completion)
+		if summary.hasUsage && completionCount > r.sentCompletionCount {
+			// The running usage includes the tail and any joined tokens.
+			tokenCount, r.joinedCount = completionCount-r.sentCompletionCount, 0
+		}
+		r.tailTokenCount, r.sentCompletionCount = 0, completionCount
 		r.writeLiteral(r.labels.AppendEvent(r.takeTail(), name, restored), tokenCount)
 	default:
 		r.writeDelta(chunk, summary.choices[0], r.labels.AppendEvent(nil, name, restored))
 	}
 	return nil
+}
+
+// hasChoiceOutput reports whether choice has text or a tool call. vLLM's chunk with a finish_reason can have tokens, and llama-server's has none.
+func hasChoiceOutput(choice gjson.Result) bool {
+	for name, value := range choice.Get("delta").ForEach {
+		if name.Str != "role" && value.Str != "" || value.IsArray() && value.Get("0").Exists() {
+			return true
+		}
+	}
+	return choice.Get("text").Str != ""
 }
 
 // writeDelta passes on a chunk with one unfinished choice. labeled is its event for the client.

@@ -50,3 +50,42 @@ func TestUsageCountsAPromptOnceForAllItsChoices(t *testing.T) {
 		require.Equal(t, test.expected, []uint32{end.GetPromptTokenCount(), end.GetCompletionTokenCount()}, endpoint)
 	}
 }
+
+func TestOutputsCountTheTokensOfFinishedChoices(t *testing.T) {
+	formatChunk := func(index int, members string, completionCount int) string {
+		usage := "null"
+		if completionCount > 0 {
+			usage = fmt.Sprintf(`{"prompt_tokens":1,"completion_tokens":%d}`, completionCount)
+		}
+		return fmt.Sprintf(`{"choices":[{"index":%d,%s}],"usage":%s}`, index, members, usage)
+	}
+	const text, content, finished = `"text":"a"`, `"delta":{"content":"a"}`, `,"finish_reason":"length"`
+	for name, test := range map[string]struct {
+		chunks   []string
+		expected int
+	}{
+		"text":                    {[]string{formatChunk(0, text+finished, 0), formatChunk(1, text+finished, 0), formatChunk(2, text, 0), formatChunk(2, text, 0)}, 4},
+		"chat":                    {[]string{formatChunk(0, content+finished, 0), formatChunk(1, `"delta":{"content":"","tool_calls":[]}`+finished, 0), formatChunk(2, content, 0)}, 2},
+		"running usage":           {[]string{formatChunk(0, text, 1), formatChunk(0, text+finished, 4), formatChunk(1, text, 2), formatChunk(1, text, 3)}, 7},
+		"usage in the last chunk": {[]string{formatChunk(0, text, 0), formatChunk(0, text, 0), formatChunk(0, `"text":""`+finished, 2), formatChunk(1, text, 0)}, 3},
+		"an unsent last chunk":    {[]string{formatChunk(0, text, 0), formatChunk(0, text+finished, 0)}, 1},
+	} {
+		sink := &tokenCountSink{}
+		relay := NewRelay(newTestRequest(workerv1.Endpoint_ENDPOINT_COMPLETIONS), sink, nil)
+		for _, chunk := range test.chunks {
+			require.Nil(t, relay.WriteEvent("", []byte(chunk)), name)
+		}
+		require.Equal(t, test.expected, sink.tokenCount, name)
+	}
+}
+
+type tokenCountSink struct {
+	kindSink
+	tokenCount int
+}
+
+func (s *tokenCountSink) WriteOutput(output openaiwire.Output) {
+	if output.Kind != openaiwire.OutputPrelude {
+		s.tokenCount += output.TokenCount
+	}
+}
