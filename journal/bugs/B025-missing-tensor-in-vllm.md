@@ -41,6 +41,7 @@ No rule can cover every architecture, and a push has no flag to overrule a refus
 | `config.json` alone | It names no tensors. Embedding and draft models are untied and lack `lm_head`. |
 | The safetensors index | It is already checked, but an export writes it from the tensors that it has. |
 | The running version's names | A valid release can drop a tied copy of `lm_head`, stored rotary tables or a layer that predicts further tokens. A first release has no predecessor. |
+| An attention or an MLP that has two of its three projections, in any architecture | In the sources of Transformers 4.57.6 and vLLM 0.10.2, 15 classes can lack `gate_proj`, one `up_proj` and one `q_proj`. None lacks only `k_proj` or `v_proj`, but that rule would cover two names, and refuse a future model without recourse. |
 | The engine's log | vLLM logs nothing about a part of a joined parameter, or about a quantized model. |
 
 Only the engine's code for an architecture says which tensors it needs, so the remaining cases need a hook in each engine. SGLang and quantized vLLM kernels do not run without a GPU, so no such hook could be tested.
@@ -53,4 +54,5 @@ The comparison refused none of the 348 architectures that Transformers 4.57.6 co
 
 The table refused none of 48 models that Transformers built, three for each of its architectures. In the default configurations of the nine dense ones, of Mixtral and of Qwen3-MoE, it found each tensor that was removed from all layers.
 The table's first form accepted any child of an MoE layer's `mlp`. It missed absent experts, and refused a layout that gives them another name. The present one passes 30 small checkpoints that Transformers saved.
+That form also refused a DeepSeek-V2 with plain attention, which `TestOtherLayoutsOfAnArchitecturePass` now has.
 The quantized test runs a configuration that quantizes no layer, and its engine starts without the plugin's check. The expected failure uses a name for Llama that only vLLM knows.

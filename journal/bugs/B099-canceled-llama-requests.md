@@ -26,6 +26,9 @@ see, until the server answers or closes.
 The engine has no call that cancels a request. Streaming from it and joining the events would cancel, but changes answers: a stream drops the text
 that it withholds for a stop sequence if it reaches `max_tokens`. That was not built.
 
+Two other ways failed on llama-server 3c585b3, beside an open stream. The slot was still busy 3 s after a TCP reset of the connection. `POST /slots/ID?action=erase`
+gave no answer in 4 s, and did not stop the slot either.
+
 ## Verification
 
 Without the fix the worker admitted the second request of the first test. The second test expects the engine's own behaviour to fail.

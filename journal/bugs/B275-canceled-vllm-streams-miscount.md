@@ -22,6 +22,9 @@ Such a chunk counts the growth of the running usage. A batch reports its prompts
 
 The events of `/v1/responses` have neither a count nor token IDs, and tokenizing their text again gives other tokens. Only code inside the engine can count them.
 
+A request that includes `message.output_text.logprobs` gets one entry for each token of a text event. The worker does not add that: by its source, vLLM 0.10.2 refuses it for gpt-oss,
+gives no entries for reasoning, and puts them into the final response too. Every response would also pay for logprobs.
+
 ## Verification
 
 The first test failed without the fix. On real nodes, with and without the plugin, only the records of `/v1/responses` without it are still low.
