@@ -83,6 +83,14 @@ func IsParameterOutlier(desired *controlv1.DesiredState, scope *controlv1.SwapSc
 	return len(expected) > 0 && !slices.Contains(expected, string(parameterDigest))
 }
 
+// HasTieBreak reports whether an engine of scope that holds the version with digest should load it again, because of parameterDigest.
+func HasTieBreak(desired *controlv1.DesiredState, scope *controlv1.SwapScope, digest, parameterDigest []byte) bool {
+	verdict := FindSwapVerdict(desired, scope)
+	return proto.Equal(verdict.GetScope(), scope) && slices.ContainsFunc(verdict.GetTieBreaks(), func(tieBreak *controlv1.SwapReference) bool {
+		return bytes.Equal(tieBreak.GetDigest(), digest) && bytes.Equal(tieBreak.GetParameterDigest(), parameterDigest)
+	})
+}
+
 // ListAgreedParameters returns the parameter digests of verdict's agreements on the version with digest.
 func ListAgreedParameters(verdict *controlv1.SwapVerdict, digest []byte) (parameterDigests []string) {
 	for _, agreement := range verdict.GetAgreements() {

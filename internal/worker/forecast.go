@@ -108,9 +108,10 @@ func (v engineView) describeEngine(digest core.Digest) *controlv1.EngineReport {
 	sample := v.history.findConfirmationSample(digest)
 	return &controlv1.EngineReport{
 		Scope: v.history.getScope(prepared.Inspection), Swapped: state.isSwapped, Fingerprint: state.fingerprint, NeedsCheck: needsCheck,
-		IsStarting:   needsCheck && !state.hasEngine && min(time.Since(state.createdAt), time.Since(prepared.inspectedAt)) < startingPeriod,
-		IsConfirming: state.isConfirming && (!state.loaded || sample != nil) && !sample.GetIsFirstError(),
-		LostMismatch: v.history.findLostMismatch(v.desired, prepared.Inspection),
+		IsStarting:             needsCheck && !state.hasEngine && min(time.Since(state.createdAt), time.Since(prepared.inspectedAt)) < startingPeriod,
+		IsConfirming:           state.isConfirming && (!state.loaded || sample != nil) && !sample.GetIsFirstError(),
+		LostMismatch:           v.history.findLostMismatch(v.desired, prepared.Inspection),
+		EarlierParameterDigest: state.earlierParameterDigest,
 	}
 }
 

@@ -53,6 +53,8 @@ type engineState struct {
 	isSwapped  bool
 	// fingerprint is that of controlv1.EngineReport.
 	fingerprint *controlv1.Fingerprint
+	// earlierParameterDigest is that of controlv1.EngineReport.
+	earlierParameterDigest []byte
 }
 
 type loadedEngine struct {

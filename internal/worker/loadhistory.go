@@ -30,6 +30,8 @@ type loadHistory struct {
 	completedCheckID uint64
 	// rejectedLoads has the rejected_load of controlv1.WorkerVersion, by the version's digest.
 	rejectedLoads map[core.Digest]*controlv1.EngineReport
+	// tiedLoads has the parameter digest of each engine that has stopped for a tie-break, by the version's digest.
+	tiedLoads map[core.Digest][]byte
 }
 
 type engineRecord struct {

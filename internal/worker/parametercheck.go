@@ -32,6 +32,7 @@ func (l *loader) startComparedEngine(ctx context.Context, weights *store.Version
 	}
 	if !l.history.isOutlier(l.desired.getLatest(), started.engineState, digest) {
 		l.history.forgetRejectedLoad(digest)
+		started.earlierParameterDigest = l.history.getTiedLoad(digest)
 		return started, nil
 	}
 	started.Close()
@@ -42,6 +43,28 @@ func (l *loader) startComparedEngine(ctx context.Context, weights *store.Version
 // isOutlier reports whether an engine with state must not serve the version with digest, because of its parameters.
 func (h *loadHistory) isOutlier(desired *controlv1.DesiredState, state engineState, digest core.Digest) bool {
 	return state.fingerprint != nil && controlapi.IsParameterOutlier(desired, h.getScope(state.inspection), digest[:], state.fingerprint.GetParameterDigest())
+}
+
+// beginTieBreak reports whether the engine with state must stop for a tie-break on the version with digest, and then records its parameters.
+// That is true once for each version, so loads that are not reproducible cause no loop of restarts.
+func (h *loadHistory) beginTieBreak(desired *controlv1.DesiredState, state engineState, digest core.Digest) bool {
+	parameterDigest := state.fingerprint.GetParameterDigest()
+	if parameterDigest == nil || h.getTiedLoad(digest) != nil || !controlapi.HasTieBreak(desired, h.getScope(state.inspection), digest[:], parameterDigest) {
+		return false
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.tiedLoads == nil {
+		h.tiedLoads = map[core.Digest][]byte{}
+	}
+	h.tiedLoads[digest] = parameterDigest
+	return true
+}
+
+func (h *loadHistory) getTiedLoad(digest core.Digest) []byte {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.tiedLoads[digest]
 }
 
 func (h *loadHistory) recordRejectedLoad(digest core.Digest, inspection engine.Inspection, parameterDigest []byte) {

@@ -59,3 +59,22 @@ func TestServingEngineStopsOnceOtherWorkersAgreeOnOtherParameters(t *testing.T) 
 		f.waitForState(v1, stateReady)
 	})
 }
+
+func TestTieBreakRestartsTheEngineOnce(t *testing.T) {
+	runWithFixture(t, enableConfirmedSwaps, func(t *testing.T, f *fixture) {
+		v1 := f.activateVersion(f.pushVersion("v1"))
+		own, other := f.getReference(v1), &controlv1.SwapReference{Digest: v1.Digest, ParameterDigest: []byte("other")}
+		open := f.startEndlessStream(v1)
+		f.setVerdict(v1, resultMismatched, other)
+		f.desired.SwapVerdicts[0].TieBreaks = []*controlv1.SwapReference{other}
+		f.sendDesiredState()
+		f.waitForTokens(open, drainTokenCount)
+
+		f.desired.SwapVerdicts[0].TieBreaks = []*controlv1.SwapReference{own}
+		f.sendDesiredState()
+		f.waitUntil(open.hasEnded)
+		f.waitForState(v1, stateLoading)
+		require.Equal(t, own.GetParameterDigest(), f.waitForState(v1, stateReady).GetEngine().GetEarlierParameterDigest())
+		require.Never(t, func() bool { return f.getVersionReport(v1).GetState() != stateReady }, 2*loadDelay, 10*time.Millisecond)
+	})
+}

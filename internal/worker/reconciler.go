@@ -147,6 +147,9 @@ func (r *reconciler) directResident(version *resident, isPlanned bool, view engi
 	} else if state.loaded && r.history.isOutlier(view.desired, state.engineState, version.digest) {
 		r.runner.logger.Error("engine stopped", "digest", version.digest, "error", errParameterOutlier)
 		version.cancel()
+	} else if state.loaded && r.history.beginTieBreak(view.desired, state.engineState, version.digest) {
+		r.runner.logger.Warn("the engine's parameters differ from those of the only other worker, so it starts again", "digest", version.digest)
+		version.cancel()
 	}
 	switch check := view.findCheck(version.digest); {
 	case !isPlanned || check == nil || check.GetId() == version.check.GetId():

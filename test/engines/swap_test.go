@@ -264,3 +264,26 @@ func TestFreshVLLMWithACorruptParameterNeverServes(t *testing.T) {
 	require.Equal(t, 1, lab.countWorkerLogLines(t, "the engine's parameters differ from those of its swap, so it starts again"))
 	require.Empty(t, lab.getSwapStatus(t).GetMismatch())
 }
+
+// The stale tensor makes the first check mismatch, so v2 has no reference.
+func TestTieBreakOnVLLMReplacesACorruptStart(t *testing.T) {
+	requireSwapSuite(t)
+	const workerCount = 2
+	server, faults := enginetest.GetSwappingVLLMServer(t, "DERIVED_TENSOR=closure")
+	load, lab := newExactLoad(t, server), startCheckedFleet(t, fleetOptions{server: server, sites: newSites(workerCount)})
+	lab.waitForStatus(t, "differed from a fresh start")
+	lab.waitUntilCurrent(t)
+
+	faults.Inject(t, "corrupt-start")
+	lab.Run(t, "rollout", "start", "v2")
+	worker := core.NodeName(findAffectedWorker(t, lab, faults))
+	waitUntil(t, func() error {
+		if len(lab.listLogLines(t, worker, "the engine's parameters differ from those of the only other worker, so it starts again")) == 0 {
+			return fmt.Errorf("%s has not restarted its corrupt engine", worker)
+		}
+		return nil
+	})
+	load.startLoops(t, lab, 2*workerCount)
+	lab.waitUntilCurrent(t)
+	load.waitForLogprobs(t, lab, 8*workerCount)
+}

@@ -13,7 +13,7 @@ import (
 // minAgreementCount workers that load equal parameters rule out a fault of one machine.
 const minAgreementCount = 2
 
-// findOutdatedAgreements returns a copy of a verdict whose agreements differ from computeAgreements, or nil.
+// findOutdatedAgreements returns a copy of a verdict whose agreements or tie-breaks are outdated, or nil.
 func (f Fleet) findOutdatedAgreements() *controlv1.SwapVerdict {
 	isEqual := func(first, second *controlv1.SwapReference) bool { return proto.Equal(first, second) }
 	for _, verdict := range f.Desired.GetSwapVerdicts() {
@@ -21,7 +21,7 @@ func (f Fleet) findOutdatedAgreements() *controlv1.SwapVerdict {
 		stored := slices.DeleteFunc(slices.Clone(verdict.GetAgreements()), func(agreement *controlv1.SwapReference) bool {
 			return !slices.Contains(f.listVersionDigests(), string(agreement.GetDigest()))
 		})
-		if !slices.EqualFunc(stored, f.computeAgreements(verdict.GetScope()), isEqual) {
+		if !slices.EqualFunc(stored, f.computeAgreements(verdict.GetScope()), isEqual) || !slices.EqualFunc(verdict.GetTieBreaks(), f.computeTieBreaks(verdict), isEqual) {
 			return proto.CloneOf(verdict)
 		}
 	}
@@ -48,7 +48,13 @@ func (f Fleet) computeAgreements(scope *controlv1.SwapScope) (agreements []*cont
 	}
 	for _, digest := range f.listVersionDigests() {
 		agreed := controlapi.ListAgreedParameters(verdict, []byte(digest))
-		workerCounts := f.countParameters(scope, []byte(digest), controlapi.FindSwapReference(verdict, []byte(digest)))
+		loads, workerCounts := f.listLoads(scope, []byte(digest), controlapi.FindSwapReference(verdict, []byte(digest))), map[string]int{}
+		for _, load := range loads {
+			workerCounts[string(load.getParameterDigest())]++
+		}
+		if winner := findTieWinner(loads); winner != nil && len(agreed) == 0 {
+			agreed = []string{string(winner.getParameterDigest())}
+		}
 		var agreeingCount, outlierCount int
 		for parameterDigest, count := range workerCounts {
 			if count >= minAgreementCount || slices.Contains(agreed, parameterDigest) {
@@ -68,10 +74,9 @@ func (f Fleet) computeAgreements(scope *controlv1.SwapScope) (agreements []*cont
 	return agreements
 }
 
-// countParameters returns the number of workers of scope that have loaded the version with digest, by parameter digest.
+// listLoads returns each worker of scope that has loaded the version with digest, sorted by parameter digest.
 // A swapped engine counts only if it equals reference, because all swaps can share one defect.
-func (f Fleet) countParameters(scope *controlv1.SwapScope, digest, reference []byte) map[string]int {
-	workerCounts := map[string]int{}
+func (f Fleet) listLoads(scope *controlv1.SwapScope, digest, reference []byte) (loads []holder) {
 	for _, worker := range f.Workers {
 		version := controlapi.FindWorkerVersion(worker.Report, digest)
 		engine := version.GetEngine()
@@ -80,8 +85,11 @@ func (f Fleet) countParameters(scope *controlv1.SwapScope, digest, reference []b
 		}
 		parameterDigest := engine.GetFingerprint().GetParameterDigest()
 		if parameterDigest != nil && proto.Equal(engine.GetScope(), scope) && (!engine.GetSwapped() || bytes.Equal(parameterDigest, reference)) {
-			workerCounts[string(parameterDigest)]++
+			loads = append(loads, holder{worker, engine, controlapi.IsReady(version)})
 		}
 	}
-	return workerCounts
+	slices.SortFunc(loads, func(first, second holder) int {
+		return bytes.Compare(first.getParameterDigest(), second.getParameterDigest())
+	})
+	return loads
 }

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -67,9 +66,4 @@ func listServingParameters(t *testing.T, verdictFields string, workers []string)
 		}
 	}
 	return parameterDigests
-}
-
-func TestOneOfTwoWorkersThatDifferAfterAMismatchStops(t *testing.T) {
-	serving := listServingParameters(t, "result: RESULT_MISMATCHED", []string{started, strings.Replace(started, `"a"`, `"b"`, 1)})
-	expectedfailure.Run(t, "B125", func(t require.TestingT) { require.NotContains(t, serving, "ab") })
 }

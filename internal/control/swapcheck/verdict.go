@@ -30,6 +30,7 @@ func (f Fleet) findNextVerdict() (next *controlv1.SwapVerdict) {
 	}
 	if next = cmp.Or(f.findLostMismatch(), next, f.judgeFreshStarts(), f.findOutdatedAgreements()); next != nil {
 		next.Agreements = f.computeAgreements(next.GetScope())
+		next.TieBreaks = f.computeTieBreaks(next)
 	}
 	return next
 }

@@ -294,9 +294,11 @@ type EngineReport struct {
 	// The worker has begun to confirm the version, and has not seen the verdict.
 	IsConfirming bool `protobuf:"varint,6,opt,name=is_confirming,json=isConfirming,proto3" json:"is_confirming,omitempty"`
 	// A mismatched verdict on `scope` that the worker has stored, and the desired state lacks.
-	LostMismatch  *SwapVerdict `protobuf:"bytes,7,opt,name=lost_mismatch,json=lostMismatch,proto3" json:"lost_mismatch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostMismatch *SwapVerdict `protobuf:"bytes,7,opt,name=lost_mismatch,json=lostMismatch,proto3" json:"lost_mismatch,omitempty"`
+	// The parameter digest of the engine that the worker has restarted for a tie-break on this version, or empty.
+	EarlierParameterDigest []byte `protobuf:"bytes,8,opt,name=earlier_parameter_digest,json=earlierParameterDigest,proto3" json:"earlier_parameter_digest,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *EngineReport) Reset() {
@@ -374,6 +376,13 @@ func (x *EngineReport) GetIsConfirming() bool {
 func (x *EngineReport) GetLostMismatch() *SwapVerdict {
 	if x != nil {
 		return x.LostMismatch
+	}
+	return nil
+}
+
+func (x *EngineReport) GetEarlierParameterDigest() []byte {
+	if x != nil {
+		return x.EarlierParameterDigest
 	}
 	return nil
 }
@@ -568,8 +577,10 @@ type SwapVerdict struct {
 	SwapDuration *durationpb.Duration `protobuf:"bytes,5,opt,name=swap_duration,json=swapDuration,proto3" json:"swap_duration,omitempty"`
 	// What fresh starts of the latest checked versions held. Oldest first. With RESULT_PASSED, these are the confirmed versions.
 	References []*SwapReference `protobuf:"bytes,6,rep,name=references,proto3" json:"references,omitempty"`
-	// The parameters that at least two workers have loaded, with any result. If a version has some, no engine serves it with others.
-	Agreements    []*SwapReference `protobuf:"bytes,7,rep,name=agreements,proto3" json:"agreements,omitempty"`
+	// The parameters that at least two workers have loaded, or that have won a tie-break, with any result. If a version has some, no engine serves it with others.
+	Agreements []*SwapReference `protobuf:"bytes,7,rep,name=agreements,proto3" json:"agreements,omitempty"`
+	// Of the only two workers that have loaded a version, and differently, the one with these parameters restarts its engine once.
+	TieBreaks     []*SwapReference `protobuf:"bytes,8,rep,name=tie_breaks,json=tieBreaks,proto3" json:"tie_breaks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +660,13 @@ func (x *SwapVerdict) GetReferences() []*SwapReference {
 func (x *SwapVerdict) GetAgreements() []*SwapReference {
 	if x != nil {
 		return x.Agreements
+	}
+	return nil
+}
+
+func (x *SwapVerdict) GetTieBreaks() []*SwapReference {
+	if x != nil {
+		return x.TieBreaks
 	}
 	return nil
 }
@@ -921,7 +939,7 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\vFingerprint\x12)\n" +
 	"\x10parameter_digest\x18\x01 \x01(\fR\x0fparameterDigest\x12%\n" +
 	"\x0ederived_digest\x18\x02 \x01(\fR\rderivedDigest\x12\x1a\n" +
-	"\blogprobs\x18\x03 \x03(\x02R\blogprobs\"\xcd\x02\n" +
+	"\blogprobs\x18\x03 \x03(\x02R\blogprobs\"\x87\x03\n" +
 	"\fEngineReport\x123\n" +
 	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12\x18\n" +
 	"\aswapped\x18\x02 \x01(\bR\aswapped\x12A\n" +
@@ -931,7 +949,8 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\vis_starting\x18\x05 \x01(\bR\n" +
 	"isStarting\x12#\n" +
 	"\ris_confirming\x18\x06 \x01(\bR\fisConfirming\x12D\n" +
-	"\rlost_mismatch\x18\a \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\flostMismatch\"\xc4\x01\n" +
+	"\rlost_mismatch\x18\a \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\flostMismatch\x128\n" +
+	"\x18earlier_parameter_digest\x18\b \x01(\fR\x16earlierParameterDigest\"\xc4\x01\n" +
 	"\tSwapCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x16\n" +
@@ -946,7 +965,7 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\vfingerprint\x18\x03 \x01(\v2\x1f.gulmora.control.v1.FingerprintR\vfingerprint\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12>\n" +
 	"\rswap_duration\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fswapDuration\x12$\n" +
-	"\x0eis_first_error\x18\x06 \x01(\bR\fisFirstError\"\xf8\x03\n" +
+	"\x0eis_first_error\x18\x06 \x01(\bR\fisFirstError\"\xba\x04\n" +
 	"\vSwapVerdict\x123\n" +
 	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12>\n" +
 	"\x06result\x18\x02 \x01(\x0e2&.gulmora.control.v1.SwapVerdict.ResultR\x06result\x12\x16\n" +
@@ -958,7 +977,9 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"references\x12A\n" +
 	"\n" +
 	"agreements\x18\a \x03(\v2!.gulmora.control.v1.SwapReferenceR\n" +
-	"agreements\"a\n" +
+	"agreements\x12@\n" +
+	"\n" +
+	"tie_breaks\x18\b \x03(\v2!.gulmora.control.v1.SwapReferenceR\ttieBreaks\"a\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x15\n" +
@@ -1031,13 +1052,14 @@ var file_gulmora_control_v1_swap_proto_depIdxs = []int32{
 	11, // 13: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
 	8,  // 14: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
 	8,  // 15: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
-	5,  // 16: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
-	7,  // 17: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 16: gulmora.control.v1.SwapVerdict.tie_breaks:type_name -> gulmora.control.v1.SwapReference
+	5,  // 17: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
+	7,  // 18: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_swap_proto_init() }
