@@ -126,7 +126,7 @@ func (c *call) findPosition(ctx context.Context, body clientBody, engineDialect 
 		if failure != nil {
 			return position{}, convertPreparationFailure(failure)
 		}
-		stops := newStopMatcher(body.members["stop"], "", engineDialect.dropsWithheldText)
+		stops := newStopMatcher(body.members["stop"], "", engineDialect)
 		if excess, isPrefix := strings.CutPrefix(text, clientText); isPrefix && stops.isWithheldText(excess, clientText, saved.hasTruncation) {
 			return position{tokenIDs: tokenIDs, unsentText: excess}, nil
 		}

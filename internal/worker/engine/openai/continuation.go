@@ -67,7 +67,7 @@ func (c *call) generateRest(
 		encoder:      openaiwire.NewTextEncoder(c.request),
 		tokenIDField: engineDialect.tokenIDFields[workerv1.Endpoint_ENDPOINT_COMPLETIONS],
 		countPath:    engineDialect.countPath,
-		stops:        newStopMatcher(body.members["stop"], start.unsentText, engineDialect.dropsWithheldText),
+		stops:        newStopMatcher(body.members["stop"], start.unsentText, engineDialect),
 		repeatedText: start.repeatedText,
 		tokenIDs:     fmt.Appendf(nil, "%s%d,", truncationMark, len(start.tokenIDs)),
 		end:          &workerv1.End{PromptTokenCount: uint32(len(promptIDs)), CompletionTokenCount: uint32(len(start.tokenIDs))},

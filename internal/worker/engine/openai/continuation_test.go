@@ -63,6 +63,7 @@ func TestContinuationStopsInsideAnEventOfSeveralTokens(t *testing.T) {
 		`"two t"`:                 `" one " stop 1+3`,
 		`"four"`:                  `" one two three " stop 1+4`,
 		`["one two three","two"]`: `" one " stop 1+2`,
+		`["e","o"]`:               `" on" stop 1+1`,
 	} {
 		request := &workerv1.Request{Endpoint: textEndpoint, Body: []byte(`{"prompt":"a","stop":` + stop + `}`), IsStreamed: true, IsResumption: true, MaxTokens: 8}
 		request.Checkpoint = openaiwire.AppendRecord(nil, nil, nil)

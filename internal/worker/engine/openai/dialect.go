@@ -31,6 +31,8 @@ type dialect struct {
 	// dropsWithheldText means that the engine withholds all unsent text while its end
 	// could begin a stop sequence, and never sends it if the response reaches max_tokens.
 	dropsWithheldText bool
+	// prefersListedStopOrder means that of the stop sequences that one token completes, the first in the request applies, and not the first in the text.
+	prefersListedStopOrder bool
 	// needsStopArray means that /v1/completions ignores a stop that is a string, in some versions.
 	needsStopArray bool
 }
@@ -50,11 +52,12 @@ var dialects = map[string]*dialect{
 			workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: engine.VLLMTokenIDs,
 			workerv1.Endpoint_ENDPOINT_COMPLETIONS:      engine.VLLMTokenIDs,
 		},
-		fetchDefaults:  (*call).fetchVLLMDefaults,
-		fetchPromptIDs: (*call).fetchVLLMPromptIDs,
-		textName:       "prompt",
-		countMember:    continuousUsage,
-		countPath:      "usage.completion_tokens",
+		fetchDefaults:          (*call).fetchVLLMDefaults,
+		fetchPromptIDs:         (*call).fetchVLLMPromptIDs,
+		textName:               "prompt",
+		countMember:            continuousUsage,
+		countPath:              "usage.completion_tokens",
+		prefersListedStopOrder: true,
 	},
 	llamaOwner: {
 		// Probabilities after sampling cost no softmax over the whole vocabulary.

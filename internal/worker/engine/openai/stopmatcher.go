@@ -17,13 +17,13 @@ type stopMatcher struct {
 	sequences []string
 	// pending is the text that addText has not returned yet.
 	pending string
-	// dropsWithheldText is as in dialect.
-	dropsWithheldText bool
+	// dropsWithheldText and prefersListedStopOrder are as in dialect.
+	dropsWithheldText, prefersListedStopOrder bool
 }
 
 // newStopMatcher takes a request's stop member: a string, an array of strings, or null.
-func newStopMatcher(stop gjson.Result, pending string, dropsWithheldText bool) *stopMatcher {
-	matcher := &stopMatcher{pending: pending, dropsWithheldText: dropsWithheldText}
+func newStopMatcher(stop gjson.Result, pending string, engineDialect *dialect) *stopMatcher {
+	matcher := &stopMatcher{pending: pending, dropsWithheldText: engineDialect.dropsWithheldText, prefersListedStopOrder: engineDialect.prefersListedStopOrder}
 	for _, sequence := range stop.Array() {
 		if sequence.Str != "" {
 			matcher.sequences = append(matcher.sequences, sequence.Str)
@@ -35,11 +35,15 @@ func newStopMatcher(stop gjson.Result, pending string, dropsWithheldText bool) *
 // addText returns the text that cannot be part of a stop sequence, and whether one follows it.
 func (m *stopMatcher) addText(text string) (released string, isStopped bool) {
 	text = m.pending + text
+	stopOffset := len(text)
 	for _, sequence := range m.sequences {
-		if before, _, isFound := strings.Cut(text, sequence); isFound {
-			text, isStopped = before, true
+		if index := strings.Index(text, sequence); index >= 0 {
+			if stopOffset, isStopped = min(stopOffset, index), true; m.prefersListedStopOrder {
+				break
+			}
 		}
 	}
+	text = text[:stopOffset]
 	offset := 0
 	for offset < len(text) && (isStopped || !m.isSequencePrefix(text[offset:])) {
 		offset++

@@ -69,6 +69,7 @@ func TestResumptionRestoresTokensWithoutAnEvent(t *testing.T) {
 		"withheld text":      {enginetest.Script{"Hello", "\n\n", "again"}, `["\n\nUser:"]`, false},
 		"bytes":              {enginetest.Script{"Hello", "\xf0", "\x9f", "\x98", "\x80"}, "null", false},
 		"bytes before stop":  {enginetest.Script{"Hello", "a", "\xf0", "\x9f", "\x98", "\x80", "b", "END"}, `["END"]`, false},
+		"overlapping stops":  {enginetest.Script{"Hello", "again", "###", "User:"}, `["User:","###User:"]`, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := loadLlamaWithOpening(t, test.opening)
