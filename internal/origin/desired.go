@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -26,6 +27,8 @@ type desiredVersions struct {
 	state *controlv1.DesiredState
 	// pushed has stored, unregistered versions, the latest push first.
 	pushed []core.Digest
+	// relayedOrphans are the orphans that the relay was last given.
+	relayedOrphans []core.Digest
 }
 
 func (d *desiredVersions) setState(state *controlv1.DesiredState) {
@@ -38,6 +41,7 @@ func (d *desiredVersions) setState(state *controlv1.DesiredState) {
 func (d *desiredVersions) addPush(digest core.Digest) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.orphans.clearDiscardBefore(digest, math.MaxUint64)
 	if !slices.Contains(d.pushed, digest) {
 		d.pushed = append([]core.Digest{digest}, d.pushed[:min(len(d.pushed), maxExchangedPushCount-1)]...)
 		d.directRelayLocked()
@@ -47,9 +51,8 @@ func (d *desiredVersions) addPush(digest core.Digest) {
 func (d *desiredVersions) setOrphans(state *controlv1.DesiredState, digests []core.Digest) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	previous, _ := d.orphans.listDigests(d.state)
 	d.orphans.replaceDigests(state, digests)
-	if current, _ := d.orphans.listDigests(d.state); !slices.Equal(current, previous) {
+	if current, _ := d.orphans.listDigests(d.state); !slices.Equal(current, d.relayedOrphans) {
 		d.directRelayLocked()
 	}
 }
@@ -58,7 +61,7 @@ func (d *desiredVersions) setOrphans(state *controlv1.DesiredState, digests []co
 func (d *desiredVersions) dropDiscardedCopy(digest core.Digest) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.orphans.markDiscarded(digest)
+	d.orphans.markDiscarded(digest, d.state.GetLogIndex())
 	d.directRelayLocked()
 }
 
@@ -86,10 +89,10 @@ func (d *desiredVersions) directRelayLocked() {
 	for _, version := range controlapi.ListVersionsByUrgency(d.state) {
 		digests = append(digests, controlapi.GetDigest(version))
 	}
-	orphans, _ := d.orphans.listDigests(d.state)
+	d.relayedOrphans, _ = d.orphans.listDigests(d.state)
 	d.relay.SetDesiredState(relay.DesiredState{
 		Members:            controlapi.ListMembers(d.state.GetRegistry()),
-		Digests:            append(digests, orphans...),
+		Digests:            append(digests, d.relayedOrphans...),
 		SiteBandwidthLimit: units.Bandwidth(d.state.GetSiteBandwidthLimit()),
 	})
 }

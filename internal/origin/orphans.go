@@ -24,6 +24,8 @@ import (
 const (
 	orphanPollInterval  = 2 * time.Second
 	confirmationTimeout = 5 * time.Second
+	// minRecoveredLogIndex is beyond every log that has had no recovery. In all releases, one raises the index to the Unix time in microseconds.
+	minRecoveredLogIndex = 1 << 40
 )
 
 var errOrphansUnknown = errors.New("the other origins have not been asked for their unregistered versions")
@@ -37,8 +39,8 @@ type orphanSet struct {
 	digests []core.Digest
 	// refusal is set while an origin has never listed its copies, and the registry may lack a confirmed push.
 	refusal error
-	// discarded keeps another origin's late deletion from bringing a version back.
-	discarded map[core.Digest]bool
+	// discardIndexes has the log index of each discard. It keeps another origin's late deletion from bringing a version back.
+	discardIndexes map[core.Digest]uint64
 }
 
 func (s *orphanSet) replaceDigests(state *controlv1.DesiredState, digests []core.Digest) {
@@ -59,21 +61,41 @@ func (s *orphanSet) getRefusal() error {
 	return s.refusal
 }
 
-func (s *orphanSet) markDiscarded(digest core.Digest) {
+func (s *orphanSet) markDiscarded(digest core.Digest, logIndex uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.discarded == nil {
-		s.discarded = map[core.Digest]bool{}
+	if s.discardIndexes == nil {
+		s.discardIndexes = map[core.Digest]uint64{}
 	}
-	s.discarded[digest] = true
+	s.discardIndexes[digest] = logIndex
+}
+
+// clearDiscardBefore ends the effect of a discard that precedes a push or a registration at logIndex.
+func (s *orphanSet) clearDiscardBefore(digest core.Digest, logIndex uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.discardIndexes[digest] < logIndex {
+		delete(s.discardIndexes, digest)
+	}
 }
 
 // listDigests also reports whether the result covers the last recovery of state.
 func (s *orphanSet) listDigests(state *controlv1.DesiredState) (digests []core.Digest, isCurrent bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	digests = slices.DeleteFunc(slices.Clone(s.digests), func(digest core.Digest) bool { return s.discarded[digest] })
-	return digests, s.state != nil && s.state.GetLineage().GetRecoveryIndex() == state.GetLineage().GetRecoveryIndex()
+	digests = slices.DeleteFunc(slices.Clone(s.digests), func(digest core.Digest) bool {
+		_, isDiscarded := s.discardIndexes[digest]
+		return isDiscarded
+	})
+	return digests, s.state != nil && findRecoveryIndex(s.state) == findRecoveryIndex(state)
+}
+
+// findRecoveryIndex returns the log index of the last recovery, or 0. It returns a lower bound for a recovery below cluster version 4, which no lineage records.
+func findRecoveryIndex(state *controlv1.DesiredState) uint64 {
+	if index := state.GetLineage().GetRecoveryIndex(); index != 0 || state.GetLogIndex() < minRecoveredLogIndex {
+		return index
+	}
+	return minRecoveredLogIndex
 }
 
 // runOrphanLoop asks every origin, this one included, for its copies.
@@ -87,7 +109,7 @@ func (o *origin) runOrphanLoop(ctx context.Context) error {
 		state, orphans := o.collector.state.Load(), map[core.Digest]bool{}
 		reports := o.listOriginCopies(ctx, state.GetRegistry())
 		// The upgrade of an origin that kept its disk must not wait for those of the others, which refuse the call.
-		missing, stale := cache.update(reports, state.GetLineage().GetRecoveryIndex(), !o.refill.isSet.Load())
+		missing, stale := cache.update(reports, findRecoveryIndex(state), !o.refill.isSet.Load())
 		for _, report := range reports {
 			o.collectOrphans(cache.reports[report.Origin], state, orphans)
 		}
@@ -155,6 +177,7 @@ func (o *origin) collectOrphans(report push.OriginReport, state *controlv1.Desir
 		mayBeComplete := stored.GetComplete() || isBeingVerified(stored) && (position.precedes(recovery) || o.refill.isSet.Load())
 		if err == nil && !isRegistered[digest] && mayBeComplete && controlapi.FindRemovalIndex(state.GetRegistry(), digest) <= position.LogIndex {
 			o.collector.pushes.recordPosition(digest, position)
+			o.desired.orphans.clearDiscardBefore(digest, position.LogIndex)
 			orphans[digest] = true
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -247,6 +248,35 @@ func TestOriginsReplicateVersionThatARecoveryUnregistered(t *testing.T) {
 		for index, origin := range f.origins {
 			require.Empty(t, reports[index].Copies)
 			require.NoError(t, origin.node.CheckReadiness())
+		}
+	})
+}
+
+func TestOriginsReplicateVersionThatWasPushedAgainAfterADiscard(t *testing.T) {
+	// The third origin gets no upload, and so learns of the second push only from the registry or its peers.
+	runWithFleetInSites(t, threeSites, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		backup, request := f.control.getState().GetRegistry(), newRequest(t, "v1", synthetic.Options{})
+		publishAndRestore := func(recoveryIndex uint64) core.Digest {
+			digest := f.publishVersion(t, request)
+			time.Sleep(10 * time.Second)
+			restored := proto.CloneOf(backup)
+			restored.LogIndex = recoveryIndex + 1
+			f.control.replaceState(restored, &controlv1.Lineage{RecoveryIndex: recoveryIndex})
+			time.Sleep(10 * time.Second)
+			return digest
+		}
+		require.NoError(t, f.client.DiscardCopies(t.Context(), publishAndRestore(1000)))
+		digest := publishAndRestore(2000)
+
+		for _, origin := range f.origins[:2] {
+			origin.stop()
+			require.NoError(t, os.RemoveAll(origin.node.Config.DataDir))
+		}
+		for _, origin := range f.origins[:2] {
+			origin.restart(t)
+		}
+		for _, origin := range f.origins {
+			origin.waitForCopy(t, digest, true)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -111,5 +112,24 @@ func TestOriginOfARecoveredFleetNeedsNoRouteToItself(t *testing.T) {
 		origin.restart(t)
 		time.Sleep(time.Minute)
 		require.NoError(t, origin.node.CheckReadiness())
+	})
+}
+
+func TestEmptyOriginWaitsForASilentPeerAfterARecoveryThatNoLineageRecords(t *testing.T) {
+	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		backup, empty, holder := f.control.getState().GetRegistry(), f.origins[0], f.origins[1]
+		digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
+		empty.stop()
+		holder.stop()
+		backup.LogIndex = uint64(time.Now().UnixMicro())
+		f.control.replaceState(backup, nil)
+		require.NoError(t, os.RemoveAll(empty.node.Config.DataDir))
+		empty.restart(t)
+		time.Sleep(time.Minute)
+		require.ErrorContains(t, empty.node.CheckReadiness(), "origin origin2 has not answered")
+
+		holder.restart(t)
+		empty.waitForReadiness(t, "<nil>")
+		require.True(t, empty.hasCopy(digest))
 	})
 }
