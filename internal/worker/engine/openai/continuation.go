@@ -103,8 +103,9 @@ func (c *call) generateRest(
 	return rest.finish("stop", text), true
 }
 
+// listSamplingMembers includes the penalties: a resumable request can have only 0, but that overrides llama-server's default.
 func listSamplingMembers(body clientBody) (members []openaiwire.Member) {
-	for _, name := range samplingMembers {
+	for _, name := range slices.Concat(samplingMembers, []string{"presence_penalty", "frequency_penalty"}) {
 		members = append(members, openaiwire.Member{Name: name, Value: body.members[name].Raw})
 	}
 	return members

@@ -58,6 +58,14 @@ func TestContinuationKeepsOnlyThePromptAtAContextShift(t *testing.T) {
 	require.Equal(t, describeResponse(outputs, end), describeResponse(resumeStream(t, server, request, cutOutputs(outputs, 100))))
 }
 
+func TestContinuationKeepsAPenaltyOfZero(t *testing.T) {
+	t.Parallel()
+	server := loadLlamaWithOpening(t, nil, "--presence-penalty", "2", "--frequency-penalty", "2")
+	request := newPromptRequest(textEndpoint, "m1w1", `"temperature":0,"presence_penalty":0,"frequency_penalty":0`, 200)
+	outputs, end := runStream(t, server, request)
+	require.Equal(t, describeResponse(outputs, end), describeResponse(resumeStream(t, server, request, cutOutputs(outputs, 10))))
+}
+
 func TestContinuationKeepsTheServersTokenLimitAndTemperature(t *testing.T) {
 	t.Parallel()
 	// expectedCounts is keyed by the request's max_tokens.
