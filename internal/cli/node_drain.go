@@ -59,20 +59,26 @@ func setNodesDrained(command *cobra.Command, control *client.Client, names []str
 	return executeChange(command, control, change)
 }
 
-// waitUntilIdle returns once none of the named nodes has an open stream or can start one. It does
-// not wait for a node that neither this command nor the fleet can reach.
+// waitUntilIdle returns once none of the named nodes has an open stream or can start one. Of a node
+// that neither this command nor the fleet can reach, it waits only for the lease.
 func waitUntilIdle(ctx context.Context, control *client.Client, names []string, timeout time.Duration) error {
 	drainedAt := time.Now()
 	if err := backoff.Sleep(ctx, drainPropagationDelay); err != nil {
 		return err
 	}
-	if err := waitForSiteRouters(ctx, control, names, drainedAt, timeout); err != nil {
+	desired, err := control.GetLatestDesiredState(ctx)
+	if err != nil {
+		return err
+	}
+	if err := waitForSiteRouters(ctx, control, desired, names, drainedAt, timeout); err != nil {
 		return err
 	}
 	return waitForNodes(ctx, control, names, timeout-time.Since(drainedAt), func(ctx context.Context, node *controlv1.NodeStatus) error {
 		switch streamCount, leaseSeconds, err := fetchActivity(ctx, control.Dialer(), node); {
 		case err != nil && node.GetRunning():
 			return fmt.Errorf("count the streams of %s: %w", node.GetName(), err)
+		case err != nil && mayHoldLease(node, desired, drainedAt):
+			return fmt.Errorf("router %s does not answer, and may hold a lease: %w", node.GetName(), err)
 		case streamCount > 0:
 			return fmt.Errorf("%s has %.0f open streams", node.GetName(), streamCount)
 		case leaseSeconds > 0:
@@ -83,12 +89,16 @@ func waitUntilIdle(ctx context.Context, control *client.Client, names []string, 
 	})
 }
 
-// waitForSiteRouters returns once each router in the site of a named worker has received the drain, or holds no earlier lease.
-func waitForSiteRouters(ctx context.Context, control *client.Client, names []string, drainedAt time.Time, timeout time.Duration) error {
-	desired, err := control.GetLatestDesiredState(ctx)
-	if err != nil {
-		return err
+// mayHoldLease uses the lease TTL if the leader reports no has_lease, as during a recovery or with an older binary.
+func mayHoldLease(node *controlv1.NodeStatus, desired *controlv1.DesiredState, drainedAt time.Time) bool {
+	if node.HasLease != nil {
+		return node.GetHasLease()
 	}
+	return core.Role(node.GetRole()) == core.RoleRouter && time.Since(drainedAt) <= desired.GetTtlLimit().GetTtl().AsDuration()
+}
+
+// waitForSiteRouters returns once each router in the site of a named worker has received the drain, or holds no earlier lease.
+func waitForSiteRouters(ctx context.Context, control *client.Client, desired *controlv1.DesiredState, names []string, drainedAt time.Time, timeout time.Duration) error {
 	registry, hasDrainedWorker := desired.GetRegistry(), map[core.SiteName]bool{}
 	for _, name := range names {
 		if member := controlapi.DecodeMember(controlapi.FindMember(registry, name)); member.Role == core.RoleWorker {

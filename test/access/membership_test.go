@@ -98,6 +98,15 @@ func TestDrainWaitOutlastsARoutersLease(t *testing.T) {
 	require.ErrorContains(t, err, "status 503")
 }
 
+func TestDrainWaitOutlastsTheLeaseOfAnUnreachableRouter(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, func(layout *topology.Topology) { layout.LeaseTTL = 10 * time.Second })
+	f.waitForKey(f.File.APIKey, true)
+	f.run("lab fault kill site1-router1")
+	f.run("node drain site1-router1 --wait")
+	require.Contains(t, f.run("status --json"), `"live": false`)
+}
+
 func TestDrainWaitForAWorkerOutlastsTheLeaseOfACutOffRouter(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1, func(layout *topology.Topology) { layout.LeaseTTL = 10 * time.Second })
@@ -127,6 +136,7 @@ func TestDrainWaitForAWorkerSkipsADeadRouterWithoutALease(t *testing.T) {
 		assert.Contains(collect, string(output), "nodes site2-router1 have stored lease_ttl 10m")
 	})
 	f.run("node drain site2-worker1 --timeout 3m")
+	f.run("node drain site2-router1 --timeout 3m")
 }
 
 func TestWaitFollowsTheRegistry(t *testing.T) {
