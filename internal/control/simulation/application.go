@@ -62,8 +62,13 @@ func (a *checkedApplication) Apply(entry consensus.Entry) error {
 		return nil
 	}
 	a.cursor.EntryCount++
+	_, wasApplied := w.checker.entries[a.cursor]
 	isNewest := w.checker.checkEntry(a.node, a.cursor, entry)
 	if !isNewest {
+		// A leader that was paused across an override is the first to learn that its last wave had committed.
+		if isNewWave && !wasApplied && w.checker.isQuorumLost {
+			w.checker.recordVersions(after)
+		}
 		return nil
 	}
 	w.checker.checkEntryPosition(entry)

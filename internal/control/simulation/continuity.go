@@ -21,13 +21,17 @@ func getCohortVersion(desired *controlv1.DesiredState, cohort core.Cohort) strin
 // recordWave requires that the last entry committed a wave or ended a recovery. After the loss of a
 // quorum that entry may be known to nobody else, so the versions of the wave before it stay valid.
 func (c *checker) recordWave(desired *controlv1.DesiredState) {
+	c.recordVersions(desired)
+	c.lastWaveIndex = desired.GetLogIndex()
+}
+
+func (c *checker) recordVersions(desired *controlv1.DesiredState) {
 	for cohort := range core.Cohort(clientCohortCount) {
 		if !c.isQuorumLost {
 			c.lastVersions[cohort] = nil
 		}
 		c.lastVersions[cohort] = append(c.lastVersions[cohort], getCohortVersion(desired, cohort))
 	}
-	c.lastWaveIndex = desired.GetLogIndex()
 }
 
 // checkRecoveredVersions requires that the last entry ended a recovery.

@@ -79,6 +79,12 @@ func TestUndoDirectlyAfterACutoverWaitsForItsWorkers(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestRecoveryMayKeepAWaveThatOnlyAPausedLeaderKnowsAsCommitted(t *testing.T) {
+	t.Parallel()
+	_, err := Run(4001593, nil)
+	require.NoError(t, err)
+}
+
 // runSeeds fails at the first violation, and otherwise returns the sum of the runs' statistics.
 func runSeeds(t *testing.T, count uint64, faults []string) Statistics {
 	var mutex sync.Mutex
