@@ -4,7 +4,7 @@
 - **Found by:** independent testing of 141606f
 - **Tests:** `TestLayerThatLacksATensorIsRefused`, `TestLayersThatDifferByDesignPass`, `TestCheckpointThatLacksAModuleOfItsArchitectureIsRefused` and `TestOtherLayoutsOfAnArchitecturePass` in `internal/model/integrity`; `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues`, `TestHeaderThatTheDiskHasDamagedIsRepaired`, `TestVLLMDoesNotStartWithoutATensor`, `TestQuantizedVLLMDoesNotStartWithoutItsOutputLayer`, and the expected failure `TestVLLMWithoutThePluginDoesNotStartWithoutATensor`, in `internal/worker/engine/openai`
 - **Changelog:** A push refuses, and no engine starts on, a checkpoint in which a layer lacks a tensor that its otherwise equal layers have, quantized or not. For 16 common architectures they also refuse one that lacks `lm_head`, a layer, an expert or a module of every layer. vLLM with the plugin refuses a tensor that all layers lack, and a quantized model without its embeddings or output layer, in any architecture.
-- **Upgrade step:** A stored version that lacks such a tensor, or whose loaded files are damaged, no longer starts. If this release's `model push` refuses the current or the previous version's directory, roll out a complete one before you update the workers.
+- **Upgrade step:** A stored version that lacks such a tensor, or whose loaded files are damaged, no longer starts. Push the current and the previous version's directories again with this release's binary. If that warns of such a defect, roll out a complete one before you update the workers.
 - **Cost:** Two more passes over the weights in the device's memory at each start of vLLM.
 - **Known issue:** On SGLang, on vLLM without the plugin, or with a quantized model, a checkpoint that lacks a tensor in all of its layers, several in one block, or one outside them can still serve wrong answers, unless the push knows that its architecture needs it; give each release a check.
 

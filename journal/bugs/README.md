@@ -77,6 +77,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B264](B264-restore-waits-for-a-departed-worker.md) | A restore waits for an ephemeral worker that has left since the backup | fixed |
 | [B265](B265-restoring-control-node-stays-unregistered.md) | A control node that restores a backup from before its addition stays unregistered | fixed |
 | [B272](B272-restore-renames-the-backups-key.md) | A restore renames the backup's key, and its revocation leaves it valid | fixed |
+| [B287](B287-erased-reverted-group-wins-a-restore.md) | The registry of a reverted group wins a restore if its disks were erased first | fixed |
+| [B288](B288-stale-router-restores-a-removed-node.md) | A stale router makes a restore register a removed node again | fixed |
+| [B290](B290-site-removed-after-a-restore-returns.md) | A control node of a site that was removed after a restore becomes a voter | fixed |
 
 ## Access
 
@@ -106,6 +109,8 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B239](B239-revoked-tokens-fill-the-limit.md) | Revoked join tokens fill the credential limit, and `node token` fails for good | fixed |
 | [B262](B262-removal-of-an-unregistered-node.md) | `node remove` confirms the removal of an unregistered node, which then registers and gets weights | fixed |
 | [B281](B281-stale-authority-during-a-reload.md) | A node accepts a dropped authority while another connection reloads its files | fixed |
+| [B284](B284-revocation-matches-a-truncated-name.md) | `key revoke` also revokes a renamed key whose name only shares 54 bytes | fixed |
+| [B289](B289-restore-refuses-worker-stopped-at-the-backup.md) | After `rotate-ca`, a restore locks out an ephemeral worker that was stopped at the backup | fixed |
 
 ## Rollouts
 
@@ -165,6 +170,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B261](B261-rollout-at-its-limit-reloads-back-and-forth.md) | A rollout at the limit of its load reloads workers back and forth | fixed |
 | [B276](B276-new-site-serves-the-previous-version-unchecked.md) | A site that is added later serves the previous version without its checks | fixed |
 | [B277](B277-drain-of-the-last-worker-in-a-bake.md) | A drain of the current version's only worker during a bake refuses every request | fixed |
+| [B294](B294-site-added-again-skips-checks.md) | A site that is removed and added again serves the version without its checks | fixed |
+| [B295](B295-urgent-start-ends-a-paused-bake.md) | `rollout start --urgent` ends a paused bake | fixed |
+| [B296](B296-queued-rollout-cannot-be-paused.md) | A queued rollout cannot be paused during the last wave of the one before it | fixed |
 
 ## Swaps
 
@@ -230,6 +238,10 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B268](B268-haproxy-waits-for-a-dead-machine.md) | Behind HAProxy, the requests of a router that loses power wait for 61 minutes | fixed |
 | [B270](B270-large-response-delays-receipts.md) | While a large response crosses a slow worker link, other requests restart and get 503 | fixed |
 | [B275](B275-canceled-vllm-streams-miscount.md) | Some canceled vLLM streams still count events, or one prompt of a batch | partly fixed |
+| [B286](B286-first-request-has-no-receipt-timeout.md) | The first requests on a worker's link wait 35 s if the worker receives nothing | fixed |
+| [B298](B298-trial-reaches-a-dead-engine.md) | A site whose engines die together quarantines harmless streams | fixed |
+| [B300](B300-large-response-blocks-a-spill-link.md) | One large response blocks a spill link, and other requests get 503 | fixed |
+| [B301](B301-spill-backlog-ends-streams.md) | Output that exceeds a spill link's rate ends its streams | open |
 
 ## Engines and workers
 
@@ -264,6 +276,10 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B246](B246-control-token-of-a-speculative-step.md) | With a draft model, a migrated llama-server chat fails at a control token | fixed |
 | [B247](B247-end-token-with-special.md) | With `--special`, a resumed llama-server chat lacks its end token | fixed |
 | [B252](B252-parser-outside-the-command.md) | vLLM without the plugin continues chats whose reasoning parser is not in the command | fixed |
+| [B285](B285-canceled-batch-omits-final-tokens.md) | The usage record of a canceled vLLM stream omits the last tokens of finished choices | fixed |
+| [B299](B299-overlapping-stop-sequences.md) | A resumed stream ends at another stop sequence than the engine's if one token completes two | fixed |
+| [B302](B302-migrated-llama-chat-pauses-at-a-marker.md) | A migrated llama-server chat pauses for over 300 ms at a marker | open |
+| [B303](B303-resumed-stream-drops-zero-penalty.md) | A resumed llama-server stream drops a penalty of 0 | fixed |
 
 ## Models and storage
 
@@ -310,6 +326,8 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B280](B280-origin-trusts-answers-from-before-a-restore.md) | An origin that missed a push is ready after a restore, from its peers' earlier answers | fixed |
 | [B282](B282-empty-origin-trusts-a-failed-status-call.md) | Below cluster version 5, an empty origin takes a failed status call for a confirmation | fixed |
 | [B283](B283-origin-without-a-route-to-itself.md) | In a recovered fleet, an origin that cannot dial its own address is never ready | fixed |
+| [B292](B292-origin-ignores-a-restore-of-an-earlier-release.md) | After a restore under d2754fa and an upgrade, replacing the origins loses a push | fixed |
+| [B297](B297-discarded-digest-is-never-replicated.md) | After `model remove DIGEST`, origins never replicate a later push of that content | fixed |
 
 ## Operator tools
 
@@ -344,3 +362,5 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B214](B214-expiry-alert-for-renewed-certificates.md) | The alert on expiring certificates fires for good if joined workers' lifetime is under 30 days | fixed |
 | [B230](B230-drain-waits-for-a-dead-router.md) | `node drain --timeout` fails beside a router that has long been dead | fixed |
 | [B234](B234-grafana-epoch-axis.md) | Grafana's epoch panel is one flat line after a recovery | fixed |
+| [B291](B291-status-advice-after-lost-disks.md) | `status` blames the network when most control disks are empty | fixed |
+| [B293](B293-drain-wait-ignores-an-unreachable-router.md) | `node drain --wait` returns while an unreachable router holds a lease | fixed |
