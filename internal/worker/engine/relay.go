@@ -102,13 +102,10 @@ func (r *Relay) EnableReplay() {
 }
 
 // RequireTokenCounts declares that the engine can omit tokens from its events. The
-// response then resumes only if SetGeneratedCount precedes each event that has tokens.
+// response then resumes only if SetChoiceCount precedes each event that has tokens.
 func (r *Relay) RequireTokenCounts() { r.counter = &TokenCounter{} }
 
-// SetGeneratedCount takes the engine's count of the generated tokens, including those of the next event.
-func (r *Relay) SetGeneratedCount(count int) { r.generatedCount = count }
-
-// SetChoiceCount is SetGeneratedCount for the choice with index of an engine that can join tokens into one event.
+// SetChoiceCount takes the engine's count of the generated tokens of the choice with index, including those of the next event.
 func (r *Relay) SetChoiceCount(index int64, count int) {
 	if r.choiceCounts == nil {
 		r.choiceCounts = map[int64]int{}
@@ -291,7 +288,7 @@ func (r *Relay) writeDelta(chunk, choice gjson.Result, labeled []byte) {
 // can hold it, because an engine omits the tokens that its parsers consume.
 func (r *Relay) writeWholeChunk(chunk gjson.Result, labeled []byte) {
 	if !r.isResumable || !r.replaysEvents || !r.parseTokenIDs([]byte(chunk.Get(choicePath+r.tokenIDField.Name).Raw)) {
-		r.writeLiteral(labeled, 1)
+		r.writeLiteral(labeled, r.takeCountedTokens(1))
 		return
 	}
 	r.hasReplayMark = true
@@ -325,15 +322,30 @@ func (r *Relay) parseTokenIDs(value []byte) (isValid bool) {
 	return isValid
 }
 
+// takeCountedTokens returns the tokens of an event that no checkpoint will have: reportedCount, or more if the engine has counted more.
+func (r *Relay) takeCountedTokens(reportedCount int) int {
+	if r.counter == nil {
+		return reportedCount
+	}
+	tokenCount := max(reportedCount, r.generatedCount-r.counter.recordedCount)
+	r.counter.recordedCount += tokenCount
+	return tokenCount
+}
+
 func (r *Relay) writeRecord(text []byte) {
-	if r.counter != nil && r.isResumable {
+	wasResumable := r.isResumable
+	if r.counter != nil && wasResumable {
 		var isConsistent bool
 		if r.tokenIDs, isConsistent = r.counter.MarkUnknownTokens(r.tokenIDs, r.generatedCount, len(text) > 0); !isConsistent {
 			r.writeLiteral(nil, 0)
 		}
 	}
+	tokenCount := max(bytes.Count(r.tokenIDs, []byte(",")), 1)
+	if !wasResumable {
+		tokenCount = r.takeCountedTokens(tokenCount)
+	}
 	r.record = openaiwire.AppendRecord(r.record[:0], text, r.tokenIDs)
-	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: r.takeJoinedTokens(max(bytes.Count(r.tokenIDs, []byte(",")), 1)), Data: r.record})
+	r.sink.WriteOutput(openaiwire.Output{Kind: openaiwire.OutputText, TokenCount: r.takeJoinedTokens(tokenCount), Data: r.record})
 }
 
 func (r *Relay) writePrelude(events []byte) {

@@ -17,6 +17,8 @@ import (
 var (
 	returnProgress  = openaiwire.Member{Name: "return_progress", Value: "true"}
 	continuousUsage = openaiwire.Member{Name: "stream_options", Value: `{"include_usage":true,"continuous_usage_stats":true}`}
+
+	llamaProgressMember = []byte(`"prompt_progress":`)
 )
 
 // usageExtractor passes any usage in an event to relay. It returns the data that the
@@ -35,12 +37,19 @@ func (c *call) requestPromptUsage(body clientBody, changes []openaiwire.Member, 
 		return changes, extractPluginEvents
 	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES:
 		return changes, nil
-	case owner == llamaOwner && needsTokenCounts:
-		return setMember(changes, returnProgress), extractLlamaTimings
-	case owner == llamaOwner && len(listPrompts(c.request.Endpoint, body)) > 1:
-		return changes, nil // Each prompt reports its own progress, some after the first output.
-	case owner == llamaOwner && !body.members["return_progress"].Bool():
-		return setMember(changes, returnProgress), extractLlamaProgress
+	case owner == llamaOwner:
+		// Each prompt of a batch reports its own progress, some after the first output.
+		addsProgress := needsTokenCounts || !body.members["return_progress"].Bool() && len(listPrompts(c.request.Endpoint, body)) == 1
+		if addsProgress {
+			changes = setMember(changes, returnProgress)
+		}
+		keepsTimings := body.members[timingsPerToken.Name].Bool()
+		return setMember(changes, timingsPerToken), func(relay *engine.Relay, name string, data []byte) []byte {
+			if addsProgress {
+				data = extractLlamaProgress(relay, name, data)
+			}
+			return extractLlamaTimings(relay, data, keepsTimings)
+		}
 	case (owner == vllmOwner || owner == sglangOwner) && !body.members["stream_options"].Get("continuous_usage_stats").Bool():
 		return setMember(changes, continuousUsage), extractContinuousUsage
 	default:
@@ -72,7 +81,7 @@ func extractPluginEvents(relay *engine.Relay, name string, data []byte) []byte {
 }
 
 func extractLlamaProgress(relay *engine.Relay, _ string, data []byte) []byte {
-	if !bytes.Contains(data, []byte(`"prompt_progress":`)) {
+	if !bytes.Contains(data, llamaProgressMember) {
 		return data
 	}
 	progress := gjson.GetBytes(data, "prompt_progress")
@@ -80,15 +89,19 @@ func extractLlamaProgress(relay *engine.Relay, _ string, data []byte) []byte {
 	return nil
 }
 
-// extractLlamaTimings removes the timings that timings_per_token adds. The last chunk has them in any case.
-func extractLlamaTimings(relay *engine.Relay, name string, data []byte) []byte {
-	data = extractLlamaProgress(relay, name, data)
+// extractLlamaTimings removes the timings that timings_per_token adds, unless keepsTimings. The last chunk has them in any case.
+func extractLlamaTimings(relay *engine.Relay, data []byte, keepsTimings bool) []byte {
 	count := gjson.GetBytes(data, llamaCountPath)
 	if !count.Exists() || gjson.GetBytes(data, "choices.0.finish_reason").Raw != "null" {
 		return data
 	}
-	relay.SetGeneratedCount(int(count.Int()))
-	data, _ = sjson.DeleteBytes(data, "timings") // Only an invalid path is an error.
+	// A chunk of progress precedes the first token, so its count can be that of the slot's previous request.
+	if !bytes.Contains(data, llamaProgressMember) {
+		relay.SetChoiceCount(gjson.GetBytes(data, "choices.0.index").Int(), int(count.Int()))
+	}
+	if !keepsTimings {
+		data, _ = sjson.DeleteBytes(data, "timings") // Only an invalid path is an error.
+	}
 	return data
 }
 

@@ -49,6 +49,40 @@ func TestVLLMStreamThatCannotResumeCountsJoinedTokens(t *testing.T) {
 	}
 }
 
+// The four tokens of the emoji share one event.
+func TestLlamaStreamThatCannotResumeCountsJoinedTokens(t *testing.T) {
+	t.Parallel()
+	const tokenCount = 12
+	answer := loadLlamaWithOpening(t, enginetest.Script{"Hello", "\xf0", "\x9f", "\x98", "\x80", "again"})
+	reasoning := loadLlamaWithOpening(t, enginetest.Script{"<think>", "Hello", "\xf0", "\x9f", "\x98", "\x80", "again"})
+	for name, test := range map[string]struct {
+		server     *instance
+		endpoint   workerv1.Endpoint
+		members    string
+		expected   int
+		hasTimings bool
+	}{
+		"chat":        {answer, chatEndpoint, `,"frequency_penalty":0.01`, tokenCount, false},
+		"text":        {answer, textEndpoint, `,"frequency_penalty":0.01`, tokenCount, false},
+		"two choices": {answer, chatEndpoint, `,"n":2`, 2 * tokenCount, false},
+		"own timings": {answer, chatEndpoint, `,"timings_per_token":true`, tokenCount, true},
+		"reasoning":   {reasoning, chatEndpoint, "", tokenCount, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outputs, _ := runStream(t, test.server, newPromptRequest(test.endpoint, "a\n", `"temperature":0`+test.members, tokenCount))
+			sentCount, timingsCount := 0, 0
+			for _, output := range outputs {
+				if output.Kind != openaiwire.OutputPrelude {
+					sentCount, timingsCount = sentCount+output.TokenCount, timingsCount+strings.Count(string(output.Data), `"timings"`)
+				}
+			}
+			require.True(t, hasLiteral(outputs))
+			require.Equal(t, test.expected, sentCount)
+			require.Equal(t, test.hasTimings, timingsCount > 3)
+		})
+	}
+}
+
 func TestRunningUsageCountsEveryTokenAndNoPartOfABatch(t *testing.T) {
 	const chunk = `data: {"choices":[{"index":%d,"text":"a","finish_reason":null}],"usage":{"prompt_tokens":%d,"completion_tokens":%d}}` + "\n\n"
 	mock := newMockClient(t, newFixedResponse(http.StatusOK, fmt.Sprintf(chunk+chunk+chunk, 0, 10, 3, 1, 500, 1, 0, 10, 7)))
