@@ -21,4 +21,4 @@ The worker asks for the digests whether or not the logprobs have failed, and com
 
 ## Verification
 
-On real nodes, 0 of 60 answers are wrong, where 19 and 22 were. The test now makes one value infinite at its restart; that form of it has run only with the fix.
+On real nodes, 0 of 60 answers are wrong, where 19 and 22 were. The test makes one value infinite at its second restart. Without the fix it fails there, because that start is not rejected.

@@ -21,4 +21,4 @@ Every streamed chat and completion asks for `timings_per_token`, and each event 
 
 ## Verification
 
-All five cases of the test failed without the fix.
+All five cases of the test failed without the fix. On real nodes, 0 of 4 records are too low, where 4 were, and the control passes.
