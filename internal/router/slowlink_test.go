@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/net/memnet"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/router/routertest"
 )
 
 // addSpillingRouter returns a router without workers, whose link to the other site carries bytesPerSecond.
@@ -41,6 +42,29 @@ func TestShortRequestsPassALargeResponseOnASpillLink(t *testing.T) {
 		response := receiveValue(t, pending)
 		require.Equal(t, http.StatusOK, response.StatusCode)
 		require.Equal(t, len(text), strings.Count(response.readBody(), "xxxxxxxx")*8)
+	})
+}
+
+func TestBacklogOfLargeResponsesCongestsASpillLink(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		const bytesPerSecond, responseCount = 4 << 20, 4
+		east := fleet.addSpillingRouter(bytesPerSecond)
+		var pending []<-chan *testResponse
+		var streams []*routertest.Stream
+		for range responseCount {
+			pending, streams = append(pending, east.startChat(unstreamedChat)), append(streams, fleet.receiveStream())
+		}
+		for _, stream := range streams {
+			stream.SendTokens(strings.Repeat("x", bytesPerSecond))
+			stream.Finish()
+		}
+		fleet.serveStreams(sendGreeting)
+		time.Sleep(time.Second)
+		east.sendChat(streamedChat).requireRefusal(http.StatusServiceUnavailable, "no_capacity")
+		for _, response := range pending {
+			require.Greater(t, len(receiveValue(t, response).readBody()), bytesPerSecond)
+		}
+		east.sendChat(streamedChat).requireGreeting()
 	})
 }
 

@@ -17,7 +17,7 @@ The response was one frame. Tokens and the answers to probes waited behind it, s
 
 ## Fix
 
-A body above 256 KiB travels in parts of 32 KiB, one in each frame. Large bodies keep their order, and all other events overtake them.
+A body above 256 KiB travels in parts of 32 KiB, one in each frame. Large bodies keep their order, and the events of other streams overtake them. [B307](B307-split-responses-hide-congestion.md) restored the measure of their backlog.
 
 Parts alone still had 11 of 12 requests refused, because the kernel's send buffer held 2 s of them. The serving router now limits its unsent bytes, as the sending router already did.
 A path whose own queue exceeds 300 ms still counts as congested.

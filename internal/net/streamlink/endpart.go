@@ -13,8 +13,15 @@ const (
 	maxUnsplitBodySize = 256 << 10
 )
 
-// EnableEndParts makes the peer send a large response in parts, so that it delays neither the other streams
-// nor SendState. The peer must support cluster version 5. Calls must either precede Run or come from its callbacks.
+// splitEnd is the unsent rest of an End, and the encoded events that wait for its last part.
+type splitEnd struct {
+	event
+	laterEvents []byte
+}
+
+// EnableEndParts makes the peer send a large response in parts, so that it does not delay the other streams. A message of
+// SendState waits for all but the last of the large responses that precede it, and so still measures their backlog.
+// The peer must support cluster version 5. Calls must either precede Run or come from its callbacks.
 func (c *Client) EnableEndParts() {
 	if !c.acceptsEndParts {
 		c.acceptsEndParts = true
@@ -23,13 +30,13 @@ func (c *Client) EnableEndParts() {
 	}
 }
 
-// pushSplitEnd queues end behind the other split ones. The queue's other events overtake it.
+// pushSplitEnd queues end behind the other split ones. Other streams' events overtake it.
 func (q *sendQueue) pushSplitEnd(end event) error {
 	if err := q.checkAttachment(end.body); err != nil {
 		return err
 	}
 	end.kind, end.tokenCount = eventEndPart, len(end.payload)+len(end.body)
-	q.splitEnds, q.sealedSize = append(q.splitEnds, end), q.sealedSize+int64(len(end.body))
+	q.splitEnds, q.sealedSize = append(q.splitEnds, splitEnd{event: end}), q.sealedSize+int64(len(end.body))
 	return nil
 }
 
@@ -39,11 +46,12 @@ func (q *sendQueue) pushNextEndPart() {
 		return
 	}
 	rest := &q.splitEnds[0]
-	part := *rest
+	part := rest.event
 	part.body = part.body[:min(len(part.body), endPartSize)]
 	q.pending, q.sealedSize = append(appendEvent(q.pending, part), part.body...), q.sealedSize-int64(len(part.body))
 	if rest.payload, rest.body = nil, rest.body[len(part.body):]; len(rest.body) == 0 {
-		*rest, q.splitEnds = event{}, q.splitEnds[1:]
+		q.pending = append(q.pending, rest.laterEvents...)
+		*rest, q.splitEnds = splitEnd{}, q.splitEnds[1:]
 	}
 }
 

@@ -17,9 +17,9 @@ type sendQueue struct {
 	// compressesStarts seals a frame after each eventStart. No two requests then share a
 	// dictionary, through which a frame's size would reveal one's text to the other's client.
 	compressesStarts bool
-	// splitsEnds means that the peer accepts eventEndPart. splitEnds is the unsent rest of each such End.
+	// splitsEnds means that the peer accepts eventEndPart.
 	splitsEnds bool
-	splitEnds  []event
+	splitEnds  []splitEnd
 }
 
 // sealedFrame is a frame whose last event begins at lastEventOffset of batch, and ends with attachment.
@@ -41,6 +41,11 @@ func (q *sendQueue) pushEvent(e event, byteLimit int) error {
 	const eventHeaderLimit = 1 + 3*binary.MaxVarintLen64
 	if e.kind == eventEnd && q.splitsEnds && len(e.body) > maxUnsplitBodySize {
 		return q.pushSplitEnd(e)
+	}
+	if e.kind == eventState && len(q.splitEnds) > 1 {
+		awaited := &q.splitEnds[len(q.splitEnds)-2]
+		awaited.laterEvents = appendEvent(awaited.laterEvents, e)
+		return nil
 	}
 	offset := len(q.pending)
 	if size := offset + eventHeaderLimit + len(e.payload); size > byteLimit {
