@@ -148,7 +148,10 @@ func (o *origin) confirmRegistry(ctx context.Context) bool {
 	if err != nil {
 		return !o.refill.isSet.Load() || state.GetClusterVersion() < core.ClusterVersion5 && connect.CodeOf(err) == connect.CodePermissionDenied
 	}
-	return status.GetHistoryState() == controlv1.HistoryState_HISTORY_STATE_CONFIRMED && status.GetChangeIndex() <= state.GetLogIndex()
+	// An upgraded follower forwards the call to a leader of an earlier release, which reports no history state.
+	history := status.GetHistoryState()
+	isAccepted := history == controlv1.HistoryState_HISTORY_STATE_CONFIRMED || history == controlv1.HistoryState_HISTORY_STATE_UNSPECIFIED
+	return isAccepted && status.GetChangeIndex() <= state.GetLogIndex()
 }
 
 func describeMissingReports(reports []push.OriginReport) (refusal error) {

@@ -133,3 +133,14 @@ func TestEmptyOriginWaitsForASilentPeerAfterARecoveryThatNoLineageRecords(t *tes
 		require.True(t, empty.hasCopy(digest))
 	})
 }
+
+func TestOriginStaysReadyUnderALeaderThatReportsNoHistoryState(t *testing.T) {
+	runWithSilentOrigins(t, 2, func(t *testing.T, f *testFleet) {
+		f.control.leaderStatus.Store(&controlv1.Status{ChangeIndex: f.control.getState().GetLogIndex()})
+		time.Sleep(20 * time.Second)
+		require.NoError(t, f.origins[0].node.CheckReadiness())
+
+		f.control.leaderStatus.Store(&controlv1.Status{ChangeIndex: f.control.getState().GetLogIndex() + 1})
+		f.origins[0].waitForReadiness(t, "origin origin2 has not answered")
+	})
+}

@@ -5,7 +5,7 @@
 - **Tests:** `TestEmptyOriginWaitsForASilentPeerUnlessTheLeaderConfirmsItsRegistry` in `internal/origin`; `TestOriginMayReadOnlyTheStatus` in `internal/control`
 - **Changelog:** none: it completes the fix of B221.
 - **Upgrade step:** none
-- **Cost:** An origin may read the fleet's status. An empty one whose peer is silent is not ready while the group has no leader or reports `control_state_lost`. It needs a leader of this release.
+- **Cost:** An origin may read the fleet's status. An empty one whose peer is silent is not ready while the group has no leader or reports `control_state_lost`.
 
 ## Symptom
 
