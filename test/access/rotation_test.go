@@ -96,6 +96,28 @@ func TestRunningEphemeralWorkerFollowsARotationWithANewKey(t *testing.T) {
 	})
 }
 
+func TestRotationNamesAnEphemeralWorkerThatStopsDuringItsWait(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	stop := f.start("join --ephemeral --token-file %s --name spot --address %s --dir %s", f.createToken("1h").path, nodetest.ReserveAddresses(t, 1)[0], t.TempDir())
+	f.waitForNode(`spot .* ready`)
+	f.run("certificate rotate-ca prepare")
+	rotation := f.NewCommand(t.Context(), "certificate", "rotate-ca", "switch")
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer logFile.Close()
+	rotation.Stderr = logFile
+	require.NoError(t, rotation.Start())
+	readLog := func() string {
+		log, _ := os.ReadFile(logFile.Name())
+		return string(log)
+	}
+	f.waitUntil(func(collect *assert.CollectT) { assert.Contains(collect, readLog(), "Waiting for the previous step") })
+	stop()
+	require.NoError(t, rotation.Wait())
+	require.Regexp(t, "must join again.*: spot\n", readLog())
+}
+
 func TestRotationStepNeedsTheListOfJoinedWorkers(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1)
