@@ -124,7 +124,7 @@ func waitForSiteRouters(ctx context.Context, control *client.Client, desired *co
 		if time.Since(drainedAt) > desired.GetTtlLimit().GetTtl().AsDuration() {
 			return nil
 		}
-		gauges, err := fetchGauges(ctx, control.Dialer(), router, leaseGauge, registryIndexGauge)
+		gauges, err := fetchGauges(ctx, control.Dialer(), controlapi.GetStatusMember(router), leaseGauge, registryIndexGauge)
 		if err == nil && (gauges[leaseGauge] == 0 || gauges[registryIndexGauge] >= float64(registry.GetLogIndex())) {
 			return nil
 		}
@@ -138,13 +138,13 @@ func fetchActivity(ctx context.Context, dialer *transport.Dialer, node *controlv
 	if core.Role(node.GetRole()) == core.RoleRouter {
 		names = append(names, leaseGauge)
 	}
-	gauges, err := fetchGauges(ctx, dialer, node, names...)
+	gauges, err := fetchGauges(ctx, dialer, controlapi.GetStatusMember(node), names...)
 	return gauges[names[0]], gauges[leaseGauge], err
 }
 
 // fetchGauges returns the sum of the series of each of names, and an error if one is missing.
-func fetchGauges(ctx context.Context, dialer *transport.Dialer, node *controlv1.NodeStatus, names ...string) (map[string]float64, error) {
-	metrics, err := queryNode(ctx, dialer, controlapi.GetStatusMember(node), "/metrics")
+func fetchGauges(ctx context.Context, dialer *transport.Dialer, member core.Member, names ...string) (map[string]float64, error) {
+	metrics, err := queryNode(ctx, dialer, member, "/metrics")
 	if err != nil {
 		return nil, err
 	}

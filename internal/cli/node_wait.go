@@ -25,7 +25,7 @@ const (
 
 func newNodeWaitCommand() *cobra.Command {
 	var timeout time.Duration
-	command := newNodesCommand("wait", "Wait until nodes are ready, as after a restart. A worker is once its engine has loaded", func(command *cobra.Command, control *client.Client, names []string) error {
+	command := newNodesCommand("wait", "Wait until nodes are ready, as after a restart. A worker is once its engine has loaded, and a drained router once it runs", func(command *cobra.Command, control *client.Client, names []string) error {
 		desired, err := control.GetDesiredState(command.Context())
 		if err != nil {
 			return err
@@ -48,6 +48,8 @@ type readinessWaiter struct {
 	registry  *controlv1.Registry
 	startedAt time.Time
 	timeout   time.Duration
+	// isRegistryConfirmed means that registry is from the leader, so it has every change that preceded the command.
+	isRegistryConfirmed bool
 }
 
 func (w *readinessWaiter) waitUntilReady(ctx context.Context, name string) error {
@@ -55,7 +57,7 @@ func (w *readinessWaiter) waitUntilReady(ctx context.Context, name string) error
 	for {
 		if member := controlapi.FindMember(w.registry, name); member != nil {
 			_, err := queryNode(ctx, w.control.Dialer(), controlapi.DecodeMember(member), "/readyz")
-			if err == nil {
+			if err == nil || w.isRunningDrainedRouter(ctx, member) {
 				return nil
 			} else if time.Since(w.startedAt) > w.timeout {
 				return fmt.Errorf("%s is not ready within --timeout %v: %w", name, w.timeout, err)
@@ -74,12 +76,21 @@ func (w *readinessWaiter) waitUntilReady(ctx context.Context, name string) error
 	}
 }
 
+// isRunningDrainedRouter reports whether member is a drained router that has received the registry. Its /readyz fails until the drain ends.
+func (w *readinessWaiter) isRunningDrainedRouter(ctx context.Context, member *controlv1.Member) bool {
+	if !w.isRegistryConfirmed || core.Role(member.GetRole()) != core.RoleRouter || !controlapi.IsDrained(w.registry, member) {
+		return false
+	}
+	gauges, err := fetchGauges(ctx, w.control.Dialer(), controlapi.DecodeMember(member), registryIndexGauge)
+	return err == nil && gauges[registryIndexGauge] >= float64(w.registry.GetLogIndex())
+}
+
 // refreshRegistry keeps the earlier registry without a quorum. Only the node's own answer ends the wait.
 func (w *readinessWaiter) refreshRegistry(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, nodeQueryTimeout)
 	defer cancel()
 	if desired, err := w.control.GetLatestDesiredState(ctx); err == nil {
-		w.registry = desired.GetRegistry()
+		w.registry, w.isRegistryConfirmed = desired.GetRegistry(), true
 	}
 }
 

@@ -158,6 +158,16 @@ func TestWaitFollowsTheRegistry(t *testing.T) {
 	require.NoError(t, wait.Wait())
 }
 
+func TestWaitForADrainedRouterEndsOnceItRuns(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	f.run("site drain site2")
+	f.run("lab fault kill site2-router1")
+	f.requireFailure("is not ready", "node wait site2-router1 --timeout 2s")
+	f.run("lab fault start site2-router1")
+	f.run("node wait site2-router1 --timeout 5m")
+}
+
 func TestRepeatedAddKeepsTheEarlierFlags(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1)
