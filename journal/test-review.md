@@ -304,6 +304,7 @@ A row is from reading alone unless it names a run. Each figure is from one run o
 | The split of `test/deployment`, the upgrade's balancer, the usage log, the rotation, the last origin, `n=2` and the planner's rollbacks | No limit or load changed. Each removed assertion required a fault, or has a successor. | As strict or stricter |
 | Cutover scenarios set `serve_unconfirmed_swaps`, and `main-job.yaml` may run for 50 minutes. | They run what they ran before, with the same deadlines. | As strict, but most no longer cover the default. |
 | `cutover/faults.yaml` has 25 `confirmed` cases. | Their limits are the others'. `leader/reload` was run, and passed. Their `drain` and `load` faults come during the confirming worker's swap. | Stricter. None hits its fresh start, or the fleet's drain after it. |
+| `cutover/faults.yaml` has 25 `confirmed-waves` cases. | They have the default confirmation, client IDs, `max_delay: 0s` and the others' limits. Each passed in one run, in 2 to 19 waves. | Stricter |
 | `never-read` went from 3,000 to 1,000 slots (b1e40c8). | With 1,000, refusals ended after 44 s. With 3,000, three runs missed the limit of 55 s; one recovered after 61 s. The router's core was full, and in the run that was sampled, clients' kernels still accepted bytes after 68 s. | Less strict. Restored as `3000-slots`, which misses. A late cut after a full buffer was not shown. |
 | The clients of `bodies/plain` waited 20 s, not 5 s (b1e40c8). | With 5 s it passed, but no upload completed. | Less strict for other clients. Both are cases now. |
 | Late rollbacks come after 100 s, and cutover engines start in 20 s (6afe991, ab6dbee, 0537208). | The base fleets no longer had a 7 s limit while old workers remain, or the main job's starts. | Less coverage. `cutover/early-rollback.yaml` has 60 s and 180 s again. It was not run. |
