@@ -320,3 +320,45 @@ func TestSiteThatWasRemovedAfterARestoreAdmitsNoControlNodeOfTheLostLog(t *testi
 	_, err := f.GetState().CheckRegistration(register)
 	require.ErrorContains(t, err, "was removed")
 }
+
+func TestRestoredWorkerHasTheDrainOfTheNewestRegistryOrOfTheOperator(t *testing.T) {
+	formatDrain := func(isDrained bool) string { return fmt.Sprintf(`drain_node {name: "joined" drained: %t}`, isDrained) }
+	for _, isDrainedLast := range []bool{true, false} {
+		for _, hasCommandInRecovery := range []bool{true, false} {
+			f := newFleet(t, true)
+			f.stepInterval = 200 * time.Millisecond
+			backup := f.takeBackup()
+			f.execute(joinedWorkerRegistration)
+			f.execute(formatDrain(!isDrainedLast))
+			f.runFor(time.Second)
+			f.sites[0].isPartitioned = true
+			f.execute(formatDrain(isDrainedLast))
+			f.runFor(time.Second)
+			f.restoreBackup(backup)
+			setPartitioned(f.sites, true)
+			f.sites[0].isPartitioned = false
+			f.runFor(2 * time.Second)
+			if hasCommandInRecovery {
+				f.execute(formatDrain(!isDrainedLast))
+			}
+			setPartitioned(f.sites, false)
+			f.runUntilRecovered()
+			require.Equal(t, isDrainedLast != hasCommandInRecovery, f.findMember("joined").GetDrained(), "isDrainedLast: %t, hasCommandInRecovery: %t", isDrainedLast, hasCommandInRecovery)
+		}
+	}
+}
+
+func TestJoinAfterARestoreDoesNotInheritTheDrainOfAStoppedWorker(t *testing.T) {
+	const member = `name: "spot" role: "worker" site: "s0" address: "spot:1" slots: 1 ephemeral: true key_sha256: `
+	f := newFleet(t, true)
+	f.stepInterval = 200 * time.Millisecond
+	f.execute(`register_node {join: true member {` + member + `"stopped"}}`)
+	f.execute(`drain_node {name: "spot" drained: true}`)
+	f.execute(`register_node {leave: true member {` + member + `"stopped"}}`)
+	backup := f.takeBackup()
+	f.registerSlots(200)
+	f.restoreBackup(backup)
+	f.runUntilRecovered()
+	f.execute(`register_node {join: true member {` + member + `"other"}}`)
+	require.False(t, f.findMember("spot").GetDrained())
+}

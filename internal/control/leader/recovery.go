@@ -269,7 +269,8 @@ func (c *Coordinator) listNamesAfter(logIndex uint64, isSelected func(*controlv1
 }
 
 // listRecordedMembers returns the members of the routers' newest registry. A command with a higher log index is later than that registry, also in
-// a reverted group. So it omits the nodes that were removed or have joined since, and keeps the site, address and slots that a node has registered since.
+// a reverted group. So it omits the nodes that were removed or have joined since, and keeps the site, address and slots that a node has registered since,
+// and the drain that an operator has set during the recovery.
 func (l *leader) listRecordedMembers() (members []*controlv1.Member) {
 	logIndex := min(l.records.registry.GetLogIndex(), l.state.GetRecoveryIndex())
 	isRegistration := func(change *controlv1.Change) bool { return change.GetOperation() == "register_node" }
@@ -282,12 +283,18 @@ func (l *leader) listRecordedMembers() (members []*controlv1.Member) {
 		isDecided[name] = true
 	}
 	isRemovedSite := l.listNamesAfter(logIndex, func(change *controlv1.Change) bool { return change.GetOperation() == "remove_site" })
+	hasDrainCommand := l.listNamesAfter(l.state.GetRecoveryIndex(), func(change *controlv1.Change) bool { return strings.Contains(change.GetOperation(), "drain_node") })
 	for _, member := range l.records.registry.GetMembers() {
 		name := member.GetName()
 		existing := controlapi.FindMember(l.getRegistry(), name)
 		if existing != nil && (hasRegistered[name] || l.records.hasRegistered[name]) && bytes.Equal(existing.GetKeySha256(), member.GetKeySha256()) {
 			member = proto.CloneOf(member)
 			member.Site, member.Address, member.Slots = existing.GetSite(), existing.GetAddress(), existing.GetSlots()
+		}
+		// IsSettled covers the workers of a list that the audit log has truncated.
+		if existing != nil && (hasDrainCommand[name] || existing.GetDrained() && existing.GetRole() == string(core.RoleWorker) && l.state.IsSettled(name)) {
+			member = proto.CloneOf(member)
+			member.Drained = existing.GetDrained()
 		}
 		if !isDecided[name] && !isRemovedSite[member.GetSite()] {
 			members = append(members, member)

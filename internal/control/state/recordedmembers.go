@@ -70,7 +70,7 @@ func (s *State) NewMemberRestore(recorded *controlv1.Registry, rank uint64, drop
 	}
 	for _, member := range recorded.GetMembers() {
 		existing := controlapi.FindMember(s.desired.GetRegistry(), member.GetName())
-		if existing == nil || restore.GetAreRecorded() && isSupersededBy(existing, member) {
+		if existing == nil || restore.GetAreRecorded() && isSupersededBy(existing, member) || s.isRestoredNode(member.GetName()) && existing.GetDrained() != member.GetDrained() {
 			restore.Members = append(restore.Members, member)
 		}
 	}
@@ -108,6 +108,8 @@ func (t transition) restoreMembers(restore *controlv1.AddNodes) error {
 					return err
 				}
 				insertedNodes = append(insertedNodes, member.GetName())
+			case t.isRestoredNode(member.GetName()) && registry.GetMembers()[index].GetRole() == member.GetRole():
+				registry.Members[index] = member
 			case isSupersededBy(registry.GetMembers()[index], member):
 				// An operator may have drained the worker during this recovery.
 				member.Drained = member.GetDrained() || registry.GetMembers()[index].GetDrained()
@@ -127,13 +129,17 @@ func (t transition) restoreMembers(restore *controlv1.AddNodes) error {
 	return nil
 }
 
+func (s *State) isRestoredNode(name string) bool {
+	_, isRestored := slices.BinarySearch(s.GetRecovery().GetRestoredNodes(), name)
+	return isRestored
+}
+
 // dropRestoredNodes follows editRegistry in one entry, and undoes the insertion of names from an older record. It records
 // no removal, so that the result does not depend on the order in which the routers report.
 func (t transition) dropRestoredNodes(names []string) {
 	registry := proto.CloneOf(t.desired.GetRegistry())
 	registry.Members = slices.DeleteFunc(registry.Members, func(member *controlv1.Member) bool {
-		_, isRestored := slices.BinarySearch(t.GetRecovery().GetRestoredNodes(), member.GetName())
-		return isRestored && slices.Contains(names, member.GetName())
+		return t.isRestoredNode(member.GetName()) && slices.Contains(names, member.GetName())
 	})
 	undrainEmptySites(registry)
 	t.recordSiteChanges(registry)

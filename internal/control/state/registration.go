@@ -102,7 +102,8 @@ func (t transition) registerNode(register *controlv1.RegisterNode) error {
 		return t.deleteMembers(member.GetName())
 	}
 	member.Ephemeral = member.GetEphemeral() || t.hasDeparted(member) && !register.GetJoin()
-	if departed := t.findDepartedWorker(member); departed != nil {
+	// A departure without a key also matches another machine that joins.
+	if departed := t.findDepartedWorker(member); departed != nil && (!register.GetJoin() || len(departed.GetKeySha256()) > 0) {
 		member.Drained = departed.GetDrained()
 	}
 	err := t.editRegistry(func(registry *controlv1.Registry) error {
