@@ -4,7 +4,7 @@
 - **Found by:** independent testing of 141606f
 - **Tests:** `TestResumptionRestoresTokensWithoutAnEvent`, `TestAmbiguousTextRestoresNoTokens`, `TestStreamWithoutTokenCountsCannotResume` and `TestContinuationWithoutThePluginShowsNoHiddenToken` in `internal/worker/engine/openai`
 - **Changelog:** A stream on llama-server, or on vLLM without the plugin, resumes or migrates only with all of its tokens, including those that had no event, and otherwise ends with `not_resumable` or stays on its worker.
-- **Upgrade step:** none
+- **Upgrade step:** While llama-server workers of 141606f remain, a stream with unreported tokens that resumes on one of them can end with that engine's parse error instead of `not_resumable`. Retry the request.
 - **Cost:** A sampled llama-server chat no longer resumes or migrates after a token that its text does not show (31 of 31 such interruptions in the test; for a model that opens every answer with an empty reasoning block, every sampled chat), or whose text has several possible splits. Streams at temperature 0 lost none. A greedy resumption makes one short request for each gap. Checkpoints have a new mark, `?`.
 
 ## Symptom
