@@ -17,7 +17,7 @@ B210 remembered a removed site only during the recovery, but the registry lacks 
 
 ## Fix
 
-The state remembers every site that is removed once the fleet has had a recovery.
+The state remembers every site that is removed once the fleet has had a recovery. No lineage records one below cluster version 4, so the audit log and the rollout history count too.
 
 ## Verification
 

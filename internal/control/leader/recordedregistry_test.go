@@ -307,18 +307,23 @@ func TestWorkerThatWasStoppedAtTheBackupReturnsWithItsNewKey(t *testing.T) {
 
 func TestSiteThatWasRemovedAfterARestoreAdmitsNoControlNodeOfTheLostLog(t *testing.T) {
 	const member = `{name: "later" role: "control" site: "s3" address: "later:1"}`
-	f := newFleet(t, true)
-	f.stepInterval = 200 * time.Millisecond
-	backup := f.takeBackup()
-	f.execute(`add_nodes {members ` + member + `}`)
-	f.restoreBackup(backup)
-	f.runUntilRecovered()
-	f.execute(`drain_site {name: "s3" drained: true}`)
-	f.execute(`remove_site {name: "s3"}`)
-	register := &controlv1.RegisterNode{}
-	require.NoError(t, prototext.Unmarshal([]byte(`member `+member), register))
-	_, err := f.GetState().CheckRegistration(register)
-	require.ErrorContains(t, err, "was removed")
+	for _, hasLineage := range []bool{true, false} {
+		f := newFleet(t, true)
+		f.stepInterval = 200 * time.Millisecond
+		backup := f.takeBackup()
+		f.execute(`add_nodes {members ` + member + `}`)
+		f.restoreBackup(backup)
+		f.runUntilRecovered()
+		if !hasLineage {
+			f.GetState().GetDesiredState().Lineage = nil // A recovery below cluster version 4 leaves none.
+		}
+		f.execute(`drain_site {name: "s3" drained: true}`)
+		f.execute(`remove_site {name: "s3"}`)
+		register := &controlv1.RegisterNode{}
+		require.NoError(t, prototext.Unmarshal([]byte(`member `+member), register))
+		_, err := f.GetState().CheckRegistration(register)
+		require.ErrorContains(t, err, "was removed", "hasLineage: %t", hasLineage)
+	}
 }
 
 func TestRestoredWorkerHasTheDrainOfTheNewestRegistryOrOfTheOperator(t *testing.T) {
@@ -361,4 +366,33 @@ func TestJoinAfterARestoreDoesNotInheritTheDrainOfAStoppedWorker(t *testing.T) {
 	f.runUntilRecovered()
 	f.execute(`register_node {join: true member {` + member + `"other"}}`)
 	require.False(t, f.findMember("spot").GetDrained())
+}
+
+func TestRouterOfAnEarlierReleaseDoesNotHideTheOriginsOfTheSameRegistry(t *testing.T) {
+	f := newFleet(t, true)
+	f.stepInterval = 200 * time.Millisecond
+	backup := f.takeBackup()
+	f.execute(joinedWorkerRegistration)
+	f.execute(`add_nodes {members {name: "origin" role: "origin" site: "s0" address: "host:2"}}`)
+	f.runFor(time.Second)
+	f.restoreBackup(backup)
+	registry := f.sites[0].holder.GetEpochRecord().GetRegistry()
+	registry.Members, registry.Lineage = slices.DeleteFunc(registry.Members, func(member *controlv1.Member) bool { return member.GetRole() == "origin" }), nil
+	f.recoverInOrder(f.sites[:1], false)
+	require.NotNil(t, f.findMember("origin"))
+}
+
+func TestRestoredNodeHasTheRoleOfTheNewestRegistry(t *testing.T) {
+	f := newFleet(t, true)
+	f.stepInterval = 200 * time.Millisecond
+	backup := f.takeBackup()
+	f.execute(joinedWorkerRegistration)
+	f.runFor(time.Second)
+	f.sites[0].isPartitioned = true
+	f.execute(`remove_node {name: "joined"}`)
+	f.execute(`add_nodes {members {name: "joined" role: "origin" site: "s0" address: "host:3"}}`)
+	f.runFor(time.Second)
+	f.restoreBackup(backup)
+	f.recoverInOrder(f.sites[:1], false)
+	require.Equal(t, "origin", f.findMember("joined").GetRole())
 }

@@ -232,6 +232,9 @@ func (s step) proposeRecordedMembers() {
 			IdempotencyKey: fmt.Sprintf("recovery-%d-registry-%d", s.state.GetRecoveryIndex(), s.records.registry.GetLogIndex()),
 			Operation:      &controlv1.Command_AddNodes{AddNodes: restore},
 		}
+		if hasOrigins := s.records.registryRank%2 == 1; hasOrigins {
+			command.IdempotencyKey += "-with-origins"
+		}
 		if isAppended := s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_Command{Command: command}}}); !isAppended {
 			return
 		}

@@ -214,7 +214,7 @@ func (t transition) removeSite(name string) error {
 		return err
 	}
 	t.forgetDepartedWorkers()
-	mayLackNodes := t.IsRecovering() || t.desired.GetLineage().GetRecoveryIndex() != 0
+	mayLackNodes := t.IsRecovering() || t.desired.GetLineage().GetRecoveryIndex() != 0 || t.wasOverridden()
 	if mayLackNodes && t.GetClusterVersion() >= core.ClusterVersion5 {
 		t.snapshot.RemovedSites = insertSorted(t.snapshot.GetRemovedSites(), name)
 	}

@@ -22,6 +22,10 @@ func (s *State) RankRecordedRegistry(registry *controlv1.Registry, position *con
 	if rank == 0 || rank <= recovery.GetRegistryIndex() && controlapi.IsAncestor(position, s.desired) {
 		return 0
 	}
+	// Of two copies of one registry, that of an earlier release lacks the origins and the lineage.
+	if rank *= 2; registry.GetLineage() != nil || len(controlapi.ListMembers(registry, core.RoleOrigin)) > 0 {
+		rank++
+	}
 	restored := recovery.GetRestoredRegistry()
 	// The state of an override is no evidence, because it can have entries that never committed.
 	if controlapi.HasLostEntries(registry, restored) || controlapi.HasLostEntries(registry, s.getSurvivingRegistry()) && s.IsRestoring() {
@@ -70,7 +74,8 @@ func (s *State) NewMemberRestore(recorded *controlv1.Registry, rank uint64, drop
 	}
 	for _, member := range recorded.GetMembers() {
 		existing := controlapi.FindMember(s.desired.GetRegistry(), member.GetName())
-		if existing == nil || restore.GetAreRecorded() && isSupersededBy(existing, member) || s.isRestoredNode(member.GetName()) && existing.GetDrained() != member.GetDrained() {
+		hasOutdatedEntry := s.isRestoredNode(member.GetName()) && (existing.GetRole() != member.GetRole() || existing.GetDrained() != member.GetDrained())
+		if existing == nil || restore.GetAreRecorded() && isSupersededBy(existing, member) || hasOutdatedEntry {
 			restore.Members = append(restore.Members, member)
 		}
 	}
@@ -108,7 +113,7 @@ func (t transition) restoreMembers(restore *controlv1.AddNodes) error {
 					return err
 				}
 				insertedNodes = append(insertedNodes, member.GetName())
-			case t.isRestoredNode(member.GetName()) && registry.GetMembers()[index].GetRole() == member.GetRole():
+			case t.isRestoredNode(member.GetName()):
 				registry.Members[index] = member
 			case isSupersededBy(registry.GetMembers()[index], member):
 				// An operator may have drained the worker during this recovery.

@@ -847,7 +847,7 @@ type AddNodes struct {
 	// Set by the leader during recovery: the members are from a router's record of a newer registry,
 	// and replace the registered workers of their names. It is ignored below cluster version 5.
 	AreRecorded bool `protobuf:"varint,100,opt,name=are_recorded,json=areRecorded,proto3" json:"are_recorded,omitempty"`
-	// With are_recorded: that registry's log index, plus 2^63 unless it is from the log that a restore replaced.
+	// With are_recorded: twice that registry's log index, plus 1 if its router records origins, plus 2^63 unless it is from the log that a restore replaced.
 	RegistryRank uint64 `protobuf:"varint,101,opt,name=registry_rank,json=registryRank,proto3" json:"registry_rank,omitempty"`
 	// With are_recorded: that registry's log index and lineage.
 	Source *Registry `protobuf:"bytes,102,opt,name=source,proto3" json:"source,omitempty"`
