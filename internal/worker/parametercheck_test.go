@@ -72,7 +72,15 @@ func TestTieBreakRestartsTheEngineOnce(t *testing.T) {
 
 		f.desired.SwapVerdicts[0].TieBreaks = []*controlv1.SwapReference{own}
 		f.sendDesiredState()
-		f.waitUntil(open.hasEnded)
+		f.waitUntil(func() bool { return f.getVersionReport(v1).GetDraining() })
+		// The leader withdraws the tie-break once the worker is not ready.
+		f.desired.SwapVerdicts[0].TieBreaks = nil
+		f.sendDesiredState()
+		f.waitForTokens(open, drainTokenCount)
+		f.desired.SwapVerdicts[0].TieBreaks = []*controlv1.SwapReference{own}
+		require.True(t, f.getVersionReport(v1).GetDraining())
+		f.sendDesiredState()
+		f.client.Cancel(open.streamID)
 		f.waitForState(v1, stateLoading)
 		require.Equal(t, own.GetParameterDigest(), f.waitForState(v1, stateReady).GetEngine().GetEarlierParameterDigest())
 		require.Never(t, func() bool { return f.getVersionReport(v1).GetState() != stateReady }, 2*loadDelay, 10*time.Millisecond)

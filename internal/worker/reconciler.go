@@ -137,7 +137,7 @@ func (r *reconciler) removeReleased() {
 	r.idle.removeStopped()
 }
 
-// directResident drains a version that is unplanned or due for a check, and stops an engine that a verdict contradicts.
+// directResident drains a version that is unplanned, or due for a check or a tie-break, and stops an engine that a verdict contradicts.
 func (r *reconciler) directResident(version *resident, isPlanned bool, view engineView) {
 	state := version.getState()
 	if state.loaded && state.isSwapped &&
@@ -149,9 +149,12 @@ func (r *reconciler) directResident(version *resident, isPlanned bool, view engi
 		version.cancel()
 	} else if state.loaded && r.history.beginTieBreak(view.desired, state.engineState, version.digest) {
 		r.runner.logger.Warn("the engine's parameters differ from those of the only other worker, so it starts again", "digest", version.digest)
-		version.cancel()
+		state.isTied = true
+		version.updateState(func(state *residentState) { state.isTied = true })
 	}
 	switch check := view.findCheck(version.digest); {
+	case state.isTied:
+		version.setDraining(true, nil)
 	case !isPlanned || check == nil || check.GetId() == version.check.GetId():
 		version.setDraining(!isPlanned, nil)
 	case check.GetIsAudit():

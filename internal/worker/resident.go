@@ -48,6 +48,8 @@ type residentState struct {
 	loaded bool
 	// draining means that the version should be unloaded.
 	draining bool
+	// isTied means that the engine drains for a tie-break, and must then stop. It is final.
+	isTied bool
 	// stalled means that the instance produces no output, or fails its probes.
 	stalled bool
 	// released means that the memory is free, unless idle is set. It is final.
@@ -215,7 +217,7 @@ func (r *residentRunner) serveEngine(ctx context.Context, version *resident, loa
 	case wasOffered && version.getState().audit != nil && loaded.isSwapped:
 		r.loader.auditSwap(r.loader.lifetime, loaded, version.getState().audit)
 		return nil, nil
-	case r.canSwap(loaded.inspection) && !r.loader.isUnconfirmedStart(loaded, version.digest):
+	case r.canSwap(loaded.inspection) && !version.getState().isTied && !r.loader.isUnconfirmedStart(loaded, version.digest):
 		return loaded.getSwappable().Detach(), err
 	default:
 		return nil, err

@@ -35,8 +35,8 @@ so two healthy workers overrule a faulty one that has set the reference. A confi
 What remains is a version's first loads. One load has nothing to be compared with, and a machine that repeats its fault equals itself. Requiring a second machine
 before any serves would stall every fleet of one worker.
 
-If exactly two workers serve a version with different digests, and nothing else decides, the verdict names one digest as a tie-break. Its worker restarts the engine once, and reports both digests.
-The other follows when the first serves again. A rollout's outgoing version is exempt, because the rollout needs its slots.
+If exactly two workers serve a version with different digests, and nothing else decides, the verdict names one digest as a tie-break. Its worker drains and restarts the engine once, and reports both digests.
+A first form stopped the engine at once, which ended a healthy worker's streams that could not resume. The other follows when the first serves again. A rollout's outgoing version is exempt, because the rollout needs its slots.
 
 | The second loads | Result |
 | --- | --- |
@@ -52,7 +52,7 @@ was the expected failure. The test on vLLM corrupts a parameter at a restart and
 It gets wrong answers if no engine counts as an outlier, and both tests of `internal/worker` then fail too.
 
 Without the tie-break, 9 of the 13 cases of `TestTwoWorkersThatDifferRestartInTurn` fail, as does the worker's test. On two vLLM workers with a mismatched profile and one corrupt start,
-that worker restarted, and the next 369 responses equaled a bare engine's. Until its restart, such a worker still answers.
+that worker restarted, and the next 67 responses equaled a bare engine's. Until its restart, such a worker still answers.
 
 On four vLLM workers, the one that confirmed a release corrupted every load from then on. It gave 5 of 383 answers of that version, and was then stopped. Two requests were refused, and the
 other three workers served after one start. In a first attempt, which counted only fresh starts, it gave 91 answers.

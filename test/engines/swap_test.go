@@ -274,6 +274,7 @@ func TestTieBreakOnVLLMReplacesACorruptStart(t *testing.T) {
 	lab.waitForStatus(t, "differed from a fresh start")
 	lab.waitUntilCurrent(t)
 
+	startCount := lab.countEngineStarts(t)
 	faults.Inject(t, "corrupt-start")
 	lab.Run(t, "rollout", "start", "v2")
 	worker := core.NodeName(findAffectedWorker(t, lab, faults))
@@ -283,7 +284,7 @@ func TestTieBreakOnVLLMReplacesACorruptStart(t *testing.T) {
 		}
 		return nil
 	})
+	lab.waitForEngineStarts(t, startCount+workerCount+1)
 	load.startLoops(t, lab, 2*workerCount)
-	lab.waitUntilCurrent(t)
 	load.waitForLogprobs(t, lab, 8*workerCount)
 }
