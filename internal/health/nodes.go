@@ -87,7 +87,7 @@ func DiagnoseMissingLeader(controls []*controlv1.NodeStatus, needsEveryNode bool
 	}
 }
 
-// DiagnoseLostLogs returns the problem of a group that can elect no leader, because most of its nodes have no log.
+// DiagnoseLostLogs returns the problem of a group that can elect no leader, because at least half of its nodes have no log.
 func DiagnoseLostLogs(emptyCount, controlCount int) *controlv1.Problem {
 	problem := noLeader.newProblem("Every site refuses requests once its lease lapses. The control group has no log on %d of %s, so it cannot elect a leader.",
 		emptyCount, english.Plural(controlCount, "node", ""))

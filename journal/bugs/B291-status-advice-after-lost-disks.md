@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** a review of fcc7758
 - **Tests:** `TestRecoveryIsAdvisedIfMostControlNodesHaveNoLog` in `internal/health/overview`
-- **Changelog:** If most control nodes run on empty disks, `status` and `quorum status` advise an override or a restore.
+- **Changelog:** If at least half of the control nodes run on empty disks, `status` and `quorum status` advise an override or a restore.
 - **Upgrade step:** none
 - **Cost:** none
 

@@ -5,6 +5,7 @@ package overview
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
@@ -79,7 +80,7 @@ func (r *Reader) waitForDiagnosis(ctx context.Context) error {
 
 // DiagnoseMembers returns why the control group has no leader and what to do, or nil if a member knows one.
 func DiagnoseMembers(members []consensus.NodeStatus) *controlv1.Problem {
-	votingCount, emptyCount, isInconclusive := 0, 0, false
+	votingCount, emptyCount, emptyVoterCount, isInconclusive := 0, 0, 0, false
 	for _, member := range members {
 		// The cluster file can list replaced nodes, so a minority of them can know a leader.
 		if member.Leader != "" {
@@ -90,14 +91,24 @@ func DiagnoseMembers(members []consensus.NodeStatus) *controlv1.Problem {
 			votingCount++
 		case member.Phase == consensus.PhaseJoining && member.LastPosition.Index == 0:
 			emptyCount++
+			if isListedAsVoter(members, member.Node.Name) {
+				emptyVoterCount++
+			}
 		case member.Phase == consensus.PhaseUnreachable || member.Phase == consensus.PhaseOverriding:
 			isInconclusive = true
 		}
 	}
-	if !isInconclusive && 2*emptyCount > len(members) {
+	// Exactly half can also be the new nodes of a replacement, which the voters do not need.
+	if !isInconclusive && (2*emptyCount > len(members) || emptyVoterCount > 0 && 2*emptyVoterCount == len(members)) {
 		return health.DiagnoseLostLogs(emptyCount, len(members))
 	}
 	return health.DiagnoseMissingLeader(convertMembers(members), 2*votingCount <= len(members))
+}
+
+func isListedAsVoter(members []consensus.NodeStatus, name core.NodeName) bool {
+	return slices.ContainsFunc(members, func(status consensus.NodeStatus) bool {
+		return slices.ContainsFunc(status.Members, func(member consensus.Member) bool { return member.IsVoter && member.Name == name })
+	})
 }
 
 func convertMembers(members []consensus.NodeStatus) []*controlv1.NodeStatus {

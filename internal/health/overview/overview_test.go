@@ -31,12 +31,17 @@ func TestRecoveryIsAdvisedIfMostControlNodesHaveNoLog(t *testing.T) {
 	var empty, voting, overriding consensus.NodeStatus
 	empty.Phase, voting.Phase, overriding.Phase = consensus.PhaseJoining, consensus.PhaseVoting, consensus.PhaseOverriding
 	voting.LastPosition.Index, overriding.LastPosition.Index = 7, 7
+	empty.Node.Name, voting.Members = "erased", []consensus.Member{{Name: "erased", IsVoter: true}}
+	added := empty
+	added.Node.Name = "added"
 	for name, test := range map[string]struct {
 		members        []consensus.NodeStatus
 		expectedAdvice string
 	}{
 		"no log":           {[]consensus.NodeStatus{empty, empty, empty}, "run `gulmora quorum restore FILE`"},
 		"one log":          {[]consensus.NodeStatus{empty, voting, empty}, "run `gulmora quorum override`"},
+		"half of the logs": {[]consensus.NodeStatus{empty, voting}, "run `gulmora quorum override`"},
+		"half are new":     {[]consensus.NodeStatus{added, added, voting, voting}, "Do not override"},
 		"two logs":         {[]consensus.NodeStatus{empty, voting, voting}, "Do not override"},
 		"an open override": {[]consensus.NodeStatus{empty, overriding, empty}, "Do not override"},
 	} {
