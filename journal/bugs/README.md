@@ -80,6 +80,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B287](B287-erased-reverted-group-wins-a-restore.md) | The registry of a reverted group wins a restore if its disks were erased first | fixed |
 | [B288](B288-stale-router-restores-a-removed-node.md) | A stale router makes a restore register a removed node again | fixed |
 | [B290](B290-site-removed-after-a-restore-returns.md) | A control node of a site that was removed after a restore becomes a voter | fixed |
+| [B306](B306-stale-router-restores-a-drain.md) | A stale router makes a restore drain a worker that was undrained | fixed |
+| [B310](B310-join-inherits-a-drain-after-a-restore.md) | After a restore, a new machine inherits the drain of a stopped ephemeral worker | fixed |
+| [B311](B311-earlier-router-hides-the-origins.md) | A router of 141606f hides the upgraded routers' origins from a restore | fixed |
 
 ## Access
 
@@ -111,6 +114,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B281](B281-stale-authority-during-a-reload.md) | A node accepts a dropped authority while another connection reloads its files | fixed |
 | [B284](B284-revocation-matches-a-truncated-name.md) | `key revoke` also revokes a renamed key whose name only shares 54 bytes | fixed |
 | [B289](B289-restore-refuses-worker-stopped-at-the-backup.md) | After `rotate-ca`, a restore locks out an ephemeral worker that was stopped at the backup | fixed |
+| [B309](B309-rotation-omits-a-worker-that-stops.md) | `rotate-ca` does not name an ephemeral worker that stops during its wait | fixed |
 
 ## Rollouts
 
@@ -242,6 +246,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B298](B298-trial-reaches-a-dead-engine.md) | A site whose engines die together quarantines harmless streams | fixed |
 | [B300](B300-large-response-blocks-a-spill-link.md) | One large response blocks a spill link, and other requests get 503 | fixed |
 | [B301](B301-spill-backlog-ends-streams.md) | Output that exceeds a spill link's rate ends its streams | open |
+| [B307](B307-split-responses-hide-congestion.md) | Responses in parts hide a spill link's congestion | fixed |
 
 ## Engines and workers
 
@@ -280,6 +285,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B299](B299-overlapping-stop-sequences.md) | A resumed stream ends at another stop sequence than the engine's if one token completes two | fixed |
 | [B302](B302-migrated-llama-chat-pauses-at-a-marker.md) | A migrated llama-server chat pauses for over 300 ms at a marker | open |
 | [B303](B303-resumed-stream-drops-zero-penalty.md) | A resumed llama-server stream drops a penalty of 0 | fixed |
+| [B304](B304-canceled-llama-stream-counts-events.md) | The usage record of a canceled llama-server stream that cannot resume counts events | fixed |
 
 ## Models and storage
 
@@ -328,6 +334,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B283](B283-origin-without-a-route-to-itself.md) | In a recovered fleet, an origin that cannot dial its own address is never ready | fixed |
 | [B292](B292-origin-ignores-a-restore-of-an-earlier-release.md) | After a restore under d2754fa and an upgrade, replacing the origins loses a push | fixed |
 | [B297](B297-discarded-digest-is-never-replicated.md) | After `model remove DIGEST`, origins never replicate a later push of that content | fixed |
+| [B305](B305-origin-unready-behind-an-upgraded-follower.md) | Under a leader of an earlier release, an upgraded origin is unready while a peer is down | fixed |
 
 ## Operator tools
 
@@ -364,3 +371,5 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B234](B234-grafana-epoch-axis.md) | Grafana's epoch panel is one flat line after a recovery | fixed |
 | [B291](B291-status-advice-after-lost-disks.md) | `status` blames the network when most control disks are empty | fixed |
 | [B293](B293-drain-wait-ignores-an-unreachable-router.md) | `node drain --wait` returns while an unreachable router holds a lease | fixed |
+| [B308](B308-update-waits-for-a-drained-router.md) | `update-node` fails after 30 minutes for a drained router | fixed |
+| [B313](B313-status-advice-with-half-the-disks-empty.md) | `status` blames the network when exactly half of the control disks are empty | fixed |
