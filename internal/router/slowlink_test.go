@@ -68,6 +68,28 @@ func TestBacklogOfLargeResponsesCongestsASpillLink(t *testing.T) {
 	})
 }
 
+func TestDeliveredRequestOutlastsABacklogOfLargeResponses(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		const bytesPerSecond = 256 << 10
+		east := fleet.addSpillingRouter(bytesPerSecond)
+		first, firstStream := east.startChat(unstreamedChat), fleet.receiveStream()
+		second, secondStream := east.startChat(unstreamedChat), fleet.receiveStream()
+		firstStream.SendTokens(strings.Repeat("x", 28*bytesPerSecond))
+		firstStream.Finish()
+		secondStream.SendTokens(strings.Repeat("x", 2*bytesPerSecond))
+		secondStream.Finish()
+		time.Sleep(10 * time.Millisecond)
+		pending, delivered := east.startChat(unstreamedChat), fleet.receiveStream()
+		time.Sleep(25 * time.Second)
+		require.Empty(t, pending)
+		require.False(t, delivered.IsCanceled.Load())
+		sendGreeting(delivered)
+		receiveValue(t, first).readBody()
+		receiveValue(t, second).readBody()
+		receiveValue(t, pending).requireGreeting()
+	})
+}
+
 func TestBacklogOfASpillLinkEndsNoStream(t *testing.T) {
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		east := fleet.addSpillingRouter(8 << 20)

@@ -17,7 +17,7 @@ type receiptTracker struct {
 	waitOffset atomic.Int64
 }
 
-// EnableReceipts makes the peer confirm each request. The peer must be a worker that supports cluster version 5.
+// EnableReceipts makes the peer confirm each request. The peer must support cluster version 5.
 // The first call must precede Start, and must either precede Run or come from one of its callbacks.
 func (c *Client) EnableReceipts() {
 	if c.receipts.isEnabled {
@@ -72,4 +72,9 @@ func (c *Client) AwaitsReceipt(streamID StreamID) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return slices.Contains(c.receipts.pending, streamID)
+}
+
+// HasReceipt reports whether the peer has confirmed the request of streamID, which must have started.
+func (c *Client) HasReceipt(streamID StreamID) bool {
+	return c.receipts.isEnabled && !c.AwaitsReceipt(streamID)
 }

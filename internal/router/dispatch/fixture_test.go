@@ -123,6 +123,7 @@ func (*testWorker) IsSilent(time.Time, time.Duration) bool { return false }
 
 func (*testWorker) EnableReceipts()                                {}
 func (*testWorker) EnableEndParts()                                {}
+func (*testWorker) HasReceipt(streamlink.StreamID) bool            { return false }
 func (*testWorker) IsReceiptOverdue(time.Time, time.Duration) bool { return false }
 func (*testWorker) AwaitsReceipt(streamlink.StreamID) bool         { return false }
 

@@ -135,9 +135,10 @@ func (m *monitor) checkTimeouts(stream *Stream, desired *controlv1.DesiredState,
 	}
 }
 
+// isUndelivered is false for an attempt at a peer, whose congested link may delay a request for longer.
 func (m *monitor) isUndelivered(started attempt, now time.Time) bool {
 	client := started.upstream.client
-	return client.IsReceiptOverdue(now, receiptTimeout+m.config.SilenceMargin) && client.AwaitsReceipt(started.id)
+	return !started.upstream.isPeer() && client.IsReceiptOverdue(now, receiptTimeout+m.config.SilenceMargin) && client.AwaitsReceipt(started.id)
 }
 
 // shouldLeavePeer requires an attempt that has been in transit for attemptAge, which exceeds backlogTimeout.

@@ -121,9 +121,10 @@ func (s *Stream) abandonAttempt(reason retryReason) {
 	s.retryAfterFailure(source, reason, wasDelivered)
 }
 
-// isInTransit reports whether the attempt is at a peer, and no probe has confirmed that the peer has its request.
+// isInTransit reports whether the attempt is at a peer, and neither a receipt nor a probe has confirmed that the peer has its request.
 func (s *Stream) isInTransit() bool {
-	return s.state == stateStarting && s.attempt.upstream.isPeer() && !s.services.scheduler.hasDelivered(s.attempt.upstream, s.lastProgressAt)
+	target := s.attempt.upstream
+	return s.state == stateStarting && target.isPeer() && !target.client.HasReceipt(s.attempt.id) && !s.services.scheduler.hasDelivered(target, s.lastProgressAt)
 }
 
 // retryAfterFailure charges the failed attempt's time to the budget only if its request was not delivered.

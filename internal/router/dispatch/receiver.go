@@ -268,6 +268,7 @@ func (r *peerReceiver) HandleState(encoded []byte) error {
 	}
 	if capacity.GetClusterVersion() >= core.ClusterVersion5 {
 		r.upstream.client.EnableEndParts()
+		r.upstream.client.EnableReceipts()
 	}
 	r.services.scheduler.applyPeerCapacity(r.upstream, capacity)
 	return nil

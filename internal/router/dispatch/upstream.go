@@ -39,6 +39,7 @@ type link interface {
 	IsSilent(now time.Time, timeout time.Duration) bool
 	IsReceiptOverdue(now time.Time, timeout time.Duration) bool
 	AwaitsReceipt(streamID streamlink.StreamID) bool
+	HasReceipt(streamID streamlink.StreamID) bool
 	Run(ctx context.Context, receiver streamlink.Receiver) error
 }
 
