@@ -126,7 +126,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | T1 | The cutover fault scenarios gave queued requests 25 s after the run, not 5 s, which hid a standing queue. | Open | The 5 s are restored, and 5 of the 10 largest-site cases with swaps miss that limit; the other cases were not run again. The system is the cause, not the host (B250). |
 | T2 | Late rollbacks in the main job and the cutover scenarios moved from 60 s to 100 s, so none with a 7 s limit ran while old workers remain. | No promise broken | The limits are unchanged, and an earlier run at 60 s took 6.0 s. The move lost coverage, which `cutover/early-rollback.yaml` restores; that file was validated, but not run. Nothing asserts that no old worker remains at 100 s, which follows from the 90 s limit of a stream. |
 | T3 | A catch-up gives a worker that audits a swap a second deadline. | No promise broken | The old test counted a planned restart as a failure to recover. Only one worker gets it, only during an audit, and its site must still serve within the first deadline (`internal/lab/runner/catchup.go`; read, not run). |
-| T4 | `bodies/plain` got a 20 s client timeout in place of 5 s, and `never-read` 1,000 slots in place of 3,000. | No promise broken | Both were less strict, and the originals are cases again. `bodies/plain` passed. `never-read/3000-slots` depends on the speed of the router's one core, which its 120,000 tokens a second fill: it missed its 55 s in three of three runs, and later in three of five on a busy host. A saturated router joins chunks, so clients had 128 KiB after 21-22 s in two runs that missed, and after 13 s in a run with two cores, which passed. The promised 30 s begin once a client's kernel accepts no more, and a later cut was not shown. |
+| T4 | `bodies/plain` got a 20 s client timeout in place of 5 s, and `never-read` 1,000 slots in place of 3,000. | No promise broken | Both were less strict, and the originals are cases again. `bodies/plain` passed. `never-read/3000-slots` depends on the speed of the router's one core, which its 120,000 tokens a second fill: it missed its 55 s in three of three runs, and later in three of five on a busy host. A saturated router joins chunks, so clients had 128 KiB after 21-22 s in two runs that missed, and after 13 s in a run with two cores, which passed. The promised 30 s begin once a client's kernel accepts no more, and a later cut was not shown. At d380d19 the unchanged case passed three of three runs, and three of three with three cores, on a busy host. With one core, the median client's kernel accepted bytes until 59-67 s into a run of 67 s, and with three until 45-49 s. No client was seen open for 30 s after its last byte, but the runs end too soon to exclude that. The 55 s thus measure the core's speed, which is no promise. |
 | T5 | Cutover scenarios start engines in 20 s, not 180 s, and `long-prompts` prefills 3% faster. | No promise broken | No limit changed, docs/performance.md now states the 20 s, and `cutover/early-rollback.yaml` (not run) has 180 s. By calculation from the stated cache hits, the new prefill rate keeps engines 30.3-30.7% busy, nearer to the specified 30% than the old 31.3-31.5%. |
 | T6 | No test ran a rollback in waves on a real engine. | Fixed | A case of `TestWavesUnderOpenLoopPeakFailNoRequest` requires several waves for a rollout and for its rollback at 65% utilization, and no failed request. Its reload is longer than its routers' queue timeout, because a rollback otherwise takes one step by design. |
 | T7 | After 41 refusals during an audit at 65% load, the six-worker test audits at 30%, and the product postpones audits. | No promise broken | The product was fixed, and `TestSwapSuitePeakRolloutRestartsOnlyToCheck` keeps 65% beyond `swap_audit_delay` with no refusal or restart (read, not run). Since B26 the default confirms each release before swapped engines serve it, so a postponed audit matters only with `serve_unconfirmed_swaps`, which that test sets. |

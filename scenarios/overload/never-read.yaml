@@ -16,7 +16,7 @@ timeline: [{name: freed, at: 55s, for: 5s}]
 windows: [{name: freed, from: freed.start, max_failed: 0}]
 matrix:
   - - {name: 1000-slots}
-    # These streams fill the router's core. Their buffers then fill later, and the case misses its limit.
+    # These streams fill the router's core. Their buffers then fill later, so the case can miss its limit on a slow core.
     - name: 3000-slots
       topology: {slots: 750}
       traffic:
