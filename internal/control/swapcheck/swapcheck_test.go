@@ -43,6 +43,7 @@ type situation struct {
 	desired                                   string
 	workers                                   []string
 	isFull, isRollingOut, isAuditDue, isFirst bool
+	drainedIndexes                            []int
 }
 
 func (s situation) computeUpdate(t *testing.T) *controlv1.UpdateSwaps {
@@ -58,6 +59,9 @@ func (s situation) computeUpdate(t *testing.T) *controlv1.UpdateSwaps {
 		report := &controlv1.WorkerReport{}
 		require.NoError(t, prototext.Unmarshal(fmt.Appendf(nil, `name: "w%d" %s`, index, text), report))
 		fleet.Workers = append(fleet.Workers, Worker{Report: report, Slots: 16})
+	}
+	for _, index := range s.drainedIndexes {
+		fleet.Workers[index].Slots = 0
 	}
 	return ComputeUpdate(fleet)
 }

@@ -29,8 +29,15 @@ func (f Fleet) computeTieBreaks(verdict *controlv1.SwapVerdict) (tieBreaks []*co
 		// If loads are not reproducible, the last two workers of an outgoing version always differ, and the rollout needs their slots.
 		isOutgoing := f.IsRollingOut && !bytes.Equal(digest, controlapi.GetIncomingVersion(f.Desired).GetDigest())
 		loads := f.listLoads(verdict.GetScope(), digest, reference)
-		if index := slices.IndexFunc(loads, needsReload); index >= 0 && isTie(loads) && !isDecided && !isOutgoing {
-			tieBreaks = append(tieBreaks, &controlv1.SwapReference{Digest: digest, ParameterDigest: loads[index].getParameterDigest()})
+		if !isTie(loads) || isDecided || isOutgoing {
+			continue
+		}
+		for index, load := range loads {
+			// A drained worker takes no requests while the other restarts.
+			if needsReload(load) && loads[1-index].Slots > 0 {
+				tieBreaks = append(tieBreaks, &controlv1.SwapReference{Digest: digest, ParameterDigest: load.getParameterDigest()})
+				break
+			}
 		}
 	}
 	return tieBreaks

@@ -68,6 +68,8 @@ func TestTwoWorkersThatDifferRestartInTurn(t *testing.T) {
 		"an agreement decides":              {situation{}, mismatched + " " + agreement, "aa bb", "a", 0},
 		"a third worker":                    {situation{}, mismatched, "aa bb cc", "abc", 0},
 		"the incoming version":              {situation{isRollingOut: true}, mismatched, "ab bb", "bb", 1},
+		"the first is drained":              {situation{drainedIndexes: []int{0}}, mismatched, "aa ba", "ab", 1},
+		"the second is drained":             {situation{drainedIndexes: []int{1}}, mismatched, "ac ba", "aa", 1},
 		"an outgoing version":               {rollout, mismatched, "ac bd", "ab", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
