@@ -91,10 +91,11 @@ func (r *Replica) forgetLeader() error {
 }
 
 // getCampaignSlot counts the voters that campaign before this one. The last
-// leader comes after all others.
+// leader comes after all others. Equal logs must give different slots whatever each member has applied, or
+// a voter that cannot win could cross and refuse every pre-vote request of one that can.
 func (r *Replica) getCampaignSlot() int {
 	slot := 0
-	for _, member := range r.membership.GetMembers() {
+	for _, member := range r.findNewestMembership().GetMembers() {
 		if !member.GetIsVoter() || member.GetRaftId() == r.election.lastLeaderID {
 			continue
 		}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/lease"
 )
 
@@ -83,6 +84,21 @@ func TestRecoveryMayKeepAWaveThatOnlyAPausedLeaderKnowsAsCommitted(t *testing.T)
 	t.Parallel()
 	_, err := Run(4001593, nil)
 	require.NoError(t, err)
+}
+
+func TestVotersElectALeaderAlthoughOnlyOneKnowsOfItsPromotion(t *testing.T) {
+	t.Parallel()
+	_, err := Run(5059765, nil)
+	require.NoError(t, err)
+}
+
+func TestRestoreOutlastsAPausedLeaderThatHasLostItsQuorum(t *testing.T) {
+	t.Parallel()
+	_, err := Run(5031015, nil)
+	if err != nil {
+		require.ErrorContains(t, err, "no majority can elect a leader")
+	}
+	expectedfailure.Run(t, "B316", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 // runSeeds fails at the first violation, and otherwise returns the sum of the runs' statistics.
