@@ -83,6 +83,8 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B306](B306-stale-router-restores-a-drain.md) | A stale router makes a restore drain a worker that was undrained | fixed |
 | [B310](B310-join-inherits-a-drain-after-a-restore.md) | After a restore, a new machine inherits the drain of a stopped ephemeral worker | fixed |
 | [B311](B311-earlier-router-hides-the-origins.md) | A router of 141606f hides the upgraded routers' origins from a restore | fixed |
+| [B315](B315-voters-share-a-campaign-slot.md) | Voters that disagree on a promotion share a campaign slot, and elect no leader | fixed |
+| [B316](B316-restore-yields-to-a-leader-without-a-quorum.md) | A restore yields to a paused leader that has lost its quorum | open |
 
 ## Access
 
@@ -189,6 +191,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B180](B180-hung-confirmation-blocks-rollout.md) | An engine that hangs while it confirms a swap blocks the rollout | fixed |
 | [B251](B251-nan-in-the-kv-cache.md) | A swap leaves the earlier version's NaN in the KV cache | fixed |
 | [B274](B274-nan-logprobs-skip-the-comparison.md) | An engine whose corrupt parameter gives NaN logprobs is never compared | fixed |
+| [B314](B314-tie-break-restarts-the-only-undrained-worker.md) | A tie-break restarts the only worker that takes requests | fixed |
 
 ## Requests
 
@@ -247,6 +250,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B300](B300-large-response-blocks-a-spill-link.md) | One large response blocks a spill link, and other requests get 503 | fixed |
 | [B301](B301-spill-backlog-ends-streams.md) | Output that exceeds a spill link's rate ends its streams | open |
 | [B307](B307-split-responses-hide-congestion.md) | Responses in parts hide a spill link's congestion | fixed |
+| [B312](B312-delivered-request-fails-behind-a-backlog.md) | A spilled request that a worker is generating gets 503 after 20 s of congestion | fixed |
 
 ## Engines and workers
 
