@@ -1,27 +1,26 @@
 # B316: A restore yields to a paused leader that has lost its quorum
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the simulation of 9d99af9
-- **Tests:** `TestRestoreOutlastsAPausedLeaderThatHasLostItsQuorum` in `internal/control/simulation` (expected failure)
-- **Changelog:** none
+- **Tests:** `TestRestoreOutlastsAPausedLeaderThatHasLostItsQuorum` in `internal/control/simulation`
+- **Changelog:** none: no release discarded an override for a leader's later changes.
 - **Upgrade step:** none
 - **Cost:** none
-- **Known issue:** If the last surviving control node is a leader that was paused across a restore, the restore can be discarded in its favor although it has no quorum; the group then has no leader until `quorum override`.
 
 ## Symptom
 
-In seed 5031015, two of three control nodes lost their disks, and the leader was paused while the operator restored a backup on one of them. The leader resumed and refused the new generation, which was discarded.
-It stepped down 2 s later, and no node led for the rest of the run. No promise on epochs or leases was broken.
+In seeds 5031015 and 5099642, a majority of the control nodes was lost, and the leader was paused during the operator's restore or override. The leader resumed and refused the new generation, which was discarded.
+It then stepped down, and no node led for the rest of the run. No promise on epochs or leases was broken.
 
 ## Cause
 
-A new generation takes a refusal as final once it has lasted for longer than a leader can run without a quorum. This leader ran for 5 s after its pause, and the refusal was final after 3.2 s. The probable
-reason, which was not confirmed, is that the seed's faulty links delivered a follower's messages seconds late.
+A new generation took a refusal as final once it had lasted for two election timeouts, the time for which a leader runs without a quorum. Messages that arrive late prolong that:
+these leaders ran for 5 s and 3.4 s after their pauses, against a bound of 3 s.
 
 ## Fix
 
-Not tried. No timeout bounds such delays, so the refusal would have to prove a quorum, for example by an entry that the leader has committed since its first refusal.
+A leader calls its refusal final only once a majority of the voters has answered a poll that it sent after it began to refuse.
 
 ## Verification
 
-In a modified simulation, a second override on the surviving node ended the stall, and the seed passed. The case was not run on real processes.
+Both seeds fail without the fix. The case was not run on real processes.

@@ -84,7 +84,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B310](B310-join-inherits-a-drain-after-a-restore.md) | After a restore, a new machine inherits the drain of a stopped ephemeral worker | fixed |
 | [B311](B311-earlier-router-hides-the-origins.md) | A router of 141606f hides the upgraded routers' origins from a restore | fixed |
 | [B315](B315-voters-share-a-campaign-slot.md) | Voters that disagree on a promotion share a campaign slot, and elect no leader | fixed |
-| [B316](B316-restore-yields-to-a-leader-without-a-quorum.md) | A restore yields to a paused leader that has lost its quorum | open |
+| [B316](B316-restore-yields-to-a-leader-without-a-quorum.md) | A restore yields to a paused leader that has lost its quorum | fixed |
 
 ## Access
 

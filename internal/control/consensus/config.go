@@ -73,7 +73,7 @@ func (c Config) getReportLifetime() time.Duration { return 2 * c.ElectionTimeout
 // override. It is longer than a start-up poll followed by an election.
 func (c Config) getOverrideDelay() time.Duration { return 4 * c.ElectionTimeout }
 
-// getStepDownDelay returns how long a leader can run after it has lost its quorum.
+// getStepDownDelay returns how long a leader can run after the last message from its quorum.
 func (c Config) getStepDownDelay() time.Duration { return 2 * c.ElectionTimeout }
 
 // getSlowSaveDuration returns the duration from which a write to disk is slow.

@@ -77,7 +77,7 @@ func (r *Replica) checkLaterGeneration(message Message) error {
 // refuseGeneration handles a message for which checkLaterGeneration returned cause.
 func (r *Replica) refuseGeneration(message Message, cause error) {
 	if r.refusedGeneration != message.Generation && !errors.Is(cause, errRelayed) {
-		r.refusedGeneration = message.Generation
+		r.refusedGeneration, r.firstRefusedAt = message.Generation, r.readClock()
 		r.options.Logger.Error("later generation refused", "control", message.From, "generation", message.Generation, "cause", cause)
 	}
 	// No router confirms a history before its recovery has ended, and that recovery may wait for the sender's record.
@@ -87,7 +87,8 @@ func (r *Replica) refuseGeneration(message Message, cause error) {
 	if message.Poll != nil {
 		report := r.buildReport(message.Poll)
 		report.RefusedGeneration, report.HasLaterChange = message.Generation, errors.Is(cause, errLaterChange)
-		report.IsRefusalFinal = !errors.Is(cause, errRelayed) && (!report.GetHasLaterChange() || r.options.Application.IsHistoryConfirmed())
+		report.IsRefusalFinal = !errors.Is(cause, errRelayed) &&
+			(!report.GetHasLaterChange() || r.options.Application.IsHistoryConfirmed() && r.hasQuorumAnsweredSince(r.firstRefusedAt))
 		r.sendMessage(message.From, Message{Report: report})
 	}
 }
@@ -106,7 +107,7 @@ func (r *Replica) hasConflict() bool {
 
 // leaveIfRefused returns to the earlier generation of message, if its leader refuses this one. Without a leader there, this member
 // may hold the only usable log, and waits for a valid override. A leader with later changes may have lost its quorum, or the fleet's
-// history. It must therefore refuse for longer than it can lead without a quorum, and a router must have confirmed its history.
+// history. It must therefore refuse for getStepDownDelay, a quorum must have answered it meanwhile, and a router must have confirmed its history.
 func (r *Replica) leaveIfRefused(message Message) error {
 	report := message.Report
 	if report.GetRefusedGeneration() != r.identity.Generation || !r.isCurrentReport(report) {

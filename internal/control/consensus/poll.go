@@ -197,6 +197,22 @@ func (r *Replica) isReportedVoting(member *consensusv1.Member) bool {
 	return member.GetIsVoter() && report.GetIsVoting() && report.GetRaftId() == member.GetRaftId()
 }
 
+// hasQuorumAnsweredSince reports whether a majority of the voters, this member included, has answered a poll that was sent at or after start.
+// Leadership does not prove that, because delayed messages prolong it.
+func (r *Replica) hasQuorumAnsweredSince(start clock.Instant) bool {
+	voterCount, answeredCount := 0, 0
+	for _, member := range r.membership.GetMembers() {
+		if !member.GetIsVoter() {
+			continue
+		}
+		voterCount++
+		if member.GetRaftId() == r.raftID || r.isReportedVoting(member) && getPollTime(r.reports[core.NodeName(member.GetName())]) >= start {
+			answeredCount++
+		}
+	}
+	return answeredCount > voterCount/2
+}
+
 // findControlWithLeader returns a control node that recently knew a leader, or "".
 func (r *Replica) findControlWithLeader() core.NodeName {
 	for _, control := range r.otherControls {

@@ -93,6 +93,8 @@ type Replica struct {
 	slowSaves        slowSaves
 	// refusedGeneration is the latest one that this member has logged a refusal of, and abandonedGeneration the latest that it has left.
 	refusedGeneration, abandonedGeneration uint64
+	// firstRefusedAt is when this member began to refuse refusedGeneration.
+	firstRefusedAt clock.Instant
 	// isLogAbandoned is true from abandonLog until a snapshot replaces the log.
 	isLogAbandoned bool
 	// isLastWriteLost is DurableState.MayLackLastWrite, if that made this process retire its Raft ID.

@@ -19,7 +19,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/lease"
 )
 
@@ -94,11 +93,10 @@ func TestVotersElectALeaderAlthoughOnlyOneKnowsOfItsPromotion(t *testing.T) {
 
 func TestRestoreOutlastsAPausedLeaderThatHasLostItsQuorum(t *testing.T) {
 	t.Parallel()
-	_, err := Run(5031015, nil)
-	if err != nil {
-		require.ErrorContains(t, err, "no majority can elect a leader")
+	for _, seed := range []uint64{5031015, 5099642} {
+		_, err := Run(seed, nil)
+		require.NoError(t, err)
 	}
-	expectedfailure.Run(t, "B316", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 // runSeeds fails at the first violation, and otherwise returns the sum of the runs' statistics.

@@ -478,7 +478,7 @@ type Report struct {
 	RefusedGeneration uint64 `protobuf:"varint,15,opt,name=refused_generation,json=refusedGeneration,proto3" json:"refused_generation,omitempty"`
 	// The cause of that refusal is a change that only this node's log has.
 	HasLaterChange bool `protobuf:"varint,16,opt,name=has_later_change,json=hasLaterChange,proto3" json:"has_later_change,omitempty"`
-	// The refusal does not await the poll of a node with a log, or a router's confirmation of this node's history.
+	// The refusal does not await the poll of a node with a log, the answers of a quorum, or a router's confirmation of this node's history.
 	IsRefusalFinal bool `protobuf:"varint,17,opt,name=is_refusal_final,json=isRefusalFinal,proto3" json:"is_refusal_final,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
