@@ -192,6 +192,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B251](B251-nan-in-the-kv-cache.md) | A swap leaves the earlier version's NaN in the KV cache | fixed |
 | [B274](B274-nan-logprobs-skip-the-comparison.md) | An engine whose corrupt parameter gives NaN logprobs is never compared | fixed |
 | [B314](B314-tie-break-restarts-the-only-undrained-worker.md) | A tie-break restarts the only worker that takes requests | fixed |
+| [B317](B317-tie-break-ignores-a-drained-router.md) | A tie-break restarts the only reachable worker if the other's routers are drained | fixed |
 
 ## Requests
 

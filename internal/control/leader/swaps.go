@@ -41,9 +41,13 @@ func (l *leader) measureSwapFleet(now clock.Instant) swapcheck.Fleet {
 	for _, site := range l.state.ListSites() {
 		occupiedSlots += float64(l.getSiteView(site, now).report.GetActiveStreams())
 		workers := l.listSiteWorkers(site, now)
+		// A drained router still reports its site's workers, but sends them no requests.
+		isReachable := slices.ContainsFunc(site.Routers, func(router string) bool {
+			return !controlapi.FindMember(desired.GetRegistry(), router).GetDrained() && l.findRunningView(router, now) != nil
+		})
 		for _, reported := range workers {
 			worker := swapcheck.Worker{Report: reported.report, SiteWorkerCount: len(workers)}
-			if !controlapi.IsDrained(desired.GetRegistry(), reported.member) {
+			if isReachable && !controlapi.IsDrained(desired.GetRegistry(), reported.member) {
 				worker.Slots = float64(reported.member.GetSlots())
 			}
 			if controlapi.IsReady(reported.newest) {

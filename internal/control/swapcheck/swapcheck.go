@@ -38,7 +38,7 @@ type Fleet struct {
 // Worker is one machine.
 type Worker struct {
 	Report *controlv1.WorkerReport
-	// Slots is 0 for a drained worker.
+	// Slots is 0 for a drained worker, and in a site whose running routers are all drained.
 	Slots float64
 	// SiteWorkerCount includes the worker.
 	SiteWorkerCount int
