@@ -305,8 +305,19 @@ A row is from reading alone unless it names a run. Each figure is from one run o
 | Cutover scenarios set `serve_unconfirmed_swaps`, and `main-job.yaml` may run for 50 minutes. | They run what they ran before, with the same deadlines. | As strict, but most no longer cover the default. |
 | `cutover/faults.yaml` has 25 `confirmed` cases. | Their limits are the others'. `leader/reload` was run, and passed. Their `drain` and `load` faults come during the confirming worker's swap. | Stricter. None hits its fresh start, or the fleet's drain after it. |
 | `cutover/faults.yaml` has 25 `confirmed-waves` cases. | They have the default confirmation, client IDs, `max_delay: 0s` and the others' limits. Each passed in one run, in 2 to 19 waves. | Stricter |
-| `never-read` went from 3,000 to 1,000 slots (b1e40c8). | With 1,000, refusals ended after 44 s. With 3,000, three runs missed the limit of 55 s; one recovered after 61 s. The router's core was full, and in the run that was sampled, clients' kernels still accepted bytes after 68 s. | Less strict. Restored as `3000-slots`, which misses. A late cut after a full buffer was not shown. |
+| `never-read` went from 3,000 to 1,000 slots (b1e40c8). | With 1,000, refusals ended after 44 s. With 3,000, three runs missed the limit of 55 s; one recovered after 61 s. The router's core was full, and in the run that was sampled, clients' kernels still accepted bytes after 68 s. | Less strict. Restored as `3000-slots`, which missed then, and [passed six later runs](verdicts.md). A late cut after a full buffer was not shown. |
 | The clients of `bodies/plain` waited 20 s, not 5 s (b1e40c8). | With 5 s it passed, but no upload completed. | Less strict for other clients. Both are cases now. |
 | Late rollbacks come after 100 s, and cutover engines start in 20 s (6afe991, ab6dbee, 0537208). | The base fleets no longer had a 7 s limit while old workers remain, or the main job's starts. | Less coverage. `cutover/early-rollback.yaml` has 60 s and 180 s again. It was not run. |
 | `long-prompts` prefills 3% faster (5d193a4). | With its stated 38% of cache hits, engines were 31.3-31.5% busy, and are 30.3-30.7% busy. The target is 30%. | Justified |
 | An auditing worker's second deadline, the audit at 30% load, and the priority of staging in `scripts/time-update` | The verdicts above hold. The audit's test now sleeps for `swap_audit_delay` at the peak. | Justified |
+
+## Changes from fcc7758 to 9d99af9
+
+A model that wrote none of them reviewed these changes. It saw the tests of B280, B282-B300, B303-B311 and B313 fail with their fixes reverted, and repeated the real-time ones on two busy cores.
+
+| Change | Check | Verdict |
+| --- | --- | --- |
+| B280's expected failure had two origins, and its test has three. | With two, a confirmed push is on both, so the silent one hides nothing. | Justified |
+| The simulation's checker accepts a committed wave that a paused leader is the first to apply. | Seed 4001593 fails without that, and is pinned. All 96 mutants are still caught. | Narrowly less strict |
+| The mutation tests moved into two packages. | All 96 mutants run. | As strict |
+| The drain of a worker beside a dead router has no 5 s limit, and B125's expected failure follows the tie-break. | The first fails without B230's fix. The second has the same assertion. | As strict |
