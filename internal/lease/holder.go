@@ -215,7 +215,10 @@ func (h *Holder) handleReorderedResponse(request pendingRequest, now clock.Readi
 		h.lease.applyGrant(request.sentAt, now, response.GetGrant())
 	case wave.epoch == h.desired.GetEpoch(), wave.epoch == h.desired.GetPreviousEpoch():
 		h.lease.applyPreviousGrant(request.sentAt, now, response.GetGrant())
+	default:
+		return
 	}
+	h.hasHeldLease = true
 }
 
 // HandleDesiredState applies a state from any control node, and takes ownership of it.

@@ -164,6 +164,20 @@ func TestGrantReorderedWithinEpochExtendsLease(t *testing.T) {
 	require.Equal(t, lease.ErrNoLease.Error(), describeAdmission(holder, 11000))
 }
 
+func TestReorderedGrantCountsAsTheFirstLease(t *testing.T) {
+	sameEpoch := newState(1, active)
+	sameEpoch.LogIndex++
+	for name, newer := range map[string]*controlv1.DesiredState{"same epoch": sameEpoch, "next epoch": newState(2, releasing)} {
+		holder := lease.NewHolder("router", "east", incarnation, nil)
+		holder.HandleDesiredState(newState(1, active))
+		reordered := newResponse(holder.NewRequest(readClock(1000), nil), newState(1, active), 0, 0)
+		holder.HandleDesiredState(newer)
+		require.False(t, holder.HasHeldLease(), name)
+		holder.HandleResponse(readClock(1400), reordered)
+		require.True(t, holder.HasHeldLease(), name)
+	}
+}
+
 func TestReorderedGrantDoesNotRestoreRevokedLease(t *testing.T) {
 	for name, revokeLease := range map[string]func(*lease.Holder){
 		"relinquished": (*lease.Holder).Relinquish,
