@@ -14,6 +14,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B51](B051-upgrade-stops-routers.md) | A priority key or a restore during an upgrade stops every router, and an open bake cannot pass | fixed |
 | [B129](B129-large-state-blocks-raise.md) | With a state above 8 MiB, an upgrade never reaches cluster version 5 | fixed |
 | [B263](B263-earlier-router-serves-a-reverted-group.md) | A restarted router of an earlier release serves a reverted group's epoch | fixed |
+| [B319](B319-earlier-release-relays-a-refused-override.md) | A control node of 141606f relays a refused override, and the group loses confirmed changes | open |
 
 ## Control group and recovery
 
@@ -117,6 +118,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B284](B284-revocation-matches-a-truncated-name.md) | `key revoke` also revokes a renamed key whose name only shares 54 bytes | fixed |
 | [B289](B289-restore-refuses-worker-stopped-at-the-backup.md) | After `rotate-ca`, a restore locks out an ephemeral worker that was stopped at the backup | fixed |
 | [B309](B309-rotation-omits-a-worker-that-stops.md) | `rotate-ca` does not name an ephemeral worker that stops during its wait | fixed |
+| [B318](B318-reordered-first-grant.md) | A router whose first grant arrives after a newer state answers a revoked key with `no_lease` | fixed |
 
 ## Rollouts
 

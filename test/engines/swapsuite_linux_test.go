@@ -46,6 +46,8 @@ func TestSwapSuiteChangedProfilesRestart(t *testing.T) {
 		{"doubled-mlp", "a tensor's name, type or shape", func() { model.FeedForwardSize = 256 }},
 		{"tied", "a tensor's name, type or shape", func() { model.IsTied = true }},
 		{"untied", "a tensor's name, type or shape", func() { model.IsTied = false }},
+		// The push would refuse the next release under an architecture that it knows. vLLM loads this one as Llama.
+		{"unlisted", "config.json", func() { model.Settings = map[string]any{"architectures": []string{"LLaMAForCausalLM"}} }},
 		{"no-k-proj", "a tensor's name, type or shape", func() { model.OmittedTensor = "self_attn.k_proj" }},
 	} {
 		release.change()

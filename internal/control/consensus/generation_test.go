@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 )
 
 // overrideAlone overrides on name, after the other nodes have stopped.
@@ -197,6 +199,14 @@ func TestOverrideWaitsUntilRoutersHaveCheckedTheRefusingLeader(t *testing.T) {
 		cluster.runFor(10 * time.Second)
 		cluster.requireValues("x", map[bool]string{true: recoveryValue, false: "command"}[isHistoryLost])
 	}
+}
+
+func TestUnfinishedRecoveryYieldsAlthoughAnEarlierReleaseRelaysIt(t *testing.T) {
+	cluster := overrideBehindPartition(t, "command")
+	generation := cluster.getStatus("c").Generation
+	// A node of 141606f joins any later generation, and marks its messages neither as relayed nor as recovering.
+	require.NoError(t, cluster.replicas["a"].Step(Message{From: "b", Generation: generation, Poll: &consensusv1.Poll{}}))
+	expectedfailure.Run(t, "B319", func(t require.TestingT) { require.NotEqual(t, generation, cluster.getStatus("a").Generation) })
 }
 
 func TestOverrideOutlastsALeaderThatHasLostItsQuorum(t *testing.T) {
