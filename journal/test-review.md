@@ -321,3 +321,14 @@ A model that wrote none of them reviewed these changes. It saw the tests of B280
 | The simulation's checker accepts a committed wave that a paused leader is the first to apply. | Seed 4001593 fails without that, and is pinned. All 96 mutants are still caught. | Narrowly less strict |
 | The mutation tests moved into two packages. | All 96 mutants run. | As strict |
 | The drain of a worker beside a dead router has no 5 s limit, and B125's expected failure follows the tie-break. | The first fails without B230's fix. The second has the same assertion. | As strict |
+
+## The fault suite at 41a4b64
+
+All 319 cases ran once, seven at a time on 12 shared cores, with no violation. Two missed an expectation. Neither they nor their limits were changed.
+
+| Case | What happened | Cause |
+| --- | --- | --- |
+| `leader/wave/clock-step` | The fault never fired, because the rollout had one wave. | The planner predicted no delay for a single cutover, and no request waited over 0.5 s. The scenario's load is close to the least that needs waves. |
+| `site/wave/partition-inbound` | Five streams ended with `worker_failed` in the window after the recovery. | The partition cut them while they ran on the last workers with the old version. They waited for `rollout_queue_timeout`, as documented, which outlasted the fault by 7 s. |
+
+The swap suite found one stale test: since the push knows Llama's tensors, it refused the incomplete checkpoint that `TestSwapSuiteChangedProfilesRestart` wants the engine to refuse. That release now has an architecture that only vLLM lists.
