@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 
-	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine/profile"
 )
@@ -19,11 +18,7 @@ type Inspection struct {
 // Swappable is an instance whose process can outlive it.
 type Swappable interface {
 	Instance
-	// GetPlatform describes the engine's build and device. An error means that this process cannot swap safely.
-	GetPlatform(ctx context.Context) (string, error)
-	// TakeFingerprint needs an instance without requests.
-	// If only the logprobs fail, it returns the digests with the error.
-	TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, error)
+	Fingerprinter
 	// Detach ends the instance and its requests, none of which has output after it
 	// returns. The caller then owns the process, which Close no longer stops.
 	Detach() Process

@@ -11,6 +11,8 @@ type Config struct {
 	LoadDelay time.Duration `yaml:"load_delay"`
 	// SwapDelay replaces LoadDelay when a running engine changes to a version of its profile. Nil means no swaps.
 	SwapDelay *time.Duration `yaml:"swap_delay,omitempty"`
+	// ReferenceLoadDelay is a reference engine's load of a version. Nil means defaultReferenceLoadDelay, or LoadDelay if that is less.
+	ReferenceLoadDelay *time.Duration `yaml:"reference_load_delay,omitempty"`
 	// LoadsAfterStaging delays reading a version until it is complete, as for a real engine.
 	LoadsAfterStaging bool `yaml:"load_after_staging"`
 	// IsResumable is false to model an engine that cannot continue another's response.
@@ -47,6 +49,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("load_delay %v must not be negative", c.LoadDelay)
 	case c.SwapDelay != nil && *c.SwapDelay < 0:
 		return fmt.Errorf("swap_delay %v must not be negative", *c.SwapDelay)
+	case c.ReferenceLoadDelay != nil && *c.ReferenceLoadDelay < 0:
+		return fmt.Errorf("reference_load_delay %v must not be negative", *c.ReferenceLoadDelay)
 	case c.FirstTokenDelay < 0:
 		return fmt.Errorf("first_token_delay %v must not be negative", c.FirstTokenDelay)
 	case !(c.PrefillRate >= 0):

@@ -34,11 +34,14 @@ const (
 	DefectHang Defect = "hang"
 	// DefectSlow multiplies prefill and decode times by defectSlowdown.
 	DefectSlow Defect = "slow"
+	// DefectStaleSwap gives wrong tokens after a swap to the version, but not after a start or a reference's load.
+	// It also affects the probe. The parameter digest is right in every case.
+	DefectStaleSwap Defect = "stale_swap"
 
 	defectSlowdown = 5
 )
 
-var defects = []Defect{DefectRejectsSystemPrompt, DefectError, DefectCrash, DefectHang, DefectSlow}
+var defects = []Defect{DefectRejectsSystemPrompt, DefectError, DefectCrash, DefectHang, DefectSlow, DefectStaleSwap}
 
 // UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
 func (d *Defect) UnmarshalText(text []byte) error {

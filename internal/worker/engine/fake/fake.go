@@ -86,7 +86,7 @@ func (e *Engine) newInstance(weightsDigest [sha256.Size]byte, defect Defect) (*i
 	if err != nil {
 		return nil, err
 	}
-	loaded := &instance{engine: e, weightsDigest: weightsDigest, cache: cache, defect: defect, decoder: &e.decoder, failed: make(chan error, 1)}
+	loaded := &instance{engine: e, weightsDigest: weightsDigest, parameterDigest: weightsDigest, cache: cache, defect: defect, decoder: &e.decoder, failed: make(chan error, 1)}
 	if defect == DefectSlow {
 		loaded.decoder = &decoder{getInterval: func() time.Duration { return defect.scaleDuration(e.decoder.getInterval()) }}
 	}
@@ -119,12 +119,14 @@ func (e *Engine) scaleDuration(duration time.Duration) time.Duration {
 }
 
 type instance struct {
-	engine        *Engine
-	weightsDigest [sha256.Size]byte
-	cache         *prefixCache
-	defect        Defect
-	decoder       *decoder
-	failed        chan error
+	engine *Engine
+	// weightsDigest seeds the tokens. It equals parameterDigest, except after a swap with DefectStaleSwap.
+	weightsDigest, parameterDigest [sha256.Size]byte
+
+	cache   *prefixCache
+	defect  Defect
+	decoder *decoder
+	failed  chan error
 }
 
 func (i *instance) Failed() <-chan error { return i.failed }

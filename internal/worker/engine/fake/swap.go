@@ -50,7 +50,7 @@ func (*instance) GetPlatform(context.Context) (string, error) { return "fake", n
 // TakeFingerprint has the IDs of an empty prompt's tokens in place of logprobs.
 func (i *instance) TakeFingerprint(context.Context) (*controlv1.Fingerprint, error) {
 	const tokenCount = 4
-	fingerprint, tokens := &controlv1.Fingerprint{ParameterDigest: i.weightsDigest[:]}, seed(sha256.Sum256(i.weightsDigest[:]))
+	fingerprint, tokens := &controlv1.Fingerprint{ParameterDigest: i.parameterDigest[:]}, seed(sha256.Sum256(i.weightsDigest[:]))
 	for index := range uint32(tokenCount) {
 		_, tokenID := tokens.appendToken(nil, index)
 		fingerprint.Logprobs = append(fingerprint.Logprobs, -float32(tokenID))
@@ -72,5 +72,8 @@ func (p process) Swap(ctx context.Context, weights *store.Version, _ *store.Snap
 	if err != nil {
 		return nil, nil, err
 	}
-	return swapped, swapped.weightsDigest[:], backoff.Sleep(ctx, time.Until(endTime))
+	if swapped.defect == DefectStaleSwap {
+		swapped.weightsDigest = sha256.Sum256(swapped.weightsDigest[:])
+	}
+	return swapped, swapped.parameterDigest[:], backoff.Sleep(ctx, time.Until(endTime))
 }
