@@ -75,7 +75,7 @@ func (x SwapVerdict_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SwapVerdict_Result.Descriptor instead.
 func (SwapVerdict_Result) EnumDescriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{6, 0}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // LoadForecast is how a worker loads a version that it has verified.
@@ -216,69 +216,6 @@ func (x *SwapScope) GetPlatform() string {
 	return ""
 }
 
-// Fingerprint identifies what an engine holds and computes.
-type Fingerprint struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ParameterDigest []byte                 `protobuf:"bytes,1,opt,name=parameter_digest,json=parameterDigest,proto3" json:"parameter_digest,omitempty"`
-	// Covers the tensors that the engine derives from the parameters. Absent once requests may have changed them.
-	DerivedDigest []byte `protobuf:"bytes,2,opt,name=derived_digest,json=derivedDigest,proto3" json:"derived_digest,omitempty"`
-	// The result of a fixed, long request on an idle engine.
-	Logprobs      []float32 `protobuf:"fixed32,3,rep,packed,name=logprobs,proto3" json:"logprobs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Fingerprint) Reset() {
-	*x = Fingerprint{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Fingerprint) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Fingerprint) ProtoMessage() {}
-
-func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
-func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Fingerprint) GetParameterDigest() []byte {
-	if x != nil {
-		return x.ParameterDigest
-	}
-	return nil
-}
-
-func (x *Fingerprint) GetDerivedDigest() []byte {
-	if x != nil {
-		return x.DerivedDigest
-	}
-	return nil
-}
-
-func (x *Fingerprint) GetLogprobs() []float32 {
-	if x != nil {
-		return x.Logprobs
-	}
-	return nil
-}
-
 // EngineReport describes an engine that is configured to swap, and loads or holds a version.
 type EngineReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -303,7 +240,7 @@ type EngineReport struct {
 
 func (x *EngineReport) Reset() {
 	*x = EngineReport{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +252,7 @@ func (x *EngineReport) String() string {
 func (*EngineReport) ProtoMessage() {}
 
 func (x *EngineReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +265,7 @@ func (x *EngineReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineReport.ProtoReflect.Descriptor instead.
 func (*EngineReport) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EngineReport) GetScope() *SwapScope {
@@ -408,7 +345,7 @@ type SwapCheck struct {
 
 func (x *SwapCheck) Reset() {
 	*x = SwapCheck{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +357,7 @@ func (x *SwapCheck) String() string {
 func (*SwapCheck) ProtoMessage() {}
 
 func (x *SwapCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +370,7 @@ func (x *SwapCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapCheck.ProtoReflect.Descriptor instead.
 func (*SwapCheck) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SwapCheck) GetId() uint64 {
@@ -495,7 +432,7 @@ type SwapSample struct {
 
 func (x *SwapSample) Reset() {
 	*x = SwapSample{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +444,7 @@ func (x *SwapSample) String() string {
 func (*SwapSample) ProtoMessage() {}
 
 func (x *SwapSample) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +457,7 @@ func (x *SwapSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapSample.ProtoReflect.Descriptor instead.
 func (*SwapSample) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{5}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SwapSample) GetCheck() *SwapCheck {
@@ -587,7 +524,7 @@ type SwapVerdict struct {
 
 func (x *SwapVerdict) Reset() {
 	*x = SwapVerdict{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +536,7 @@ func (x *SwapVerdict) String() string {
 func (*SwapVerdict) ProtoMessage() {}
 
 func (x *SwapVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +549,7 @@ func (x *SwapVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapVerdict.ProtoReflect.Descriptor instead.
 func (*SwapVerdict) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{6}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SwapVerdict) GetScope() *SwapScope {
@@ -682,7 +619,7 @@ type SwapReference struct {
 
 func (x *SwapReference) Reset() {
 	*x = SwapReference{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +631,7 @@ func (x *SwapReference) String() string {
 func (*SwapReference) ProtoMessage() {}
 
 func (x *SwapReference) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +644,7 @@ func (x *SwapReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapReference.ProtoReflect.Descriptor instead.
 func (*SwapReference) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SwapReference) GetDigest() []byte {
@@ -737,7 +674,7 @@ type UpdateSwaps struct {
 
 func (x *UpdateSwaps) Reset() {
 	*x = UpdateSwaps{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +686,7 @@ func (x *UpdateSwaps) String() string {
 func (*UpdateSwaps) ProtoMessage() {}
 
 func (x *UpdateSwaps) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +699,7 @@ func (x *UpdateSwaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSwaps.ProtoReflect.Descriptor instead.
 func (*UpdateSwaps) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{8}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateSwaps) GetCheck() *SwapCheck {
@@ -810,7 +747,7 @@ type SwapStatus struct {
 
 func (x *SwapStatus) Reset() {
 	*x = SwapStatus{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +759,7 @@ func (x *SwapStatus) String() string {
 func (*SwapStatus) ProtoMessage() {}
 
 func (x *SwapStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +772,7 @@ func (x *SwapStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapStatus.ProtoReflect.Descriptor instead.
 func (*SwapStatus) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{9}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SwapStatus) GetVersion() string {
@@ -926,7 +863,7 @@ var File_gulmora_control_v1_swap_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\n" +
-	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xfe\x01\n" +
+	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a$gulmora/control/v1/fingerprint.proto\"\xfe\x01\n" +
 	"\fLoadForecast\x12\x14\n" +
 	"\x05swaps\x18\x01 \x01(\bR\x05swaps\x125\n" +
 	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12%\n" +
@@ -935,11 +872,7 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\x11unconfirmed_scope\x18\x05 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x10unconfirmedScope\"A\n" +
 	"\tSwapScope\x12\x18\n" +
 	"\aprofile\x18\x01 \x01(\fR\aprofile\x12\x1a\n" +
-	"\bplatform\x18\x02 \x01(\tR\bplatform\"{\n" +
-	"\vFingerprint\x12)\n" +
-	"\x10parameter_digest\x18\x01 \x01(\fR\x0fparameterDigest\x12%\n" +
-	"\x0ederived_digest\x18\x02 \x01(\fR\rderivedDigest\x12\x1a\n" +
-	"\blogprobs\x18\x03 \x03(\x02R\blogprobs\"\x87\x03\n" +
+	"\bplatform\x18\x02 \x01(\tR\bplatform\"\x87\x03\n" +
 	"\fEngineReport\x123\n" +
 	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12\x18\n" +
 	"\aswapped\x18\x02 \x01(\bR\aswapped\x12A\n" +
@@ -1020,41 +953,41 @@ func file_gulmora_control_v1_swap_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_swap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_swap_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_gulmora_control_v1_swap_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_gulmora_control_v1_swap_proto_goTypes = []any{
 	(SwapVerdict_Result)(0),     // 0: gulmora.control.v1.SwapVerdict.Result
 	(*LoadForecast)(nil),        // 1: gulmora.control.v1.LoadForecast
 	(*SwapScope)(nil),           // 2: gulmora.control.v1.SwapScope
-	(*Fingerprint)(nil),         // 3: gulmora.control.v1.Fingerprint
-	(*EngineReport)(nil),        // 4: gulmora.control.v1.EngineReport
-	(*SwapCheck)(nil),           // 5: gulmora.control.v1.SwapCheck
-	(*SwapSample)(nil),          // 6: gulmora.control.v1.SwapSample
-	(*SwapVerdict)(nil),         // 7: gulmora.control.v1.SwapVerdict
-	(*SwapReference)(nil),       // 8: gulmora.control.v1.SwapReference
-	(*UpdateSwaps)(nil),         // 9: gulmora.control.v1.UpdateSwaps
-	(*SwapStatus)(nil),          // 10: gulmora.control.v1.SwapStatus
-	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
+	(*EngineReport)(nil),        // 3: gulmora.control.v1.EngineReport
+	(*SwapCheck)(nil),           // 4: gulmora.control.v1.SwapCheck
+	(*SwapSample)(nil),          // 5: gulmora.control.v1.SwapSample
+	(*SwapVerdict)(nil),         // 6: gulmora.control.v1.SwapVerdict
+	(*SwapReference)(nil),       // 7: gulmora.control.v1.SwapReference
+	(*UpdateSwaps)(nil),         // 8: gulmora.control.v1.UpdateSwaps
+	(*SwapStatus)(nil),          // 9: gulmora.control.v1.SwapStatus
+	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
+	(*Fingerprint)(nil),         // 11: gulmora.control.v1.Fingerprint
 }
 var file_gulmora_control_v1_swap_proto_depIdxs = []int32{
-	11, // 0: gulmora.control.v1.LoadForecast.duration:type_name -> google.protobuf.Duration
+	10, // 0: gulmora.control.v1.LoadForecast.duration:type_name -> google.protobuf.Duration
 	2,  // 1: gulmora.control.v1.LoadForecast.unconfirmed_scope:type_name -> gulmora.control.v1.SwapScope
 	2,  // 2: gulmora.control.v1.EngineReport.scope:type_name -> gulmora.control.v1.SwapScope
-	3,  // 3: gulmora.control.v1.EngineReport.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	7,  // 4: gulmora.control.v1.EngineReport.lost_mismatch:type_name -> gulmora.control.v1.SwapVerdict
+	11, // 3: gulmora.control.v1.EngineReport.fingerprint:type_name -> gulmora.control.v1.Fingerprint
+	6,  // 4: gulmora.control.v1.EngineReport.lost_mismatch:type_name -> gulmora.control.v1.SwapVerdict
 	2,  // 5: gulmora.control.v1.SwapCheck.scope:type_name -> gulmora.control.v1.SwapScope
-	5,  // 6: gulmora.control.v1.SwapSample.check:type_name -> gulmora.control.v1.SwapCheck
+	4,  // 6: gulmora.control.v1.SwapSample.check:type_name -> gulmora.control.v1.SwapCheck
 	2,  // 7: gulmora.control.v1.SwapSample.scope:type_name -> gulmora.control.v1.SwapScope
-	3,  // 8: gulmora.control.v1.SwapSample.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	11, // 9: gulmora.control.v1.SwapSample.swap_duration:type_name -> google.protobuf.Duration
+	11, // 8: gulmora.control.v1.SwapSample.fingerprint:type_name -> gulmora.control.v1.Fingerprint
+	10, // 9: gulmora.control.v1.SwapSample.swap_duration:type_name -> google.protobuf.Duration
 	2,  // 10: gulmora.control.v1.SwapVerdict.scope:type_name -> gulmora.control.v1.SwapScope
 	0,  // 11: gulmora.control.v1.SwapVerdict.result:type_name -> gulmora.control.v1.SwapVerdict.Result
-	5,  // 12: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
-	11, // 13: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
-	8,  // 14: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
-	8,  // 15: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
-	8,  // 16: gulmora.control.v1.SwapVerdict.tie_breaks:type_name -> gulmora.control.v1.SwapReference
-	5,  // 17: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
-	7,  // 18: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
+	4,  // 12: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
+	10, // 13: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
+	7,  // 14: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
+	7,  // 15: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
+	7,  // 16: gulmora.control.v1.SwapVerdict.tie_breaks:type_name -> gulmora.control.v1.SwapReference
+	4,  // 17: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
+	6,  // 18: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -1067,13 +1000,14 @@ func file_gulmora_control_v1_swap_proto_init() {
 	if File_gulmora_control_v1_swap_proto != nil {
 		return
 	}
+	file_gulmora_control_v1_fingerprint_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_swap_proto_rawDesc), len(file_gulmora_control_v1_swap_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
