@@ -18,8 +18,10 @@ const (
 	ClusterVersion4 uint32 = 4
 	// ClusterVersion5 corrects rules of recovery and registration, and starts every member from the leader's state.
 	ClusterVersion5 uint32 = 5
+	// ClusterVersion6 ends the certificates of removed nodes, and has the current rules for swaps, pushes and withdrawals.
+	ClusterVersion6 uint32 = 6
 	// LatestClusterVersion is the highest version that this binary supports.
-	LatestClusterVersion = ClusterVersion5
+	LatestClusterVersion = ClusterVersion6
 )
 
 // binaryVersion is set by the linker in release archives.

@@ -25,7 +25,7 @@ type Release struct {
 }
 
 // Releases has the last commit of each earlier cluster version.
-var Releases = []Release{{"764dad2", 1}, {"23dfd9f", 2}, {"d2754fa", 3}, {"141606f", 4}}
+var Releases = []Release{{"764dad2", 1}, {"23dfd9f", 2}, {"d2754fa", 3}, {"141606f", 4}, {"4536d6f", 5}}
 
 // Step installs Snapshot if it has one, and otherwise applies Entry.
 type Step struct {

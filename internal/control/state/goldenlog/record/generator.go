@@ -106,6 +106,13 @@ func (g *generator) newEntry() (*controlv1.Entry, error) {
 	if err := prototext.Unmarshal(fmt.Appendf(nil, `action {actor: "alice" time {seconds: %d}} %s`, g.index%recoveryIndexGap, text), entry); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", text, err)
 	}
+	if raise := entry.GetRaiseClusterVersion(); raise != nil {
+		withState, err := g.NewRaise(raise.GetVersion())
+		if err != nil {
+			return nil, err
+		}
+		raise.LeaderState = withState.GetLeaderState()
+	}
 	entry.StateMachineVersion = min(max(g.GetClusterVersion(), entry.GetRaiseClusterVersion().GetVersion()), g.release.ClusterVersion)
 	if g.leaderID == 0 || g.isChosen(3) {
 		g.leaderID++
