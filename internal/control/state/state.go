@@ -161,6 +161,8 @@ func (t transition) applyOperation(entry *controlv1.Entry) (*controlv1.Rollout, 
 		return nil, t.finishRecovery(operation.FinishRecovery)
 	case *controlv1.Entry_UpdateSwaps:
 		return nil, t.updateSwaps(operation.UpdateSwaps)
+	case *controlv1.Entry_UpdateReferences:
+		return nil, t.updateReferences(operation.UpdateReferences)
 	case *controlv1.Entry_SetTtlLimit:
 		t.setTTLLimit(operation.SetTtlLimit)
 		return nil, nil
@@ -205,6 +207,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		UntriedSites:       s.desired.GetUntriedSites(),
 		SwapCheck:          s.desired.GetSwapCheck(),
 		SwapVerdicts:       s.desired.GetSwapVerdicts(),
+		ReferenceTable:     s.desired.GetReferenceTable(),
 		RolledBackDigests:  s.listRolledBackDigests(),
 	}
 	desired.WithdrawnDigestPrefixes = s.desired.GetWithdrawnDigestPrefixes()

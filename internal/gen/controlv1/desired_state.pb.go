@@ -151,6 +151,8 @@ type DesiredState struct {
 	SwapCheck *SwapCheck `protobuf:"bytes,110,opt,name=swap_check,json=swapCheck,proto3" json:"swap_check,omitempty"`
 	// Least recently changed first.
 	SwapVerdicts []*SwapVerdict `protobuf:"bytes,111,rep,name=swap_verdicts,json=swapVerdicts,proto3" json:"swap_verdicts,omitempty"`
+	// The reference table, least recently changed first. Empty below cluster version 6.
+	ReferenceTable []*ScopeRecord `protobuf:"bytes,112,rep,name=reference_table,json=referenceTable,proto3" json:"reference_table,omitempty"`
 	// The sites in which no worker had loaded `current` at its commit, and those added since. Their workers must run its checks.
 	UntriedSites  []string `protobuf:"bytes,160,rep,name=untried_sites,json=untriedSites,proto3" json:"untried_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -379,6 +381,13 @@ func (x *DesiredState) GetSwapCheck() *SwapCheck {
 func (x *DesiredState) GetSwapVerdicts() []*SwapVerdict {
 	if x != nil {
 		return x.SwapVerdicts
+	}
+	return nil
+}
+
+func (x *DesiredState) GetReferenceTable() []*ScopeRecord {
+	if x != nil {
+		return x.ReferenceTable
 	}
 	return nil
 }
@@ -639,7 +648,9 @@ type Member struct {
 	// The worker leaves the registry when it stops cleanly.
 	Ephemeral bool `protobuf:"varint,90,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	// The slots of the dead worker that this one replaced, which it cannot lower. 0 below cluster version 5.
-	MinSlots      int64 `protobuf:"varint,100,opt,name=min_slots,json=minSlots,proto3" json:"min_slots,omitempty"`
+	MinSlots int64 `protobuf:"varint,100,opt,name=min_slots,json=minSlots,proto3" json:"min_slots,omitempty"`
+	// The worker runs a reference engine and serves nothing. The gate ignores it.
+	Reference     bool `protobuf:"varint,60,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +753,13 @@ func (x *Member) GetMinSlots() int64 {
 		return x.MinSlots
 	}
 	return 0
+}
+
+func (x *Member) GetReference() bool {
+	if x != nil {
+		return x.Reference
+	}
+	return false
 }
 
 // RemovedVersion is the tombstone of a version. It keeps the name bound to the digest.
@@ -856,7 +874,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xa3\f\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xed\f\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -888,7 +906,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x15client_id_fence_index\x18= \x01(\x04R\x12clientIdFenceIndex\x12<\n" +
 	"\n" +
 	"swap_check\x18n \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\tswapCheck\x12D\n" +
-	"\rswap_verdicts\x18o \x03(\v2\x1f.gulmora.control.v1.SwapVerdictR\fswapVerdicts\x12$\n" +
+	"\rswap_verdicts\x18o \x03(\v2\x1f.gulmora.control.v1.SwapVerdictR\fswapVerdicts\x12H\n" +
+	"\x0freference_table\x18p \x03(\v2\x1f.gulmora.control.v1.ScopeRecordR\x0ereferenceTable\x12$\n" +
 	"\runtried_sites\x18\xa0\x01 \x03(\tR\funtriedSites\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -914,7 +933,7 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\alineage\x18\x8d\x01 \x01(\v2\x1b.gulmora.control.v1.LineageR\alineage\x1a?\n" +
 	"\x11NameBindingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x82\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa0\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -926,7 +945,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
 	"key_sha256\x18( \x01(\fR\tkeySha256\x12\x1c\n" +
 	"\tephemeral\x18Z \x01(\bR\tephemeral\x12\x1b\n" +
-	"\tmin_slots\x18d \x01(\x03R\bminSlots\"d\n" +
+	"\tmin_slots\x18d \x01(\x03R\bminSlots\x12\x1c\n" +
+	"\treference\x18< \x01(\bR\treference\"d\n" +
 	"\x0eRemovedVersion\x125\n" +
 	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"T\n" +
@@ -970,8 +990,9 @@ var file_gulmora_control_v1_desired_state_proto_goTypes = []any{
 	(*Rollout)(nil),             // 11: gulmora.control.v1.Rollout
 	(*SwapCheck)(nil),           // 12: gulmora.control.v1.SwapCheck
 	(*SwapVerdict)(nil),         // 13: gulmora.control.v1.SwapVerdict
-	(*Access)(nil),              // 14: gulmora.control.v1.Access
-	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
+	(*ScopeRecord)(nil),         // 14: gulmora.control.v1.ScopeRecord
+	(*Access)(nil),              // 15: gulmora.control.v1.Access
+	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
 }
 var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	3,  // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
@@ -987,20 +1008,21 @@ var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	11, // 10: gulmora.control.v1.DesiredState.staging_rollback:type_name -> gulmora.control.v1.Rollout
 	12, // 11: gulmora.control.v1.DesiredState.swap_check:type_name -> gulmora.control.v1.SwapCheck
 	13, // 12: gulmora.control.v1.DesiredState.swap_verdicts:type_name -> gulmora.control.v1.SwapVerdict
-	3,  // 13: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
-	5,  // 14: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
-	3,  // 15: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
-	6,  // 16: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
-	14, // 17: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
-	9,  // 18: gulmora.control.v1.Registry.name_bindings:type_name -> gulmora.control.v1.Registry.NameBindingsEntry
-	10, // 19: gulmora.control.v1.Registry.lineage:type_name -> gulmora.control.v1.Lineage
-	3,  // 20: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
-	15, // 21: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 13: gulmora.control.v1.DesiredState.reference_table:type_name -> gulmora.control.v1.ScopeRecord
+	3,  // 14: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
+	5,  // 15: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
+	3,  // 16: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
+	6,  // 17: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
+	15, // 18: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
+	9,  // 19: gulmora.control.v1.Registry.name_bindings:type_name -> gulmora.control.v1.Registry.NameBindingsEntry
+	10, // 20: gulmora.control.v1.Registry.lineage:type_name -> gulmora.control.v1.Lineage
+	3,  // 21: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
+	16, // 22: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_desired_state_proto_init() }
@@ -1010,6 +1032,7 @@ func file_gulmora_control_v1_desired_state_proto_init() {
 	}
 	file_gulmora_control_v1_access_proto_init()
 	file_gulmora_control_v1_history_proto_init()
+	file_gulmora_control_v1_reference_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()
 	file_gulmora_control_v1_swap_proto_init()
 	type x struct{}

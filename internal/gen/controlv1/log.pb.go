@@ -48,6 +48,7 @@ type Entry struct {
 	//	*Entry_RaiseClusterVersion
 	//	*Entry_SetTtlLimit
 	//	*Entry_UpdateSwaps
+	//	*Entry_UpdateReferences
 	//	*Entry_RequireCanary
 	Operation     isEntry_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -247,6 +248,15 @@ func (x *Entry) GetUpdateSwaps() *UpdateSwaps {
 	return nil
 }
 
+func (x *Entry) GetUpdateReferences() *UpdateReferences {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_UpdateReferences); ok {
+			return x.UpdateReferences
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetRequireCanary() *RequireCanary {
 	if x != nil {
 		if x, ok := x.Operation.(*Entry_RequireCanary); ok {
@@ -320,6 +330,10 @@ type Entry_UpdateSwaps struct {
 	UpdateSwaps *UpdateSwaps `protobuf:"bytes,110,opt,name=update_swaps,json=updateSwaps,proto3,oneof"`
 }
 
+type Entry_UpdateReferences struct {
+	UpdateReferences *UpdateReferences `protobuf:"bytes,111,opt,name=update_references,json=updateReferences,proto3,oneof"`
+}
+
 type Entry_RequireCanary struct {
 	RequireCanary *RequireCanary `protobuf:"bytes,160,opt,name=require_canary,json=requireCanary,proto3,oneof"`
 }
@@ -353,6 +367,8 @@ func (*Entry_RaiseClusterVersion) isEntry_Operation() {}
 func (*Entry_SetTtlLimit) isEntry_Operation() {}
 
 func (*Entry_UpdateSwaps) isEntry_Operation() {}
+
+func (*Entry_UpdateReferences) isEntry_Operation() {}
 
 func (*Entry_RequireCanary) isEntry_Operation() {}
 
@@ -1687,7 +1703,7 @@ var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xa7\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xfc\n" +
 	"\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
@@ -1708,7 +1724,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\rcomplete_join\x18\x0e \x01(\v2 .gulmora.control.v1.CompleteJoinH\x00R\fcompleteJoin\x12]\n" +
 	"\x15raise_cluster_version\x18\x14 \x01(\v2'.gulmora.control.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersion\x12E\n" +
 	"\rset_ttl_limit\x18\x15 \x01(\v2\x1f.gulmora.control.v1.SetTtlLimitH\x00R\vsetTtlLimit\x12D\n" +
-	"\fupdate_swaps\x18n \x01(\v2\x1f.gulmora.control.v1.UpdateSwapsH\x00R\vupdateSwaps\x12K\n" +
+	"\fupdate_swaps\x18n \x01(\v2\x1f.gulmora.control.v1.UpdateSwapsH\x00R\vupdateSwaps\x12S\n" +
+	"\x11update_references\x18o \x01(\v2$.gulmora.control.v1.UpdateReferencesH\x00R\x10updateReferences\x12K\n" +
 	"\x0erequire_canary\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.RequireCanaryH\x00R\rrequireCanaryB\v\n" +
 	"\toperation\"\xc4\x01\n" +
 	"\vRenewLeases\x127\n" +
@@ -1877,16 +1894,17 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Action)(nil),                // 24: gulmora.control.v1.Action
 	(*Command)(nil),               // 25: gulmora.control.v1.Command
 	(*UpdateSwaps)(nil),           // 26: gulmora.control.v1.UpdateSwaps
-	(*Renewal)(nil),               // 27: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
-	(*BakeEvidence)(nil),          // 29: gulmora.control.v1.BakeEvidence
-	(*ServingState)(nil),          // 30: gulmora.control.v1.ServingState
-	(*DesiredState)(nil),          // 31: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),               // 32: gulmora.control.v1.Rollout
-	(*Change)(nil),                // 33: gulmora.control.v1.Change
-	(*Member)(nil),                // 34: gulmora.control.v1.Member
-	(*EpochRecord)(nil),           // 35: gulmora.control.v1.EpochRecord
-	(*Registry)(nil),              // 36: gulmora.control.v1.Registry
+	(*UpdateReferences)(nil),      // 27: gulmora.control.v1.UpdateReferences
+	(*Renewal)(nil),               // 28: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
+	(*BakeEvidence)(nil),          // 30: gulmora.control.v1.BakeEvidence
+	(*ServingState)(nil),          // 31: gulmora.control.v1.ServingState
+	(*DesiredState)(nil),          // 32: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),               // 33: gulmora.control.v1.Rollout
+	(*Change)(nil),                // 34: gulmora.control.v1.Change
+	(*Member)(nil),                // 35: gulmora.control.v1.Member
+	(*EpochRecord)(nil),           // 36: gulmora.control.v1.EpochRecord
+	(*Registry)(nil),              // 37: gulmora.control.v1.Registry
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	24, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
@@ -1905,37 +1923,38 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	14, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
 	2,  // 14: gulmora.control.v1.Entry.set_ttl_limit:type_name -> gulmora.control.v1.SetTtlLimit
 	26, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
-	10, // 16: gulmora.control.v1.Entry.require_canary:type_name -> gulmora.control.v1.RequireCanary
-	27, // 17: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	28, // 18: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	28, // 19: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
-	28, // 20: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
-	19, // 21: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
-	29, // 22: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
-	30, // 23: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
-	20, // 24: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	21, // 25: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
-	31, // 26: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	16, // 27: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	32, // 28: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	17, // 29: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	28, // 30: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	18, // 31: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	28, // 32: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
-	33, // 33: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
-	34, // 34: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
-	22, // 35: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	23, // 36: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
-	27, // 37: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	28, // 38: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	35, // 39: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	31, // 40: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
-	36, // 41: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	27, // 16: gulmora.control.v1.Entry.update_references:type_name -> gulmora.control.v1.UpdateReferences
+	10, // 17: gulmora.control.v1.Entry.require_canary:type_name -> gulmora.control.v1.RequireCanary
+	28, // 18: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	29, // 19: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	29, // 20: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
+	29, // 21: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
+	19, // 22: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
+	30, // 23: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	31, // 24: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
+	20, // 25: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	21, // 26: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	32, // 27: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	16, // 28: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	33, // 29: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	17, // 30: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	29, // 31: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	18, // 32: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	29, // 33: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
+	34, // 34: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
+	35, // 35: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
+	22, // 36: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	23, // 37: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
+	28, // 38: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	29, // 39: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	36, // 40: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	32, // 41: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
+	37, // 42: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -1948,6 +1967,7 @@ func file_gulmora_control_v1_log_proto_init() {
 	file_gulmora_control_v1_desired_state_proto_init()
 	file_gulmora_control_v1_epoch_record_proto_init()
 	file_gulmora_control_v1_node_service_proto_init()
+	file_gulmora_control_v1_reference_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()
 	file_gulmora_control_v1_swap_proto_init()
 	file_gulmora_control_v1_log_proto_msgTypes[0].OneofWrappers = []any{
@@ -1966,6 +1986,7 @@ func file_gulmora_control_v1_log_proto_init() {
 		(*Entry_RaiseClusterVersion)(nil),
 		(*Entry_SetTtlLimit)(nil),
 		(*Entry_UpdateSwaps)(nil),
+		(*Entry_UpdateReferences)(nil),
 		(*Entry_RequireCanary)(nil),
 	}
 	type x struct{}

@@ -105,6 +105,13 @@ type WorkerReport struct {
 	// How the worker loads a future version that has the profile of its present one. Absent without an engine.
 	NextLoad   *LoadForecast `protobuf:"bytes,110,opt,name=next_load,json=nextLoad,proto3" json:"next_load,omitempty"`
 	SwapSample *SwapSample   `protobuf:"bytes,111,opt,name=swap_sample,json=swapSample,proto3" json:"swap_sample,omitempty"`
+	// For each version of the desired state: the latest swap, the latest two starts and the latest load
+	// of a reference engine, whether or not their engines still run. Sorted by ID.
+	Loads []*EngineLoad `protobuf:"bytes,112,rep,name=loads,proto3" json:"loads,omitempty"`
+	// Present while the worker acts as a reference.
+	Reference *ReferenceReport `protobuf:"bytes,113,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The stored bans that the reference table lacks.
+	LostBans []*SwapBan `protobuf:"bytes,114,rep,name=lost_bans,json=lostBans,proto3" json:"lost_bans,omitempty"`
 	// The versions that are complete on the worker's disk, also those that `versions` lacks. Sorted.
 	StoredDigests [][]byte `protobuf:"bytes,13,rep,name=stored_digests,json=storedDigests,proto3" json:"stored_digests,omitempty"`
 	// The slots that the worker runs with. A worker of cluster version 4 omits it.
@@ -220,6 +227,27 @@ func (x *WorkerReport) GetSwapSample() *SwapSample {
 	return nil
 }
 
+func (x *WorkerReport) GetLoads() []*EngineLoad {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetReference() *ReferenceReport {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetLostBans() []*SwapBan {
+	if x != nil {
+		return x.LostBans
+	}
+	return nil
+}
+
 func (x *WorkerReport) GetStoredDigests() [][]byte {
 	if x != nil {
 		return x.StoredDigests
@@ -256,6 +284,8 @@ type WorkerVersion struct {
 	// Present while the version is verified and not READY.
 	LoadForecast *LoadForecast `protobuf:"bytes,110,opt,name=load_forecast,json=loadForecast,proto3" json:"load_forecast,omitempty"`
 	Engine       *EngineReport `protobuf:"bytes,111,opt,name=engine,proto3" json:"engine,omitempty"`
+	// The EngineLoad whose engine holds the version, or 0. If the state is LOADING, the engine waits for the reference table.
+	LoadId uint64 `protobuf:"varint,112,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
 	// The version is FAILED because of an earlier load, and the worker loads it again only if it is assigned again.
 	// It is false after a wrong answer to a check, which must not get another chance.
 	AwaitsRetry bool `protobuf:"varint,140,opt,name=awaits_retry,json=awaitsRetry,proto3" json:"awaits_retry,omitempty"`
@@ -373,6 +403,13 @@ func (x *WorkerVersion) GetEngine() *EngineReport {
 		return x.Engine
 	}
 	return nil
+}
+
+func (x *WorkerVersion) GetLoadId() uint64 {
+	if x != nil {
+		return x.LoadId
+	}
+	return 0
 }
 
 func (x *WorkerVersion) GetAwaitsRetry() bool {
@@ -913,7 +950,7 @@ var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xee\x04\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\"gulmora/control/v1/reference.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xa1\x06\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
@@ -927,10 +964,13 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\aprocess\x18Z \x01(\v2\x1b.gulmora.control.v1.ProcessR\aprocess\x12=\n" +
 	"\tnext_load\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\bnextLoad\x12?\n" +
 	"\vswap_sample\x18o \x01(\v2\x1e.gulmora.control.v1.SwapSampleR\n" +
-	"swapSample\x12%\n" +
+	"swapSample\x124\n" +
+	"\x05loads\x18p \x03(\v2\x1e.gulmora.control.v1.EngineLoadR\x05loads\x12A\n" +
+	"\treference\x18q \x01(\v2#.gulmora.control.v1.ReferenceReportR\treference\x128\n" +
+	"\tlost_bans\x18r \x03(\v2\x1b.gulmora.control.v1.SwapBanR\blostBans\x12%\n" +
 	"\x0estored_digests\x18\r \x03(\fR\rstoredDigests\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18d \x01(\x03R\tslotCount\"\x85\x05\n" +
+	"slot_count\x18d \x01(\x03R\tslotCount\"\x9e\x05\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -943,7 +983,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
 	"\bdraining\x18\r \x01(\bR\bdraining\x12E\n" +
 	"\rload_forecast\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\floadForecast\x128\n" +
-	"\x06engine\x18o \x01(\v2 .gulmora.control.v1.EngineReportR\x06engine\x12\"\n" +
+	"\x06engine\x18o \x01(\v2 .gulmora.control.v1.EngineReportR\x06engine\x12\x17\n" +
+	"\aload_id\x18p \x01(\x04R\x06loadId\x12\"\n" +
 	"\fawaits_retry\x18\x8c\x01 \x01(\bR\vawaitsRetry\x12 \n" +
 	"\vis_checking\x18\xa0\x01 \x01(\bR\n" +
 	"isChecking\x12F\n" +
@@ -1039,10 +1080,13 @@ var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(*EpochRecord)(nil),         // 12: gulmora.control.v1.EpochRecord
 	(*LoadForecast)(nil),        // 13: gulmora.control.v1.LoadForecast
 	(*SwapSample)(nil),          // 14: gulmora.control.v1.SwapSample
-	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
-	(*EngineReport)(nil),        // 16: gulmora.control.v1.EngineReport
-	(*EpochSamples)(nil),        // 17: gulmora.control.v1.EpochSamples
-	(*TrafficReport)(nil),       // 18: gulmora.control.v1.TrafficReport
+	(*EngineLoad)(nil),          // 15: gulmora.control.v1.EngineLoad
+	(*ReferenceReport)(nil),     // 16: gulmora.control.v1.ReferenceReport
+	(*SwapBan)(nil),             // 17: gulmora.control.v1.SwapBan
+	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
+	(*EngineReport)(nil),        // 19: gulmora.control.v1.EngineReport
+	(*EpochSamples)(nil),        // 20: gulmora.control.v1.EpochSamples
+	(*TrafficReport)(nil),       // 21: gulmora.control.v1.TrafficReport
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
@@ -1051,25 +1095,28 @@ var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	8,  // 3: gulmora.control.v1.WorkerReport.process:type_name -> gulmora.control.v1.Process
 	13, // 4: gulmora.control.v1.WorkerReport.next_load:type_name -> gulmora.control.v1.LoadForecast
 	14, // 5: gulmora.control.v1.WorkerReport.swap_sample:type_name -> gulmora.control.v1.SwapSample
-	0,  // 6: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
-	15, // 7: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
-	13, // 8: gulmora.control.v1.WorkerVersion.load_forecast:type_name -> gulmora.control.v1.LoadForecast
-	16, // 9: gulmora.control.v1.WorkerVersion.engine:type_name -> gulmora.control.v1.EngineReport
-	16, // 10: gulmora.control.v1.WorkerVersion.rejected_load:type_name -> gulmora.control.v1.EngineReport
-	1,  // 11: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
-	9,  // 12: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	4,  // 13: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
-	17, // 14: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	18, // 15: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
-	10, // 16: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
-	11, // 17: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
-	5,  // 18: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
-	15, // 19: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 6: gulmora.control.v1.WorkerReport.loads:type_name -> gulmora.control.v1.EngineLoad
+	16, // 7: gulmora.control.v1.WorkerReport.reference:type_name -> gulmora.control.v1.ReferenceReport
+	17, // 8: gulmora.control.v1.WorkerReport.lost_bans:type_name -> gulmora.control.v1.SwapBan
+	0,  // 9: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
+	18, // 10: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
+	13, // 11: gulmora.control.v1.WorkerVersion.load_forecast:type_name -> gulmora.control.v1.LoadForecast
+	19, // 12: gulmora.control.v1.WorkerVersion.engine:type_name -> gulmora.control.v1.EngineReport
+	19, // 13: gulmora.control.v1.WorkerVersion.rejected_load:type_name -> gulmora.control.v1.EngineReport
+	1,  // 14: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
+	9,  // 15: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	4,  // 16: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
+	20, // 17: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	21, // 18: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
+	10, // 19: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
+	11, // 20: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
+	5,  // 21: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	18, // 22: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }
@@ -1080,6 +1127,7 @@ func file_gulmora_control_v1_report_proto_init() {
 	file_gulmora_control_v1_bake_proto_init()
 	file_gulmora_control_v1_epoch_record_proto_init()
 	file_gulmora_control_v1_health_proto_init()
+	file_gulmora_control_v1_reference_proto_init()
 	file_gulmora_control_v1_swap_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

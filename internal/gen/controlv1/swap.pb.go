@@ -92,8 +92,10 @@ type LoadForecast struct {
 	// Set with `swaps` while no fresh start has confirmed the version in this scope. If the worker loads the
 	// version before one has, it swaps, samples and restarts the engine. `duration` includes that start, except in next_load.
 	UnconfirmedScope *SwapScope `protobuf:"bytes,5,opt,name=unconfirmed_scope,json=unconfirmedScope,proto3" json:"unconfirmed_scope,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set with `swaps`. `duration` includes no wait for the reference table. A worker of cluster version 5 omits it.
+	Scope         *SwapScope `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadForecast) Reset() {
@@ -157,6 +159,13 @@ func (x *LoadForecast) GetHostMemoryProblem() string {
 func (x *LoadForecast) GetUnconfirmedScope() *SwapScope {
 	if x != nil {
 		return x.UnconfirmedScope
+	}
+	return nil
+}
+
+func (x *LoadForecast) GetScope() *SwapScope {
+	if x != nil {
+		return x.Scope
 	}
 	return nil
 }
@@ -741,8 +750,12 @@ type SwapStatus struct {
 	AwaitsConfirmation bool `protobuf:"varint,11,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
 	// The workers that are confirming it, sorted.
 	ConfirmingWorkers []string `protobuf:"bytes,12,rep,name=confirming_workers,json=confirmingWorkers,proto3" json:"confirming_workers,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The workers that run a reference engine, sorted.
+	ReferenceWorkers []string `protobuf:"bytes,13,rep,name=reference_workers,json=referenceWorkers,proto3" json:"reference_workers,omitempty"`
+	// A reference engine is about to be selected, is starting, or has not equaled a fresh start yet.
+	IsPreparingReferences bool `protobuf:"varint,14,opt,name=is_preparing_references,json=isPreparingReferences,proto3" json:"is_preparing_references,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SwapStatus) Reset() {
@@ -859,17 +872,32 @@ func (x *SwapStatus) GetConfirmingWorkers() []string {
 	return nil
 }
 
+func (x *SwapStatus) GetReferenceWorkers() []string {
+	if x != nil {
+		return x.ReferenceWorkers
+	}
+	return nil
+}
+
+func (x *SwapStatus) GetIsPreparingReferences() bool {
+	if x != nil {
+		return x.IsPreparingReferences
+	}
+	return false
+}
+
 var File_gulmora_control_v1_swap_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\n" +
-	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a$gulmora/control/v1/fingerprint.proto\"\xfe\x01\n" +
+	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a$gulmora/control/v1/fingerprint.proto\"\xb3\x02\n" +
 	"\fLoadForecast\x12\x14\n" +
 	"\x05swaps\x18\x01 \x01(\bR\x05swaps\x125\n" +
 	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12%\n" +
 	"\x0erestart_reason\x18\x03 \x01(\tR\rrestartReason\x12.\n" +
 	"\x13host_memory_problem\x18\x04 \x01(\tR\x11hostMemoryProblem\x12J\n" +
-	"\x11unconfirmed_scope\x18\x05 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x10unconfirmedScope\"A\n" +
+	"\x11unconfirmed_scope\x18\x05 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x10unconfirmedScope\x123\n" +
+	"\x05scope\x18\x06 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\"A\n" +
 	"\tSwapScope\x12\x18\n" +
 	"\aprofile\x18\x01 \x01(\fR\aprofile\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\"\x87\x03\n" +
@@ -923,7 +951,7 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\x10parameter_digest\x18\x02 \x01(\fR\x0fparameterDigest\"}\n" +
 	"\vUpdateSwaps\x123\n" +
 	"\x05check\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\x05check\x129\n" +
-	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\xf9\x03\n" +
+	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\xde\x04\n" +
 	"\n" +
 	"SwapStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
@@ -938,7 +966,9 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\bmismatch\x18\n" +
 	" \x01(\tR\bmismatch\x12/\n" +
 	"\x13awaits_confirmation\x18\v \x01(\bR\x12awaitsConfirmation\x12-\n" +
-	"\x12confirming_workers\x18\f \x03(\tR\x11confirmingWorkersB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x12confirming_workers\x18\f \x03(\tR\x11confirmingWorkers\x12+\n" +
+	"\x11reference_workers\x18\r \x03(\tR\x10referenceWorkers\x126\n" +
+	"\x17is_preparing_references\x18\x0e \x01(\bR\x15isPreparingReferencesB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_swap_proto_rawDescOnce sync.Once
@@ -971,28 +1001,29 @@ var file_gulmora_control_v1_swap_proto_goTypes = []any{
 var file_gulmora_control_v1_swap_proto_depIdxs = []int32{
 	10, // 0: gulmora.control.v1.LoadForecast.duration:type_name -> google.protobuf.Duration
 	2,  // 1: gulmora.control.v1.LoadForecast.unconfirmed_scope:type_name -> gulmora.control.v1.SwapScope
-	2,  // 2: gulmora.control.v1.EngineReport.scope:type_name -> gulmora.control.v1.SwapScope
-	11, // 3: gulmora.control.v1.EngineReport.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	6,  // 4: gulmora.control.v1.EngineReport.lost_mismatch:type_name -> gulmora.control.v1.SwapVerdict
-	2,  // 5: gulmora.control.v1.SwapCheck.scope:type_name -> gulmora.control.v1.SwapScope
-	4,  // 6: gulmora.control.v1.SwapSample.check:type_name -> gulmora.control.v1.SwapCheck
-	2,  // 7: gulmora.control.v1.SwapSample.scope:type_name -> gulmora.control.v1.SwapScope
-	11, // 8: gulmora.control.v1.SwapSample.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	10, // 9: gulmora.control.v1.SwapSample.swap_duration:type_name -> google.protobuf.Duration
-	2,  // 10: gulmora.control.v1.SwapVerdict.scope:type_name -> gulmora.control.v1.SwapScope
-	0,  // 11: gulmora.control.v1.SwapVerdict.result:type_name -> gulmora.control.v1.SwapVerdict.Result
-	4,  // 12: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
-	10, // 13: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
-	7,  // 14: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
-	7,  // 15: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
-	7,  // 16: gulmora.control.v1.SwapVerdict.tie_breaks:type_name -> gulmora.control.v1.SwapReference
-	4,  // 17: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
-	6,  // 18: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	2,  // 2: gulmora.control.v1.LoadForecast.scope:type_name -> gulmora.control.v1.SwapScope
+	2,  // 3: gulmora.control.v1.EngineReport.scope:type_name -> gulmora.control.v1.SwapScope
+	11, // 4: gulmora.control.v1.EngineReport.fingerprint:type_name -> gulmora.control.v1.Fingerprint
+	6,  // 5: gulmora.control.v1.EngineReport.lost_mismatch:type_name -> gulmora.control.v1.SwapVerdict
+	2,  // 6: gulmora.control.v1.SwapCheck.scope:type_name -> gulmora.control.v1.SwapScope
+	4,  // 7: gulmora.control.v1.SwapSample.check:type_name -> gulmora.control.v1.SwapCheck
+	2,  // 8: gulmora.control.v1.SwapSample.scope:type_name -> gulmora.control.v1.SwapScope
+	11, // 9: gulmora.control.v1.SwapSample.fingerprint:type_name -> gulmora.control.v1.Fingerprint
+	10, // 10: gulmora.control.v1.SwapSample.swap_duration:type_name -> google.protobuf.Duration
+	2,  // 11: gulmora.control.v1.SwapVerdict.scope:type_name -> gulmora.control.v1.SwapScope
+	0,  // 12: gulmora.control.v1.SwapVerdict.result:type_name -> gulmora.control.v1.SwapVerdict.Result
+	4,  // 13: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
+	10, // 14: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
+	7,  // 15: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
+	7,  // 16: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
+	7,  // 17: gulmora.control.v1.SwapVerdict.tie_breaks:type_name -> gulmora.control.v1.SwapReference
+	4,  // 18: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
+	6,  // 19: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_swap_proto_init() }
