@@ -263,6 +263,8 @@ func TestSlowWorkerIsEjectedButRemainsLastResort(t *testing.T) {
 				fastStream.SendTokens("fast ")
 				time.Sleep(5 * time.Millisecond)
 			}
+			slow.PublishPace(100 * time.Millisecond)
+			fast.PublishPace(5 * time.Millisecond)
 			return east.readMetric("ejections_total") > 0
 		})
 		for _, stream := range slowStreams {

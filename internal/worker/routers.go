@@ -113,6 +113,18 @@ func (r *routerSet) sendSuspectsLocked(updates *workerv1.SuspectUpdates, exclude
 	}
 }
 
+// sendPace ignores a nil pace.
+func (r *routerSet) sendPace(pace *workerv1.Pace) {
+	if pace == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, session := range r.sessions {
+		session.SendPace(pace)
+	}
+}
+
 // waitUntilWritten returns once every session's queued events are in its socket, or ctx ends.
 func (r *routerSet) waitUntilWritten(ctx context.Context) {
 	r.mutex.Lock()

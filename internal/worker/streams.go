@@ -17,6 +17,7 @@ import (
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/pace"
 )
 
 type streamKey struct {
@@ -38,7 +39,10 @@ type streamTable struct {
 	publishLoad func(streamCount, preemptibleCount int)
 	// publishSuspects sends updates, which may be nil, to the site's routers.
 	publishSuspects func(updates *workerv1.SuspectUpdates)
-	memory          *memorybudget.Budget
+	// publishPace sends a result of paceMeter, which may be nil.
+	publishPace func(measured *workerv1.Pace)
+	paceMeter   pace.Meter
+	memory      *memorybudget.Budget
 	// changed is notified when shutdown begins.
 	changed wakeup.Signal
 	metrics *metrics
@@ -64,6 +68,7 @@ func newStreamTable(config Config, publishLoad func(int, int), changed wakeup.Si
 	return &streamTable{
 		slotCount: config.SlotCount, memory: memorybudget.New(config.RequestMemory), publishLoad: publishLoad, changed: changed, metrics: metrics, logger: logger,
 		instances: map[core.Digest]*loadedInstance{}, open: map[streamKey]*stream{}, publishSuspects: func(*workerv1.SuspectUpdates) {},
+		publishPace: func(*workerv1.Pace) {},
 	}
 }
 
@@ -139,6 +144,7 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 	if core.Priority(request.Priority) == core.PriorityLow {
 		started.preemptibleElement = t.addPreemptibleLocked(started, request)
 	}
+	t.paceMeter.StartRequest(time.Now(), &started.paceState, started.bodySize, started.isStreamed)
 	instance.addTrial(candidate)
 	t.open[key] = started
 	instance.streamCount++
@@ -205,6 +211,7 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 		endDelay = t.attributeCrashLocked(released, end)
 	}
 	released.instance.recordRequestEnd(released.candidate, end == nil)
+	t.publishPace(t.paceMeter.EndRequest(time.Now(), &released.paceState, end))
 	delete(t.open, released.streamKey)
 	if released.holdCount > 0 {
 		t.heldCount++
@@ -278,6 +285,7 @@ type stream struct {
 	cancel     context.CancelFunc
 	isStreamed bool
 	bodySize   int
+	paceState  pace.Request
 	// table.mutex guards holdCount, memory and preemptibleElement, which is nil unless the stream is open and has low priority.
 	holdCount          int
 	memory             memorybudget.Reservation
@@ -310,6 +318,7 @@ func (s *stream) WriteOutput(output openaiwire.Output) {
 	if tokenCount := output.CountNewTokens(); tokenCount > 0 {
 		s.candidate.tokenCount.Add(int64(tokenCount))
 		s.table.metrics.tokens.Add(float64(tokenCount))
+		s.table.publishPace(s.table.paceMeter.RecordTokens(time.Now(), &s.paceState, tokenCount))
 	}
 }
 

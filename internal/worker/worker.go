@@ -108,7 +108,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		transfers: relay.NewService(self, versions, config.Relay),
 	}
 	c.streams = newStreamTable(config, c.routers.setLoad, changed, counters, self.Logger)
-	c.streams.publishSuspects = c.routers.sendSuspects
+	c.streams.publishSuspects, c.streams.publishPace = c.routers.sendSuspects, c.routers.sendPace
 	c.links = &linkServer{site: self.Config.Site, routers: c.routers, streams: c.streams, desired: c.desired, logger: self.Logger}
 	c.stager = &stager{
 		retainedCount: config.RetainedVersionCount, versions: versions, transfers: c.transfers, epochs: epochs,

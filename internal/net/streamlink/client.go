@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -45,6 +46,9 @@ type Client struct {
 	// The reading goroutine owns acceptsEndParts and partialEnd, the End whose parts are arriving.
 	acceptsEndParts bool
 	partialEnd      event
+	// It also owns hasPaceSubscription.
+	hasPaceSubscription bool
+	pace                atomic.Pointer[workerv1.Pace]
 }
 
 // NewClient wraps conn. Run fails with ErrPeerSilent after silenceTimeout
@@ -127,6 +131,8 @@ func (c *Client) Run(ctx context.Context, receiver Receiver) error {
 			return nil
 		case eventEndPart:
 			return c.joinEndPart(e, receiver)
+		case eventPace:
+			return c.receivePace(e)
 		default:
 			return deliverToReceiver(e, receiver)
 		}

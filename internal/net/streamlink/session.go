@@ -49,6 +49,7 @@ var endBodyNumber = findBodyNumber(&workerv1.End{})
 type Session struct {
 	*link
 	loadFlushScheduled atomic.Bool
+	hasPaceSubscriber  atomic.Bool
 }
 
 // NewSession wraps conn.
@@ -137,6 +138,9 @@ func (s *Session) deliverToHandler(e event, handler Handler) error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.queue.splitsEnds = true
+		return nil
+	case eventPace:
+		s.hasPaceSubscriber.Store(true)
 		return nil
 	case eventCancel:
 		handler.HandleCancel(e.streamID)

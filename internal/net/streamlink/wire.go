@@ -58,6 +58,8 @@ const (
 	// eventEndPart is the next bytes of an eventEnd's payload, whose whole size is its tokenCount. The parts
 	// of two streams do not interleave. From a Client it is empty, and permits such events.
 	eventEndPart = lastOutputKind + 2
+	// eventPace is a Session's workerv1.Pace. From a Client it is empty, and permits such events.
+	eventPace = lastOutputKind + 3
 )
 
 var errMalformedBatch = errors.New("malformed batch frame")

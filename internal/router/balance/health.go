@@ -1,6 +1,8 @@
 package balance
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -14,85 +16,43 @@ const (
 	// that the worker is ejected again within maxEjection of its return.
 	minEjection = 10 * time.Second
 	maxEjection = 2 * time.Minute
-	// slowWindowLimit is the number of consecutive slow windows that eject a worker.
-	slowWindowLimit = 3
+	// slowPaceLimit is the number of slow paces, without a normal one between them, that eject a worker.
+	slowPaceLimit = 3
+	// intervalTolerance is the excess over the median that is never slow.
+	intervalTolerance = 20 * time.Millisecond
+	// loadMargin is the multiple of the interval that a worker's load explains, up to which it is not slow.
+	loadMargin = 1.5
+	// maxEjectedShare of a site's workers, and at least one, can be ejected at a time. Each
+	// ejection moves streams, whose prefills burden the other workers.
+	maxEjectedShare = 0.2
+	// maxPeerCount bounds the comparisons for each pace.
+	maxPeerCount = 32
 )
 
-// Signal is a kind of observed latency.
-type Signal int
-
-// The latencies by which a worker is compared with its site.
-const (
-	// TokenInterval is the time between two tokens of a stream.
-	TokenInterval Signal = iota
-	// FirstToken is the time from starting a stream to its first token.
-	FirstToken
-	signalCount
-)
-
-var signalLimits = [signalCount]struct {
-	// windowSize is the least number of observations that give an estimate.
-	windowSize int
-	// tolerance is the excess over the site's median that is never slow.
-	tolerance time.Duration
-}{
-	TokenInterval: {windowSize: 16, tolerance: 20 * time.Millisecond},
-	FirstToken:    {windowSize: 4, tolerance: 100 * time.Millisecond},
+// Pace is a worker's time between tokens, and the load under which it was measured.
+type Pace struct {
+	Interval time.Duration
+	// A step's duration is a constant plus a multiple of each of these.
+	StreamCount, ContextSize, PrefillSize float64
 }
 
-// Observations accumulates one worker's latencies. The zero value is empty.
-type Observations [signalCount]window
-
-type window struct {
-	count        int
-	sum, minimum time.Duration
-}
-
-// Record adds one latency.
-func (o *Observations) Record(signal Signal, latency time.Duration) {
-	o[signal].merge(window{count: 1, sum: latency, minimum: latency})
-}
-
-// RecordTokenIntervals adds the intervals of tokenCount tokens that arrived together after elapsed.
-func (o *Observations) RecordTokenIntervals(elapsed time.Duration, tokenCount int) {
-	o[TokenInterval].merge(window{count: tokenCount, sum: elapsed})
-}
-
-// Discard forgets the observations of signal.
-func (o *Observations) Discard(signal Signal) { o[signal] = window{} }
-
-// MoveTo adds the observations to destination, and empties o.
-func (o *Observations) MoveTo(destination *Observations) {
-	for signal := range o {
-		destination[signal].merge(o[signal])
+// boundInterval returns the longest interval that the engine of p can have under the load of other, in seconds. It may be infinite.
+func (p Pace) boundInterval(other Pace) float64 {
+	getRatio := func(own, larger float64) float64 {
+		if larger <= own {
+			return 1
+		}
+		return larger / own
 	}
-	*o = Observations{}
-}
-
-func (w *window) merge(other window) {
-	if w.count == 0 || other.count > 0 && other.minimum < w.minimum {
-		w.minimum = other.minimum
-	}
-	w.count += other.count
-	w.sum += other.sum
-}
-
-// estimateLatency uses the minimum for FirstToken, whose mean depends more on
-// the prompts' lengths than on the worker.
-func (w *window) estimateLatency(signal Signal) time.Duration {
-	if signal == FirstToken {
-		return w.minimum
-	}
-	return w.sum / time.Duration(w.count)
+	return p.Interval.Seconds() * max(getRatio(p.StreamCount, other.StreamCount), getRatio(p.ContextSize, other.ContextSize), getRatio(p.PrefillSize, other.PrefillSize))
 }
 
 // Health is a worker's ejection and ramp state.
 type Health struct {
-	// Observations are the latencies that EjectOutliers has not used yet.
-	Observations Observations
-
-	estimates        [signalCount]time.Duration // 0 is unknown.
-	slowWindowCounts [signalCount]int
+	// pace is the latest, and has no Interval if that is unknown. EjectOutliers judges it once.
+	pace      Pace
+	isPaceNew bool
+	slowCount int
 	// rampStart is in the future while the worker is ejected.
 	rampStart    time.Time
 	lastEjection time.Duration
@@ -101,6 +61,9 @@ type Health struct {
 
 // NewHealth returns the Health of a worker that starts to serve at now.
 func NewHealth(now time.Time) Health { return Health{rampStart: now} }
+
+// SetPace stores the worker's latest measurement.
+func (h *Health) SetPace(pace Pace) { h.pace, h.isPaceNew = pace, pace.Interval > 0 }
 
 // IsEjected reports whether the worker is to be used only as a last resort.
 func (h *Health) IsEjected(now time.Time) bool { return now.Before(h.rampStart) }
@@ -118,49 +81,72 @@ func (h *Health) eject(now time.Time) {
 	*h = Health{rampStart: now.Add(duration), lastEjection: duration, speed: h.speed}
 }
 
-// EjectOutliers ends a window of observations. It ejects the workers whose
-// latency has repeatedly exceeded factor times the site's median, and returns
-// their indexes. A slowdown of the whole site ejects none.
-func EjectOutliers(now time.Time, workers []*Health, factor float64) (ejected []int) {
-	for signal := range signalCount {
-		updated, median := updateEstimates(workers, signal)
-		limit := max(time.Duration(factor*float64(median)), median+signalLimits[signal].tolerance)
-		for _, index := range updated {
-			worker := workers[index]
-			if signal == TokenInterval {
-				worker.speed.addWindow(now, worker.estimates[signal])
-			}
-			if worker.estimates[signal] <= limit || worker.IsEjected(now) {
-				worker.slowWindowCounts[signal] = 0
-				continue
-			}
-			worker.slowWindowCounts[signal]++
-			if worker.slowWindowCounts[signal] == slowWindowLimit {
-				worker.eject(now)
-				ejected = append(ejected, index)
+// EjectOutliers judges the new paces of a site. Each of groups has the workers of one version, and
+// only those are compared. A pace is slow if it exceeds factor times their median, and its load does not
+// explain it. A slowdown of a whole group ejects none. EjectOutliers returns the ejected workers, slowest first.
+func EjectOutliers(now time.Time, groups [][]*Health, factor float64) []*Health {
+	var outliers []*Health
+	workerCount, ejectedCount := 0, 0
+	for _, workers := range groups {
+		judgePaces(now, workers, factor)
+		for _, worker := range workers {
+			workerCount++
+			if worker.IsEjected(now) {
+				ejectedCount++
+			} else if worker.slowCount >= slowPaceLimit {
+				outliers = append(outliers, worker)
 			}
 		}
 	}
-	return ejected
+	slices.SortStableFunc(outliers, func(a, b *Health) int { return cmp.Compare(b.pace.Interval, a.pace.Interval) })
+	allowedCount := max(int(maxEjectedShare*float64(workerCount)), 1) - ejectedCount
+	outliers = outliers[:min(len(outliers), max(allowedCount, 0))]
+	for _, worker := range outliers {
+		worker.eject(now)
+	}
+	return outliers
 }
 
-// updateEstimates consumes each full window of signal. It returns the indexes of
-// those workers, and the lower median of all known estimates.
-func updateEstimates(workers []*Health, signal Signal) (updated []int, median time.Duration) {
-	var estimates []time.Duration
-	for index, worker := range workers {
-		if observed := &worker.Observations[signal]; observed.count >= signalLimits[signal].windowSize {
-			worker.estimates[signal] = observed.estimateLatency(signal)
-			*observed = window{}
-			updated = append(updated, index)
+func judgePaces(now time.Time, workers []*Health, factor float64) {
+	measured := slices.DeleteFunc(slices.Clone(workers), func(worker *Health) bool { return worker.pace.Interval <= 0 })
+	if len(measured) == 0 {
+		return
+	}
+	slices.SortFunc(measured, func(a, b *Health) int { return cmp.Compare(a.pace.Interval, b.pace.Interval) })
+	median := measured[(len(measured)-1)/2].pace.Interval
+	limit := max(time.Duration(factor*float64(median)), median+intervalTolerance)
+	for _, worker := range measured {
+		if !worker.isPaceNew {
+			continue
 		}
-		if worker.estimates[signal] > 0 {
-			estimates = append(estimates, worker.estimates[signal])
+		worker.isPaceNew = false
+		interval, explained := worker.pace.Interval, median.Seconds()
+		if interval > median {
+			explained = max(explained, explainInterval(worker, measured))
+		}
+		// Operators see the interval that the worker would have at the median's load.
+		worker.speed.addWindow(now, max(time.Duration(float64(interval)*median.Seconds()/explained), min(interval, median)))
+		switch {
+		case interval <= limit || worker.IsEjected(now):
+			worker.slowCount = 0
+		case interval.Seconds() > loadMargin*explained:
+			worker.slowCount++
 		}
 	}
-	if len(estimates) == 0 {
-		return nil, 0
+}
+
+// explainInterval returns the longest interval that a healthy engine can have under the load of worker, in seconds.
+// Each healthy peer gives such a bound. The lower quartile of those is tight, and depends on no single peer of a large site.
+func explainInterval(worker *Health, measured []*Health) float64 {
+	bounds := make([]float64, 0, maxPeerCount)
+	for index := 0; index < len(measured); index += (len(measured) + maxPeerCount - 1) / maxPeerCount {
+		if peer := measured[index]; peer != worker {
+			bounds = append(bounds, peer.pace.boundInterval(worker.pace))
+		}
 	}
-	slices.Sort(estimates)
-	return updated, estimates[(len(estimates)-1)/2]
+	if len(bounds) == 0 {
+		return math.Inf(1)
+	}
+	slices.Sort(bounds)
+	return bounds[(len(bounds)-1)/4]
 }

@@ -38,7 +38,7 @@
 // backlog is within 100 ms of the least. Affinity therefore never causes spill.
 //
 // A new worker's weight rises from 10% to 100% in balance.RampDuration. A worker is
-// ejected after three consecutive slow windows of at least sweepInterval, and each repeated
+// ejected after three slow paces that its load does not explain (see balance.EjectOutliers), and each repeated
 // ejection lasts twice as long. A worker that drains a version accepts resumptions. It gets a
 // new request only if no worker of the site has the version ready, and no rollout waits for it.
 //

@@ -98,6 +98,7 @@ func (f *fixture) flushQueuedStreams() {
 
 // testWorker is the link to a worker whose events the test scripts.
 type testWorker struct {
+	pace       atomic.Pointer[workerv1.Pace]
 	fixture    *fixture
 	receiver   streamlink.Receiver
 	status     *workerv1.Status
@@ -116,6 +117,8 @@ func (w *testWorker) Cancel(streamID streamlink.StreamID)  { w.canceled.Store(st
 func (*testWorker) SendState(proto.Message)                {}
 func (*testWorker) SendSuspects(*workerv1.SuspectUpdates)  {}
 func (*testWorker) PeerLoad() int                          { return 0 }
+func (*testWorker) SubscribeToPace()                       {}
+func (w *testWorker) TakePace() *workerv1.Pace             { return w.pace.Swap(nil) }
 func (*testWorker) PeerPreemptibleLoad() int               { return 0 }
 func (*testWorker) GetSilence() time.Duration              { return 0 }
 func (*testWorker) SinceLastReceive() time.Duration        { return 0 }

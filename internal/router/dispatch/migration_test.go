@@ -140,6 +140,8 @@ func TestStreamsLeaveAnEjectedWorker(t *testing.T) {
 			if fast.sendTokens("x"); step%10 == 0 {
 				slow.sendTokens("x")
 			}
+			fast.worker.pace.Store(&workerv1.Pace{TokenIntervalSeconds: 0.01})
+			slow.worker.pace.Store(&workerv1.Pace{TokenIntervalSeconds: 0.1})
 			f.advanceTime(10 * time.Millisecond)
 		}
 		moved := f.receiveAttempt(0)

@@ -14,8 +14,7 @@ import (
 
 const (
 	upstreamCheckInterval = 100 * time.Millisecond
-	// sweepInterval is the resolution of the streams' timeouts, and the window of
-	// the workers' latency observations.
+	// sweepInterval is the resolution of the streams' timeouts, and of ejections.
 	sweepInterval     = 500 * time.Millisecond
 	keepAliveInterval = 15 * time.Second
 

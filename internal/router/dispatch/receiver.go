@@ -12,7 +12,6 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
-	"github.com/gulmora/gulmora/internal/router/balance"
 )
 
 // lookupBatchSize is the number of outputs whose streams are looked up together.
@@ -26,11 +25,10 @@ type receiver struct {
 	upstream *upstream
 
 	// The remaining fields accumulate during one frame.
-	receivedAt   time.Time // Zero before the frame's first output.
-	tokenCount   int
-	undelivered  []outputEvent
-	flushList    *flushList
-	observations balance.Observations
+	receivedAt  time.Time // Zero before the frame's first output.
+	tokenCount  int
+	undelivered []outputEvent
+	flushList   *flushList
 }
 
 type outputEvent struct {
@@ -81,7 +79,6 @@ func (r *receiver) HandleBatchEnd() {
 	r.flusher.submitList(r.flushList)
 	r.services.metrics.tokens.Add(float64(r.tokenCount))
 	r.receivedAt, r.tokenCount, r.flushList = time.Time{}, 0, nil
-	r.upstream.addObservations(&r.observations)
 }
 
 // deliverOutputs must precede any other event of a stream, to keep their order.
@@ -138,20 +135,16 @@ func (r *receiver) deliverOutput(event *outputEvent) (needsFlush bool) {
 	} else {
 		stream.forwardOutput(event.output, event.mayMerge)
 	}
-	switch elapsed := r.receivedAt.Sub(stream.lastProgressAt); {
+	switch {
 	case tokenCount == 0:
 	case stream.state == stateStarting:
-		if stream.backlog.PromptCount == 0 && !stream.request.GetIsResumption() {
-			r.observations.Record(balance.FirstToken, elapsed)
-		}
-		r.services.firstTokens.recordWait(elapsed)
+		r.services.firstTokens.recordWait(r.receivedAt.Sub(stream.lastProgressAt))
 		stream.endPrefill(&stream.attempt, r.receivedAt)
 		stream.firstTokenAt, stream.firstTokenCount = r.receivedAt, max(stream.response.tokenCount, uint32(tokenCount))
 		stream.state, stream.retry, stream.lastProgressAt = stateStreaming, retryState{}, r.receivedAt
 		stream.flush(false)
 		return false
 	default:
-		r.observations.RecordTokenIntervals(elapsed, tokenCount)
 		stream.lastProgressAt = r.receivedAt
 	}
 	needsFlush, stream.isFlushPending = !stream.isFlushPending, true
@@ -182,18 +175,10 @@ func (r *receiver) HandleEnd(streamID streamlink.StreamID, end *workerv1.End) {
 	})
 }
 
-// observeUnstreamedResponse records the duration of a response, and its mean token interval if it is
-// long enough for its prefill to matter little.
+// observeUnstreamedResponse records the duration of a successful unstreamed response.
 func (r *receiver) observeUnstreamedResponse(stream *Stream, end *workerv1.End) {
-	const minTokenCount = 16
-	if stream.request.GetIsStreamed() || stream.state != stateStarting || end.GetErrorCode() != workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
-		return
-	}
-	duration := time.Since(stream.lastProgressAt)
-	r.services.responses.recordWait(duration)
-	if tokenCount := int(end.GetCompletionTokenCount()); tokenCount >= minTokenCount {
-		r.observations.RecordTokenIntervals(duration, tokenCount)
-		r.upstream.addObservations(&r.observations)
+	if !stream.request.GetIsStreamed() && stream.state == stateStarting && end.GetErrorCode() == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		r.services.responses.recordWait(time.Since(stream.lastProgressAt))
 	}
 }
 
@@ -227,6 +212,9 @@ func (r *workerReceiver) HandleState(encoded []byte) error {
 	}
 	if status.GetClusterVersion() >= core.ClusterVersion5 {
 		r.upstream.client.EnableReceipts()
+	}
+	if status.GetClusterVersion() >= core.ClusterVersion6 {
+		r.upstream.client.SubscribeToPace()
 	}
 	r.worker.sampleLoad() // Before the status makes the worker eligible.
 	r.services.scheduler.applyWorkerStatus(r.worker, status)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/router/balance"
 )
 
 func TestWorkersAreComparedOnlyWithThoseOfTheSameVersion(t *testing.T) {
@@ -16,8 +17,8 @@ func TestWorkersAreComparedOnlyWithThoseOfTheSameVersion(t *testing.T) {
 		}
 		for range 4 {
 			f.scheduler.mutex.Lock()
-			for index, elapsed := range []time.Duration{time.Second, time.Second, 5 * time.Second, 5 * time.Second} {
-				f.scheduler.workers.members[index].health.Observations.RecordTokenIntervals(elapsed, 20)
+			for index, milliseconds := range []time.Duration{50, 50, 250, 250} {
+				f.scheduler.workers.members[index].health.SetPace(balance.Pace{Interval: milliseconds * time.Millisecond})
 			}
 			f.scheduler.mutex.Unlock()
 			f.monitor.ejectSlowWorkers(time.Now())

@@ -13,7 +13,6 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
-	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
@@ -30,6 +29,8 @@ type link interface {
 	EnableCompression()
 	EnableReceipts()
 	EnableEndParts()
+	SubscribeToPace()
+	TakePace() *workerv1.Pace
 	SendState(message proto.Message)
 	SendSuspects(updates *workerv1.SuspectUpdates)
 	PeerLoad() int
@@ -64,9 +65,8 @@ type upstream struct {
 	nextIsolationAt time.Time
 	memoryLimits    memoryLimits
 
-	mutex        sync.Mutex
-	streams      map[streamlink.StreamID]*Stream
-	observations balance.Observations
+	mutex   sync.Mutex
+	streams map[streamlink.StreamID]*Stream
 }
 
 func newUpstream(member core.Member, client link, silenceMargin time.Duration) *upstream {
@@ -109,17 +109,4 @@ func (u *upstream) listStreamIDs() []streamlink.StreamID {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	return slices.Sorted(maps.Keys(u.streams))
-}
-
-// addObservations empties observations.
-func (u *upstream) addObservations(observations *balance.Observations) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	observations.MoveTo(&u.observations)
-}
-
-func (u *upstream) moveObservationsTo(destination *balance.Observations) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.observations.MoveTo(destination)
 }

@@ -246,31 +246,6 @@ func (p *workerPool) countReadySlots(digest core.Digest, now time.Time) (slotCou
 	return slotCount
 }
 
-// ejectSlowWorkers compares only workers of the same version, because versions differ in speed.
-func (p *workerPool) ejectSlowWorkers(now time.Time) (ejected []core.NodeName) {
-	versionWorkers := map[core.Digest][]*worker{}
-	for _, listed := range p.members {
-		// A worker that has two versions reports the current one first.
-		digest := cmp.Or(cmp.Or(listed.status.readyDigests...), cmp.Or(listed.status.drainingDigests...))
-		versionWorkers[digest] = append(versionWorkers[digest], listed)
-	}
-	for _, workers := range versionWorkers {
-		healths := make([]*balance.Health, len(workers))
-		for index, listed := range workers {
-			listed.moveObservationsTo(&listed.health.Observations)
-			if p.areDrainsAssigned {
-				// The targets of migrations have long prefill queues, and the drains need them.
-				listed.health.Observations.Discard(balance.FirstToken)
-			}
-			healths[index] = &listed.health
-		}
-		for _, index := range balance.EjectOutliers(now, healths, p.config.EjectionFactor) {
-			ejected = append(ejected, workers[index].member.Name)
-		}
-	}
-	return ejected
-}
-
 func (p *workerPool) completeReport(report *controlv1.SiteReport, now time.Time) {
 	report.ReceivedBytes, report.TokenIntervalMicroseconds = maps.Clone(p.receivedBytes), map[string]uint32{}
 	estimate := p.prefill.GetEstimate()

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -89,6 +90,15 @@ func (w *Worker) PublishLoad(streamCount int) {
 	w.load = streamCount
 	for session := range w.sessions {
 		session.SetLoad(streamCount)
+	}
+}
+
+// PublishPace reports interval as the time between the tokens of one short stream.
+func (w *Worker) PublishPace(interval time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for session := range w.sessions {
+		session.SendPace(&workerv1.Pace{TokenIntervalSeconds: float32(interval.Seconds()), StreamCount: 1})
 	}
 }
 
