@@ -24,16 +24,18 @@ func newRolloutCommand() *cobra.Command {
 
 // rolloutFlags are the flags of the commands that lead to a commit.
 type rolloutFlags struct {
-	detach, stageOnly, urgent, acceptShedding, force bool
-	bandwidthLimit                                   units.Bandwidth
-	deadline                                         time.Duration
+	detach, stageOnly, urgent, acceptShedding, withdrawSites, force bool
+	bandwidthLimit                                                  units.Bandwidth
+	deadline                                                        time.Duration
 }
 
 // bind adds the common flags to command, and makes command call submit and follow the rollout.
 func (f *rolloutFlags) bind(command *cobra.Command, submit func(context.Context, *client.Client, []string) (*controlv1.Rollout, error)) {
 	command.Flags().BoolVar(&f.detach, "detach", false, "return once the command is committed, without following the rollout")
-	command.Flags().BoolVar(&f.urgent, "urgent", false, "commit at 70% verified capacity, whatever the load")
+	command.Flags().BoolVar(&f.urgent, "urgent", false, "commit at 70% verified capacity, whatever the load; in a rollback it implies --withdraw-sites")
 	command.Flags().BoolVar(&f.acceptShedding, "accept-shedding", false, "proceed even if no wave fits the capacity, and refuse the excess requests")
+	command.Flags().BoolVar(&f.withdrawSites, "withdraw-sites", false,
+		"take sites that block the commit without progress for 3s out of service until it is done, if the others can carry the load")
 	command.RunE = withControlClient(func(command *cobra.Command, client *client.Client, arguments []string) error {
 		if f.deadline < 0 {
 			return cliutil.NewUsageError("--deadline is %v, expected a positive duration", f.deadline)
@@ -59,7 +61,8 @@ func (f *rolloutFlags) bindStagingLimits(command *cobra.Command) {
 
 func (f *rolloutFlags) buildOptions() *controlv1.RolloutOptions {
 	options := &controlv1.RolloutOptions{
-		StageOnly: f.stageOnly, Urgent: f.urgent, AcceptShedding: f.acceptShedding, Force: f.force, SiteBandwidthLimit: int64(f.bandwidthLimit),
+		StageOnly: f.stageOnly, Urgent: f.urgent, AcceptShedding: f.acceptShedding, WithdrawSites: f.withdrawSites,
+		Force: f.force, SiteBandwidthLimit: int64(f.bandwidthLimit),
 	}
 	if f.deadline > 0 {
 		options.Deadline = durationpb.New(f.deadline)
@@ -85,7 +88,7 @@ passed, and 1 if the rollout aborts or rolls back, or another command makes it
 --stage-only.
 Interrupting the command leaves the rollout running. Running it again follows
 the same rollout. Before the first wave, that also replaces its options, except
---urgent and --accept-shedding.`,
+--urgent, --accept-shedding and --withdraw-sites.`,
 		Example:           "  gulmora rollout start v2\n  gulmora rollout start v2 --canary 1% --bake 2m\n  gulmora rollout start v2 --stage-only --bandwidth-limit 2Gbit",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeNames((*controlv1.Status).GetVersions),
@@ -131,7 +134,7 @@ func newRolloutPromoteCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	flags.bind(command, func(ctx context.Context, client *client.Client, _ []string) (*controlv1.Rollout, error) {
-		return client.PromoteRollout(ctx, &controlv1.PromoteRollout{Urgent: flags.urgent, AcceptShedding: flags.acceptShedding})
+		return client.PromoteRollout(ctx, &controlv1.PromoteRollout{Urgent: flags.urgent, AcceptShedding: flags.acceptShedding, WithdrawSites: flags.withdrawSites})
 	})
 	return command
 }
@@ -142,7 +145,7 @@ func newRolloutUndoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "undo",
 		Short:   "Roll back to an earlier version, as a new epoch",
-		Example: "  gulmora rollout undo --reason \"wrong answers\"\n  gulmora rollout undo --to v1",
+		Example: "  gulmora rollout undo --reason \"wrong answers\"\n  gulmora rollout undo --to v1\n  gulmora rollout undo --withdraw-sites",
 		Args:    cobra.NoArgs,
 	}
 	flags.bind(command, func(ctx context.Context, client *client.Client, _ []string) (*controlv1.Rollout, error) {

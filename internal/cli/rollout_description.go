@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/units"
@@ -27,6 +28,9 @@ func describeRollout(rollout *controlv1.Rollout) string {
 		description += fmt.Sprintf("is %s as epoch %d", controlapi.FormatEnum(rollout.State), rollout.Epoch)
 	default:
 		description += "is " + controlapi.FormatEnum(rollout.State)
+	}
+	if len(rollout.WithdrawnSites) > 0 {
+		description += ", after withdrawing " + strings.Join(rollout.WithdrawnSites, ", ")
 	}
 	if rollout.Reason != "" {
 		return description + ": " + rollout.Reason

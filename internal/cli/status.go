@@ -188,6 +188,10 @@ func describeSiteState(site *controlv1.SiteStatus) string {
 		return "draining"
 	case site.Drained:
 		return "drained"
+	case site.Withdrawn && site.Live:
+		return "withdrawing"
+	case site.Withdrawn:
+		return "withdrawn"
 	case site.Live:
 		return "live"
 	case site.Traffic != nil && site.Traffic.RouterCount == 0:

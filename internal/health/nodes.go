@@ -175,6 +175,8 @@ func (d *diagnosis) checkSites() {
 			detail = "it has workers, but no undrained router"
 		case len(own.selectStates(stateUnreachable)) == len(own):
 			detail = "no router reaches the leader"
+		case site.GetWithdrawn():
+			detail = "withdrawn until the other sites have committed the rollout"
 		case !site.GetLive() && d.status.GetRecovery() == "":
 			detail = "no lease"
 		}

@@ -44,7 +44,7 @@ func (d *diagnosis) checkTraffic() {
 func (d *diagnosis) checkFailures(code Code, predicate string, limit units.Share, getRates func(*controlv1.Traffic) map[string]float64) {
 	d.addSiteProblem(code, fmt.Sprintf("Over %v of requests %s", limit, predicate), func(site *controlv1.SiteStatus) (string, bool) {
 		rates, failureRate := maps.Clone(getRates(site.GetTraffic())), 0.0
-		if site.GetDrained() {
+		if site.GetDrained() || site.GetWithdrawn() {
 			delete(rates, noLeaseCode) // The operator has asked for these refusals.
 		}
 		for _, rate := range rates {

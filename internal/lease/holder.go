@@ -3,6 +3,7 @@ package lease
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -42,6 +43,8 @@ type Holder struct {
 	hasHeldLease bool
 	// isRelinquished never becomes false again.
 	isRelinquished bool
+	// surrenderIndex is the log index of the latest state that withdrew this site. No grant of an earlier entry is used.
+	surrenderIndex uint64
 
 	sequence            uint64
 	pendingRequests     map[uint64]pendingRequest // By sequence.
@@ -154,6 +157,9 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 		Relinquished:   h.isRelinquished,
 		ClusterVersion: core.LatestClusterVersion,
 	}
+	if h.isWithdrawn() {
+		renewal.SurrenderIndex = h.surrenderIndex
+	}
 	if h.lease.isReleasing() {
 		renewal.ReleasedBelowEpoch, renewal.ReleaseAttempt = h.desired.GetEpoch(), h.desired.GetReleaseAttempt()
 		renewal.ReleasedWaveIndex = h.desired.GetWaveIndex()
@@ -207,7 +213,7 @@ func (h *Holder) HandleResponse(now clock.Reading, response *controlv1.RenewResp
 // any other entry. Only the leader that proposed a commit extends the previous
 // epoch, so after its failure each discarded grant would lengthen the hold at the fence.
 func (h *Holder) handleReorderedResponse(request pendingRequest, now clock.Reading, response *controlv1.RenewResponse) {
-	if response.GetGrant() == nil || h.isRelinquished || h.isRecovering {
+	if response.GetGrant() == nil || h.isRelinquished || h.isRecovering || response.GetLogIndex() < h.surrenderIndex {
 		return
 	}
 	switch wave := cmp.Or(getWaveID(response.GetDesiredState()), request.wave); {
@@ -238,8 +244,17 @@ func (h *Holder) HandleDesiredState(desired *controlv1.DesiredState) {
 	h.seenIndex = max(h.seenIndex, h.stateIndex)
 	h.isRecovering = false
 	h.lease.applyDesiredState(desired)
+	if h.isWithdrawn() {
+		h.surrenderIndex = h.stateIndex
+		h.lease.revoke()
+	}
 	h.record = controlapi.AdvanceRecordedRegistry(controlapi.AdvanceEpochRecord(h.record, desired, h.name), h.desired)
 	h.RequestRenewal()
+}
+
+// isWithdrawn reports whether a rollout waits for the end of this site's leases.
+func (h *Holder) isWithdrawn() bool {
+	return slices.Contains(h.desired.GetWithdrawnSites(), string(h.site))
 }
 
 // enterRecovery drops the lease of the lost log, and ignores that log's messages from now on.

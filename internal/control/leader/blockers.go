@@ -107,6 +107,11 @@ func (a assessment) listLapsedSites() []string {
 
 func (a assessment) newSiteBlocker(site state.SiteGate) blocker {
 	result := blocker{sites: []string{site.Name}, since: a.getSiteProgress(site.Name).advancedAt}
+	if a.state.IsSiteWithdrawn(site.Name) {
+		result.since, result.reason = a.now, fmt.Sprintf("%s is withdrawn, and its leases end within %v", site.Name, a.state.GetLongestTTL())
+		result.remedy = "repeat the command with a longer --deadline"
+		return result
+	}
 	for _, router := range site.Routers {
 		if err := a.findDivergence(router, a.now); err != nil {
 			result.reason, result.remedy = fmt.Sprintf("router %s %v", router, err), divergenceRemedy
@@ -115,7 +120,7 @@ func (a assessment) newSiteBlocker(site state.SiteGate) blocker {
 	}
 	if site.Capacity == nil {
 		result.reason = fmt.Sprintf("%s holds a lease but has no fresh report", site.Name)
-		result.remedy = fmt.Sprintf("check its routers' links to the control nodes and those nodes' disks, or run `gulmora site drain %s`", site.Name)
+		result.remedy = "check its routers' links to the control nodes and those nodes' disks; " + a.describeSiteRemoval(site.Name)
 		return result
 	}
 	result.reason = fmt.Sprintf("%s has verified %d of %d slots, below %d%%", site.Name, site.Capacity.GetVerifiedSlots(), site.RegisteredSlots, controlapi.GatePercent)
@@ -124,8 +129,7 @@ func (a assessment) newSiteBlocker(site state.SiteGate) blocker {
 		result.reason += fmt.Sprintf(", and %d more are draining or loading", loadingSlots)
 	}
 	descriptions, remedies := a.diagnoseWorkers(site.Site)
-	result.remedy = fmt.Sprintf("%s: %s; `gulmora site drain %s` takes the site out of service and lets the others commit",
-		joinFirst(descriptions, ", "), strings.Join(remedies, "; "), site.Name)
+	result.remedy = fmt.Sprintf("%s: %s; %s", joinFirst(descriptions, ", "), strings.Join(remedies, "; "), a.describeSiteRemoval(site.Name))
 	return result
 }
 

@@ -153,6 +153,7 @@ func (c *Coordinator) recordAppendTime(committed consensus.Entry, entry *control
 				c.grantAppendedAt[getHolderKey(holder)] = committed.AppendedAt
 			}
 		}
+		c.forgetSurrenderedGrants(operation.RenewLeases)
 	case *controlv1.Entry_ExpireLease:
 		delete(c.grantAppendedAt, holderKey{operation.ExpireLease.GetRouter(), operation.ExpireLease.GetIncarnation()})
 	case *controlv1.Entry_Commit:

@@ -44,6 +44,11 @@ type fleetDemand struct {
 	busyRouterCount int
 }
 
+// getStreamCount returns the concurrent streams that all clients need.
+func (d *fleetDemand) getStreamCount() float64 {
+	return d.SumDemand(core.GetAllCohorts()).GetStreamCount()
+}
+
 // hasClientIDs reports whether a request of about the last minute has had a client ID.
 func (d *fleetDemand) hasClientIDs() bool {
 	for cohort, rate := range d.requestRates {

@@ -46,6 +46,7 @@ type siteProgress struct {
 	// advancedAt is when a worker last advanced, or the site last did not block the gate.
 	advancedAt clock.Instant
 	readySlots int64
+	gate       gateProgress
 	// stagedShares holds the samples of the last stagingRateWindow, oldest first.
 	stagedShares []stagedShare
 }

@@ -38,6 +38,7 @@ func (s step) advanceRollout() {
 		s.sampleDemand(s.now)
 		s.proposeCanaryRequirement()
 		s.proposeJoins()
+		s.advanceWithdrawals()
 		s.proposeSwapUpdate()
 	}
 	isIdle := s.state.GetIncomingRollout() == nil && len(s.state.GetDesiredState().GetAssignments()) == 0

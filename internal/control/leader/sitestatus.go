@@ -92,6 +92,7 @@ func (l *leader) newSiteStatus(site *siteObservation) *controlv1.SiteStatus {
 	status := &controlv1.SiteStatus{
 		Name:            site.Name,
 		Drained:         site.IsDrained,
+		Withdrawn:       l.state.IsSiteWithdrawn(site.Name),
 		RegisteredSlots: site.RegisteredSlots,
 		TotalBytes:      int64(len(site.Workers)) * controlapi.GetNewestVersion(l.state.GetDesiredState()).GetSizeBytes(),
 		WorkerCount:     int64(len(site.Workers)),

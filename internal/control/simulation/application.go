@@ -38,6 +38,7 @@ type checkedApplication struct {
 func (a *checkedApplication) Apply(entry consensus.Entry) error {
 	before := a.GetState().GetDesiredState()
 	previousEpoch, previousWaveIndex, previousPhase := before.GetEpoch(), before.GetWaveIndex(), before.GetPhase()
+	previousWithdrawnSites := before.GetWithdrawnSites()
 	var residents []string
 	if entry.Index > a.node.world.checker.highestIndex {
 		residents = a.node.world.listResidentVersions(before)
@@ -84,6 +85,9 @@ func (a *checkedApplication) Apply(entry consensus.Entry) error {
 	}
 	if isNewWave && controlapi.IsWavePending(after) {
 		w.checker.checkWave(a.GetState(), entry.Position)
+	}
+	if !slices.Equal(after.GetWithdrawnSites(), previousWithdrawnSites) {
+		w.checker.checkWithdrawals(a.GetState(), previousWithdrawnSites)
 	}
 	// Workers never followed the state that precedes the end of a recovery.
 	if after.GetLogIndex() == entry.Index && !wasRecovering {

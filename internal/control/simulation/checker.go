@@ -174,6 +174,9 @@ func (c *checker) checkWave(state *state.State, position consensus.Position) {
 	desired := state.GetDesiredState()
 	c.checkGate(desired, c.proposals[position].proposedAt)
 	c.checkLoadedCapacity(state, c.proposals[position])
+	if len(desired.GetWithdrawnSites()) > 0 {
+		c.world.recordEvent("wave: without a withdrawn site", "epoch", desired.GetEpoch())
+	}
 	switch groupCount := len(desired.GetLaggingGroups()); {
 	case desired.GetWaveIndex() > 0:
 		c.world.recordEvent("wave: later", "epoch", desired.GetEpoch())

@@ -24,8 +24,8 @@ const (
 	InvariantAvailability Invariant = "availability"
 	// InvariantLiveSet requires that a router with a lease is in the replicated live set.
 	InvariantLiveSet Invariant = "live set"
-	// InvariantCommands requires that a retried command has one result, and that no
-	// aborted or stage-only rollout commits.
+	// InvariantCommands requires that a retried command has one result, that no aborted or
+	// stage-only rollout commits, and that only a rollout which permits it withdraws a site.
 	InvariantCommands Invariant = "commands"
 	// InvariantLogAgreement requires that all members of a generation apply the same
 	// sequence of entries, so that no committed entry is lost.

@@ -86,21 +86,24 @@ func (o *operator) takeBackup() {
 func (o *operator) drawCommand() *controlv1.Command {
 	w := o.world
 	version := chooseOne(w.random, modelVersions[1:]...).GetName()
-	draw := w.random.Float64()
+	draw, withdrawsSites := w.random.Float64(), o.commandCount%3 == 0
 	switch {
 	case draw < 0.45:
 		return newStartCommand(version, &controlv1.RolloutOptions{
-			StageOnly: w.drawBoolean(0.25), Urgent: w.drawBoolean(0.25), AcceptShedding: w.drawBoolean(0.1), Force: true,
+			StageOnly: w.drawBoolean(0.25), Urgent: w.drawBoolean(0.25), AcceptShedding: w.drawBoolean(0.1), WithdrawSites: withdrawsSites, Force: true,
 			CanaryShare: new(chooseOne(w.random, 0, 0.01)), Bake: durationpb.New(chooseOne(w.random, 0, 0, 3*time.Second)),
 		})
 	case draw < 0.7:
-		return newUndoCommand(chooseOne(w.random, "", version))
+		command := newUndoCommand(chooseOne(w.random, "", version))
+		command.GetUndoRollout().Options = &controlv1.RolloutOptions{WithdrawSites: withdrawsSites}
+		return command
 	case draw < 0.73:
 		return &controlv1.Command{Operation: &controlv1.Command_PauseRollout{PauseRollout: &controlv1.PauseRollout{}}}
 	case draw < 0.76:
 		return newResumeCommand()
 	case draw < 0.92:
-		return &controlv1.Command{Operation: &controlv1.Command_PromoteRollout{PromoteRollout: &controlv1.PromoteRollout{Urgent: w.drawBoolean(0.1)}}}
+		promote := &controlv1.PromoteRollout{Urgent: w.drawBoolean(0.1), WithdrawSites: withdrawsSites}
+		return &controlv1.Command{Operation: &controlv1.Command_PromoteRollout{PromoteRollout: promote}}
 	default:
 		return newAbortCommand()
 	}

@@ -138,6 +138,7 @@ func requireCoverage(t *testing.T, total Statistics) {
 		"commit: rollout", "commit: rollback", "commit: recovery", "override", "restore from backup", "control node recovered",
 		"cutover: scheduled to active", "cutover: releasing to active", "cutover: release_canceled to active",
 		"cutover: released in a later attempt", "wave: later", "wave: interrupting", "every control disk replaced",
+		"site withdrawn", "site readmitted", "wave: without a withdrawn site",
 	}
 	for _, kind := range listFaultKinds() {
 		names = append(names, "fault: "+kind.name)

@@ -45,34 +45,55 @@ func (g Gate) Passes() bool {
 	return g.CoversFleet() && !slices.ContainsFunc(g.Sites, func(site SiteGate) bool { return !site.Passes() })
 }
 
+// SelectSites returns the gate as it would be if only the sites that match were live.
+func (g Gate) SelectSites(matches func(SiteGate) bool) Gate {
+	selected := Gate{FleetSlots: g.FleetSlots}
+	for _, site := range g.Sites {
+		if matches(site) {
+			selected.Sites = append(selected.Sites, site)
+			selected.LiveSlots += site.UndrainedSlots
+		}
+	}
+	return selected
+}
+
+// IsReportFresh reports whether the gate may use the capacity in renewal, which is from a router of site.
+func (s *State) IsReportFresh(site string, renewal *controlv1.Renewal, oldestFreshIndex uint64) bool {
+	// An older report describes an earlier rollout or other registered slots.
+	oldestFreshIndex = max(oldestFreshIndex, s.GetStagingRollout().GetId(), s.getSiteChangeIndex(site))
+	return renewal.GetSeenIndex() >= oldestFreshIndex && bytes.Equal(renewal.GetCapacity().GetDigest(), controlapi.GetIncomingVersion(s.desired).GetDigest())
+}
+
 // EvaluateGate reads each holder's report through getRenewal. A commit uses the
 // logged reports. The leader predicts the result from reports that it has
 // received, which saves waiting for them to commit.
 func (s *State) EvaluateGate(oldestFreshIndex uint64, getRenewal func(*controlv1.Holder) *controlv1.Renewal) Gate {
-	var gate Gate
-	for _, site := range s.sites {
-		gate.FleetSlots += site.UndrainedSlots
-		siteGate, isLive := SiteGate{Site: site}, false
-		// An older report describes an earlier rollout or other registered slots.
-		oldestFreshIndex := max(oldestFreshIndex, s.GetStagingRollout().GetId(), s.getSiteChangeIndex(site.Name))
-		for _, holder := range s.ListHolders() {
-			if holder.GetSite() != site.Name || !IsLive(holder) {
-				continue
-			}
-			isLive = true
-			renewal := getRenewal(holder)
-			capacity := renewal.GetCapacity()
-			isFresh := renewal.GetSeenIndex() >= oldestFreshIndex && bytes.Equal(capacity.GetDigest(), controlapi.GetIncomingVersion(s.desired).GetDigest())
-			if isFresh && capacity.GetVerifiedSlots() >= siteGate.Capacity.GetVerifiedSlots() {
-				siteGate.Capacity = capacity
-			}
+	capacities, isLive := make([]*controlv1.SiteCapacity, len(s.sites)), make([]bool, len(s.sites))
+	for _, holder := range s.ListHolders() {
+		index, found := searchSites(s.sites, holder.GetSite())
+		if !found || !IsLive(holder) {
+			continue
 		}
-		if isLive {
-			gate.Sites = append(gate.Sites, siteGate)
+		isLive[index] = true
+		renewal := getRenewal(holder)
+		if compareCapacities(renewal.GetCapacity(), capacities[index]) >= 0 && s.IsReportFresh(holder.GetSite(), renewal, oldestFreshIndex) {
+			capacities[index] = renewal.GetCapacity()
+		}
+	}
+	var gate Gate
+	for index, site := range s.sites {
+		gate.FleetSlots += site.UndrainedSlots
+		if isLive[index] {
+			gate.Sites = append(gate.Sites, SiteGate{Site: site, Capacity: capacities[index]})
 			gate.LiveSlots += site.UndrainedSlots
 		}
 	}
 	return gate
+}
+
+// compareCapacities orders reports by their verified slots. The ready slots, which no entry's result depends on, break ties.
+func compareCapacities(first, second *controlv1.SiteCapacity) int {
+	return cmp.Or(cmp.Compare(first.GetVerifiedSlots(), second.GetVerifiedSlots()), cmp.Compare(first.GetReadySlots(), second.GetReadySlots()))
 }
 
 // getSiteChangeIndex returns the index before which a report of site may describe other registered slots.

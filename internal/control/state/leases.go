@@ -32,20 +32,23 @@ func (s *State) CheckGrant(renewal *controlv1.Renewal) error {
 		return fmt.Errorf("router %q is not registered", renewal.GetRouter())
 	case controlapi.IsDrained(registry, router):
 		return fmt.Errorf("router %s or its site %s is drained", router.GetName(), router.GetSite())
+	case s.IsSiteWithdrawn(router.GetSite()):
+		return fmt.Errorf("site %s is withdrawn until the other sites have committed a rollout", router.GetSite())
 	case controlapi.AreCohortsSplit(s.desired) && s.desired.GetClientIdsOnAnyKey() && renewal.GetClusterVersion() < core.ClusterVersion4:
 		return fmt.Errorf("a rollout in waves is in progress, and router %s runs a binary that ignores client IDs on some API keys: upgrade it", router.GetName())
 	case s.desired.GetClientIdFenceIndex() != 0 && renewal.GetClusterVersion() < core.ClusterVersion5:
 		return fmt.Errorf("the routers are changing their rule for client IDs, and router %s runs a binary that would not wait for the others", router.GetName())
 	case renewal.GetClusterVersion() < core.ClusterVersion4 && s.requiresKeyLimits():
 		return fmt.Errorf("router %s runs a binary that ignores the priorities and stream limits of API keys: upgrade it", router.GetName())
-	case !IsLive(s.findHolder(renewal.GetRouter(), renewal.GetIncarnation())):
+	case !IsLive(s.FindHolder(renewal.GetRouter(), renewal.GetIncarnation())):
 		return fmt.Errorf("incarnation %d of router %s has relinquished its lease", renewal.GetIncarnation(), router.GetName())
 	default:
 		return nil
 	}
 }
 
-func (s *State) findHolder(router string, incarnation uint64) *controlv1.Holder {
+// FindHolder returns the holder for an incarnation of router, or nil.
+func (s *State) FindHolder(router string, incarnation uint64) *controlv1.Holder {
 	return find(s.ListHolders(), func(holder *controlv1.Holder) bool {
 		return holder.GetRenewal().GetRouter() == router && holder.GetRenewal().GetIncarnation() == incarnation
 	})
@@ -66,7 +69,7 @@ func (t transition) renewLeases(batch *controlv1.RenewLeases) {
 // renewLease also grants a duplicated or reordered request. That is safe,
 // because the holder counts the grant from when it sent that request.
 func (t transition) renewLease(renewal *controlv1.Renewal, batch *controlv1.RenewLeases) {
-	holder := t.findHolder(renewal.GetRouter(), renewal.GetIncarnation())
+	holder := t.FindHolder(renewal.GetRouter(), renewal.GetIncarnation())
 	if t.CheckGrant(renewal) == nil && !t.isRefusedByVersion3(renewal) {
 		if holder == nil {
 			holder = &controlv1.Holder{Renewal: renewal, Site: controlapi.FindMember(t.desired.GetRegistry(), renewal.GetRouter()).GetSite()}
@@ -88,15 +91,20 @@ func (t transition) renewLease(renewal *controlv1.Renewal, batch *controlv1.Rene
 	if t.IsPreviousEpochReleased(renewal) {
 		holder.MustRelease = false
 	}
+	t.endSurrenderedLease(holder, renewal)
 }
 
 func (t transition) expireLease(expiry *controlv1.ExpireLease) error {
-	holder := t.findHolder(expiry.GetRouter(), expiry.GetIncarnation())
+	holder := t.FindHolder(expiry.GetRouter(), expiry.GetIncarnation())
 	if holder.GetGrantIndex() != expiry.GetGrantIndex() {
 		return fmt.Errorf("grant %d of router %s is not its latest", expiry.GetGrantIndex(), expiry.GetRouter())
 	}
-	t.snapshot.Holders = slices.DeleteFunc(t.snapshot.Holders, func(other *controlv1.Holder) bool { return other == holder })
+	t.removeHolder(holder)
 	return nil
+}
+
+func (t transition) removeHolder(holder *controlv1.Holder) {
+	t.snapshot.Holders = slices.DeleteFunc(t.snapshot.Holders, func(other *controlv1.Holder) bool { return other == holder })
 }
 
 // GetLongestTTL bounds how long after now any outstanding grant can expire.

@@ -84,7 +84,7 @@ func (t transition) startRollout(start *controlv1.StartRollout) (*controlv1.Roll
 func (t transition) undoRollout(undo *controlv1.UndoRollout) (*controlv1.Rollout, error) {
 	name := undo.GetVersion()
 	if unfinished := t.GetUnfinishedRollout(); name == "" && t.isRolloutQueued() && IsRollback(unfinished) {
-		t.raiseUrgency(unfinished, undo.GetOptions().GetUrgent(), undo.GetOptions().GetAcceptShedding())
+		t.raiseUrgency(unfinished, undo.GetOptions())
 		t.clearPause(unfinished)
 		return unfinished, nil
 	}
@@ -99,7 +99,7 @@ func (t transition) undoRollout(undo *controlv1.UndoRollout) (*controlv1.Rollout
 		t.clearPause(rollout)
 	}
 	if awaited := t.findAwaitedRollback(); awaited != nil && err == nil {
-		t.raiseUrgency(awaited, undo.GetOptions().GetUrgent(), undo.GetOptions().GetAcceptShedding())
+		t.raiseUrgency(awaited, undo.GetOptions())
 		t.clearPause(awaited)
 	}
 	return rollout, err
@@ -185,7 +185,7 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 	}
 	if committed := t.findCommittedRollout(); committed != nil && name == current {
 		if t.hasWorkLeft() {
-			t.raiseUrgency(committed, options.GetUrgent(), options.GetAcceptShedding())
+			t.raiseUrgency(committed, options)
 		}
 		return committed, nil
 	}
@@ -214,8 +214,7 @@ func mergeRepeatedCommand(rollout *controlv1.Rollout, kind controlv1.RolloutKind
 	}
 	options = cmp.Or(options, &controlv1.RolloutOptions{})
 	options.StageOnly = options.StageOnly && rollout.GetPromoted() == nil && !IsRollback(rollout)
-	options.Urgent = options.Urgent || rollout.GetOptions().GetUrgent()
-	options.AcceptShedding = options.AcceptShedding || rollout.GetOptions().GetAcceptShedding()
+	mergeUrgency(options, rollout.GetOptions())
 	return kind, options
 }
 
@@ -256,7 +255,8 @@ func (t transition) appendRollout(version string) *controlv1.Rollout {
 func (t transition) promoteRollout(promote *controlv1.PromoteRollout) (*controlv1.Rollout, error) {
 	rollout := t.GetStagingRollout()
 	switch latest := t.GetLatestRollout(); {
-	case t.isRolloutQueued() && (promote.GetUrgent() || promote.GetAcceptShedding() || promote.GetOverdueBakeRolloutId() != 0 || !rollout.GetOptions().GetStageOnly()):
+	case t.isRolloutQueued() && (promote.GetUrgent() || promote.GetAcceptShedding() || promote.GetWithdrawSites() ||
+		promote.GetOverdueBakeRolloutId() != 0 || !rollout.GetOptions().GetStageOnly()):
 		rollout = t.GetUnfinishedRollout()
 	case rollout != nil:
 	case t.hasWorkLeft():
@@ -271,12 +271,12 @@ func (t transition) promoteRollout(promote *controlv1.PromoteRollout) (*controlv
 		return nil, err
 	}
 	if awaited != nil {
-		t.raiseUrgency(awaited, promote.GetUrgent(), promote.GetAcceptShedding())
+		t.raiseUrgency(awaited, promote)
 	}
 	if rollout.GetId() == promote.GetOverdueBakeRolloutId() && t.IsBakePending() {
 		rollout.BakePassed, rollout.BakeWaived, rollout.Reason = t.action, true, ""
 	}
-	t.raiseUrgency(rollout, promote.GetUrgent(), promote.GetAcceptShedding())
+	t.raiseUrgency(rollout, promote)
 	rollout.Options.StageOnly, rollout.Promoted = false, t.action
 	t.stampDesiredState()
 	return rollout, nil
@@ -288,11 +288,22 @@ func (s *State) hasWorkLeft() bool {
 	return rollout != nil && (controlapi.AreCohortsSplit(s.desired) || s.hasBake(rollout))
 }
 
-func (t transition) raiseUrgency(rollout *controlv1.Rollout, isUrgent, acceptsShedding bool) {
-	options := cmp.Or(rollout.GetOptions(), &controlv1.RolloutOptions{})
-	options.Urgent = options.Urgent || isUrgent
-	options.AcceptShedding = options.AcceptShedding || acceptsShedding
-	rollout.Options = options
+// urgency is the options that a command can add to a rollout in progress, and that none revokes.
+type urgency interface {
+	GetUrgent() bool
+	GetAcceptShedding() bool
+	GetWithdrawSites() bool
+}
+
+func mergeUrgency(options *controlv1.RolloutOptions, added urgency) {
+	options.Urgent = options.Urgent || added.GetUrgent()
+	options.AcceptShedding = options.AcceptShedding || added.GetAcceptShedding()
+	options.WithdrawSites = options.WithdrawSites || added.GetWithdrawSites()
+}
+
+func (t transition) raiseUrgency(rollout *controlv1.Rollout, added urgency) {
+	rollout.Options = cmp.Or(rollout.GetOptions(), &controlv1.RolloutOptions{})
+	mergeUrgency(rollout.GetOptions(), added)
 	if rollout.GetEpoch() != 0 {
 		t.finishRollout(rollout)
 	}

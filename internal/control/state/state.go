@@ -163,6 +163,8 @@ func (t transition) applyOperation(entry *controlv1.Entry) (*controlv1.Rollout, 
 		return nil, t.updateSwaps(operation.UpdateSwaps)
 	case *controlv1.Entry_UpdateReferences:
 		return nil, t.updateReferences(operation.UpdateReferences)
+	case *controlv1.Entry_SetWithdrawnSites:
+		return nil, t.setWithdrawnSites(operation.SetWithdrawnSites)
 	case *controlv1.Entry_SetTtlLimit:
 		t.setTTLLimit(operation.SetTtlLimit)
 		return nil, nil
@@ -206,6 +208,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		ClientIdFenceIndex: s.desired.GetClientIdFenceIndex(),
 		UntriedSites:       s.desired.GetUntriedSites(),
 		SwapCheck:          s.desired.GetSwapCheck(),
+		WithdrawnSites:     s.desired.GetWithdrawnSites(),
 		SwapVerdicts:       s.desired.GetSwapVerdicts(),
 		ReferenceTable:     s.desired.GetReferenceTable(),
 		RolledBackDigests:  s.listRolledBackDigests(),

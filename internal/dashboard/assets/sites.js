@@ -36,6 +36,7 @@ const createIcon = ({ state, share, text }) => createElement("i", { class: `work
 
 function describeLease(site) {
   if (site.drained) return site.live ? "draining" : "drained";
+  if (site.withdrawn) return site.live ? "withdrawing" : "withdrawn";
   if (site.live) return `${site.lease_count} held`;
   return site.traffic?.router_count === 0 ? "no routers" : createElement("span", { class: "errors" }, "none");
 }

@@ -656,6 +656,7 @@ type PromoteRollout struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Urgent         bool                   `protobuf:"varint,1,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	AcceptShedding bool                   `protobuf:"varint,2,opt,name=accept_shedding,json=acceptShedding,proto3" json:"accept_shedding,omitempty"`
+	WithdrawSites  bool                   `protobuf:"varint,80,opt,name=withdraw_sites,json=withdrawSites,proto3" json:"withdraw_sites,omitempty"`
 	// The leader sets it to the ID of a rollout whose bake has outlasted its time. The command ends that bake.
 	OverdueBakeRolloutId uint64 `protobuf:"varint,10,opt,name=overdue_bake_rollout_id,json=overdueBakeRolloutId,proto3" json:"overdue_bake_rollout_id,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -702,6 +703,13 @@ func (x *PromoteRollout) GetUrgent() bool {
 func (x *PromoteRollout) GetAcceptShedding() bool {
 	if x != nil {
 		return x.AcceptShedding
+	}
+	return false
+}
+
+func (x *PromoteRollout) GetWithdrawSites() bool {
+	if x != nil {
+		return x.WithdrawSites
 	}
 	return false
 }
@@ -1559,10 +1567,11 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\aoptions\x18\x02 \x01(\v2\".gulmora.control.v1.RolloutOptionsR\aoptions\"e\n" +
 	"\vUndoRollout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12<\n" +
-	"\aoptions\x18\x02 \x01(\v2\".gulmora.control.v1.RolloutOptionsR\aoptions\"\x88\x01\n" +
+	"\aoptions\x18\x02 \x01(\v2\".gulmora.control.v1.RolloutOptionsR\aoptions\"\xaf\x01\n" +
 	"\x0ePromoteRollout\x12\x16\n" +
 	"\x06urgent\x18\x01 \x01(\bR\x06urgent\x12'\n" +
-	"\x0faccept_shedding\x18\x02 \x01(\bR\x0eacceptShedding\x125\n" +
+	"\x0faccept_shedding\x18\x02 \x01(\bR\x0eacceptShedding\x12%\n" +
+	"\x0ewithdraw_sites\x18P \x01(\bR\rwithdrawSites\x125\n" +
 	"\x17overdue_bake_rollout_id\x18\n" +
 	" \x01(\x04R\x14overdueBakeRolloutId\"\x0e\n" +
 	"\fPauseRollout\"\x0f\n" +

@@ -154,9 +154,11 @@ type DesiredState struct {
 	// The reference table, least recently changed first. Empty below cluster version 6.
 	ReferenceTable []*ScopeRecord `protobuf:"bytes,112,rep,name=reference_table,json=referenceTable,proto3" json:"reference_table,omitempty"`
 	// The sites in which no worker had loaded `current` at its commit, and those added since. Their workers must run its checks.
-	UntriedSites  []string `protobuf:"bytes,160,rep,name=untried_sites,json=untriedSites,proto3" json:"untried_sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UntriedSites []string `protobuf:"bytes,160,rep,name=untried_sites,json=untriedSites,proto3" json:"untried_sites,omitempty"`
+	// The sites whose routers get no lease, so that a wave can commit without them. Sorted. Empty below cluster version 6.
+	WithdrawnSites []string `protobuf:"bytes,80,rep,name=withdrawn_sites,json=withdrawnSites,proto3" json:"withdrawn_sites,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DesiredState) Reset() {
@@ -395,6 +397,13 @@ func (x *DesiredState) GetReferenceTable() []*ScopeRecord {
 func (x *DesiredState) GetUntriedSites() []string {
 	if x != nil {
 		return x.UntriedSites
+	}
+	return nil
+}
+
+func (x *DesiredState) GetWithdrawnSites() []string {
+	if x != nil {
+		return x.WithdrawnSites
 	}
 	return nil
 }
@@ -874,7 +883,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xed\f\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x96\r\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -908,7 +917,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"swap_check\x18n \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\tswapCheck\x12D\n" +
 	"\rswap_verdicts\x18o \x03(\v2\x1f.gulmora.control.v1.SwapVerdictR\fswapVerdicts\x12H\n" +
 	"\x0freference_table\x18p \x03(\v2\x1f.gulmora.control.v1.ScopeRecordR\x0ereferenceTable\x12$\n" +
-	"\runtried_sites\x18\xa0\x01 \x03(\tR\funtriedSites\x1a>\n" +
+	"\runtried_sites\x18\xa0\x01 \x03(\tR\funtriedSites\x12'\n" +
+	"\x0fwithdrawn_sites\x18P \x03(\tR\x0ewithdrawnSites\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\t\x10\n" +

@@ -50,6 +50,7 @@ type Entry struct {
 	//	*Entry_UpdateSwaps
 	//	*Entry_UpdateReferences
 	//	*Entry_RequireCanary
+	//	*Entry_SetWithdrawnSites
 	Operation     isEntry_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -266,6 +267,15 @@ func (x *Entry) GetRequireCanary() *RequireCanary {
 	return nil
 }
 
+func (x *Entry) GetSetWithdrawnSites() *SetWithdrawnSites {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_SetWithdrawnSites); ok {
+			return x.SetWithdrawnSites
+		}
+	}
+	return nil
+}
+
 type isEntry_Operation interface {
 	isEntry_Operation()
 }
@@ -338,6 +348,10 @@ type Entry_RequireCanary struct {
 	RequireCanary *RequireCanary `protobuf:"bytes,160,opt,name=require_canary,json=requireCanary,proto3,oneof"`
 }
 
+type Entry_SetWithdrawnSites struct {
+	SetWithdrawnSites *SetWithdrawnSites `protobuf:"bytes,80,opt,name=set_withdrawn_sites,json=setWithdrawnSites,proto3,oneof"`
+}
+
 func (*Entry_Command) isEntry_Operation() {}
 
 func (*Entry_RenewLeases) isEntry_Operation() {}
@@ -371,6 +385,8 @@ func (*Entry_UpdateSwaps) isEntry_Operation() {}
 func (*Entry_UpdateReferences) isEntry_Operation() {}
 
 func (*Entry_RequireCanary) isEntry_Operation() {}
+
+func (*Entry_SetWithdrawnSites) isEntry_Operation() {}
 
 type RenewLeases struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -982,6 +998,59 @@ func (x *RequireCanary) GetRolloutId() uint64 {
 	return 0
 }
 
+// SetWithdrawnSites replaces DesiredState.withdrawn_sites. It adds a site only if `rollout_id` is in progress and permits that.
+type SetWithdrawnSites struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RolloutId     uint64                 `protobuf:"varint,1,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
+	Sites         []string               `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetWithdrawnSites) Reset() {
+	*x = SetWithdrawnSites{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetWithdrawnSites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetWithdrawnSites) ProtoMessage() {}
+
+func (x *SetWithdrawnSites) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetWithdrawnSites.ProtoReflect.Descriptor instead.
+func (*SetWithdrawnSites) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetWithdrawnSites) GetRolloutId() uint64 {
+	if x != nil {
+		return x.RolloutId
+	}
+	return 0
+}
+
+func (x *SetWithdrawnSites) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
 // CompleteJoin clears Member.joining.
 type CompleteJoin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -992,7 +1061,7 @@ type CompleteJoin struct {
 
 func (x *CompleteJoin) Reset() {
 	*x = CompleteJoin{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1073,7 @@ func (x *CompleteJoin) String() string {
 func (*CompleteJoin) ProtoMessage() {}
 
 func (x *CompleteJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1086,7 @@ func (x *CompleteJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteJoin.ProtoReflect.Descriptor instead.
 func (*CompleteJoin) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CompleteJoin) GetWorkers() []string {
@@ -1037,7 +1106,7 @@ type Preload struct {
 
 func (x *Preload) Reset() {
 	*x = Preload{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1118,7 @@ func (x *Preload) String() string {
 func (*Preload) ProtoMessage() {}
 
 func (x *Preload) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1131,7 @@ func (x *Preload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preload.ProtoReflect.Descriptor instead.
 func (*Preload) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Preload) GetRolloutId() uint64 {
@@ -1090,7 +1159,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1171,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1184,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishRecovery) GetRecoveryIndex() uint64 {
@@ -1165,7 +1234,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1246,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1259,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaiseClusterVersion) GetVersion() uint32 {
@@ -1252,7 +1321,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1333,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1346,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Snapshot) GetStateMachineVersion() uint32 {
@@ -1425,7 +1494,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1506,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1519,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Holder) GetRenewal() *Renewal {
@@ -1507,7 +1576,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1588,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1601,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommandResult) GetIdempotencyKey() string {
@@ -1587,7 +1656,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1668,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1681,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recovery) GetLogIndex() uint64 {
@@ -1703,8 +1772,7 @@ var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xfc\n" +
-	"\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xd5\v\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
 	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x12\x1b\n" +
@@ -1726,7 +1794,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\rset_ttl_limit\x18\x15 \x01(\v2\x1f.gulmora.control.v1.SetTtlLimitH\x00R\vsetTtlLimit\x12D\n" +
 	"\fupdate_swaps\x18n \x01(\v2\x1f.gulmora.control.v1.UpdateSwapsH\x00R\vupdateSwaps\x12S\n" +
 	"\x11update_references\x18o \x01(\v2$.gulmora.control.v1.UpdateReferencesH\x00R\x10updateReferences\x12K\n" +
-	"\x0erequire_canary\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.RequireCanaryH\x00R\rrequireCanaryB\v\n" +
+	"\x0erequire_canary\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.RequireCanaryH\x00R\rrequireCanary\x12W\n" +
+	"\x13set_withdrawn_sites\x18P \x01(\v2%.gulmora.control.v1.SetWithdrawnSitesH\x00R\x11setWithdrawnSitesB\v\n" +
 	"\toperation\"\xc4\x01\n" +
 	"\vRenewLeases\x127\n" +
 	"\brenewals\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RenewalR\brenewals\x12+\n" +
@@ -1777,7 +1846,11 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\finconclusive\x18\x05 \x01(\bR\finconclusive\".\n" +
 	"\rRequireCanary\x12\x1d\n" +
 	"\n" +
-	"rollout_id\x18\x01 \x01(\x04R\trolloutId\"(\n" +
+	"rollout_id\x18\x01 \x01(\x04R\trolloutId\"H\n" +
+	"\x11SetWithdrawnSites\x12\x1d\n" +
+	"\n" +
+	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x14\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"(\n" +
 	"\fCompleteJoin\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\tR\aworkers\".\n" +
 	"\aPreload\x12\x1d\n" +
@@ -1865,7 +1938,7 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_log_proto_rawDescData
 }
 
-var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: gulmora.control.v1.Entry
 	(*RenewLeases)(nil),           // 1: gulmora.control.v1.RenewLeases
@@ -1878,83 +1951,85 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*AssignWorkers)(nil),         // 8: gulmora.control.v1.AssignWorkers
 	(*EndBake)(nil),               // 9: gulmora.control.v1.EndBake
 	(*RequireCanary)(nil),         // 10: gulmora.control.v1.RequireCanary
-	(*CompleteJoin)(nil),          // 11: gulmora.control.v1.CompleteJoin
-	(*Preload)(nil),               // 12: gulmora.control.v1.Preload
-	(*FinishRecovery)(nil),        // 13: gulmora.control.v1.FinishRecovery
-	(*RaiseClusterVersion)(nil),   // 14: gulmora.control.v1.RaiseClusterVersion
-	(*Snapshot)(nil),              // 15: gulmora.control.v1.Snapshot
-	(*Holder)(nil),                // 16: gulmora.control.v1.Holder
-	(*CommandResult)(nil),         // 17: gulmora.control.v1.CommandResult
-	(*Recovery)(nil),              // 18: gulmora.control.v1.Recovery
-	nil,                           // 19: gulmora.control.v1.AssignWorkers.ChangesEntry
-	nil,                           // 20: gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	nil,                           // 21: gulmora.control.v1.FinishRecovery.NameBindingsEntry
-	nil,                           // 22: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	nil,                           // 23: gulmora.control.v1.Snapshot.NameBindingsEntry
-	(*Action)(nil),                // 24: gulmora.control.v1.Action
-	(*Command)(nil),               // 25: gulmora.control.v1.Command
-	(*UpdateSwaps)(nil),           // 26: gulmora.control.v1.UpdateSwaps
-	(*UpdateReferences)(nil),      // 27: gulmora.control.v1.UpdateReferences
-	(*Renewal)(nil),               // 28: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
-	(*BakeEvidence)(nil),          // 30: gulmora.control.v1.BakeEvidence
-	(*ServingState)(nil),          // 31: gulmora.control.v1.ServingState
-	(*DesiredState)(nil),          // 32: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),               // 33: gulmora.control.v1.Rollout
-	(*Change)(nil),                // 34: gulmora.control.v1.Change
-	(*Member)(nil),                // 35: gulmora.control.v1.Member
-	(*EpochRecord)(nil),           // 36: gulmora.control.v1.EpochRecord
-	(*Registry)(nil),              // 37: gulmora.control.v1.Registry
+	(*SetWithdrawnSites)(nil),     // 11: gulmora.control.v1.SetWithdrawnSites
+	(*CompleteJoin)(nil),          // 12: gulmora.control.v1.CompleteJoin
+	(*Preload)(nil),               // 13: gulmora.control.v1.Preload
+	(*FinishRecovery)(nil),        // 14: gulmora.control.v1.FinishRecovery
+	(*RaiseClusterVersion)(nil),   // 15: gulmora.control.v1.RaiseClusterVersion
+	(*Snapshot)(nil),              // 16: gulmora.control.v1.Snapshot
+	(*Holder)(nil),                // 17: gulmora.control.v1.Holder
+	(*CommandResult)(nil),         // 18: gulmora.control.v1.CommandResult
+	(*Recovery)(nil),              // 19: gulmora.control.v1.Recovery
+	nil,                           // 20: gulmora.control.v1.AssignWorkers.ChangesEntry
+	nil,                           // 21: gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	nil,                           // 22: gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	nil,                           // 23: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	nil,                           // 24: gulmora.control.v1.Snapshot.NameBindingsEntry
+	(*Action)(nil),                // 25: gulmora.control.v1.Action
+	(*Command)(nil),               // 26: gulmora.control.v1.Command
+	(*UpdateSwaps)(nil),           // 27: gulmora.control.v1.UpdateSwaps
+	(*UpdateReferences)(nil),      // 28: gulmora.control.v1.UpdateReferences
+	(*Renewal)(nil),               // 29: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
+	(*BakeEvidence)(nil),          // 31: gulmora.control.v1.BakeEvidence
+	(*ServingState)(nil),          // 32: gulmora.control.v1.ServingState
+	(*DesiredState)(nil),          // 33: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),               // 34: gulmora.control.v1.Rollout
+	(*Change)(nil),                // 35: gulmora.control.v1.Change
+	(*Member)(nil),                // 36: gulmora.control.v1.Member
+	(*EpochRecord)(nil),           // 37: gulmora.control.v1.EpochRecord
+	(*Registry)(nil),              // 38: gulmora.control.v1.Registry
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
-	24, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
-	25, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
+	25, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
+	26, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
 	3,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
 	4,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
 	5,  // 5: gulmora.control.v1.Entry.begin_early_activation:type_name -> gulmora.control.v1.BeginEarlyActivation
 	6,  // 6: gulmora.control.v1.Entry.cancel_early_activation:type_name -> gulmora.control.v1.CancelEarlyActivation
 	7,  // 7: gulmora.control.v1.Entry.activate:type_name -> gulmora.control.v1.Activate
-	12, // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
-	13, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
+	13, // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
+	14, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
 	8,  // 10: gulmora.control.v1.Entry.assign_workers:type_name -> gulmora.control.v1.AssignWorkers
 	9,  // 11: gulmora.control.v1.Entry.end_bake:type_name -> gulmora.control.v1.EndBake
-	11, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
-	14, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
+	12, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
+	15, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
 	2,  // 14: gulmora.control.v1.Entry.set_ttl_limit:type_name -> gulmora.control.v1.SetTtlLimit
-	26, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
-	27, // 16: gulmora.control.v1.Entry.update_references:type_name -> gulmora.control.v1.UpdateReferences
+	27, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
+	28, // 16: gulmora.control.v1.Entry.update_references:type_name -> gulmora.control.v1.UpdateReferences
 	10, // 17: gulmora.control.v1.Entry.require_canary:type_name -> gulmora.control.v1.RequireCanary
-	28, // 18: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	29, // 19: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	29, // 20: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
-	29, // 21: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
-	19, // 22: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
-	30, // 23: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
-	31, // 24: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
-	20, // 25: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	21, // 26: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
-	32, // 27: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	16, // 28: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	33, // 29: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	17, // 30: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	29, // 31: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	18, // 32: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	29, // 33: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
-	34, // 34: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
-	35, // 35: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
-	22, // 36: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	23, // 37: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
-	28, // 38: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	29, // 39: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	36, // 40: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	32, // 41: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
-	37, // 42: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	11, // 18: gulmora.control.v1.Entry.set_withdrawn_sites:type_name -> gulmora.control.v1.SetWithdrawnSites
+	29, // 19: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	30, // 20: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	30, // 21: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
+	30, // 22: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
+	20, // 23: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
+	31, // 24: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	32, // 25: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
+	21, // 26: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	22, // 27: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	33, // 28: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	17, // 29: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	34, // 30: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	18, // 31: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	30, // 32: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	19, // 33: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	30, // 34: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
+	35, // 35: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
+	36, // 36: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
+	23, // 37: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	24, // 38: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
+	29, // 39: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	30, // 40: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	37, // 41: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	33, // 42: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
+	38, // 43: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -1988,6 +2063,7 @@ func file_gulmora_control_v1_log_proto_init() {
 		(*Entry_UpdateSwaps)(nil),
 		(*Entry_UpdateReferences)(nil),
 		(*Entry_RequireCanary)(nil),
+		(*Entry_SetWithdrawnSites)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1995,7 +2071,7 @@ func file_gulmora_control_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_log_proto_rawDesc), len(file_gulmora_control_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

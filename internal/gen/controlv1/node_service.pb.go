@@ -43,6 +43,8 @@ type Renewal struct {
 	EpochRecord *EpochRecord `protobuf:"bytes,8,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
 	// The highest cluster version that the router supports, or 0 for version 2.
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Set while the router's state withdraws its site: that state's log index. The router uses no grant of an earlier entry.
+	SurrenderIndex uint64 `protobuf:"varint,80,opt,name=surrender_index,json=surrenderIndex,proto3" json:"surrender_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -150,6 +152,13 @@ func (x *Renewal) GetEpochRecord() *EpochRecord {
 func (x *Renewal) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Renewal) GetSurrenderIndex() uint64 {
+	if x != nil {
+		return x.SurrenderIndex
 	}
 	return 0
 }
@@ -930,7 +939,7 @@ var File_gulmora_control_v1_node_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\n" +
-	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a gulmora/control/v1/history.proto\x1a\x1fgulmora/control/v1/report.proto\"\xd8\x03\n" +
+	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a gulmora/control/v1/history.proto\x1a\x1fgulmora/control/v1/report.proto\"\x81\x04\n" +
 	"\aRenewal\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -944,7 +953,8 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x0frelease_attempt\x18\t \x01(\rR\x0ereleaseAttempt\x12\"\n" +
 	"\frelinquished\x18\a \x01(\bR\frelinquished\x12B\n" +
 	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x8b\x06\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12'\n" +
+	"\x0fsurrender_index\x18P \x01(\x04R\x0esurrenderIndex\"\x8b\x06\n" +
 	"\fRenewRequest\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1e.gulmora.control.v1.SiteReportR\x06report\x12!\n" +

@@ -189,6 +189,8 @@ type Rollout struct {
 	OriginalId uint64 `protobuf:"varint,100,opt,name=original_id,json=originalId,proto3" json:"original_id,omitempty"`
 	// A request has had a client ID while this rollout was staging, so its canary cannot be skipped. False below cluster version 5.
 	RequiresCanary bool `protobuf:"varint,160,opt,name=requires_canary,json=requiresCanary,proto3" json:"requires_canary,omitempty"`
+	// Every site that this rollout has withdrawn. Sorted.
+	WithdrawnSites []string `protobuf:"bytes,80,rep,name=withdrawn_sites,json=withdrawnSites,proto3" json:"withdrawn_sites,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -424,6 +426,13 @@ func (x *Rollout) GetRequiresCanary() bool {
 		return x.RequiresCanary
 	}
 	return false
+}
+
+func (x *Rollout) GetWithdrawnSites() []string {
+	if x != nil {
+		return x.WithdrawnSites
+	}
+	return nil
 }
 
 // Wave records which epoch each cohort got from one commit on. Times are the leader's wall clock.
@@ -716,7 +725,9 @@ type RolloutOptions struct {
 	// Start the version even if it was rolled back.
 	Force bool `protobuf:"varint,8,opt,name=force,proto3" json:"force,omitempty"`
 	// The longest wait of a request for which all clients move in one step. Absent means the leader's max_delay.
-	MaxDelay      *durationpb.Duration `protobuf:"bytes,9,opt,name=max_delay,json=maxDelay,proto3" json:"max_delay,omitempty"`
+	MaxDelay *durationpb.Duration `protobuf:"bytes,9,opt,name=max_delay,json=maxDelay,proto3" json:"max_delay,omitempty"`
+	// End the leases of sites that block the gate without progress, if the others can carry the load. `urgent` implies it in a rollback.
+	WithdrawSites bool `protobuf:"varint,80,opt,name=withdraw_sites,json=withdrawSites,proto3" json:"withdraw_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +830,13 @@ func (x *RolloutOptions) GetMaxDelay() *durationpb.Duration {
 		return x.MaxDelay
 	}
 	return nil
+}
+
+func (x *RolloutOptions) GetWithdrawSites() bool {
+	if x != nil {
+		return x.WithdrawSites
+	}
+	return false
 }
 
 // Action records who did something, and when by the leader's wall clock.
@@ -939,7 +957,7 @@ var File_gulmora_control_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\xb4\n" +
+	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\xdd\n" +
 	"\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
@@ -975,7 +993,8 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\trecovered\x186 \x01(\bR\trecovered\x12\x1f\n" +
 	"\voriginal_id\x18d \x01(\x04R\n" +
 	"originalId\x12(\n" +
-	"\x0frequires_canary\x18\xa0\x01 \x01(\bR\x0erequiresCanary\"\xc2\x01\n" +
+	"\x0frequires_canary\x18\xa0\x01 \x01(\bR\x0erequiresCanary\x12'\n" +
+	"\x0fwithdrawn_sites\x18P \x03(\tR\x0ewithdrawnSites\"\xc2\x01\n" +
 	"\x04Wave\x12=\n" +
 	"\fcommitted_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vcommittedAt\x12=\n" +
 	"\factivated_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vactivatedAt\x12<\n" +
@@ -995,7 +1014,7 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\vmoved_share\x18\x01 \x01(\x01R\n" +
 	"movedShare\x120\n" +
 	"\x14estimated_wave_count\x18\x02 \x01(\rR\x12estimatedWaveCount\x126\n" +
-	"\ttime_left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\xa7\x03\n" +
+	"\ttime_left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\xce\x03\n" +
 	"\x0eRolloutOptions\x12\x1d\n" +
 	"\n" +
 	"stage_only\x18\x01 \x01(\bR\tstageOnly\x12\x16\n" +
@@ -1007,7 +1026,8 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\x04bake\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04bake\x12\x16\n" +
 	"\x06reason\x182 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05force\x18\b \x01(\bR\x05force\x126\n" +
-	"\tmax_delay\x18\t \x01(\v2\x19.google.protobuf.DurationR\bmaxDelayB\x0f\n" +
+	"\tmax_delay\x18\t \x01(\v2\x19.google.protobuf.DurationR\bmaxDelay\x12%\n" +
+	"\x0ewithdraw_sites\x18P \x01(\bR\rwithdrawSitesB\x0f\n" +
 	"\r_canary_share\"N\n" +
 	"\x06Action\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12.\n" +

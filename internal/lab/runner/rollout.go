@@ -96,6 +96,7 @@ func (r *run) submitRollout(ctx context.Context, step scenario.Step) (*controlv1
 		Force:              arguments.Force,
 		StageOnly:          arguments.StageOnly,
 		AcceptShedding:     arguments.AcceptShedding,
+		WithdrawSites:      arguments.WithdrawSites,
 		SiteBandwidthLimit: int64(arguments.Bandwidth),
 		CanaryShare:        (*float64)(arguments.Canary),
 	}

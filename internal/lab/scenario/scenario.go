@@ -122,6 +122,8 @@ type Rollout struct {
 	Force bool `yaml:"force"`
 	// StageOnly waits for a step with the command `rollout promote`.
 	StageOnly bool `yaml:"stage_only"`
+	// WithdrawSites ends the leases of the sites that block the gate.
+	WithdrawSites bool `yaml:"withdraw_sites"`
 	// AcceptShedding commits even if the verified capacity is below the load.
 	AcceptShedding bool            `yaml:"accept_shedding"`
 	Bandwidth      units.Bandwidth `yaml:"bandwidth"`

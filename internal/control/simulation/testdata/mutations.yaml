@@ -99,8 +99,29 @@
   rule: Drain and remove only stop renewals.
   edits:
     - file: control/state/gate.go
-      old: "if isLive {"
-      new: "if isLive && !site.IsDrained {"
+      old: "if isLive[index] {"
+      new: "if isLive[index] && !site.IsDrained {"
+- name: withdrawal-leaves-live-set
+  rule: A withdrawn site stays live until its routers have surrendered their leases, or those have expired.
+  faults: [site outage]
+  edits:
+    - file: control/state/gate.go
+      old: "if !found || !IsLive(holder) {"
+      new: "if !found || !IsLive(holder) || s.IsSiteWithdrawn(holder.GetSite()) {"
+- name: admission-after-surrender
+  rule: A router stops admitting before it surrenders its lease.
+  faults: [worker loss]
+  edits:
+    - file: lease/holder.go
+      old: "h.surrenderIndex = h.stateIndex\n\t\th.lease.revoke()"
+      new: "h.surrenderIndex = h.stateIndex"
+- name: late-grant-after-surrender
+  rule: A router uses no grant that precedes its site's withdrawal.
+  faults: [worker loss]
+  edits:
+    - file: lease/holder.go
+      old: " || response.GetLogIndex() < h.surrenderIndex"
+      new: ""
 - name: admission-after-relinquishing
   rule: A router stops admitting before it relinquishes its lease.
   edits:
@@ -154,8 +175,8 @@
   faults: [worker link loss, worker loss]
   edits:
     - file: control/state/gate.go
-      old: "siteGate.Capacity = capacity"
-      new: "siteGate.Capacity = &controlv1.SiteCapacity{ReadySlots: capacity.GetReadySlots(), VerifiedSlots: capacity.GetVerifiedSlots() + siteGate.Capacity.GetVerifiedSlots()}"
+      old: "capacities[index] = renewal.GetCapacity()"
+      new: "capacities[index] = &controlv1.SiteCapacity{ReadySlots: renewal.GetCapacity().GetReadySlots(), VerifiedSlots: renewal.GetCapacity().GetVerifiedSlots() + capacities[index].GetVerifiedSlots()}"
 - name: vacuous-gate
   rule: Live sites must hold half of the undrained slots.
   edits:
@@ -254,7 +275,7 @@
       old: " s.GetStagingRollout().GetId(),"
       new: ""
     - file: control/state/gate.go
-      old: "bytes.Equal(capacity.GetDigest(), controlapi.GetIncomingVersion(s.desired).GetDigest())"
+      old: "bytes.Equal(renewal.GetCapacity().GetDigest(), controlapi.GetIncomingVersion(s.desired).GetDigest())"
       new: "bytes.Equal(nil, nil)"
   # The last two edits remove further guards: reports must follow the rollout's start, and name its version.
 - name: no-idempotency-keys
