@@ -13,6 +13,9 @@ import (
 // MaxWitnessCount is the number of machines that a Consensus lists for each kind of load. Two machines do not share a random fault.
 const MaxWitnessCount = 2
 
+// MaxScopeCount bounds the reference table. Workers report the loads and the ban of a dropped scope again.
+const MaxScopeCount = 16
+
 // Judgment is what a worker does with an engine that has loaded a version.
 type Judgment int
 
@@ -40,12 +43,10 @@ func JudgeLoad[Name ~string](desired *controlv1.DesiredState, worker Name, load 
 		return start.GetWorker() == string(worker) && start.GetLoadId() == load.GetId()
 	}):
 		return JudgmentRestart, "a fresh start must confirm the version"
-	case isServing || load.GetKind() == controlv1.LoadKind_LOAD_KIND_START || isAccepted && len(load.GetFingerprint().GetLogprobs()) > 0:
+	case isServing || load.GetKind() == controlv1.LoadKind_LOAD_KIND_START || isAccepted:
 		return JudgmentServe, ""
 	case refusal != "":
 		return JudgmentRestart, refusal
-	case isAccepted:
-		return JudgmentRestart, "the engine's fingerprint has no logprobs"
 	default:
 		return JudgmentWait, ""
 	}

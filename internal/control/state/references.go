@@ -10,9 +10,6 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// MaxScopeRecordCount bounds the reference table. Workers report the loads and the ban of a dropped scope again.
-const MaxScopeRecordCount = 16
-
 func (t transition) updateReferences(update *controlv1.UpdateReferences) error {
 	if err := t.RequireClusterVersion(core.ClusterVersion6, "the reference table"); err != nil {
 		return err
@@ -33,7 +30,7 @@ func (t transition) updateReferences(update *controlv1.UpdateReferences) error {
 		others := slices.DeleteFunc(slices.Clone(t.desired.GetReferenceTable()), func(earlier *controlv1.ScopeRecord) bool {
 			return proto.Equal(earlier.GetScope(), record.GetScope())
 		})
-		t.desired.ReferenceTable = appendBounded(others, record, MaxScopeRecordCount)
+		t.desired.ReferenceTable = appendBounded(others, record, controlapi.MaxScopeCount)
 	}
 	// No leader judges a check of cluster version 5 any more. Its verdicts remain for the workers of that version.
 	t.desired.SwapCheck = nil

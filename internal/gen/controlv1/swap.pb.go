@@ -93,7 +93,9 @@ type LoadForecast struct {
 	// version before one has, it swaps, samples and restarts the engine. `duration` includes that start, except in next_load.
 	UnconfirmedScope *SwapScope `protobuf:"bytes,5,opt,name=unconfirmed_scope,json=unconfirmedScope,proto3" json:"unconfirmed_scope,omitempty"`
 	// Set with `swaps`. `duration` includes no wait for the reference table. A worker of cluster version 5 omits it.
-	Scope         *SwapScope `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
+	Scope *SwapScope `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Set with `swaps`: the latest start, which a confirmation without a reference engine costs. Absent if none is known.
+	StartDuration *durationpb.Duration `protobuf:"bytes,7,opt,name=start_duration,json=startDuration,proto3" json:"start_duration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +168,13 @@ func (x *LoadForecast) GetUnconfirmedScope() *SwapScope {
 func (x *LoadForecast) GetScope() *SwapScope {
 	if x != nil {
 		return x.Scope
+	}
+	return nil
+}
+
+func (x *LoadForecast) GetStartDuration() *durationpb.Duration {
+	if x != nil {
+		return x.StartDuration
 	}
 	return nil
 }
@@ -890,14 +899,15 @@ var File_gulmora_control_v1_swap_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\n" +
-	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a$gulmora/control/v1/fingerprint.proto\"\xb3\x02\n" +
+	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a$gulmora/control/v1/fingerprint.proto\"\xf5\x02\n" +
 	"\fLoadForecast\x12\x14\n" +
 	"\x05swaps\x18\x01 \x01(\bR\x05swaps\x125\n" +
 	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12%\n" +
 	"\x0erestart_reason\x18\x03 \x01(\tR\rrestartReason\x12.\n" +
 	"\x13host_memory_problem\x18\x04 \x01(\tR\x11hostMemoryProblem\x12J\n" +
 	"\x11unconfirmed_scope\x18\x05 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x10unconfirmedScope\x123\n" +
-	"\x05scope\x18\x06 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\"A\n" +
+	"\x05scope\x18\x06 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12@\n" +
+	"\x0estart_duration\x18\a \x01(\v2\x19.google.protobuf.DurationR\rstartDuration\"A\n" +
 	"\tSwapScope\x12\x18\n" +
 	"\aprofile\x18\x01 \x01(\fR\aprofile\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\"\x87\x03\n" +
@@ -1002,28 +1012,29 @@ var file_gulmora_control_v1_swap_proto_depIdxs = []int32{
 	10, // 0: gulmora.control.v1.LoadForecast.duration:type_name -> google.protobuf.Duration
 	2,  // 1: gulmora.control.v1.LoadForecast.unconfirmed_scope:type_name -> gulmora.control.v1.SwapScope
 	2,  // 2: gulmora.control.v1.LoadForecast.scope:type_name -> gulmora.control.v1.SwapScope
-	2,  // 3: gulmora.control.v1.EngineReport.scope:type_name -> gulmora.control.v1.SwapScope
-	11, // 4: gulmora.control.v1.EngineReport.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	6,  // 5: gulmora.control.v1.EngineReport.lost_mismatch:type_name -> gulmora.control.v1.SwapVerdict
-	2,  // 6: gulmora.control.v1.SwapCheck.scope:type_name -> gulmora.control.v1.SwapScope
-	4,  // 7: gulmora.control.v1.SwapSample.check:type_name -> gulmora.control.v1.SwapCheck
-	2,  // 8: gulmora.control.v1.SwapSample.scope:type_name -> gulmora.control.v1.SwapScope
-	11, // 9: gulmora.control.v1.SwapSample.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	10, // 10: gulmora.control.v1.SwapSample.swap_duration:type_name -> google.protobuf.Duration
-	2,  // 11: gulmora.control.v1.SwapVerdict.scope:type_name -> gulmora.control.v1.SwapScope
-	0,  // 12: gulmora.control.v1.SwapVerdict.result:type_name -> gulmora.control.v1.SwapVerdict.Result
-	4,  // 13: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
-	10, // 14: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
-	7,  // 15: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
-	7,  // 16: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
-	7,  // 17: gulmora.control.v1.SwapVerdict.tie_breaks:type_name -> gulmora.control.v1.SwapReference
-	4,  // 18: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
-	6,  // 19: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 3: gulmora.control.v1.LoadForecast.start_duration:type_name -> google.protobuf.Duration
+	2,  // 4: gulmora.control.v1.EngineReport.scope:type_name -> gulmora.control.v1.SwapScope
+	11, // 5: gulmora.control.v1.EngineReport.fingerprint:type_name -> gulmora.control.v1.Fingerprint
+	6,  // 6: gulmora.control.v1.EngineReport.lost_mismatch:type_name -> gulmora.control.v1.SwapVerdict
+	2,  // 7: gulmora.control.v1.SwapCheck.scope:type_name -> gulmora.control.v1.SwapScope
+	4,  // 8: gulmora.control.v1.SwapSample.check:type_name -> gulmora.control.v1.SwapCheck
+	2,  // 9: gulmora.control.v1.SwapSample.scope:type_name -> gulmora.control.v1.SwapScope
+	11, // 10: gulmora.control.v1.SwapSample.fingerprint:type_name -> gulmora.control.v1.Fingerprint
+	10, // 11: gulmora.control.v1.SwapSample.swap_duration:type_name -> google.protobuf.Duration
+	2,  // 12: gulmora.control.v1.SwapVerdict.scope:type_name -> gulmora.control.v1.SwapScope
+	0,  // 13: gulmora.control.v1.SwapVerdict.result:type_name -> gulmora.control.v1.SwapVerdict.Result
+	4,  // 14: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
+	10, // 15: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
+	7,  // 16: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
+	7,  // 17: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
+	7,  // 18: gulmora.control.v1.SwapVerdict.tie_breaks:type_name -> gulmora.control.v1.SwapReference
+	4,  // 19: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
+	6,  // 20: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_swap_proto_init() }
