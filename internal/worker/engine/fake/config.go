@@ -3,6 +3,8 @@ package fake
 import (
 	"fmt"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/worker/engine/fake/batching"
 )
 
 // Config sets the fake engine's timing.
@@ -19,6 +21,11 @@ type Config struct {
 	IsResumable bool `yaml:"resumable"`
 	// ResumableFraction is the share of streams that can resume or migrate. It is drawn for each stream.
 	ResumableFraction float64 `yaml:"resumable_fraction"`
+	// Timing is TimingFixed by default, so that latency does not depend on other requests. TimingBatched behaves as
+	// real engines do, and replaces FirstTokenDelay, TokenInterval and the prefill and cache keys with Batched.
+	// Use it to measure routing. See journal/ejection.md.
+	Timing  Timing          `yaml:"timing"`
+	Batched batching.Config `yaml:"batched"`
 	// FirstTokenDelay is the part of prefill that does not depend on the prompt.
 	FirstTokenDelay time.Duration `yaml:"first_token_delay"`
 	// PrefillRate is in uncached prompt tokens per second. 0 is unlimited.
@@ -39,7 +46,10 @@ type Config struct {
 
 // DefaultConfig returns 50 ms to the first token and 40 tokens per second.
 func DefaultConfig() Config {
-	return Config{IsResumable: true, ResumableFraction: 1, FirstTokenDelay: 50 * time.Millisecond, TokenInterval: 25 * time.Millisecond, DefaultMaxTokens: 32}
+	return Config{
+		IsResumable: true, ResumableFraction: 1, Timing: TimingFixed, Batched: batching.DefaultConfig(),
+		FirstTokenDelay: 50 * time.Millisecond, TokenInterval: 25 * time.Millisecond, DefaultMaxTokens: 32,
+	}
 }
 
 // Validate reports the first invalid key.
@@ -63,6 +73,9 @@ func (c Config) Validate() error {
 		return fmt.Errorf("token_interval %v must be positive", c.TokenInterval)
 	case c.DefaultMaxTokens == 0:
 		return fmt.Errorf("default_max_tokens %d must be positive", c.DefaultMaxTokens)
+	}
+	if err := c.Batched.Validate(); err != nil {
+		return fmt.Errorf("batched: %w", err)
 	}
 	return nil
 }

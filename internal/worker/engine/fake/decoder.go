@@ -16,6 +16,8 @@ type sequence struct {
 	sink       engine.Sink
 	writer     responseWriter
 	isStreamed bool
+	// needsStart is true until the start of a new stream is written, and isFinished once its end is.
+	needsStart, isFinished bool
 	// The response ends once tokenIndex reaches usage.CompletionTokenCount.
 	usage      *workerv1.End
 	tokenIndex uint32
@@ -27,9 +29,15 @@ type sequence struct {
 
 func (s *sequence) isComplete() bool { return s.tokenIndex >= s.usage.CompletionTokenCount }
 
+func (s *sequence) hasEnded() bool { return s.isFinished || s.ctx.Err() != nil }
+
 // emitToken queues the next token, and reports whether the sequence ended. A
 // sequence that resumes after its last token only ends.
 func (s *sequence) emitToken() bool {
+	if s.needsStart {
+		s.needsStart = false
+		s.writer.writeStart()
+	}
 	if !s.isComplete() {
 		if s.isStreamed {
 			s.writer.writeToken(s.tokenIndex)
@@ -39,6 +47,7 @@ func (s *sequence) emitToken() bool {
 	if !s.isComplete() {
 		return false
 	}
+	s.isFinished = true
 	s.sink.End(s.writer.writeEnd(s.usage))
 	return true
 }
@@ -92,8 +101,6 @@ func (d *decoder) runStep(now time.Time) int {
 	for _, current := range d.sequences {
 		current.sink.Flush()
 	}
-	d.sequences = slices.DeleteFunc(d.sequences, func(current *sequence) bool {
-		return current.isComplete() || current.ctx.Err() != nil
-	})
+	d.sequences = slices.DeleteFunc(d.sequences, (*sequence).hasEnded)
 	return len(d.sequences)
 }

@@ -87,6 +87,9 @@ func (e *Engine) newInstance(weightsDigest [sha256.Size]byte, defect Defect) (*i
 		return nil, err
 	}
 	loaded := &instance{engine: e, weightsDigest: weightsDigest, parameterDigest: weightsDigest, cache: cache, defect: defect, decoder: &e.decoder, failed: make(chan error, 1)}
+	if e.config.Timing == TimingBatched {
+		loaded.batcher = newBatcher(e.config.Batched, loaded.scaleDuration)
+	}
 	if defect == DefectSlow {
 		loaded.decoder = &decoder{getInterval: func() time.Duration { return defect.scaleDuration(e.decoder.getInterval()) }}
 	}
@@ -126,6 +129,8 @@ type instance struct {
 	cache   *prefixCache
 	defect  Defect
 	decoder *decoder
+	// batcher, unless nil, replaces cache and decoder.
+	batcher *batcher
 	failed  chan error
 }
 
@@ -150,15 +155,16 @@ func (i *instance) runPrefill(ctx context.Context, request *workerv1.Request, si
 	if isReplaced := i.applyDefect(request, sink); isReplaced {
 		return
 	}
+	if i.batcher != nil {
+		i.batcher.addSequence(next)
+		return
+	}
 	remainingDelay := i.scaleDuration(i.engine.config.FirstTokenDelay) - time.Since(startTime)
 	if err := i.prefillSequence(ctx, next); err != nil {
 		return
 	}
 	if err := backoff.Sleep(ctx, remainingDelay); err != nil {
 		return
-	}
-	if request.IsStreamed && !request.IsResumption {
-		next.writer.writeStart()
 	}
 	finished := next.emitToken()
 	sink.Flush()
@@ -203,7 +209,7 @@ func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, s
 	seeds, cacheKeys := make([]seed, len(prompts)), make([][]uint64, len(prompts))
 	for index, prompt := range prompts {
 		usage.PromptTokenCount += countTokens(len(prompt))
-		cacheKeys[index] = i.cache.listKeys(prompt)
+		cacheKeys[index] = i.listCacheKeys(prompt)
 		hash := sha256.New()
 		hash.Write(i.weightsDigest[:])
 		hash.Write(prompt)
@@ -211,6 +217,7 @@ func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, s
 	}
 	usage.FinishReason, usage.CompletionTokenCount = i.engine.getResponseLength(request)
 	next := &sequence{ctx: ctx, sink: sink, isStreamed: request.IsStreamed, usage: usage, tokenIndex: request.ResumeTokenCount, cacheKeys: cacheKeys}
+	next.needsStart = request.IsStreamed && !request.IsResumption
 	switch choiceCount := max(int(body.ChoiceCount), 1); request.Endpoint {
 	case workerv1.Endpoint_ENDPOINT_EMBEDDINGS:
 		usage.CompletionTokenCount = 0

@@ -6,12 +6,11 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/gulmora/gulmora/internal/worker/engine/fake/batching"
 )
 
-const (
-	cacheBlockTokenCount = 16
-	cacheBlockSize       = cacheBlockTokenCount * bytesPerPromptToken
-)
+const cacheBlockTokenCount = 16
 
 // prefixCache models an engine's KV cache: a bounded set of prompt blocks, each
 // keyed by the hash of the prompt up to its end. It affects timing only.
@@ -31,15 +30,18 @@ func newPrefixCache(tokenCapacity int) (*prefixCache, error) {
 	return &prefixCache{blocks}, nil
 }
 
-// listKeys returns the keys of prompt's whole blocks, in order.
-func (c *prefixCache) listKeys(prompt []byte) []uint64 {
-	if c.blocks == nil {
+// listCacheKeys returns the keys of prompt's whole blocks, in order.
+func (i *instance) listCacheKeys(prompt []byte) []uint64 {
+	blockSize := cacheBlockTokenCount * bytesPerPromptToken
+	if i.batcher != nil {
+		blockSize = batching.BlockTokenCount * bytesPerPromptToken
+	} else if i.cache.blocks == nil {
 		return nil
 	}
-	keys := make([]uint64, len(prompt)/cacheBlockSize)
+	keys := make([]uint64, len(prompt)/blockSize)
 	hash := xxhash.New()
 	for index := range keys {
-		_, _ = hash.Write(prompt[index*cacheBlockSize:][:cacheBlockSize])
+		_, _ = hash.Write(prompt[index*blockSize:][:blockSize])
 		keys[index] = hash.Sum64()
 	}
 	return keys
