@@ -12,6 +12,7 @@ import (
 type metrics struct {
 	openStreams      prometheus.Gauge
 	endedStreams     *prometheus.CounterVec
+	slotWaits        prometheus.Counter
 	tokens           prometheus.Counter
 	promptTokens     prometheus.Counter
 	cachedTokens     prometheus.Counter
@@ -30,6 +31,7 @@ func newMetrics(registry prometheus.Registerer, slotCount int) *metrics {
 	return &metrics{
 		openStreams:      factory.NewGauge(prometheus.GaugeOpts{Name: "open_streams", Help: "Occupied stream slots."}),
 		endedStreams:     factory.NewCounterVec(prometheus.CounterOpts{Name: "streams_total", Help: "Ended or refused streams."}, []string{"outcome"}),
+		slotWaits:        factory.NewCounter(prometheus.CounterOpts{Name: "slot_waits_total", Help: "Requests that waited at the worker, because another router took the last slot."}),
 		tokens:           factory.NewCounter(prometheus.CounterOpts{Name: "tokens_total", Help: "Generated tokens."}),
 		promptTokens:     factory.NewCounter(prometheus.CounterOpts{Name: "prompt_tokens_total", Help: "Prompt tokens of completed streams."}),
 		cachedTokens:     factory.NewCounter(prometheus.CounterOpts{Name: "cached_prompt_tokens_total", Help: "Prompt tokens found in the prefix cache."}),

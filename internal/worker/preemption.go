@@ -3,12 +3,9 @@ package worker
 import (
 	"cmp"
 	"container/list"
-	"fmt"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/memorybudget"
-	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 )
@@ -49,19 +46,11 @@ func (t *streamTable) addPreemptibleLocked(started *stream, request *workerv1.Re
 	return t.preemptible.PushBack(started)
 }
 
-// reserveLocked requires hasSlotLocked. It reserves the memory for request's body and then frees
-// a slot, or returns the refusal.
-func (t *streamTable) reserveLocked(request *workerv1.Request) (memorybudget.Reservation, *workerv1.End) {
-	size := units.Bytes(len(request.Body) + len(request.Checkpoint))
-	memory := t.memory.NewReservation(request.KeyHash, core.Priority(request.Priority))
-	isReserved := memory.TryResize(size)
-	if !isReserved {
-		return memory, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_MEMORY, fmt.Sprintf("a body of %v exceeds its key's share of request_memory", size))
-	}
+// preemptIfFullLocked requires hasSlotLocked.
+func (t *streamTable) preemptIfFullLocked() {
 	if t.countOccupiedLocked() >= t.slotCount {
 		preempted := cmp.Or(t.preemptible.Back(), t.heldPreemptible.Back()).Value.(*stream)
 		t.releaseLocked(preempted, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_PREEMPTED, "a request of higher priority needs the slot"))
 		preempted.Flush()
 	}
-	return memory, nil
 }

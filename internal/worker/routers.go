@@ -62,7 +62,7 @@ func (r *routerSet) getSilence() time.Duration {
 	return silence
 }
 
-// setLoad tells every router at once if the worker becomes full or stops being full, because they compete for that slot.
+// setLoad tells the routers that get no credits at once if the worker becomes full or stops being full.
 func (r *routerSet) setLoad(streamCount, preemptibleCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -70,7 +70,7 @@ func (r *routerSet) setLoad(streamCount, preemptibleCount int) {
 	r.streamCount, r.preemptibleCount = streamCount, preemptibleCount
 	for _, session := range r.sessions {
 		session.SetLoads(streamCount, preemptibleCount)
-		if isUrgent {
+		if isUrgent && !session.HasReceivedClaim() {
 			session.SendLoad()
 		}
 	}
@@ -157,10 +157,11 @@ func (s *linkServer) serveRouter(ctx context.Context, conn *transport.Conn) {
 		return
 	}
 	session := streamlink.NewSession(conn)
+	s.streams.addSession(session)
 	s.routers.addSession(session)
 	err := session.Run(ctx, &linkHandler{server: s, session: session})
 	s.routers.removeSession(session)
-	s.streams.cancelSession(session)
+	s.streams.removeSession(session)
 	s.logger.Info("router link closed", "router", conn.Peer.Name, "cause", err)
 }
 
@@ -173,12 +174,7 @@ type linkHandler struct {
 }
 
 func (h *linkHandler) HandleStart(streamID streamlink.StreamID, request *workerv1.Request) {
-	if h.divergence != nil {
-		h.session.SendEnd(streamID, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE, h.divergence.Error()))
-		h.session.Flush()
-		return
-	}
-	h.server.streams.startStream(streamKey{h.session, streamID}, request)
+	h.server.streams.startStream(streamKey{h.session, streamID}, request, h.divergence)
 }
 
 func (h *linkHandler) HandleCancel(streamID streamlink.StreamID) {

@@ -35,6 +35,7 @@ func connectStreamTable(t *testing.T, digest core.Digest, instance engine.Instan
 	streams.addInstance(digest, instance)
 	routerEnd, workerEnd := net.Pipe()
 	router, session := &testRouter{client: streamlink.NewClient(routerEnd, time.Minute)}, streamlink.NewSession(workerEnd)
+	streams.addSession(session)
 	go func() { _ = router.client.Run(t.Context(), router) }()
 	go func() {
 		_ = session.Run(t.Context(), &linkHandler{server: &linkServer{streams: streams}, session: session})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/pace"
+	"github.com/gulmora/gulmora/internal/worker/slotcredit"
 )
 
 type streamKey struct {
@@ -62,13 +64,15 @@ type streamTable struct {
 	// streamedCount counts the open streams that are not unstreamed requests.
 	streamedCount int
 	shuttingDown  bool
+	slotDivision
 }
 
 func newStreamTable(config Config, publishLoad func(int, int), changed wakeup.Signal, metrics *metrics, logger *slog.Logger) *streamTable {
 	return &streamTable{
 		slotCount: config.SlotCount, memory: memorybudget.New(config.RequestMemory), publishLoad: publishLoad, changed: changed, metrics: metrics, logger: logger,
 		instances: map[core.Digest]*loadedInstance{}, open: map[streamKey]*stream{}, publishSuspects: func(*workerv1.SuspectUpdates) {},
-		publishPace: func(*workerv1.Pace) {},
+		publishPace:  func(*workerv1.Pace) {},
+		slotDivision: slotDivision{ledger: slotcredit.NewLedger[*streamlink.Session](config.SlotCount)},
 	}
 }
 
@@ -119,28 +123,53 @@ func (t *streamTable) removeInstanceLocked(digest core.Digest, end *workerv1.End
 	delete(t.instances, digest)
 }
 
-func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
-	candidate := newCrashCandidate(request)
+// startStream refuses request if routerError, a reason to serve none of its router's, is not nil.
+func (t *streamTable) startStream(key streamKey, request *workerv1.Request, routerError error) {
+	pending := &admission{streamKey: key, request: request, candidate: newCrashCandidate(request), memory: t.memory.NewReservation(request.KeyHash, core.Priority(request.Priority))}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if duplicate := t.open[key]; duplicate != nil {
-		t.releaseLocked(duplicate, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the stream ID was reused"))
-		duplicate.Flush()
+	t.startWaitingLocked()
+	t.ledger.RecordRequest(key.session)
+	if t.open[key] != nil || t.isWaitingLocked(key) {
+		t.cancelStreamLocked(key)
+		t.refuseLocked(pending, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST, "the stream ID was reused"))
 		return
 	}
-	instance, refusal := t.selectInstanceLocked(request, candidate)
-	var memory memorybudget.Reservation
-	if refusal == nil {
-		memory, refusal = t.reserveLocked(request)
+	instance, refusal := t.selectInstanceLocked(pending)
+	hasSlot := t.hasSlotLocked(request)
+	switch {
+	case routerError != nil:
+		refusal = streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE, routerError.Error())
+	case refusal != nil:
+	case !hasSlot && !t.mayWaitLocked(pending):
+		refusal = t.newCapacityRefusal()
+	default:
+		refusal = pending.reserveMemory()
 	}
-	if refusal != nil {
-		t.metrics.countStream(refusal)
-		key.session.SendEnd(key.streamID, refusal)
-		key.session.Flush()
-		return
+	switch {
+	case refusal != nil:
+		t.refuseLocked(pending, refusal)
+	case hasSlot:
+		t.openStreamLocked(pending, instance)
+	default:
+		t.waitForSlotLocked(pending)
 	}
+}
+
+func (t *streamTable) refuseLocked(refused *admission, refusal *workerv1.End) {
+	refused.memory.Release()
+	t.metrics.countStream(refusal)
+	t.divideSlotsLocked(false)
+	refused.session.SendEnd(refused.streamID, refusal)
+	refused.session.Flush()
+}
+
+// openStreamLocked requires hasSlotLocked.
+func (t *streamTable) openStreamLocked(admitted *admission, instance *loadedInstance) {
+	t.preemptIfFullLocked()
+	key, request, candidate := admitted.streamKey, admitted.request, admitted.candidate
 	ctx, cancel := context.WithCancel(context.Background())
-	started := &stream{streamKey: key, table: t, instance: instance, candidate: candidate, cancel: cancel, isStreamed: request.IsStreamed, bodySize: len(request.Body), memory: memory}
+	started := &stream{streamKey: key, table: t, instance: instance, candidate: candidate, cancel: cancel, isStreamed: request.IsStreamed, bodySize: len(request.Body), memory: admitted.memory}
 	if core.Priority(request.Priority) == core.PriorityLow {
 		started.preemptibleElement = t.addPreemptibleLocked(started, request)
 	}
@@ -161,8 +190,9 @@ func (t *streamTable) startStream(key streamKey, request *workerv1.Request) {
 	}
 }
 
-// selectInstanceLocked returns the instance for request, or the refusal.
-func (t *streamTable) selectInstanceLocked(request *workerv1.Request, candidate *crashCandidate) (*loadedInstance, *workerv1.End) {
+// selectInstanceLocked returns the instance for pending, or the refusal.
+func (t *streamTable) selectInstanceLocked(pending *admission) (*loadedInstance, *workerv1.End) {
+	request, candidate := pending.request, pending.candidate
 	digest, err := core.DigestFromBytes(request.Digest)
 	switch instance := t.instances[digest]; {
 	case err != nil || request.Epoch == 0:
@@ -172,8 +202,6 @@ func (t *streamTable) selectInstanceLocked(request *workerv1.Request, candidate 
 	case instance == nil:
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_LOADED,
 			fmt.Sprintf("digest %s of epoch %d is not loaded", digest.Short(), request.Epoch))
-	case !t.hasSlotLocked(request):
-		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, fmt.Sprintf("all %d slots are in use", t.slotCount))
 	case candidate.isTrial() && !t.canStartTrialLocked(instance, candidate, request.NeedsIsolation):
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_CAPACITY, "another request is in isolation")
 	default:
@@ -184,14 +212,27 @@ func (t *streamTable) selectInstanceLocked(request *workerv1.Request, candidate 
 func (t *streamTable) cancelStream(key streamKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.cancelStreamLocked(key)
+}
+
+func (t *streamTable) cancelStreamLocked(key streamKey) {
+	t.cancelWaitingLocked(key)
 	if open := t.open[key]; open != nil {
 		t.releaseLocked(open, nil)
 	}
 }
 
-func (t *streamTable) cancelSession(session *streamlink.Session) {
+// removeSession cancels the session's streams and its claim.
+func (t *streamTable) removeSession(session *streamlink.Session) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.ledger.RemoveRouter(session)
+	t.divideSlotsLocked(true)
+	for _, pending := range slices.Clone(t.waiting) {
+		if pending.session == session {
+			t.cancelWaitingLocked(pending.streamKey)
+		}
+	}
 	for key, open := range t.open {
 		if key.session == session {
 			t.releaseLocked(open, nil)
@@ -242,7 +283,11 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 
 func (t *streamTable) publishLoadLocked() {
 	t.publishLoad(t.countOccupiedLocked(), t.countPreemptibleLocked())
+	t.divideSlotsLocked(false)
 	t.metrics.openStreams.Set(float64(len(t.open)))
+	if t.canStartWaitingLocked() {
+		go t.startWaiting()
+	}
 }
 
 func (t *streamTable) countOccupiedLocked() int { return len(t.open) + t.heldCount }

@@ -930,6 +930,71 @@ func (x *SuspectUpdate) GetSenders() []uint64 {
 	return nil
 }
 
+// SlotClaim is a router's demand for the slots of one worker. It replaces the router's earlier claim, and expires
+// unless it is repeated. The first one on a link, which may be empty, makes the worker send credits.
+type SlotClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The queued requests that the worker could serve. 0 withdraws the claim.
+	RequestCount uint32 `protobuf:"varint,1,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// The queue of the first of them. A lower rank is served first.
+	Rank uint32 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
+	// The time since that request arrived. It is no timestamp, so that clocks need not agree.
+	WaitMilliseconds uint32 `protobuf:"varint,3,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SlotClaim) Reset() {
+	*x = SlotClaim{}
+	mi := &file_gulmora_worker_v1_stream_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotClaim) ProtoMessage() {}
+
+func (x *SlotClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_worker_v1_stream_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotClaim.ProtoReflect.Descriptor instead.
+func (*SlotClaim) Descriptor() ([]byte, []int) {
+	return file_gulmora_worker_v1_stream_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SlotClaim) GetRequestCount() uint32 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *SlotClaim) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *SlotClaim) GetWaitMilliseconds() uint32 {
+	if x != nil {
+		return x.WaitMilliseconds
+	}
+	return 0
+}
+
 var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
@@ -1027,7 +1092,11 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\fKIND_CLEARED\x10\x04\x12\x10\n" +
 	"\fKIND_STALLED\x10\x05\x12\x12\n" +
 	"\x0eKIND_RECOVERED\x10\x06\x12\r\n" +
-	"\tKIND_HUNG\x10\a*\x8e\x01\n" +
+	"\tKIND_HUNG\x10\a\"q\n" +
+	"\tSlotClaim\x12#\n" +
+	"\rrequest_count\x18\x01 \x01(\rR\frequestCount\x12\x12\n" +
+	"\x04rank\x18\x02 \x01(\rR\x04rank\x12+\n" +
+	"\x11wait_milliseconds\x18\x03 \x01(\rR\x10waitMilliseconds*\x8e\x01\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\x14ENDPOINT_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19ENDPOINT_CHAT_COMPLETIONS\x10\x01\x12\x18\n" +
@@ -1058,7 +1127,7 @@ func file_gulmora_worker_v1_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_worker_v1_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_gulmora_worker_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_gulmora_worker_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_gulmora_worker_v1_stream_proto_goTypes = []any{
 	(Endpoint)(0),           // 0: gulmora.worker.v1.Endpoint
 	(ErrorCode)(0),          // 1: gulmora.worker.v1.ErrorCode
@@ -1068,6 +1137,7 @@ var file_gulmora_worker_v1_stream_proto_goTypes = []any{
 	(*End)(nil),             // 5: gulmora.worker.v1.End
 	(*SuspectUpdates)(nil),  // 6: gulmora.worker.v1.SuspectUpdates
 	(*SuspectUpdate)(nil),   // 7: gulmora.worker.v1.SuspectUpdate
+	(*SlotClaim)(nil),       // 8: gulmora.worker.v1.SlotClaim
 }
 var file_gulmora_worker_v1_stream_proto_depIdxs = []int32{
 	0, // 0: gulmora.worker.v1.Request.endpoint:type_name -> gulmora.worker.v1.Endpoint
@@ -1092,7 +1162,7 @@ func file_gulmora_worker_v1_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_worker_v1_stream_proto_rawDesc), len(file_gulmora_worker_v1_stream_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@ package streamlink
 
 import (
 	"context"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,7 @@ type Receiver interface {
 type Client struct {
 	*link
 	receipts receiptTracker
+	credit   creditTracker
 	// The reading goroutine owns acceptsEndParts and partialEnd, the End whose parts are arriving.
 	acceptsEndParts bool
 	partialEnd      event
@@ -54,7 +56,9 @@ type Client struct {
 // NewClient wraps conn. Run fails with ErrPeerSilent after silenceTimeout
 // without a byte from the peer, or 750 ms later if the peer's load is 0.
 func NewClient(conn net.Conn, silenceTimeout time.Duration) *Client {
-	return &Client{link: newLink(conn, liveness{checkInterval: busyHeartbeatInterval, silenceTimeout: silenceTimeout, sendsPings: true})}
+	client := &Client{link: newLink(conn, liveness{checkInterval: busyHeartbeatInterval, silenceTimeout: silenceTimeout, sendsPings: true})}
+	client.credit.latest.Store(math.MaxUint64)
+	return client
 }
 
 // EnableCompression compresses each later request. The peer must support cluster version 4.
@@ -83,6 +87,7 @@ func (c *Client) Start(streamID StreamID, request *workerv1.Request) error {
 		c.endReceiptWait(streamID, false)
 		return err
 	}
+	c.credit.startCount.Add(1)
 	c.Flush()
 	return nil
 }
@@ -94,6 +99,7 @@ func (c *Client) Cancel(streamID StreamID) {
 	isRemoved := c.queue.removeStart(streamID)
 	c.mutex.Unlock()
 	if isRemoved {
+		c.credit.startCount.Add(-1)
 		c.endReceiptWait(streamID, false)
 	} else {
 		c.enqueue(event{kind: eventCancel, streamID: streamID})
@@ -128,6 +134,9 @@ func (c *Client) Run(ctx context.Context, receiver Receiver) error {
 		switch e.kind {
 		case eventReceipt:
 			c.endReceiptWait(e.streamID, true)
+			return nil
+		case eventCredit:
+			c.credit.setCredit(Credit{StartLimit: uint64(e.streamID), MaxRank: uint8(e.tokenCount)})
 			return nil
 		case eventEndPart:
 			return c.joinEndPart(e, receiver)

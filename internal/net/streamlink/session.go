@@ -50,12 +50,14 @@ type Session struct {
 	*link
 	loadFlushScheduled atomic.Bool
 	hasPaceSubscriber  atomic.Bool
+	hasReceivedClaim   atomic.Bool
+	handleClaim        func(*workerv1.SlotClaim)
 }
 
 // NewSession wraps conn.
 func NewSession(conn net.Conn) *Session {
 	session := &Session{link: newLink(conn, liveness{checkInterval: sessionCheckInterval, silenceTimeout: sessionSilenceTimeout})}
-	session.frameInterval = sessionFrameInterval
+	session.frameInterval, session.handleClaim = sessionFrameInterval, func(*workerv1.SlotClaim) {}
 	return session
 }
 
@@ -142,6 +144,9 @@ func (s *Session) deliverToHandler(e event, handler Handler) error {
 	case eventPace:
 		s.hasPaceSubscriber.Store(true)
 		return nil
+	case eventClaim:
+		s.hasReceivedClaim.Store(true)
+		return deliverMessage(e, &workerv1.SlotClaim{}, func(_ StreamID, claim *workerv1.SlotClaim) { s.handleClaim(claim) })
 	case eventCancel:
 		handler.HandleCancel(e.streamID)
 		return nil

@@ -60,6 +60,10 @@ const (
 	eventEndPart = lastOutputKind + 2
 	// eventPace is a Session's workerv1.Pace. From a Client it is empty, and permits such events.
 	eventPace = lastOutputKind + 3
+	// eventClaim is a Client's workerv1.SlotClaim.
+	eventClaim = lastOutputKind + 4
+	// eventCredit is a Session's Credit, with StartLimit as its streamID and MaxRank as its tokenCount.
+	eventCredit = lastOutputKind + 5
 )
 
 var errMalformedBatch = errors.New("malformed batch frame")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/router/spill"
+	"github.com/gulmora/gulmora/internal/router/waitqueue"
 )
 
 // drainSource is an upstream whose streams should leave.
@@ -46,12 +47,14 @@ func (s drainSource) includesStream(stream *Stream) bool {
 // migrationTargets is the slots to which the streams of one version can move.
 type migrationTargets struct {
 	localSlotCount, remoteSlotCount int
+	// unclaimedSlotCount is the part of localSlotCount that no router's queue needs.
+	unclaimedSlotCount int
 	// workerCount is the workers that have the local slots.
 	workerCount int
 	// spareSlotCount is localSlotCount less what this site's drains need.
 	spareSlotCount   int
 	longestRoundTrip time.Duration
-	// isSlotAwaited means that a queued stream needs these slots, and longestWait is the age of the oldest.
+	// isSlotAwaited means that the site's queued streams need these slots. longestWait is the age of this router's oldest.
 	isSlotAwaited bool
 	longestWait   time.Duration
 }
@@ -121,7 +124,7 @@ func (s *scheduler) surveyMigrationTargets(digest core.Digest, now time.Time) (t
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	targets = s.workers.surveyMigrationTargets(digest, now)
-	targets.isSlotAwaited, targets.longestWait = s.queue.IsSlotAwaited(digest), s.queue.GetLongestWait(digest, now)
+	targets.isSlotAwaited, targets.longestWait = s.queue.IsSlotAwaited(digest) || targets.localSlotCount > 0 && targets.unclaimedSlotCount == 0, s.queue.GetLongestWait(digest, now)
 	for _, listed := range s.peers.members {
 		if slotCount, _ := listed.path.GetSpareSlots(now, digest, spill.PurposeMigration); slotCount > 0 {
 			targets.remoteSlotCount += slotCount
@@ -140,6 +143,7 @@ func (p *workerPool) surveyMigrationTargets(digest core.Digest, now time.Time) (
 		case listed.isReady(digest) && listed.isHealthy(now) && freeSlotCount > 0:
 			targets.localSlotCount, targets.workerCount = targets.localSlotCount+freeSlotCount, targets.workerCount+1
 			targets.spareSlotCount += freeSlotCount
+			targets.unclaimedSlotCount += listed.countUsableSlots(viewPreemptible, waitqueue.RankUnclaimed)
 		}
 	}
 	return targets

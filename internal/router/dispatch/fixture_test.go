@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -116,6 +117,8 @@ func (w *testWorker) Start(streamID streamlink.StreamID, request *workerv1.Reque
 func (w *testWorker) Cancel(streamID streamlink.StreamID)  { w.canceled.Store(streamID, true) }
 func (*testWorker) SendState(proto.Message)                {}
 func (*testWorker) SendSuspects(*workerv1.SuspectUpdates)  {}
+func (*testWorker) SendClaim(*workerv1.SlotClaim)          {}
+func (*testWorker) CountCredit(uint8) int                  { return math.MaxInt32 }
 func (*testWorker) PeerLoad() int                          { return 0 }
 func (*testWorker) SubscribeToPace()                       {}
 func (w *testWorker) TakePace() *workerv1.Pace             { return w.pace.Swap(nil) }

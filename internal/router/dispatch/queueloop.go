@@ -10,7 +10,7 @@ import (
 
 const (
 	// queuePollInterval is the time between retries while any stream is queued.
-	// Polling covers every cause of progress: a slot that any router frees, a
+	// Polling covers every cause of progress: a worker's credit, a
 	// worker's or a peer's report, a new lease and the passing of a fence.
 	queuePollInterval = 2 * time.Millisecond
 	// expiryInterval is the resolution of the deadlines of the streams behind a queue's first.
@@ -20,9 +20,11 @@ const (
 // retryQueuedStreams routes the streams in the wait queue of slots until ctx ends.
 func retryQueuedStreams(ctx context.Context, slots *scheduler) {
 	var nextExpiryAt time.Time
+	claims := claimPublisher{slots: slots}
 	for ctx.Err() == nil {
 		keys := callWithLock(slots, slots.queue.ListKeys)
 		if len(keys) == 0 {
+			claims.sendChangedClaims(time.Now())
 			select {
 			case <-ctx.Done():
 			case <-slots.streamQueued:
@@ -32,6 +34,7 @@ func retryQueuedStreams(ctx context.Context, slots *scheduler) {
 		for _, key := range keys {
 			retryQueue(slots, key)
 		}
+		claims.publishClaims(time.Now())
 		if now := time.Now(); now.After(nextExpiryAt) {
 			nextExpiryAt = now.Add(expiryInterval)
 			for _, expired := range callWithLock(slots, func() []*Stream { return slots.queue.ListExpired(now) }) {

@@ -213,8 +213,9 @@ func (r *workerReceiver) HandleState(encoded []byte) error {
 	if status.GetClusterVersion() >= core.ClusterVersion5 {
 		r.upstream.client.EnableReceipts()
 	}
-	if status.GetClusterVersion() >= core.ClusterVersion6 {
+	if status.acceptsClaims() && r.worker.status.Status == nil { // Only this goroutine writes the status.
 		r.upstream.client.SubscribeToPace()
+		r.upstream.client.SendClaim(&workerv1.SlotClaim{})
 	}
 	r.worker.sampleLoad() // Before the status makes the worker eligible.
 	r.services.scheduler.applyWorkerStatus(r.worker, status)

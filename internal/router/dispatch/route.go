@@ -247,7 +247,7 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 		stream: s, now: now, digest: s.getDigest(), affinityKey: s.request.GetAffinityKey(), byteCount: len(s.request.GetBody()),
 		needsIsolation: s.request.GetNeedsIsolation(), mayUsePeer: !s.isFromPeer || s.mayRelay, mayUseRelay: !s.isFromPeer, isRetry: s.retry.budget.HasFailed(),
 		hasFailedAtPeer: s.retry.hasFailedAtPeer, avoidsDraining: s.retry.avoidsDraining, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
-		keyHash: s.request.GetKeyHash(), arbitrationDelay: s.getArbitrationDelay(now), peerRefusedAt: s.retry.peerRefusedAt,
+		keyHash: s.request.GetKeyHash(), rank: s.getSlotQueue().GetRank(), peerRefusedAt: s.retry.peerRefusedAt,
 	}
 	switch {
 	case isLowPriority(s.request):

@@ -7,6 +7,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/router/prefill"
 	"github.com/gulmora/gulmora/internal/router/spill"
+	"github.com/gulmora/gulmora/internal/router/waitqueue"
 )
 
 // slotRequest is what the pools need to know to choose an upstream for one attempt.
@@ -28,8 +29,8 @@ type slotRequest struct {
 	maxRoundTrip time.Duration
 	// peerRefusedAt is zero unless a peer has refused the request.
 	peerRefusedAt time.Time
-	// arbitrationDelay is the least time since a worker was full.
-	arbitrationDelay time.Duration
+	// rank selects the credits that the request may use.
+	rank waitqueue.Rank
 
 	needsIsolation, mayUsePeer, mayUseRelay, isRetry, hasFailedAtPeer, avoidsDraining bool
 	// isMigration is also set with spill.PurposeLowPriority. isPeerMigration means that another site has sent it.
@@ -49,6 +50,7 @@ type slotRequest struct {
 
 func (r *slotRequest) setMigration(mayUsePeer bool, excluded []*upstream, maxBacklog time.Duration) {
 	r.isMigration, r.mayUsePeer, r.needsIsolation, r.excluded, r.maxBacklog = true, mayUsePeer, false, excluded, maxBacklog
+	r.rank = waitqueue.RankUnclaimed
 	if r.purpose != spill.PurposeLowPriority {
 		r.purpose = spill.PurposeMigration
 	}

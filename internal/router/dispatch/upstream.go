@@ -33,6 +33,8 @@ type link interface {
 	TakePace() *workerv1.Pace
 	SendState(message proto.Message)
 	SendSuspects(updates *workerv1.SuspectUpdates)
+	SendClaim(claim *workerv1.SlotClaim)
+	CountCredit(rank uint8) int
 	PeerLoad() int
 	PeerPreemptibleLoad() int
 	SinceLastReceive() time.Duration

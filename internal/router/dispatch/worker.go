@@ -15,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/router/prefill"
+	"github.com/gulmora/gulmora/internal/router/waitqueue"
 )
 
 // maxPrefillPause is the longest time for which a prefill backlog keeps new requests from a worker.
@@ -28,9 +29,9 @@ type worker struct {
 	// foreignLoad is the streams of other routers, as of the latest frame. This
 	// router's own are counted exactly, so a burst cannot outrun the estimate.
 	foreignLoad atomic.Int64
-	// isFull belongs to the link's goroutine. slotFreedAt is when it last became false, or nil.
-	isFull      bool
-	slotFreedAt atomic.Pointer[time.Time]
+	// claimedDemand is the latest claim, which was sent at claimedAt. The claimPublisher owns both.
+	claimedDemand waitqueue.Demand
+	claimedAt     time.Time
 
 	// scheduler.mutex guards the remaining fields, and the methods that read them.
 	status    workerStatus
@@ -91,7 +92,6 @@ func (w *worker) applyRegistry(registry *controlv1.Registry) {
 
 // sampleLoad needs no lock.
 func (w *worker) sampleLoad() {
-	w.sampleFullness()
 	w.foreignLoad.Store(max(int64(w.client.PeerLoad())-w.streamCount.Load(), 0))
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/router/prefill"
 	"github.com/gulmora/gulmora/internal/router/spill"
+	"github.com/gulmora/gulmora/internal/router/waitqueue"
 )
 
 // Prefill limits no plan while fewer than one in measuredBusyDivisor engines, or than minMeasuredBusyCount, have a prompt.
@@ -109,11 +110,15 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 	estimate := p.prefill.GetEstimate()
 	p.candidates, p.candidateLoads = p.candidates[:0], p.candidateLoads[:0]
 	for _, candidate := range p.members {
-		if isEligible(candidate) && request.acceptsUpstream(candidate.upstream) && !candidate.isArbitrating(request) {
+		if isEligible(candidate) && request.acceptsUpstream(candidate.upstream) {
+			load := candidate.getOccupiedSlotCount(view)
+			if !candidate.hasCredit(request) {
+				load = max(load, candidate.getSlotCount())
+			}
 			p.candidates = append(p.candidates, candidate)
 			p.candidateLoads = append(p.candidateLoads, balance.Worker{
 				NameHash:  candidate.nameHash,
-				Load:      candidate.getOccupiedSlotCount(view),
+				Load:      load,
 				SlotCount: candidate.getSlotCount(),
 				Weight:    candidate.health.GetWeight(request.now),
 				Backlog:   candidate.getBacklog(estimate),
@@ -183,7 +188,7 @@ func (p *workerPool) countSpareSlots(now time.Time, view slotView, reservedShare
 		if !listed.isAccepting() {
 			continue
 		}
-		freeSlotCount := max(listed.getSlotCount()-listed.getOccupiedSlotCount(view), 0)
+		freeSlotCount := listed.countUsableSlots(view, waitqueue.RankNew)
 		if !listed.isHealthy(now) {
 			freeSlotCount = 0
 		}
@@ -229,8 +234,7 @@ func (p *workerPool) countPrefillRoom(digest core.Digest, maxBacklog time.Durati
 	estimate := p.prefill.GetEstimate()
 	for _, listed := range p.members {
 		if listed.isReady(digest) && listed.isHealthy(now) {
-			freeSlotCount := max(listed.getSlotCount()-listed.getOccupiedSlotCount(viewPreemptible), 0)
-			promptCount += min(freeSlotCount, listed.countPrefillRoom(maxBacklog, estimate, now))
+			promptCount += min(listed.countUsableSlots(viewPreemptible, waitqueue.RankNew), listed.countPrefillRoom(maxBacklog, estimate, now))
 		}
 	}
 	return promptCount

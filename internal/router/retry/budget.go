@@ -66,11 +66,6 @@ func (b *Budget) HasExpired(now time.Time) bool { return !now.Before(b.GetDeadli
 // GetWaitDuration returns the time since the start or the last renewal.
 func (b *Budget) GetWaitDuration(now time.Time) time.Duration { return now.Sub(b.renewedAt) }
 
-// GetRemainingShare returns the share of the timeout that is left, from 0 to 1.
-func (b *Budget) GetRemainingShare(now time.Time) float64 {
-	return float64(min(max(b.GetDeadline().Sub(now), 0), b.timeout)) / float64(max(b.timeout, 1))
-}
-
 // RecordFailure counts an attempt that ended without a token.
 func (b *Budget) RecordFailure(now time.Time, cause Cause) {
 	switch {
