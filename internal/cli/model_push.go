@@ -36,12 +36,13 @@ func newModelPushCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "push DIR|FILE|s3://BUCKET/PREFIX --name NAME",
 		Short: "Publish a directory of files as a version",
-		Long: `Publish a directory of files as a version. Symbolic links are followed. Only
-blocks that an origin lacks are uploaded. The command succeeds once the version
-is fsynced on two origins, or on the fleet's only origin.
+		Long: `Publish a directory of files as a version. Only blocks that an origin lacks are
+uploaded. The command succeeds once the version is fsynced on two origins, or on
+the fleet's only origin.
 
-Version-control and download-cache directories, such as .git and .cache, are
-left out. Git LFS pointers, truncated weights and missing shards are refused.
+Hidden files, such as .env and .git, are left out. A symbolic link must lead to
+a visible file in the directory, or from a Hugging Face snapshot to its blobs.
+Git LFS pointers, truncated weights and missing shards are refused.
 
 An s3:// URL is read with no local copy. AWS_ENDPOINT_URL, AWS_REGION and the
 usual AWS credentials apply.
@@ -71,6 +72,7 @@ copies. A name never changes its content.`,
 	flags.StringVar(&request.BaseDirectory, "base", "", "`directory` or s3:// URL of a registered version to code against (default: those pushed from this account)")
 	flags.StringVar(&algorithmName, "hash", manifest.BLAKE3.String(), "block hash `algorithm`: blake3 or sha256")
 	flags.DurationVar(&request.StallTimeout, "stall-timeout", push.DefaultStallTimeout, "how long an origin may make no progress")
+	flags.BoolVar(&request.AcceptsSuspectedDefects, "accept-suspected-defects", false, "push a model that only seems incomplete beside other models")
 	_ = command.MarkFlagRequired("name")
 	return command
 }
@@ -91,11 +93,9 @@ func runPush(command *cobra.Command, client push.Client, request push.Request) e
 	var excludedPaths []string
 	request.ReportExcluded = func(paths []string) {
 		excludedPaths = paths
-		command.PrintErrf("Left out version-control and download-cache data: %q\n", paths)
+		command.PrintErrf("Left out hidden files and caches: %q\n", paths)
 	}
-	request.ReportDefects = func(defects error) {
-		command.PrintErrf("Warning: the fleet already has this version, but a new one with these defects would be refused: %v\n", defects)
-	}
+	request.ReportWarning = func(warning error) { command.PrintErrf("Warning: %v\n", warning) }
 	m, err := client.Publish(command.Context(), request)
 	display.Close()
 	if err != nil {

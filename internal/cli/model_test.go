@@ -53,7 +53,7 @@ func TestModelCommandsOnRealCluster(t *testing.T) {
 	require.NoError(t, os.CopyFS(snapshot, fstest.MapFS{".git/config": {Data: []byte("token")}}))
 	output, err := lab.NewCommand(t.Context(), "model", "push", snapshot, "--name", "snapshot").CombinedOutput()
 	require.NoError(t, err)
-	require.Contains(t, string(output), `Left out version-control and download-cache data: [".git"]`)
+	require.Contains(t, string(output), `Left out hidden files and caches: [".git"]`)
 	require.NoError(t, os.WriteFile(filepath.Join(snapshot, "truncated.gguf"), []byte("GGUF"), 0o600))
 	output, err = lab.NewCommand(t.Context(), "model", "push", snapshot, "--name", "truncated").CombinedOutput()
 	require.Error(t, err)

@@ -227,7 +227,7 @@ func TestDefectiveVersionThatTheFleetHasCanBePushedAgain(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, f.control.RegisterVersion(t.Context(), "v1", m.Digest(), m.TotalBytes()))
 		var defects error
-		request.ReportDefects = func(err error) { defects = err }
+		request.ReportWarning = func(err error) { defects = err }
 		require.True(t, f.origins[0].hasCopy(f.publishVersion(t, request)))
 		require.ErrorContains(t, defects, "it is truncated")
 

@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestLayerThatLacksATensorIsRefused`, `TestLayersThatDifferByDesignPass`, `TestCheckpointThatLacksAModuleOfItsArchitectureIsRefused` and `TestOtherLayoutsOfAnArchitecturePass` in `internal/model/integrity`; `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues`, `TestHeaderThatTheDiskHasDamagedIsRepaired`, `TestVLLMDoesNotStartWithoutATensor`, `TestQuantizedVLLMDoesNotStartWithoutItsOutputLayer`, and the expected failure `TestVLLMWithoutThePluginDoesNotStartWithoutATensor`, in `internal/worker/engine/openai`
+- **Tests:** `TestLayerThatLacksATensorIsRefused`, `TestLayersThatDifferByDesignPass`, `TestCheckpointThatLacksAModuleOfItsArchitectureIsRefused` and `TestOtherLayoutsOfAnArchitecturePass` in `internal/model/integrity`; `TestHeaderThatTheDiskHasDamagedIsRepaired`, `TestVLLMDoesNotStartWithoutATensor`, `TestQuantizedVLLMDoesNotStartWithoutItsOutputLayer`, and the expected failure `TestVLLMWithoutThePluginDoesNotStartWithoutATensor`, in `internal/worker/engine/openai`
 - **Changelog:** A push refuses, and no engine starts on, a checkpoint in which a layer lacks a tensor that its otherwise equal layers have, quantized or not. For 16 common architectures they also refuse one that lacks `lm_head`, a layer, an expert or a module of every layer. vLLM with the plugin refuses a tensor that all layers lack, and a quantized model without its embeddings or output layer, in any architecture.
 - **Upgrade step:** A stored version that lacks such a tensor, or whose loaded files are damaged, no longer starts. Push the current and the previous version's directories again with this release's binary. If that warns of such a defect, roll out a complete one before you update the workers.
 - **Cost:** Two more passes over the weights in the device's memory at each start of vLLM.
@@ -25,15 +25,16 @@ tensors.
 
 Only the CPU build of vLLM 0.10.2 with float32 weights has run this.
 
-For every other engine and for quantized models, a push and each start compare the checkpoint's layers by the names, types and shapes of their tensors. A layer
+For every other engine and for quantized models, a push compares the checkpoint's layers by the names, types and shapes of their tensors. A layer
 that, or whose attention or MLP, equals another except for one projection, or one tensor of it, is refused. So is the only inner layer without some other module.
 
-For 16 architectures, they also compare safetensors files with a table of modules, and with `num_hidden_layers`, `tie_word_embeddings` and the number of experts. A checkpoint with a module
+For 16 architectures, it also compares safetensors files with a table of modules, and with `num_hidden_layers`, `tie_word_embeddings` and the number of experts. A checkpoint with a module
 that the table lacks, such as a draft model or one with fused projections, is not judged. The table omits what depends on further settings, such as optional biases and shared experts.
 
 vLLM skips its own check for a quantized model. The plugin applies it to the embeddings and the output layer, which quantization rarely changes.
 
-No rule can cover every architecture, and a push has no flag to overrule a refusal:
+Since [B360](B360-guess-stops-a-stored-version.md), these are guesses that a flag overrules and that no worker repeats. [B362](B362-expert-without-a-scale.md) adds experts and scales.
+No rule can cover every architecture:
 
 | Evidence | Why it fails |
 | --- | --- |

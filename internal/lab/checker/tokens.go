@@ -25,10 +25,10 @@ import (
 const pieceByteCount = 1 << 20
 
 // excludedPattern matches the names that, by docs/models.md, a push leaves out.
-var excludedPattern = regexp.MustCompile(`(?i)^(__pycache__|\.(git|git-credentials|hg|svn|bzr|jj|sl|dvc|cache|huggingface|locks|no_exist|_____temp|mdl|msc|mv))$`)
+var excludedPattern = regexp.MustCompile(`(?i)^(__pycache__$|\.)`)
 
 // ComputeWeightsDigest returns the fake engine's weights_digest for the original
-// files of a version. It follows symbolic links and leaves out version-control and download-cache data, as a push does.
+// files of a version. It follows symbolic links and leaves out hidden files and caches, as a push does.
 func ComputeWeightsDigest(directory string) (core.Digest, error) {
 	files := os.DirFS(directory)
 	names, err := listFiles(files, ".")

@@ -42,7 +42,7 @@ func TestWeightsDigestLeavesOutWhatAPushDoes(t *testing.T) {
 	require.NoError(t, os.CopyFS(directory, fstest.MapFS{"a/weights": {Data: []byte("x")}}))
 	expected, err := ComputeWeightsDigest(directory)
 	require.NoError(t, err)
-	require.NoError(t, os.CopyFS(directory, fstest.MapFS{".git/HEAD": {Data: []byte("y")}, "a/.Cache/lock": {Data: []byte("z")}}))
+	require.NoError(t, os.CopyFS(directory, fstest.MapFS{".env": {Data: []byte("y")}, "a/.Cache/lock": {Data: []byte("z")}}))
 	actual, err := ComputeWeightsDigest(directory)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)

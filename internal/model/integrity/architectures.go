@@ -7,17 +7,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
-	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/tensor"
 )
 
 const (
-	configFileName = "config.json"
-	// poolingFileName marks a model of Sentence Transformers, which needs no outputModule.
-	poolingFileName = "modules.json"
-	outputModule    = "lm_head"
+	outputModule = "lm_head"
 
 	attentionModules       = "self_attn.q_proj self_attn.k_proj self_attn.v_proj self_attn.o_proj "
 	attentionBiases        = "self_attn.q_proj.bias self_attn.k_proj.bias self_attn.v_proj.bias "
@@ -74,20 +68,10 @@ var (
 	auxiliaryTensorPattern = regexp.MustCompile(`(bias|scales?|scale_inv|scale_2|zero_point|qzeros|g_idx|weight_shape|inv_freq|_cached)$`)
 )
 
-// checkArchitecture reports a module that the architecture in directory's config.json needs, and that tensors lack. It passes
+// checkArchitecture reports a module that the architecture in config needs, and that tensors lack. It passes
 // a checkpoint with a module that the architecture does not have, such as a draft model or one with fused projections.
-func checkArchitecture(model manifest.ModelReader, directory map[string]int, tensors []tensor.Tensor) error {
-	configIndex, hasConfig := directory[configFileName]
-	if !hasConfig || model.Files()[configIndex].Size > maxIndexSize {
-		return nil
-	}
-	content, err := manifest.ReadFile(model, configIndex)
-	if err != nil {
-		return err
-	}
-	// Unlike encoding/json, gjson accepts the Infinity that Python writes.
-	getSetting := func(key string) gjson.Result { return gjson.GetBytes(content, key) }
-	name, layerCount := getSetting("architectures.0").Str, int(getSetting("num_hidden_layers").Num)
+func checkArchitecture(config modelConfig, tensors []tensor.Tensor) error {
+	name, layerCount := config.getArchitecture(), int(config.getSetting("num_hidden_layers").Num)
 	known, isKnown := architectures[name]
 	if !isKnown {
 		return nil
@@ -97,7 +81,7 @@ func checkArchitecture(model manifest.ModelReader, directory map[string]int, ten
 		return nil
 	}
 	required := outerModules
-	if _, isPooling := directory[poolingFileName]; !isPooling && !known.isTied && !getSetting("tie_word_embeddings").Bool() {
+	if !config.isPooling && !known.isTied && !config.getSetting("tie_word_embeddings").Bool() {
 		required = slices.Concat(required, []string{outputModule})
 	}
 	missing := stored.findMissing("", required)
@@ -105,7 +89,7 @@ func checkArchitecture(model manifest.ModelReader, directory map[string]int, ten
 		prefix := fmt.Sprint("model.layers.", index, ".")
 		missing = stored.findMissing(prefix, strings.Fields(known.layerModules))
 		if block := stored.expertBlocks[index]; block != "" && missing == "" {
-			missing = stored.findMissingExpert(prefix, block, int(getSetting(known.expertCountKey).Num))
+			missing = stored.findMissingExpert(prefix, block, int(config.getSetting(known.expertCountKey).Num))
 		}
 	}
 	if missing != "" {
@@ -122,10 +106,11 @@ type storedModules struct {
 	expertBlocks map[int]string
 }
 
-// listStoredModules reports whether tensors have a layer, and no module that a lacks. Layers from layerCount on, which predict further tokens, do not count.
+// listStoredModules reports whether tensors have no module that a lacks, and are not only a head of layers from layerCount on, which predict further tokens.
 func (a architecture) listStoredModules(tensors []tensor.Tensor, layerCount int) (stored storedModules, isStandard bool) {
 	stored = storedModules{isStored: map[string]bool{}, expertBlocks: map[int]string{}}
 	allOuterModules, layerModules := slices.Concat(outerModules, []string{outputModule}), strings.Fields(strings.ReplaceAll(a.layerModules, "|", " ")+" "+a.optionalModules)
+	var hasLayer, hasFurtherLayer bool
 	for _, t := range tensors {
 		if stored.isStored[t.Name] = true; auxiliaryTensorPattern.MatchString(t.Name) {
 			continue
@@ -134,9 +119,10 @@ func (a architecture) listStoredModules(tensors []tensor.Tensor, layerCount int)
 		if match := layerPrefixPattern.FindStringSubmatch(t.Name); match != nil {
 			index, _ := strconv.Atoi(match[1])
 			if index >= layerCount {
+				hasFurtherLayer = true
 				continue
 			}
-			relativeName, modules, isStandard = t.Name[len(match[0]):], layerModules, true
+			relativeName, modules, hasLayer = t.Name[len(match[0]):], layerModules, true
 			if expert := separateExpertPattern.FindStringSubmatch(relativeName); expert != nil {
 				stored.expertBlocks[index] = expert[1]
 			}
@@ -150,7 +136,7 @@ func (a architecture) listStoredModules(tensors []tensor.Tensor, layerCount int)
 			}
 		}
 	}
-	return stored, isStandard
+	return stored, hasLayer || !hasFurtherLayer
 }
 
 // findMissing returns the full name of the first of modules that is not stored under prefix, or "".

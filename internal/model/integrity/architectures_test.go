@@ -58,7 +58,7 @@ func TestCheckpointThatLacksAModuleOfItsArchitectureIsRefused(t *testing.T) {
 		"model.layers.0.self_attn.q_proj":        {"DeepseekV3", "", formatCheckpoint(deepSeekLayer)},
 		"model.layers.0.mlp.gate":                {"Qwen3Moe", `"num_experts": 1,`, omitTensors(expertCheckpoint, "mlp.gate.")},
 	} {
-		require.ErrorContains(t, checkFiles(t, newCheckpointFiles(t, test.architectureName, test.settings, test.tensorNames)), fmt.Sprintf("lacks %q", expected))
+		requireSuspicion(t, newCheckpointFiles(t, test.architectureName, test.settings, test.tensorNames), fmt.Sprintf("lacks %q", expected))
 	}
 }
 
@@ -87,6 +87,6 @@ func TestOtherLayoutsOfAnArchitecturePass(t *testing.T) {
 		"only a further head":           newCheckpointFiles(t, "Llama", "", "model.embed_tokens.weight model.layers.2.eh_proj.weight"),
 		"split between ranks":           ranks,
 	} {
-		require.NoError(t, checkFiles(t, files), name)
+		require.Zero(t, checkFiles(t, files), name)
 	}
 }

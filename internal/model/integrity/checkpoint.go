@@ -1,6 +1,7 @@
 package integrity
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -10,40 +11,47 @@ import (
 	"github.com/gulmora/gulmora/internal/model/tensor"
 )
 
-// CheckCheckpoint is the part of CheckModel for the files that an engine loads from directory. It
+// CheckCheckpoint returns the defects, but no suspicions, of the files that an engine loads from directory. It
 // is for versions that were pushed before a check existed, and passes a directory without such files.
 func CheckCheckpoint(model manifest.ModelReader, directory string) error {
-	files := groupByDirectory(model)[directory]
-	fileIndexes, err := listLoadedFiles(model, files)
+	fileIndexes, err := listLoadedFiles(model, groupByDirectory(model)[directory])
 	if err != nil {
 		return err
 	}
 	tensors := make([][]tensor.Tensor, len(model.Files()))
-	for _, index := range fileIndexes {
-		file := model.Files()[index]
-		if tensors[index], err = checkFile(file, manifest.FileReader{Model: model, FileIndex: index}); err != nil {
-			return fmt.Errorf("%q: %w", file.Path, err)
+	defects := checkEachFile(model, func(index int, reader manifest.FileReader) (err error) {
+		if slices.Contains(fileIndexes, index) {
+			tensors[index], err = checkFile(model.Files()[index], reader)
 		}
+		return err
+	})
+	if len(defects) > 0 {
+		return joinProblems(defects)
 	}
-	return checkLoadedFiles(model, files, fileIndexes, tensors)
+	return checkDuplicates(model, fileIndexes, tensors)
 }
 
-// findDefectiveCheckpoints checks the top level and each directory with a config.json. tensors has the result of checkFile for each file.
-func findDefectiveCheckpoints(model manifest.ModelReader, tensors [][]tensor.Tensor) (problems []error) {
+// inspectCheckpoints checks the top level and each directory with a config.json. tensors has the result of checkFile for each file.
+func inspectCheckpoints(model manifest.ModelReader, tensors [][]tensor.Tensor) (defects, suspicions []error) {
 	directories := groupByDirectory(model)
+	hasWeights := findDirectoriesWithWeights(model, directories, tensors)
 	for _, directory := range slices.Sorted(maps.Keys(directories)) {
-		if _, hasConfig := directories[directory][configFileName]; !hasConfig && directory != "." {
+		files := directories[directory]
+		if _, hasConfig := files[configFileName]; !hasConfig && directory != "." {
 			continue
 		}
-		fileIndexes, err := listLoadedFiles(model, directories[directory])
-		if err == nil {
-			err = checkLoadedFiles(model, directories[directory], fileIndexes, tensors)
-		}
-		if err != nil {
-			problems = append(problems, err)
+		fileIndexes, err := listLoadedFiles(model, files)
+		config, configErr := readConfig(model, files)
+		if err = cmp.Or(err, configErr, checkDuplicates(model, fileIndexes, tensors)); err != nil {
+			defects = append(defects, err)
+		} else if name := config.getArchitecture(); name != "" && !hasWeights[directory] {
+			suspicions = append(suspicions, fmt.Errorf("%q names the architecture %q, but no file beside it has weights: wait until the checkpoint is written",
+				path.Join(directory, configFileName), name))
+		} else if err := checkTensorNames(model, config, fileIndexes, tensors); err != nil {
+			suspicions = append(suspicions, fmt.Errorf("%q: %w", model.Files()[fileIndexes[0]].Path, err))
 		}
 	}
-	return problems
+	return defects, suspicions
 }
 
 // groupByDirectory returns the indexes of the files, by directory and name.
@@ -59,22 +67,18 @@ func groupByDirectory(model manifest.ModelReader) map[string]map[string]int {
 	return directories
 }
 
-func checkLoadedFiles(model manifest.ModelReader, directory map[string]int, fileIndexes []int, tensors [][]tensor.Tensor) error {
-	if err := checkDuplicates(model, fileIndexes, tensors); err != nil {
-		return err
-	}
+// checkTensorNames guesses which tensors the files with fileIndexes lack.
+func checkTensorNames(model manifest.ModelReader, config modelConfig, fileIndexes []int, tensors [][]tensor.Tensor) error {
 	var loaded []tensor.Tensor
 	for _, index := range fileIndexes {
 		loaded = append(loaded, tensors[index]...)
 	}
-	err := checkLayers(loaded)
+	modules := listLayerModules(loaded)
+	err := cmp.Or(checkLayers(modules), checkExperts(modules), checkScales(modules))
 	if err == nil && listsEveryTensor(model, fileIndexes, tensors) {
-		err = checkArchitecture(model, directory, loaded)
+		err = checkArchitecture(config, loaded)
 	}
-	if err != nil {
-		return fmt.Errorf("%q: %w", model.Files()[fileIndexes[0]].Path, err)
-	}
-	return nil
+	return err
 }
 
 // listsEveryTensor is false for PyTorch files, whose names may be incomplete, and for the files of one rank.

@@ -80,7 +80,7 @@ func checkTensorFile(reader io.ReaderAt, size int64) ([]tensor.Tensor, error) {
 	if err != nil {
 		return nil, err
 	}
-	return append([]tensor.Tensor{}, tensors...), checkTrailingZeros(reader, size, tensors)
+	return append([]tensor.Tensor{}, tensors...), nil
 }
 
 // isTruncatedJSON is false for any other syntax error, because Python also accepts values such as Infinity.

@@ -1,6 +1,8 @@
-// Package integrity finds the signs of an incomplete or ambiguous copy of a model before it is
-// pushed. An engine can load such a model and serve wrong output. Files of unknown
-// formats are opaque, and always pass.
+// Package integrity finds the signs of an incomplete or ambiguous copy of a model. An engine
+// can load such a model and serve wrong output. Files of unknown formats are opaque, and always pass.
+//
+// A defect is certain, such as a truncated file. A suspicion is a guess from what other models
+// look like, so it may stop a push, but never a stored version.
 package integrity
 
 import (
@@ -19,29 +21,55 @@ const (
 	maxReportedCount   = 10
 )
 
-// CheckModel returns an error that names each defective or missing file.
-func CheckModel(model manifest.ModelReader) error {
-	files := model.Files()
-	tensors, problems := make([][]tensor.Tensor, len(files)), make([]error, len(files))
+// Findings are the result of CheckModel. Each error names the files that it concerns.
+type Findings struct {
+	Defects error
+	// Suspicions is nil if there are Defects, which would cause false ones.
+	Suspicions error
+}
+
+// CheckModel inspects every file of model.
+func CheckModel(model manifest.ModelReader) Findings {
+	tensors := make([][]tensor.Tensor, len(model.Files()))
+	defects := checkEachFile(model, func(index int, reader manifest.FileReader) (err error) {
+		tensors[index], err = checkFile(model.Files()[index], reader)
+		return err
+	})
+	if len(defects) > 0 {
+		return Findings{Defects: joinProblems(defects)}
+	}
+	defects, suspicions := findMissingShards(model, tensors)
+	if len(defects) > 0 {
+		return Findings{Defects: joinProblems(defects)}
+	}
+	defects, checkpointSuspicions := inspectCheckpoints(model, tensors)
+	if len(defects) > 0 {
+		return Findings{Defects: joinProblems(defects)}
+	}
+	zeroFilled := checkEachFile(model, func(index int, reader manifest.FileReader) error {
+		return checkTrailingZeros(reader, model.Files()[index].Size, tensors[index])
+	})
+	return Findings{Suspicions: joinProblems(slices.Concat(zeroFilled, suspicions, checkpointSuspicions))}
+}
+
+// checkEachFile calls check concurrently, and returns its errors in the order of the files.
+func checkEachFile(model manifest.ModelReader, check func(index int, reader manifest.FileReader) error) []error {
+	problems := make([]error, len(model.Files()))
 	var group errgroup.Group
 	group.SetLimit(maxReadConcurrency)
-	for index, file := range files {
+	for index, file := range model.Files() {
 		group.Go(func() error {
-			var err error
-			if tensors[index], err = checkFile(file, manifest.FileReader{Model: model, FileIndex: index}); err != nil {
+			if err := check(index, manifest.FileReader{Model: model, FileIndex: index}); err != nil {
 				problems[index] = fmt.Errorf("%q: %w", file.Path, err)
 			}
 			return nil
 		})
 	}
 	_ = group.Wait()
-	problems = slices.DeleteFunc(problems, func(err error) bool { return err == nil })
-	if len(problems) == 0 {
-		problems = findMissingShards(model, tensors)
-	}
-	if len(problems) == 0 {
-		problems = findDefectiveCheckpoints(model, tensors)
-	}
+	return slices.DeleteFunc(problems, func(err error) bool { return err == nil })
+}
+
+func joinProblems(problems []error) error {
 	if len(problems) > maxReportedCount {
 		problems = append(problems[:maxReportedCount], fmt.Errorf("and %d more", len(problems)-maxReportedCount))
 	}

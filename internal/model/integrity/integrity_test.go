@@ -17,7 +17,7 @@ import (
 
 type modelFiles map[string]string
 
-func checkFiles(t *testing.T, files modelFiles) error {
+func checkFiles(t *testing.T, files modelFiles) Findings {
 	directory, tree := t.TempDir(), fstest.MapFS{}
 	for path, content := range files {
 		tree[path] = &fstest.MapFile{Data: []byte(content)}
@@ -25,7 +25,18 @@ func checkFiles(t *testing.T, files modelFiles) error {
 	require.NoError(t, os.CopyFS(directory, tree))
 	source, err := manifest.ScanDirectory(directory)
 	require.NoError(t, err)
-	return CheckModel(source)
+	findings := CheckModel(source)
+	if findings.Defects == nil {
+		require.NoError(t, CheckCheckpoint(source, "."), "only a defect may stop a stored version")
+	}
+	return findings
+}
+
+func requireSuspicion(t *testing.T, files modelFiles, expected string) {
+	t.Helper()
+	findings := checkFiles(t, files)
+	require.NoError(t, findings.Defects)
+	require.ErrorContains(t, findings.Suspicions, expected)
 }
 
 func readReference(t *testing.T, extension string) string {
@@ -83,27 +94,30 @@ func TestIncompleteModelsAreRefused(t *testing.T) {
 		`names "unet/b.safetensors"`:                                 {"unet/model.safetensors.index.fp16.json": twoShardIndex, "unet/a.safetensors": safetensors, "b.safetensors": safetensors},
 		`names "a.safetensors"`:                                      {"model.safetensors.index.json": twoShardIndex, "model.safetensors": safetensors},
 		`names "b.bin"`:                                              {"pytorch_model.bin.index.json": strings.ReplaceAll(twoShardIndex, "safetensors", "bin"), "a.bin": "x"},
-		`names tensor "k_proj"`:                                      {"model.safetensors.index.json": `{"weight_map": {"k_proj": "a.safetensors"}}`, "a.safetensors": safetensors},
 		"index is truncated":                                         {"model.safetensors.index.json": twoShardIndex[:40]},
 		`"m-00001-of-00002.gguf" is missing`:                         {"m-00002-of-00002.gguf": gguf},
 		`"m-02-of-03.safetensors" is missing`:                        {"m-01-of-03.safetensors": safetensors, "m-03-of-03.safetensors": safetensors},
 		`"pytorch_model-1-of-2.bin" is missing,`:                     {"pytorch_model-0-of-2.bin": newArchive(t)},
 	} {
-		require.ErrorContains(t, checkFiles(t, files), expected)
+		require.ErrorContains(t, checkFiles(t, files).Defects, expected)
 	}
+}
+
+func TestIndexedTensorThatNoShardHasIsSuspected(t *testing.T) {
+	files := modelFiles{"model.safetensors.index.json": `{"weight_map": {"k_proj": "a.safetensors"}}`, "a.safetensors": readReference(t, "safetensors")}
+	requireSuspicion(t, files, `names tensor "k_proj"`)
 }
 
 func TestDamagedFilesAreRefused(t *testing.T) {
 	matrix, legacy := newMatrixFile(t, 1), readTorchFile(t, "legacy")
 	for expected, files := range map[string]modelFiles{
-		"only zeros after its header":                      {"model.safetensors": newMatrixFile(t, 0)},
 		"shape [300 100] has 120000 bytes":                 {"model.safetensors": strings.Replace(matrix, "[300,200]", "[300,100]", 1)},
 		`"generation_config.json": it ends with zeros`:     {"generation_config.json": strings.Repeat("\x00", 200)},
 		`"chat_template.jinja": it ends with zeros`:        {"chat_template.jinja": "{{ messages" + strings.Repeat("\x00", 200)},
 		`"model.safetensors.1f2e3d4c.partial": it belongs`: {"model.safetensors.1f2e3d4c.partial": matrix},
 		`"model.safetensors.1F2e3d4C": it belongs`:         {"model.safetensors.1F2e3d4C": matrix},
 	} {
-		t.Run(expected, func(t *testing.T) { require.ErrorContains(t, checkFiles(t, files), expected) })
+		t.Run(expected, func(t *testing.T) { require.ErrorContains(t, checkFiles(t, files).Defects, expected) })
 	}
 	for length := 15; length < len(legacy); length++ {
 		_, err := checkFile(manifest.File{Path: "pytorch_model.bin", Size: int64(length)}, strings.NewReader(legacy[:length]))
@@ -127,7 +141,7 @@ func TestTensorInTwoLoadedFilesIsRefused(t *testing.T) {
 			"a.safetensors":                first, "b.safetensors": second, "c.safetensors": readReference(t, "safetensors"),
 		},
 	} {
-		t.Run(name, func(t *testing.T) { require.ErrorContains(t, checkFiles(t, files), "both have tensor") })
+		t.Run(name, func(t *testing.T) { require.ErrorContains(t, checkFiles(t, files).Defects, "both have tensor") })
 	}
 }
 
@@ -165,6 +179,6 @@ func TestCompleteAndOpaqueModelsPass(t *testing.T) {
 		"short ranks":         {"rank0.safetensors": newMatrixFile(t, 1), "rank1.safetensors": newMatrixFile(t, 2)},
 		"PyTorch":             {"pytorch_model.bin": newArchive(t)},
 	} {
-		require.NoError(t, checkFiles(t, files), name)
+		require.Zero(t, checkFiles(t, files), name)
 	}
 }

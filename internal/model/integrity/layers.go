@@ -2,90 +2,104 @@ package integrity
 
 import (
 	"cmp"
-	"fmt"
 	"hash/maphash"
-	"maps"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/gulmora/gulmora/internal/model/tensor"
 )
 
 var (
-	// layerTensorPattern captures the name of a list of layers, the index in it, the module and the tensor. It
-	// omits tensors such as input_scale and g_idx, because a quantization may give them to only some layers.
-	layerTensorPattern = regexp.MustCompile(`^((?:.*?\.)??)(\d{1,6})\.(.+)\.(weight|bias|qweight|qzeros|scales|weight_packed|weight_scale|weight_scale_inv)$`)
+	// weightNames are the tensors that a layer needs if its equals have them. Any other one only tells layers apart, as a routing table does.
+	weightNames = []string{"weight", "bias", "qweight", "qzeros", "scales", "weight_packed", "weight_scale", "weight_scale_inv"}
+	// optionalTensorPattern matches the tensors that a quantization may give to only some layers.
+	optionalTensorPattern = regexp.MustCompile(`input|^act|output|pre_quant|g_idx|^(q|k|v|kv|prob)_(scale|zero_point)$`)
 	// projectionPattern matches the modules of attention and of an MLP. An architecture can omit several from a layer, but not one alone.
-	projectionPattern = regexp.MustCompile(`(^|\.)((q|k|v|o|qkv|gate|up|down|gate_up)_proj|w[qkvo123])$`)
+	projectionPattern = regexp.MustCompile(`^((q|k|v|o|qkv|gate|up|down|gate_up)_proj|w[qkvo123])$`)
 )
 
-// layer is one element of a list such as model.layers, or only its block with blockName, such as self_attn.
-type layer struct {
-	listName, blockName string
-	index               int
-}
-
-// layerPart is one module of a layer, or one tensor of that module.
-type layerPart struct {
+// block is a layer, or only its child with blockName, such as self_attn.
+type block struct {
 	layer
-	module, tensorName string
+	blockName string
 }
 
 // checkLayers reports a layer that equals another in the names, types and shapes of its tensors, except that it lacks one module or one tensor. Engines leave
 // that memory uninitialized. Unless the part is a projection, it may belong to the architecture: if several layers lack it, or the first or the last.
 // A layer that has no equal, such as the only dense one, can still have a block that equals another's except for a projection.
-func checkLayers(tensors []tensor.Tensor) error {
-	return cmp.Or(compareLayers(tensors, false), compareLayers(tensors, true))
+func checkLayers(modules []module) error {
+	hashes := hashTensors(modules)
+	return cmp.Or(compareLayers(modules, hashes, false), compareLayers(modules, hashes, true))
 }
 
-func compareLayers(tensors []tensor.Tensor, comparesBlocks bool) error {
-	// A signature is the sum of the tensors' hashes, so subtracting a part's gives that of the layer without it.
-	layerSignatures, partSignatures, lastIndexes := map[layer]uint64{}, map[layerPart]uint64{}, map[string]int{}
-	seed := maphash.MakeSeed()
-	for _, t := range tensors {
-		match := layerTensorPattern.FindStringSubmatch(t.Name)
-		if match == nil {
-			continue
+// hashTensors returns a hash for each tensor of each module. It is independent of the layer's index, and 0 for an optional tensor.
+func hashTensors(modules []module) [][]uint64 {
+	hashes, seed, isOptional := make([][]uint64, len(modules)), maphash.MakeSeed(), map[string]bool{}
+	for index, m := range modules {
+		hashes[index] = make([]uint64, len(m.tensors))
+		for tensorIndex, t := range m.tensors {
+			if _, isKnown := isOptional[t.Name]; !isKnown {
+				isOptional[t.Name] = optionalTensorPattern.MatchString(t.Name)
+			}
+			if isOptional[t.Name] {
+				continue
+			}
+			var hash maphash.Hash
+			hash.SetSeed(seed)
+			maphash.WriteComparable(&hash, [...]string{m.listName, m.name, t.Name, string(t.Type)})
+			for _, dimension := range t.Shape {
+				maphash.WriteComparable(&hash, dimension)
+			}
+			hashes[index][tensorIndex] = hash.Sum64()
 		}
-		index, _ := strconv.Atoi(match[2])
-		owner, module, tensorName := layer{listName: match[1], index: index}, match[3], match[4]
-		if comparesBlocks {
-			owner.blockName, _, _ = strings.Cut(module, ".")
+	}
+	return hashes
+}
+
+func compareLayers(modules []module, hashes [][]uint64, comparesBlocks bool) error {
+	// A signature is the sum of the tensors' hashes, so subtracting a part's gives that of the block without it.
+	signatures, moduleSignatures, lastIndexes := map[block]uint64{}, make([]uint64, len(modules)), map[string]int{}
+	for index, m := range modules {
+		for _, hash := range hashes[index] {
+			moduleSignatures[index] += hash
 		}
-		hash := maphash.String(seed, fmt.Sprintln(owner.listName, module, tensorName, t.Type, t.Shape))
-		if _, isDuplicate := partSignatures[layerPart{owner, module, tensorName}]; isDuplicate {
-			continue
-		}
-		layerSignatures[owner] += hash
-		partSignatures[layerPart{owner, module, ""}] += hash
-		partSignatures[layerPart{owner, module, tensorName}] = hash
-		lastIndexes[owner.listName] = max(lastIndexes[owner.listName], index)
+		signatures[m.getBlock(comparesBlocks)] += moduleSignatures[index]
+		lastIndexes[m.listName] = max(lastIndexes[m.listName], m.index)
 	}
 	indexesBySignature := map[uint64][]int{}
-	for owner, signature := range layerSignatures {
-		indexesBySignature[signature] = append(indexesBySignature[signature], owner.index)
-	}
-	missingNames := map[string]bool{}
-	for part, signature := range partSignatures {
-		indexes := indexesBySignature[layerSignatures[part.layer]-signature]
-		isOnlyInnerLayer := !comparesBlocks && len(indexes) == 1 && indexes[0] > 0 && indexes[0] < lastIndexes[part.listName]
-		if isOnlyInnerLayer || len(indexes) > 0 && projectionPattern.MatchString(part.module) {
-			missingNames[part.formatName(slices.Min(indexes))] = true
+	for owner, signature := range signatures {
+		if signature != 0 {
+			indexesBySignature[signature] = append(indexesBySignature[signature], owner.index)
 		}
 	}
-	if len(missingNames) > 0 {
-		return fmt.Errorf("the checkpoint lacks %q, which its otherwise equal layers have: export it again", slices.Min(slices.Collect(maps.Keys(missingNames))))
+	var missingNames []string
+	for index, m := range modules {
+		checkPart := func(tensorName string, partSignature uint64) {
+			indexes := indexesBySignature[signatures[m.getBlock(comparesBlocks)]-partSignature]
+			isOnlyInnerLayer := !comparesBlocks && len(indexes) == 1 && indexes[0] > 0 && indexes[0] < lastIndexes[m.listName]
+			if isOnlyInnerLayer || len(indexes) > 0 && projectionPattern.MatchString(m.name[strings.LastIndexByte(m.name, '.')+1:]) {
+				missingNames = append(missingNames, layer{m.listName, slices.Min(indexes)}.formatName(m.name, tensorName))
+			}
+		}
+		if m.name != "" && slices.ContainsFunc(m.tensors, isWeight) {
+			checkPart("", moduleSignatures[index])
+			for tensorIndex, t := range m.tensors {
+				if isWeight(t) {
+					checkPart(t.Name, hashes[index][tensorIndex])
+				}
+			}
+		}
 	}
-	return nil
+	return describeMissing(missingNames, "its otherwise equal layers have")
 }
 
-// formatName returns the part's name in the layer with index.
-func (p layerPart) formatName(index int) string {
-	name := fmt.Sprint(p.listName, index, ".", p.module)
-	if p.tensorName != "" {
-		name += "." + p.tensorName
+func isWeight(t tensor.Tensor) bool { return slices.Contains(weightNames, t.Name) }
+
+func (m module) getBlock(comparesBlocks bool) block {
+	if !comparesBlocks {
+		return block{layer: m.layer}
 	}
-	return name
+	blockName, _, _ := strings.Cut(m.name, ".")
+	return block{m.layer, blockName}
 }

@@ -37,7 +37,7 @@ func newLayerFiles(t *testing.T, layers []string) modelFiles {
 				typeName = "F32"
 			}
 			shard, length := position%2, int64(16)
-			if typeName == "F8_E4M3" {
+			if strings.Contains(typeName, "8") {
 				length = 4
 			}
 			shards[shard] = append(shards[shard], tensor.Tensor{
@@ -67,13 +67,16 @@ func TestLayerThatLacksATensorIsRefused(t *testing.T) {
 		"1.q_proj":                {packedLayer, omitTensors(packedLayer, "q_proj")},
 		"0.k_proj.weight_scale":   {omitTensors(scaledLayer, "k_proj.weight_scale"), scaledLayer},
 	} {
-		require.ErrorContains(t, checkFiles(t, newLayerFiles(t, layers)), `lacks "model.layers.`+expected+`"`)
+		requireSuspicion(t, newLayerFiles(t, layers), `lacks "model.layers.`+expected+`"`)
 	}
 }
 
 func TestLayersThatDifferByDesignPass(t *testing.T) {
 	withoutNorm := omitTensors(denseLayer, "norm")
+	// DeepSeek-V4's first layers route by a table, and the last of them otherwise equals later ones.
+	tableRouter, biasRouter, indexer := expertLayer+" mlp.gate.tid2eid:I32", expertLayer+" mlp.gate.bias", " self_attn.indexer.wq_b.weight self_attn.indexer.norm.weight"
 	for name, layers := range map[string][]string{
+		"routing by a table":      {tableRouter, tableRouter, tableRouter + indexer, biasRouter, biasRouter + indexer, biasRouter},
 		"dense and experts":       {denseLayer, expertLayer, expertLayer},
 		"shared KV cache":         {denseLayer, omitTensors(denseLayer, "k_proj", "v_proj"), denseLayer},
 		"no attention":            {denseLayer, omitTensors(denseLayer, "self_attn", "norm"), denseLayer},
@@ -85,6 +88,6 @@ func TestLayersThatDifferByDesignPass(t *testing.T) {
 		"unquantized projection":  {scaledLayer, omitTensors(scaledLayer, "k_proj") + " k_proj.weight", scaledLayer},
 		"dynamic scale and order": {scaledLayer, omitTensors(scaledLayer, "input_scale"), scaledLayer, packedLayer, omitTensors(packedLayer, "g_idx")},
 	} {
-		require.NoError(t, checkFiles(t, newLayerFiles(t, layers)), name)
+		require.Zero(t, checkFiles(t, newLayerFiles(t, layers)), name)
 	}
 }

@@ -3,6 +3,7 @@ package integrity
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -18,6 +19,8 @@ import (
 const maxIndexSize = 256 << 20
 
 var (
+	// errTensorNotStored is only a suspicion, because a tool that prunes a model may leave its index as it was.
+	errTensorNotStored = errors.New("no shard has it")
 	// indexPattern allows a variant, as in model.safetensors.index.fp16.json.
 	indexPattern = regexp.MustCompile(weightsExtensions + `\.(?i:index(\.\w+)?\.json)$`)
 	// numberedShardPattern captures the stem, the shard's number, the rest, and in it the shard count.
@@ -33,7 +36,7 @@ type shardChecker struct {
 }
 
 // findMissingShards takes the result of checkFile for each file of model.
-func findMissingShards(model manifest.ModelReader, tensors [][]tensor.Tensor) (problems []error) {
+func findMissingShards(model manifest.ModelReader, tensors [][]tensor.Tensor) (defects, suspicions []error) {
 	c := shardChecker{tensors: map[string][]tensor.Tensor{}, isIndexed: map[string]bool{}}
 	for index, file := range model.Files() {
 		c.tensors[file.Path] = tensors[index]
@@ -46,11 +49,13 @@ func findMissingShards(model manifest.ModelReader, tensors [][]tensor.Tensor) (p
 		if err == nil {
 			err = c.checkIndex(file.Path, weightMap)
 		}
-		if err != nil {
-			problems = append(problems, fmt.Errorf("%q: %w", file.Path, err))
+		if errors.Is(err, errTensorNotStored) {
+			suspicions = append(suspicions, fmt.Errorf("%q: %w", file.Path, err))
+		} else if err != nil {
+			defects = append(defects, fmt.Errorf("%q: %w", file.Path, err))
 		}
 	}
-	return append(problems, c.checkNumberedShards(model.Files())...)
+	return append(defects, c.checkNumberedShards(model.Files())...), suspicions
 }
 
 // readWeightMap returns the shard of each tensor, by the tensor's name.
@@ -97,7 +102,7 @@ func (c shardChecker) checkIndex(indexPath string, weightMap map[string]string) 
 	}
 	for _, name := range slices.Sorted(maps.Keys(weightMap)) {
 		if !isStored[name] {
-			return fmt.Errorf("the index names tensor %q in %q, but no shard has it", name, weightMap[name])
+			return fmt.Errorf("the index names tensor %q in %q, but %w", name, weightMap[name], errTensorNotStored)
 		}
 	}
 	return nil

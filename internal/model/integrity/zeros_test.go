@@ -24,8 +24,9 @@ func newTwoMatrixModel(t *testing.T, prefix string) modelFiles {
 }
 
 func TestDownloadThatStoppedInAPreallocatedFileIsRefused(t *testing.T) {
+	requireSuspicion(t, modelFiles{"model.safetensors": newMatrixFile(t, 0)}, "only zeros after its header")
 	for byteCount, name := range map[int]string{1001: "first", 16384: "first", 131072: "second", 198500: "second"} {
-		err := checkFiles(t, newTwoMatrixModel(t, strings.Repeat("\x01", byteCount)))
+		err := checkFiles(t, newTwoMatrixModel(t, strings.Repeat("\x01", byteCount))).Suspicions
 		require.ErrorContains(t, err, `from the middle of a row of tensor "`+name, "after %d bytes", byteCount)
 	}
 }
@@ -36,7 +37,7 @@ func TestStoppedDownloadOfTensorsWithShortRowsIsRefused(t *testing.T) {
 		header, err := tensor.EncodeSafetensorsHeader([]tensor.Tensor{{Name: "experts", Type: "U8", Shape: shape, Length: length}})
 		require.NoError(t, err)
 		content := string(header) + strings.Repeat("\x01", byteCount) + strings.Repeat("\x00", length-byteCount)
-		require.ErrorContains(t, checkFiles(t, modelFiles{"model.safetensors": content}), "from the middle of a row", shape)
+		require.ErrorContains(t, checkFiles(t, modelFiles{"model.safetensors": content}).Suspicions, "from the middle of a row", shape)
 	}
 }
 
@@ -51,6 +52,6 @@ func TestPaddingAndZeroInitializedLayersPass(t *testing.T) {
 		"one short last row":         strings.Repeat(row, 199) + row[:100],
 		"one row":                    paddedRow,
 	} {
-		require.NoError(t, checkFiles(t, newTwoMatrixModel(t, prefix)), name)
+		require.Zero(t, checkFiles(t, newTwoMatrixModel(t, prefix)), name)
 	}
 }

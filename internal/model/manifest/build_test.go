@@ -150,17 +150,17 @@ func BenchmarkBlockHash(b *testing.B) {
 	}
 }
 
-func TestScanLeavesOutVersionControlAndCaches(t *testing.T) {
-	files := map[string]string{"config.json": "{}", ".gitattributes": "*", "unet/weights": "tensors"}
+func TestScanLeavesOutHiddenFiles(t *testing.T) {
+	files := map[string]string{"config.json": "{}", "unet/weights": "tensors"}
 	expected := buildManifest(t, writeFiles(t, files), Options{})
-	for _, path := range []string{".git/config", ".git/lfs/objects/1", ".cache/huggingface/download/1", "unet/.git", "unet/.SVN/entries"} {
+	for _, path := range []string{".env", ".aws/credentials", "unet/.netrc", "__pycache__/a.pyc", ".git/config", ".git/lfs/objects/1", ".cache/huggingface/download/1", "unet/.git", "unet/.SVN/entries"} {
 		files[path] = "token"
 	}
 	directory := writeFiles(t, files)
 	require.NoError(t, syscall.Mkfifo(filepath.Join(directory, ".git", "monitor"), 0o600))
 	source, err := ScanDirectory(directory)
 	require.NoError(t, err)
-	require.Equal(t, []string{".cache", ".git", "unet/.SVN", "unet/.git"}, source.ExcludedPaths())
+	require.Equal(t, []string{".aws", ".cache", ".env", ".git", "__pycache__", "unet/.SVN", "unet/.git", "unet/.netrc"}, source.ExcludedPaths())
 	require.Equal(t, expected, buildManifest(t, directory, Options{}))
 
 	require.NoError(t, os.WriteFile(filepath.Join(directory, ".git", "index"), nil, 0o600))

@@ -17,11 +17,18 @@ import (
 // maxDirectoryCount bounds a scan, in which symbolic links can multiply paths.
 const maxDirectoryCount = 10 * MaxFileCount
 
-// ScanDirectory lists the regular files under directory. It follows symbolic
-// links, also to targets outside directory, because a Hugging Face snapshot
-// consists of such links. Empty directories and permissions are not recorded.
-// If directory is a regular file, the model is that one file.
+// ScanDirectory lists the visible files of OpenDirectory.
 func ScanDirectory(directory string) (*Source, error) {
+	storage, err := OpenDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	return Scan(storage, SelectVisible)
+}
+
+// OpenDirectory returns the regular files under directory, with symbolic links followed. Empty
+// directories and permissions are not recorded. If directory is a regular file, the model is that one file.
+func OpenDirectory(directory string) (Storage, error) {
 	parent, entry := directory, "."
 	if info, err := os.Stat(directory); err == nil && info.Mode().IsRegular() {
 		parent, entry = filepath.Split(directory)
@@ -29,11 +36,23 @@ func ScanDirectory(directory string) (*Source, error) {
 	// filepath.Join would remove a ".." together with the symbolic link before it, and so name another directory.
 	if slices.Contains(strings.Split(parent, "/"), "..") {
 		var err error
-		if parent, err = filepath.EvalSymlinks(parent); err != nil {
+		if parent, err = resolveParents(parent); err != nil {
 			return nil, fmt.Errorf("scan model directory %s: %w", directory, err)
 		}
 	}
-	return Scan(localDirectory{path: parent, entry: entry})
+	return localDirectory{path: parent, entry: entry}, nil
+}
+
+// resolveParents returns an absolute path without ".." elements. The working directory's name may have links too.
+func resolveParents(directory string) (string, error) {
+	if !filepath.IsAbs(directory) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		directory = workingDirectory + "/" + directory
+	}
+	return filepath.EvalSymlinks(directory)
 }
 
 // localDirectory implements Storage.
@@ -73,15 +92,21 @@ type directoryScan struct {
 }
 
 func (s *directoryScan) scanPath(relativePath string, ancestors []fs.FileInfo) error {
-	if IsExcludedPath(relativePath) {
+	if s.listing.selection.FindExcludedPrefix(relativePath) != "" {
 		return s.listing.AddFile(relativePath, Revision{})
 	}
 	info, err := os.Stat(s.root.resolvePath(relativePath))
-	switch {
-	case err != nil:
-		if target, linkErr := os.Readlink(s.root.resolvePath(relativePath)); linkErr == nil {
+	if target, linkErr := os.Readlink(s.root.resolvePath(relativePath)); linkErr == nil {
+		if err != nil {
 			return fmt.Errorf("symbolic link %q to %q is broken: %w", relativePath, target, err)
 		}
+		// The path that the operator has named may be any link.
+		if len(ancestors) > 0 && s.listing.selection == SelectVisible {
+			err = checkLink(s.root.path, relativePath)
+		}
+	}
+	switch {
+	case err != nil:
 		return err
 	case info.IsDir():
 		return s.scanChildren(relativePath, info, ancestors)

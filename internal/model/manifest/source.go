@@ -30,19 +30,20 @@ type Revision struct {
 // Source is a model's Storage as it was when Scan listed it.
 type Source struct {
 	storage   Storage
+	selection Selection
 	files     []File
 	revisions map[string]Revision
 	excluded  []string
 }
 
-// Scan lists the files of storage.
-func Scan(storage Storage) (*Source, error) {
+// Scan lists the files of storage that are in selection.
+func Scan(storage Storage, selection Selection) (*Source, error) {
 	revisions := map[string]Revision{}
-	listing := Listing{revisions: revisions, excluded: map[string]bool{}}
+	listing := Listing{selection: selection, revisions: revisions, excluded: map[string]bool{}}
 	if err := storage.ListFiles(&listing); err != nil {
 		return nil, fmt.Errorf("scan %s: %w", storage, err)
 	}
-	s := &Source{storage: storage, revisions: revisions, excluded: slices.Sorted(maps.Keys(listing.excluded))}
+	s := &Source{storage: storage, selection: selection, revisions: revisions, excluded: slices.Sorted(maps.Keys(listing.excluded))}
 	for _, path := range slices.Sorted(maps.Keys(revisions)) {
 		s.files = append(s.files, File{Path: path, Size: revisions[path].Size})
 	}
@@ -52,7 +53,7 @@ func Scan(storage Storage) (*Source, error) {
 // Files returns the files in bytewise order of their paths.
 func (s *Source) Files() []File { return s.files }
 
-// ExcludedPaths returns the version-control and download-cache paths that the scan left out.
+// ExcludedPaths returns the files and directories that the scan left out.
 func (s *Source) ExcludedPaths() []string { return s.excluded }
 
 // TotalBytes returns the sum of the file sizes.
@@ -67,7 +68,7 @@ func (s *Source) ReadExtent(extent Extent, buffer []byte) ([]byte, error) {
 // CheckUnchanged returns ErrSourceChanged if a file was added, removed,
 // replaced or modified after the scan.
 func (s *Source) CheckUnchanged() error {
-	current, err := Scan(s.storage)
+	current, err := Scan(s.storage, s.selection)
 	if err != nil {
 		return err
 	}

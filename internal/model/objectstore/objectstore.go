@@ -34,14 +34,14 @@ type bucketPrefix struct {
 	onlyName string
 }
 
-// Scan lists the objects under location, which starts with Scheme, or else the one
-// object that location names. The returned Source can be read until ctx ends.
-func Scan(ctx context.Context, location string, options ...func(*config.LoadOptions) error) (*manifest.Source, error) {
+// Open returns the objects under location, which starts with Scheme, or else the one
+// object that location names. They can be read until ctx ends.
+func Open(ctx context.Context, location string, options ...func(*config.LoadOptions) error) (manifest.Storage, error) {
 	storage, err := resolveLocation(ctx, location, options)
 	if err != nil {
 		return nil, fmt.Errorf("scan %s/: %w", strings.TrimSuffix(location, "/"), err)
 	}
-	return manifest.Scan(newPageCache(storage))
+	return newPageCache(storage), nil
 }
 
 func resolveLocation(ctx context.Context, location string, options []func(*config.LoadOptions) error) (bucketPrefix, error) {

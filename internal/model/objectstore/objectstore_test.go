@@ -90,7 +90,11 @@ func (s *mockStore) scanLocation(t *testing.T, location string) (*manifest.Sourc
 		return new(net.Dialer).DialContext(ctx, network, s.server.Listener.Addr().String())
 	}}
 	t.Cleanup(transport.CloseIdleConnections)
-	return Scan(t.Context(), location, config.WithHTTPClient(&http.Client{Transport: transport}))
+	storage, err := Open(t.Context(), location, config.WithHTTPClient(&http.Client{Transport: transport}))
+	if err != nil {
+		return nil, err
+	}
+	return manifest.Scan(storage, manifest.SelectVisible)
 }
 
 func (s *mockStore) readObject(t *testing.T) ([]byte, error) {
@@ -109,6 +113,21 @@ func (s *mockStore) getLastRequest(t *testing.T) *http.Request {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.requests[len(s.requests)-1]
+}
+
+func TestHiddenObjectsAreLeftOut(t *testing.T) {
+	store := startMockStore(t, 1)
+	store.serveList = func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, "<ListBucketResult>")
+		for _, key := range []string{"v1/.aws/credentials", "v1/.env", objectKey, "v1/unet/.netrc"} {
+			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>1</Size></Contents>", key)
+		}
+		fmt.Fprint(w, "</ListBucketResult>")
+	}
+	source, err := store.scanLocation(t, "s3://models/v1")
+	require.NoError(t, err)
+	require.Equal(t, []manifest.File{{Path: "tokenizer.json", Size: 1}}, source.Files())
+	require.Equal(t, []string{".aws", ".env", "unet/.netrc"}, source.ExcludedPaths())
 }
 
 func TestOnlyTheRequestedBytesAreAccepted(t *testing.T) {

@@ -80,12 +80,26 @@ type readableBase struct {
 	source  *manifest.Source
 }
 
+// scanBase returns the selections of location's files that a registered version may have. None of their bytes are sent.
+func scanBase(ctx context.Context, location string) (sources []*manifest.Source, err error) {
+	visible, err := scanSource(ctx, location, manifest.SelectVisible)
+	if err == nil {
+		if sources = append(sources, visible); len(visible.ExcludedPaths()) == 0 {
+			return sources, nil
+		}
+	}
+	if legacy, legacyErr := scanSource(ctx, location, manifest.SelectLegacy); legacyErr == nil {
+		return append(sources, legacy), nil
+	}
+	return sources, err
+}
+
 // listBaseCandidates returns the versions whose location has files of the right total
 // size, in the order in which workers prefer them. Their sources last until ctx ends.
 func listBaseCandidates(ctx context.Context, request Request, state *controlv1.DesiredState, target core.Digest) (candidates []readableBase) {
 	// Sampling a base in a bucket downloads up to 256 MiB. The push of a local directory contacts no bucket unasked.
 	mayUseBucket := objectstore.IsURL(request.Directory)
-	sources := map[string]*manifest.Source{}
+	sources := map[string][]*manifest.Source{}
 	for _, version := range controlapi.ListVersionsByUrgency(state) {
 		digest := controlapi.GetDigest(version)
 		location := cmp.Or(request.BaseDirectory, request.History.findLocation(digest.String()))
@@ -93,16 +107,15 @@ func listBaseCandidates(ctx context.Context, request Request, state *controlv1.D
 		if location == "" || digest == target || isRecordedBucket && !mayUseBucket {
 			continue
 		}
-		source, isScanned := sources[location]
-		if !isScanned {
-			source, _ = scanSource(ctx, location) // Without a base, the push only sends more bytes.
-			sources[location] = source
+		if _, isScanned := sources[location]; !isScanned {
+			sources[location], _ = scanBase(ctx, location) // Without a base, the push only sends more bytes.
 		}
-		if source == nil || source.TotalBytes() != version.GetSizeBytes() {
+		index := slices.IndexFunc(sources[location], func(source *manifest.Source) bool { return source.TotalBytes() == version.GetSizeBytes() })
+		if index < 0 {
 			continue
 		}
 		mayUseBucket = mayUseBucket && !isRecordedBucket
-		if candidates = append(candidates, readableBase{version: version, source: source}); len(candidates) == blockcoder.MaxBaseCount {
+		if candidates = append(candidates, readableBase{version: version, source: sources[location][index]}); len(candidates) == blockcoder.MaxBaseCount {
 			break
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,10 +19,8 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/model/integrity"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/objectstore"
-	"github.com/gulmora/gulmora/internal/model/release"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
@@ -48,8 +45,10 @@ type Request struct {
 	ReportProgress func(Progress)
 	// ReportExcluded, if set, receives the paths that the version leaves out, if there are any.
 	ReportExcluded func(paths []string)
-	// ReportDefects, if set, receives the defects of a version that the fleet already has, which do not stop its push.
-	ReportDefects func(error)
+	// ReportWarning, if set, receives the problems that do not stop the push.
+	ReportWarning func(error)
+	// AcceptsSuspectedDefects overrules the suspicions of package integrity.
+	AcceptsSuspectedDefects bool
 	// BaseDirectory is the path or URL of a copy of a registered version, against which
 	// blocks may be coded. If it is empty, the locations in History are tried.
 	BaseDirectory string
@@ -78,6 +77,19 @@ func (r Request) Validate() error {
 	return errors.Join(core.ValidateName(r.Name), r.Manifest.Validate())
 }
 
+func (r *Request) applyDefaults() {
+	r.StallTimeout = cmp.Or(r.StallTimeout, DefaultStallTimeout)
+	if r.ReportProgress == nil {
+		r.ReportProgress = func(Progress) {}
+	}
+	if r.ReportExcluded == nil {
+		r.ReportExcluded = func([]string) {}
+	}
+	if r.ReportWarning == nil {
+		r.ReportWarning = func(error) {}
+	}
+}
+
 // Control is the part of the control client that a push uses.
 type Control interface {
 	GetDesiredState(ctx context.Context) (*controlv1.DesiredState, error)
@@ -104,10 +116,7 @@ func NewClient(control *client.Client) Client {
 
 // Publish pushes a directory, and returns its manifest.
 func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifest, error) {
-	request.StallTimeout = cmp.Or(request.StallTimeout, DefaultStallTimeout)
-	if request.ReportProgress == nil {
-		request.ReportProgress = func(Progress) {}
-	}
+	request.applyDefaults()
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
@@ -119,18 +128,18 @@ func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifes
 		return nil, err
 	}
 	if request.BaseDirectory != "" {
-		if _, err := scanSource(ctx, request.BaseDirectory); err != nil {
+		if _, err := scanBase(ctx, request.BaseDirectory); err != nil {
 			return nil, fmt.Errorf("base: %w", err)
 		}
 	}
-	model, err := c.hashModel(ctx, request, before.GetRegistry())
+	model, err := c.prepareModel(ctx, request, before.GetRegistry())
 	if err != nil {
 		return nil, err
 	}
 	digest := model.manifest.Digest()
-	if bound, found := findBinding(before.GetRegistry(), request.Name); found && bound != digest {
+	if bound := findBinding(before.GetRegistry(), request.Name); bound != nil && controlapi.GetDigest(bound) != digest {
 		return nil, fmt.Errorf("version %q has digest %s, and this push has %s: a name never changes its content, chunk size or block size, so choose another name",
-			request.Name, bound.Short(), digest.Short())
+			request.Name, controlapi.GetDigest(bound).Short(), digest.Short())
 	}
 	var holders []*upload
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -159,8 +168,8 @@ func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifes
 	return model.manifest, nil
 }
 
-// findBinding returns the digest that a name has, or had before its removal.
-func findBinding(registry *controlv1.Registry, name core.VersionName) (digest core.Digest, found bool) {
+// findBinding returns the version that a name has, or had before its removal.
+func findBinding(registry *controlv1.Registry, name core.VersionName) *controlv1.Version {
 	versions := slices.Clone(registry.GetVersions())
 	for _, removed := range registry.GetRemovedVersions() {
 		versions = append(versions, removed.GetVersion())
@@ -168,13 +177,13 @@ func findBinding(registry *controlv1.Registry, name core.VersionName) (digest co
 	return findVersion(versions, name)
 }
 
-func findVersion(versions []*controlv1.Version, name core.VersionName) (digest core.Digest, found bool) {
+func findVersion(versions []*controlv1.Version, name core.VersionName) *controlv1.Version {
 	for _, version := range versions {
 		if version.GetName() == string(name) {
-			return controlapi.GetDigest(version), true
+			return version
 		}
 	}
-	return core.Digest{}, false
+	return nil
 }
 
 // storeCopies uploads to the required number of origins concurrently, and returns those uploads. When an
@@ -185,7 +194,7 @@ func (c Client) storeCopies(ctx context.Context, request Request, model *model, 
 	if err != nil {
 		return nil, err
 	}
-	if _, isRegistered := findVersion(state.GetRegistry().GetVersions(), request.Name); holders != nil && !isRegistered {
+	if holders != nil && findVersion(state.GetRegistry().GetVersions(), request.Name) == nil {
 		return nil, fmt.Errorf("version %q was removed during the push", request.Name)
 	}
 	origins := controlapi.ListMembers(state.GetRegistry(), core.RoleOrigin)
@@ -233,69 +242,4 @@ func storeOneCopy(ctx context.Context, unused <-chan *upload) (*upload, error) {
 		failures = errors.Join(failures, fmt.Errorf("origin %s: %w", next.origin.Name, err))
 	}
 	return nil, cmp.Or(failures, errors.New("every other origin failed"))
-}
-
-// model is a hashed model directory.
-type model struct {
-	source   *manifest.Source
-	manifest *manifest.Manifest
-}
-
-func scanSource(ctx context.Context, location string) (*manifest.Source, error) {
-	if objectstore.IsURL(location) {
-		return objectstore.Scan(ctx, location)
-	}
-	return manifest.ScanDirectory(location)
-}
-
-// listKnownDigests returns the digest that is registered as name, or else the complete, unregistered copies that have sizeBytes.
-func (c Client) listKnownDigests(ctx context.Context, registry *controlv1.Registry, name core.VersionName, sizeBytes int64) (digests []core.Digest) {
-	if digest, isRegistered := findVersion(registry.GetVersions(), name); isRegistered {
-		return []core.Digest{digest}
-	}
-	for _, report := range ListOriginCopies(ctx, c.Dialer, controlapi.ListMembers(registry, core.RoleOrigin)) {
-		for _, stored := range report.Copies {
-			digest, err := core.DigestFromBytes(stored.GetDigest())
-			if err == nil && stored.GetComplete() && stored.GetTotalBytes() == sizeBytes && controlapi.CheckUnregistered(registry, digest) == nil {
-				digests = append(digests, digest)
-			}
-		}
-	}
-	return digests
-}
-
-// hashModel refuses a model with defects, unless an earlier release has accepted it. That
-// one must stay repairable, and an edit would change its digest.
-func (c Client) hashModel(ctx context.Context, request Request, registry *controlv1.Registry) (*model, error) {
-	source, err := scanSource(ctx, request.Directory)
-	if err != nil {
-		return nil, err
-	}
-	if excluded := source.ExcludedPaths(); len(excluded) > 0 && request.ReportExcluded != nil {
-		request.ReportExcluded(excluded)
-	}
-	var knownDigests []core.Digest
-	defects := errors.Join(integrity.CheckModel(source), release.ValidateSource(source))
-	if defects != nil {
-		if knownDigests = c.listKnownDigests(ctx, registry, request.Name, source.TotalBytes()); len(knownDigests) == 0 {
-			return nil, defects
-		}
-	}
-	var mutex sync.Mutex
-	progress := Progress{Step: HashStep, TotalBytes: source.TotalBytes()}
-	m, err := source.BuildManifest(ctx, request.Manifest, func(byteCount int64) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		progress.DoneBytes += byteCount
-		request.ReportProgress(progress)
-	})
-	if err == nil && defects != nil {
-		if !slices.Contains(knownDigests, m.Digest()) {
-			return nil, defects
-		}
-		if request.ReportDefects != nil {
-			request.ReportDefects(defects)
-		}
-	}
-	return &model{source: source, manifest: m}, err
 }

@@ -15,11 +15,16 @@ import (
 	"github.com/gulmora/gulmora/internal/net/frame"
 )
 
+func generateModel(t *testing.T, directory string) *model {
+	require.NoError(t, synthetic.Generate(t.Context(), directory, synthetic.Options{Size: 100_000}))
+	generated, err := Client{}.prepareModel(t.Context(), Request{Directory: directory, ReportProgress: func(Progress) {}}, nil)
+	require.NoError(t, err)
+	return generated
+}
+
 func TestStreamReturnsRejectionToSender(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, synthetic.Generate(t.Context(), directory, synthetic.Options{Size: 100_000}))
-	model, err := Client{}.hashModel(t.Context(), Request{Directory: directory, ReportProgress: func(Progress) {}}, nil)
-	require.NoError(t, err)
+	model := generateModel(t, directory)
 	client, server := net.Pipe()
 	var received []int
 	served := make(chan error)
@@ -52,9 +57,7 @@ func (c halfClosingConnection) Close() error                   { return c.output
 
 func TestSourceErrorIsNotReplacedByTheOriginsReply(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, synthetic.Generate(t.Context(), directory, synthetic.Options{Size: 100_000}))
-	model, err := Client{}.hashModel(t.Context(), Request{Directory: directory, ReportProgress: func(Progress) {}}, nil)
-	require.NoError(t, err)
+	model := generateModel(t, directory)
 	require.NoError(t, os.RemoveAll(directory))
 	clientOutput, serverInput := net.Pipe()
 	serverOutput, clientInput := net.Pipe()

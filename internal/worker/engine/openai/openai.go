@@ -40,11 +40,13 @@ type Engine struct {
 	gate   *startGate
 	links  *linkDirectory
 	logger *slog.Logger
+
+	checkpoints checkpointChecker
 }
 
 // New returns an Engine for a valid config. It keeps a lock file and symbolic links in dataDirectory.
 func New(config Config, dataDirectory string, logger *slog.Logger) *Engine {
-	return &Engine{config, newStartGate(dataDirectory), newLinkDirectory(dataDirectory), logger}
+	return &Engine{config: config, gate: newStartGate(dataDirectory), links: newLinkDirectory(dataDirectory), logger: logger}
 }
 
 // Inspect implements engine.Engine.
@@ -56,7 +58,7 @@ func (e *Engine) Inspect(weights *store.Version) (engine.Inspection, error) {
 	if _, err := exec.LookPath(config.Command[0]); err != nil && !strings.Contains(config.Command[0], directoryPlaceholder) {
 		return engine.Inspection{}, fmt.Errorf("the engine's program is missing: %w", err)
 	}
-	if err := config.checkCheckpoints(weights); err != nil {
+	if err := e.checkpoints.checkVersion(config, weights); err != nil {
 		return engine.Inspection{}, err
 	}
 	inspection := engine.Inspection{Profile: computed}

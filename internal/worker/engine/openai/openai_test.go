@@ -1,10 +1,8 @@
 package openai
 
 import (
-	"bytes"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -152,37 +150,4 @@ func TestQuantizedVLLMDoesNotStartWithoutItsOutputLayer(t *testing.T) {
 	settings := map[string]any{"quantization_config": map[string]any{"quant_method": "compressed-tensors", "format": "dense", "config_groups": map[string]any{}}}
 	require.ErrorContains(t, loadUnlistedArchitecture(t, enginetest.TransformersModel{Seed: 1, OmittedTensor: "lm_head", Settings: settings}), "the checkpoint lacks lm_head.weight")
 	require.NoError(t, loadUnlistedArchitecture(t, enginetest.TransformersModel{Seed: 1, IsTied: true, Settings: settings}))
-}
-
-func TestNoServerStartsOnAStoredCheckpointWithUndefinedValues(t *testing.T) {
-	incomplete := enginetest.TransformersModel{Seed: 1, OmittedTensor: "model.layers.1.self_attn.k_proj"}.Generate()
-	ambiguous := enginetest.TransformersModel{Seed: 1}.Generate()
-	ambiguous["old.safetensors"] = enginetest.TransformersModel{Seed: 2}.Generate()[enginetest.VLLMWeightsFile]
-	for expected, files := range map[string]enginetest.Files{
-		`lacks "model.layers.1.self_attn.k_proj"`: incomplete, "both have tensor": ambiguous,
-		`lacks "model.layers.0.self_attn.k_proj"`: modelWithoutKeys.Generate(),
-		`lacks "lm_head"`:                         enginetest.TransformersModel{Seed: 1, OmittedTensor: "lm_head"}.Generate(),
-	} {
-		files[mockserver.TokenFile] = []byte("a")
-		adapter, weights := newTestEngine(t, mockserver.GetCommand()...), files.StageComplete(t, enginetest.OpenStore(t))
-		_, err := adapter.Inspect(weights)
-		require.ErrorContains(t, err, expected)
-		_, err = adapter.Load(t.Context(), weights)
-		require.ErrorContains(t, err, expected)
-		_, err = newTestEngine(t, "true", "{directory}/model.gguf").Inspect(weights)
-		require.NoError(t, err, "the command loads another file")
-	}
-}
-
-func TestHeaderThatTheDiskHasDamagedIsRepaired(t *testing.T) {
-	files := enginetest.TransformersModel{Seed: 1}.Generate()
-	adapter, weights := newTestEngine(t, mockserver.GetCommand()...), files.StageComplete(t, enginetest.OpenStore(t))
-	path := filepath.Join(weights.Directory(), enginetest.VLLMWeightsFile)
-	require.NoError(t, os.Chmod(path, 0o600))
-	require.NoError(t, os.WriteFile(path, bytes.Replace(files[enginetest.VLLMWeightsFile], []byte(`"F32"`), []byte(`"F16"`), 1), 0o600))
-	_, err := adapter.Inspect(weights)
-	require.ErrorIs(t, err, store.ErrCorrupt)
-	files.FillVersion(t, weights)
-	_, err = adapter.Inspect(weights)
-	require.NoError(t, err)
 }

@@ -39,7 +39,7 @@ func (e *Engine) startServer(weights *store.Version, extraArguments ...string) (
 	if err != nil {
 		return nil, err
 	}
-	if err := config.checkCheckpoints(weights); err != nil {
+	if err := e.checkpoints.checkVersion(config, weights); err != nil {
 		return nil, err
 	}
 	digest := weights.Manifest().Digest()
