@@ -47,7 +47,7 @@ func TestCheckpointIsCheckedOnceForEachDigest(t *testing.T) {
 	require.NoError(t, os.Chmod(filepath.Join(weights.Directory(), enginetest.VLLMWeightsFile), 0o600))
 	require.NoError(t, os.Truncate(filepath.Join(weights.Directory(), enginetest.VLLMWeightsFile), 0))
 	require.NoError(t, adapter.checkpoints.checkVersion(adapter.config, weights), "the file is not read again")
-	require.ErrorIs(t, new(checkpointChecker).checkVersion(adapter.config, weights), store.ErrCorrupt)
+	require.ErrorIs(t, new(checkpointChecker).checkVersion(adapter.config, weights), store.ErrMissing)
 }
 
 func TestHeaderThatTheDiskHasDamagedIsRepaired(t *testing.T) {
