@@ -14,7 +14,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/provision"
@@ -46,9 +45,9 @@ func waitForJoinedWorkers(command *cobra.Command, control *client.Client, direct
 	if err := reportDepartedWorkers(command.Context(), command, control, nil); err != nil {
 		return err
 	}
-	names, err := listJoinedWorkers(desired, step)
+	names := listJoinedWorkers(desired)
 	if len(names) == 0 {
-		return err
+		return nil
 	}
 	command.PrintErrf("Waiting for the previous step to reach %s. Each fetches it within 5 minutes, or when it restarts.\n", english.Plural(len(names), "joined worker", ""))
 	err = waitForNodes(command.Context(), control, names, rotationWaitTimeout, func(ctx context.Context, node *controlv1.NodeStatus) error {
@@ -77,15 +76,11 @@ func reportDepartedWorkers(ctx context.Context, command *cobra.Command, control 
 	return err
 }
 
-// listJoinedWorkers refuses RotationSwitch while a control node may lead that would sign their old keys.
-func listJoinedWorkers(desired *controlv1.DesiredState, step pki.RotationStep) (names []string, err error) {
+func listJoinedWorkers(desired *controlv1.DesiredState) (names []string) {
 	for _, member := range desired.GetRegistry().GetMembers() {
 		if len(member.GetKeySha256()) > 0 {
 			names = append(names, member.GetName())
 		}
 	}
-	if version := desired.GetClusterVersion(); len(names) > 0 && step == pki.RotationSwitch && version < core.ClusterVersion5 {
-		return nil, fmt.Errorf("joined workers get new keys from cluster version %d on, and the fleet has %d: upgrade the control nodes first", core.ClusterVersion5, version)
-	}
-	return names, nil
+	return names
 }

@@ -160,10 +160,6 @@ func removeUnregisteredNodes(command *cobra.Command, control *client.Client, clu
 	if len(names) == 0 || cluster.FleetDirectory == "" || status.GetRecovery() != "" {
 		return nil
 	}
-	if status.GetClusterVersion() < core.ClusterVersion5 {
-		command.PrintErrf("The nodes %v are not registered, and below cluster version %d they can still register themselves: keep them stopped.\n", names, core.ClusterVersion5)
-		return nil
-	}
 	removal := &controlv1.RemoveNodes{Names: names, UnregisteredNames: names}
 	return executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveNodes{RemoveNodes: removal}})
 }

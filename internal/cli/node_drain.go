@@ -89,7 +89,7 @@ func waitUntilIdle(ctx context.Context, control *client.Client, names []string, 
 	})
 }
 
-// mayHoldLease uses the lease TTL if the leader reports no has_lease, as during a recovery or with an older binary.
+// mayHoldLease uses the lease TTL if the leader reports no has_lease, as during a recovery.
 func mayHoldLease(node *controlv1.NodeStatus, desired *controlv1.DesiredState, drainedAt time.Time) bool {
 	if node.HasLease != nil {
 		return node.GetHasLease()

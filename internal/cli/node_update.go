@@ -124,10 +124,6 @@ func (u *workerUpdate) run(command *cobra.Command, control *client.Client, names
 }
 
 func (u *workerUpdate) selectWorkers(status *controlv1.Status, names []string) error {
-	if status.GetClusterVersion() < core.ClusterVersion4 {
-		return fmt.Errorf("`node update` needs cluster version %d, and the fleet has %d: upgrade the control nodes first, with deploy/update-node",
-			core.ClusterVersion4, status.GetClusterVersion())
-	}
 	isCandidate := func(node *controlv1.NodeStatus) bool {
 		return core.Role(node.GetRole()) == core.RoleWorker && cmp.Or(u.site, node.GetSite()) == node.GetSite()
 	}

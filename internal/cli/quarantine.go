@@ -70,10 +70,7 @@ func (f routerFleet) callRouters(ctx context.Context, call func(context.Context,
 	var calls sync.WaitGroup
 	for index, router := range f.routers {
 		calls.Go(func() {
-			switch err := call(ctx, routerv1connect.NewQuarantineServiceClient(f.dialer.HTTPClient(router))); {
-			case connect.CodeOf(err) == connect.CodeUnimplemented:
-				failures[index] = fmt.Errorf("router %s does not support cluster version %d: upgrade it", router.Name, core.ClusterVersion4)
-			case err != nil:
+			if err := call(ctx, routerv1connect.NewQuarantineServiceClient(f.dialer.HTTPClient(router))); err != nil {
 				failures[index] = fmt.Errorf("router %s: %w", router.Name, err)
 			}
 		})

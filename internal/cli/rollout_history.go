@@ -56,7 +56,6 @@ func printHistory(output io.Writer, rollouts []*controlv1.Rollout, shares []*con
 			fmt.Fprintln(output, describeRollout(rollout), "(current)")
 		case shareIndex >= 0 && isRolledBack(rollout):
 			fmt.Fprintf(output, "The %s to %s (epoch %d) is being rolled back: %s\n", controlapi.FormatEnum(rollout.Kind), rollout.Version, rollout.Epoch, rollout.Reason)
-		// A leader below cluster version 4 reports no shares.
 		case shareIndex < 0 && isActive && len(shares) > 0:
 			fmt.Fprintf(output, "The %s to %s was epoch %d, and is superseded.\n", controlapi.FormatEnum(rollout.Kind), rollout.Version, rollout.Epoch)
 		default:

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
@@ -76,6 +77,7 @@ func (s *server) Watch(ctx context.Context, call *connect.Request[controlv1.Watc
 // produceUpdates sends the current state and each change to updates, until ctx ends. It blocks during writes to disk.
 func (s *server) produceUpdates(ctx context.Context, request *controlv1.WatchRequest, updates chan<- *controlv1.WatchResponse) error {
 	peer, registryIndex := transport.PeerFromContext(ctx), request.GetRegistryIndex()
+	refusal := core.CheckBinarySupported(peer.Name, request.GetBinary().GetClusterVersion())
 	for {
 		var response *controlv1.WatchResponse
 		var changed <-chan struct{}
@@ -87,6 +89,9 @@ func (s *server) produceUpdates(ctx context.Context, request *controlv1.WatchReq
 		})
 		if err != nil {
 			return toConnectError(err)
+		}
+		if refusal != nil && peer.Role.IsNode() {
+			return connect.NewError(connect.CodeFailedPrecondition, refusal) // After RecordWatch, so that the status has the node's binary.
 		}
 		if err := s.node.Credentials.CheckRevocation(peer); err != nil {
 			return connect.NewError(connect.CodePermissionDenied, err)

@@ -77,11 +77,8 @@ func (s *server) ReportRevocations(ctx context.Context, call *connect.Request[co
 	}.serve(ctx, s)
 }
 
-// hasOtherProcess probes the registered address. A caller of cluster version 3 sends no incarnation to compare.
+// hasOtherProcess probes the registered address.
 func (s *server) hasOtherProcess(ctx context.Context, request *controlv1.RegisterRequest) bool {
-	if request.GetToken() == "" && request.GetIncarnation() == 0 {
-		return false
-	}
 	var existing *controlv1.Member
 	err := s.group.Do(ctx, func() {
 		existing = controlapi.FindMember(s.coordinator.GetState().GetDesiredState().GetRegistry(), request.GetMember().GetName())

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"fmt"
 	"runtime/debug"
 	"sync"
 )
@@ -12,7 +13,7 @@ import (
 const (
 	// ClusterVersion2 also applies the entries and snapshots of version 1, which are a subset of its own.
 	ClusterVersion2 uint32 = 2
-	// ClusterVersion3 is the oldest version whose nodes this binary works with. It only reads the stored data of older ones.
+	// ClusterVersion3 adds waves, credentials and joined workers.
 	ClusterVersion3 uint32 = 3
 	// ClusterVersion4 adds swaps, the one-step cutover, pauses and priorities.
 	ClusterVersion4 uint32 = 4
@@ -22,7 +23,18 @@ const (
 	ClusterVersion6 uint32 = 6
 	// LatestClusterVersion is the highest version that this binary supports.
 	LatestClusterVersion = ClusterVersion6
+	// OldestClusterVersion is the lowest version whose running nodes this binary works with. It reads the stored data of all versions.
+	OldestClusterVersion = ClusterVersion5
 )
+
+// CheckBinarySupported returns the refusal of node, unless this binary works with one whose highest cluster version is clusterVersion.
+func CheckBinarySupported(node NodeName, clusterVersion uint32) error {
+	if clusterVersion < OldestClusterVersion {
+		return fmt.Errorf("%s runs a binary below cluster version %d, which this release refuses: upgrade the fleet to release 4536d6f7 first, or all its nodes together",
+			node, OldestClusterVersion)
+	}
+	return nil
+}
 
 // binaryVersion is set by the linker in release archives.
 var binaryVersion string

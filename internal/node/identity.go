@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 const (
@@ -28,9 +26,7 @@ func (n *Node) HasOtherProcess(ctx context.Context, member core.Member, incarnat
 	ctx, cancel := context.WithTimeout(ctx, processProbeTimeout)
 	defer cancel()
 	body, err := n.fetchBody(ctx, member, incarnationPath)
-	// A binary of cluster version 3 lacks the path.
-	_, isRefusal := errors.AsType[transport.StatusError](err)
-	return isRefusal || err == nil && string(body) != fmt.Sprint(uint64(incarnation))
+	return err == nil && string(body) != fmt.Sprint(uint64(incarnation))
 }
 
 // IsRegisteredAs reports whether the latest registry has member unchanged.

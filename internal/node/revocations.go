@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
 	"google.golang.org/protobuf/proto"
@@ -10,7 +9,6 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 const revocationsPath = "/revocations"
@@ -31,9 +29,6 @@ func (n *Node) FetchRevocations(ctx context.Context, member core.Member) (*contr
 	}
 	body, err := n.fetchBody(ctx, member, revocationsPath)
 	revocations := &controlv1.Access{}
-	if refusal, _ := errors.AsType[transport.StatusError](err); refusal.StatusCode == http.StatusNotFound {
-		return revocations, nil // A binary of cluster version 3 lacks the path.
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -53,8 +53,6 @@ type fakeControl struct {
 	leaderStatus atomic.Pointer[controlv1.Status]
 	// statusError, if set, is the answer to GetStatus.
 	statusError atomic.Pointer[connect.Error]
-	// clusterVersion, if set, replaces 5.
-	clusterVersion atomic.Uint32
 }
 
 func (c *fakeControl) GetStatus(context.Context, *connect.Request[controlv1.GetStatusRequest]) (*connect.Response[controlv1.GetStatusResponse], error) {
@@ -75,7 +73,7 @@ func (c *fakeControl) updateRegistry(change func(*controlv1.Registry)) {
 func (c *fakeControl) getState() *controlv1.DesiredState {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &controlv1.DesiredState{LogIndex: c.registry.LogIndex, Registry: proto.CloneOf(c.registry), Lineage: c.lineage, ClusterVersion: cmp.Or(c.clusterVersion.Load(), core.ClusterVersion5)}
+	return &controlv1.DesiredState{LogIndex: c.registry.LogIndex, Registry: proto.CloneOf(c.registry), Lineage: c.lineage, ClusterVersion: core.LatestClusterVersion}
 }
 
 func (c *fakeControl) GetDesiredState(context.Context) (*controlv1.DesiredState, error) {

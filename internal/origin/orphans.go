@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
@@ -135,7 +133,7 @@ func (o *origin) listOriginCopies(ctx context.Context, registry *controlv1.Regis
 }
 
 // confirmRegistry reports whether the leader has no later state than this origin, and no router refuses its history.
-// Without an answer, it is true for an origin that kept its disk, and if a leader below cluster version 5 refuses origins the call.
+// Without an answer, it is true for an origin that kept its disk.
 func (o *origin) confirmRegistry(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
@@ -144,14 +142,10 @@ func (o *origin) confirmRegistry(ctx context.Context) bool {
 		status, err = control.GetStatus(ctx, &controlv1.GetStatusRequest{})
 		return err
 	})
-	state := o.collector.state.Load()
 	if err != nil {
-		return !o.refill.isSet.Load() || state.GetClusterVersion() < core.ClusterVersion5 && connect.CodeOf(err) == connect.CodePermissionDenied
+		return !o.refill.isSet.Load()
 	}
-	// An upgraded follower forwards the call to a leader of an earlier release, which reports no history state.
-	history := status.GetHistoryState()
-	isAccepted := history == controlv1.HistoryState_HISTORY_STATE_CONFIRMED || history == controlv1.HistoryState_HISTORY_STATE_UNSPECIFIED
-	return isAccepted && status.GetChangeIndex() <= state.GetLogIndex()
+	return status.GetHistoryState() == controlv1.HistoryState_HISTORY_STATE_CONFIRMED && status.GetChangeIndex() <= o.collector.state.Load().GetLogIndex()
 }
 
 func describeMissingReports(reports []push.OriginReport) (refusal error) {

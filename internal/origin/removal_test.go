@@ -2,7 +2,6 @@ package origin
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -461,20 +460,15 @@ func TestRefillMarkerRemainsUntilTheRegisteredVersionsAreComplete(t *testing.T) 
 }
 
 func TestEmptyOriginCeasesToBeReadyOnceTheHistoryProvesLost(t *testing.T) {
-	for _, clusterVersion := range []uint32{core.ClusterVersion4, core.ClusterVersion5} {
-		t.Run(fmt.Sprint("cluster version ", clusterVersion), func(t *testing.T) {
-			runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
-				for _, origin := range f.origins {
-					origin.stop()
-				}
-				f.control.clusterVersion.Store(clusterVersion)
-				f.origins[0].restart(t)
-				f.origins[0].waitForReadiness(t, "<nil>")
-				f.control.leaderStatus.Store(&controlv1.Status{HistoryState: controlv1.HistoryState_HISTORY_STATE_LOST})
-				f.origins[0].waitForReadiness(t, "origin origin2 has not answered")
-			})
-		})
-	}
+	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
+		for _, origin := range f.origins {
+			origin.stop()
+		}
+		f.origins[0].restart(t)
+		f.origins[0].waitForReadiness(t, "<nil>")
+		f.control.leaderStatus.Store(&controlv1.Status{HistoryState: controlv1.HistoryState_HISTORY_STATE_LOST})
+		f.origins[0].waitForReadiness(t, "origin origin2 has not answered")
+	})
 }
 
 func TestOriginThatKeptItsDiskWaitsForASilentPeerWhileTheHistoryIsLost(t *testing.T) {

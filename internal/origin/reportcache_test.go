@@ -79,18 +79,17 @@ func TestOriginsStayReadyThroughARecoveryWithOneSilentPeer(t *testing.T) {
 	})
 }
 
-func TestEmptyOriginTakesOnlyAnEarlierLeadersRefusalForAConfirmation(t *testing.T) {
+func TestEmptyOriginTakesNoErrorForAConfirmation(t *testing.T) {
 	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		for _, origin := range f.origins {
 			origin.stop()
 		}
-		f.control.clusterVersion.Store(core.ClusterVersion4)
 		f.control.statusError.Store(connect.NewError(connect.CodeUnavailable, errors.New("no leader")))
 		f.origins[0].restart(t)
 		time.Sleep(time.Minute)
 		require.ErrorContains(t, f.origins[0].node.CheckReadiness(), "origin origin2 has not answered")
 
-		f.control.statusError.Store(connect.NewError(connect.CodePermissionDenied, errors.New("origins may not read the status")))
+		f.control.statusError.Store(nil)
 		f.origins[0].waitForReadiness(t, "<nil>")
 	})
 }
@@ -131,16 +130,5 @@ func TestEmptyOriginWaitsForASilentPeerAfterARecoveryThatNoLineageRecords(t *tes
 		holder.restart(t)
 		empty.waitForReadiness(t, "<nil>")
 		require.True(t, empty.hasCopy(digest))
-	})
-}
-
-func TestOriginStaysReadyUnderALeaderThatReportsNoHistoryState(t *testing.T) {
-	runWithSilentOrigins(t, 2, func(t *testing.T, f *testFleet) {
-		f.control.leaderStatus.Store(&controlv1.Status{ChangeIndex: f.control.getState().GetLogIndex()})
-		time.Sleep(20 * time.Second)
-		require.NoError(t, f.origins[0].node.CheckReadiness())
-
-		f.control.leaderStatus.Store(&controlv1.Status{ChangeIndex: f.control.getState().GetLogIndex() + 1})
-		f.origins[0].waitForReadiness(t, "origin origin2 has not answered")
 	})
 }

@@ -56,7 +56,7 @@ func Join(ctx context.Context, token Token, entry Node, isEphemeral bool, nodeDi
 			return err
 		}
 		if isEphemeral && !response.GetEphemeral() {
-			return fmt.Errorf("%s is registered, but not as ephemeral, which needs cluster version 4: join without --ephemeral, or run `gulmora node remove %[1]s`", entry.Name)
+			return fmt.Errorf("%s is registered, but not as ephemeral: join without --ephemeral, or run `gulmora node remove %[1]s`", entry.Name)
 		}
 		if err := files.SaveCertificate(response.GetCertificate(), response.GetAuthorities()); err != nil {
 			return err

@@ -30,8 +30,6 @@ type router struct {
 	// workerRegistry is the latest registry without its API keys.
 	workerRegistry        *controlv1.Registry
 	isDrained, isStopping atomic.Bool
-	hasClientIDsOnAnyKey  atomic.Bool
-	hasClientIDFence      atomic.Bool
 	// hasBeenReady means that checkReadiness has passed once.
 	hasBeenReady atomic.Bool
 }
@@ -119,8 +117,7 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 	role.dispatcher = dispatch.New(self, config.Routing, role.keeper, options.RequestMemory, func() bool { return role.api.IsSaturated() })
 	quarantineService{role.dispatcher.GetSuspects(), self.Logger}.registerHandlers(self.Server)
 	options.Dispatcher, options.IsWithdrawn = role.dispatcher, role.isWithdrawn
-	options.HasClientIDsOnAnyKey, options.HasLease = role.hasClientIDsOnAnyKey.Load, role.hasLease
-	options.WaitForClientIDFence = role.waitForClientIDFence
+	options.HasLease = role.hasLease
 	role.api, err = clientapi.NewServer(options)
 	return role, err
 }

@@ -1,12 +1,11 @@
 # B30: During an upgrade from d2754fa, a client ID's epoch can fall between keys
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestUpgradeBetweenWavesChangesTheRuleForClientIDsBehindAFence` in `internal/control/state`; `TestClientIDOnAPlainKeyWaitsForTheFenceOfTheNewRule` and `TestClientIDKeepsItsCohortBetweenKeysDuringAnUpgrade` (expected failure) in `internal/router`
-- **Changelog:** If an upgrade from d2754fa ends during a canary or between waves, client IDs count on every key from then on, not only after that rollout.
-- **Upgrade step:** Before an upgrade from d2754fa, let any canary end. Until its routers are upgraded, keep each user on one kind of key.
-- **Cost:** Once in such an upgrade, requests with the ID of a moved cohort on a plain key wait for two renewals, or one TTL if a router is unreachable. They then add to the new version's load before the leader has planned for it.
-- **Known issue:** While a control node or router of d2754fa runs during a canary or waves, a user who moves between a `--client-ids` key and another key can get a lower epoch, as in d2754fa; if requests without an ID have moved by then, that lasts until the rollout ends.
+- **Tests:** `TestClientIDKeepsItsCohortBetweenKeysInAStateOfClusterVersion3` in `internal/router`; `TestRouterBelowTheOldestClusterVersionGetsNoLease` in `internal/control/leader`
+- **Changelog:** A client ID counts on every key.
+- **Upgrade step:** Upgrade to 4536d6f7 first, and let a rollout in waves that d2754fa began end.
+- **Cost:** none
 
 ## Symptom
 
@@ -18,7 +17,9 @@ d2754fa counts an ID only on `--client-ids` keys. Upgraded routers keep that rul
 
 ## Fix
 
-Once every control node and lease holder is upgraded, the rule also changes between waves, if the requests without an ID have the lowest epoch.
+Nodes below cluster version 5 are refused, so a router has one rule, and no fence. The state machine still computes the rule and the fence, for stored logs and for routers of 4536d6f7.
+
+That release had a partial fix. Once every control node and lease holder is upgraded, the rule also changes between waves, if the requests without an ID have the lowest epoch.
 No request's epoch then falls. The entry opens a fence, which ends when every lease holder has seen it. Until then, a router with the new rule
 delays the requests that one with the old rule would still serve at a lower epoch.
 

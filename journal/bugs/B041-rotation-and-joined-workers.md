@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestRotationReplacesTheKeyOfAJoinedWorker`, `TestRunningEphemeralWorkerFollowsARotationWithANewKey` and `TestRotationStepNeedsTheListOfJoinedWorkers` in `test/access`; `TestSwitchWithJoinedWorkersNeedsControlNodesThatReplaceTheirKeys` in `internal/cli`
+- **Tests:** `TestRotationReplacesTheKeyOfAJoinedWorker`, `TestRunningEphemeralWorkerFollowsARotationWithANewKey` and `TestRotationStepNeedsTheListOfJoinedWorkers` in `test/access`
 - **Changelog:** `rotate-ca` gives joined workers new keys, and fails if it cannot check them.
 - **Upgrade step:** Upgrade every control node and joined worker before a rotation. If you rotated the authority because a joined worker's key had leaked, remove that worker and rotate again.
 - **Cost:** new fields in `Register` and `RegisterNode`; one log entry for each joined worker in a rotation

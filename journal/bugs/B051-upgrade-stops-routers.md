@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestKeyLimitThatAnEarlierLeaderAcceptedTakesNoLease` and `TestRecoverySelectsTheClientIDRuleByTheRoutersReports` in `internal/control/state`; `TestOpenBakeIsJudgedByTheSamplesOfVersion3Routers` in `internal/control/leader`; `TestEveryCommandHasOneResultInAMixedGroup` in `test/mixedgroup`
+- **Tests:** `TestKeyLimitThatAnEarlierLeaderAcceptedTakesNoLease` and `TestRecoverySelectsTheClientIDRuleByTheRoutersReports` in `internal/control/state`; `TestRouterBelowTheOldestClusterVersionGetsNoLease` in `internal/control/leader`; `TestEveryCommandHasOneResultInAMixedGroup` in `test/mixedgroup`
 - **Changelog:** During an upgrade, keys with limits and canaries are refused under any leader, routers of d2754fa keep their leases through a restore, and an open bake can pass.
 - **Upgrade step:** none
 - **Cost:** Two fields in the control state.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a lead from independent testing of ecccb42, reproduced in virtual time
-- **Tests:** `TestRestartedRouterOfAnEarlierReleaseGetsNoLeaseFromARevertedGroup`, `TestRunningRouterOfAnEarlierReleaseDoesNotWaitAfterAnElection` in `internal/control/leader`
+- **Tests:** `TestRouterBelowTheOldestClusterVersionGetsNoLease` in `internal/control/leader`
 - **Changelog:** none: it completes the fix of B28.
 - **Upgrade step:** none
 - **Cost:** During an upgrade, B28's wait also applies to an earlier router that has restarted, or whose lease the group has expired.

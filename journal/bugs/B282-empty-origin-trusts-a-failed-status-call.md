@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a review of a93535e
-- **Tests:** `TestEmptyOriginTakesOnlyAnEarlierLeadersRefusalForAConfirmation` in `internal/origin`
+- **Tests:** `TestEmptyOriginTakesNoErrorForAConfirmation` in `internal/origin`
 - **Changelog:** none: it completes the fix of B243.
 - **Upgrade step:** none
 - **Cost:** none

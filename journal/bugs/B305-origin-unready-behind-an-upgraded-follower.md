@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of d460468
-- **Tests:** `TestOriginStaysReadyUnderALeaderThatReportsNoHistoryState` in `internal/origin`
+- **Tests:** `TestFleetOfClusterVersion4IsRefusedAndKeepsServing` in `test/upgrade`, because such a leader is now refused
 - **Changelog:** none: the fixes of B243 and B280 caused it, and no release had it.
 - **Upgrade step:** none
 - **Cost:** none

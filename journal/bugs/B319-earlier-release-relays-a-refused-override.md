@@ -1,12 +1,11 @@
 # B319: A control node of 141606f relays a refused override, and the group loses confirmed changes
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** independent testing of 41a4b64
-- **Tests:** `TestUnfinishedRecoveryYieldsAlthoughAnEarlierReleaseRelaysIt` in `internal/control/consensus` (expected failure)
-- **Changelog:** none
-- **Upgrade step:** none
-- **Cost:** none
-- **Known issue:** While a control node of an earlier release runs, an unfinished `quorum override` on a cut-off node can replace a majority that has since resumed, as in 141606f; the registrations and drains that the majority confirmed meanwhile are lost.
+- **Tests:** `TestUnfinishedRecoveryYieldsAlthoughAnEarlierReleaseRelaysIt` in `internal/control/consensus`; `TestFleetOfClusterVersion4IsRefusedAndKeepsServing` in `test/upgrade`
+- **Changelog:** Nodes below cluster version 5 are refused.
+- **Upgrade step:** Upgrade to 4536d6f7 first.
+- **Cost:** An older fleet needs two upgrades, or a restart of all its nodes.
 
 ## Symptom
 
@@ -19,11 +18,13 @@ The fix of B105 needs every member. A node of 141606f joins any later generation
 
 ## Fix
 
-Tried and failed. Upgraded nodes were made to keep refusing a generation that they had refused, also from a sender of an earlier release. The override still won in 4 of 4 runs with three nodes:
+A member ignores a control node that reports a cluster version below 5. It also ignores a later generation in a message that has no field of version 5.
+
+While such nodes had to work beside new ones, this failed: upgraded nodes were made to keep refusing a generation that they had refused, also from a sender of an earlier release. The override still won in 4 of 4 runs with three nodes:
 the earlier node's departure costs the majority its quorum, and a member without a leader must accept an override.
 
 Refusing every later generation from such a sender would also refuse one that has granted leases, and so make two groups.
 
 ## Verification
 
-The test shows the relay in the consensus package. `B319_old_control_relays_refused_override` shows the loss on real processes, and its control passes.
+The first test sends the relay in the consensus package. `B319_old_control_relays_refused_override` showed the loss on real processes.

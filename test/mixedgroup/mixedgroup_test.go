@@ -116,37 +116,37 @@ const neverSucceeds = 1000
 // listOperatorCommands uses names that end in suffix, and leaves the fleet as it found it.
 func listOperatorCommands(suffix string) (commands []operatorCommand) {
 	for _, command := range []operatorCommand{
-		{"model generate vN --size 1MB --seed 1N && gulmora model push vN --name vN", 3},
-		{"rollout start vN --canary 10% --bake 1h --stage-only", 4},
-		{"rollout start vN --canary 0 --bake 0 --stage-only --max-delay 1s --force", 3},
-		{"rollout pause", 4},
-		{"rollout resume", 4},
-		{"rollout promote", 3},
+		{"model generate vN --size 1MB --seed 1N && gulmora model push vN --name vN", core.OldestClusterVersion},
+		{"rollout start vN --canary 10% --bake 1h --stage-only", core.OldestClusterVersion},
+		{"rollout start vN --canary 0 --bake 0 --stage-only --max-delay 1s --force", core.OldestClusterVersion},
+		{"rollout pause", core.OldestClusterVersion},
+		{"rollout resume", core.OldestClusterVersion},
+		{"rollout promote", core.OldestClusterVersion},
 		{"rollout abort", neverSucceeds},
-		{"rollout undo --reason errors", 3},
-		{"rollout start v1 --stage-only", 3},
-		{"rollout abort", 3},
+		{"rollout undo --reason errors", core.OldestClusterVersion},
+		{"rollout start v1 --stage-only", core.OldestClusterVersion},
+		{"rollout abort", core.OldestClusterVersion},
 		{"model remove v2", neverSucceeds},
-		{"model generate unusedN --size 1MB --seed 2N && gulmora model push unusedN --name unusedN", 3},
-		{"model remove unusedN", 3},
-		{"key create lowN --priority low", 4},
-		{"key create limitedN --max-streams 5", 4},
-		{"key create plainN", 3},
-		{"key revoke plainN", 3},
+		{"model generate unusedN --size 1MB --seed 2N && gulmora model push unusedN --name unusedN", core.OldestClusterVersion},
+		{"model remove unusedN", core.OldestClusterVersion},
+		{"key create lowN --priority low", core.OldestClusterVersion},
+		{"key create limitedN --max-streams 5", core.OldestClusterVersion},
+		{"key create plainN", core.OldestClusterVersion},
+		{"key revoke plainN", core.OldestClusterVersion},
 		{"key revoke absent", neverSucceeds},
-		{"certificate operator bobN bobN", 3},
-		{"certificate revoke bobN", 3},
-		{"node token --site east", 3},
-		{"node add south-workerN --role worker --site south --address south-workerN.example.com:7400 --slots 1", 3},
-		{"node add south-spareN --role worker --site south --address south-spareN.example.com:7400 --slots 1", 3},
-		{"node drain south-workerN south-spareN", 3},
-		{"node undrain south-workerN", 3},
-		{"node remove south-spareN", 3},
+		{"certificate operator bobN bobN", core.OldestClusterVersion},
+		{"certificate revoke bobN", core.OldestClusterVersion},
+		{"node token --site east", core.OldestClusterVersion},
+		{"node add south-workerN --role worker --site south --address south-workerN.example.com:7400 --slots 1", core.OldestClusterVersion},
+		{"node add south-spareN --role worker --site south --address south-spareN.example.com:7400 --slots 1", core.OldestClusterVersion},
+		{"node drain south-workerN south-spareN", core.OldestClusterVersion},
+		{"node undrain south-workerN", core.OldestClusterVersion},
+		{"node remove south-spareN", core.OldestClusterVersion},
 		{"site remove south", neverSucceeds},
-		{"site drain south", 3},
-		{"site undrain south", 3},
-		{"site drain south", 3},
-		{"site remove south", 3},
+		{"site drain south", core.OldestClusterVersion},
+		{"site undrain south", core.OldestClusterVersion},
+		{"site drain south", core.OldestClusterVersion},
+		{"site remove south", core.OldestClusterVersion},
 	} {
 		commands = append(commands, operatorCommand{"gulmora " + strings.ReplaceAll(command.script, "N", suffix), command.clusterVersion})
 	}
@@ -168,41 +168,34 @@ func (g *controlGroup) runEveryCommand(clusterVersion uint32, suffix string) {
 
 func TestEveryCommandHasOneResultInAMixedGroup(t *testing.T) {
 	t.Parallel()
-	for commit, clusterVersion := range map[string]uint32{deploymenttest.Version3Commit: core.ClusterVersion3, deploymenttest.Version4Commit: core.ClusterVersion4} {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			g := newControlGroup(deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, commit), 2))
-			// The first voter in name order wins the election after a leader's failure.
-			slices.SortFunc(g.members, func(a, b core.Member) int { return cmp.Compare(a.Name, b.Name) })
-			earlierLeader, followers := string(g.members[0].Name), g.members[1:]
-			g.updateNodes("", followers...)
-			for attempt, leader := 0, g.GetStatus().Leader; leader != earlierLeader; attempt++ {
-				require.Less(t, attempt, 10, "elections that %s did not win", earlierLeader)
-				leader = g.PauseUntilDeposed(leader)
-			}
-			if clusterVersion < core.ClusterVersion4 {
-				require.ErrorContains(t, g.executeThrough(followers[0], `create_key {name: "low" sha256: "0123456789abcdef0123456789abcdef" priority: -1}`), "requires cluster version 4")
-			}
-			g.runEveryCommand(clusterVersion, "10")
-
-			g.depose(earlierLeader)
-			g.runEveryCommand(clusterVersion, "20")
-
-			before := g.waitForEqualStates("the commands")
-			g.updateNodes("", g.members...)
-			g.waitForClusterVersion(core.LatestClusterVersion)
-			after := g.waitForEqualStates("the replay")
-			require.Equal(t, prototext.Format(before.GetDesiredState().GetRegistry()), prototext.Format(after.GetDesiredState().GetRegistry()))
-			require.Equal(t, before.GetDesiredState().GetEpoch(), after.GetDesiredState().GetEpoch())
-			g.WaitUntilServing("west-router-2", g.LoadCluster().APIKey)
-		})
+	g := newControlGroup(deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, deploymenttest.Version5Commit), 2))
+	// The first voter in name order wins the election after a leader's failure.
+	slices.SortFunc(g.members, func(a, b core.Member) int { return cmp.Compare(a.Name, b.Name) })
+	earlierLeader, followers := string(g.members[0].Name), g.members[1:]
+	g.updateNodes("", followers...)
+	for attempt, leader := 0, g.GetStatus().Leader; leader != earlierLeader; attempt++ {
+		require.Less(t, attempt, 10, "elections that %s did not win", earlierLeader)
+		leader = g.PauseUntilDeposed(leader)
 	}
+	g.runEveryCommand(core.OldestClusterVersion, "10")
+
+	g.depose(earlierLeader)
+	g.runEveryCommand(core.OldestClusterVersion, "20")
+
+	before := g.waitForEqualStates("the commands")
+	g.updateNodes("", g.members...)
+	g.waitForClusterVersion(core.LatestClusterVersion)
+	after := g.waitForEqualStates("the replay")
+	require.Equal(t, prototext.Format(before.GetDesiredState().GetRegistry()), prototext.Format(after.GetDesiredState().GetRegistry()))
+	require.Equal(t, before.GetDesiredState().GetEpoch(), after.GetDesiredState().GetEpoch())
+	g.WaitUntilServing("west-router-2", g.LoadCluster().APIKey)
 }
 
 // The log has entries of 23dfd9f and d2754fa, and one member's snapshot has them as 141606f misapplies them.
 func TestRefusedCommandsStayRefusedThroughEveryRelease(t *testing.T) {
 	t.Parallel()
 	version3, version4 := deploymenttest.BuildRelease(t, deploymenttest.Version3Commit), deploymenttest.BuildRelease(t, deploymenttest.Version4Commit)
+	version5 := deploymenttest.BuildRelease(t, deploymenttest.Version5Commit)
 	g := newControlGroup(deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, deploymenttest.Version2Commit), 2))
 	requireRefusal := func(member core.Member, command string) {
 		require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(g.executeThrough(member, command)), command)
@@ -222,14 +215,18 @@ func TestRefusedCommandsStayRefusedThroughEveryRelease(t *testing.T) {
 	g.RunScript(fmt.Sprintf(`sed -i -E 's/^( +)lease_ttl:.*/&\n\1raft: {snapshot_entry_count: 16}/' machines/%s/etc/gulmora/control/config.yaml
 		ssh %[1]s sudo systemctl restart gulmora@control
 		gulmora node wait %[1]s`, misapplying.Name))
-	g.updateNodes("", upgraded)
+	g.updateNodes(version5, upgraded)
 	g.RunScript("gulmora rollout start v1 --stage-only")
 	requireRefusal(misapplying, "pause_rollout {}")
 	g.RunScript("gulmora rollout promote")
 	require.NotNil(t, g.readState(t, misapplying).GetDesiredState().GetRegistry().GetAccess(), "141606f has applied the refused commands")
 
-	// The raise follows the last update, so that member does not lead it.
-	g.updateNodes("", append(slices.DeleteFunc(slices.Clone(g.members), func(member core.Member) bool { return member == misapplying || member == upgraded }), misapplying)...)
+	// The whole fleet restarts with the working tree, and the raise follows the last start, so that member does not lead it.
+	g.RunScript(fmt.Sprintf(`for node in $(ls machines); do ssh "$node" sudo systemctl disable --now gulmora@any & done; wait
+		gulmora init fleet/provisioned.yaml --dir fleet
+		for node in $(ls machines | grep -vx %s); do deploy/install-node fleet "$node"; done
+		until gulmora status; do :; done
+		deploy/install-node fleet %[1]s`, misapplying.Name))
 	g.depose(string(misapplying.Name))
 	g.waitForClusterVersion(core.LatestClusterVersion)
 	desired := g.waitForEqualStates("the raise").GetDesiredState()

@@ -12,7 +12,9 @@ import (
 
 func TestStateOfEarlierClusterVersionsOpens(t *testing.T) {
 	t.Parallel()
-	for index, commit := range []string{deploymenttest.Version1Commit, deploymenttest.Version2Commit, deploymenttest.Version3Commit, deploymenttest.Version4Commit} {
+	for index, commit := range []string{
+		deploymenttest.Version1Commit, deploymenttest.Version2Commit, deploymenttest.Version3Commit, deploymenttest.Version4Commit, deploymenttest.Version5Commit,
+	} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			f := storedFleet{UpgradedFleet: deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, commit), 2), hasRevocations: index >= 2}

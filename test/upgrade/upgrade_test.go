@@ -1,4 +1,4 @@
-// Package upgrade_test upgrades the fleets of earlier releases node by node, under load.
+// Package upgrade_test upgrades the fleet of the previous release node by node, under load.
 package upgrade_test
 
 import (
@@ -23,16 +23,11 @@ func rollOutAndBack(f *deploymenttest.UpgradedFleet) {
 
 func TestUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{deploymenttest.Version3Commit, deploymenttest.Version4Commit} {
-		t.Run(commit, func(t *testing.T) {
+	release := deploymenttest.BuildRelease(t, deploymenttest.Version5Commit)
+	for _, residentVersionLimit := range []int{2, 1} {
+		t.Run(fmt.Sprint("resident_version_limit=", residentVersionLimit), func(t *testing.T) {
 			t.Parallel()
-			release := deploymenttest.BuildRelease(t, commit)
-			for _, residentVersionLimit := range []int{2, 1} {
-				t.Run(fmt.Sprint("resident_version_limit=", residentVersionLimit), func(t *testing.T) {
-					t.Parallel()
-					upgradeUnderLoad(t, release, residentVersionLimit)
-				})
-			}
+			upgradeUnderLoad(t, release, residentVersionLimit)
 		})
 	}
 }
@@ -92,4 +87,16 @@ func upgradeControlNodes(f *deploymenttest.UpgradedFleet) {
 	for _, node := range controls[1:] {
 		f.RunScript(fmt.Sprintf("gulmora node wait %s\ndeploy/update-node fleet %s", strings.Join(controls, " "), node))
 	}
+}
+
+func TestFleetOfClusterVersion4IsRefusedAndKeepsServing(t *testing.T) {
+	t.Parallel()
+	f := deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, deploymenttest.Version4Commit), 2)
+	output := f.RunScript(`gulmora init fleet/provisioned.yaml --dir fleet
+		ssh north-control sudo systemctl disable --now gulmora@control
+		deploy/install-node fleet north-control
+		until gulmora quorum status 2>&1 | grep 'below cluster version'; do sleep 0.2; done`)
+	require.Contains(t, output, "east-control runs a binary below cluster version 5, which this release refuses: upgrade the fleet to release 4536d6f7 first")
+	f.RunWithRelease("gulmora rollout undo")
+	f.WaitUntilServing("west-router-2", f.LoadCluster().APIKey)
 }

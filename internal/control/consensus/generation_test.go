@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 )
 
@@ -206,7 +205,7 @@ func TestUnfinishedRecoveryYieldsAlthoughAnEarlierReleaseRelaysIt(t *testing.T) 
 	generation := cluster.getStatus("c").Generation
 	// A node of 141606f joins any later generation, and marks its messages neither as relayed nor as recovering.
 	require.NoError(t, cluster.replicas["a"].Step(Message{From: "b", Generation: generation, Poll: &consensusv1.Poll{}}))
-	expectedfailure.Run(t, "B319", func(t require.TestingT) { require.NotEqual(t, generation, cluster.getStatus("a").Generation) })
+	require.NotEqual(t, generation, cluster.getStatus("a").Generation)
 }
 
 func TestOverrideOutlastsALeaderThatHasLostItsQuorum(t *testing.T) {

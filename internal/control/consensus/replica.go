@@ -82,6 +82,8 @@ type Replica struct {
 	reports map[core.NodeName]*consensusv1.Report
 	// controlIncarnations has the process that last answered for each other control node.
 	controlIncarnations map[core.NodeName]uint64
+	// binaryRefusals has the error of core.CheckBinarySupported for each control node that last reported an outdated binary.
+	binaryRefusals map[core.NodeName]error
 	// earliestPollTime is when a poll must be sent to count. It is after the poll
 	// delay, and after each of controlIncarnations started. Otherwise an entry could
 	// escape the poll, by moving from a control node that then loses its disk to a control node that
@@ -116,6 +118,7 @@ func NewReplica(options ReplicaOptions) (*Replica, error) {
 		incarnation:         options.GenerateRandom(),
 		earliestPollTime:    now.Add(options.Config.getPollDelay()),
 		controlIncarnations: map[core.NodeName]uint64{},
+		binaryRefusals:      map[core.NodeName]error{},
 		foreignPolls:        map[core.NodeName]foreignPoll{},
 		leaderSeenAt:        now,
 		tickedAt:            now,
@@ -205,6 +208,9 @@ func (r *Replica) Tick() error {
 
 // Step processes a message from a control node.
 func (r *Replica) Step(message Message) error {
+	if !r.acceptSenderBinary(message) {
+		return nil
+	}
 	if r.isForeign(message) {
 		return r.handleForeignMessage(message)
 	}

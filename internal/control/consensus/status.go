@@ -112,6 +112,8 @@ func (r *Replica) explainPhase(phase Phase) string {
 	switch {
 	case phase == PhaseOverriding:
 		return fmt.Sprintf("the override waits for %v to leave the previous generation", r.override.controls)
+	case r.leadership.Leader == "" && r.findBinaryRefusal() != nil:
+		return r.findBinaryRefusal().Error()
 	case r.hasConflict():
 		return fmt.Sprintf("%s leads the group that an override on %s replaces, and has later changes: the routers decide between them, so start one that reaches %[1]s",
 			r.conflict.leader, r.identity.Requester.Control)

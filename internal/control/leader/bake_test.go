@@ -148,16 +148,3 @@ func TestAPromotionDoesNotShortenABake(t *testing.T) {
 	f.execute(fmt.Sprintf(`promote_rollout {overdue_bake_rollout_id: %d}`, f.getStatus().GetRollout().GetId()))
 	require.InDelta(t, 20.5, f.runUntilState("active").Seconds(), 1)
 }
-
-func TestABakeIsRefusedWhileARouterCannotSample(t *testing.T) {
-	f := newFleet(t, true)
-	request := f.sites[1].holder.NewRequest(f.now, f.sites[1].sampleReport())
-	request.Renewal.ClusterVersion, f.sites[1].isPartitioned = core.ClusterVersion3, true
-	f.Renew(request, func(*controlv1.RenewResponse, error) {})
-	f.runFor(time.Second)
-	start := &controlv1.StartRollout{Version: "v2", Options: &controlv1.RolloutOptions{CanaryShare: new(0.05)}}
-	var rejection error
-	f.Execute(&controlv1.ExecuteRequest{Command: &controlv1.Command{IdempotencyKey: "start", Operation: &controlv1.Command_StartRollout{StartRollout: start}}},
-		func(_ *controlv1.ExecuteResponse, err error) { rejection = err })
-	require.ErrorContains(t, rejection, "upgrade s1-router")
-}

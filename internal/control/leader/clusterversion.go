@@ -49,7 +49,7 @@ func (s step) proposeClusterVersion() {
 			return
 		}
 	}
-	if version <= s.state.GetClusterVersion() || !s.canRaiseTo(version) {
+	if version <= s.state.GetClusterVersion() || !s.canRaise() {
 		return
 	}
 	s.proposeRenewals()
@@ -65,11 +65,7 @@ func (s step) proposeClusterVersion() {
 	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_RaiseClusterVersion{RaiseClusterVersion: raise}}, onFailed: handleFailure})
 }
 
-func (s step) canRaiseTo(version uint32) bool {
-	// Cluster version 4 would take the lease of each of these routers.
-	if version == core.ClusterVersion4 && s.state.HasKeyLimits() && len(s.state.ListOutdatedHolders(version)) > 0 {
-		return false
-	}
+func (s step) canRaise() bool {
 	// The raise gives every member this leader's state, so that must continue what the routers have seen.
 	return s.state.IsRecovering() || !s.awaitsFirstReports(s.now) && !s.assessHistory(s.now).isLost
 }

@@ -2,7 +2,6 @@ package leader_test
 
 import (
 	"log/slog"
-	"slices"
 	"testing"
 	"time"
 
@@ -55,16 +54,16 @@ func (f *fleet) requireWrittenVersion(expected uint32) {
 func TestClusterVersionRisesOnlyWhenEveryControlNodeSupportsIt(t *testing.T) {
 	f := newFleet(t, true)
 	f.execute(`add_nodes {members {name: "second" role: "control" site: "s1" address: "host:2"} members {name: "third" role: "control" site: "s2" address: "host:3"}}`)
-	f.setClusterVersion(core.ClusterVersion3)
-	f.requireWrittenVersion(core.ClusterVersion3)
+	f.setClusterVersion(core.OldestClusterVersion)
+	f.requireWrittenVersion(core.OldestClusterVersion)
 
 	f.RecordBinary("second", core.GetBinary())
-	f.RecordBinary("third", core.Binary{ClusterVersion: core.ClusterVersion3})
-	f.requireWrittenVersion(core.ClusterVersion3)
+	f.RecordBinary("third", core.Binary{ClusterVersion: core.OldestClusterVersion})
+	f.requireWrittenVersion(core.OldestClusterVersion)
 
 	f.runFor(2 * time.Second) // The report of second expires.
 	f.RecordBinary("third", core.GetBinary())
-	f.requireWrittenVersion(core.ClusterVersion3)
+	f.requireWrittenVersion(core.OldestClusterVersion)
 
 	f.RecordBinary("second", core.GetBinary())
 	f.runStep()
@@ -75,10 +74,10 @@ func TestClusterVersionRisesOnlyWhenEveryControlNodeSupportsIt(t *testing.T) {
 func TestRouterBelowTheOldestClusterVersionGetsNoLease(t *testing.T) {
 	f := newFleet(t, true)
 	var rejection error
-	request := &controlv1.RenewRequest{Renewal: &controlv1.Renewal{Router: "s0-router", Incarnation: 2, Sequence: 1}}
+	request := &controlv1.RenewRequest{Renewal: &controlv1.Renewal{Router: "s0-router", Incarnation: 2, Sequence: 1, ClusterVersion: core.OldestClusterVersion - 1}}
 	f.Renew(request, func(_ *controlv1.RenewResponse, err error) { rejection = err })
 	f.runFor(time.Second)
-	require.ErrorContains(t, rejection, "upgrade it")
+	require.ErrorContains(t, rejection, "s0-router runs a binary below cluster version 5")
 	require.Len(t, f.GetState().ListHolders(), siteCount)
 }
 
@@ -91,7 +90,7 @@ func newFleetAtVersion(t *testing.T, version uint32) *fleet {
 }
 
 func TestRaiseGivesEveryMemberTheLeadersState(t *testing.T) {
-	f := newFleetAtVersion(t, core.ClusterVersion4)
+	f := newFleetAtVersion(t, core.OldestClusterVersion)
 	diverged := f.getSnapshot()
 	diverged.DesiredState.Registry.Versions, diverged.Holders = nil, nil
 	encoded, err := proto.Marshal(diverged)
@@ -117,7 +116,7 @@ func TestRaiseGivesEveryMemberTheLeadersState(t *testing.T) {
 }
 
 func TestLeaderThatLacksAnEpochDoesNotRaiseTheClusterVersion(t *testing.T) {
-	f := newFleetAtVersion(t, core.ClusterVersion4)
+	f := newFleetAtVersion(t, core.OldestClusterVersion)
 	withoutEpoch, err := f.EncodeSnapshot()
 	require.NoError(t, err)
 	f.execute(`start_rollout {version: "v2"}`)
@@ -127,53 +126,5 @@ func TestLeaderThatLacksAnEpochDoesNotRaiseTheClusterVersion(t *testing.T) {
 	f.electLeader()
 	f.beforeStep = func() { f.RecordBinary("second", core.GetBinary()) }
 	f.runFor(10 * time.Second)
-	require.Equal(t, core.ClusterVersion4, f.GetState().GetClusterVersion())
-}
-
-// renewAsVersion3 replaces every router's renewals with those of cluster version 3.
-func (f *fleet) renewAsVersion3(newSamples func() []*controlv1.EpochSamples) {
-	snapshot := f.getSnapshot()
-	snapshot.DesiredState.ClientIdsOnAnyKey = false
-	encoded, err := proto.Marshal(snapshot)
-	require.NoError(f.t, err)
-	require.NoError(f.t, f.RestoreSnapshot(consensus.Entry{Position: f.position, Data: encoded, AppendedAt: f.now.Boot}))
-	for _, s := range f.sites {
-		s.isPartitioned = true
-	}
-	f.beforeStep = func() {
-		for _, s := range f.sites {
-			if s.holder.IsRenewalDue(f.now) {
-				request := s.holder.NewRequest(f.now, s.sampleReport())
-				request.Renewal.ClusterVersion, request.WorkersHash, request.Report.EpochSamples = core.ClusterVersion3, 1, newSamples()
-				f.Renew(request, func(response *controlv1.RenewResponse, _ error) { s.holder.HandleResponse(f.now, response) })
-			}
-		}
-	}
-}
-
-func TestOpenBakeIsJudgedByTheSamplesOfVersion3Routers(t *testing.T) {
-	for name, test := range map[string]struct {
-		firstTokenMilliseconds, intervalMilliseconds uint32
-		expectedState                                string
-	}{
-		"streams":              {150, 20, "active"},
-		"unstreamed responses": {90, 0, "active"},
-		"canceled requests":    {150, 0, "stalled"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := startBakingFleet(t, `canary_share: 0.01 bake {seconds: 20}`, new([]controlv1.AttemptOutcome))
-			newTable := func(firstToken, interval uint32) *controlv1.SampleTable {
-				return &controlv1.SampleTable{
-					Outcomes:               slices.Repeat(servedOutcome, 20),
-					FirstTokenMilliseconds: slices.Repeat([]uint32{firstToken}, 20), TokenIntervalMilliseconds: slices.Repeat([]uint32{interval}, 20),
-				}
-			}
-			f.renewAsVersion3(func() []*controlv1.EpochSamples {
-				return []*controlv1.EpochSamples{{Epoch: 1, Identified: newTable(100, 20)}, {Epoch: 2, Identified: newTable(test.firstTokenMilliseconds, test.intervalMilliseconds)}}
-			})
-			f.runFor(30 * time.Second)
-			require.Equal(t, test.expectedState, f.getRolloutState(), f.getStatus().GetRollout().GetReason())
-			require.Equal(t, "v2", f.getStatus().GetVersion())
-		})
-	}
+	require.Equal(t, core.OldestClusterVersion, f.GetState().GetClusterVersion())
 }

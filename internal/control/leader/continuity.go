@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -49,11 +48,9 @@ type historyCheck struct {
 func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 	router, now := request.GetRenewal().GetRouter(), l.readClock()
 	view := cmp.Or(l.routers[router], &routerView{})
-	// A router below cluster version 5 does not say whether it has held a lease.
-	needsFirstLease := request.GetNeedsFirstLease() || view.isNewIncarnation && request.GetRenewal().GetClusterVersion() < core.ClusterVersion5
 	view.history = historyCheck{
 		isDone: !l.state.IsRecovering(), hasRecord: l.isOwnVote(request.GetPosition()),
-		needsFirstLease: needsFirstLease, divergentNodes: map[string]divergence{},
+		needsFirstLease: request.GetNeedsFirstLease(), divergentNodes: map[string]divergence{},
 	}
 	if view.history.isDone {
 		for _, worker := range view.workers {
@@ -65,7 +62,7 @@ func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 	}
 	if err := l.checkPosition(request); err != nil {
 		found := l.newDivergence(request.GetPosition(), err)
-		// Routers of cluster version 3 can be the only nodes that saw a lost entry.
+		// A record of cluster version 3 has no group ID, and can be the only one with a lost entry.
 		found.hasOtherGroup = found.hasOtherGroup && found.position.GetGroupId() != 0 && !l.state.IsRecovering()
 		view.history.divergentNodes[router], view.history.refusal = found, err
 	} else if view.history.isDone {
@@ -97,9 +94,7 @@ func (l *leader) checkPosition(request *controlv1.RenewRequest) error {
 		}
 		return nil
 	}
-	// A router of cluster version 3 sends no position.
-	position := cmp.Or(request.GetPosition(), &controlv1.HistoryPosition{LogIndex: request.GetStateIndex()})
-	if err := l.checkContinuity(position); err != nil || request.GetOpenRecoveryIndex() < desired.GetLogIndex() {
+	if err := l.checkContinuity(request.GetPosition()); err != nil || request.GetOpenRecoveryIndex() < desired.GetLogIndex() {
 		return err
 	}
 	return errOpenRecovery

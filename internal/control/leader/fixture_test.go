@@ -62,9 +62,7 @@ type site struct {
 	isPartitioned bool
 	// hasOtherLeader makes the router answer requests although isPartitioned stops its renewals.
 	hasOtherLeader bool
-	// isEarlierRelease makes the router omit the flag for its first lease.
-	isEarlierRelease bool
-	streamCount      int64
+	streamCount    int64
 	// getTargetState returns the state of the target version on a worker.
 	getTargetState func(workerIndex int) controlv1.VersionState
 	sampleReport   func() *controlv1.SiteReport
@@ -152,9 +150,6 @@ func (f *fleet) runStep() {
 		if s.holder.ObserveReport(s.sampleReport()); s.holder.IsRenewalDue(f.now) {
 			request := s.holder.NewRequest(f.now, s.sampleReport())
 			request.PersistedTtlLimitIndex = s.holder.GetEpochRecord().GetTtlLimit().GetLogIndex()
-			if s.isEarlierRelease {
-				request.NeedsFirstLease, request.Renewal.ClusterVersion = false, core.ClusterVersion4
-			}
 			if !f.omitsWorkerReports {
 				request.WorkersHash = 1
 			}

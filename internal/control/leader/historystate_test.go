@@ -121,19 +121,10 @@ func TestKeyCommandsWaitInARecoveryForTheKeysOfEveryRouter(t *testing.T) {
 }
 
 func TestRestartedRouterNeverGetsALeaseFromARevertedGroup(t *testing.T) {
-	checkRestartedRouterGetsNoLease(t, false)
-}
-
-func TestRestartedRouterOfAnEarlierReleaseGetsNoLeaseFromARevertedGroup(t *testing.T) {
-	checkRestartedRouterGetsNoLease(t, true)
-}
-
-func checkRestartedRouterGetsNoLease(t *testing.T, isEarlierRelease bool) {
 	for _, hasOlderDisk := range []bool{false, true} {
 		for _, witness := range []string{"its workers", "another site"} {
 			f := newFleet(t, true)
 			s := f.sites[0]
-			s.isEarlierRelease = isEarlierRelease
 			olderDisk, olderRecord := f.takeBackup(), s.holder.GetEpochRecord()
 			f.execute(startV2)
 			f.runUntilState("active")
@@ -177,10 +168,10 @@ func TestWaitForTheFirstLeaseIsBounded(t *testing.T) {
 	require.Positive(t, f.getRemainingLease(0))
 }
 
-func TestRunningRouterOfAnEarlierReleaseDoesNotWaitAfterAnElection(t *testing.T) {
+func TestRunningRouterDoesNotWaitAfterAnElection(t *testing.T) {
 	f := newFleet(t, true)
 	s := f.sites[0]
-	s.isEarlierRelease, s.sampleReport = true, func() *controlv1.SiteReport { return &controlv1.SiteReport{} }
+	s.sampleReport = func() *controlv1.SiteReport { return &controlv1.SiteReport{} }
 	setPartitioned(f.sites[1:], true)
 	f.electLeader()
 	f.runFor(2 * time.Second)

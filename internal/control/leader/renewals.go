@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/gulmora/gulmora/internal/bake"
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -42,17 +41,13 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 		reply(nil, err)
 		return
 	}
-	if renewal := request.GetRenewal(); renewal.GetClusterVersion() < core.ClusterVersion3 {
-		// It would ignore cohorts and revoked API keys.
-		reply(nil, RejectionError{fmt.Errorf("router %s runs a binary below cluster version %d: upgrade it", renewal.GetRouter(), core.ClusterVersion3)})
+	if err := core.CheckBinarySupported(core.NodeName(request.GetRenewal().GetRouter()), request.GetRenewal().GetClusterVersion()); err != nil {
+		reply(nil, RejectionError{err})
 		return
 	}
 	if err := c.checkRecoveryRequester(); err != nil {
 		reply(nil, err) // The router then tries the other control nodes.
 		return
-	}
-	if request.GetRenewal().GetClusterVersion() < core.ClusterVersion4 {
-		bake.InferAnswers(request.GetReport().GetEpochSamples())
 	}
 	queued := queuedRenewal{request, c.options.Clock.Now(), reply}
 	c.leader.discountStarvation(queued.receivedAt.Boot)
@@ -133,9 +128,6 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.D
 		response.Refusal = err.Error()
 	} else {
 		response.Grant = l.newGrant(queued.receivedAt, ttl)
-		if view := l.routers[renewal.GetRouter()]; view != nil && view.renewal.GetIncarnation() == renewal.GetIncarnation() {
-			view.isNewIncarnation = false
-		}
 	}
 	return response
 }

@@ -21,8 +21,6 @@ type routerView struct {
 	history    historyCheck
 	// firstReceivedAt is when this incarnation began to renew without a gap.
 	firstReceivedAt clock.Instant
-	// isNewIncarnation means that the log had no lease of this incarnation at its first renewal, and this leader has granted none.
-	isNewIncarnation bool
 	// workers can be from an earlier request than report.
 	workers           []*controlv1.WorkerReport
 	workersHash       uint64
@@ -56,10 +54,6 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 		view.history, view.firstReceivedAt = historyCheck{}, queued.receivedAt.Boot
 	} else if renewal.GetIncarnation() != view.renewal.GetIncarnation() {
 		view.firstReceivedAt = queued.receivedAt.Boot
-	}
-	if renewal.GetIncarnation() != view.renewal.GetIncarnation() {
-		_, isHolder := l.grantAppendedAt[holderKey{renewal.GetRouter(), renewal.GetIncarnation()}]
-		view.isNewIncarnation = !isHolder
 	}
 	view.renewal, view.receivedAt, view.report = renewal, queued.receivedAt.Boot, queued.request.GetReport()
 	view.roundTrip, view.diskError = queued.request.GetRoundTrip().AsDuration(), queued.request.GetDiskError()

@@ -79,11 +79,8 @@ func (c Client) DiscardCopies(ctx context.Context, digest core.Digest) error {
 	if err := cmp.Or(err, controlapi.CheckUnregistered(state.GetRegistry(), digest)); err != nil {
 		return err
 	}
-	// An earlier cluster version has no command for the audit log.
-	if state.GetClusterVersion() >= core.ClusterVersion5 {
-		if err := c.Control.RecordRemoval(ctx, digest); err != nil {
-			return err
-		}
+	if err := c.Control.RecordRemoval(ctx, digest); err != nil {
+		return err
 	}
 	var existed atomic.Bool
 	reports := callOrigins(ctx, c.Dialer, controlapi.ListMembers(state.GetRegistry(), core.RoleOrigin), discardTimeout, func(ctx context.Context, client originv1connect.OriginServiceClient) ([]*originv1.Copy, error) {

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -55,7 +54,7 @@ func (t *EphemeralTracker) GetStatus(ctx context.Context) (*controlv1.Status, er
 	for _, worker := range t.departed {
 		switch {
 		case slices.ContainsFunc(status.GetNodes(), func(node *controlv1.NodeStatus) bool { return node.GetName() == worker.GetName() }):
-		case status.GetClusterVersion() >= core.ClusterVersion5 && !slices.Contains(status.GetDepartedWorkers(), worker.GetName()):
+		case !slices.Contains(status.GetDepartedWorkers(), worker.GetName()):
 			err = errors.Join(err, os.RemoveAll(t.getPath(worker.GetName())))
 		case slices.ContainsFunc(status.GetSites(), func(site *controlv1.SiteStatus) bool { return site.GetName() == worker.GetSite() }):
 			status.Nodes = append(status.Nodes, worker)

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/provision/rolling"
@@ -87,7 +86,6 @@ func (f *fleet) GetStatus(context.Context) (*controlv1.Status, error) {
 		}
 		return hasDeparted
 	})
-	status.ClusterVersion = core.ClusterVersion5
 	return status, nil
 }
 

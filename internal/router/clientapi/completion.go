@@ -6,12 +6,10 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/apikey"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/admission"
-	"github.com/gulmora/gulmora/internal/router/dispatch"
 	"github.com/gulmora/gulmora/internal/router/http1server"
 	"github.com/gulmora/gulmora/internal/router/http2server"
 )
@@ -55,15 +53,8 @@ func (s *Server) readCompletionRequest(request *http.Request, rank admission.Ran
 	if refusal != nil {
 		return nil, refusal
 	}
-	if key.ClientIDs || s.options.HasClientIDsOnAnyKey() {
-		if refusal := sink.call.readClientID(request, key, parsed.EndUser); refusal != nil {
-			return nil, refusal
-		}
-	}
-	if !key.ClientIDs && sink.call.clientHash != 0 {
-		if err := s.options.WaitForClientIDFence(core.SelectCohort(sink.call.clientHash)); err != nil {
-			return nil, newAPIError(http.StatusServiceUnavailable, string(dispatch.CodeNoLease), "%v", err)
-		}
+	if refusal := sink.call.readClientID(request, key, parsed.EndUser); refusal != nil {
+		return nil, refusal
 	}
 	sink.isStreamed, sink.call.bodySize = parsed.IsStreamed, uint32(len(body))
 	return &workerv1.Request{

@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -57,10 +56,6 @@ type Options struct {
 	IsWithdrawn func() bool
 	// HasLease reports whether a control group has recently confirmed that the router has its fleet's keys.
 	HasLease func() bool
-	// HasClientIDsOnAnyKey returns DesiredState.client_ids_on_any_key.
-	HasClientIDsOnAnyKey func() bool
-	// WaitForClientIDFence applies DesiredState.client_id_fence_index. It fails only without a lease.
-	WaitForClientIDFence func(core.Cohort) error
 	// Admin serves /healthz and /readyz.
 	Admin   http.Handler
 	Logger  *slog.Logger

@@ -146,12 +146,12 @@ func (f *fixture) countDemandedLinks() int {
 	return f.scheduler.peers.members[0].path.CountNeededLinks()
 }
 
-func TestRequestsAreCompressedOnlyForAPeerThatSupportsIt(t *testing.T) {
+func TestPeerBelowTheOldestClusterVersionIsRefused(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		peer := f.openPeerLink("west", 0)
-		encoded, err := proto.Marshal(&routerv1.Capacity{AnswersProbe: true, ClusterVersion: 1})
+		encoded, err := proto.Marshal(&routerv1.Capacity{AnswersProbe: true, ClusterVersion: core.OldestClusterVersion - 1})
 		require.NoError(t, err)
-		require.NoError(t, peer.receiver.HandleState(encoded))
+		require.ErrorContains(t, peer.receiver.HandleState(encoded), "west runs a binary below cluster version 5")
 		require.False(t, peer.compresses.Load())
 		peer.answerProbe(1)
 		require.True(t, peer.compresses.Load())

@@ -50,11 +50,6 @@ func (w *worker) getOccupiedSlotCount(view slotView) int {
 // getPreemptibleLoad may be too high until the worker's next frame. Each preemption then still raises getLoad.
 func (w *worker) getPreemptibleLoad() int { return w.client.PeerPreemptibleLoad() }
 
-// supportsPreemption is false for a worker that would serve a low-priority stream to its end.
-func (w *worker) supportsPreemption() bool {
-	return w.status.GetClusterVersion() >= core.ClusterVersion4
-}
-
 // chooseIdleWorker places a low-priority request. None starts while a rollout has workers
 // out of service, because its prefill would delay the migrations and the queued requests.
 func (p *workerPool) chooseIdleWorker(request *slotRequest, isEligible func(*worker) bool) placement {
@@ -63,7 +58,7 @@ func (p *workerPool) chooseIdleWorker(request *slotRequest, isEligible func(*wor
 	}
 	estimate := p.prefill.GetEstimate()
 	return p.chooseInView(request, viewIdle, func(candidate *worker) bool {
-		return isEligible(candidate) && candidate.supportsPreemption() && candidate.getBacklog(estimate) <= maxLowPriorityBacklog
+		return isEligible(candidate) && candidate.getBacklog(estimate) <= maxLowPriorityBacklog
 	})
 }
 

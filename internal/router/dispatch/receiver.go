@@ -210,9 +210,10 @@ func (r *workerReceiver) HandleState(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	if status.GetClusterVersion() >= core.ClusterVersion5 {
-		r.upstream.client.EnableReceipts()
+	if err := core.CheckBinarySupported(r.worker.member.Name, status.GetClusterVersion()); err != nil {
+		return err
 	}
+	r.upstream.client.EnableReceipts()
 	if status.acceptsClaims() && r.worker.status.Status == nil { // Only this goroutine writes the status.
 		r.upstream.client.SubscribeToPace()
 		r.upstream.client.SendClaim(&workerv1.SlotClaim{})
@@ -252,13 +253,12 @@ func (r *peerReceiver) HandleState(encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode peer capacity: %w", err)
 	}
-	if capacity.GetClusterVersion() >= core.ClusterVersion4 {
-		r.upstream.client.EnableCompression()
+	if err := core.CheckBinarySupported(r.upstream.member.Name, capacity.GetClusterVersion()); err != nil {
+		return err
 	}
-	if capacity.GetClusterVersion() >= core.ClusterVersion5 {
-		r.upstream.client.EnableEndParts()
-		r.upstream.client.EnableReceipts()
-	}
+	r.upstream.client.EnableCompression()
+	r.upstream.client.EnableEndParts()
+	r.upstream.client.EnableReceipts()
 	r.services.scheduler.applyPeerCapacity(r.upstream, capacity)
 	return nil
 }

@@ -57,7 +57,4 @@ func TestEachPurposeHasItsOwnOffer(t *testing.T) {
 		requireSlots(expected[0], ready, purpose)
 		requireSlots(expected[1], draining, purpose)
 	}
-	// A router of cluster version 3 takes migrations in its slots for new requests.
-	capacity.ClusterVersion = 1
-	requireSlots(1, ready, PurposeMigration)
 }

@@ -65,7 +65,7 @@ func (s SpareSlots) isSimilar(other SpareSlots) bool {
 // findOfferedVersion returns nil if capacity does not offer digest for purpose.
 func findOfferedVersion(capacity *routerv1.Capacity, digest core.Digest, purpose Purpose) *routerv1.VersionCapacity {
 	versions := capacity.GetVersions()
-	if purpose == PurposeResumption || purpose == PurposeMigration && offersMigrations(capacity) {
+	if purpose == PurposeResumption || purpose == PurposeMigration {
 		versions = capacity.GetResumableVersions()
 	}
 	for _, version := range versions {
@@ -76,16 +76,12 @@ func findOfferedVersion(capacity *routerv1.Capacity, digest core.Digest, purpose
 	return nil
 }
 
-func offersMigrations(capacity *routerv1.Capacity) bool {
-	return capacity.GetClusterVersion() >= core.ClusterVersion4
-}
-
 // findOfferedSlots is false unless capacity offers digest for purpose.
 func findOfferedSlots(capacity *routerv1.Capacity, digest core.Digest, purpose Purpose) (slotCount int64, isOffered bool) {
 	switch version := findOfferedVersion(capacity, digest, purpose); {
 	case purpose == PurposeLowPriority:
 		return version.GetIdleSlots(), version != nil
-	case purpose == PurposeMigration && offersMigrations(capacity):
+	case purpose == PurposeMigration:
 		return version.GetMigrationSlots(), version != nil
 	default:
 		return version.GetSpareSlots(), version != nil

@@ -22,6 +22,7 @@ const (
 	Version2Commit = "23dfd9f"
 	Version3Commit = "d2754fa"
 	Version4Commit = "141606f"
+	Version5Commit = "4536d6f"
 )
 
 // BuildRelease returns a checkout of commit, with its binary in bin/.
