@@ -19,8 +19,8 @@ import (
 
 const (
 	formatName = "gulmora-history"
-	// formatVersion 2 added optional fields to the records of version 1.
-	formatVersion = 2
+	// Each formatVersion has added optional fields to the records of the previous one.
+	formatVersion = 3
 	// maxLineByteCount limits one line of a history.
 	maxLineByteCount = 64 << 10
 	idLength         = 10
@@ -116,7 +116,7 @@ func NewReader(input io.Reader) (*Reader, error) {
 	if decoded.Format != formatName {
 		return nil, fmt.Errorf("line 1: format is %q, expected %q", decoded.Format, formatName)
 	}
-	if err := core.CheckFormatVersion(decoded.FormatVersion, formatVersion); err != nil && decoded.FormatVersion != 1 {
+	if err := core.CheckFormatVersion(decoded.FormatVersion, formatVersion); err != nil && decoded.FormatVersion != 1 && decoded.FormatVersion != 2 {
 		return nil, fmt.Errorf("line 1: %w", err)
 	}
 	return &Reader{ID: decoded.ID, scanner: scanner}, nil

@@ -59,7 +59,7 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 	for expectedError, content := range map[string]string{
 		"missing history header": "",
 		`format is ""`:           "{}",
-		"format_version is 3":    `{"format":"gulmora-history","format_version":3}`,
+		"format_version is 4":    `{"format":"gulmora-history","format_version":4}`,
 		"line 3: unexpected end": validHeader + `{"scheduled_at":1,"ended_at":1,"outcome":"dropped"}` + "\n" + `{"id":`,
 		"token too long":         validHeader + strings.Repeat("x", maxLineByteCount+1),
 		"must each describe":     validHeader + `{"scheduled_at":1,"ended_at":1,"text_bytes":-1}`,

@@ -8,6 +8,8 @@ const (
 	openingTokenCount = 64
 	// turnTokenCount is the length of the last message, which is unique.
 	turnTokenCount = 8
+	// BlockTokenCount is the length of each of Prompt.Blocks.
+	BlockTokenCount = 512
 )
 
 // Prompt is the seed form of a prompt. Prompts of one conversation share a
@@ -20,6 +22,25 @@ type Prompt struct {
 	IsCompletion bool `json:"completion,omitempty"`
 	// HasSystemPrompt puts SystemPrompt before the messages of a chat request.
 	HasSystemPrompt bool `json:"system,omitempty"`
+	// Blocks precede the conversation's text, as far as TokenCount reaches. Equal IDs give equal text.
+	Blocks []BlockRun `json:"blocks,omitempty"`
+	// The first SystemBlockCount blocks of a chat request are its system message, instead of SystemPrompt.
+	SystemBlockCount int `json:"system_blocks,omitempty"`
+}
+
+// BlockRun is Count blocks with consecutive IDs.
+type BlockRun struct {
+	FirstID uint64 `json:"first,string"`
+	Count   int    `json:"count"`
+}
+
+// AppendBlock adds the block with id to p.Blocks.
+func (p *Prompt) AppendBlock(id uint64) {
+	if last := len(p.Blocks) - 1; last >= 0 && p.Blocks[last].FirstID+uint64(p.Blocks[last].Count) == id {
+		p.Blocks[last].Count++
+	} else {
+		p.Blocks = append(p.Blocks, BlockRun{FirstID: id, Count: 1})
+	}
 }
 
 // SystemPrompt is part of the history format.
@@ -36,19 +57,28 @@ type Message struct {
 func (p Prompt) GenerateText() []byte {
 	sharedTokenCount := max(p.TokenCount-turnTokenCount, 0)
 	text := make([]byte, 0, p.TokenCount*promptTokenByteCount)
-	text = appendWords(text, uint64(p.Conversation), sharedTokenCount)
+	remainingCount := sharedTokenCount
+	for _, run := range p.Blocks {
+		for index := 0; index < run.Count && remainingCount > 0; index++ {
+			tokenCount := min(remainingCount, BlockTokenCount)
+			text, remainingCount = appendWords(text, run.FirstID+uint64(index), tokenCount), remainingCount-tokenCount
+		}
+	}
+	text = appendWords(text, uint64(p.Conversation), remainingCount)
 	return appendWords(text, uint64(p.Turn)<<32|uint64(^p.Conversation), p.TokenCount-sharedTokenCount)
 }
 
 // GenerateMessages returns the messages of a /v1/chat/completions request.
 func (p Prompt) GenerateMessages() []Message {
 	text := p.GenerateText()
+	var messages []Message
+	if systemTokenCount := min(p.SystemBlockCount*BlockTokenCount, p.TokenCount-turnTokenCount); systemTokenCount > 0 {
+		messages, text = []Message{{"system", text[:systemTokenCount*promptTokenByteCount]}}, text[systemTokenCount*promptTokenByteCount:]
+	} else if p.HasSystemPrompt {
+		messages = []Message{{"system", []byte(SystemPrompt)}}
+	}
 	openingEnd := openingTokenCount * promptTokenByteCount
 	turnStart := len(text) - turnTokenCount*promptTokenByteCount
-	var messages []Message
-	if p.HasSystemPrompt {
-		messages = append(messages, Message{"system", []byte(SystemPrompt)})
-	}
 	if turnStart <= openingEnd {
 		return append(messages, Message{"user", text})
 	}

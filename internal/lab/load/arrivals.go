@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -76,7 +75,7 @@ func (g *Generator) runInvalidClient(ctx context.Context, start func(*request)) 
 	random := rand.New(rand.NewPCG(g.config.Seed, math.MaxUint64))
 	g.runArrivals(ctx, random, func(time.Duration) float64 { return g.config.InvalidRate }, func(scheduledAt history.Time) {
 		next := g.sampleRequest(random, g.mix, g.sites[random.IntN(len(g.sites))], scheduledAt)
-		next.IsInvalid = true
+		next.IsInvalid, next.sessionRandom = true, nil
 		if g.config.ClientIDs.Fraction > 0 {
 			next.Client = invalidClientID
 		}
@@ -104,19 +103,9 @@ func (g *Generator) runArrivals(ctx context.Context, random *rand.Rand, getRate 
 	}
 }
 
-// requestMix is request classes with their weights.
-type requestMix struct {
-	classes []RequestClass
-	weights cumulativeWeights
-}
-
-func newRequestMix(classes []RequestClass) requestMix {
-	return requestMix{classes, newCumulativeWeights(len(classes), func(index int) float64 { return cmp.Or(classes[index].Weight, 1) })}
-}
-
 func (g *Generator) sampleRequest(random *rand.Rand, mix requestMix, home *site, scheduledAt history.Time) *request {
-	class := &mix.classes[mix.weights.sampleIndex(random)]
-	sampled, bodyRandom := &request{site: home, class: class}, random
+	class := mix.sampleClass(random)
+	sampled, bodyRandom := &request{site: home, class: class.RequestClass}, random
 	if class.DistinctCount > 0 {
 		bodyRandom = rand.New(rand.NewPCG(g.config.Seed, random.Uint64N(uint64(class.DistinctCount))))
 	}
@@ -138,18 +127,28 @@ func (g *Generator) sampleRequest(random *rand.Rand, mix requestMix, home *site,
 		MaxTokens:    class.OutputTokens.sampleTokenCount(bodyRandom),
 		IsUnstreamed: class.IsUnstreamed,
 	}
+	if class.Session != nil {
+		class.Session.startSession(random, class.applicationWeights, sampled)
+	}
+	if class.replay != nil {
+		class.replay.applyNextRecord(random, home.name, sampled)
+	}
 	hasClientID := g.config.ClientIDs.Fraction > 0 && random.Float64() < g.config.ClientIDs.Fraction
 	if hasClientID {
 		sampled.Client = history.ClientID(1 + g.clientWeights.sampleIndex(random))
 	}
 	if !class.IsUnstreamed {
 		sampled.firstTokenTimeout = g.config.Clients.FirstTokenTimeout
-		isCanceled := random.Float64() < g.config.Clients.CancelFraction
-		if isCanceled {
-			sampled.cancelTokenCount = 1 + random.IntN(sampled.MaxTokens)
-		}
 	}
+	g.sampleCancellation(random, sampled)
 	return sampled
+}
+
+func (g *Generator) sampleCancellation(random *rand.Rand, sampled *request) {
+	sampled.cancelTokenCount = 0
+	if !sampled.IsUnstreamed && random.Float64() < g.config.Clients.CancelFraction {
+		sampled.cancelTokenCount = 1 + random.IntN(sampled.MaxTokens)
+	}
 }
 
 // runProbe calls send for a one-token request to each site in turn until ctx

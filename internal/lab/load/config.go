@@ -82,6 +82,9 @@ type RequestClass struct {
 	// DistinctCount, unless 0, is the number of different bodies. Each is encoded once, so that
 	// large bodies cost the generator less than they cost a router.
 	DistinctCount int `yaml:"distinct"`
+	// A class has at most one of DistinctCount, Session and Trace. A Trace replaces the lengths.
+	Session *Session `yaml:"session"`
+	Trace   *Trace   `yaml:"trace"`
 }
 
 // Length is a lognormal distribution of token counts. CV 0 is a constant.
@@ -209,8 +212,14 @@ func validateMix(key string, mix []RequestClass, minLength int) error {
 			core.CheckRange(key+".weight", class.Weight, 0, 1e9),
 			core.CheckRange(key+".padding", class.PaddingSize, 0, maxPaddingSize),
 			core.CheckRange(key+".distinct", class.DistinctCount, 0, maxDistinctCount),
-			class.PromptTokens.validate(key+".prompt_tokens"),
-			class.OutputTokens.validate(key+".output_tokens"))
+			class.Session.validate(key+".session"),
+			class.Trace.validate(key+".trace"))
+		if class.Trace == nil {
+			problems = append(problems, class.PromptTokens.validate(key+".prompt_tokens"), class.OutputTokens.validate(key+".output_tokens"))
+		}
+		if class.Session != nil && class.Trace != nil || class.DistinctCount > 0 && (class.Session != nil || class.Trace != nil) {
+			problems = append(problems, fmt.Errorf("%s has more than one of distinct, session and trace", key))
+		}
 	}
 	return errors.Join(problems...)
 }

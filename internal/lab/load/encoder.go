@@ -77,7 +77,7 @@ func (e requestEncoder) encodeRequest(next *request) encodedRequest {
 	}
 	getBody := func() []byte { return applyClass(e.encodeJSON(described), class) }
 	if class.DistinctCount > 0 && !described.IsInvalid {
-		stored, _ := e.bodies.LoadOrStore(bodyKey{class, described.Prompt}, sync.OnceValue(getBody))
+		stored, _ := e.bodies.LoadOrStore(bodyKey{class, described.Prompt.Conversation, described.Prompt.Turn}, sync.OnceValue(getBody))
 		getBody = stored.(func() []byte)
 	}
 	encoded.body = getBody()
@@ -86,8 +86,8 @@ func (e requestEncoder) encodeRequest(next *request) encodedRequest {
 
 // bodyKey also determines max_tokens, which is drawn together with the prompt.
 type bodyKey struct {
-	class  *RequestClass
-	prompt history.Prompt
+	class              *RequestClass
+	conversation, turn uint32
 }
 
 func (e requestEncoder) encodeJSON(described *history.Request) []byte {

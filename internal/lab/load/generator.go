@@ -28,6 +28,7 @@ type Generator struct {
 	sites               siteList
 	encoder             requestEncoder
 	mix                 requestMix
+	groupMixes          map[string]requestMix
 	conversationWeights cumulativeWeights
 	clientWeights       cumulativeWeights
 	lastRequestID       atomic.Uint64
@@ -43,7 +44,17 @@ func New(config Config, target Target) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
+	mix, err := newRequestMix(config.Mix)
+	if err != nil {
+		return nil, err
+	}
+	groupMixes := map[string]requestMix{}
 	for _, group := range config.Groups {
+		if groupMixes[group.Name] = mix; len(group.Mix) > 0 {
+			if groupMixes[group.Name], err = newRequestMix(group.Mix); err != nil {
+				return nil, err
+			}
+		}
 		if group.Key != nil && target.GroupKeys[group.Name] == "" {
 			return nil, fmt.Errorf("group %s has its own key: create it, and pass --group-key %[1]s=SECRET", group.Name)
 		}
@@ -60,7 +71,8 @@ func New(config Config, target Target) (*Generator, error) {
 		encoder:             encoder,
 		conversationWeights: newZipfWeights(config.Conversations),
 		clientWeights:       newZipfWeights(config.ClientIDs.Population),
-		mix:                 newRequestMix(config.Mix),
+		mix:                 mix,
+		groupMixes:          groupMixes,
 	}, nil
 }
 
@@ -85,7 +97,13 @@ func (g *Generator) Run(ctx context.Context, historyPath string) error {
 	send := func(next *request) history.Outcome { return g.sendRequest(requestContext, next, save) }
 
 	var running sync.WaitGroup
-	start := func(next *request) { running.Go(func() { send(next) }) }
+	start := func(next *request) {
+		running.Go(func() {
+			for ; next != nil; next = g.waitForNextTurn(arrivalContext, next) {
+				send(next)
+			}
+		})
+	}
 	if g.config.InvalidRate > 0 {
 		running.Go(func() { g.runInvalidClient(arrivalContext, start) })
 	}

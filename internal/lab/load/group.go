@@ -75,10 +75,7 @@ func (g Group) validate(key string) error {
 
 // runGroup calls start at each of group's arrivals until ctx ends.
 func (g *Generator) runGroup(ctx context.Context, group Group, start func(*request)) {
-	random, mix := rand.New(rand.NewPCG(g.config.Seed, ^xxhash.Sum64String(group.Name))), g.mix
-	if len(group.Mix) > 0 {
-		mix = newRequestMix(group.Mix)
-	}
+	random, mix := rand.New(rand.NewPCG(g.config.Seed, ^xxhash.Sum64String(group.Name))), g.groupMixes[group.Name]
 	getRate := func(elapsed time.Duration) float64 {
 		if elapsed < group.Start || elapsed >= group.Start+cmp.Or(group.Duration, maxDuration) {
 			return 0

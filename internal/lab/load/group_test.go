@@ -22,7 +22,7 @@ func TestGroupSendsItsOwnKeyAndFewDistinctCompressedBodies(t *testing.T) {
 	generator, err := New(config, target)
 	require.NoError(t, err)
 
-	random, mix, bodies := rand.New(rand.NewPCG(1, 2)), newRequestMix(config.Groups[0].Mix), map[string]bool{}
+	random, mix, bodies := rand.New(rand.NewPCG(1, 2)), generator.groupMixes[config.Groups[0].Name], map[string]bool{}
 	for range 100 {
 		next := generator.sampleRequest(random, mix, generator.sites[0], 1)
 		next.Group = "batch"

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -27,6 +28,8 @@ type request struct {
 	// cancelTokenCount is the number of tokens after which the client closes the
 	// stream, or 0.
 	cancelTokenCount int
+	// sessionRandom is nil unless the request is a turn of a Session.
+	sessionRandom *rand.Rand
 }
 
 // sendRequest makes all attempts of one request, saves their records and returns
