@@ -29,6 +29,9 @@ func (s *server) registerHandlers() {
 	handle(controlv1connect.NodeServiceRegisterProcedure, nodeHandler, core.RoleControl, core.RoleRouter, core.RoleWorker, core.RoleOrigin, core.RoleJoiner)
 	handle(controlv1connect.NodeServiceReportRevocationsProcedure, nodeHandler, core.RoleControl, core.RoleRouter, core.RoleWorker, core.RoleOrigin)
 
+	uploadPath, uploadHandler := controlv1connect.NewUploadServiceHandler(s, controlapi.WithHandlerLimits())
+	handle(uploadPath, uploadHandler, core.ListReleaserRoles(core.RoleControl)...)
+
 	operatorPath, operatorHandler := controlv1connect.NewOperatorServiceHandler(s, controlapi.WithHandlerLimits())
 	handle(operatorPath, operatorHandler, core.RoleOperator, core.RoleControl)
 	handle(controlv1connect.OperatorServiceExecuteProcedure, operatorHandler, core.ListReleaserRoles(core.RoleControl)...)

@@ -21,6 +21,8 @@ type Requirement struct {
 func GetRequirement(command *controlv1.Command) Requirement {
 	options, register := command.GetStartRollout().GetOptions(), command.GetRegisterNode()
 	switch {
+	case command.GetStartRollout().GetUpload() != nil:
+		return Requirement{ClusterVersion: core.ClusterVersion6, Feature: "a rollout during its upload"}
 	case options.GetWithdrawSites() || command.GetUndoRollout().GetOptions().GetWithdrawSites() || command.GetPromoteRollout().GetWithdrawSites():
 		return Requirement{ClusterVersion: core.ClusterVersion6, Feature: "--withdraw-sites"}
 	case command.GetAddNodes().GetAreRecorded():

@@ -14,6 +14,9 @@ import (
 // MaxVersionCount is the limit of registered versions.
 const MaxVersionCount = 1024
 
+// UploadRemedy ends the reason of a rollout whose push has failed.
+const UploadRemedy = "repeat `gulmora rollout start --push` to resume both"
+
 // CheckVersionLimit returns an error if registering name would exceed MaxVersionCount.
 func CheckVersionLimit(registry *controlv1.Registry, name string) error {
 	hasName := func(version *controlv1.Version) bool { return version.GetName() == name }

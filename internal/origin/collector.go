@@ -109,7 +109,8 @@ func (c *collector) collectGarbage(now time.Time) error {
 	c.incomplete = map[core.Digest]activity{}
 	digests, err := c.store.ListDigests()
 	for _, digest := range digests {
-		if registered[digest] {
+		// A rollout's target is not registered during its upload.
+		if registered[digest] || digest == controlapi.GetDigest(state.GetTarget()) {
 			continue
 		}
 		if c.pushes.isRemoved(digest, state) {

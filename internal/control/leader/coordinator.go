@@ -68,6 +68,9 @@ type Coordinator struct {
 	// activationAppendedAt is for the latest end of a wave or of a recovery, from which a bake counts.
 	activationAppendedAt clock.Instant
 	loggedBakeTime       loggedBakeTime
+
+	// upload is kept only by the leader.
+	upload uploadRenewal
 }
 
 type holderKey struct {

@@ -38,6 +38,7 @@ func (s step) advanceRollout() {
 		s.sampleDemand(s.now)
 		s.proposeCanaryRequirement()
 		s.proposeJoins()
+		s.abortAbandonedUpload()
 		s.advanceWithdrawals()
 		s.proposeSwapUpdate()
 	}

@@ -99,6 +99,7 @@ func (l *leader) copyRollout(rollout *controlv1.Rollout, now clock.Instant) *con
 		if l.state.IsBakePending() {
 			described.BakeTimeLeft = durationpb.New(l.getBakeTimeLeft(rollout, now).Round(time.Second))
 		}
+		explainUpload(described)
 		return described
 	}
 	copied := proto.CloneOf(rollout)

@@ -18,6 +18,8 @@ type Gate struct {
 	Sites []SiteGate
 	// LiveSlots and FleetSlots are the undrained slots of live sites and of all sites.
 	LiveSlots, FleetSlots int64
+	// AwaitsUpload means that the origins may not hold the version durably yet.
+	AwaitsUpload bool
 }
 
 // SiteGate is one live site's part of a Gate.
@@ -42,12 +44,12 @@ func (g Gate) CoversFleet() bool { return g.LiveSlots > 0 && 2*g.LiveSlots >= g.
 
 // Passes reports whether a wave may commit.
 func (g Gate) Passes() bool {
-	return g.CoversFleet() && !slices.ContainsFunc(g.Sites, func(site SiteGate) bool { return !site.Passes() })
+	return !g.AwaitsUpload && g.CoversFleet() && !slices.ContainsFunc(g.Sites, func(site SiteGate) bool { return !site.Passes() })
 }
 
 // SelectSites returns the gate as it would be if only the sites that match were live.
 func (g Gate) SelectSites(matches func(SiteGate) bool) Gate {
-	selected := Gate{FleetSlots: g.FleetSlots}
+	selected := Gate{FleetSlots: g.FleetSlots, AwaitsUpload: g.AwaitsUpload}
 	for _, site := range g.Sites {
 		if matches(site) {
 			selected.Sites = append(selected.Sites, site)
@@ -80,7 +82,7 @@ func (s *State) EvaluateGate(oldestFreshIndex uint64, getRenewal func(*controlv1
 			capacities[index] = renewal.GetCapacity()
 		}
 	}
-	var gate Gate
+	gate := Gate{AwaitsUpload: s.GetIncomingRollout().GetUpload() != nil}
 	for index, site := range s.sites {
 		gate.FleetSlots += site.UndrainedSlots
 		if isLive[index] {

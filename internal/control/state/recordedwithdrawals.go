@@ -42,8 +42,9 @@ func (t transition) recordWithdrawals() {
 	rollouts := t.ListRollouts()
 	var prefixes []uint64
 	for _, rollout := range rollouts[max(len(rollouts)-withdrawalSearchDepth, 0):] {
-		if withdrawn, _ := t.findWithdrawal(rollout.GetVersion()); withdrawn == rollout {
-			prefixes = append(prefixes, getDigestPrefix(t.findDigest(rollout.GetVersion())))
+		digest := t.getRolloutDigest(rollout)
+		if withdrawn, _ := t.findWithdrawal(digest); withdrawn == rollout {
+			prefixes = append(prefixes, getDigestPrefix(digest))
 		}
 	}
 	t.appendWithdrawals(prefixes)
@@ -69,8 +70,8 @@ func omitPrefixes(prefixes []uint64, omitted ...uint64) []uint64 {
 }
 
 // checkNotRecordedAsWithdrawn covers the rollbacks that the history has lost in an override or a restore.
-func (s *State) checkNotRecordedAsWithdrawn(name string) error {
-	if slices.Contains(s.desired.GetWithdrawnDigestPrefixes(), getDigestPrefix(s.findDigest(name))) {
+func (s *State) checkNotRecordedAsWithdrawn(name string, digest []byte) error {
+	if slices.Contains(s.desired.GetWithdrawnDigestPrefixes(), getDigestPrefix(digest)) {
 		return fmt.Errorf("the content of version %s was rolled back, which the history no longer shows: `gulmora rollout start %[1]s --force` starts it again", name)
 	}
 	return nil

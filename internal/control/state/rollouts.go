@@ -75,7 +75,13 @@ func (t transition) startRollout(start *controlv1.StartRollout) (*controlv1.Roll
 	if staging := t.GetStagingRollout(); staging != nil && staging.GetVersion() != start.GetVersion() {
 		return nil, fmt.Errorf("the rollout of %s is still staging: wait for it, or run `gulmora rollout abort`", staging.GetVersion())
 	}
-	if err := t.checkNotRolledBack(start.GetVersion()); err != nil && !start.GetOptions().GetForce() {
+	switch unregistered, err := t.findUnregisteredTarget(start); {
+	case err != nil:
+		return nil, err
+	case unregistered != nil:
+		return t.startUpload(unregistered, start.GetOptions())
+	}
+	if err := t.checkNotRolledBack(start.GetVersion(), t.findDigest(start.GetVersion())); err != nil && !start.GetOptions().GetForce() {
 		return nil, err
 	}
 	return t.stageVersion(controlv1.RolloutKind_ROLLOUT_KIND_ROLLOUT, start.GetVersion(), start.GetOptions())
@@ -158,6 +164,11 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 	if err != nil {
 		return nil, err
 	}
+	return t.setTarget(kind, version, options)
+}
+
+func (t transition) setTarget(kind controlv1.RolloutKind, version *controlv1.Version, options *controlv1.RolloutOptions) (*controlv1.Rollout, error) {
+	name := version.GetName()
 	if err := validateOptions(options); err != nil {
 		return nil, err
 	}
@@ -175,6 +186,7 @@ func (t transition) stageVersion(kind controlv1.RolloutKind, name string, option
 			return nil, err
 		}
 	}
+	t.abortOtherUpload(version)
 	if staging := t.GetStagingRollout(); staging != nil && staging.GetVersion() != name {
 		reason := describeSupersession(name)
 		if t.isRolloutQueued() && name != current {

@@ -16,26 +16,36 @@ import (
 const maxTombstoneCount = 8192
 
 func (t transition) registerVersion(version *controlv1.Version) error {
-	if err := validateVersion(version); err != nil {
-		return fmt.Errorf("version: %w", err)
+	if err := t.checkRegistration(version); err != nil {
+		return err
 	}
-	return t.editRegistry(func(registry *controlv1.Registry) error {
-		registered := findVersion(registry, version.GetName())
-		tombstone := find(registry.GetRemovedVersions(), matchTombstone(version))
-		if bound := cmp.Or(registered, tombstone.GetVersion()); bound != nil && !bytes.Equal(bound.GetDigest(), version.GetDigest()) {
-			return fmt.Errorf("version %s already has digest %s, and a name never changes its content: choose another name",
-				bound.GetName(), controlapi.GetDigest(bound).Short())
-		}
-		nameHash, digestPrefix := controlapi.NewNameBinding(version)
-		if bound, exists := t.snapshot.GetNameBindings()[nameHash]; exists && bound != digestPrefix && registered == nil && tombstone == nil {
-			return fmt.Errorf("version %s had a digest that begins with %016x, and a name never changes its content: choose another name", version.GetName(), bound)
-		}
-		if err := controlapi.CheckVersionLimit(registry, version.GetName()); err != nil {
-			return err
-		}
+	err := t.editRegistry(func(registry *controlv1.Registry) error {
 		insertVersion(registry, version)
 		return nil
 	})
+	if err == nil {
+		t.completeUpload(version)
+	}
+	return err
+}
+
+// checkRegistration returns why version cannot be registered, or nil.
+func (s *State) checkRegistration(version *controlv1.Version) error {
+	if err := validateVersion(version); err != nil {
+		return fmt.Errorf("version: %w", err)
+	}
+	registry := s.desired.GetRegistry()
+	registered := findVersion(registry, version.GetName())
+	tombstone := find(registry.GetRemovedVersions(), matchTombstone(version))
+	if bound := cmp.Or(registered, tombstone.GetVersion()); bound != nil && !bytes.Equal(bound.GetDigest(), version.GetDigest()) {
+		return fmt.Errorf("version %s already has digest %s, and a name never changes its content: choose another name",
+			bound.GetName(), controlapi.GetDigest(bound).Short())
+	}
+	nameHash, digestPrefix := controlapi.NewNameBinding(version)
+	if bound, exists := s.snapshot.GetNameBindings()[nameHash]; exists && bound != digestPrefix && registered == nil && tombstone == nil {
+		return fmt.Errorf("version %s had a digest that begins with %016x, and a name never changes its content: choose another name", version.GetName(), bound)
+	}
+	return controlapi.CheckVersionLimit(registry, version.GetName())
 }
 
 func validateVersion(version *controlv1.Version) error {
@@ -90,6 +100,9 @@ func (t transition) bindNames(bindings map[uint64]uint64) {
 
 func (s *State) checkUnregistered(rawDigest []byte) error {
 	digest, err := core.DigestFromBytes(rawDigest)
+	if uploading := s.GetUploadingRollout(); err == nil && bytes.Equal(uploading.GetUpload().GetDigest(), rawDigest) {
+		return fmt.Errorf("digest %s is being pushed for the rollout of %s: run `gulmora rollout abort` first", digest.Short(), uploading.GetVersion())
+	}
 	return cmp.Or(err, controlapi.CheckUnregistered(s.desired.GetRegistry(), digest))
 }
 

@@ -52,6 +52,8 @@ func (s *State) CheckWave() error {
 		return errors.New("no rollout is in progress")
 	case rollout.GetOptions().GetStageOnly():
 		return fmt.Errorf("rollout %d is not promoted", rollout.GetId())
+	case rollout.GetUpload() != nil:
+		return fmt.Errorf("rollout %d awaits its upload", rollout.GetId())
 	case controlapi.IsWavePending(s.desired):
 		return fmt.Errorf("epoch %d is not active yet", s.desired.GetEpoch())
 	case s.IsBakePending():

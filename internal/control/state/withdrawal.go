@@ -12,13 +12,14 @@ import (
 
 // checkNotRolledBack refuses to start a version that a rollback has withdrawn, under
 // any of its names. The command may be a retry of the one that first started it.
-func (s *State) checkNotRolledBack(name string) error {
-	if s.GetClusterVersion() < core.ClusterVersion4 || s.GetStagingRollout() != nil {
+func (s *State) checkNotRolledBack(name string, digest []byte) error {
+	staging := s.GetStagingRollout()
+	if s.GetClusterVersion() < core.ClusterVersion4 || staging != nil && bytes.Equal(s.getRolloutDigest(staging), digest) {
 		return nil
 	}
-	withdrawn, rollback := s.findWithdrawal(name)
+	withdrawn, rollback := s.findWithdrawal(digest)
 	if rollback == nil {
-		return s.checkNotRecordedAsWithdrawn(name)
+		return s.checkNotRecordedAsWithdrawn(name, digest)
 	}
 	subject := "version " + name
 	if withdrawn.GetVersion() != name {
@@ -28,13 +29,13 @@ func (s *State) checkNotRolledBack(name string) error {
 		subject, rollback.GetVersion(), rollback.GetStarted().GetActor(), name)
 }
 
-// findWithdrawal returns the last rollout of the named version's content that took effect or was withdrawn
+// findWithdrawal returns the last rollout of the content with digest that took effect or was withdrawn
 // while it staged, and the rollback that ended it. rollback is nil if there was none.
-func (s *State) findWithdrawal(name string) (withdrawn, rollback *controlv1.Rollout) {
-	rollouts, digest := s.ListRollouts(), s.findDigest(name)
+func (s *State) findWithdrawal(digest []byte) (withdrawn, rollback *controlv1.Rollout) {
+	rollouts := s.ListRollouts()
 	var nextCommitted *controlv1.Rollout
 	for index, rollout := range slices.Backward(rollouts) {
-		hasSameContent := bytes.Equal(s.findDigest(rollout.GetVersion()), digest)
+		hasSameContent := bytes.Equal(s.getRolloutDigest(rollout), digest)
 		switch {
 		case !hasSameContent && rollout.GetEpoch() != 0:
 			nextCommitted = rollout

@@ -546,9 +546,11 @@ func (x *RemoveVersion) GetDigest() []byte {
 // StartRollout stages a version. If the version is already staging, it replaces
 // that rollout's options. If it is current, it returns the rollout that committed it.
 type StartRollout struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	Options       *RolloutOptions        `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Options *RolloutOptions        `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	// From cluster version 6: the sender is pushing the version, which need not be registered yet.
+	Upload        *Upload `protobuf:"bytes,70,opt,name=upload,proto3" json:"upload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +595,13 @@ func (x *StartRollout) GetVersion() string {
 func (x *StartRollout) GetOptions() *RolloutOptions {
 	if x != nil {
 		return x.Options
+	}
+	return nil
+}
+
+func (x *StartRollout) GetUpload() *Upload {
+	if x != nil {
+		return x.Upload
 	}
 	return nil
 }
@@ -1561,10 +1570,11 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\";\n" +
 	"\rRemoveVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"f\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x9a\x01\n" +
 	"\fStartRollout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12<\n" +
-	"\aoptions\x18\x02 \x01(\v2\".gulmora.control.v1.RolloutOptionsR\aoptions\"e\n" +
+	"\aoptions\x18\x02 \x01(\v2\".gulmora.control.v1.RolloutOptionsR\aoptions\x122\n" +
+	"\x06upload\x18F \x01(\v2\x1a.gulmora.control.v1.UploadR\x06upload\"e\n" +
 	"\vUndoRollout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12<\n" +
 	"\aoptions\x18\x02 \x01(\v2\".gulmora.control.v1.RolloutOptionsR\aoptions\"\xaf\x01\n" +
@@ -1664,9 +1674,10 @@ var file_gulmora_control_v1_command_proto_goTypes = []any{
 	(*Access)(nil),           // 23: gulmora.control.v1.Access
 	(*Version)(nil),          // 24: gulmora.control.v1.Version
 	(*RolloutOptions)(nil),   // 25: gulmora.control.v1.RolloutOptions
-	(*Member)(nil),           // 26: gulmora.control.v1.Member
-	(*Registry)(nil),         // 27: gulmora.control.v1.Registry
-	(*Action)(nil),           // 28: gulmora.control.v1.Action
+	(*Upload)(nil),           // 26: gulmora.control.v1.Upload
+	(*Member)(nil),           // 27: gulmora.control.v1.Member
+	(*Registry)(nil),         // 28: gulmora.control.v1.Registry
+	(*Action)(nil),           // 29: gulmora.control.v1.Action
 }
 var file_gulmora_control_v1_command_proto_depIdxs = []int32{
 	1,  // 0: gulmora.control.v1.Command.register_version:type_name -> gulmora.control.v1.RegisterVersion
@@ -1693,18 +1704,19 @@ var file_gulmora_control_v1_command_proto_depIdxs = []int32{
 	7,  // 21: gulmora.control.v1.Command.resume_rollout:type_name -> gulmora.control.v1.ResumeRollout
 	24, // 22: gulmora.control.v1.RegisterVersion.version:type_name -> gulmora.control.v1.Version
 	25, // 23: gulmora.control.v1.StartRollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	25, // 24: gulmora.control.v1.UndoRollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	26, // 25: gulmora.control.v1.AddNodes.members:type_name -> gulmora.control.v1.Member
-	27, // 26: gulmora.control.v1.AddNodes.source:type_name -> gulmora.control.v1.Registry
-	26, // 27: gulmora.control.v1.RegisterNode.member:type_name -> gulmora.control.v1.Member
-	26, // 28: gulmora.control.v1.RegisterNode.replaced:type_name -> gulmora.control.v1.Member
-	21, // 29: gulmora.control.v1.ImportKeys.keys:type_name -> gulmora.control.v1.ApiKey
-	28, // 30: gulmora.control.v1.Change.action:type_name -> gulmora.control.v1.Action
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	26, // 24: gulmora.control.v1.StartRollout.upload:type_name -> gulmora.control.v1.Upload
+	25, // 25: gulmora.control.v1.UndoRollout.options:type_name -> gulmora.control.v1.RolloutOptions
+	27, // 26: gulmora.control.v1.AddNodes.members:type_name -> gulmora.control.v1.Member
+	28, // 27: gulmora.control.v1.AddNodes.source:type_name -> gulmora.control.v1.Registry
+	27, // 28: gulmora.control.v1.RegisterNode.member:type_name -> gulmora.control.v1.Member
+	27, // 29: gulmora.control.v1.RegisterNode.replaced:type_name -> gulmora.control.v1.Member
+	21, // 30: gulmora.control.v1.ImportKeys.keys:type_name -> gulmora.control.v1.ApiKey
+	29, // 31: gulmora.control.v1.Change.action:type_name -> gulmora.control.v1.Action
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_command_proto_init() }

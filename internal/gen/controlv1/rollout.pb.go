@@ -191,8 +191,10 @@ type Rollout struct {
 	RequiresCanary bool `protobuf:"varint,160,opt,name=requires_canary,json=requiresCanary,proto3" json:"requires_canary,omitempty"`
 	// Every site that this rollout has withdrawn. Sorted.
 	WithdrawnSites []string `protobuf:"bytes,80,rep,name=withdrawn_sites,json=withdrawnSites,proto3" json:"withdrawn_sites,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Present until the version is registered, and so also if the rollout has aborted before that. It blocks the gate.
+	Upload        *Upload `protobuf:"bytes,70,opt,name=upload,proto3" json:"upload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rollout) Reset() {
@@ -435,6 +437,66 @@ func (x *Rollout) GetWithdrawnSites() []string {
 	return nil
 }
 
+func (x *Rollout) GetUpload() *Upload {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+// Upload is the content of a version that is being pushed.
+type Upload struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	SizeBytes     int64                  `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upload) Reset() {
+	*x = Upload{}
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upload) ProtoMessage() {}
+
+func (x *Upload) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upload.ProtoReflect.Descriptor instead.
+func (*Upload) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Upload) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Upload) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 // Wave records which epoch each cohort got from one commit on. Times are the leader's wall clock.
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -450,7 +512,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +524,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +537,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{1}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Wave) GetCommittedAt() *timestamppb.Timestamp {
@@ -511,7 +573,7 @@ type LaggingCohorts struct {
 
 func (x *LaggingCohorts) Reset() {
 	*x = LaggingCohorts{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +585,7 @@ func (x *LaggingCohorts) String() string {
 func (*LaggingCohorts) ProtoMessage() {}
 
 func (x *LaggingCohorts) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +598,7 @@ func (x *LaggingCohorts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingCohorts.ProtoReflect.Descriptor instead.
 func (*LaggingCohorts) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{2}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LaggingCohorts) GetEpoch() uint64 {
@@ -577,7 +639,7 @@ type StagingProgress struct {
 
 func (x *StagingProgress) Reset() {
 	*x = StagingProgress{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +651,7 @@ func (x *StagingProgress) String() string {
 func (*StagingProgress) ProtoMessage() {}
 
 func (x *StagingProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +664,7 @@ func (x *StagingProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagingProgress.ProtoReflect.Descriptor instead.
 func (*StagingProgress) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StagingProgress) GetStagedShare() float64 {
@@ -655,7 +717,7 @@ type WaveProgress struct {
 
 func (x *WaveProgress) Reset() {
 	*x = WaveProgress{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +729,7 @@ func (x *WaveProgress) String() string {
 func (*WaveProgress) ProtoMessage() {}
 
 func (x *WaveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +742,7 @@ func (x *WaveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaveProgress.ProtoReflect.Descriptor instead.
 func (*WaveProgress) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WaveProgress) GetMovedShare() float64 {
@@ -734,7 +796,7 @@ type RolloutOptions struct {
 
 func (x *RolloutOptions) Reset() {
 	*x = RolloutOptions{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +808,7 @@ func (x *RolloutOptions) String() string {
 func (*RolloutOptions) ProtoMessage() {}
 
 func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +821,7 @@ func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutOptions.ProtoReflect.Descriptor instead.
 func (*RolloutOptions) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{5}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RolloutOptions) GetStageOnly() bool {
@@ -850,7 +912,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +924,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +937,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{6}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Action) GetActor() string {
@@ -904,7 +966,7 @@ type SiteShare struct {
 
 func (x *SiteShare) Reset() {
 	*x = SiteShare{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +978,7 @@ func (x *SiteShare) String() string {
 func (*SiteShare) ProtoMessage() {}
 
 func (x *SiteShare) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +991,7 @@ func (x *SiteShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteShare.ProtoReflect.Descriptor instead.
 func (*SiteShare) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteShare) GetSite() string {
@@ -957,8 +1019,7 @@ var File_gulmora_control_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\xdd\n" +
-	"\n" +
+	" gulmora/control/v1/rollout.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dgulmora/control/v1/bake.proto\"\x91\v\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.gulmora.control.v1.RolloutKindR\x04kind\x126\n" +
@@ -994,7 +1055,12 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\voriginal_id\x18d \x01(\x04R\n" +
 	"originalId\x12(\n" +
 	"\x0frequires_canary\x18\xa0\x01 \x01(\bR\x0erequiresCanary\x12'\n" +
-	"\x0fwithdrawn_sites\x18P \x03(\tR\x0ewithdrawnSites\"\xc2\x01\n" +
+	"\x0fwithdrawn_sites\x18P \x03(\tR\x0ewithdrawnSites\x122\n" +
+	"\x06upload\x18F \x01(\v2\x1a.gulmora.control.v1.UploadR\x06upload\"?\n" +
+	"\x06Upload\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\"\xc2\x01\n" +
 	"\x04Wave\x12=\n" +
 	"\fcommitted_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\vcommittedAt\x12=\n" +
 	"\factivated_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vactivatedAt\x12<\n" +
@@ -1062,53 +1128,55 @@ func file_gulmora_control_v1_rollout_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_rollout_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_gulmora_control_v1_rollout_proto_goTypes = []any{
 	(RolloutKind)(0),              // 0: gulmora.control.v1.RolloutKind
 	(RolloutState)(0),             // 1: gulmora.control.v1.RolloutState
 	(*Rollout)(nil),               // 2: gulmora.control.v1.Rollout
-	(*Wave)(nil),                  // 3: gulmora.control.v1.Wave
-	(*LaggingCohorts)(nil),        // 4: gulmora.control.v1.LaggingCohorts
-	(*StagingProgress)(nil),       // 5: gulmora.control.v1.StagingProgress
-	(*WaveProgress)(nil),          // 6: gulmora.control.v1.WaveProgress
-	(*RolloutOptions)(nil),        // 7: gulmora.control.v1.RolloutOptions
-	(*Action)(nil),                // 8: gulmora.control.v1.Action
-	(*SiteShare)(nil),             // 9: gulmora.control.v1.SiteShare
-	(*BakeEvidence)(nil),          // 10: gulmora.control.v1.BakeEvidence
-	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*Upload)(nil),                // 3: gulmora.control.v1.Upload
+	(*Wave)(nil),                  // 4: gulmora.control.v1.Wave
+	(*LaggingCohorts)(nil),        // 5: gulmora.control.v1.LaggingCohorts
+	(*StagingProgress)(nil),       // 6: gulmora.control.v1.StagingProgress
+	(*WaveProgress)(nil),          // 7: gulmora.control.v1.WaveProgress
+	(*RolloutOptions)(nil),        // 8: gulmora.control.v1.RolloutOptions
+	(*Action)(nil),                // 9: gulmora.control.v1.Action
+	(*SiteShare)(nil),             // 10: gulmora.control.v1.SiteShare
+	(*BakeEvidence)(nil),          // 11: gulmora.control.v1.BakeEvidence
+	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
 }
 var file_gulmora_control_v1_rollout_proto_depIdxs = []int32{
 	0,  // 0: gulmora.control.v1.Rollout.kind:type_name -> gulmora.control.v1.RolloutKind
 	1,  // 1: gulmora.control.v1.Rollout.state:type_name -> gulmora.control.v1.RolloutState
-	7,  // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	8,  // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
-	8,  // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
-	8,  // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
-	8,  // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
-	9,  // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
-	6,  // 8: gulmora.control.v1.Rollout.progress:type_name -> gulmora.control.v1.WaveProgress
-	8,  // 9: gulmora.control.v1.Rollout.bake_started:type_name -> gulmora.control.v1.Action
-	8,  // 10: gulmora.control.v1.Rollout.bake_passed:type_name -> gulmora.control.v1.Action
-	10, // 11: gulmora.control.v1.Rollout.bake_evidence:type_name -> gulmora.control.v1.BakeEvidence
-	5,  // 12: gulmora.control.v1.Rollout.staging:type_name -> gulmora.control.v1.StagingProgress
-	8,  // 13: gulmora.control.v1.Rollout.paused:type_name -> gulmora.control.v1.Action
-	3,  // 14: gulmora.control.v1.Rollout.waves:type_name -> gulmora.control.v1.Wave
-	11, // 15: gulmora.control.v1.Rollout.bake_time_left:type_name -> google.protobuf.Duration
-	12, // 16: gulmora.control.v1.Wave.committed_at:type_name -> google.protobuf.Timestamp
-	12, // 17: gulmora.control.v1.Wave.activated_at:type_name -> google.protobuf.Timestamp
-	4,  // 18: gulmora.control.v1.Wave.lagging:type_name -> gulmora.control.v1.LaggingCohorts
-	11, // 19: gulmora.control.v1.StagingProgress.time_left:type_name -> google.protobuf.Duration
-	11, // 20: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
-	11, // 21: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
-	11, // 22: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
-	11, // 23: gulmora.control.v1.RolloutOptions.max_delay:type_name -> google.protobuf.Duration
-	12, // 24: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	8,  // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
+	9,  // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
+	9,  // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
+	9,  // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
+	9,  // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
+	10, // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
+	7,  // 8: gulmora.control.v1.Rollout.progress:type_name -> gulmora.control.v1.WaveProgress
+	9,  // 9: gulmora.control.v1.Rollout.bake_started:type_name -> gulmora.control.v1.Action
+	9,  // 10: gulmora.control.v1.Rollout.bake_passed:type_name -> gulmora.control.v1.Action
+	11, // 11: gulmora.control.v1.Rollout.bake_evidence:type_name -> gulmora.control.v1.BakeEvidence
+	6,  // 12: gulmora.control.v1.Rollout.staging:type_name -> gulmora.control.v1.StagingProgress
+	9,  // 13: gulmora.control.v1.Rollout.paused:type_name -> gulmora.control.v1.Action
+	4,  // 14: gulmora.control.v1.Rollout.waves:type_name -> gulmora.control.v1.Wave
+	12, // 15: gulmora.control.v1.Rollout.bake_time_left:type_name -> google.protobuf.Duration
+	3,  // 16: gulmora.control.v1.Rollout.upload:type_name -> gulmora.control.v1.Upload
+	13, // 17: gulmora.control.v1.Wave.committed_at:type_name -> google.protobuf.Timestamp
+	13, // 18: gulmora.control.v1.Wave.activated_at:type_name -> google.protobuf.Timestamp
+	5,  // 19: gulmora.control.v1.Wave.lagging:type_name -> gulmora.control.v1.LaggingCohorts
+	12, // 20: gulmora.control.v1.StagingProgress.time_left:type_name -> google.protobuf.Duration
+	12, // 21: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
+	12, // 22: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
+	12, // 23: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
+	12, // 24: gulmora.control.v1.RolloutOptions.max_delay:type_name -> google.protobuf.Duration
+	13, // 25: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_rollout_proto_init() }
@@ -1117,14 +1185,14 @@ func file_gulmora_control_v1_rollout_proto_init() {
 		return
 	}
 	file_gulmora_control_v1_bake_proto_init()
-	file_gulmora_control_v1_rollout_proto_msgTypes[5].OneofWrappers = []any{}
+	file_gulmora_control_v1_rollout_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_rollout_proto_rawDesc), len(file_gulmora_control_v1_rollout_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
