@@ -1,0 +1,266 @@
+package lifecycle
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	workerName   = "worker"
+	versionCount = 4
+	memoryLimit  = 30
+)
+
+var errInjected = errors.New("injected fault")
+
+// process is what the simulated caller knows about an engine, independently of the Machine.
+type process struct {
+	version, profile core.Digest
+	// operation is the action in progress, or "".
+	operation                                          Action
+	isReference, isSwapped, isOffered, hasStreams      bool
+	isValidated, isWrong, isStopping, hasCrashed, isUp bool
+}
+
+// simulation performs a Machine's effects, and fails its test at the first that is illegal.
+type simulation struct {
+	*testing.T
+	random      *rand.Rand
+	machine     *Machine
+	now         time.Time
+	goal        Goal
+	engineLimit int
+	processes   map[EngineID]*process
+	// faultRate is the probability that an operation fails or is wrong.
+	faultRate    float64
+	actionCounts map[Action]int
+}
+
+func newSimulation(t *testing.T, seed uint64, actionCounts map[Action]int) *simulation {
+	s := &simulation{T: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1, 0), processes: map[EngineID]*process{}, faultRate: 0.1, actionCounts: actionCounts}
+	s.engineLimit = 1 + s.random.IntN(3)
+	s.machine = New(Config{Worker: workerName, CanHold: s.canHold})
+	s.changeGoal()
+	return s
+}
+
+func (s *simulation) canHold(engineCount int, totalBytes int64) bool {
+	return engineCount <= s.engineLimit && totalBytes <= memoryLimit
+}
+
+func (s *simulation) draw(probability float64) bool { return s.random.Float64() < probability }
+
+// getProfile gives the last version a profile of its own.
+func getProfile(version core.Digest) core.Digest { return core.Digest{1 + version[0]/versionCount} }
+
+func getSize(version core.Digest) int64 { return 10 + 2*int64(version[0]) }
+
+func newScope(profile core.Digest) *controlv1.SwapScope {
+	return &controlv1.SwapScope{Profile: profile[:], Platform: "test"}
+}
+
+func newFingerprint(version core.Digest, isWrong bool) *controlv1.Fingerprint {
+	return &controlv1.Fingerprint{ParameterDigest: version[:], Logprobs: []float32{map[bool]float32{true: -2, false: -1}[isWrong]}}
+}
+
+func (s *simulation) changeGoal() {
+	desired := &controlv1.DesiredState{Registry: &controlv1.Registry{Members: []*controlv1.Member{{Name: workerName, Reference: s.draw(0.15)}}}}
+	s.goal = Goal{Desired: desired, Versions: map[core.Digest]Version{}}
+	var totalBytes int64
+	for index, role := range []**controlv1.Version{&desired.Current, &desired.Target, &desired.Previous} {
+		digest := core.Digest{byte(1 + s.random.IntN(versionCount))}
+		if _, isRepeated := s.goal.Versions[digest]; isRepeated {
+			continue
+		}
+		*role = &controlv1.Version{Digest: digest[:]}
+		version := Version{SizeBytes: getSize(digest), IsPrepared: s.draw(0.8), IsRehashing: s.draw(0.05), NeedsChecks: s.draw(0.3)}
+		if version.IsPrepared {
+			version.Profile = getProfile(digest)
+		}
+		s.goal.Versions[digest] = version
+		if !controlapi.IsReference(desired, workerName) && (index == 0 || s.draw(0.7)) && s.canHold(len(s.goal.Planned)+1, totalBytes+version.SizeBytes) {
+			s.goal.Planned, totalBytes = append(s.goal.Planned, digest), totalBytes+version.SizeBytes
+		}
+	}
+	s.changeTable()
+}
+
+// changeTable accepts only right fingerprints, and is otherwise arbitrary while faults are injected.
+func (s *simulation) changeTable() {
+	isFaulty := func(probability float64) bool { return s.faultRate > 0 && s.draw(probability) }
+	s.goal.Desired.ReferenceTable = nil
+	for _, profile := range []core.Digest{{1}, {2}} {
+		record := &controlv1.ScopeRecord{Scope: newScope(profile), BanReason: map[bool]string{true: "banned"}[isFaulty(0.1)]}
+		for number := range byte(versionCount) {
+			digest := core.Digest{number + 1}
+			version := &controlv1.VersionRecord{Digest: digest[:], IsAgreed: !isFaulty(0.5)}
+			if !isFaulty(0.4) {
+				version.Accepted = []*controlv1.Consensus{{Fingerprint: newFingerprint(digest, false)}}
+			}
+			if isFaulty(0.1) {
+				version.FreshStarts = []*controlv1.FreshStart{{Worker: workerName, LoadId: s.machine.FindBoundEngine(digest).Load.GetId()}}
+			}
+			record.Versions = append(record.Versions, version)
+		}
+		if !isFaulty(0.1) {
+			s.goal.Desired.ReferenceTable = append(s.goal.Desired.ReferenceTable, record)
+		}
+	}
+}
+
+func (s *simulation) findRecord(subject *process) *controlv1.VersionRecord {
+	return controlapi.FindVersionRecord(controlapi.FindScopeRecord(s.goal.Desired, newScope(subject.profile)), subject.version[:])
+}
+
+func (s *simulation) reconcile() {
+	for hasWithdrawn := true; hasWithdrawn; {
+		hasWithdrawn = false
+		for _, effect := range s.machine.Reconcile(s.now, s.goal) {
+			s.actionCounts[effect.Action]++
+			hasWithdrawn = s.performEffect(effect) || hasWithdrawn
+		}
+	}
+	var totalBytes int64
+	offered := map[core.Digest]bool{}
+	for _, subject := range s.processes {
+		totalBytes += getSize(subject.version)
+		if subject.isOffered {
+			require.False(s, offered[subject.version], "two engines serve one version")
+			require.False(s, subject.isWrong && s.findRecord(subject).GetIsAgreed() && len(s.findRecord(subject).GetAccepted()) > 0, "a rejected engine serves")
+			require.False(s, subject.hasCrashed, "a crashed engine serves")
+			offered[subject.version] = true
+		}
+	}
+	require.True(s, s.canHold(len(s.processes), totalBytes), "%d processes with %d bytes", len(s.processes), totalBytes)
+	require.Len(s, s.machine.ListEngines(), len(s.processes))
+	require.True(s, slices.IsSortedFunc(s.machine.ListLoads(), func(a, b *controlv1.EngineLoad) int { return int(int64(a.GetId() - b.GetId())) }))
+	require.LessOrEqual(s, len(s.machine.ListLoads()), len(s.goal.Versions)*(retainedStartCount+2))
+}
+
+func (s *simulation) performEffect(effect Effect) (hasWithdrawn bool) {
+	if effect.Action == ActionStart || effect.Action == ActionStartReference {
+		require.NotContains(s, s.processes, effect.Engine)
+		s.processes[effect.Engine] = &process{
+			version: effect.Version, profile: getProfile(effect.Version), operation: effect.Action, isReference: effect.Action == ActionStartReference,
+		}
+		return false
+	}
+	subject := s.processes[effect.Engine]
+	require.False(s, subject.isStopping, "%s after a stop", effect.Action)
+	switch effect.Action {
+	case ActionStop:
+		require.False(s, effect.Cause == nil && subject.isOffered, "a healthy engine was stopped without a drain")
+		require.False(s, effect.Cause == nil && subject.operation == ActionSwap, "a swap was interrupted")
+		subject.isStopping, subject.isOffered = true, false
+	case ActionOffer:
+		require.True(s, subject.isValidated && !subject.isReference && !subject.isOffered && subject.operation == "" && s.goal.isPlanned(subject.version))
+		require.Equal(s, subject.version, effect.Version)
+		require.False(s, subject.isSwapped && (subject.isWrong || len(s.findRecord(subject).GetAccepted()) == 0), "an unconfirmed swap serves")
+		subject.isOffered, subject.hasStreams = true, true
+	case ActionWithdraw:
+		require.True(s, subject.isOffered)
+		if !subject.hasStreams {
+			subject.isOffered, subject.isValidated = false, false
+			s.machine.HandleWithdrawal(s.now, effect.Engine)
+			return true
+		}
+	default:
+		require.True(s, subject.isUp && !subject.isOffered && subject.operation == "" && s.goal.Versions[effect.Version].IsPrepared)
+		require.Equal(s, subject.isReference, effect.Action == ActionLoadReference)
+		require.Equal(s, subject.profile, getProfile(effect.Version))
+		require.True(s, subject.isReference || controlapi.GetSwapRefusal(s.goal.Desired, newScope(subject.profile), effect.Version[:]) == "", "a forbidden swap")
+		subject.version, subject.operation, subject.isValidated, subject.isSwapped = effect.Version, effect.Action, false, true
+	}
+	return false
+}
+
+// advanceProcess lets the process with id end what it is doing, or crash.
+func (s *simulation) advanceProcess(id EngineID) {
+	switch subject := s.processes[id]; {
+	case subject.isStopping:
+		delete(s.processes, id)
+		s.machine.HandleExit(id)
+	case subject.operation != "":
+		subject.operation, subject.isWrong = "", s.draw(s.faultRate)
+		result := Result{Scope: newScope(subject.profile), Fingerprint: newFingerprint(subject.version, subject.isWrong)}
+		if s.draw(s.faultRate) {
+			result = Result{Err: errInjected}
+		} else if !subject.isReference && s.draw(s.faultRate) {
+			result.Err, result.Fault = errInjected, []Fault{FaultRelease, FaultNone}[s.random.IntN(2)]
+		}
+		subject.isValidated, subject.isUp = result.Err == nil, result.Fingerprint != nil
+		s.machine.HandleResult(s.now, id, result)
+	case s.draw(s.faultRate):
+		subject.hasCrashed, subject.isUp = true, false
+		s.machine.HandleCrash(s.now, id, errInjected)
+	default:
+		subject.hasStreams = false
+	}
+}
+
+func (s *simulation) runStep() {
+	s.now = s.now.Add(time.Duration(s.random.Int64N(int64(time.Second))))
+	switch engines := s.machine.ListEngines(); {
+	case s.faultRate > 0 && s.draw(0.1):
+		s.changeGoal()
+	case s.draw(0.1):
+		s.changeTable()
+	case len(engines) > 0:
+		s.advanceProcess(engines[s.random.IntN(len(engines))].ID)
+	}
+	s.reconcile()
+}
+
+// requireConvergence ends the faults, after which the worker must reach its goal and run nothing else.
+func (s *simulation) requireConvergence() {
+	s.faultRate = 0
+	s.changeTable()
+	for digest := range s.goal.Versions {
+		s.goal.Versions[digest] = Version{SizeBytes: getSize(digest), IsPrepared: true, Profile: getProfile(digest)}
+	}
+	for range 200 {
+		s.runStep()
+	}
+	var serving []core.Digest
+	for _, engine := range s.machine.ListEngines() {
+		if engine.State == StateServing {
+			serving = append(serving, engine.Version)
+		} else {
+			require.Equal(s, StateReference, engine.State)
+		}
+	}
+	require.ElementsMatch(s, s.goal.Planned, serving)
+	if controlapi.IsReference(s.goal.Desired, workerName) {
+		require.Len(s, s.processes, 1)
+		profile := getProfile(controlapi.GetDigest(s.goal.Desired.GetCurrent()))
+		for digest := range s.goal.Versions {
+			require.True(s, getProfile(digest) != profile || s.machine.log.hasReferenceLoad(newScope(profile), digest))
+		}
+	}
+}
+
+func TestRandomHistoriesKeepTheInvariantsAndConverge(t *testing.T) {
+	actionCounts := map[Action]int{}
+	for seed := range uint64(1000) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			s := newSimulation(t, seed, actionCounts)
+			for range s.random.IntN(300) {
+				s.runStep()
+			}
+			s.requireConvergence()
+		})
+	}
+	for _, action := range []Action{ActionStart, ActionSwap, ActionStartReference, ActionLoadReference, ActionOffer, ActionWithdraw, ActionStop} {
+		require.Greater(t, actionCounts[action], 100, action)
+	}
+}

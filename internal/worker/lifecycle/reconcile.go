@@ -1,0 +1,137 @@
+package lifecycle
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// DrainGracePeriod keeps a version without streams loaded for requests that a router
+	// assigned before it learned of the drain.
+	DrainGracePeriod = 300 * time.Millisecond
+	// swapGracePeriod replaces it where swaps make a load short. A router retries a request that comes later.
+	swapGracePeriod = 30 * time.Millisecond
+)
+
+// Reconcile moves the engines toward goal, and returns the effects since its last call.
+func (m *Machine) Reconcile(now time.Time, goal Goal) []Effect {
+	m.deadline = time.Time{}
+	m.log.retainVersions(goal.Versions)
+	attempts := map[core.Digest]*Attempt{}
+	for _, digest := range goal.Planned {
+		attempts[digest] = m.findAttempt(digest)
+	}
+	m.attempts = attempts
+
+	for _, engine := range m.engines {
+		if engine.IsLoaded() || engine.State == StateIdle {
+			m.directLoadedEngine(now, goal, engine)
+		}
+	}
+	m.loadPlannedVersions(now, goal, m.stopUnneededEngines(now, goal))
+	m.directReference(now, goal)
+	effects := m.effects
+	m.effects = nil
+	return effects
+}
+
+// directLoadedEngine applies the plan and the reference table to an engine without an operation in progress.
+func (m *Machine) directLoadedEngine(now time.Time, goal Goal, engine *Engine) {
+	judgment, reason := controlapi.JudgmentServe, ""
+	if engine.Load != nil {
+		judgment, reason = controlapi.JudgeLoad(goal.Desired, m.config.Worker, engine.Load, engine.AcceptsStreams())
+	}
+	isPlanned := goal.isPlanned(engine.Version)
+	shouldServe := isPlanned && judgment == controlapi.JudgmentServe
+	switch {
+	case judgment == controlapi.JudgmentReject && engine.Load.GetKind() == controlv1.LoadKind_LOAD_KIND_START:
+		m.failEngine(now, engine, Effect{Cause: errors.New(reason)})
+	case judgment == controlapi.JudgmentReject, judgment == controlapi.JudgmentRestart && isPlanned && !engine.AcceptsStreams():
+		m.restartEngine(now, engine, errors.New(reason))
+	case engine.State == StateConfirming && shouldServe:
+		m.beginAction(now, engine, StateServing, ActionOffer)
+	case engine.State == StateConfirming && !isPlanned:
+		engine.setState(now, StateIdle)
+	case engine.State == StateDraining && shouldServe:
+		engine.setState(now, StateServing)
+	case engine.State == StateServing && !shouldServe:
+		engine.setState(now, StateDraining)
+	}
+	if engine.State == StateDraining && m.hasPassed(now, engine.Since.Add(getGracePeriod(goal, engine))) {
+		m.effects = append(m.effects, Effect{Action: ActionWithdraw, Engine: engine.ID, Version: engine.Version})
+	}
+}
+
+func getGracePeriod(goal Goal, engine *Engine) time.Duration {
+	if controlapi.GetSwapRefusal(goal.Desired, engine.Scope, nil) == "" {
+		return swapGracePeriod
+	}
+	return DrainGracePeriod
+}
+
+// stopUnneededEngines gives each planned version that lacks an engine one that is idle, or whose start has lost its
+// purpose, if that may swap to it. Finishing a start takes less time than repeating it. It stops the other such engines.
+func (m *Machine) stopUnneededEngines(now time.Time, goal Goal) (sources map[core.Digest]*Engine) {
+	var unneeded []*Engine
+	for _, state := range []State{StateIdle, StateStarting} {
+		for _, engine := range m.engines {
+			if engine.State == state && (state == StateIdle || !goal.isPlanned(engine.Version)) {
+				unneeded = append(unneeded, engine)
+			}
+		}
+	}
+	sources = map[core.Digest]*Engine{}
+	for _, digest := range goal.Planned {
+		if m.FindBoundEngine(digest).IsBound() || m.attempts[digest].RestartCause != nil {
+			continue
+		}
+		if index := slices.IndexFunc(unneeded, func(engine *Engine) bool { return goal.maySwapLater(engine, digest) }); index >= 0 {
+			sources[digest] = unneeded[index]
+			unneeded = slices.Delete(unneeded, index, index+1)
+		}
+	}
+	for _, engine := range unneeded {
+		m.stopEngine(now, engine, Effect{})
+	}
+	return sources
+}
+
+// loadPlannedVersions begins swaps and starts in the order of urgency. A version that waits for memory keeps the later ones from taking it.
+func (m *Machine) loadPlannedVersions(now time.Time, goal Goal, sources map[core.Digest]*Engine) {
+	for _, digest := range goal.Planned {
+		version, attempt, source := goal.Versions[digest], m.attempts[digest], sources[digest]
+		switch {
+		case m.FindBoundEngine(digest).IsBound(), !m.hasPassed(now, attempt.retryAt), attempt.IsWrongAnswer && version.NeedsChecks:
+		case source != nil && (source.State == StateStarting || !version.IsPrepared):
+		case !m.hasRoom(version.SizeBytes, source):
+			m.stopBlockingSources(now, sources, digest)
+			return
+		case source != nil:
+			source.Version, source.SizeBytes, source.Load = digest, version.SizeBytes, nil
+			m.beginAction(now, source, StateSwapping, ActionSwap)
+		default:
+			m.beginAction(now, m.addEngine(digest, version.SizeBytes), StateStarting, ActionStart)
+		}
+		if version.IsRehashing {
+			return
+		}
+	}
+}
+
+// stopBlockingSources frees the memory that is held for other versions than that with digest, unless a drain or an
+// exit is about to free some. Such an engine can be larger than the version for which it is held.
+func (m *Machine) stopBlockingSources(now time.Time, sources map[core.Digest]*Engine, digest core.Digest) {
+	if m.findEngine(func(engine *Engine) bool { return engine.isIn(StateDraining, StateStopping, StateSwapping) }) != nil {
+		return
+	}
+	for _, engine := range m.engines {
+		if _, isPlanned := m.attempts[engine.Version]; engine != sources[digest] && (engine.State == StateIdle || engine.State == StateStarting && !isPlanned) {
+			m.stopEngine(now, engine, Effect{})
+		}
+	}
+}
