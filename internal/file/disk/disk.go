@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/gulmora/gulmora/internal/file/shm"
 )
 
 // ErrNoSpace means that data does not fit on a disk.
@@ -35,6 +37,8 @@ type FS interface {
 	RemoveAll(path string) error
 	// GetFreeBytes returns the space available on the file system of path.
 	GetFreeBytes(path string) (int64, error)
+	// CreateMemoryFile is shm.CreateFile.
+	CreateMemoryFile(path string, size, groupBytes int64) (shm.File, error)
 }
 
 // File is an open file or directory. It is safe for concurrent use.

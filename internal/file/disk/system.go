@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gulmora/gulmora/internal/file/shm"
 )
 
 // The group may read staged files, so that an engine can run as another user.
@@ -52,6 +54,11 @@ func (System) GetFreeBytes(path string) (int64, error) {
 		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
 	return int64(stat.Bavail * uint64(stat.Bsize)), nil
+}
+
+// CreateMemoryFile implements FS.
+func (System) CreateMemoryFile(path string, size, groupBytes int64) (shm.File, error) {
+	return shm.CreateFile(path, size, groupBytes)
 }
 
 type systemFile struct {

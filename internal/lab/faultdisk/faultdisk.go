@@ -17,14 +17,19 @@ type Faults struct {
 	Full bool
 	// BytesPerSecond limits the sum of reads and writes; 0 is no limit.
 	BytesPerSecond int64
+	// WriteBackBytesPerSecond models a healthy disk under a large page cache: an fsync waits
+	// for the file's new bytes at this rate, and reads and writes cost nothing. 0 is no limit.
+	WriteBackBytesPerSecond int64
 	// WriteDelay is added to every write of a file.
 	WriteDelay time.Duration
 	// SyncDelay is added to every fsync.
 	SyncDelay time.Duration
-	// CorruptWrites inverts one byte of every write, and reports success.
+	// CorruptWrites inverts one byte of every write, also to memory, and reports success.
 	CorruptWrites bool
 	// FailSync fails every fsync with EIO.
 	FailSync bool
+	// FullMemory fails every write to a file in memory, as if its pages could not be allocated.
+	FullMemory bool
 }
 
 // Disk is the real file system with injected faults.
@@ -33,12 +38,14 @@ type Disk struct {
 
 	mutex  sync.Mutex
 	faults Faults
-	// busyUntil is when the transfers queued under BytesPerSecond end.
+	// busyUntil is when the queued transfers end.
 	busyUntil time.Time
+	// dirtyBytes has, for each path, the bytes that were written under WriteBackBytesPerSecond since its last fsync.
+	dirtyBytes map[string]int64
 }
 
 // New returns a healthy Disk.
-func New() *Disk { return &Disk{} }
+func New() *Disk { return &Disk{dirtyBytes: map[string]int64{}} }
 
 // SetFaults replaces the active faults, for files that are already open too.
 func (d *Disk) SetFaults(faults Faults) {
@@ -57,10 +64,30 @@ func (d *Disk) getFaults() Faults {
 func (d *Disk) reserveTransfer(byteCount int) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.faults.BytesPerSecond == 0 {
+	return d.reserveTimeLocked(int64(byteCount), d.faults.BytesPerSecond)
+}
+
+func (d *Disk) recordDirtyBytes(path string, byteCount int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.faults.WriteBackBytesPerSecond > 0 {
+		d.dirtyBytes[path] += int64(byteCount)
+	}
+}
+
+// reserveWriteBack queues the dirty bytes of path, and returns the time until they are written.
+func (d *Disk) reserveWriteBack(path string) time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	defer delete(d.dirtyBytes, path)
+	return d.reserveTimeLocked(d.dirtyBytes[path], d.faults.WriteBackBytesPerSecond)
+}
+
+func (d *Disk) reserveTimeLocked(byteCount, bytesPerSecond int64) time.Duration {
+	if bytesPerSecond == 0 {
 		return 0
 	}
-	delay := max(time.Until(d.busyUntil), 0) + time.Duration(int64(byteCount)*int64(time.Second)/d.faults.BytesPerSecond)
+	delay := max(time.Until(d.busyUntil), 0) + time.Duration(float64(byteCount)/float64(bytesPerSecond)*float64(time.Second))
 	d.busyUntil = time.Now().Add(delay)
 	return delay
 }
@@ -109,12 +136,17 @@ func (f *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 	if faults.Full {
 		return 0, &fs.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC}
 	}
-	if faults.CorruptWrites && len(data) > 0 {
+	time.Sleep(faults.WriteDelay + f.disk.reserveTransfer(len(data)))
+	f.disk.recordDirtyBytes(f.path, len(data))
+	return f.File.WriteAt(faults.corruptData(data), offset)
+}
+
+func (f Faults) corruptData(data []byte) []byte {
+	if f.CorruptWrites && len(data) > 0 {
 		data = slices.Clone(data)
 		data[len(data)/2] ^= 0xff
 	}
-	time.Sleep(faults.WriteDelay + f.disk.reserveTransfer(len(data)))
-	return f.File.WriteAt(data, offset)
+	return data
 }
 
 func (f *faultyFile) Reserve(reserved disk.Range) error {
@@ -126,7 +158,7 @@ func (f *faultyFile) Reserve(reserved disk.Range) error {
 
 func (f *faultyFile) Sync() error {
 	faults := f.disk.getFaults()
-	time.Sleep(faults.SyncDelay)
+	time.Sleep(faults.SyncDelay + f.disk.reserveWriteBack(f.path))
 	if faults.FailSync {
 		return &fs.PathError{Op: "fsync", Path: f.path, Err: syscall.EIO}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
@@ -24,9 +25,15 @@ type Status struct {
 	PendingBlockCount int
 	// CorruptBlockCount counts the verified blocks that were later found corrupt.
 	CorruptBlockCount int
-	// Complete means that every block is verified and fsynced. It becomes false
-	// again when a block is found corrupt.
+	// Complete means that every block is verified, and is fsynced or in a memory copy that an
+	// engine can load. It becomes false again when a block is found corrupt.
 	Complete bool
+	// Durable means that every block is verified and fsynced.
+	Durable bool
+	// MemoryBytes is the size of the memory copy, or 0 without one.
+	MemoryBytes int64
+	// UnwrittenBytes is the size of the verified blocks that are only in memory.
+	UnwrittenBytes int64
 	// Err is the last write or fsync error, until a later fsync succeeds.
 	Err error
 }
@@ -53,6 +60,7 @@ type blockTable struct {
 	suspect           bitset.BitSet
 	corruptBlockCount int
 	durability        durability
+	memory            memoryState
 	closed            bool
 	generation        uint64
 	// changed is closed at the next state change, and is nil with no waiter.
@@ -61,7 +69,10 @@ type blockTable struct {
 
 func newBlockTable(m *manifest.Manifest, repairs *repairQueue) *blockTable {
 	blockCount := uint(m.BlockCount())
-	return &blockTable{manifest: m, repairs: repairs, verified: bitset.New(blockCount), pending: bitset.New(blockCount), durability: newDurability(m)}
+	return &blockTable{
+		manifest: m, repairs: repairs, verified: bitset.New(blockCount), pending: bitset.New(blockCount),
+		durability: newDurability(m), memory: memoryState{workReady: wakeup.NewSignal()},
+	}
 }
 
 // HasBlock reports whether a block is verified.
@@ -105,14 +116,20 @@ func (t *blockTable) GetVerifiedBytes() int64 {
 func (t *blockTable) GetStatus() Status {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return Status{
+	status := Status{
 		TotalBytes:        t.manifest.TotalBytes(),
 		VerifiedBytes:     t.verifiedBytes,
 		PendingBlockCount: int(t.pending.Count()),
 		CorruptBlockCount: t.corruptBlockCount,
 		Complete:          t.isCompleteLocked(),
+		Durable:           t.isDurableLocked(),
+		UnwrittenBytes:    t.memory.unwrittenBytes,
 		Err:               t.durability.lastErr,
 	}
+	if t.memory.phase != memoryAbsent {
+		status.MemoryBytes = status.TotalBytes
+	}
+	return status
 }
 
 // IsReadable reports whether every block is verified, or awaits only the rehash
@@ -123,9 +140,19 @@ func (t *blockTable) IsReadable() bool {
 	return t.isReadableLocked() && !t.closed
 }
 
-// WaitComplete blocks until every block is verified and fsynced.
+// WaitComplete blocks until Status.Complete is true.
 func (t *blockTable) WaitComplete(ctx context.Context) error {
 	return t.waitUntil(ctx, t.isCompleteLocked)
+}
+
+// WaitDurable blocks until every block is verified and fsynced.
+func (t *blockTable) WaitDurable(ctx context.Context) error {
+	return t.waitUntil(ctx, t.isDurableLocked)
+}
+
+// getUnwrittenBytesLocked returns the size of the blocks that the disk's files lack.
+func (t *blockTable) getUnwrittenBytesLocked() int64 {
+	return t.getMissingBytesLocked() + t.memory.unwrittenBytes
 }
 
 func (t *blockTable) getMissingBytesLocked() int64 { return t.manifest.TotalBytes() - t.verifiedBytes }
@@ -135,7 +162,14 @@ func (t *blockTable) isReadableLocked() bool {
 }
 
 func (t *blockTable) isCompleteLocked() bool {
-	return t.getMissingBytesLocked() == 0 && t.durability.isSynced() && !t.closed
+	if t.memory.phase == memoryAbsent || t.memory.isWriteBuffer {
+		return t.isDurableLocked()
+	}
+	return t.memory.isLoadable() && t.getMissingBytesLocked() == 0 && !t.closed
+}
+
+func (t *blockTable) isDurableLocked() bool {
+	return t.getUnwrittenBytesLocked() == 0 && t.durability.isSynced() && !t.closed
 }
 
 func (t *blockTable) isPending(index int) bool {
@@ -230,9 +264,16 @@ func (t *blockTable) markVerified(index int, isDurable bool) {
 	})
 }
 
+// markVerifiedLocked records a block that is in the disk's files.
 func (t *blockTable) markVerifiedLocked(index int) {
+	if t.addVerifiedLocked(index) {
+		t.durability.addBlock(index, t.getUnwrittenBytesLocked())
+	}
+}
+
+func (t *blockTable) addVerifiedLocked(index int) (hasChanged bool) {
 	if t.verified.Test(uint(index)) {
-		return
+		return false
 	}
 	if t.suspect.Test(uint(index)) {
 		t.suspect.Clear(uint(index))
@@ -241,7 +282,7 @@ func (t *blockTable) markVerifiedLocked(index int) {
 	t.pending.Clear(uint(index))
 	t.verified.Set(uint(index))
 	t.verifiedBytes += int64(t.manifest.BlockLength(index))
-	t.durability.addBlock(index, t.getMissingBytesLocked())
+	return true
 }
 
 func (t *blockTable) markMissingLocked(index int) (hasChanged bool) {
@@ -252,6 +293,12 @@ func (t *blockTable) markMissingLocked(index int) (hasChanged bool) {
 	}
 	t.verified.Clear(uint(index))
 	t.pending.Clear(uint(index))
+	if t.memory.blocks.Test(uint(index)) {
+		t.memory.blocks.Clear(uint(index))
+		t.setUnwrittenLocked(index, false)
+		t.abandonMemoryLocked()
+		t.memory.workReady.Notify()
+	}
 	t.presumedIntact = false
 	t.lossCount++
 	return true

@@ -10,7 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
-// An fsync starts when the dirty bytes reach the bytes still missing, within
+// An fsync starts when the dirty bytes reach the bytes still to write, within
 // these bounds. So fsyncs are rare early in a transfer, and the one that follows
 // the last block has little to write.
 const (
@@ -40,6 +40,8 @@ type durability struct {
 	isLayoutSuspect bool
 	isSyncing       bool
 	lastErr         error
+	// retryTime is when the write-back continues after an error.
+	retryTime time.Time
 }
 
 func newDurability(m *manifest.Manifest) durability {
@@ -48,10 +50,10 @@ func newDurability(m *manifest.Manifest) durability {
 
 func (d *durability) isSynced() bool { return d.dirtyBytes == 0 && !d.isLayoutDirty && !d.isSyncing }
 
-func (d *durability) addBlock(index int, missingBytes int64) {
+func (d *durability) addBlock(index int, unwrittenBytes int64) {
 	d.dirty.Set(uint(index))
 	d.dirtyBytes += int64(d.manifest.BlockLength(index))
-	d.requestSyncIfDue(missingBytes)
+	d.requestSyncIfDue(unwrittenBytes)
 }
 
 func (d *durability) removeBlock(index int) {
@@ -63,19 +65,19 @@ func (d *durability) removeBlock(index int) {
 
 func (d *durability) recordError(err error) { d.lastErr, d.isLayoutSuspect = err, true }
 
-func (d *durability) recordRepair(hasChangedFiles bool, missingBytes int64) {
+func (d *durability) recordRepair(hasChangedFiles bool, unwrittenBytes int64) {
 	d.isLayoutSuspect = false
 	if hasChangedFiles {
 		d.isLayoutDirty = true
-		d.requestSyncIfDue(missingBytes)
+		d.requestSyncIfDue(unwrittenBytes)
 	}
 }
 
-func (d *durability) requestSyncIfDue(missingBytes int64) {
+func (d *durability) requestSyncIfDue(unwrittenBytes int64) {
 	if d.syncDeadline.IsZero() {
 		d.syncDeadline = time.Now().Add(backoff.Jitter(maxDirtyAge))
 	}
-	if missingBytes == 0 || d.dirtyBytes >= min(max(missingBytes, minSyncBytes), maxSyncBytes) || time.Until(d.syncDeadline) <= 0 {
+	if unwrittenBytes == 0 || d.dirtyBytes >= min(max(unwrittenBytes, minSyncBytes), maxSyncBytes) || time.Until(d.syncDeadline) <= 0 {
 		d.syncRequests.Notify()
 	}
 }
@@ -88,11 +90,16 @@ func (d *durability) beginSync() (blocks *bitset.BitSet, includesLayout bool) {
 	return blocks, includesLayout
 }
 
-func (d *durability) finishSync(missingBytes int64) {
+func (d *durability) finishSync(unwrittenBytes int64) {
 	d.isSyncing = false
-	if !d.isLayoutSuspect || missingBytes == 0 {
+	if !d.isLayoutSuspect || unwrittenBytes == 0 {
 		d.lastErr = nil
 	}
 }
 
-func (d *durability) abandonSync() { d.isLayoutDirty, d.isSyncing = true, false }
+func (d *durability) abandonSync() {
+	d.isLayoutDirty, d.isSyncing = true, false
+	d.delayRetry()
+}
+
+func (d *durability) delayRetry() { d.retryTime = time.Now().Add(syncRetryDelay) }

@@ -19,6 +19,9 @@ type faultRecorder struct {
 // recordCorruption makes a block missing, and returns cause with its position.
 func (r *faultRecorder) recordCorruption(index int, cause error) error {
 	err := describeBlockError(r.manifest, index, cause)
+	if r.table.isInMemory(index) {
+		r.abandonMemory(err)
+	}
 	corruptBlockCount := r.table.markCorrupt(index)
 	if corruptBlockCount == 0 {
 		return err
@@ -29,6 +32,20 @@ func (r *faultRecorder) recordCorruption(index int, cause error) error {
 		r.logger.Warn("stored block is corrupt and will be fetched again", "error", err, "corrupt_block_count", corruptBlockCount)
 	}
 	return err
+}
+
+// abandonMemory makes the version continue on the disk.
+func (r *faultRecorder) abandonMemory(cause error) {
+	var hasChanged bool
+	r.table.updateState(func() { hasChanged = r.table.abandonMemoryLocked() })
+	if hasChanged {
+		r.recordMemoryFallback(cause)
+	}
+}
+
+func (r *faultRecorder) recordMemoryFallback(cause error) {
+	r.counters.memoryFallbacks.Inc()
+	r.logger.Warn("cannot keep the version in memory, so it is staged at the speed of the disk", "error", cause)
 }
 
 // recordWriteError publishes a failed write in Status.Err and returns it.

@@ -33,7 +33,7 @@ func (l *fileLayout) close() {
 
 // repair restores the manifest and the files' existence and sizes, and
 // removes everything else. Blocks that were in a deleted file, or past the end of
-// a truncated one, become missing.
+// a truncated one, become missing, unless memory has them.
 func (l *fileLayout) repair(ctx context.Context) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -57,14 +57,14 @@ func (l *fileLayout) repairLocked(ctx context.Context) error {
 	if err != nil {
 		return l.faults.recordWriteError(err)
 	}
-	l.table.updateState(func() { l.table.durability.recordRepair(!isIntact, l.table.getMissingBytesLocked()) })
+	l.table.updateState(func() { l.table.durability.recordRepair(!isIntact, l.table.getUnwrittenBytesLocked()) })
 	return removalErr
 }
 
 func (l *fileLayout) markRangeLost(blocks manifest.BlockRange) {
 	cause := errors.New("the file was deleted or truncated")
 	for index := blocks.Start; index < blocks.End; index++ {
-		if l.table.HasBlock(index) {
+		if !l.table.repeatWriteBack(index) && l.table.HasBlock(index) {
 			_ = l.faults.recordCorruption(index, cause)
 		}
 	}

@@ -46,8 +46,10 @@ func (v *Version) ReadPieces(ctx context.Context, pieceSize int, visit func(Piec
 	if pieceSize <= 0 || bits.OnesCount(uint(pieceSize)) != 1 {
 		return fmt.Errorf("piece size %d is not a power of two", pieceSize)
 	}
-	if err := v.layout.repair(ctx); err != nil {
-		return err
+	if !v.checkMemoryCopy() {
+		if err := v.layout.repair(ctx); err != nil {
+			return err
+		}
 	}
 	spanSize := max(pieceSize, v.manifest.BlockSize())
 	var buffers bufferpool.Pool

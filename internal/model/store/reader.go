@@ -24,6 +24,8 @@ type blockReader struct {
 	files    *fileSet
 	table    *blockTable
 	faults   *faultRecorder
+	// memory is nil if the version never had a memory copy.
+	memory *memoryCopy
 }
 
 // ReadBlock reads a verified block into the start of buffer, without hashing
@@ -48,7 +50,31 @@ func (r *blockReader) ReadBlockAt(index, offset int, buffer []byte) error {
 	if !r.table.HasExtent(extent) {
 		return describeBlockError(r.manifest, index, ErrMissing)
 	}
-	return r.classifyReadError(index, r.files.readExtent(extent, buffer))
+	return r.classifyReadError(index, r.readStoredExtent(extent, buffer))
+}
+
+// readStoredExtent reads each block of a valid extent from memory if it is there, and otherwise from the disk.
+func (r *blockReader) readStoredExtent(extent manifest.Extent, buffer []byte) error {
+	if r.table.getMemoryPhase() == memoryAbsent {
+		return r.files.readExtent(extent, buffer)
+	}
+	blocks, _ := r.manifest.FindBlocks(extent)
+	for index := blocks.Start; index < blocks.End; index++ {
+		part := r.manifest.LocateBlock(index)
+		start, end := max(part.Offset, extent.Offset), min(part.Offset+int64(part.Length), extent.Offset+int64(extent.Length))
+		part.Offset, part.Length = start, int(end-start)
+		err := errMemoryReleased
+		if r.table.isInMemory(index) {
+			err = r.memory.readExtent(part, buffer[start-extent.Offset:])
+		}
+		if errors.Is(err, errMemoryReleased) {
+			err = r.files.readExtent(part, buffer[start-extent.Offset:])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // classifyReadError makes a block missing if it cannot be read, unless the process merely lacks a resource.
@@ -107,7 +133,7 @@ func (r *blockReader) ReadExtent(extent manifest.Extent, buffer []byte) ([]byte,
 	if !r.table.HasExtent(extent) {
 		return nil, fmt.Errorf("version %s, extent %+v: %w", r.manifest.Digest().Short(), extent, ErrMissing)
 	}
-	err := r.files.readExtent(extent, buffer)
+	err := r.readStoredExtent(extent, buffer)
 	if err != nil {
 		blocks, _ := r.manifest.FindBlocks(extent)
 		for index := blocks.Start; index < blocks.End; index++ {

@@ -80,7 +80,8 @@ func (r pendingResolver) reuseBlock(index int, buffer []byte) bool {
 		return false
 	}
 	source := r.plan[index]
-	if r.plan.isShared(index) && r.files.hasCorrectBlock(index, buffer) {
+	// A memory copy needs the bytes of a shared block too. Its write-back checks the shared one.
+	if r.plan.isShared(index) && r.table.getMemoryPhase() != memoryActive && r.files.hasCorrectBlock(index, buffer) {
 		r.table.markVerified(index, source.method == reuseByLink)
 	} else if err := r.copyBlock(index, buffer); err != nil {
 		if haveComparableDigests(r.manifest, source.version.manifest) {
@@ -96,7 +97,7 @@ func (r pendingResolver) reuseBlock(index int, buffer []byte) bool {
 func (r pendingResolver) copyBlock(index int, buffer []byte) error {
 	source := r.plan[index]
 	extent := manifest.Extent{FileIndex: int(source.fileIndex), Offset: source.offset, Length: r.manifest.BlockLength(index)}
-	if err := source.version.files.readExtent(extent, buffer); err != nil {
+	if err := source.version.readStoredExtent(extent, buffer); err != nil {
 		return err
 	}
 	return r.WriteBlock(index, buffer[:extent.Length])

@@ -24,7 +24,7 @@ type spaceReservation struct {
 	unreservedBytes atomic.Int64
 }
 
-// reserveSpace allocates the blocks that are neither stored nor shared. It runs
+// reserveSpace allocates the blocks that are neither written nor shared. It runs
 // beside the transfer, because it takes seconds on some file systems.
 func (r *spaceReservation) reserveSpace(ctx context.Context, plan reusePlan) {
 	defer r.unreservedBytes.Store(0)
@@ -45,7 +45,7 @@ func (r *spaceReservation) reserveRun(start int, plan reusePlan) (next int, err 
 	defer r.layout.mutex.Unlock()
 	first := r.files.manifest.LocateBlock(start)
 	run, end := disk.Range{Offset: first.Offset}, r.files.manifest.BlocksOfFile(first.FileIndex).End
-	for next = start; next < end && run.Length < reservationBytes && !plan.isShared(next) && !r.table.HasBlock(next); next++ {
+	for next = start; next < end && run.Length < reservationBytes && !plan.isShared(next) && !r.table.isWritten(next); next++ {
 		run.Length += int64(r.files.manifest.BlockLength(next))
 	}
 	if run.Length == 0 {

@@ -115,17 +115,18 @@ func (p reusePlan) matchPositions(target *manifest.Manifest, candidate *Version)
 
 func (p reusePlan) selectClones() {
 	for index := range p {
-		if p.hasSource(index) {
+		// A memory copy may have blocks that its files lack.
+		if p.hasSource(index) && (p[index].version.getMemoryPhase() == memoryAbsent || p[index].version.GetStatus().Durable) {
 			p[index].method = reuseByClone
 		}
 	}
 }
 
-// selectLinks finds the files of target that a complete version has unchanged.
+// selectLinks finds the files of target that a durable version has unchanged.
 func (p reusePlan) selectLinks(target *manifest.Manifest, candidates []*Version) {
 	sources := map[core.Digest]blockSource{}
 	for _, candidate := range candidates {
-		if haveComparableDigests(target, candidate.manifest) && candidate.GetStatus().Complete {
+		if haveComparableDigests(target, candidate.manifest) && candidate.GetStatus().Durable {
 			for fileIndex := range candidate.manifest.Files() {
 				sources[candidate.manifest.HashFile(fileIndex)] = blockSource{version: candidate, fileIndex: int32(fileIndex), method: reuseByLink}
 			}

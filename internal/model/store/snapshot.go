@@ -2,29 +2,26 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-
-	"golang.org/x/sys/unix"
 )
 
 // Snapshot is the metadata of a version's files and directories before another
 // process loads them. That process reads at unknown times, so a hash describes
 // what it read only if nothing changed since a snapshot that precedes both. A disk's own
 // corruption changes no metadata, so the hash must also follow the process's last read.
+// A memory copy's metadata predates the verification of its blocks, so it needs no second hash.
 //
 // The caller starts the process right after PrepareLoad. It calls Verify and then CheckLoaded
 // when the load has ended, and CheckUnchanged periodically while the process runs.
 type Snapshot struct {
-	version     *Version
-	lossCount   int
-	files       map[string]fs.FileInfo
-	directories map[string]fs.FileInfo
-	// changeTimes has the files for which readChangeTime succeeded.
-	changeTimes map[string]unix.Timespec
+	version    *Version
+	lossCount  int
+	metadata   *fileMetadata
+	isInMemory bool
 }
+
+var errMemoryAbandoned = errors.New("the version's copy in memory is damaged")
 
 // PrepareLoad waits until Directory has exactly the manifest's files, with no
 // block missing. It does not wait for the rehash that follows Open, which Verify
@@ -32,51 +29,48 @@ type Snapshot struct {
 func (v *Version) PrepareLoad(ctx context.Context) (*Snapshot, error) {
 	for {
 		lossCount := v.getLossCount()
-		if err := v.waitUntil(ctx, func() bool { return v.presumedIntact || v.isCompleteLocked() }); err != nil {
+		isLoadable := func() bool { return v.presumedIntact || v.isCompleteLocked() }
+		if err := v.waitUntil(ctx, isLoadable); err != nil {
 			return nil, err
+		}
+		if v.checkMemoryCopy() {
+			return &Snapshot{version: v, lossCount: lossCount, metadata: v.memoryCopy.metadata, isInMemory: true}, nil
 		}
 		if err := v.layout.repair(ctx); err != nil {
 			return nil, err
 		}
-		if v.getLossCount() == lossCount {
-			return takeSnapshot(v, lossCount)
-		}
-	}
-}
-
-func takeSnapshot(v *Version, lossCount int) (*Snapshot, error) {
-	// Verify must read the files of the snapshot, not ones that they replaced.
-	defer v.files.evictHandles()
-	s := &Snapshot{version: v, lossCount: lossCount, files: map[string]fs.FileInfo{}, directories: map[string]fs.FileInfo{}, changeTimes: map[string]unix.Timespec{}}
-	for relativePath, entryType := range listExpectedEntries(v.manifest) {
-		path := filepath.Join(v.files.directory, relativePath)
-		info, err := v.files.fs.Stat(path)
-		switch {
-		case err != nil:
-			return nil, err
-		case entryType.IsDir():
-			s.directories[path] = info
-		default:
-			s.files[path] = info
-			if changeTime, isValid := readChangeTime(path); isValid {
-				s.changeTimes[path] = changeTime
+		if v.getLossCount() == lossCount && v.getMemoryPhase() != memoryAbandoned {
+			metadata, err := readFileMetadata(v.files)
+			if err != nil {
+				return nil, err
 			}
+			// Verify must read the files of the snapshot, not ones that they replaced.
+			v.files.evictHandles()
+			return &Snapshot{version: v, lossCount: lossCount, metadata: metadata}, nil
 		}
 	}
-	return s, nil
 }
 
-// readChangeTime returns a time that, unlike the modification time, a writer cannot set back. It is
-// not valid for a file that versions share, because staging or deleting another version changes it.
-func readChangeTime(path string) (_ unix.Timespec, isValid bool) {
-	var status unix.Stat_t
-	err := unix.Stat(path, &status)
-	return status.Ctim, err == nil && status.Nlink == 1
+// checkMemoryCopy reports whether engines get the memory copy. It abandons one that another process has modified.
+func (v *Version) checkMemoryCopy() (isLoadable bool) {
+	if !v.isMemoryLoadable() {
+		return false
+	}
+	if err := v.memoryCopy.metadata.checkAll(); err != nil {
+		v.faults.abandonMemory(err)
+	}
+	return v.isMemoryLoadable()
 }
 
-// Verify hashes every block. A corrupt one becomes missing, and the error then
-// matches ErrCorrupt.
+// IsInMemory reports whether the files are locked in memory, and were verified there.
+func (s *Snapshot) IsInMemory() bool { return s.isInMemory }
+
+// Verify hashes every block, unless they are in an unmodified memory copy. A corrupt one
+// becomes missing, and the error then matches ErrCorrupt.
 func (s *Snapshot) Verify(ctx context.Context) error {
+	if s.isInMemory && s.version.checkMemoryCopy() {
+		return nil
+	}
 	defer s.version.scanner.budget.beginLoad()()
 	if err := s.version.scanner.verifyAllBlocks(ctx, s.version.scanner.budget.loadBytes, s.version.blockReader); err != nil {
 		return err
@@ -90,36 +84,36 @@ func (s *Snapshot) Verify(ctx context.Context) error {
 // CheckLoaded fails if a file was modified, or if a directory had an additional
 // entry at any time since the snapshot.
 func (s *Snapshot) CheckLoaded() error {
-	foreignPaths, err := s.version.files.listForeignEntries()
-	if err != nil {
+	err := s.metadata.checkAll()
+	if !s.isInMemory {
 		return err
 	}
-	if len(foreignPaths) > 0 {
-		return fmt.Errorf("%q appeared while the engine was loading: nothing may write into a version's directory", foreignPaths[0])
-	}
-	if err := s.compareMetadata(s.directories); err != nil {
+	switch phase := s.version.getMemoryPhase(); {
+	case err != nil:
+		s.version.faults.abandonMemory(err)
 		return err
+	case phase == memoryAbsent:
+		return errMemoryReleased
+	case phase == memoryAbandoned:
+		return errMemoryAbandoned
 	}
-	for path, expected := range s.changeTimes {
-		if actual, isValid := readChangeTime(path); isValid && actual != expected {
-			return fmt.Errorf("%s was modified after the engine started", path)
-		}
-	}
-	return s.CheckUnchanged()
+	return nil
 }
 
 // CheckUnchanged fails if a file of the manifest was modified, replaced or deleted.
-func (s *Snapshot) CheckUnchanged() error { return s.compareMetadata(s.files) }
-
-func (s *Snapshot) compareMetadata(entries map[string]fs.FileInfo) error {
-	for path, expected := range entries {
-		actual, err := s.version.files.fs.Stat(path)
-		if err != nil {
-			return err
-		}
-		if !os.SameFile(expected, actual) || expected.Size() != actual.Size() || !expected.ModTime().Equal(actual.ModTime()) {
-			return fmt.Errorf("%s was modified after the engine started", path)
-		}
+// After the release of a memory copy, it checks the files on the disk.
+func (s *Snapshot) CheckUnchanged() error {
+	err := s.metadata.checkFiles()
+	if !s.isInMemory {
+		return err
 	}
-	return nil
+	phase, diskMetadata := s.version.getMemoryPhase(), s.version.memoryCopy.diskMetadata.Load()
+	switch {
+	case phase == memoryActive:
+		return err
+	case phase == memoryAbsent && diskMetadata != nil:
+		return diskMetadata.checkFiles()
+	default:
+		return errors.Join(err, errMemoryAbandoned)
+	}
 }

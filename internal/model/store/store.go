@@ -2,12 +2,17 @@
 //
 //	DATA_DIR/versions/DIGEST/manifest
 //	DATA_DIR/versions/DIGEST/files/...
+//	DATA_DIR/versions/DIGEST/memory -> /dev/shm/...
 //
 // Blocks are verified and then written in place into the files that an engine
 // loads. Nothing on disk records which blocks are present: Open rehashes the
 // files, so no crash, power loss or restored backup can make the store claim a
 // block that it does not have. The manifest's format version also covers this
 // layout.
+//
+// With MemoryOptions, a new version's blocks go to a memory copy instead, from
+// which a background loop writes them to the disk. If memory runs out or is
+// damaged, the version continues on the disk.
 //
 // A caller stages a version in this order:
 //
@@ -16,7 +21,8 @@
 //     the blocks that other local versions have.
 //  3. Version.WriteBlock stores each block that is neither verified nor pending.
 //     Version.ReadPieces and fsync run concurrently with these writes.
-//  4. Version.WaitComplete returns when every block is verified and durable.
+//  4. Version.WaitComplete returns when an engine can load the version, and
+//     Version.WaitDurable when it survives a power loss.
 //
 // A block that is later found corrupt becomes missing, which repeats step 3.
 package store
@@ -29,6 +35,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -38,6 +45,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/file/disk"
+	"github.com/gulmora/gulmora/internal/file/shm"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
@@ -66,6 +74,7 @@ type Options struct {
 	FS disk.FS
 	// QuotaBytes limits GetUsedBytes; 0 is no limit.
 	QuotaBytes int64
+	Memory     MemoryOptions
 	Logger     *slog.Logger
 }
 
@@ -115,6 +124,9 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		return nil, err
 	}
 	s.resumeDeletions()
+	if options.Memory.Reserve != nil {
+		shm.RemoveOrphans(string(options.Memory.Owner))
+	}
 	for _, digest := range digests {
 		if err := s.openVersion(digest); err != nil {
 			// The files stay: Stage rehashes them when a peer supplies the manifest.
@@ -133,6 +145,7 @@ func (s *Store) openVersion(digest core.Digest) error {
 		return err
 	}
 	version := newVersion(s, m)
+	_ = s.options.FS.RemoveAll(filepath.Join(version.files.directory, memoryLinkName)) // Nothing follows a link that remains.
 	version.start(true, nil)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -158,11 +171,21 @@ func (s *Store) RetryUnreadable() []core.Digest {
 }
 
 // InspectVersion returns a stored version's manifest and the directory of its
-// files, without opening the store or verifying the files.
+// files on the disk, without opening the store or verifying the files.
 func InspectVersion(dataDirectory string, digest core.Digest) (m *manifest.Manifest, filesDirectory string, err error) {
 	versionDirectory := filepath.Join(dataDirectory, versionsDirectoryName, digest.String())
 	m, err = readManifest(disk.System{}, versionDirectory, digest)
 	return m, filepath.Join(versionDirectory, filesDirectoryName), err
+}
+
+// FindMemoryDirectory returns the directory of the files of a version's memory copy, without opening the store.
+func FindMemoryDirectory(dataDirectory string, digest core.Digest) (directory string, found bool) {
+	directory, err := os.Readlink(filepath.Join(dataDirectory, versionsDirectoryName, digest.String(), memoryLinkName))
+	if err != nil || !filepath.IsAbs(directory) {
+		return "", false
+	}
+	_, err = os.Stat(directory)
+	return directory, err == nil
 }
 
 func getReadConcurrency(bufferBytes int) int {
@@ -237,6 +260,9 @@ func (s *Store) Stage(ctx context.Context, digest core.Digest, encodedManifest [
 	if err := s.allocateVersion(ctx, version, hasFiles, plan); err != nil {
 		return nil, fmt.Errorf("stage version %s: %w", digest.Short(), classifyError(err))
 	}
+	if !hasFiles {
+		version.createMemoryCopy(ctx, s.options.Memory)
+	}
 	version.start(hasFiles, plan)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -278,13 +304,21 @@ func (s *Store) Remove(digest core.Digest) error {
 		s.mutex.Lock()
 		delete(s.versions, digest)
 		s.mutex.Unlock()
-		version.close()
+		s.closeVersion(version)
 		s.options.Logger.Info("removing stored version", "digest", digest)
 	}
 	if err := s.removeDirectory(s.getVersionDirectory(digest)); err != nil {
 		return fmt.Errorf("remove version %s: %w", digest.Short(), err)
 	}
 	return nil
+}
+
+// closeVersion frees the memory in the background, because that takes seconds with small pages.
+func (s *Store) closeVersion(version *Version) {
+	version.close()
+	if version.memoryCopy != nil {
+		s.deletions.Go(version.memoryCopy.close)
+	}
 }
 
 // RemoveExcept deletes every version on disk whose digest is not in keep.
@@ -304,7 +338,7 @@ func (s *Store) Close() {
 	defer s.changeMutex.Unlock()
 	s.closed = true
 	for _, version := range s.List() {
-		version.close()
+		s.closeVersion(version)
 	}
 	s.closeScratchFileLocked()
 	s.deletions.Wait()

@@ -35,27 +35,29 @@ func (l syncLoop) run(ctx context.Context) {
 
 // syncDirtyFiles makes the dirty blocks durable. After a failed fsync the kernel
 // may drop the pages and report success the next time, so those blocks become
-// missing and must be written again. It adds them to lost.
+// missing, unless memory has them, and must be written again. It adds the missing ones to lost.
 func (l syncLoop) syncDirtyFiles(lost *bitset.BitSet) error {
 	var blocks *bitset.BitSet
 	var includesLayout bool
-	l.table.updateState(func() { blocks, includesLayout = l.table.durability.beginSync() })
+	l.table.updateMemory(func() { blocks, includesLayout = l.table.durability.beginSync() })
 	paths := l.listPathsOfBlocks(blocks)
 	if includesLayout {
 		paths = l.files.listAllPaths()
 	}
 	if err := l.files.syncPaths(paths); err != nil {
 		err = l.faults.recordWriteError(err)
-		lost.InPlaceUnion(blocks)
 		l.table.updateState(func() {
 			for index := range blocks.EachSet() {
-				l.table.markMissingLocked(int(index))
+				if !l.table.repeatWriteBackLocked(int(index)) {
+					l.table.markMissingLocked(int(index))
+					lost.Set(index)
+				}
 			}
 			l.table.durability.abandonSync()
 		})
 		return err
 	}
-	l.table.updateState(func() { l.table.durability.finishSync(l.table.getMissingBytesLocked()) })
+	l.table.updateMemory(func() { l.table.durability.finishSync(l.table.getUnwrittenBytesLocked()) })
 	return nil
 }
 

@@ -16,6 +16,8 @@ import (
 type Version struct {
 	manifest *manifest.Manifest
 	files    *fileSet
+	// memoryCopy is nil if the version never had one.
+	memoryCopy *memoryCopy
 	*blockTable
 	faults *faultRecorder
 	layout *fileLayout
@@ -44,6 +46,18 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 	}
 }
 
+// createMemoryCopy precedes start. After a failure the version uses only the disk.
+func (v *Version) createMemoryCopy(ctx context.Context, options MemoryOptions) {
+	memory, err := createMemoryCopy(ctx, options, v.files)
+	if err != nil {
+		v.faults.recordMemoryFallback(err)
+	}
+	if memory != nil {
+		v.memoryCopy, v.blockReader.memory, v.blockWriter.memory = memory, memory, memory
+		v.blockTable.memory.phase, v.blockTable.memory.isWriteBuffer = memoryActive, options.IsWriteBuffer
+	}
+}
+
 // start launches the background work, before any other goroutine has v.
 func (v *Version) start(hasFiles bool, plan reusePlan) {
 	v.setPending(func(index int) bool { return hasFiles || plan.hasSource(index) })
@@ -59,6 +73,10 @@ func (v *Version) start(hasFiles bool, plan reusePlan) {
 		})
 		return
 	}
+	if v.memoryCopy != nil {
+		v.background.Go(func() { v.memoryCopy.allocateAll(ctx) })
+		v.background.Go(func() { writeBackLoop{blockWriter: v.blockWriter, reader: v.blockReader, plan: plan}.run(ctx) })
+	}
 	v.background.Go(func() { resolver.reuseBlocks(ctx) })
 	v.background.Go(func() { v.reservation.reserveSpace(ctx, plan) })
 }
@@ -73,16 +91,38 @@ func (v *Version) close() {
 // Manifest returns the version's manifest.
 func (v *Version) Manifest() *manifest.Manifest { return v.manifest }
 
-// Directory returns the directory of the model's files.
-func (v *Version) Directory() string { return filepath.Join(v.files.directory, filesDirectoryName) }
+// Directory returns the directory from which an engine loads the model's files. It changes
+// once, from memory to the disk, so the caller reads it after PinDirectory and PrepareLoad.
+func (v *Version) Directory() string {
+	if v.isMemoryLoadable() {
+		return filepath.Join(v.files.directory, memoryLinkName)
+	}
+	return filepath.Join(v.files.directory, filesDirectoryName)
+}
 
 // Reverify rehashes every verified block, and recreates deleted files. Corrupt
 // blocks become missing, which is not an error: call WaitComplete afterward.
 // Correct blocks stay readable throughout, and those that a passing read error made missing return.
 func (v *Version) Reverify(ctx context.Context) error {
 	layoutErr := v.layout.repair(ctx)
+	v.checkMemoryCopy()
 	v.rewriteIntactBlocks(ctx, v.getSuspectBlocks())
-	return cmp.Or(layoutErr, v.scanner.verifyAllBlocks(ctx, v.scanner.budget.backgroundBytes, v.blockReader))
+	return cmp.Or(layoutErr, v.scanner.verifyAllBlocks(ctx, v.scanner.budget.backgroundBytes, v.blockReader), v.verifyWrittenBlocks(ctx))
+}
+
+// verifyWrittenBlocks hashes the disk's copy of the blocks that are read from memory, and has a corrupt one written again.
+func (v *Version) verifyWrittenBlocks(ctx context.Context) error {
+	if v.getMemoryPhase() == memoryAbsent {
+		return nil
+	}
+	return v.scanner.scanBlocks(ctx, v.scanner.budget.backgroundBytes, func(blocks manifest.BlockRange, buffer []byte) error {
+		for index := blocks.Start; index < blocks.End; index++ {
+			if v.isInMemory(index) && v.isWritten(index) && !v.files.hasCorrectBlock(index, buffer) && v.repeatWriteBack(index) {
+				v.faults.counters.corruptBlocks.Inc()
+			}
+		}
+		return nil
+	})
 }
 
 // RequestScrub makes RunScrubLoop call Reverify soon.

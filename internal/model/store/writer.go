@@ -15,6 +15,8 @@ type blockWriter struct {
 	table    *blockTable
 	faults   *faultRecorder
 	layout   *fileLayout
+	// memory is nil if the version never had a memory copy.
+	memory *memoryCopy
 }
 
 // WriteBlock verifies data and stores it. The error matches ErrCorrupt if data
@@ -34,15 +36,37 @@ func (w *blockWriter) WriteHashedBlock(index int, block manifest.HashedBlock) er
 	if w.table.HasBlock(index) {
 		return nil
 	}
+	if w.writeToMemory(index, block.Bytes()) {
+		return nil
+	}
+	if err := w.writeToDisk(index, block.Bytes()); err != nil {
+		return err
+	}
+	w.table.markVerified(index, false)
+	return nil
+}
+
+// writeToMemory reports whether the memory copy has accepted verified data. A failure abandons the copy.
+func (w *blockWriter) writeToMemory(index int, data []byte) (isStored bool) {
+	if w.table.getMemoryPhase() != memoryActive {
+		return false
+	}
+	if err := w.memory.writeBlock(index, data); err != nil {
+		w.faults.abandonMemory(err)
+		return false
+	}
+	return w.table.markInMemory(index)
+}
+
+func (w *blockWriter) writeToDisk(index int, data []byte) error {
 	if w.table.isLayoutSuspect() {
 		if err := w.layout.repair(context.Background()); err != nil {
 			return err
 		}
 	}
-	if err := w.files.writeExtent(w.manifest.LocateBlock(index), block.Bytes()); err != nil {
+	if err := w.files.writeExtent(w.manifest.LocateBlock(index), data); err != nil {
 		return w.faults.recordWriteError(err)
 	}
-	w.table.markVerified(index, false)
 	return nil
 }
 
