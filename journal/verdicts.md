@@ -83,7 +83,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | R10 | At 1% packet loss without BBR, spill served 66% of the requests. | No promise broken | TCP's throughput is the limit, and the others are refused explicitly. Not measured again. |
 | R11 | Bursty arrivals on small sites give 0.22% refusals and 55% local service. | No promise broken | The bursts exceed the site's slots, refusals are explicit, and the local share is a speed target. |
 | R12 | Some streams end with `not_resumable` when their worker is lost. | No promise broken | The brief allows an explicit error, and no engine can continue those streams exactly. docs/routing.md lists them. |
-| - | A link between sites closes once 64 MiB of its streams' output waits, although congestion was said to end no stream. | Open | B301, `TestBacklogOfASpillLinkEndsNoStream`. It shows on real processes. Those streams resume or get an explicit error. |
+| - | A link between sites closes once 64 MiB of its streams' output waits, although congestion was said to end no stream. | Fixed | B301, `TestBacklogOfASpillLinkEndsNoStream` |
 
 ## Misleading output
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/net/memnet"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/routertest"
@@ -106,7 +105,32 @@ func TestBacklogOfASpillLinkEndsNoStream(t *testing.T) {
 		fast.Finish()
 		unresumable.Finish()
 		_, ending := response.readStream()
-		require.Contains(t, []string{"[DONE]", "not_resumable"}, ending)
-		expectedfailure.Run(t, "B301", func(t require.TestingT) { require.Equal(t, "[DONE]", ending) })
+		require.Equal(t, "[DONE]", ending)
+	})
+}
+
+func TestStreamThatOutrunsASpillLinkArrivesWholeAndLetsOthersPass(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		// The transfer lasts longer than token_timeout.
+		const bytesPerSecond, tokenSize, tokenCount = 128 << 10, 8 << 10, 1280
+		east := fleet.addSpillingRouter(bytesPerSecond)
+		fast, fastResponse := fleet.openStream(east)
+		slow, slowResponse := fleet.openStream(east)
+		for range tokenCount {
+			fast.SendTokens(strings.Repeat("x", tokenSize))
+		}
+		fast.Finish()
+		received := make(chan string)
+		go func() { received <- fastResponse.readBody() }()
+		time.Sleep(5 * time.Second)
+
+		startedAt := time.Now()
+		slow.Finish()
+		_, ending := slowResponse.readStream()
+		require.Equal(t, "[DONE]", ending)
+		require.Less(t, time.Since(startedAt), 12*time.Second) // The connection itself buffers 8 s.
+		body := <-received
+		require.Equal(t, tokenCount, strings.Count(body, strings.Repeat("x", tokenSize)))
+		require.Contains(t, body, "[DONE]")
 	})
 }

@@ -32,6 +32,8 @@ type loadedInstance struct {
 	engine.Instance
 	digest      core.Digest
 	streamCount int
+	// awaitsIdle means that streamTable.changed is notified when streamCount falls to 0.
+	awaitsIdle bool
 	crashState
 }
 
@@ -45,7 +47,7 @@ type streamTable struct {
 	publishPace func(measured *workerv1.Pace)
 	paceMeter   pace.Meter
 	memory      *memorybudget.Budget
-	// changed is notified when shutdown begins.
+	// changed is notified when shutdown begins, and when an instance that awaits it becomes idle.
 	changed wakeup.Signal
 	metrics *metrics
 	logger  *slog.Logger
@@ -90,6 +92,7 @@ func (t *streamTable) removeIdleInstance(digest core.Digest) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.instances[digest].streamCount > 0 {
+		t.instances[digest].awaitsIdle = true
 		return false
 	}
 	delete(t.instances, digest)
@@ -262,7 +265,10 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 	}
 	released.memory.Release()
 	t.removePreemptibleLocked(released)
-	released.instance.streamCount--
+	if released.instance.streamCount--; released.instance.awaitsIdle && released.instance.streamCount == 0 {
+		released.instance.awaitsIdle = false
+		t.changed.Notify()
+	}
 	released.cancel()
 	t.publishLoadLocked()
 	t.metrics.countStream(end)
@@ -331,6 +337,8 @@ type stream struct {
 	isStreamed bool
 	bodySize   int
 	paceState  pace.Request
+	// heldOutputSize is as of the latest output. It belongs to the engine's goroutine.
+	heldOutputSize int
 	// table.mutex guards holdCount, memory and preemptibleElement, which is nil unless the stream is open and has low priority.
 	holdCount          int
 	memory             memorybudget.Reservation
@@ -359,7 +367,7 @@ func (s *stream) holdSlot() (release func()) {
 }
 
 func (s *stream) WriteOutput(output openaiwire.Output) {
-	s.session.SendOutput(s.streamID, output)
+	s.reserveHeldOutput(s.session.SendOutput(s.streamID, output))
 	if tokenCount := output.CountNewTokens(); tokenCount > 0 {
 		s.candidate.tokenCount.Add(int64(tokenCount))
 		s.table.metrics.tokens.Add(float64(tokenCount))
@@ -371,6 +379,14 @@ func (s *stream) End(end *workerv1.End) {
 	if !s.isStreamed {
 		s.table.metrics.tokens.Add(float64(end.CompletionTokenCount))
 	}
+	if s.heldOutputSize > 0 && end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		s.endAfterHeldOutput(end)
+	} else {
+		s.releaseSlot(end)
+	}
+}
+
+func (s *stream) releaseSlot(end *workerv1.End) {
 	s.table.mutex.Lock()
 	wasOpen := s.table.releaseLocked(s, end)
 	s.table.mutex.Unlock()

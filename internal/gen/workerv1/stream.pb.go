@@ -287,7 +287,9 @@ type Request struct {
 	// Between routers only: the receiver may pass the request on to a third site.
 	MayRelay bool `protobuf:"varint,62,opt,name=may_relay,json=mayRelay,proto3" json:"may_relay,omitempty"`
 	// To a worker only: its next frame confirms that the request has arrived.
-	NeedsReceipt  bool `protobuf:"varint,63,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
+	NeedsReceipt bool `protobuf:"varint,63,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
+	// The bytes of output that the receiver may send before the sender extends that window. 0 is no limit.
+	OutputWindow  uint32 `protobuf:"varint,100,opt,name=output_window,json=outputWindow,proto3" json:"output_window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +532,13 @@ func (x *Request) GetNeedsReceipt() bool {
 		return x.NeedsReceipt
 	}
 	return false
+}
+
+func (x *Request) GetOutputWindow() uint32 {
+	if x != nil {
+		return x.OutputWindow
+	}
+	return 0
 }
 
 // Accept labels a spilled stream before its first token. Workers do not send it.
@@ -999,7 +1008,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xa7\b\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xcc\b\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -1043,7 +1052,8 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x11only_if_resumable\x18< \x01(\bR\x0fonlyIfResumable\x12/\n" +
 	"\x13queued_milliseconds\x18= \x01(\rR\x12queuedMilliseconds\x12\x1b\n" +
 	"\tmay_relay\x18> \x01(\bR\bmayRelay\x12#\n" +
-	"\rneeds_receipt\x18? \x01(\bR\fneedsReceiptJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
+	"\rneeds_receipt\x18? \x01(\bR\fneedsReceipt\x12#\n" +
+	"\routput_window\x18d \x01(\rR\foutputWindowJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +

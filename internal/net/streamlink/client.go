@@ -149,7 +149,7 @@ func (c *Client) Run(ctx context.Context, receiver Receiver) error {
 }
 
 func deliverToReceiver(e event, receiver Receiver) error {
-	if e.kind > eventOutput && e.kind <= lastOutputKind {
+	if e.isOutput() {
 		receiver.HandleOutput(e.streamID, openaiwire.Output{Kind: openaiwire.OutputKind(e.kind - eventOutput), TokenCount: e.tokenCount, Data: e.payload})
 		return nil
 	}

@@ -12,6 +12,8 @@
 //  4. When Run returns, the connection is closed: treat every open stream as
 //     failed.
 //
+// A Session can limit a Client's requests with a Credit, and a Client can limit a stream's output with a window.
+//
 // Both ends send heartbeats, so Run also returns when the peer is frozen or
 // silently partitioned. Sending and receiving a token allocates nothing.
 // On a wide-area link, Client.EnableCompression about halves the bytes of a prompt.

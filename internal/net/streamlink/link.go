@@ -136,6 +136,10 @@ func (l *link) enqueue(e event) {
 func (l *link) tryEnqueue(e event, byteLimit int) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.tryEnqueueLocked(e, byteLimit)
+}
+
+func (l *link) tryEnqueueLocked(e event, byteLimit int) error {
 	if l.closeCause != nil {
 		return l.closeCause
 	}
@@ -151,6 +155,10 @@ func (l *link) tryEnqueue(e event, byteLimit int) error {
 func (l *link) close(cause error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.closeLocked(cause)
+}
+
+func (l *link) closeLocked(cause error) {
 	if l.closeCause == nil {
 		l.closeCause = cause
 		close(l.closed)
@@ -185,20 +193,22 @@ func (l *link) writeFrames() {
 	heartbeatTimer := time.NewTimer(busyHeartbeatInterval)
 	heartbeatTimer.Stop()
 	var writtenAt time.Time
-	var hasWrittenSealed, hasEndParts bool
-	for hasEndParts || l.waitForFlush(heartbeatTimer, writtenAt) {
+	for hasEndParts := false; hasEndParts || l.waitForFlush(heartbeatTimer, writtenAt); {
 		l.startCount.Store(0)
-		batch, hasWrittenSealed, hasEndParts = l.writeSealedFrames(batch)
+		last := l.writeSealedFrames(batch)
+		batch, hasEndParts = last.batch, last.hasEndParts
 		load := l.localLoad.Load()
 		loadChanged := l.sentLoad.Swap(load) != load
 		isHeartbeatDue := l.heartbeatDue.Swap(false)
-		if !isHeartbeatDue && !loadChanged && len(batch) == batchHeaderSize && !hasWrittenSealed {
-			continue
+		if isHeartbeatDue || loadChanged || len(batch) > batchHeaderSize || last.followsSealed {
+			l.writeFrame(frameBatch, batch, nil, load)
+			l.hasWritten.Store(true)
+			if writtenAt = time.Now(); load > 0 {
+				heartbeatTimer.Reset(computeHeartbeatDelay(writtenAt))
+			}
 		}
-		l.writeFrame(frameBatch, batch, nil, load)
-		l.hasWritten.Store(true)
-		if writtenAt = time.Now(); load > 0 {
-			heartbeatTimer.Reset(computeHeartbeatDelay(writtenAt))
+		for _, callback := range last.callbacks {
+			callback()
 		}
 		if cap(batch) > retainedBufferLimit {
 			batch = make([]byte, batchHeaderSize)
@@ -226,20 +236,29 @@ func (l *link) waitForFlush(heartbeatTimer *time.Timer, writtenAt time.Time) (is
 	return true
 }
 
+// lastFrame is the frame that ends a flush.
+type lastFrame struct {
+	batch     []byte
+	callbacks []func()
+	// hasEndParts means that the next frame must follow without a flush.
+	followsSealed, hasEndParts bool
+}
+
 // writeSealedFrames dequeues one frame at a time, so that Cancel can still remove the
 // others. It returns the frame that follows them, in exchange for spareBuffer.
-// hasEndParts means that the next frame must follow without a flush.
-func (l *link) writeSealedFrames(spareBuffer []byte) (lastBatch []byte, hasWritten, hasEndParts bool) {
+func (l *link) writeSealedFrames(spareBuffer []byte) (last lastFrame) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for next := l.queue.popSealedFrame(); next != nil; next = l.queue.popSealedFrame() {
 		l.mutex.Unlock()
 		l.writeSealedFrame(next)
-		hasWritten = true
+		last.followsSealed = true
 		l.mutex.Lock()
 	}
 	l.queue.pushNextEndPart()
-	return l.queue.swapPendingFrame(spareBuffer), hasWritten, len(l.queue.splitEnds) > 0 && l.closeCause == nil
+	last.batch, last.hasEndParts = l.queue.swapPendingFrame(spareBuffer), len(l.queue.splitEnds) > 0 && l.closeCause == nil
+	last.callbacks, l.queue.callbacks = l.queue.callbacks, nil
+	return last
 }
 
 func (l *link) writeSealedFrame(sealed *sealedFrame) {

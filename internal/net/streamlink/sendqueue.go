@@ -20,6 +20,10 @@ type sendQueue struct {
 	// splitsEnds means that the peer accepts eventEndPart.
 	splitsEnds bool
 	splitEnds  []splitEnd
+	// sealsOutput is set by PermitBacklog.
+	sealsOutput bool
+	// callbacks follow the write of pending.
+	callbacks []func()
 }
 
 // sealedFrame is a frame whose last event begins at lastEventOffset of batch, and ends with attachment.
@@ -55,7 +59,8 @@ func (q *sendQueue) pushEvent(e event, byteLimit int) error {
 	isStart, isLarge := e.kind == eventStart, len(e.body) >= minAttachmentSize
 	isBacklogged := isStart && (isLarge || len(q.starts) > 0 || q.sealedSize+int64(offset) >= minAttachmentSize)
 	shouldCompress := isStart && q.compressesStarts
-	if !isLarge && !isBacklogged && !shouldCompress {
+	isFull := q.sealsOutput && e.isOutput() && offset+len(e.payload) >= outputFrameSize
+	if !isLarge && !isBacklogged && !shouldCompress && !isFull {
 		q.pending = append(appendEvent(q.pending, e), e.body...)
 		return nil
 	}
@@ -74,7 +79,7 @@ func (q *sendQueue) pushEvent(e event, byteLimit int) error {
 // checkAttachment fails if body would exceed attachmentLimit.
 func (q *sendQueue) checkAttachment(body []byte) error {
 	if size := q.sealedSize + int64(len(body)); size > attachmentLimit {
-		return fmt.Errorf("%w: %d bytes of bodies, limit %d", ErrQueueFull, size, int64(attachmentLimit))
+		return fmt.Errorf("%w: %d bytes of sealed frames, limit %d", ErrQueueFull, size, int64(attachmentLimit))
 	}
 	return nil
 }

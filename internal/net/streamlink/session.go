@@ -52,12 +52,15 @@ type Session struct {
 	hasPaceSubscriber  atomic.Bool
 	hasReceivedClaim   atomic.Bool
 	handleClaim        func(*workerv1.SlotClaim)
+	// windows has the open streams that have one. link.mutex guards it.
+	windows map[StreamID]*outputWindow
 }
 
 // NewSession wraps conn.
 func NewSession(conn net.Conn) *Session {
 	session := &Session{link: newLink(conn, liveness{checkInterval: sessionCheckInterval, silenceTimeout: sessionSilenceTimeout})}
 	session.frameInterval, session.handleClaim = sessionFrameInterval, func(*workerv1.SlotClaim) {}
+	session.windows = map[StreamID]*outputWindow{}
 	return session
 }
 
@@ -91,19 +94,23 @@ func (s *Session) SendAccept(streamID StreamID, accept *workerv1.Accept) {
 	s.enqueueMessage(eventAccept, streamID, accept)
 }
 
-// SendOutput queues a copy of the next part of a streamed response.
-func (s *Session) SendOutput(streamID StreamID, output openaiwire.Output) {
-	s.enqueue(event{kind: eventOutput + eventKind(output.Kind), streamID: streamID, tokenCount: output.TokenCount, payload: output.Data})
+// SendOutput queues a copy of the next part of a streamed response. It returns the stream's bytes that wait for its window.
+func (s *Session) SendOutput(streamID StreamID, output openaiwire.Output) (heldSize int) {
+	return s.sendInWindow(heldEvent{event: event{kind: eventOutput + eventKind(output.Kind), streamID: streamID, tokenCount: output.TokenCount, payload: output.Data}})
 }
 
 // SendEnd queues a stream's last event. It retains only end.Body, whose bytes must not change.
+// A failure replaces the output that waits for the stream's window.
 func (s *Session) SendEnd(streamID StreamID, end *workerv1.End) {
 	last, err := newBodyEvent(eventEnd, streamID, nil, end, endBodyNumber, &end.Body)
 	if err != nil {
 		s.close(err)
 		return
 	}
-	s.enqueue(last)
+	if end.GetErrorCode() != workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		s.closeWindow(streamID)
+	}
+	s.sendInWindow(heldEvent{event: last})
 }
 
 // NewFailure returns the End of a failed stream. message may hold any bytes.
@@ -131,6 +138,9 @@ func (s *Session) deliverToHandler(e event, handler Handler) error {
 		if request.GetNeedsReceipt() {
 			s.enqueue(event{kind: eventReceipt, streamID: e.streamID})
 		}
+		if request.GetOutputWindow() > 0 {
+			s.openWindow(e.streamID, int(request.GetOutputWindow()))
+		}
 		handler.HandleStart(e.streamID, request)
 		return nil
 	case eventReceipt:
@@ -149,6 +159,10 @@ func (s *Session) deliverToHandler(e event, handler Handler) error {
 		return deliverMessage(e, &workerv1.SlotClaim{}, func(_ StreamID, claim *workerv1.SlotClaim) { s.handleClaim(claim) })
 	case eventCancel:
 		handler.HandleCancel(e.streamID)
+		s.closeWindow(e.streamID)
+		return nil
+	case eventWindow:
+		s.extendWindow(e.streamID, e.tokenCount)
 		return nil
 	case eventSuspects:
 		return deliverMessage(e, &workerv1.SuspectUpdates{}, func(_ StreamID, updates *workerv1.SuspectUpdates) { handler.HandleSuspects(updates) })

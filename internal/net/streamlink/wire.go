@@ -21,7 +21,9 @@ const (
 	batchLimit = 64 << 20
 	// A body of minAttachmentSize or more is not copied, but attached to its frame.
 	minAttachmentSize = 32 << 10
-	// attachmentLimit bounds the unsent frames that have attachments.
+	// With PermitBacklog, a frame takes no output beyond outputFrameSize.
+	outputFrameSize = 1 << 20
+	// attachmentLimit bounds the unsent frames that are sealed.
 	attachmentLimit = 2 << 30
 )
 
@@ -64,6 +66,8 @@ const (
 	eventClaim = lastOutputKind + 4
 	// eventCredit is a Session's Credit, with StartLimit as its streamID and MaxRank as its tokenCount.
 	eventCredit = lastOutputKind + 5
+	// eventWindow is a Client's extension of a stream's window by tokenCount bytes.
+	eventWindow = lastOutputKind + 6
 )
 
 var errMalformedBatch = errors.New("malformed batch frame")

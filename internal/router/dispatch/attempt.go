@@ -14,6 +14,8 @@ type attempt struct {
 	sample *bake.Attempt
 	// samplesTokens is sample.NeedsTokens(). The copy saves each token a cache miss.
 	samplesTokens bool
+	// hasWindow means that the request had an output_window.
+	hasWindow bool
 	// onlyIfResumable means that the worker must refuse a stream that could not migrate.
 	onlyIfResumable bool
 	// isTransfer means that the request may wait in the peer's queue.
@@ -22,6 +24,8 @@ type attempt struct {
 	isRelayed bool
 	// prefillByteCount is the attempt's part of upstream.prefillByteCount, until its first token.
 	prefillByteCount int32
+	// usedWindowSize is the output since the last extension was due. pendingExtensionCount extensions wait for the link to the ingress router.
+	usedWindowSize, pendingExtensionCount int32
 }
 
 // release frees the slot of an attempt that has ended.

@@ -118,6 +118,7 @@ func (w *testWorker) Cancel(streamID streamlink.StreamID)  { w.canceled.Store(st
 func (*testWorker) SendState(proto.Message)                {}
 func (*testWorker) SendSuspects(*workerv1.SuspectUpdates)  {}
 func (*testWorker) SendClaim(*workerv1.SlotClaim)          {}
+func (*testWorker) ExtendWindow(streamlink.StreamID, int)  {}
 func (*testWorker) CountCredit(uint8) int                  { return math.MaxInt32 }
 func (*testWorker) PeerLoad() int                          { return 0 }
 func (*testWorker) SubscribeToPace()                       {}

@@ -135,6 +135,9 @@ func (r *receiver) deliverOutput(event *outputEvent) (needsFlush bool) {
 	} else {
 		stream.forwardOutput(event.output, event.mayMerge)
 	}
+	if stream.attempt.hasWindow {
+		stream.recordWindowUse(event.output)
+	}
 	switch {
 	case tokenCount == 0:
 	case stream.state == stateStarting:
@@ -216,6 +219,7 @@ func (r *workerReceiver) HandleState(encoded []byte) error {
 	r.upstream.client.EnableReceipts()
 	if status.acceptsClaims() && r.worker.status.Status == nil { // Only this goroutine writes the status.
 		r.upstream.client.SubscribeToPace()
+		r.upstream.acceptsWindows.Store(true)
 		r.upstream.client.SendClaim(&workerv1.SlotClaim{})
 	}
 	r.worker.sampleLoad() // Before the status makes the worker eligible.
@@ -259,6 +263,7 @@ func (r *peerReceiver) HandleState(encoded []byte) error {
 	r.upstream.client.EnableCompression()
 	r.upstream.client.EnableEndParts()
 	r.upstream.client.EnableReceipts()
+	r.upstream.acceptsWindows.Store(capacity.GetClusterVersion() >= core.ClusterVersion6)
 	r.services.scheduler.applyPeerCapacity(r.upstream, capacity)
 	return nil
 }

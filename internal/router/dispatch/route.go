@@ -294,6 +294,8 @@ func (s *Stream) sendRequest(assigned *attempt, reserve []openaiwire.Output, isM
 	if assigned.isTransfer {
 		request.QueuedMilliseconds = uint32(time.Since(s.retry.budget.GetStartTime()).Milliseconds())
 	}
+	request.OutputWindow = s.getOutputWindow(target)
+	assigned.hasWindow = request.OutputWindow > 0
 	s.services.metrics.countAttempt(target.isPeer(), isPinned)
 	err := target.client.Start(assigned.id, request)
 	request.Checkpoint = nil

@@ -47,7 +47,9 @@ func (s *spillServer) serveConnection(ctx context.Context, conn *transport.Conn)
 }
 
 func (s *spillServer) newSession(conn net.Conn) *spillSession {
-	return &spillSession{services: s.services, link: streamlink.NewSession(conn), streams: map[streamlink.StreamID]*Stream{}}
+	link := streamlink.NewSession(conn)
+	link.PermitBacklog()
+	return &spillSession{services: s.services, link: link, streams: map[streamlink.StreamID]*Stream{}}
 }
 
 func (s *spillServer) runSession(ctx context.Context, session *spillSession) error {
@@ -166,7 +168,7 @@ func (s *spillSession) HandleSuspects(updates *workerv1.SuspectUpdates) {
 }
 
 // spillSink sends a response to the ingress router. Its Flush always succeeds,
-// because the link closes itself when its queue overflows.
+// because the attempt's window bounds what waits for the link.
 type spillSink struct {
 	session  *spillSession
 	streamID streamlink.StreamID

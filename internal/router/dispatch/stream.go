@@ -75,7 +75,13 @@ func (s *Stream) getCohort() core.Cohort { return core.SelectCohort(s.request.Ge
 func (s *Stream) getDigest() core.Digest { return s.response.label.Digest }
 
 // getIdleDuration returns the time since lastProgressAt, less the router's own starvation.
-func (s *Stream) getIdleDuration() time.Duration { return s.services.clock.Since(s.lastProgressAt) }
+// It is 0 while the upstream may be waiting for its window.
+func (s *Stream) getIdleDuration() time.Duration {
+	if s.attempt.pendingExtensionCount > 0 {
+		return 0
+	}
+	return s.services.clock.Since(s.lastProgressAt)
+}
 
 func (s *Stream) getProgress(now time.Time) suspect.Progress {
 	return suspect.Progress{Now: now, Digest: s.getDigest(), TokenCount: s.response.tokenCount}

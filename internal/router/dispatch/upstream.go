@@ -34,6 +34,7 @@ type link interface {
 	SendState(message proto.Message)
 	SendSuspects(updates *workerv1.SuspectUpdates)
 	SendClaim(claim *workerv1.SlotClaim)
+	ExtendWindow(streamID streamlink.StreamID, byteCount int)
 	CountCredit(rank uint8) int
 	PeerLoad() int
 	PeerPreemptibleLoad() int
@@ -51,6 +52,8 @@ type upstream struct {
 	member         core.Member
 	client         link
 	silenceTimeout time.Duration
+	// acceptsWindows means that the upstream has cluster version 6.
+	acceptsWindows atomic.Bool
 	// streamCount is len(streams).
 	streamCount atomic.Int64
 	// prefillByteCount is the prompts of the streamed attempts on a worker that have no token yet.
